@@ -14,8 +14,6 @@ A candidate that fetched a long log did the same.
 **Regression.** An independent model-run test moved 200 MB to a disk of 200 MiB. The staged bytes filled it, and left no space for the checkpoint that would free them after the move was abandoned.
 The daemon now checks with each staged part that the rest of all copies, a checkpoint after them and 32 MiB fit. If not, the rest stays in memory and is stored in one write, with the delay described above.
 
-**Not fixed.** If that write does not fit either, the node retries it until it is restarted, also after the move is abandoned. It did so before this change.
-
 **Cost.** The stored format has two more entry types. A copy waits for an fsync after each catch-up message.
 
 **Tests.** `TestMovedLogIsStoredInSmallWrites`, `TestCopyIsNotStagedOnADiskWithLittleSpace`, `TestLackOfRequiredSpaceIsReported` and `TestAdoptedLogIsStoredInSmallWrites`.

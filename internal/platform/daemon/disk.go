@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
@@ -48,13 +49,19 @@ type diskWriter struct {
 	waitTimer  *time.Timer
 	closing    chan struct{}
 	goroutines sync.WaitGroup
-	// checkpointing belongs to the goroutine of run.
-	checkpointing sync.WaitGroup
+	// checkpointing and checkpointCancellation belong to the goroutine of run.
+	checkpointing          sync.WaitGroup
+	checkpointCancellation chan struct{}
+	// isCheckpointPostponed lasts from a failed attempt in the background until any checkpoint is stored.
+	isCheckpointPostponed atomic.Bool
+	// recaptureCheckpoint returns node.Node.RecaptureCheckpoint, or nil if the node has stopped.
+	recaptureCheckpoint func() iter.Seq[[]byte]
 	// checkRequests receives the channels on which callers of checkStorage expect a result.
 	checkRequests chan chan error
 }
 
 type diskWrite struct {
+	// block is nil once only checkpoint holds all entries of the write.
 	block             []byte
 	checkpoint        iter.Seq[[]byte]
 	shrinksSegments   bool
@@ -109,6 +116,7 @@ func startDiskWriter(store *storage.Store, loop *eventLoop, logger *slog.Logger)
 		store: store, loop: loop, logger: logger, writes: make(chan diskWrite, 1), closing: make(chan struct{}),
 		writeEnds: make(chan struct{}, 1), waitTimer: time.NewTimer(0), checkRequests: make(chan chan error),
 	}
+	w.recaptureCheckpoint = w.recaptureInLoop
 	w.goroutines.Go(w.run)
 	return w
 }
@@ -164,8 +172,7 @@ func (w *diskWriter) run() {
 			}
 		}
 		if write.checkpoint != nil {
-			position := w.store.Position()
-			w.checkpointing.Go(func() { w.writeCheckpoint(position, write.checkpoint) })
+			w.startCheckpoint(write.checkpoint)
 		}
 	}
 }
@@ -173,12 +180,20 @@ func (w *diskWriter) run() {
 // storeBlock makes write.block durable, and retries for as long as the disk is full.
 func (w *diskWriter) storeBlock(write *diskWrite) error {
 	metrics, isFull := w.loop.metrics, false
-	err := w.retryOperation(func() error { return w.tryStoreBlock(write) }, func(err error) {
+	if write.checkpoint != nil {
+		w.cancelCheckpoint()
+	}
+	var recapturedAt time.Time
+	err := w.retryOperation(nil, func() error { return w.tryStoreBlock(write) }, func(err error) {
 		if !isFull && errors.Is(err, storage.ErrDiskFull) {
 			isFull = true
 			metrics.isDiskFull.Set(1)
 			w.loop.submitCompletion(w.loop.skipIfStopped((*node.Node).NoteFullDisk))
 			w.logger.Error("the disk is full; the node refuses writes until space is freed", "error", err)
+		}
+		if errors.Is(err, storage.ErrDiskFull) && time.Since(recapturedAt) >= recaptureInterval {
+			w.replaceBlockedWrite(write)
+			recapturedAt = time.Now()
 		}
 	})
 	if isFull {
@@ -199,7 +214,7 @@ func (w *diskWriter) tryStoreBlock(write *diskWrite) error {
 		}
 		return w.appendBlock(write.block)
 	}
-	if damage == nil {
+	if damage == nil && write.block != nil {
 		if !w.store.HasCheckpointSpace(uint64(len(write.block))) {
 			w.store.SuspendGrowth()
 		}
@@ -228,32 +243,8 @@ func (w *diskWriter) appendBlock(block []byte) error {
 	return err
 }
 
-// writeCheckpoint retries until the checkpoint is stored, because nothing else frees the log's space.
-func (w *diskWriter) writeCheckpoint(position storage.Position, blocks iter.Seq[[]byte]) {
-	var size int64
-	var warning sync.Once
-	err := w.retryOperation(func() (err error) {
-		size, err = w.store.WriteCheckpoint(position, blocks)
-		return err
-	}, func(err error) {
-		if errors.Is(err, storage.ErrDiskFull) || !w.store.HasCheckpointSpace(postponedGrowthBytes) {
-			w.store.SuspendGrowth()
-		}
-		warning.Do(func() { w.logger.Warn("a checkpoint was postponed, and is retried until it succeeds", "error", err) })
-	})
-	if err != nil {
-		w.stopNode(err)
-		return
-	}
-	w.completeCheckpoint(size)
-}
-
-func (w *diskWriter) completeCheckpoint(size int64) {
-	w.loop.submitCompletion(w.loop.skipIfStopped(func(n *node.Node) { n.CompleteCheckpoint(size) }))
-}
-
-// retryOperation repeats operation until its error is not retryable or the writer closes. onWait precedes each delay.
-func (w *diskWriter) retryOperation(operation func() error, onWait func(error)) error {
+// retryOperation repeats operation until its error is not retryable, the writer closes or cancellation does. onWait precedes each delay.
+func (w *diskWriter) retryOperation(cancellation <-chan struct{}, operation func() error, onWait func(error)) error {
 	for {
 		startTime := time.Now()
 		err := operation()
@@ -264,14 +255,20 @@ func (w *diskWriter) retryOperation(operation func() error, onWait func(error)) 
 			w.logger.Warn("deleted the damaged files that were set aside, because the disk is full")
 			continue
 		}
-		if onWait(err); !w.sleepUnlessClosed(diskFullRetryInterval + rand.N(1+min(retryDelayFactor*time.Since(startTime), maxRetryDelay))) {
+		if onWait(err); !w.sleepUnlessCancelled(cancellation, diskFullRetryInterval+rand.N(1+min(retryDelayFactor*time.Since(startTime), maxRetryDelay))) {
 			return err
 		}
 	}
 }
 
 func (w *diskWriter) sleepUnlessClosed(duration time.Duration) (hasSlept bool) {
+	return w.sleepUnlessCancelled(nil, duration)
+}
+
+func (w *diskWriter) sleepUnlessCancelled(cancellation <-chan struct{}, duration time.Duration) (hasSlept bool) {
 	select {
+	case <-cancellation:
+		return false
 	case <-w.closing:
 		return false
 	case <-time.After(duration):

@@ -2,7 +2,9 @@ package daemon
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"iter"
 	"log/slog"
 	"slices"
 	"strings"
@@ -39,6 +41,7 @@ func startDetachedWriter(t *testing.T, disk storage.Directory) *diskWriter {
 	// A queue that is not empty needs no transport to interrupt.
 	loop := &eventLoop{clock: bootclock.New(bootclock.System{}), metrics: newMetrics(), completions: make([]func(*node.Node), 1)}
 	w := startDiskWriter(store, loop, slog.New(slog.DiscardHandler))
+	w.recaptureCheckpoint = func() iter.Seq[[]byte] { return checkpointOutput.Checkpoint }
 	t.Cleanup(func() { clustertest.RequireNoError(t, w.close()) })
 	return w
 }
@@ -139,6 +142,50 @@ func TestSetAsideFilesAreDeletedForACheckpoint(t *testing.T) {
 		actual, _ := disk.List()
 		if expected := []string{"checkpoint-0000000001", "damaged-1-notes.txt", "manifest", "segment-0000000001"}; !slices.Equal(actual, expected) {
 			t.Errorf("the files are %q, expected %q", actual, expected)
+		}
+	})
+}
+
+func TestBlockedWriteIsStoredOnlyThroughANewCapture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var captureCount atomic.Int32
+		disk := nearlyFullDisk{memdisk.New(), func() bool { return captureCount.Load() >= 3 }}
+		w := startDetachedWriter(t, disk)
+		w.recaptureCheckpoint = func() iter.Seq[[]byte] {
+			return slices.Values([][]byte{fmt.Append(nil, "capture ", captureCount.Add(1))})
+		}
+		for w.startWrite(&checkpointOutput); w.waitForCompletion() && captureCount.Load() == 0; {
+			synctest.Wait()
+			w.startWrite(&node.Output{DiskWrite: make([]byte, 4<<10)})
+		}
+		if content, err := disk.ReadFile("checkpoint-0000000001"); err != nil || !strings.Contains(string(content), "capture 3") {
+			t.Errorf("the checkpoint is %q with error %v, expected the third capture", content, err)
+		}
+	})
+}
+
+func TestPostponedCheckpointIsReplacedByTheNextCapture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasSpace atomic.Bool
+		disk := nearlyFullDisk{memdisk.New(), hasSpace.Load}
+		w := startDetachedWriter(t, disk)
+		countCompletions := func() int {
+			synctest.Wait()
+			w.loop.mutex.Lock()
+			defer w.loop.mutex.Unlock()
+			return len(w.loop.completions)
+		}
+		w.startWrite(&checkpointOutput)
+		initialCount := countCompletions()
+		if time.Sleep(2 * recaptureInterval); countCompletions() != initialCount+1 {
+			t.Error("the node got no completion, expected the request for another capture")
+		}
+		w.startWrite(&node.Output{DiskWrite: []byte("block"), Checkpoint: slices.Values([][]byte{[]byte("successor")})})
+		w.waitForCompletion()
+		hasSpace.Store(true)
+		time.Sleep(time.Minute)
+		if content, err := disk.ReadFile("checkpoint-0000000001"); err != nil || !strings.Contains(string(content), "successor") {
+			t.Errorf("the checkpoint is %q with error %v, expected the second capture", content, err)
 		}
 	})
 }

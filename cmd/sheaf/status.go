@@ -157,7 +157,8 @@ func (s *statusSurvey) run(ctx context.Context) (status *sheafv1.GetClusterStatu
 	}
 	machine := s.flags.machine
 	request := &sheafv1.GetClusterStatusRequest{IncludeNodes: machine != "" || s.flags.listsAllNodes}
-	if s.flags.waits {
+	// The advice on a machine needs an answer from every backup, however distant.
+	if s.flags.waits || machine != "" {
 		request.TimeoutMs = uint32(waitRoundTimeout.Milliseconds())
 	}
 	if status, err = s.fetchStatus(ctx, request); err != nil {

@@ -28,8 +28,8 @@ func (busyCity) GetClusterStatus(_ context.Context, request *sheafv1.GetClusterS
 	return &sheafv1.GetClusterStatusResponse{OverlapCount: overlapCount, UnsettledOverlapCount: overlapCount - agreedCount, RedundancyRestored: true}, nil
 }
 
-func TestStatusWaitsForTheRoundsOfALargeCluster(t *testing.T) {
-	_, handler := sheafv1connect.NewSheafServiceHandler(busyCity{})
+func runStatusAgainst(t *testing.T, cluster sheafv1connect.SheafServiceHandler, flags ...string) (string, error) {
+	_, handler := sheafv1connect.NewSheafServiceHandler(cluster)
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)
@@ -38,10 +38,34 @@ func TestStatusWaitsForTheRoundsOfALargeCluster(t *testing.T) {
 	defer server.Close()
 	var output strings.Builder
 	command := newStatusCommand()
-	command.SetArgs([]string{"--address", server.Listener.Addr().String()})
+	command.SetArgs(append(flags, "--address", server.Listener.Addr().String()))
 	command.SetOut(&output)
-	if err := command.ExecuteContext(t.Context()); err != nil || !strings.Contains(output.String(), "40000 of 40000") {
-		t.Errorf("status gave error %v and %s, expected every overlap agreed", err, &output)
+	err := command.ExecuteContext(t.Context())
+	return output.String(), err
+}
+
+func TestStatusWaitsForTheRoundsOfALargeCluster(t *testing.T) {
+	if output, err := runStatusAgainst(t, busyCity{}); err != nil || !strings.Contains(output, "40000 of 40000") {
+		t.Errorf("status gave error %v and %s, expected every overlap agreed", err, output)
+	}
+}
+
+// distantCluster is a healthy cluster whose round trips take 400 ms.
+type distantCluster struct {
+	sheafv1connect.UnimplementedSheafServiceHandler
+}
+
+func (distantCluster) GetTopology(context.Context, *sheafv1.GetTopologyRequest) (*sheafv1.GetTopologyResponse, error) {
+	return &sheafv1.GetTopologyResponse{ClusterId: "distant", Generation: 1, Nodes: []*sheafv1.NodeRoute{{Name: "n0", Machine: "m0"}}}, nil
+}
+
+func (distantCluster) GetClusterStatus(_ context.Context, request *sheafv1.GetClusterStatusRequest) (*sheafv1.GetClusterStatusResponse, error) {
+	return &sheafv1.GetClusterStatusResponse{MachineCount: 3, Controller: &sheafv1.ControllerStatus{Node: "n0"}, RedundancyRestored: request.TimeoutMs > 400}, nil
+}
+
+func TestStopAdviceWaitsForALongRoundTrip(t *testing.T) {
+	if _, err := runStatusAgainst(t, distantCluster{}, "--can-stop", "m0"); err != nil {
+		t.Error(err)
 	}
 }
 

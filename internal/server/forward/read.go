@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -68,16 +69,23 @@ func (c Call) Read(ctx context.Context, read *Read) error {
 	}
 	var lastTarget *topology.Peer
 	var deadline time.Duration
+	// ownerErr is the latest answer of lastTarget that it is unavailable. Each such answer may take most of ownerTimeout.
+	var ownerErr error
 	err = c.callOwner(ctx, ownerTimeout, func(target *topology.Peer) (retryKind, error) {
 		// callOwner waits for BriefOwnerTimeout after a timeout. A new owner gets the whole time, unless a replica may answer instead.
 		if lastTarget == nil || target != lastTarget && !allowsStale {
 			deadline = c.Now() + readTimeout + ownerTimeout - BriefOwnerTimeout
 		}
-		lastTarget = target
-		err := c.attemptRead(ctx, read, target, sheafv1.ForwardNever, max(deadline-c.Now(), readTimeout+BriefOwnerTimeout))
+		if target != lastTarget {
+			lastTarget, ownerErr = target, nil
+		}
+		waitsWhileResponsive := !allowsStale && ownerErr == nil
+		err := c.attemptRead(ctx, read, target, sheafv1.ForwardNever, max(deadline-c.Now(), readTimeout+BriefOwnerTimeout), waitsWhileResponsive)
 		retry := classifyRetry(err)
-		if retry == retryElsewhere && !c.Owners.IsSelfNode(target) && !isTimeout(err) {
-			retry = retryUntilTimeout // An owner that cannot confirm its ownership is about to be replaced.
+		if isTimeout(err) {
+			err = cmp.Or(ownerErr, err)
+		} else if retry == retryElsewhere && !c.Owners.IsSelfNode(target) {
+			retry, ownerErr = retryUntilTimeout, err // An owner that cannot confirm its ownership is about to be replaced.
 		}
 		if retry == retryUntilTimeout && allowsStale && c.Now() >= deadline {
 			retry = retryElsewhere
@@ -89,7 +97,7 @@ func (c Call) Read(ctx context.Context, read *Read) error {
 	}
 	for replica := range listReplicas() {
 		// A replica's failure, such as its lack of the session's write, tells less than the owner's.
-		if ctx.Err() == nil && c.attemptRead(ctx, read, replica, sheafv1.ForwardReplica, readTimeout+c.OwnerTimeout) == nil {
+		if ctx.Err() == nil && c.attemptRead(ctx, read, replica, sheafv1.ForwardReplica, readTimeout+c.OwnerTimeout, true) == nil {
 			return nil
 		}
 	}
@@ -122,7 +130,7 @@ func (c Call) probeReplicas(ctx context.Context) <-chan *topology.Peer {
 }
 
 // attemptRead runs the read once at target, which may be this node.
-func (c Call) attemptRead(ctx context.Context, read *Read, target *topology.Peer, forwardMode string, timeout time.Duration) error {
+func (c Call) attemptRead(ctx context.Context, read *Read, target *topology.Peer, forwardMode string, timeout time.Duration, waitsWhileResponsive bool) error {
 	isReplicaRead := forwardMode == sheafv1.ForwardReplica
 	if c.Owners.IsSelfNode(target) {
 		return read.RunLocally(isReplicaRead)
@@ -137,7 +145,7 @@ func (c Call) attemptRead(ctx context.Context, read *Read, target *topology.Peer
 		client = c.readOverlap
 	}
 	attempt.ForwardMode, attempt.timeout, attempt.OnBytes = forwardMode, timeout, read.Reserve
-	attempt.waitsWhileResponsive = isReplicaRead || !read.Request.GetAllowStale()
+	attempt.waitsWhileResponsive = waitsWhileResponsive
 	return attempt.run(ctx, func(ctx context.Context) error {
 		response, err := client.CallUnary(ctx, connect.NewRequest(&codec.Message{Data: data}))
 		if err != nil {

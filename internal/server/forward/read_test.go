@@ -1,12 +1,18 @@
 package forward
 
 import (
+	"context"
+	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
@@ -34,6 +40,25 @@ func TestReadGivesUpAFrozenOwnerButNotASlowOne(t *testing.T) {
 			time.Sleep(time.Minute) // The calls in the background end.
 		})
 	}
+}
+
+// The owner is cut off from its backups, and answers each read as unavailable after its confirmation has timed out.
+func TestReadAtAnUnconfirmedOwnerEndsAtTheOwnerTimeout(t *testing.T) {
+	const readTimeout, confirmTimeout, message = 100 * time.Millisecond, 900 * time.Millisecond, "cannot confirm"
+	synctest.Test(t, func(t *testing.T) {
+		owner, path := http.NewServeMux(), sheafv1connect.SheafServiceReadTileProcedure
+		owner.Handle("/", newFakeOwner(0))
+		owner.Handle(path, connect.NewUnaryHandlerSimple(path, func(context.Context, *sheafv1.ReadTileRequest) (*sheafv1.ReadTileResponse, error) {
+			time.Sleep(confirmTimeout)
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New(message))
+		}))
+		c, startTime := newTestCall(t, map[string]http.Handler{"n0": owner}), time.Now()
+		err := c.Read(t.Context(), &Read{Request: &sheafv1.ReadTileRequest{Tile: "west"}})
+		if expected := readTimeout + MinOwnerTimeout; err == nil || !strings.Contains(err.Error(), message) || time.Since(startTime) > expected+minRetryDelay {
+			t.Errorf("error %v after %v of simulated time, expected %q after %v", err, time.Since(startTime), message, expected)
+		}
+		time.Sleep(time.Minute) // The calls in the background end.
+	})
 }
 
 func TestWatchGivesUpAFrozenOwner(t *testing.T) {

@@ -25,6 +25,6 @@ A and B see exactly what they see after an ordinary restart, so they go on witho
 | Seed | Diagnosis |
 |---|---|
 | 6408631845 | This case. |
-| 6408512202 | Health queries that the network had delayed by seconds started checks in an idle cluster. A query that a later one has overtaken no longer does. |
+| 6408512202 | Health queries that the network had delayed by seconds started checks in an idle cluster. A query that a later one has overtaken no longer does (`TestOvertakenQueryStartsNoCheck`). |
 | 9100055069 | [A removed machine was needed as a witness](undeclarable-witness.md). |
 | 8120561687 | `HasVerifiedMajority` has no header for a restarted node until that stores one. It took a replaced replica's old header, and required service of a tile that had lost two verified voters. |

@@ -64,6 +64,9 @@ type check struct {
 	roundTimer timer.Timer
 	// nextCheckAt delays the next check. Until measuresUntil a partner needs to know this node's loss.
 	nextCheckAt, measuresUntil time.Duration
+	// hasTestedLinks reports that the check has had a suspicion of loss. Only such a check ends that suspicion, until nextLinkCheckAt.
+	hasTestedLinks  bool
+	nextLinkCheckAt time.Duration
 }
 
 type partner struct {
@@ -75,6 +78,12 @@ type partner struct {
 
 func (m *Monitor) requestCheck() {
 	if !m.isChecking && m.Clock.Now >= m.nextCheckAt {
+		m.beginCheck()
+	}
+}
+
+func (m *Monitor) requestLinkCheck() {
+	if !m.isChecking && m.Clock.Now >= m.nextLinkCheckAt {
 		m.beginCheck()
 	}
 }
@@ -133,7 +142,10 @@ func (m *Monitor) runRound() {
 }
 
 func (m *Monitor) endCheck() {
-	m.isChecking, m.nextCheckAt, m.lossScore, m.hasRepeatedStalls = false, m.Clock.Now+checkInterval, 0, m.hasRepeatedStalls && m.isDiskCheckDue
+	m.isChecking, m.nextCheckAt, m.hasRepeatedStalls = false, m.Clock.Now+checkInterval, m.hasRepeatedStalls && m.isDiskCheckDue
+	if m.hasTestedLinks {
+		m.hasTestedLinks, m.nextLinkCheckAt, m.lossScore = false, m.nextCheckAt, 0
+	}
 	if m.padsQueries {
 		m.recordDrops()
 	}
@@ -179,11 +191,15 @@ func (m *Monitor) HandleAnswer(message link.Message) error {
 
 func (m *Monitor) updateSuspicions() {
 	q := &m.query
-	lossPercent, _ := m.measureLoss()
+	lossPercent, linkCount := m.measureLoss()
 	q.TestsDisk = m.slowTickCount >= suspectTickCount || m.hasRepeatedStalls && q.Round <= minDiskRound
 	// The first rounds may fall between two bursts of loss, so only a whole check ends that fault.
 	isLossy := lossPercent > 0 || m.HasFault && m.Verdict == wire.HealthPacketLoss
-	q.TestsLinks = (q.TestsLinks || m.lossScore > maxLossScore-timeoutWeight) && (q.Round < minLossRound || isLossy)
+	// A check that began for another reason may be the first to see the loss.
+	hasSeenLoss := linkCount >= minLinkCount && lossPercent >= certainLossPercent && m.Clock.Now >= m.nextLinkCheckAt
+	q.TestsLinks = q.TestsLinks || hasSeenLoss || m.lossScore > maxLossScore-timeoutWeight
+	m.hasTestedLinks = m.hasTestedLinks || q.TestsLinks
+	q.TestsLinks = q.TestsLinks && (q.Round < minLossRound || isLossy)
 	q.TestsClientPort = (q.TestsClientPort || m.isSuspected()) &&
 		!m.isMajority(func(a *wire.HealthAnswer) bool { return a.HasDialed && !a.IsPortUnreachable })
 }

@@ -155,7 +155,7 @@ func (m *Monitor) NoteAnswer() { m.lossScore = max(m.lossScore-1, 0) }
 // NoteTimeout reports that a peer which had been answering has missed a request.
 func (m *Monitor) NoteTimeout() {
 	if m.lossScore = min(m.lossScore+timeoutWeight, maxLossScore); m.lossScore == maxLossScore {
-		m.requestCheck()
+		m.requestLinkCheck()
 	}
 }
 
@@ -163,7 +163,7 @@ func (m *Monitor) NoteTimeout() {
 // too rare for the loss score, since the answer to a later request arrives first.
 func (m *Monitor) NoteRepeatedTimeout() {
 	m.lossScore = maxLossScore
-	m.requestCheck()
+	m.requestLinkCheck()
 }
 
 // NoteAbort reports that records have missed their commit timeout although the replicas answer. The path to

@@ -32,6 +32,7 @@ func TestFormerOwnerSeedsATileThatPrefersAnotherNode(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			u := newUpgrade(t, sim.NewOptions(1), c.editFile)
+			u.mayMoveTiles = true
 			formerOwner := u.GetNode("n0")
 			u.startWithoutElectionsOf(formerOwner.Machine)
 			formerOwner.Crash()

@@ -50,6 +50,8 @@ type upgrade struct {
 	t *testing.T
 	// installed lists the nodes that have durably held an epoch of each tile.
 	installed map[cell.TileID][]*sim.Node
+	// mayMoveTiles accepts the node that the controller prefers as a tile's owner, instead of that of the file.
+	mayMoveTiles bool
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -124,8 +126,14 @@ func (u *upgrade) hasFormat1(n *sim.Node) (hasEntry bool) {
 }
 
 func (u *upgrade) isMigrated() bool {
-	return !slices.ContainsFunc(u.Topology.Routes, func(route topology.Route) bool { return u.ListReplicas(route.Tile)[0].GetOwnerEpoch(route.Tile) == 0 }) &&
-		!slices.ContainsFunc(u.Nodes, u.hasFormat1)
+	lacksOwner := func(route topology.Route) bool {
+		expected := u.GetNodeByID(route.Node.ID)
+		if u.mayMoveTiles {
+			expected = u.ListReplicas(route.Tile)[0]
+		}
+		return expected.GetOwnerEpoch(route.Tile) == 0
+	}
+	return !slices.ContainsFunc(u.Topology.Routes, lacksOwner) && !slices.ContainsFunc(u.Nodes, u.hasFormat1)
 }
 
 // finishAndCheck runs until format 1 is gone, and checks every acknowledged write.

@@ -51,6 +51,7 @@ func (s sender) handleProbeReply(body []byte) error {
 	if reply.RequestTime > s.grant.RequestTime && !s.precedesStream(reply.RequestTime) {
 		s.roundTrip.SetPathDelay(s.host.Clock.Now - time.Duration(reply.RequestTime))
 	}
+	s.reportLostProbe(reply.RequestTime)
 	s.observeGrant(reply.Grant)
 	// Only an append shows whether the disk still stores anything, and an idle log sends none.
 	for index := 0; reply.HasFault && reply.IsDiskSuspected && index < len(s.backups); index++ {

@@ -17,6 +17,8 @@ type probeStream struct {
 	streamTimer timer.Timer
 	// streamStartTime is the time since which the probes have left without a gap.
 	streamStartTime time.Duration
+	// answeredProbeTime is the request time of the latest probe that was answered.
+	answeredProbeTime time.Duration
 }
 
 func (c *contact) startProbeStream() {
@@ -53,4 +55,14 @@ func (c *contact) getProbingStartTime() time.Duration {
 // precedesStream reports that a request is older than the running stream, so its round trip may include a pause of this node.
 func (c *contact) precedesStream(requestTime uint64) bool {
 	return c.streamTimer.IsArmed() && time.Duration(requestTime) < c.getProbingStartTime()
+}
+
+// reportLostProbe takes the request time of an answered probe, and reports a gap before it as a symptom of loss. A
+// distant node causes few timeouts, because the answer to a later request arrives first.
+func (c *contact) reportLostProbe(requestTime uint64) {
+	previous := c.answeredProbeTime
+	c.answeredProbeTime = max(previous, time.Duration(requestTime))
+	if previous >= c.getProbingStartTime() && c.answeredProbeTime-previous > streamProbeInterval+pauseGrace {
+		c.host.Health.NoteTimeout()
+	}
 }

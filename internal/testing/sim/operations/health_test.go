@@ -178,7 +178,7 @@ func TestLossIsFoundInAClusterThatIsSlowEverywhere(t *testing.T) {
 			}
 		},
 	} {
-		for offset := range uint64(4) {
+		for offset := range uint64(32) {
 			t.Run(fmt.Sprint(name, "/", offset), func(t *testing.T) {
 				t.Parallel()
 				r := startRing(t, makeRingFile(1, 4, 5), func(options *sim.Options) { options.Seed += offset })

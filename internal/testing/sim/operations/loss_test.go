@@ -144,3 +144,30 @@ func TestAbortForSilentBackupsStartsACheckOfLargeDatagrams(t *testing.T) {
 	r.RunFor(3500 * time.Millisecond)
 	r.require(lossy.StateMachine().Health().VerdictCount > 0, "a verdict")
 }
+
+// The network delivers copies of a check's queries after the partners have ended their own checks.
+func TestOvertakenQueryStartsNoCheck(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 4, 4), nil)
+	lossy, lastQueryAt := r.Nodes[0], time.Duration(0)
+	var first *sim.Packet
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		for _, part := range packet.Split() {
+			if query, isQuery := part.DecodeMessage().(*wire.HealthQuery); isQuery {
+				if lastQueryAt = r.Now(); first == nil && query.TestsLinks && part.From == lossy {
+					first = part
+				}
+			}
+		}
+		return false
+	}
+	lossy.LossProbability = 0.3
+	r.waitUntil("a query that tests the links", func() bool { return first != nil })
+	lossy.LossProbability = 0
+	r.RunFor(100 * time.Millisecond)
+	lossy.Crash()
+	r.waitUntil("all checks to end", func() bool { return r.Now()-lastQueryAt > 100*time.Millisecond })
+	deliveredAt := r.Now()
+	r.Network.Deliver(first)
+	r.RunFor(50 * time.Millisecond)
+	r.require(lastQueryAt < deliveredAt, "no further check")
+}

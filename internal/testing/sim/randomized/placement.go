@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -226,18 +227,46 @@ func (r *run) checkTimedRepair() {
 	r.awaitRedundancy()
 	// Redundancy needs the minimum epoch of the cluster state on a quorum of the machines, so the operator must keep one.
 	next, mustRemove := r.layout.cloneAsNext(), !r.hasMachineQuorum(func(n *sim.Node) bool { return n.Machine.IsDisabled })
+	deadline := r.cluster.Now() + maxRepairTime
 	r.waitFor(maxRepairTime, "P10: expected full redundancy", func() string {
 		if waitReason := r.findUnrepairedTile(lost); waitReason != "" || r.isRedundant || mustRemove {
 			return waitReason
 		}
 		return fmt.Sprint(r.unconfirmed, " do not report it")
 	})
+	if mustRemove {
+		r.checkRedundancyWithoutMachineQuorum(deadline - r.cluster.Now())
+	}
 	if next.removeNodesOf(lost.Name); (r.random.IntN(2) == 0 || mustRemove) && r.cluster.Err() == nil {
 		compiled := next.compile()
 		r.addFile(next, compiled)
 		r.applyInTime(compiled)
 		r.requireRedundancy()
 	}
+}
+
+// checkRedundancyWithoutMachineQuorum requires that every tile regains its redundancy with no operator, although
+// the cluster's own report waits for the removal of the dead machines.
+func (r *run) checkRedundancyWithoutMachineQuorum(timeout time.Duration) {
+	pending, isSurveying := r.listMembers(), map[*sim.Node]bool{}
+	r.waitFor(timeout, "P10: expected every tile to be redundant", func() string {
+		for _, n := range slices.Clone(pending) {
+			if isSurveying[n] {
+				continue
+			}
+			isSurveying[n] = true
+			request := &node.SurveyRequest{Timeout: 500 * time.Millisecond, Done: func(survey node.Survey) {
+				if isSurveying[n] = false; !slices.ContainsFunc(survey.Tiles, func(tile node.TileState) bool { return !tile.IsRedundant }) {
+					pending = slices.DeleteFunc(pending, func(other *sim.Node) bool { return other == n })
+				}
+			}}
+			n.Submit(func(stateMachine *node.Node) { stateMachine.Survey(request) })
+		}
+		if len(pending) == 0 {
+			return ""
+		}
+		return fmt.Sprint(pending, " have one that is not")
+	})
 }
 
 // hasMachineQuorum reports that a quorum of the latest generation's machines has no node for which isAbsent holds.

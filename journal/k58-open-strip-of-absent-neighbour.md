@@ -14,6 +14,18 @@ and to agree without that cell is a wrong answer.
 **Failed attempt.** Never opening a wide strip removes the wait. A default watch of a busy wide strip at 40 to 90 ms then has 0 agreed events in 10 s instead of at least 100,
 without any fault, and `TestWatchKeepsAgreeingWhenTheRoundTripNearsItsTimeout` fails.
 
+Opening it only from a longer round trip fails as well. With both tiles writing the strip, these of 100 simulated reads with the default timeout were agreed:
+
+| Least round trip | Open | Never opened |
+|---|---|---|
+| 20 ms | 100 | 38 |
+| 24 ms | 99 | 0 |
+| 30 ms | 70 | 0 |
+
+**Not tried.** The neighbour could send its cells to the backups too, which saves one of the three hops to a commit. Backups would then hold cells outside the log, and each election would have to collect them.
+
+The simulator's exemption `AwaitsAbsentNeighbour` therefore stays. Without it, 1 of 4,000 seeds failed.
+
 **Cost.** Up to four probes a second on each open overlap, on slow networks only. After a silence of 500 ms, the strip's next cell waits for its commit.
 
 **Test.** `TestFailoverDoesNotWaitForANeighbourThatFailedEarlier`.

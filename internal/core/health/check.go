@@ -52,7 +52,7 @@ type check struct {
 	isChecking bool
 	// isDiskCheckDue makes the next check follow this one at once. isRepeated reports that the previous one found a mild loss.
 	isDiskCheckDue, isRepeated bool
-	// isPaddingDue lasts from NoteAbort until a check that has padded its queries from the start finds no fault.
+	// isPaddingDue lasts from NoteAbort until a check that has padded its queries from the start finds no fault and no drops.
 	isPaddingDue, padsQueries bool
 	// paddedPartners, unless nil, replaces ListPartners meanwhile, since the path to other nodes may be intact.
 	paddedPartners []topology.NodeID
@@ -130,11 +130,13 @@ func (m *Monitor) runRound() {
 		m.recordFault(verdict, detail)
 	case m.query.Round == maxRoundCount || !m.query.TestsDisk && !m.query.TestsLinks && !m.query.TestsClientPort && m.Clock.Now >= m.measuresUntil:
 		m.endCheck()
-		if m.padsQueries {
+		if m.padsQueries && len(m.dropsExpireAt) == 0 {
 			m.isPaddingDue, m.paddedPartners = false, nil
 		}
-		if m.recordNoFault(); m.isDiskCheckDue || m.isPaddingDue {
+		if m.recordNoFault(); m.isDiskCheckDue || m.isPaddingDue && !m.padsQueries {
 			m.beginCheck()
+		} else if m.isPaddingDue {
+			m.roundTimer.Set(m.nextCheckAt)
 		}
 	default:
 		m.sendQueries()

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// dropLifetime is how long DropsLargeDatagrams reports the result of a check. It outlasts the next check of an unhealthy node.
-	dropLifetime = checkInterval + maxCheckDuration
+	// dropLifetime is how long DropsLargeDatagrams reports the result for a path that is not checked again. Only the latest
+	// padded check is repeated.
+	dropLifetime = maxCooldown
 	// minUnpaddedAnswerCount answers without one to a padded query rule out random loss and a cut.
 	minUnpaddedAnswerCount = 24
 )
@@ -32,7 +33,9 @@ func (m *Monitor) recordDrops() {
 			m.dropsExpireAt[p.peer.ID], hasDrops = m.Clock.Now+dropLifetime, true
 		}
 	}
-	if hasDrops && !m.HasFault {
+	if !hasDrops {
+		clear(m.dropsExpireAt)
+	} else if !m.HasFault {
 		m.OnChange()
 	}
 }

@@ -16,6 +16,8 @@ func (c *contact) makeGrant(requestTime uint64) wire.Grant {
 	h := c.host
 	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), HasFault: h.Health.HasFault, RequestTime: requestTime, ChangeCount: c.ownChangeCount}
 	grant.IsOutOfMemory = h.isOutOfMemory
+	// An owner behind such a path can neither count on this node nor return a tile to it.
+	grant.IsUnhealthy = grant.IsUnhealthy || c.dropsLargeDatagrams()
 	if grant.IsDiskSuspected = h.Health.IsDiskSuspected(); c.missCount < leaseMissLimit {
 		// A successor waits for the whole failure timeout, which leaves slack for a slew of 10% on each clock.
 		c.grantedAt = max(c.grantedAt, h.Clock.Now+c.leaseExtension)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -120,6 +121,10 @@ func TestTilesOfTwoSitesLeaveThePathThatDropsLargeDatagrams(t *testing.T) {
 					r.require(r.Now()-acknowledgedAt[tile.Name] < time.Second, "a large write to %s to commit each second, but the last did at %v", tile.Name, acknowledgedAt[tile.Name])
 				}
 			}
+			r.Network.Intercept, r.isStopping = nil, true
+			r.waitUntil("the tiles to return", func() bool {
+				return !slices.ContainsFunc(file.Tiles, func(tile topology.TileSpec) bool { return r.GetOwner(tile.Name) != r.ListReplicas(tile.Name)[0] })
+			})
 		})
 	}
 }

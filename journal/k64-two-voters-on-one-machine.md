@@ -10,6 +10,9 @@
 places A again, and the move begins anew afterwards. The simulator rejects every header with two voters on one machine. Status names only B, and advises to start it or to declare it lost. Either releases the tile,
 also if an earlier release has stored such a header.
 
+**A bug of that fix,** found by an independent model-run test on real processes. Placing A again needed a copy slot. With 96 moves in each direction, each node's slots were held by moves that had to be reverted to the other, and nothing was repaired.
+A ready voter now needs no slot (`TestSwapWithinAMachineDoesNotBlockRepairs`).
+
 **What no fix can change.** Until then the tile waits for B, with or without the move. That is the [exception](../docs/reference/promises.md#when-two-replicas-are-not-enough) for a second failure before an excluded replica is included again.
 C is excluded so that A's machine can restart, and go on with B alone (P8). Suppose that this machine could also go on with C alone, and acknowledged a write. It then returns with an old disk, which the promises cover, while C is out of reach and B is back.
 A and B see exactly what they see after an ordinary restart, so they go on without that write. A tie-break between the two voters fails in the same way, and a witness would make every such restart depend on it.

@@ -227,7 +227,8 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 			keptCount++
 		}
 	}
-	if keptCount < 2 || added != nil && (added.copyCount >= maxNodeCopyCount || !p.hasCopySlot(tile)) {
+	// A ready voter that returns needs no copy.
+	if keptCount < 2 || added != nil && !tile.isReady(added.ID) && (added.copyCount >= maxNodeCopyCount || !p.hasCopySlot(tile)) {
 		return false
 	}
 	if previous := p.nodesByID[tile.Added]; previous != nil {

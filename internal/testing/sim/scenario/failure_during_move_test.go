@@ -10,6 +10,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -171,4 +173,37 @@ func TestOneMachineDoesNotKeepTwoVoters(t *testing.T) {
 	s.RunFor(2 * settleTime)
 	s.require(s.hasOwner("depot"), "an owner after the declaration")
 	s.requireShownValue(depotPath, "kept")
+}
+
+// The moves in each direction hold all copy slots of the node to which the others must be reverted.
+func TestSwapWithinAMachineDoesNotBlockRepairs(t *testing.T) {
+	const tileCount = 200
+	makeSwapFile := func(generation uint64) *topology.File {
+		var tiles []string
+		for index := range uint64(tileCount) {
+			tiles = append(tiles, fmt.Sprintf("t%d@%c", index, "ad"[(index+generation)%2]))
+		}
+		file := makeGroupFile(generation, "abcd xyz", tiles...)
+		file.Nodes[3].Machine, file.Nodes[3].Backups = "a", []string{"b", "c"}
+		for index := range file.Tiles {
+			file.Tiles[index].Pinned = true
+		}
+		return file
+	}
+	s := startUnchecked(t, makeSwapFile(1), 1)
+	copies := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
+		request, isAppend := packet.DecodeMessage().(*wire.Append)
+		return isAppend && s.State.Find(request.Tile).Added == packet.To.ID
+	}}
+	s.rules = append(s.rules, copies)
+	s.awaitOperation(s.beginApply(makeSwapFile(2)))
+	s.waitUntil("96 copies to each node", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(s.State.Placements), func(placement clusterstate.Placement) bool { return placement.Added == 0 })) == 2*96
+	})
+	failed := s.GetNode("c")
+	failed.Crash()
+	s.RunFor(time.Second)
+	s.remove(copies)
+	s.RunFor(90 * time.Second)
+	s.require(s.isRedundancyRestored(failed), "every replica of c to be rebuilt")
 }

@@ -8,11 +8,11 @@
 
 **Fix.** It fetches a revision above the first only once two machines show a state, since each such revision was committed on two. Until then it takes no part in a creation, and status names the node whose directory to check.
 
-That let two such directories through. A state lists the nodes that no controller has confirmed yet, and an interrupted upgrade lists every node that still lacks it. A node that is not listed can rightly
+That let two such directories through. In an interrupted upgrade, a node that lacks the state has stored its origin as a founder, or is listed in it as new. Any other node can rightly
 have only an old copy, which is the one disk fault, so it waits until most machines show a state.
 
 **What no fix can change.** Two converted directories of three are exactly a cluster in which one machine has returned with a copy from before the upgrade, and that machine must catch up.
 
 **Cost.** A machine that is restored from a copy of format 1 waits until most machines run. In a cluster of two machines it must start on an empty directory.
 
-**Test.** `TestStateOfARolledBackUpgradeIsNotTaken`.
+**Tests.** `TestStateOfARolledBackUpgradeIsNotTaken`, `TestFoundersResumeAnUpgradeThatOnlyAMinorityHasStored`.

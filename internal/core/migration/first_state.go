@@ -16,10 +16,11 @@ import (
 )
 
 // Format 1 has no cluster ID, and the state of another cluster, or of an upgrade that was rolled back, would replace a
-// node's data. A node with frozen replicas therefore takes a state only if enough other machines show one.
+// node's data. A node with frozen replicas therefore takes a state only if its directory has taken part in the
+// creation, or if enough other machines show one.
 //
 //   - Every revision after the first has been committed on two machines.
-//   - If a controller has confirmed this node before, its directory must be an old copy. That is the one disk fault, so
+//   - If the state does not list this node as new, its directory must be an old copy. That is the one disk fault, so
 //     most machines have the state.
 
 const (
@@ -40,8 +41,9 @@ type holderSearch struct {
 	refetchAt time.Duration
 }
 
-// MayFetchState reports whether a node without a cluster state may ask for that of peer.
-func (m *Migrator) MayFetchState(peer *link.Peer) bool {
+// MayFetchState reports whether a node without a cluster state may ask for that of peer. foundedOrigin is that of
+// the node's stored.EntryFounder, or 0.
+func (m *Migrator) MayFetchState(peer *link.Peer, foundedOrigin uint64) bool {
 	if !m.HasReplicas() || peer.Revision <= 1 {
 		return true
 	}
@@ -49,12 +51,13 @@ func (m *Migrator) MayFetchState(peer *link.Peer) bool {
 		m.searchIndex = slices.Index(m.Topology.Nodes, m.Topology.Self)
 		m.searchTimer.SetAfter(holderSearchInterval)
 	}
-	return len(m.listStateHolders()) >= 2 && m.Clock.Now >= m.refetchAt || m.hasHolderMajority()
+	return (foundedOrigin != 0 || len(m.listStateHolders()) >= 2) && m.Clock.Now >= m.refetchAt || m.hasHolderMajority()
 }
 
 // MayTakeState reports whether a node without a cluster state may store one that it has fetched.
-func (m *Migrator) MayTakeState(state *clusterstate.State) bool {
-	if !m.HasReplicas() || state.Revision <= 1 || slices.Contains(state.NewNodes, m.Topology.Self.ID) || m.hasHolderMajority() {
+func (m *Migrator) MayTakeState(state *clusterstate.State, foundedOrigin uint64) bool {
+	isAwaited := slices.Contains(state.NewNodes, m.Topology.Self.ID) && len(m.listStateHolders()) >= 2
+	if !m.HasReplicas() || state.Revision <= 1 || state.Origin == foundedOrigin || isAwaited || m.hasHolderMajority() {
 		m.refetchAt = 0
 		return true
 	}

@@ -41,16 +41,22 @@ func (u *upgrade) applyEdit(edit func(*topology.File)) {
 	}
 }
 
-// startWithoutElectionsOf lets the backups n1 and n3 recover their own logs, while machine wins no election.
-func (u *upgrade) startWithoutElectionsOf(machine *sim.Machine) {
+func (u *upgrade) dropMessages(isDropped func(part *sim.Packet) bool) {
 	u.Network.Intercept = func(packet *sim.Packet) bool {
 		for _, part := range packet.Split() {
-			if _, isQuery := part.DecodeMessage().(*wire.Query); !isQuery || part.From.Machine != machine {
+			if !isDropped(part) {
 				u.Schedule(time.Millisecond, func() { u.Network.Deliver(part) })
 			}
 		}
 		return true
 	}
+}
+
+// startWithoutElectionsOf lets the backups n1 and n3 recover their own logs, while machine wins no election.
+func (u *upgrade) startWithoutElectionsOf(machine *sim.Machine) {
+	u.dropMessages(func(part *sim.Packet) bool {
+		return part.MessageType() == wire.TypeQuery && part.From.Machine == machine
+	})
 	u.StartAll()
 	u.waitUntil("n1 and n3 own their tiles", func() bool {
 		return u.GetNode("n1").GetOwnerEpoch("t2") != 0 && u.GetNode("n3").GetOwnerEpoch("t6") != 0

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -56,4 +57,27 @@ func TestTwoForeignDirectoriesStopTheMigration(t *testing.T) {
 			t.Fatalf("n0 reports %q, expected it to refuse the replicas of %q", detail, names)
 		}
 	}
+}
+
+// Only two of four machines have the cluster state, as with two wrong directories, but the others have taken part in its creation.
+func TestFoundersResumeAnUpgradeThatOnlyAMinorityHasStored(t *testing.T) {
+	u := newUpgrade(t, sim.NewOptions(1), nil)
+	u.dropMessages(func(part *sim.Packet) bool {
+		return part.MessageType() == wire.TypeStateRequest && (part.From.Name == "n1" || part.From.Name == "n2")
+	})
+	u.StartAll()
+	u.waitUntil("there is a controller", func() bool { return u.GetController() != nil })
+	drain := u.Control(controller.Command{Drain: "m1"})
+	u.RunFor(time.Second)
+	drain.Cancel()
+	undrain := u.Control(controller.Command{Undrain: "m1"})
+	u.RunFor(time.Second)
+	if revision := u.GetNode("n0").Local.Revision; revision < 2 || !undrain.IsDone {
+		t.Fatalf("n0 has revision %d, expected that of both commands", revision)
+	}
+	for _, machine := range u.Machines {
+		machine.LosePower()
+	}
+	u.Network.Intercept = nil
+	u.finishAndCheck("after the power cut")
 }

@@ -52,12 +52,12 @@ func (n *eventHandler) LoadOutline() (*topology.Local, error) {
 
 // MayFetchFirstState implements statesync.Handler.
 func (n *eventHandler) MayFetchFirstState(peer *link.Peer) bool {
-	return n.migrator.MayFetchState(peer)
+	return n.migrator.MayFetchState(peer, n.foundedOrigin)
 }
 
 // MayTakeFirstState implements statesync.Handler.
 func (n *eventHandler) MayTakeFirstState(state *clusterstate.State) bool {
-	return n.migrator.MayTakeState(state)
+	return n.migrator.MayTakeState(state, n.foundedOrigin)
 }
 
 // CheckRecords implements migration.Host.

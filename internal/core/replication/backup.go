@@ -26,8 +26,11 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	switch l.noteSender(from); {
 	case epoch.Number == 0:
 		return codec.ErrMalformed
-	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
-		// The datagram has made one of the two nodes ask for the later cluster state.
+	case request.MinRevision > h.Topology.Revision:
+		// The datagram has made this node ask for the later cluster state.
+		l.ignoredOwner = from
+		return nil
+	case l.isRemoved(request.MinRevision):
 		return nil
 	case l.isForkedAppend(from, &request):
 		l.handleFork(from, request.IsCommitted)
@@ -77,6 +80,14 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	}
 	h.pendingAcks.Add(pendingAck{from.contact, ack, h.Clock.Now})
 	return nil
+}
+
+// requestIgnoredAppend makes the owner repeat an append that preceded its revision, without the backoff of its timeouts.
+func (l *Log) requestIgnoredAppend() {
+	if l.ignoredOwner.contact != nil && l.ignoredOwner == l.leader {
+		l.leader.send((&wire.Query{Tile: l.tile, Round: leaderCheckRound}).Append(nil))
+	}
+	l.ignoredOwner = sender{}
 }
 
 // pendingAck is an acknowledgement that waits for the disk.

@@ -9,7 +9,7 @@
 **Fix.** It fetches a revision above the first only once two machines show a state, since each such revision was committed on two. Until then it takes no part in a creation, and status names the node whose directory to check.
 
 That let two such directories through. In an interrupted upgrade, a node that lacks the state has stored its origin as a founder, or is listed in it as new. Any other node can rightly
-have only an old copy, which is the one disk fault, so it waits until most machines show a state.
+have only an old copy, which is the one disk fault, so it waits until most machines show a state. A checkpoint had dropped a founder's origin, and now repeats it.
 
 **What no fix can change.** Two converted directories of three are exactly a cluster in which one machine has returned with a copy from before the upgrade, and that machine must catch up.
 

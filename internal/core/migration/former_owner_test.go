@@ -22,6 +22,14 @@ func TestFormerOwnerSeedsATileThatPrefersAnotherNode(t *testing.T) {
 		"no other fault":       {addUnwrittenTile, func(*upgrade) {}},
 		"wiped former owner":   {addUnwrittenTile, func(u *upgrade) { u.GetNode("n0").Machine.Wipe() }},
 		"wiped preferred node": {addUnwrittenTile, wipePreferred},
+		"wiped former owner with other backups": {nil, func(u *upgrade) {
+			u.OnDurable = nil
+			u.applyEdit(func(file *topology.File) {
+				file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "n4", Machine: "m4", PeerAddress: "127.0.0.1:7008", ClientAddress: "127.0.0.1:7009"})
+				file.Tiles[0].Node, file.Tiles[1].Node, file.Nodes[0].Backups = "n1", "n1", []string{"n2", "n4"}
+			})
+			u.GetNode("n0").Machine.Wipe()
+		}},
 		"wiped preferred node that a later generation names": {nil, func(u *upgrade) {
 			preferred := u.ListReplicas("t0")[0].Name
 			// checkEntry takes the former owners from the file.

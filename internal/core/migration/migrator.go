@@ -202,7 +202,7 @@ func (m *Migrator) HandleMessage(message link.Message) error {
 			m.recovery.handleReply(sender, &reported, offset, data)
 		}
 	case kindReleaseRequest:
-		if m.isComplete() {
+		if m.startRecovery().includeHolder(sender) && m.isComplete() {
 			m.send(sender, newMessage(kindRelease))
 		}
 	case kindRelease:

@@ -65,6 +65,9 @@ type recovery struct {
 	retryTimer timer.Timer
 	missCount  int
 
+	// holders lists the nodes that have asked for the release of a replica, whatever the topology says of them.
+	holders []topology.NodeID
+
 	// greatest holds the greatest replica, and source is the witness that phaseFetch is asking.
 	greatest, source *witness
 	// refusal is the error of the latest attempt.
@@ -136,7 +139,20 @@ func (r *recovery) beginQuery() {
 		r.addWitnesses([]topology.NodeID{backup.ID})
 	}
 	r.addWitnesses(own.backups)
+	r.addWitnesses(r.holders)
 	r.advance()
+}
+
+// includeHolder reports whether the recovery has compared the replica of holder. If it has overlooked that, it begins again.
+func (r *recovery) includeHolder(holder topology.NodeID) bool {
+	if !slices.Contains(r.holders, holder) {
+		r.holders = append(r.holders, holder)
+	}
+	if w := r.findWitness(holder); w == nil || w.reply != nil && w.reply.incarnation == 0 {
+		r.beginQuery()
+		return false
+	}
+	return r.phase == phaseSplit
 }
 
 // addWitnesses adds the backups of an earlier topology generation.

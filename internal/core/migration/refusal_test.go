@@ -30,6 +30,7 @@ func (u *upgrade) applyEdit(edit func(*topology.File)) {
 	edit(file)
 	next, err := topology.Compile(file)
 	requireNoError(u.t, err)
+	u.AddNodes(next)
 	u.waitUntil("there is a controller", func() bool { return u.GetController() != nil })
 	operation, err := u.Apply(next, false)
 	requireNoError(u.t, err)

@@ -9,7 +9,7 @@
 **Fix.** A padded check also records each path that has answered only the small queries. An owner whose paths to both backups are such hands that tile over, with or without a verdict on either node.
 It chooses a backup that has all committed records, which therefore fetches nothing over that path. No other handover crosses such a path.
 
-**A bug of the first fix.** The former owner could catch up in small datagrams, got the tile back, and failed again. It now repeats the check each second, and reports itself as unhealthy to the nodes behind such a path.
+**A bug of the first fix.** The former owner was current between infrequent batches, or caught up in small datagrams, got the tile back, and failed again. It now repeats the check each second, and reports itself as unhealthy to the nodes behind such a path.
 
 **Not covered.** Only the latest pair of backups is checked again. A tile with other backups may return once a minute, and then stops for about 2 s.
 

@@ -161,6 +161,10 @@ func (e *election) handleTimeout() {
 	case e.log.owner != nil:
 		e.log.endElection()
 		e.log.owner.reviewTimer.SetAfter(reviewInterval)
+	case e.phase == phaseFetch:
+		// The source answers, but its log does not arrive. This node would rank first again, so it lets both others take their turns.
+		e.restart()
+		e.retryTimer.SetAfter(slowRivalDelay + topology.BackupCount*e.log.host.FailureTimeout)
 	default:
 		e.beginRound()
 	}

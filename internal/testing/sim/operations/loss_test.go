@@ -176,3 +176,21 @@ func TestOvertakenQueryStartsNoCheck(t *testing.T) {
 	r.RunFor(50 * time.Millisecond)
 	r.require(lastQueryAt < deliveredAt, "no further check")
 }
+
+// n0 is preferred and lacks only one record, so it is the best candidate. It has had no abort, and so has no verdict.
+func TestCandidateThatCannotFetchYields(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 3, 3), nil)
+	preferred := r.Nodes[0]
+	r.intervals["t0"], r.intervals["t1"], r.intervals["t2"] = time.Hour, time.Hour, time.Hour
+	r.Network.Isolate(preferred)
+	r.waitUntil("a failover", func() bool { return r.GetOwner("t0") != preferred })
+	r.Network.Heal()
+	r.RunFor(time.Second)
+	r.Network.Intercept = func(packet *sim.Packet) bool { return packet.To == preferred && len(packet.Payload) > 1000 }
+	r.startLargeWrites("t0", time.Second, func() { r.isStopping = true })
+	r.waitUntil("a large write to commit", func() bool { return r.isStopping })
+	owner := r.GetOwner("t0")
+	owner.Crash()
+	owner.Start()
+	r.require(r.PollUntil(5*time.Second, 10*time.Millisecond, func() bool { return r.GetOwner("t0").GetOwnerEpoch("t0") != 0 }), "an owner within 5 s")
+}

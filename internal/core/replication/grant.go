@@ -16,6 +16,8 @@ func (c *contact) makeGrant(requestTime uint64) wire.Grant {
 	h := c.host
 	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), HasFault: h.Health.HasFault, RequestTime: requestTime, ChangeCount: c.ownChangeCount}
 	grant.IsOutOfMemory = h.isOutOfMemory
+	// An owner behind such a path can neither count on this node nor return a tile to it.
+	grant.IsUnhealthy = grant.IsUnhealthy || c.dropsLargeDatagrams()
 	if grant.IsDiskSuspected = h.Health.IsDiskSuspected(); c.missCount < leaseMissLimit {
 		// A successor waits for the whole failure timeout, which leaves slack for a slew of 10% on each clock.
 		c.grantedAt = max(c.grantedAt, h.Clock.Now+c.leaseExtension)
@@ -52,6 +54,7 @@ func (s sender) handleProbeReply(body []byte) error {
 	if reply.RequestTime > s.grant.RequestTime && !s.precedesStream(reply.RequestTime) {
 		s.roundTrip.SetPathDelay(s.host.Clock.Now - time.Duration(reply.RequestTime))
 	}
+	s.reportLostProbe(reply.RequestTime)
 	s.observeGrant(reply.Grant)
 	// Only an append shows whether the disk still stores anything, and an idle log sends none.
 	for index := 0; reply.HasFault && reply.IsDiskSuspected && index < len(s.backups); index++ {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -120,6 +121,10 @@ func TestTilesOfTwoSitesLeaveThePathThatDropsLargeDatagrams(t *testing.T) {
 					r.require(r.Now()-acknowledgedAt[tile.Name] < time.Second, "a large write to %s to commit each second, but the last did at %v", tile.Name, acknowledgedAt[tile.Name])
 				}
 			}
+			r.Network.Intercept, r.isStopping = nil, true
+			r.waitUntil("the tiles to return", func() bool {
+				return !slices.ContainsFunc(file.Tiles, func(tile topology.TileSpec) bool { return r.GetOwner(tile.Name) != r.ListReplicas(tile.Name)[0] })
+			})
 		})
 	}
 }
@@ -143,4 +148,49 @@ func TestAbortForSilentBackupsStartsACheckOfLargeDatagrams(t *testing.T) {
 	}
 	r.RunFor(3500 * time.Millisecond)
 	r.require(lossy.StateMachine().Health().VerdictCount > 0, "a verdict")
+}
+
+// The network delivers copies of a check's queries after the partners have ended their own checks.
+func TestOvertakenQueryStartsNoCheck(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 4, 4), nil)
+	lossy, lastQueryAt := r.Nodes[0], time.Duration(0)
+	var first *sim.Packet
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		for _, part := range packet.Split() {
+			if query, isQuery := part.DecodeMessage().(*wire.HealthQuery); isQuery {
+				if lastQueryAt = r.Now(); first == nil && query.TestsLinks && part.From == lossy {
+					first = part
+				}
+			}
+		}
+		return false
+	}
+	lossy.LossProbability = 0.3
+	r.waitUntil("a query that tests the links", func() bool { return first != nil })
+	lossy.LossProbability = 0
+	r.RunFor(100 * time.Millisecond)
+	lossy.Crash()
+	r.waitUntil("all checks to end", func() bool { return r.Now()-lastQueryAt > 100*time.Millisecond })
+	deliveredAt := r.Now()
+	r.Network.Deliver(first)
+	r.RunFor(50 * time.Millisecond)
+	r.require(lastQueryAt < deliveredAt, "no further check")
+}
+
+// n0 is preferred and lacks only one record, so it is the best candidate. It has had no abort, and so has no verdict.
+func TestCandidateThatCannotFetchYields(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 3, 3), nil)
+	preferred := r.Nodes[0]
+	r.intervals["t0"], r.intervals["t1"], r.intervals["t2"] = time.Hour, time.Hour, time.Hour
+	r.Network.Isolate(preferred)
+	r.waitUntil("a failover", func() bool { return r.GetOwner("t0") != preferred })
+	r.Network.Heal()
+	r.RunFor(time.Second)
+	r.Network.Intercept = func(packet *sim.Packet) bool { return packet.To == preferred && len(packet.Payload) > 1000 }
+	r.startLargeWrites("t0", time.Second, func() { r.isStopping = true })
+	r.waitUntil("a large write to commit", func() bool { return r.isStopping })
+	owner := r.GetOwner("t0")
+	owner.Crash()
+	owner.Start()
+	r.require(r.PollUntil(5*time.Second, 10*time.Millisecond, func() bool { return r.GetOwner("t0").GetOwnerEpoch("t0") != 0 }), "an owner within 5 s")
 }

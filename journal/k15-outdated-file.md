@@ -23,7 +23,18 @@ The removal of a tile, and the overlaps and strips that go with it, no longer co
 difference, as one of `backups`, or of an entry that the other operator had removed. A digest of the previous file now decides that. And one operator could not edit and apply the same file twice.
 An old base is now refused only if the file reverts or replaces a later change, including one of `backups`, `node` or `fixed`. `TestOldBaseIsAcceptedOnlyWithEveryLaterChange` shows both.
 
-**Cost.** Changing one property twice takes a new `get`, and an earlier release rejects the new property. Without a base, removing something that a generation added takes the flag, or a generation of its own.
+**A third failure.** An independent model-run test of that fix deleted another operator's strip from every tile, with a file that had a base and removed one tile. The exemption for
+the consequences of a removal was transitive, and so spread along the strip. All three failures had one cause: the check guessed the operator's intent from the sentences of the difference.
+
+A file with a base is now checked without them, and with no exemption. The lineage records the generation that last changed each entry and property of the file, and a file may differ
+from the cluster only where that is not after its base. This refuses exactly the files that conflict in a three-way comparison with the base or a later generation, so no safe rule
+accepts more. The exemption for an exact rollback is gone too: an operator who repeats another's edit submits the same bytes. A base that the record does not cover is refused, where the earlier hashes were
+truncated silently. For a file without a base, the consequences of a removal now end at the neighbouring tile.
+
+Storing the earlier files would add a copy of the topology to the cluster state for each generation. Letting `apply` raise the base in the operator's file would modify its input.
+
+**Cost.** With an old base, these take a new `get` or `--revert`: changing one property twice, a rollback, and removing an entry that has changed since, or whose overlaps have.
+So does a base from before the upgrade or the last 8,192 changed properties, whose record takes up to 90 KiB of the cluster state. Also, an earlier release rejects the new property. Without a base, removing something that a generation added takes the flag, or a generation of its own.
 The hashes take up to 40 KiB of the cluster state, in a JSON property that earlier commits ignore.
 
 **Not fixed.** A file without a base passes, with a warning for each reverted change, if it keeps the last generation's changes and lacks an earlier one, or if all that the difference shows is one generation's reversal.
@@ -31,5 +42,7 @@ That takes two operators who make the same edit, or an edit that appears in no l
 a machine that was added earlier, or adds one again, so refusing it would break those procedures.
 Of the generations that an earlier release applied, only the last is known.
 
-**Tests.** `TestOutdatedFileIsRefusedWithoutAnEarlierConflict`, `TestPartialReversalNeedsAConfirmation`, `TestBaseGenerationDecidesWhetherAFileIsOutdated`,
+**Tests.** `TestOldBaseIsRefusedExactlyOnAThreeWayConflict` compares the decision with a three-way comparison, for random edits by three operators. The others are
+`TestOutdatedRemovalOfATileDoesNotDeleteAStripOfOtherTiles`, `TestBaseOutsideTheChangeHistoryConflictsWithEveryEdit`,
+`TestOutdatedFileIsRefusedWithoutAnEarlierConflict`, `TestPartialReversalNeedsAConfirmation`, `TestBaseGenerationDecidesWhetherAFileIsOutdated`,
 `TestFileThatLacksAnEntryOfTheLastChangeIsRefused`, `TestFileThatLacksAnEarlierGenerationIsRefused`, `TestConsequencesOfRemovingATileAreNoReversal`, `TestCommandsThatRewriteAFileKeepItsBaseGeneration` and `TestOnlyAnEditOfThePreviousGenerationIsOutdated`.

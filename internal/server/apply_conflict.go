@@ -7,8 +7,8 @@ package server
 //	B: apply 3, with change b  ->  refused, because it would revert a
 //	B: apply 3, with a and b   ->  applied
 //
-// A file from "topology get" names its base, which decides. For any other, the record matters only if it gives its own value to
-// everything that a has changed, or keeps a and lacks an earlier change.
+// A file from "topology get" names its base, and must keep everything that has changed since. For any other, the record
+// matters only if it gives its own value to everything that a has changed, or keeps a and lacks an earlier change.
 
 import (
 	"fmt"
@@ -38,9 +38,11 @@ func (s *Server) checkReversals(current *clusterstate.Document, file *topology.F
 	}
 	historical.ChangesByGeneration[current.Generation] = found.Changes
 	warnings := listReversalWarnings(historical.ChangesByGeneration)
-	// An old base is harmless if the file keeps every later change, as when one operator edits and applies it repeatedly.
-	hasOtherBase := file.BaseGeneration > current.Generation || file.BaseGeneration != 0 && historical.LatestAffectedGeneration > file.BaseGeneration
-	if len(warnings) == 0 && !historical.IsOutdated && !hasOtherBase && (len(difference.Changes) == 0 || file.Generation >= current.Generation) {
+	baseConflict, err := describeBaseConflict(current, file)
+	if err != nil {
+		return err
+	}
+	if len(warnings) == 0 && !historical.IsOutdated && baseConflict == "" && (len(difference.Changes) == 0 || file.Generation >= current.Generation) {
 		return nil
 	}
 	difference.Warnings = append(difference.Warnings, warnings...)
@@ -51,11 +53,12 @@ func (s *Server) checkReversals(current *clusterstate.Document, file *topology.F
 	case file.Generation <= current.Generation:
 		s.conflictGeneration.Store(current.Generation)
 		refusal = fmt.Sprintf("another file has been applied as generation %d, and this one lacks its changes; do not only raise the number: %s", current.Generation, rebaseAdvice)
-	case isConfirmed || historical.HasPreviousContent:
+	case isConfirmed:
 		return nil
-	case hasOtherBase:
-		refusal = fmt.Sprintf("base_generation is %d, expected %d: %s; to replace the later changes on purpose, pass --revert", file.BaseGeneration, current.Generation, rebaseAdvice)
-	case file.BaseGeneration != 0 || found.IsRollback:
+	case baseConflict != "":
+		refusal = fmt.Sprintf("base_generation is %d, expected %d: %s; %s; to replace the later changes on purpose, pass --revert",
+			file.BaseGeneration, current.Generation, baseConflict, rebaseAdvice)
+	case file.BaseGeneration != 0 || found.IsRollback || historical.HasPreviousContent:
 		return nil
 	case historical.IsOutdated || s.conflictGeneration.Load() == current.Generation && (historical.HasOtherChanges || len(found.Changes) > 0 && found.HasOtherChanges):
 		s.conflictGeneration.Store(current.Generation)
@@ -65,6 +68,27 @@ func (s *Server) checkReversals(current *clusterstate.Document, file *topology.F
 	}
 	difference.Refusals = append([]string{refusal}, difference.Refusals...)
 	return nil
+}
+
+// describeBaseConflict returns "" unless file has a base, and may revert or replace a change of a later generation.
+// An old base alone is harmless, as when one operator edits and applies a file repeatedly.
+func describeBaseConflict(current *clusterstate.Document, file *topology.File) (string, error) {
+	if file.BaseGeneration == 0 || file.BaseGeneration == current.Generation {
+		return "", nil
+	}
+	compiled, err := current.Compile()
+	if err != nil {
+		return "", err
+	}
+	conflicts, isExact := compiled.ListBaseConflicts(file)
+	switch {
+	case len(conflicts) == 0:
+		return "", nil
+	case !isExact:
+		return "the cluster has no record of the changes since that generation", nil
+	default:
+		return fmt.Sprintf("the file reverts or replaces %d of the later changes, including that of %s", len(conflicts), conflicts[0]), nil
+	}
 }
 
 // listReversalWarnings returns at most maxListedReversalCount warnings, those of the latest generation first.

@@ -238,11 +238,12 @@ func TestOldBaseIsAcceptedOnlyWithEveryLaterChange(t *testing.T) {
 		{labelTile(0), labelTile(1)},
 		{replaceLabel, swapNodes, labelTile(1)},
 		{labelTile(0)}, // Its only effective change is that of a rollback.
+		{labelTile(0), swapNodes},
 	} {
 		_, err := entry.applyEditsOfFirstGeneration(t, first, 5, append(outdated, setBaseGeneration(1))...)
 		requireRebaseAdvice(t, err)
 	}
-	_, err := entry.applyEditsOfFirstGeneration(t, first, 5, edits[:3]...)
+	_, err := entry.applyEditsOfFirstGeneration(t, first, 5, edits[1:3]...) // Without a base, a rollback passes.
 	requireNoError(t, err)
 }
 
@@ -268,13 +269,14 @@ func TestFileThatKeepsTheLastChangeRevertsAnEarlierOneUnlessItWasRefused(t *test
 	}
 }
 
-func TestConsequencesOfRemovingATileAreNoReversal(t *testing.T) {
-	removeTile := func(name string) func(*topology.File) {
-		return func(file *topology.File) {
-			file.Tiles = slices.DeleteFunc(file.Tiles, func(tile topology.TileSpec) bool { return tile.Name == name })
-			file.Overlaps = slices.DeleteFunc(file.Overlaps, func(overlap topology.OverlapSpec) bool { return slices.Contains(overlap.Tiles, name) })
-		}
+func removeTile(name string) func(*topology.File) {
+	return func(file *topology.File) {
+		file.Tiles = slices.DeleteFunc(file.Tiles, func(tile topology.TileSpec) bool { return tile.Name == name })
+		file.Overlaps = slices.DeleteFunc(file.Overlaps, func(overlap topology.OverlapSpec) bool { return slices.Contains(overlap.Tiles, name) })
 	}
+}
+
+func TestConsequencesOfRemovingATileAreNoReversal(t *testing.T) {
 	addOverlap := func(file *topology.File) {
 		file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: "added", Tiles: []string{"central", "east"}, Strips: []topology.StripSpec{{Name: "added"}}})
 	}
@@ -285,10 +287,32 @@ func TestConsequencesOfRemovingATileAreNoReversal(t *testing.T) {
 				_, err := entry.applyEditsOfFirstGeneration(t, first, 2, firstEdit)
 				requireNoError(t, err)
 				_, err = entry.applyEdits(t, &sheafv1.ApplyTopologyRequest{File: first, DeleteData: true, DryRun: true}, 3, setBaseGeneration(base), firstEdit, removeTile("central"))
-				requireNoError(t, err)
+				if base != 0 && name == "added overlap" {
+					// An operator who has never seen the overlap submits the same file.
+					requireRebaseAdvice(t, err)
+				} else {
+					requireNoError(t, err)
+				}
 				_, err = entry.applyEditsOfFirstGeneration(t, first, 3, setBaseGeneration(base), removeTile("west"))
 				requireRebaseAdvice(t, err)
 			})
 		}
+	}
+}
+
+func TestOutdatedRemovalOfATileDoesNotDeleteAStripOfOtherTiles(t *testing.T) {
+	addStrip := func(file *topology.File) {
+		for index := range file.Overlaps {
+			file.Overlaps[index].Strips = append(file.Overlaps[index].Strips, topology.StripSpec{Name: "added"})
+		}
+	}
+	for base := range uint64(2) {
+		t.Run(fmt.Sprint("base ", base), func(t *testing.T) {
+			entry, first := startWithFirstGeneration(t)
+			_, err := entry.applyEditsOfFirstGeneration(t, first, 2, addStrip)
+			requireNoError(t, err)
+			_, err = entry.applyEditsOfFirstGeneration(t, first, 3, setBaseGeneration(base), removeTile("west"))
+			requireRebaseAdvice(t, err)
+		})
 	}
 }

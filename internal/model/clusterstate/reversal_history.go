@@ -77,10 +77,14 @@ func (h historyIndex) omitConsequences(difference *topology.Difference) *topolog
 		}
 	}
 	consequences := map[string]bool{}
-	for index := 0; index < len(causes); index++ {
-		for _, consequence := range difference.Consequences[causes[index]] {
-			if !consequences[consequence] {
-				consequences[consequence], causes = true, append(causes, consequence)
+	for _, cause := range causes {
+		for _, consequence := range difference.Consequences[cause] {
+			consequences[consequence] = true
+			// The overlap's other tile may lose the strip too. That does not explain a change of its other overlaps.
+			if strings.HasPrefix(consequence, "overlap ") {
+				for _, departure := range difference.Consequences[consequence] {
+					consequences[departure] = true
+				}
 			}
 		}
 	}
@@ -97,7 +101,7 @@ func extendReversalHistory(previous *topology.Lineage, generation uint64, differ
 	counts := index.subtractChanges(previous.LiveChangeCounts, difference.Changes)
 	counts[generation] = len(slices.DeleteFunc(slices.Clone(difference.Changes), index.isReversal))
 	maps.Copy(history, previous.Reversals)
-	for _, change := range slices.Concat(reversal.Changes, reversal.IneffectiveChanges) {
+	for _, change := range reversal.Changes {
 		history[generation] = append(history[generation], hashOutcome(change))
 	}
 	// The hashes of subjects and entries come last, and so are truncated first.
@@ -132,8 +136,6 @@ type HistoricalReversal struct {
 	HasOtherChanges bool
 	// IsOutdated reports that it also keeps no change from that generation on, or that Reversal.IsOutdated holds without any consequences.
 	IsOutdated bool
-	// LatestAffectedGeneration is the latest generation of which the file reverts or replaces a change, or 0.
-	LatestAffectedGeneration uint64
 	// HasPreviousContent reports that the file has the content of the previous generation.
 	HasPreviousContent bool
 }
@@ -168,8 +170,5 @@ func (d *Document) FindHistoricalReversal(file *topology.File, difference *topol
 		keepsLaterChange = keepsLaterChange || generation >= latestReverted
 	}
 	found.IsOutdated = found.HasOtherChanges && !keepsLaterChange || d.FindReversal(independent).IsOutdated
-	for _, change := range slices.Concat(independent.Changes, difference.IneffectiveChanges) {
-		found.LatestAffectedGeneration = max(found.LatestAffectedGeneration, index.findLatestGeneration(hashOutcome(change), hashSubject(change)))
-	}
 	return found, nil
 }

@@ -11,8 +11,6 @@ import (
 type Difference struct {
 	// Changes lists the changes that a running cluster can apply.
 	Changes []string `json:"changes"`
-	// IneffectiveChanges lists the edits that do not affect a running cluster.
-	IneffectiveChanges []string `json:"-"`
 	// Consequences maps a removal to those that follow from it, each without its ", wh…" clause. Not all of them need be changes.
 	Consequences map[string][]string `json:"-"`
 	// Refusals lists the changes that could lose data or redundancy, each with its reason.
@@ -68,7 +66,6 @@ func Diff(previous, next *Topology, allowsDataLoss bool) *Difference {
 	d.compareTiles()
 	d.compareStrips()
 	d.compareOverlaps()
-	d.compareIneffectiveProperties()
 	return &d.Difference
 }
 

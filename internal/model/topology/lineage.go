@@ -30,6 +30,8 @@ type Lineage struct {
 	Reversals map[uint64][]uint64 `json:"reversals,omitempty"`
 	// LiveChangeCounts holds, by generation, how many of its changes revert no earlier one and are still in effect.
 	LiveChangeCounts map[uint64]int `json:"live_change_counts,omitempty"`
+	// ChangeHistory affects no identity either. It is nil in a first generation.
+	ChangeHistory *ChangeHistory `json:"change_history,omitzero"`
 	// PreviousDigest is the File.ComputeContentDigest of the previous generation.
 	PreviousDigest uint64 `json:"previous_digest,omitzero"`
 	// Format2Revision is the last revision whose topology stored format 2 applied. A membership that began at or

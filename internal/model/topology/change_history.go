@@ -1,0 +1,56 @@
+package topology
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// maxChangeHistorySize limits a ChangeHistory to about 90 KiB of the cluster state.
+const maxChangeHistorySize = 8192
+
+// ChangeHistory records when each entry and property of the file was last added, changed or removed. It replaces the
+// base file in a three-way comparison (journal/k15-outdated-file.md). Its JSON encoding is part of the stored format.
+type ChangeHistory struct {
+	// StartGeneration is the generation after which the record is complete.
+	StartGeneration uint64 `json:"start_generation"`
+	// Generations holds the generation of the last change by the hash of the property's description.
+	// A collision can only add a conflict.
+	Generations map[uint64]uint64 `json:"generations,omitempty"`
+}
+
+// getChangeHistory allows for a first generation and for one that an earlier release has applied, which have no record.
+func (t *Topology) getChangeHistory() ChangeHistory {
+	if t.Lineage.ChangeHistory == nil {
+		return ChangeHistory{StartGeneration: t.File.Generation}
+	}
+	return *t.Lineage.ChangeHistory
+}
+
+// deriveChangeHistory returns the history of next. Beyond maxChangeHistorySize it drops whole generations, the oldest first.
+func (t *Topology) deriveChangeHistory(next *File) *ChangeHistory {
+	previous := t.getChangeHistory()
+	history := &ChangeHistory{StartGeneration: previous.StartGeneration, Generations: map[uint64]uint64{}}
+	maps.Copy(history.Generations, previous.Generations)
+	for _, property := range listChangedProperties(t.File, next) {
+		history.Generations[xxh3.HashString(property)] = next.Generation
+	}
+	if excessCount := len(history.Generations) - maxChangeHistorySize; excessCount > 0 {
+		history.StartGeneration = slices.Sorted(maps.Values(history.Generations))[excessCount-1]
+		maps.DeleteFunc(history.Generations, func(_, generation uint64) bool { return generation <= history.StartGeneration })
+	}
+	return history
+}
+
+// ListBaseConflicts describes the entries and properties in which file differs from t, and which have changed after
+// file.BaseGeneration. If the history does not cover that generation, it lists every difference, and isExact is false.
+func (t *Topology) ListBaseConflicts(file *File) (conflicts []string, isExact bool) {
+	history, changed := t.getChangeHistory(), listChangedProperties(t.File, file)
+	if file.BaseGeneration < history.StartGeneration || file.BaseGeneration > t.File.Generation {
+		return changed, false
+	}
+	return slices.DeleteFunc(changed, func(property string) bool {
+		return history.Generations[xxh3.HashString(property)] <= file.BaseGeneration
+	}), true
+}

@@ -5,6 +5,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
@@ -15,15 +16,23 @@ func TestNodeAddedAgainOnAnotherMachineKeepsItsDirectory(t *testing.T) {
 	withoutSpare.Generation, withoutSpare.Nodes = 2, withoutSpare.Nodes[:3]
 	f.applyFile(writeTopologyFile(t, withoutSpare)).checkSuccess(`node "n3" is removed`)
 	f.waitUntilRetired("n3")
+	restoreDirectory, directory := copyDirectories(t, spare), f.Node("n3").DataDirectory()
 	f.applyFile(f.editGeneration(func(file *topology.File) { file.Generation, file.Nodes[3].Machine = 3, "m2" })).checkSuccess()
 	checkNoError(t, spare.Start(f.ctx, "--machine", "m2"))
-	f.waitForNodeStatus("n3", func(status *sheafv1.GetNodeStatusResponse) bool {
+	hasRejoined := func(status *sheafv1.GetNodeStatusResponse) bool {
 		return status.Generation == 3 && status.RedundancyRestored
-	})
-	// A further start shows that the removal marker is gone.
+	}
+	f.waitForNodeStatus("n3", hasRejoined)
+	// A crash before the node has stored generation 3 leaves the old log beside the present marker.
 	spare.Kill()
-	checkNoError(t, spare.Start(f.ctx, "--machine", "m2"))
-	f.waitForNodeStatus("n3", (*sheafv1.GetNodeStatusResponse).GetRedundancyRestored)
+	marker := storage.ReadMarker(directory)
+	restoreDirectory()
+	checkNoError(t, storage.WriteMarker(directory, marker))
+	for range 2 {
+		spare.Kill()
+		checkNoError(t, spare.Start(f.ctx, "--machine", "m2"))
+		f.waitForNodeStatus("n3", hasRejoined)
+	}
 }
 
 func TestEmptyNodeExitsIfOnlyItsFilePlacesItOnTheMachine(t *testing.T) {

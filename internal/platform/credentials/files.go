@@ -23,6 +23,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 const (
@@ -119,9 +120,9 @@ func writePEM(path, blockType string, content []byte) error {
 	return writeFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}))
 }
 
-// writeFile replaces path atomically with a file of mode 0600, in a directory of mode 0700 if new.
+// writeFile replaces path atomically and durably with a file of mode 0600, in a directory of mode 0700 if new.
 func writeFile(path string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := createDurableDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
@@ -135,7 +136,33 @@ func writeFile(path string, content []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return nil
+	return syncParent(path)
+}
+
+// createDurableDirectory durably creates path and its missing parents.
+func createDurableDirectory(path string) error {
+	if !isMissing(path) || filepath.Dir(path) == path {
+		return nil
+	}
+	if err := createDurableDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncParent(path)
+}
+
+// syncParent makes the directory entry of path durable, unless its directory is unreadable or does not support fsync.
+func syncParent(path string) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
+	}
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
 }
 
 func isMissing(path string) bool {

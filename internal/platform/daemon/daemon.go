@@ -83,7 +83,7 @@ type daemon struct {
 	serveErrors     chan error
 	// loggedWait is the detail that logWait last saw. Only the event loop uses it.
 	loggedWait string
-	// hasRemovalMarker is set until the topology of a node that was added again has it on the file's machine.
+	// hasRemovalMarker reports that the data directory had a storage.Marker at the start.
 	hasRemovalMarker bool
 }
 
@@ -135,6 +135,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	}
 	local, err := d.startNode()
 	if err != nil {
+		return err
+	}
+	if err := d.deleteObsoleteMarker(local); err != nil {
 		return err
 	}
 	identity, err := loadCredentials(d.config.CredentialsDirectory, local)

@@ -2,10 +2,8 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -65,9 +63,7 @@ func (g *originGuard) handleTopologyChange(local *topology.Local) {
 		return
 	}
 	if g.isJoining = false; g.recordedOrigin != 0 && g.recordedOrigin != local.Origin {
-		if err := os.Remove(g.recordPath); !errors.Is(err, os.ErrNotExist) {
-			g.logRecordError(err)
-		}
+		g.logRecordError(deleteOriginRecord(g.recordPath))
 	}
 }
 

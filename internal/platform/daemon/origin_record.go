@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
 // An origin record is a file outside the data directory. It holds, as 16 hexadecimal digits and a newline, the origin of
@@ -62,5 +63,15 @@ func writeOriginRecord(path string, origin uint64) error {
 		return err
 	}
 	_, err = fmt.Fprintf(file, "%016x\n", origin)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), storage.SyncDirectory(filepath.Dir(path)))
+}
+
+// deleteOriginRecord accepts a missing record.
+func deleteOriginRecord(path string) error {
+	if err := os.Remove(path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return storage.SyncDirectory(filepath.Dir(path))
 }

@@ -89,12 +89,6 @@ func (d *daemon) handleTopologyChange(local *topology.Local) {
 	d.owners.SetTopology(local)
 	d.loop.setTopology(local)
 	d.originGuard.handleTopologyChange(local)
-	if d.hasRemovalMarker && local.Self.Machine == d.config.File.Local.Self.Machine {
-		d.hasRemovalMarker = false
-		if err := storage.UnmarkRemoved(d.config.DataDirectory); err != nil {
-			d.logger.Error("cannot delete the removal marker, so the node will exit at its next start", "error", err)
-		}
-	}
 	if previous.Revision == 0 && local.Revision != 0 {
 		d.logIgnoredFile(local)
 	}
@@ -119,7 +113,8 @@ func (d *daemon) logIgnoredFile(local *topology.Local) {
 // checkRemovalMarker returns node.ErrRemoved for a directory that retire has marked, unless the file adds the node
 // again in a later generation. The node never stored its removal, so it then catches up like any node with an old disk.
 func (d *daemon) checkRemovalMarker() error {
-	if !storage.IsMarkedRemoved(d.config.DataDirectory) {
+	marker := storage.ReadMarker(d.config.DataDirectory)
+	if d.hasRemovalMarker = marker != storage.MarkerNone; marker != storage.MarkerRemoved {
 		return nil
 	}
 	file, state := &d.config.File, d.loop.node.ClusterState()
@@ -127,10 +122,17 @@ func (d *daemon) checkRemovalMarker() error {
 		return node.ErrRemoved
 	}
 	d.logger.Info("the topology file adds the removed node again", "file_generation", file.Local.Generation)
-	if d.hasRemovalMarker = state != nil; d.hasRemovalMarker {
+	// The marker must change before the node stores the file's generation, which the comparison above would refuse.
+	return storage.WriteMarker(d.config.DataDirectory, storage.MarkerReadded)
+}
+
+// deleteObsoleteMarker takes the topology that the node has loaded from its directory. One that it receives later does
+// not count, because a crash may lose it, and isReaddedElsewhere then needs the marker again.
+func (d *daemon) deleteObsoleteMarker(stored *topology.Local) error {
+	if !d.hasRemovalMarker || stored.Self.Machine != d.config.File.Local.Self.Machine {
 		return nil
 	}
-	return storage.UnmarkRemoved(d.config.DataDirectory)
+	return storage.WriteMarker(d.config.DataDirectory, storage.MarkerNone)
 }
 
 // retire ends a node that the cluster has removed. The others would not answer a later start, so the directory is marked.
@@ -140,5 +142,5 @@ func (d *daemon) retire() error {
 	if d.topology.Load().Revision == 0 {
 		return nil
 	}
-	return storage.MarkRemoved(d.config.DataDirectory)
+	return storage.WriteMarker(d.config.DataDirectory, storage.MarkerRemoved)
 }

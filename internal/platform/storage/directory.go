@@ -59,6 +59,18 @@ func openOSDirectory(path string) (osDirectory, error) {
 	return osDirectory{file}, err
 }
 
+// SyncDirectory makes the entries of the directory at path durable, and those that lead to it.
+func SyncDirectory(path string) error {
+	directory, err := openOSDirectory(path)
+	if err != nil {
+		return err
+	}
+	if err = directory.Sync(); errors.Is(err, unix.EINVAL) { // The file system does not support fsync of a directory.
+		err = nil
+	}
+	return errors.Join(err, directory.syncParents(), directory.Close())
+}
+
 // syncParents makes the entries that lead to the directory durable, up to the root of its file system. Open or another
 // program may have just created them. It skips a parent that the process may not read, and one that is read-only or does not support fsync.
 func (d osDirectory) syncParents() error {

@@ -1,14 +1,24 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 )
 
-// removedMarkerName is an empty file in the directory of a node that the cluster has removed.
-const removedMarkerName = "removed"
+// Marker names an empty file that records a node's removal in its data directory. A directory has at most one.
+type Marker string
+
+const (
+	// MarkerNone stands for a directory without a marker.
+	MarkerNone Marker = ""
+	// MarkerRemoved means that the cluster has removed the node.
+	MarkerRemoved Marker = "removed"
+	// MarkerReadded means that the node has since started with a file that adds it again. Its stored topology may still precede the removal.
+	MarkerReadded Marker = "readded"
+)
 
 // HoldsStore reports whether path is a readable directory with any file of a store.
 func HoldsStore(path string) bool {
@@ -16,20 +26,44 @@ func HoldsStore(path string) bool {
 	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return isStoreFile(entry.Name()) })
 }
 
-// MarkRemoved records that the node whose directory is path has been removed. The marker is not synced: without
-// it the node only waits for peers that no longer answer.
-func MarkRemoved(path string) error {
-	if err := os.WriteFile(filepath.Join(path, removedMarkerName), nil, 0o600); err != nil {
-		return fmt.Errorf("mark the data directory as removed: %w", err)
+// ReadMarker returns the marker of the directory at path.
+func ReadMarker(path string) Marker {
+	for _, marker := range []Marker{MarkerRemoved, MarkerReadded} {
+		if _, err := os.Stat(filepath.Join(path, string(marker))); err == nil {
+			return marker
+		}
+	}
+	return MarkerNone
+}
+
+// WriteMarker replaces the marker of the directory at path, atomically and durably.
+func WriteMarker(path string, marker Marker) error {
+	directory, err := openOSDirectory(path)
+	if err == nil {
+		err = errors.Join(ReplaceMarker(directory, ReadMarker(path), marker), directory.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("set the data directory's removal marker to %q: %w", marker, err)
 	}
 	return nil
 }
 
-// IsMarkedRemoved reports whether MarkRemoved has been called for path.
-func IsMarkedRemoved(path string) bool {
-	_, err := os.Stat(filepath.Join(path, removedMarkerName))
-	return err == nil
+// ReplaceMarker is WriteMarker for any Directory whose marker is previous.
+func ReplaceMarker(directory Directory, previous, next Marker) (err error) {
+	switch {
+	case previous == next:
+	case next == MarkerNone:
+		err = directory.Remove(string(previous))
+	case previous != MarkerNone:
+		err = directory.Rename(string(previous), string(next))
+	default:
+		var file File
+		if file, err = directory.Create(string(next)); err == nil {
+			err = file.Close()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return directory.Sync()
 }
-
-// UnmarkRemoved undoes MarkRemoved.
-func UnmarkRemoved(path string) error { return os.Remove(filepath.Join(path, removedMarkerName)) }

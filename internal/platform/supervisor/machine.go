@@ -217,7 +217,7 @@ func (m *machine) stopRemovedNodes(entries []topology.NodeSpec) (err error) {
 	removed := slices.DeleteFunc(m.nodes.Nodes(), func(node *Node) bool { return node.IsRetired() || m.isListed(node, entries) })
 	m.stopNodes(removed)
 	for _, node := range removed {
-		err = errors.Join(err, storage.MarkRemoved(node.DataDirectory()))
+		err = errors.Join(err, storage.WriteMarker(node.DataDirectory(), storage.MarkerRemoved))
 	}
 	return err
 }

@@ -36,8 +36,8 @@ type Cell struct {
 	BacklogPosition int32
 	// IsUnlogged means that the cell holds a learned write which waits to enter the tile's log.
 	IsUnlogged bool
-	// isGarbage is set while the cell is in one of its strip's queues of garbage.
-	isGarbage, isRemoved bool
+	// isGarbage is set while the cell is in garbage.waiting or garbage.purgeable, and isQueuedForRemoval while it is in garbage.removable.
+	isGarbage, isQueuedForRemoval, isRemoved bool
 }
 
 // state is one content of a cell.

@@ -17,9 +17,10 @@ type garbage struct {
 	// Watermark is a timestamp at or below which the tile's log holds every write of the strip that is not dead.
 	Watermark uint64
 	// waiting holds the cells with a timestamp above the watermark. The first sweepCount have not been compared
-	// with its present value. ready holds those that are covered, oldest first.
-	waiting, ready []*Cell
-	sweepCount     int
+	// with its present value. Of the covered cells, purgeable holds the deleted ones, and removable the empty ones, oldest first.
+	// A cell in removable that is deleted again enters another queue as well, so that its purge does not wait for the history.
+	waiting, purgeable, removable []*Cell
+	sweepCount                    int
 	// removedCount counts the removed cells that Cells still holds. removedSequence is that of the last change of any.
 	removedCount    int
 	removedSequence uint64
@@ -76,10 +77,15 @@ func (c *Cell) QueueIfGarbage() {
 	if c.isGarbage || c.isRemoved || !c.Register().IsEmpty() && !c.isDeletedHere(&summary) {
 		return
 	}
-	if c.isGarbage = true; summary.MaxTimestamp > s.Watermark {
-		s.waiting = append(s.waiting, c)
-	} else {
-		s.ready = append(s.ready, c)
+	switch {
+	case c.register.IsEmpty() && c.isQueuedForRemoval:
+		return
+	case summary.MaxTimestamp > s.Watermark:
+		c.isGarbage, s.waiting = true, append(s.waiting, c)
+	case c.register.IsEmpty():
+		c.isQueuedForRemoval, s.removable = true, append(s.removable, c)
+	default:
+		c.isGarbage, s.purgeable = true, append(s.purgeable, c)
 	}
 	if s.Section.OnGarbage != nil {
 		s.Section.OnGarbage()
@@ -100,14 +106,13 @@ func (s *Strip) NeedsWatermark() bool { return len(s.waiting) > 0 }
 func (s *Strip) HasGarbage() bool { return s.CountGarbage() > 0 }
 
 // CountGarbage returns the number of those cells.
-func (s *Strip) CountGarbage() int { return len(s.waiting) + len(s.ready) }
+func (s *Strip) CountGarbage() int { return len(s.waiting) + len(s.purgeable) + len(s.removable) }
 
 func popCell(queue *[]*Cell) *Cell {
 	c := (*queue)[0]
 	if (*queue)[0], *queue = nil, (*queue)[1:]; len(*queue) == 0 {
 		*queue = nil
 	}
-	c.isGarbage = false
 	return c
 }
 
@@ -115,15 +120,21 @@ func popCell(queue *[]*Cell) *Cell {
 // deleted key; if that update is lost, the caller must queue the cell again. It removes the purged cells unless isInUse.
 func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)) (advancedCount, blockedCount int) {
 	count := 0
-	for remaining := len(s.ready); count < maxCount && remaining > 0; count, remaining = count+1, remaining-1 {
-		if c := s.ready[0]; c.hasHistory() && c.register.IsEmpty() {
+	for remaining := len(s.removable); count < maxCount && remaining > 0; count, remaining = count+1, remaining-1 {
+		if c := s.removable[0]; c.hasHistory() && c.register.IsEmpty() {
 			// The cells behind it changed later, so the history holds their states too.
 			break
 		}
-		readyCount := len(s.ready)
-		if s.sweepCell(popCell(&s.ready), isInUse, purge); len(s.ready) == readyCount {
+		removableCount, c := len(s.removable), popCell(&s.removable)
+		if c.isQueuedForRemoval = false; c.isGarbage {
+			continue
+		}
+		if s.sweepCell(c, isInUse, purge); len(s.removable) == removableCount {
 			blockedCount++
 		}
+	}
+	for ; count < maxCount && len(s.purgeable) > 0; count++ {
+		s.sweepCell(popCell(&s.purgeable), isInUse, purge)
 	}
 	for ; count < maxCount && s.sweepCount > 0; count, s.sweepCount = count+1, s.sweepCount-1 {
 		s.sweepCell(popCell(&s.waiting), isInUse, purge)
@@ -135,7 +146,9 @@ func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)
 }
 
 func (s *Strip) sweepCell(c *Cell, isInUse func(*Cell) bool, purge func(Update)) {
+	c.isGarbage = false
 	switch summary := c.register.Summarize(); {
+	case c.isRemoved: // Its entry in another queue came first.
 	case summary.MaxTimestamp > s.Watermark:
 		c.QueueIfGarbage()
 	case c.isDeletedHere(&summary):

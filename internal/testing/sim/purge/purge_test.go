@@ -334,3 +334,13 @@ func TestPurgeResumesWhenFarFutureClocksAreCorrected(t *testing.T) {
 	l.RunFor(forgetDuration)
 	l.require(l.inspect(0, "line", "present") == "", "the delete with a timestamp of the present to be purged")
 }
+
+func TestPurgedKeyThatIsDeletedAgainIsPurgedInTime(t *testing.T) {
+	l := startLine(t, 3, 3)
+	for _, names := range [][]string{{"first", "second"}, {"second"}} {
+		l.write(0, "line", written, names...)
+		l.write(0, "line", deleted, names...)
+		isPurged := func() bool { return l.inspect(0, "line", "second").IsEmpty() }
+		l.require(l.RunUntil(2*purgeDelay+purgeDelay/4, isPurged), "the keys %q to be purged within about twice the purge delay", names)
+	}
+}

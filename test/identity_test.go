@@ -112,7 +112,11 @@ func TestDirectoriesOfAnEarlierClusterWaitForEveryNodeOrTheOperator(t *testing.T
 				for _, name := range pair.Names() {
 					f.waitForNodeStatus(name, func(*sheafv1.GetNodeStatusResponse) bool { return true })
 					checkContains(t, f.postJSON(name, "ReadTile", `{"tile": "west", "allowStale": true}`).body, `"unavailable"`)
-					checkContains(t, f.postJSON(name, "GetNodeStatus", `{}`).body, "another cluster than the one that last ran here")
+					status := f.postJSON(name, "GetNodeStatus", `{}`).body
+					checkContains(t, status, "another cluster than the one that last ran here")
+					if strings.Contains(status, "declare-lost") {
+						t.Errorf("the status is %s, expected no advice to give up a disk", status)
+					}
 				}
 			}
 			checkIsolation()
@@ -124,6 +128,46 @@ func TestDirectoriesOfAnEarlierClusterWaitForEveryNodeOrTheOperator(t *testing.T
 			f.store = f.connect(client.Config{})
 			f.waitUntilRedundant()
 			checkContains(t, f.postJSON("n1", "ReadTile", `{"tile": "west"}`).body, `"trial"`)
+		})
+	}
+}
+
+func TestRemovedNodeInTheFileDelaysARestoreOnlyIfTheRecordedClusterHadIt(t *testing.T) {
+	for _, hasRecordedSpare := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasRecordedSpare), func(t *testing.T) {
+			f := startControlledFixture(t, 1, localcluster.Options{Environment: []string{"XDG_STATE_HOME=" + t.TempDir()}})
+			members, withoutSpare := f.selectNodes("n0", "n1", "n2"), f.cloneTopology()
+			withoutSpare.Generation, withoutSpare.Nodes = 2, withoutSpare.Nodes[:3]
+			runCluster := func(keepsSpare bool) {
+				f.waitUntilRedundant()
+				if !keepsSpare {
+					f.applyFile(writeTopologyFile(t, withoutSpare)).checkSuccess(`node "n3" is removed`)
+					f.waitUntilRetired("n3")
+				}
+				time.Sleep(2 * time.Second) // The records follow within 125 ms.
+				f.Nodes().Kill()
+			}
+			f.write("west", newPositionWrite("west-depot", "restored", 1))
+			runCluster(false)
+			restore := copyDirectories(t, members)
+			checkNoError(t, f.Nodes().Wipe())
+			checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
+			f.store = f.connect(client.Config{})
+			runCluster(hasRecordedSpare)
+
+			restore()
+			checkNoError(t, members.Start(f.ctx))
+			expected := `"restored"`
+			if hasRecordedSpare {
+				time.Sleep(2 * time.Second) // An election takes under 1 s.
+				expected = `"unavailable"`
+			}
+			waitUntil(t, func() error {
+				if body := f.postJSON("n0", "ReadTile", `{"tile": "west"}`).body; !strings.Contains(body, expected) {
+					return fmt.Errorf("the response is %s, expected %s", body, expected)
+				}
+				return nil
+			})
 		})
 	}
 }

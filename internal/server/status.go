@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -36,7 +35,7 @@ func (s *Server) checkReadiness(ctx context.Context) error {
 	if s.lifetime.Err() != nil {
 		return errShuttingDown
 	}
-	if reason := s.extendDetail(""); reason != "" {
+	if reason := s.selectDetail(""); reason != "" {
 		return errors.New(stateNames[node.StateRecovering] + ": " + reason)
 	}
 	reason, err := queryNode(ctx, s, func(n *node.Node) error {
@@ -52,11 +51,12 @@ func (s *Server) checkReadiness(ctx context.Context) error {
 	return errors.Join(reason, err)
 }
 
-// extendDetail prefixes the node's detail with the reason for its isolation, of which the node itself does not know.
-func (s *Server) extendDetail(detail string) string {
+// selectDetail returns the reason for the node's isolation, or else detail. The node does not know of its isolation, and
+// so advises replacing healthy peers.
+func (s *Server) selectDetail(detail string) string {
 	if s.getIsolationReason != nil {
 		if reason := s.getIsolationReason(); reason != "" {
-			return strings.TrimSuffix(reason+"; "+detail, "; ")
+			return reason
 		}
 	}
 	return detail
@@ -133,7 +133,7 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 		Node:                local.Self.Name,
 		Machine:             local.Self.Machine,
 		State:               sheafv1.NodeState(result.State),
-		Detail:              s.extendDetail(result.Detail),
+		Detail:              s.selectDetail(result.Detail),
 		Incarnation:         result.Incarnation,
 		Generation:          local.Generation,
 		Revision:            local.Revision,
@@ -157,7 +157,7 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 		owner := owners.Convert(tile.Route.Tile, tile.Owner)
 		status.Tiles = append(status.Tiles, &sheafv1.TileStatus{
 			Tile: owner.Tile, Owner: owner.Node, Epoch: owner.Epoch, Owned: tile.IsOwned, Writable: tile.IsWritable,
-			Redundant: tile.IsRedundant, Detail: tile.Detail, Replicas: convertBackups(tile.Replicas),
+			Redundant: tile.IsRedundant, Detail: s.selectDetail(tile.Detail), Replicas: convertBackups(tile.Replicas),
 		})
 	}
 	for class, traffic := range result.Traffic {

@@ -23,9 +23,11 @@ type originGuard struct {
 	loop   *eventLoop
 	logger *slog.Logger
 	file   *topology.Local
-	// recordPath is empty if the process has no state directory. recordedOrigin is its content at the start, or 0.
-	recordPath     string
-	recordedOrigin uint64
+	// recordPath is empty if the process has no state directory. recorded is its content at the start.
+	recordPath string
+	recorded   originRecord
+	// topologyChanges wakes run.
+	topologyChanges chan struct{}
 	// isolationReason is nil unless the node is isolated.
 	isolationReason atomic.Pointer[string]
 	// isJoining reports that the node has started without an origin, and has none yet. It belongs to the loop.
@@ -34,7 +36,7 @@ type originGuard struct {
 
 func newOriginGuard(loop *eventLoop, logger *slog.Logger, file *topology.Local) *originGuard {
 	path, err := findOriginRecord(file)
-	g := &originGuard{loop: loop, logger: logger, file: file, recordPath: path, recordedOrigin: readOriginRecord(path)}
+	g := &originGuard{loop: loop, logger: logger, file: file, recordPath: path, recorded: readOriginRecord(path), topologyChanges: make(chan struct{}, 1)}
 	g.logRecordError(err)
 	return g
 }
@@ -47,7 +49,7 @@ func (g *originGuard) logRecordError(err error) {
 
 // checkDirectory isolates the node if local, its stored topology, contradicts the record. The loop must not run yet.
 func (g *originGuard) checkDirectory(local *topology.Local) {
-	if g.isJoining = local.Origin == 0; g.isJoining || g.recordedOrigin == 0 || g.recordedOrigin == local.Origin {
+	if g.isJoining = local.Origin == 0; g.isJoining || g.recorded.origin == 0 || g.recorded.origin == local.Origin {
 		return
 	}
 	// The node's previous process counts as an unconfirmed peer of another cluster, which stops reads of the replicas.
@@ -59,40 +61,53 @@ func (g *originGuard) checkDirectory(local *topology.Local) {
 // handleTopologyChange deletes an outdated record when an empty node joins a cluster, so that a crash before the new
 // record is written does not isolate the node.
 func (g *originGuard) handleTopologyChange(local *topology.Local) {
+	select {
+	case g.topologyChanges <- struct{}{}:
+	default:
+	}
 	if !g.isJoining || local.Origin == 0 {
 		return
 	}
-	if g.isJoining = false; g.recordedOrigin != 0 && g.recordedOrigin != local.Origin {
+	if g.isJoining = false; g.recorded.origin != 0 && g.recorded.origin != local.Origin {
 		g.logRecordError(deleteOriginRecord(g.recordPath))
 	}
 }
 
-// run ends the isolation when it may, and records the node's origin once a controller has confirmed its state.
+// run ends the isolation when it may, and keeps the record current once a controller has confirmed the node's state.
 func (g *originGuard) run(ctx context.Context) {
-	var confirmedOrigin uint64
-	for confirmedOrigin == 0 {
+	isConfirmed := false
+	for !isConfirmed {
 		if g.recordPath == "" || wait.Sleep(ctx, originPollInterval) != nil {
 			return
 		}
-		isDisputed := g.getIsolationReason() != "" && readOriginRecord(g.recordPath) != 0
+		isDisputed := g.getIsolationReason() != "" && readOriginRecord(g.recordPath).origin != 0
 		g.loop.call(func() {
-			if g.updateIsolation(isDisputed); g.loop.node.HasCurrentState() {
-				confirmedOrigin = g.loop.node.Topology().Origin
-			}
+			g.updateIsolation(isDisputed)
+			isConfirmed = g.loop.node.HasCurrentState() && g.loop.node.Topology().Origin != 0
 		})
 	}
-	if confirmedOrigin != g.recordedOrigin {
-		g.logRecordError(writeOriginRecord(g.recordPath, confirmedOrigin))
+	for written, current := g.recorded, g.recorded; ; written = current {
+		if g.loop.call(func() { current = makeOriginRecord(g.loop.node.Topology()) }); current != written {
+			g.logRecordError(writeOriginRecord(g.recordPath, current))
+		}
+		select {
+		case <-g.topologyChanges:
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
-// updateIsolation runs in the loop. A node that only the file lists cannot show its origin, and so leaves the decision to the operator.
+// updateIsolation runs in the loop. A node that only the file lists cannot show its origin, and so leaves the decision to the
+// operator, unless the recorded cluster lacked it too.
 func (g *originGuard) updateIsolation(isDisputed bool) {
 	var pendingNames []string
 	if isDisputed {
 		pendingNames = g.loop.transport.CheckOrigins(time.Now())
+		local := g.loop.node.Topology()
+		hasRecordedNodes := makeOriginRecord(local).nodesDigest == g.recorded.nodesDigest
 		for _, peer := range g.file.Nodes {
-			if g.loop.node.Topology().NodesByID[peer.ID] == nil {
+			if local.NodesByID[peer.ID] == nil && !hasRecordedNodes {
 				pendingNames = append(pendingNames, peer.Name)
 			}
 		}
@@ -102,7 +117,7 @@ func (g *originGuard) updateIsolation(isDisputed bool) {
 		return
 	}
 	g.isolationReason.Store(new(fmt.Sprintf("the data directory belongs to another cluster than the one that last ran here, and node %q does not run on a directory of it; "+
-		"check --data-dir, and if it is right, start every node or delete %s", pendingNames[0], g.recordPath)))
+		"check --data-dir, and if it is right, start that node on its directory or, if it has none, delete %s", pendingNames[0], g.recordPath)))
 }
 
 // getIsolationReason returns "" unless the node is isolated. Any goroutine may call it.

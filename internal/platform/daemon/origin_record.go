@@ -6,17 +6,32 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
-// An origin record is a file outside the data directory. It holds, as 16 hexadecimal digits and a newline, the origin of
-// the cluster to which a node belonged when it last ran on this host.
+// originRecord is the content of a file outside the data directory. It describes the cluster to which a node belonged when it
+// last ran on this host. The zero value stands for no record.
+type originRecord struct {
+	origin uint64
+	// nodesDigest covers only the names of the cluster's nodes.
+	nodesDigest uint64
+}
+
+const originRecordFormat = "%016x %016x\n"
+
+func makeOriginRecord(local *topology.Local) originRecord {
+	record := originRecord{origin: local.Origin}
+	for _, peer := range local.Nodes {
+		record.nodesDigest += xxh3.HashString(peer.Name)
+	}
+	return record
+}
 
 // findOriginRecord returns the path of the record for the node of file. Nodes that can run at the same time have different records.
 func findOriginRecord(file *topology.Local) (string, error) {
@@ -43,26 +58,27 @@ func getNetworkNamespaceID() uint64 {
 	return id
 }
 
-// readOriginRecord returns 0 if the record is missing or incomplete.
-func readOriginRecord(path string) uint64 {
-	content, _ := os.ReadFile(path)
-	digits, isComplete := strings.CutSuffix(string(content), "\n")
-	origin, err := strconv.ParseUint(digits, 16, 64)
-	if err != nil || !isComplete {
-		return 0
+// readOriginRecord returns the zero value if the record is missing or incomplete.
+func readOriginRecord(path string) (record originRecord) {
+	if content, _ := os.ReadFile(path); strings.HasSuffix(string(content), "\n") {
+		_, _ = fmt.Sscanf(string(content), originRecordFormat, &record.origin, &record.nodesDigest) // A missing field stays 0.
 	}
-	return origin
+	return record
 }
 
-func writeOriginRecord(path string, origin uint64) error {
+// writeOriginRecord overwrites the file without truncating it first, so that a crash leaves the old or the new record.
+func writeOriginRecord(path string, record originRecord) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, "%016x\n", origin)
+	size, err := fmt.Fprintf(file, originRecordFormat, record.origin, record.nodesDigest)
+	if err == nil {
+		err = file.Truncate(int64(size))
+	}
 	return errors.Join(err, file.Sync(), file.Close(), storage.SyncDirectory(filepath.Dir(path)))
 }
 

@@ -46,7 +46,8 @@ type producer struct {
 	idleSince time.Time
 	// The window is the sequences from oldestSequence, which is unfinished, up to nextSequence.
 	oldestSequence, nextSequence uint64
-	isFinished                   [producerWindow]bool
+	// unfinished holds the requests of the window at their sequence modulo its length, and nil for each finished one.
+	unfinished [producerWindow]*writeRequest
 	// fencedSequence is the highest sequence at or below which the tile applies no further attempt.
 	fencedSequence uint64
 	// fence is the latest request without writes; see assignFence.
@@ -66,8 +67,9 @@ type keyPin struct {
 	// unknownSequence is the highest sequence that ended with an unknown outcome and that no later
 	// commit of the key has followed, or 0.
 	unknownSequence uint64
-	// appliedCallIndex is that of the latest request that wrote the key or may have.
-	appliedCallIndex uint64
+	// committedCallIndex is that of the latest request that wrote the key, and unknownCallIndex that of the latest that
+	// ended with an unknown outcome.
+	committedCallIndex, unknownCallIndex uint64
 }
 
 // hasOpenAttempt reports whether the tile may still apply an abandoned attempt that writes the key.
@@ -97,6 +99,8 @@ type producerPool struct {
 	peakPinCount int
 	// spreadAt is when a window last began to drain.
 	spreadAt time.Time
+	// hasOmittedPredecessors is set once a request has been sent without its predecessors.
+	hasOmittedPredecessors bool
 }
 
 func (p *producerPool) isSpreading() bool {
@@ -136,6 +140,7 @@ func (p *producerPool) assignSequence(request *writeRequest) bool {
 
 func (p *producer) issueSequence(request *writeRequest) {
 	request.producer, request.sequence = p, p.nextSequence
+	p.unfinished[request.sequence%producerWindow] = request
 	p.nextSequence++
 }
 
@@ -237,13 +242,15 @@ func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) 
 	if producer == nil {
 		return
 	}
+	if !isCommitted {
+		p.transferPredecessors(request)
+	}
 	request.producer, request.predecessors, request.inlinePredecessor[0] = nil, nil, nil
 	if isCommitted {
 		producer.fencedSequence = max(producer.fencedSequence, request.sequence)
 	}
-	producer.isFinished[request.sequence%producerWindow] = true
-	for producer.isFinished[producer.oldestSequence%producerWindow] {
-		producer.isFinished[producer.oldestSequence%producerWindow] = false
+	producer.unfinished[request.sequence%producerWindow] = nil
+	for producer.getWindowLength() > 0 && producer.unfinished[producer.oldestSequence%producerWindow] == nil {
 		producer.oldestSequence++
 	}
 	if producer.getWindowLength() == 0 {
@@ -264,8 +271,10 @@ func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) 
 			delete(p.pins, hash)
 			continue
 		}
-		if isCommitted || isUnknown {
-			pin.appliedCallIndex = max(pin.appliedCallIndex, request.callIndex)
+		if isCommitted {
+			pin.committedCallIndex = max(pin.committedCallIndex, request.callIndex)
+		} else if isUnknown {
+			pin.unknownCallIndex = max(pin.unknownCallIndex, request.callIndex)
 		}
 		p.pins[hash] = pin
 	}
@@ -274,8 +283,31 @@ func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) 
 	}
 }
 
+// transferPredecessors makes the requests that follow failed, now or later, follow its unfinished predecessors. They
+// stop naming failed, and could otherwise commit ahead of one that must be retried.
+func (p *producerPool) transferPredecessors(failed *writeRequest) {
+	inherited := slices.SortedFunc(failed.listUnfinishedPredecessors, func(a, b *writeRequest) int { return cmp.Compare(b.sequence, a.sequence) })
+	if len(inherited) == 0 {
+		return
+	}
+	for _, predecessor := range inherited {
+		for _, hash := range predecessor.keyHashes {
+			if pin := p.pins[hash]; pin.latest == failed {
+				pin.latest = predecessor
+				p.pins[hash] = pin
+			}
+		}
+	}
+	isReplaced := func(request *writeRequest) bool { return request == failed || slices.Contains(inherited, request) }
+	for _, successor := range &failed.producer.unfinished {
+		if successor != nil && slices.Contains(successor.predecessors, failed) {
+			successor.predecessors = append(slices.DeleteFunc(successor.predecessors, isReplaced), inherited...)
+		}
+	}
+}
+
 // listUnfinishedPredecessors yields the requests that must take effect before r does. Every earlier attempt of r
-// with its current sequence has named them too.
+// with its current sequence has named them too, or a request that has named them.
 func (r *writeRequest) listUnfinishedPredecessors(yield func(*writeRequest) bool) {
 	for _, predecessor := range r.predecessors {
 		if predecessor.producer != nil && !yield(predecessor) {
@@ -284,10 +316,12 @@ func (r *writeRequest) listUnfinishedPredecessors(yield func(*writeRequest) bool
 	}
 }
 
-// isOvertaken reports whether a later request has, or may have, written one of the request's keys.
+// isOvertaken reports whether a later request has, or may have, written a key of request, which had no effect. A
+// later one that has request among its direct or indirect predecessors had no effect either.
 func (p *producerPool) isOvertaken(request *writeRequest) bool {
+	isPredecessor := !request.hasPrecondition && !p.hasOmittedPredecessors
 	for _, hash := range request.keyHashes {
-		if p.pins[hash].appliedCallIndex > request.callIndex {
+		if pin := p.pins[hash]; pin.committedCallIndex > request.callIndex || pin.unknownCallIndex > request.callIndex && !isPredecessor {
 			return true
 		}
 	}

@@ -22,7 +22,7 @@ import (
 //     The node returns the first result, applies the request, or refuses it as aborted.
 //   - Otherwise they all certainly had no effect, and return to the front of the queue for new
 //     sequences. One whose key a later request may have written meanwhile fails instead, which
-//     happens only to a request with a precondition, or around one that was cancelled or invalid.
+//     happens only to a request with a precondition, or if requests name no predecessors; see sendQueued.
 //
 // Requests for other keys still leave while the failed ones may be waiting for a single strip; see writeBypass and
 // refusingStrips.
@@ -127,7 +127,7 @@ func (w *tileWriter) sendQueued(now time.Time) {
 		w.refusingStrips.offerProbe(request)
 		// Under DisableRetries the failure of a predecessor is final, and must not fail the requests behind it.
 		if w.route.isFixed.Load() || w.client.config.DisableRetries {
-			request.predecessors = nil
+			request.predecessors, w.producers.hasOmittedPredecessors = nil, true
 		}
 		w.startAttempt(w.queued.pop())
 	}

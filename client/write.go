@@ -98,6 +98,7 @@ type writeRequest struct {
 	producer *producer
 	sequence uint64
 	// predecessors holds, for each key, the latest request that had a sequence when this one took its own.
+	// One that fails is replaced by its own predecessors.
 	predecessors      []*writeRequest
 	inlinePredecessor [1]*writeRequest
 	// isRepeated is set while an attempt of a retry round repeats the sequence.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -133,5 +135,79 @@ func TestTransientRefusalThroughAProxyProvesNothing(t *testing.T) {
 				t.Errorf("error is %v and history is %v, expected %v and %v", err, actual, test.expectedError, test.expectedHistory)
 			}
 		})
+	}
+}
+
+func TestUnconditionalWriteIsNotOvertakenAroundAFailedRequest(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault     fault
+		isProxied bool
+	}{
+		"refused":         {faultInvalid, false},
+		"unknown outcome": {faultNotFoundAfterApply, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startFakeNode(t)
+			if test.isProxied {
+				_ = node.server.Close()
+				node = node.startNode(t, "proxy")
+			}
+			store, random := node.connect(t, client.Config{RetryTimeout: time.Minute}), rand.New(rand.NewPCG(1, 1))
+			isFailing := func(value int64) bool { return value%3 == 1 }
+			node.update(func() {
+				node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+					switch {
+					case len(request.Writes) > 0 && isFailing(request.Writes[0].Value.GetInteger()):
+						return test.fault
+					case random.IntN(60) == 0:
+						return faultRefuse + fault(random.IntN(3))
+					}
+					return faultNone
+				}
+			})
+			var unfinished sync.WaitGroup
+			historiesByKey := map[string][]int64{}
+			for value := range int64(1500) {
+				var writes []*sheafv1.Write
+				for _, key := range [][]string{{"a"}, {"a"}, {"b"}, {"a", "b"}, {"b"}}[value%5] {
+					if writes = append(writes, newWrite(key, value)); !isFailing(value) {
+						historiesByKey[key] = append(historiesByKey[key], value)
+					}
+				}
+				unfinished.Add(1)
+				store.WriteAsync(t.Context(), tileName, writes, func(_ []*sheafv1.WriteResult, err error) {
+					if (err != nil) != isFailing(value) {
+						t.Errorf("request %d has the error %v, expected failure %t", value, err, isFailing(value))
+					}
+					unfinished.Done()
+				})
+			}
+			unfinished.Wait()
+			for key, expected := range historiesByKey {
+				if actual := node.getHistory(key); !slices.IsSorted(actual) || !slices.Equal(slices.DeleteFunc(slices.Clone(actual), isFailing), expected) {
+					t.Errorf("key %s has the history %v, expected call order and the acknowledged values %v", key, actual, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestWriteFollowsAnUnansweredRequestAfterALaterOneHasFailed(t *testing.T) {
+	node := startFakeNode(t)
+	node.acceptsUpgrades.Store(true) // The responses arrive in a random order.
+	store := node.connect(t, client.Config{})
+	for index := range 100 {
+		key, outcomes := fmt.Sprint(index), make(chan error, 2)
+		reportOutcome := func(_ []*sheafv1.WriteResult, err error) { outcomes <- err }
+		node.injectFaults(faultRefuse, faultInvalid)
+		node.update(func() {
+			store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite(key, 1)}, reportOutcome)
+			store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite(key, 2)}, func([]*sheafv1.WriteResult, error) {
+				store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite(key, 3)}, reportOutcome)
+			})
+		})
+		if err := errors.Join(<-outcomes, <-outcomes); err != nil || !slices.Equal(node.getHistory(key), []int64{1, 3}) {
+			t.Fatalf("the history is %v and the error is %v, expected [1 3] and none", node.getHistory(key), err)
+		}
 	}
 }

@@ -60,20 +60,25 @@ func TestRemovalWaitsForTheWholeBacklog(t *testing.T) {
 	const keyCount = 100
 	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
 	intercept[wire.Broadcast](s.scenario, nil, nil)
-	exchanges := intercept(s.scenario, s.GetNode("g"), nil, func(m *wire.Exchange) bool {
-		return !m.IsPartial || !slices.ContainsFunc(m.Bounds, func(bound wire.Bound) bool { return bound.DepartureRevision != 0 })
-	})
-	fragments := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
-		return packet.MessageType() == wire.TypeFragment && packet.From == s.GetNode("g") && packet.To == s.GetNode("d")
+	isPartialWithFinalBound := func(m *wire.Exchange) bool {
+		return m.IsPartial && slices.ContainsFunc(m.Bounds, func(bound wire.Bound) bool { return bound.DepartureRevision != 0 })
+	}
+	exchanges := intercept(s.scenario, s.GetNode("g"), nil, func(m *wire.Exchange) bool { return !isPartialWithFinalBound(m) })
+	// No rule decodes a message that is compressed or fragmented.
+	largeMessages := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
+		isLarge := packet.MessageType() == wire.TypeFragment || packet.MessageType() == wire.TypeCompressed
+		return isLarge && packet.From == s.GetNode("g") && packet.To == s.GetNode("d")
 	}}
-	s.rules = append(s.rules, fragments)
+	s.rules = append(s.rules, largeMessages)
+	partialBounds := observe(s.scenario, s.GetNode("g"), s.GetNode("d"), isPartialWithFinalBound)
 	for index := range keyCount {
 		s.writeValue(fmt.Sprint("t3/line/note/", index), cell.NewText(strings.Repeat("v", 500)))
 	}
 	removal := s.beginApply(makeLineOfTiles(2, 2, 2))
 	s.RunFor(5 * settleTime)
+	s.require(partialBounds.hasMatched(), "t2 to receive a final bound with only a part of the backlog")
 	s.require(!removal.IsDone, "the removal to wait for the rest of the backlog")
-	s.remove(exchanges, fragments)
+	s.remove(exchanges, largeMessages)
 	s.awaitOperation(removal)
 	s.RunFor(settleTime)
 	for index := range keyCount {

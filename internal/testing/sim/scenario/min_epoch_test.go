@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -96,17 +97,23 @@ func (s replicaSet) requireNoController() {
 }
 
 // The voters are a, b and e. The other two machines and the wiped one could be the majority that stored a minimum epoch.
+// With RecreateLostLogs its answer lacks IsDiskUnconfirmed, so only the header's disk ID shows the wipe.
 func TestWipedVoterIsNoWitnessOfTheClusterStatesMinEpoch(t *testing.T) {
-	s := startPlacement(t, "abcde")
-	e := s.GetNode("e")
-	s.a.Machine.Wipe()
-	s.b.Crash()
-	e.Crash()
-	s.isolate(s.a, s.b, e)
-	s.StartAll()
-	s.requireNoController()
-	s.isolate(s.GetNode("d"))
-	s.awaitOperation(s.Control(controller.Command{}))
+	for name, recreatesLostLogs := range map[string]bool{"default settings": false, "RecreateLostLogs": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startPlacement(t, "abcde")
+			s.Options.Configure = withoutBalancing(func(config *node.Config) { config.RecreateLostLogs = recreatesLostLogs })
+			e := s.GetNode("e")
+			s.a.Machine.Wipe()
+			s.b.Crash()
+			e.Crash()
+			s.isolate(s.a, s.b, e)
+			s.StartAll()
+			s.requireNoController()
+			s.isolate(s.GetNode("d"))
+			s.awaitOperation(s.Control(controller.Command{}))
+		})
+	}
 }
 
 // The restarted b may have an old disk, and may have been replaced on machines that were added since, and only c could say so.

@@ -100,31 +100,34 @@ func (s replicaSet) beginExclusionOfB() (exclusion *rule) {
 }
 
 // b and c elect in the old set and commit. Once c is wiped, a and c are all voters of the incomplete header.
+// With the cluster state on x, y and z, the minimum epoch check passes, so only the quorum rule prevents the election.
 func TestIncompleteExclusionNeedsQuorumOfOldVoters(t *testing.T) {
 	for name, isHeaderDelivered := range map[string]bool{"the wiped voter lacks the header": false, "the wiped voter holds the header unverified": true} {
-		t.Run(name, func(t *testing.T) {
-			s := startReplicaSet(t)
-			exclusion := s.beginExclusionOfB()
-			s.deposeUnnoticed()
-			committed := s.commit(s.a, privateKey)
+		for _, placement := range []string{"abc", "abcxyz"} {
+			t.Run(name+" on "+placement, func(t *testing.T) {
+				s := startPlacement(t, placement)
+				exclusion := s.beginExclusionOfB()
+				s.deposeUnnoticed()
+				committed := s.commit(s.a, privateKey)
 
-			s.c.Machine.Wipe()
-			s.isolate(s.b)
-			// The datagrams that b has already sent are lost.
-			s.RunFor(2 * time.Millisecond)
-			s.c.Start()
-			if isHeaderDelivered {
+				s.c.Machine.Wipe()
+				s.isolate(s.b)
+				// The datagrams that b has already sent are lost.
+				s.RunFor(2 * time.Millisecond)
+				s.c.Start()
+				if isHeaderDelivered {
+					s.remove(exclusion)
+					s.a.Resume()
+					s.waitUntil("c to hold the exclusion", func() bool { return s.disks[s.c].CountVoters() == 2 })
+					s.RunFor(100 * time.Millisecond)
+					s.requireFailure(s.submitAt(s.a))
+				}
+				s.a.Crash()
 				s.remove(exclusion)
-				s.a.Resume()
-				s.waitUntil("c to hold the exclusion", func() bool { return s.disks[s.c].CountVoters() == 2 })
-				s.RunFor(100 * time.Millisecond)
-				s.requireFailure(s.submitAt(s.a))
-			}
-			s.a.Crash()
-			s.remove(exclusion)
-			s.requireNoOwner(s.a, s.c)
-			s.requireKept(committed)
-		})
+				s.requireNoOwner(s.a, s.c)
+				s.requireKept(committed)
+			})
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ writes, and a border was falsely AGREED.
   same epoch. A header therefore lists those epochs, its *branches*, each with its winner's nonce, and the owner appends a record after each.
   Records prove that a branch has committed, so a log with a higher epoch that does not list it is of another history. The process that has
   known a serving owner goes on, and the other node refuses its directory. If neither has, the tile waits. This needs no controller.
-- A header holds 32 branches. Only a log whose process has known an owner is assumed to descend from an older one, so a copy cannot win by forgetting.
+- A header holds 32 branches. Descent from an older one [needs evidence](missed-restart-taken-for-fork.md), so a copy cannot win by forgetting.
 
 **Rejected.** A random ID for each epoch protects the logs but not the cluster state, and 12 ancestors do not reach a fork of weeks ago. Discarding every
 directory that predates a restart would make one lost report destroy data. A restore command protects only the operator who knows of it. A minimum epoch
@@ -34,6 +34,6 @@ after each gap would need the controller, and would miss two equal epochs.
 **Cost.** Stored format 5 and peer protocol 4. After the first restart of a whole cluster, revisions are large numbers that take 3 or 4 more bytes in each
 datagram. Each such restart adds about 14 bytes to a header, up to 450. A node ignores a peer's messages for one round trip while it fetches a gap. A tile has epochs for four million such restarts.
 The skipped epochs [broke a margin](epoch-gap-exceeds-margin.md). A forked copy with a lower epoch is now refused instead of overwritten.
-An ordinary copy from before 32 such restarts rejoins a running cluster, but makes its tiles wait for its wipe if all start together.
+An ordinary copy from before 32 such restarts rejoins, but makes a tile with two voters wait for its wipe if both start together.
 
 **Tests.** `TestLaterCopyDoesNotOverwriteARestoredCluster`, `TestCopyFromTheSameBackupRejoinsARestoredCluster`, `TestBackupAndRestore`, and those in `forked_log_test.go`.

@@ -219,7 +219,7 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 	if l.noteSender(from); answer.Log.Header.Epoch.Number != 0 && l.isRemoved(answer.Log.Header.Revision) {
 		return nil
 	}
-	if l.isForkedAnswer(answer) {
+	if l.isForkedAnswer(from, answer) {
 		if l.handleFork(from, answer.HasHadOwner); l.hasHadOwner || answer.HasHadOwner {
 			return nil
 		}

@@ -94,6 +94,11 @@ func TestCopyFromBeforeManyRestartsRejoins(t *testing.T) {
 		c.Start()
 		s.requireRedundancy()
 		s.requireShownValue(restoredPath, "kept")
+		c.Machine.RollBack(images[index])
+		s.cutAllPower()
+		s.StartAll()
+		s.requireRedundancy()
+		s.requireShownValue(restoredPath, "kept")
 	}
 }
 
@@ -112,4 +117,58 @@ func TestSingleBranchDoesNotOverwriteLogsWithoutBranches(t *testing.T) {
 	s.startAndSettle("abcxyz")
 	s.requireWaitForFork()
 	s.requireRecoveryAfterWipe("c", "kept")
+}
+
+// The headers are full, so each restart that c misses drops a branch which it lists.
+func TestMissedRestartsAreNoFork(t *testing.T) {
+	for _, missedCount := range []int{1, 40} {
+		for _, keepsRunning := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d missed, running %t", missedCount, keepsRunning), func(t *testing.T) {
+				s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+				for range 33 {
+					s.cutAllPower()
+					s.startAndSettle("abc")
+				}
+				s.Network.Isolate(s.GetNode("c"))
+				s.RunFor(2 * settleTime)
+				crashVoters := func() {
+					s.GetNode("a").Crash()
+					s.GetNode("b").Crash()
+				}
+				for range missedCount {
+					crashVoters()
+					s.startAndSettle("ab")
+				}
+				s.writeValue(restoredPath, cell.NewText("kept"))
+				if crashVoters(); !keepsRunning {
+					s.cutAllPower()
+					s.startAndSettle("c")
+				}
+				s.Network.Heal()
+				s.startAndSettle("a")
+				s.startAndSettle("b")
+				s.requireRedundancy()
+				s.requireShownValue(restoredPath, "kept")
+			})
+		}
+	}
+}
+
+// Two machines have no third replica to confirm the later log.
+func TestVoterThatIsOneBranchBehindIsNoFork(t *testing.T) {
+	file := makeGroupFile(1, "abc", "first@a")
+	file.Nodes = file.Nodes[:2]
+	file.Nodes[0].Backups, file.Nodes[1].Backups = nil, nil
+	s := startUnchecked(t, file, 1)
+	var image sim.DiskImage
+	for range 34 {
+		image = s.GetNode("b").Machine.TakeImage()
+		s.cutAllPower()
+		s.startAndSettle("ab")
+	}
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	s.cutAllPower()
+	s.GetNode("b").Machine.RollBack(image)
+	s.startAndSettle("ab")
+	s.requireShownValue(restoredPath, "kept")
 }

@@ -13,11 +13,13 @@ number, so the copy kept its records as a common prefix. In the second, the conv
 **Fix.** A log's first branch also records the epoch that it adopts, by number and voters' nonces: the *root branch*.
 
 - A replica without branches keeps its prefix only if it has exactly that epoch. This also holds for the candidate of that election.
-- An election waits, and reports `another history`, if a voter without branches has a later epoch than the root, or another one with its number. It also waits
-  if two such voters have records that the greatest log's ancestors omit. A serving owner or a second replica with branches overrules them.
+- An election waits, and reports `another history`, if a voter without branches has a later epoch than the root, or another one with its number.
+  A serving owner or a second replica with branches overrules them.
 
-**Not fixed.** A copy of a history that was discarded under an earlier format still wins if it is present at the upgrade itself, has a higher epoch, and its ancestors
-are at least as long as the others' logs. Its header is then that of a true descendant. Only comparing records could tell, which needs a new message and fails once a log
+**Failed attempt.** Waiting if two voters have more records of an epoch than the greatest log's ancestors. A deposed owner and a disk that was rolled back look the same, so seed 1184 stalled.
+
+**Not fixed.** A copy of a history that was discarded under an earlier format still wins if it is present at the upgrade itself, and has a higher epoch.
+Its header is then that of a true descendant. Only comparing records could tell, which needs a new message and fails once a log
 is trimmed. `test/knownbugs/control/discarded_copy_wins_at_upgrade.py` shows it.
 
 **Cost.** About 20 bytes in a header. Once in a log's life, a replica that had missed an epoch at the first restart of all voters receives the whole log. No format changes.

@@ -57,29 +57,7 @@ func (b *ballot) contradictsRoot(v, greatest *vote) bool {
 	}) {
 		return false
 	}
-	switch root := getRootBranch(header); {
-	case len(header.Branches) == maxBranchCount:
-		// A full list may have lost its root branch.
-		return true
-	case other.Epoch.Number >= root.Number:
-		return getRootBranch(other) != root
-	}
-	// Of two voters with the same records, one would have passed them on to the next epoch.
-	return v.hasRecordsOmittedBy(header) && slices.ContainsFunc(b.votes, func(second vote) bool {
-		return second.Node != v.Node && second.Log.Header.Epoch == other.Epoch && second.hasRecordsOmittedBy(header)
-	})
-}
-
-// hasRecordsOmittedBy reports that v, which was not fenced for header, has records that are missing from header's ancestors.
-func (v *vote) hasRecordsOmittedBy(header *stored.Header) bool {
-	own := &v.Log.Header
-	index := slices.IndexFunc(header.Ancestors, func(ancestor stored.Ancestor) bool { return ancestor.Epoch.Number <= own.Epoch.Number })
-	if index < 0 || v.Fence.Number >= header.Epoch.Number || own.IsChanging() {
-		return false
-	}
-	if ancestor := header.Ancestors[index]; ancestor.Epoch.Number == own.Epoch.Number {
-		// A later abort may have removed the records.
-		return ancestor.Epoch.AbortCount <= own.Epoch.AbortCount && ancestor.Length < v.Log.End
-	}
-	return v.Log.End > own.BaseLength
+	root := getRootBranch(header)
+	// A full list may have lost its root branch.
+	return len(header.Branches) == maxBranchCount || other.Epoch.Number >= root.Number && getRootBranch(other) != root
 }

@@ -61,13 +61,12 @@ func TestUnbranchedVotersContradictAForkedLog(t *testing.T) {
 		greatest, third wire.LogState
 		expected        bool
 	}{
-		"one directory of an abandoned upgrade": {abandoned, present, true},
-		"a branch on two replicas":              {abandoned, abandoned, false},
-		"an interrupted first branch":           {addFirstBranch(present), present, false},
-		"one epoch number with two winners":     {makeUnbranchedLog(30, 100, 300), present, true},
-		"records of two voters are omitted":     {shorter, present, true},
-		"records of one voter are omitted":      {shorter, makeUnbranchedLog(20, 100, 150), false},
-		"the last copy of a rolling backup":     {makeUnbranchedLog(30, 100, 200, 400), present, false},
+		"one directory of an abandoned upgrade":  {abandoned, present, true},
+		"a branch on two replicas":               {abandoned, abandoned, false},
+		"an interrupted first branch":            {addFirstBranch(present), present, false},
+		"one epoch number with two winners":      {makeUnbranchedLog(30, 100, 300), present, true},
+		"a deposed owner has filled an old disk": {shorter, present, false},
+		"the last copy of a rolling backup":      {makeUnbranchedLog(30, 100, 200, 400), present, false},
 	} {
 		b := makeRestartedBallot(test.greatest, present, test.third)
 		if actual := b.contradictsRoot(&b.votes[1], &b.votes[0]); actual != test.expected {

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -28,11 +30,13 @@ func TestNodeAddedAgainOnAnotherMachineKeepsItsDirectory(t *testing.T) {
 	marker := storage.ReadMarker(directory)
 	restoreDirectory()
 	checkNoError(t, storage.WriteMarker(directory, marker))
-	for range 2 {
-		spare.Kill()
-		checkNoError(t, spare.Start(f.ctx, "--machine", "m2"))
-		f.waitForNodeStatus("n3", hasRejoined)
-	}
+	checkNoError(t, spare.Start(f.ctx, "--machine", "m2"))
+	f.waitForNodeStatus("n3", hasRejoined)
+	// The marker no longer applies once generation 3 is stored.
+	f.checkNewMachineIsRefused("n3", "m2")
+	checkNoError(t, f.selectNodes("n0", "n1", "n2").Start(f.ctx))
+	checkNoError(t, spare.Start(f.ctx, "--machine", "m2"))
+	f.waitForNodeStatus("n3", hasRejoined)
 }
 
 func TestEmptyNodeExitsIfOnlyItsFilePlacesItOnTheMachine(t *testing.T) {
@@ -43,4 +47,20 @@ func TestEmptyNodeExitsIfOnlyItsFilePlacesItOnTheMachine(t *testing.T) {
 	file.Generation, file.Nodes[1].Machine = 2, "m9"
 	f.runCommand("node", "--topology", writeTopologyFile(t, file), "--name", "n1", "--machine", "m9", "--data-dir", t.TempDir()).
 		checkFailure(`belongs to machine "m1"`)
+}
+
+func TestMemberExitsIfAnUnappliedFilePlacesItOnANewMachine(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.waitUntilRedundant()
+	f.checkNewMachineIsRefused("n1", "m1")
+}
+
+// checkNewMachineIsRefused stops all nodes, so that only the directory of the named one can contradict its file.
+func (f *fixture) checkNewMachineIsRefused(name, storedMachine string) {
+	f.Nodes().Kill()
+	file := f.cloneTopology()
+	file.Generation += 10
+	file.Nodes[slices.IndexFunc(file.Nodes, func(node topology.NodeSpec) bool { return node.Name == name })].Machine = "m9"
+	f.runCommand("node", "--topology", writeTopologyFile(f.t, file), "--name", name, "--machine", "m9", "--data-dir", f.Node(name).DataDirectory()).
+		checkFailure(fmt.Sprintf("belongs to machine %q", storedMachine))
 }

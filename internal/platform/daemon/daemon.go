@@ -83,8 +83,8 @@ type daemon struct {
 	serveErrors     chan error
 	// loggedWait is the detail that logWait last saw. Only the event loop uses it.
 	loggedWait string
-	// hasRemovalMarker reports that the data directory had a storage.Marker at the start.
-	hasRemovalMarker bool
+	// isRejoining reports that the node was removed and added again, and has started with a state from before that.
+	isRejoining bool
 }
 
 // Run runs a node until ctx ends or the cluster removes the node, which are not errors, or until the node
@@ -135,9 +135,6 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	}
 	local, err := d.startNode()
 	if err != nil {
-		return err
-	}
-	if err := d.deleteObsoleteMarker(local); err != nil {
 		return err
 	}
 	identity, err := loadCredentials(d.config.CredentialsDirectory, local)

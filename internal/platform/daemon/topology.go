@@ -54,7 +54,7 @@ func (d *daemon) checkMembership(local *topology.Local) error {
 	switch {
 	case local.Revision == 0 && d.config.File.absence != nil:
 		return d.config.File.absence
-	case d.isReaddedElsewhere(local):
+	case d.isRejoining && d.config.File.Local.Generation > local.Generation && d.config.File.Local.Self.Machine == d.config.Machine:
 		return nil
 	}
 	return d.checkMachine(local)
@@ -73,14 +73,6 @@ func (d *daemon) stopIfOnOtherMachine(n *node.Node) {
 		d.config.Notifier.NotifyRetired()
 		d.loop.stopNode(err)
 	}
-}
-
-// isReaddedElsewhere reports that a generation after that of local adds the node again, on this machine. Without the removal
-// marker the node may still be a member, so it must then not share this machine with any peer.
-func (d *daemon) isReaddedElsewhere(local *topology.Local) bool {
-	file := d.config.File.Local
-	return file.Generation > local.Generation && file.Self.Machine == d.config.Machine &&
-		(d.hasRemovalMarker || !slices.ContainsFunc(local.Nodes, func(peer *topology.Peer) bool { return peer.Machine == d.config.Machine }))
 }
 
 // handleTopologyChange is the node's Config.OnTopologyChange.
@@ -113,26 +105,23 @@ func (d *daemon) logIgnoredFile(local *topology.Local) {
 // checkRemovalMarker returns node.ErrRemoved for a directory that retire has marked, unless the file adds the node
 // again in a later generation. The node never stored its removal, so it then catches up like any node with an old disk.
 func (d *daemon) checkRemovalMarker() error {
-	marker := storage.ReadMarker(d.config.DataDirectory)
-	if d.hasRemovalMarker = marker != storage.MarkerNone; marker != storage.MarkerRemoved {
+	file, state, marker := &d.config.File, d.loop.node.ClusterState(), storage.ReadMarker(d.config.DataDirectory)
+	switch marker {
+	case storage.MarkerNone:
 		return nil
+	case storage.MarkerRemoved:
+		if file.absence != nil || state != nil && file.Local.Generation <= state.Document.Generation {
+			return node.ErrRemoved
+		}
+		d.logger.Info("the topology file adds the removed node again", "file_generation", file.Local.Generation)
+		// The marker must change before the node stores the file's generation, which the comparison above would refuse.
+		marker = storage.MakeReaddedMarker(file.Local.Generation)
 	}
-	file, state := &d.config.File, d.loop.node.ClusterState()
-	if file.absence != nil || state != nil && file.Local.Generation <= state.Document.Generation {
-		return node.ErrRemoved
+	// Only a state that was loaded from the disk makes the marker obsolete. A crash may lose one that arrives later.
+	if d.isRejoining = state != nil && state.Document.Generation < marker.Generation(); !d.isRejoining {
+		marker = storage.MarkerNone
 	}
-	d.logger.Info("the topology file adds the removed node again", "file_generation", file.Local.Generation)
-	// The marker must change before the node stores the file's generation, which the comparison above would refuse.
-	return storage.WriteMarker(d.config.DataDirectory, storage.MarkerReadded)
-}
-
-// deleteObsoleteMarker takes the topology that the node has loaded from its directory. One that it receives later does
-// not count, because a crash may lose it, and isReaddedElsewhere then needs the marker again.
-func (d *daemon) deleteObsoleteMarker(stored *topology.Local) error {
-	if !d.hasRemovalMarker || stored.Self.Machine != d.config.File.Local.Self.Machine {
-		return nil
-	}
-	return storage.WriteMarker(d.config.DataDirectory, storage.MarkerNone)
+	return storage.WriteMarker(d.config.DataDirectory, marker)
 }
 
 // retire ends a node that the cluster has removed. The others would not answer a later start, so the directory is marked.

@@ -4,8 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // Marker names an empty file that records a node's removal in its data directory. A directory has at most one.
@@ -16,9 +17,23 @@ const (
 	MarkerNone Marker = ""
 	// MarkerRemoved means that the cluster has removed the node.
 	MarkerRemoved Marker = "removed"
-	// MarkerReadded means that the node has since started with a file that adds it again. Its stored topology may still precede the removal.
-	MarkerReadded Marker = "readded"
+
+	readdedMarkerPrefix = "readded-"
 )
+
+// MakeReaddedMarker returns the marker of a removed node that has since started with the file of generation, which adds it again.
+func MakeReaddedMarker(generation uint64) Marker {
+	return Marker(readdedMarkerPrefix + strconv.FormatUint(generation, 10))
+}
+
+// Generation returns the argument of MakeReaddedMarker, or 0 for any other marker.
+func (m Marker) Generation() uint64 {
+	digits, hasPrefix := strings.CutPrefix(string(m), readdedMarkerPrefix)
+	if generation, err := strconv.ParseUint(digits, 10, 64); hasPrefix && err == nil {
+		return generation
+	}
+	return 0
+}
 
 // HoldsStore reports whether path is a readable directory with any file of a store.
 func HoldsStore(path string) bool {
@@ -28,8 +43,9 @@ func HoldsStore(path string) bool {
 
 // ReadMarker returns the marker of the directory at path.
 func ReadMarker(path string) Marker {
-	for _, marker := range []Marker{MarkerRemoved, MarkerReadded} {
-		if _, err := os.Stat(filepath.Join(path, string(marker))); err == nil {
+	entries, _ := os.ReadDir(path)
+	for _, entry := range entries {
+		if marker := Marker(entry.Name()); marker == MarkerRemoved || marker.Generation() != 0 {
 			return marker
 		}
 	}

@@ -12,7 +12,7 @@ import (
 func TestMarkerChangeSurvivesPowerLoss(t *testing.T) {
 	for seed := range uint64(20) {
 		disk, random, previous := memdisk.New(), rand.New(rand.NewPCG(seed, 0)), storage.MarkerNone
-		for _, next := range []storage.Marker{storage.MarkerRemoved, storage.MarkerReadded, storage.MarkerRemoved, storage.MarkerRemoved, storage.MarkerNone} {
+		for _, next := range []storage.Marker{storage.MarkerRemoved, storage.MakeReaddedMarker(3), storage.MarkerRemoved, storage.MarkerRemoved, storage.MarkerNone} {
 			if err := storage.ReplaceMarker(disk, previous, next); err != nil {
 				t.Fatal(err)
 			}

@@ -9,6 +9,6 @@
 **Fix.** `replication.CanCommitWithout` is the one rule: a log keeps verified, current, healthy voters on two machines. Each owner applies it in a survey and reports `required_machines`, and the controller applies it to a drain.
 The checks also need a confirmed controller, and `--can-stop` the cluster's redundancy. A replica with a fault or a missing third replica ends `redundancy restored`, and so the dashboard's "Full".
 
-**Cost.** More stops are refused, for up to the minute of a verdict's cooldown. `status --wait` waits for `undrain` if a tile's third replica needs the drained machine.
+**Cost.** More stops are refused, for up to the minute of a verdict's cooldown.
 
 **Tests.** `TestMachinesBesideAnUnhealthyOneAreRequired`, `TestMachinesOfATileWithTwoReplicasAreRequired` and `TestStopAndRestartChecks`.

@@ -122,11 +122,12 @@ func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time
 		if obstructing != 0 {
 			excluded = append(slices.Clone(replicas), obstructing)
 		}
-		target := p.chooseReplica(excluded, placement.Replicas[0])
-		if target == nil && len(replicas) < 2 {
+		chooseTarget := p.chooseReplica
+		if len(replicas) < 2 {
 			// A drained machine that runs counts towards the two that a tile needs (P8).
-			target = p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isUsable }, excluded, placement.Replicas[0])
+			chooseTarget = p.chooseReplicaOrDrained
 		}
+		target := chooseTarget(excluded, placement.Replicas[0])
 		if target == nil {
 			break
 		}

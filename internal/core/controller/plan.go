@@ -260,6 +260,14 @@ func (p *plan) chooseReplica(excluded []topology.NodeID, near topology.NodeID) *
 	return p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isEligible }, excluded, near)
 }
 
+// chooseReplicaOrDrained is chooseReplica, except that it falls back to a node of a drained machine.
+func (p *plan) chooseReplicaOrDrained(excluded []topology.NodeID, near topology.NodeID) *nodeModel {
+	if target := p.chooseReplica(excluded, near); target != nil {
+		return target
+	}
+	return p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isUsable }, excluded, near)
+}
+
 func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, excluded []topology.NodeID, near topology.NodeID) (best *nodeModel) {
 	meanCount := float64((topology.BackupCount+1)*len(p.state.Placements)) / float64(len(p.nodeList))
 	var excludedMachines []*machineModel

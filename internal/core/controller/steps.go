@@ -117,10 +117,10 @@ func (p *plan) repair(tile tileModel) {
 	failed, since, condition := p.findFailedReplica(tile)
 	if failed == nil {
 		if len(tile.Replicas) <= topology.BackupCount && len(p.machines) > len(tile.Replicas) && p.hasCopySlot(tile) {
-			if target := p.chooseReplica(tile.Replicas, tile.report.owner); target != nil {
+			if target := p.chooseReplicaOrDrained(tile.Replicas, tile.report.owner); target != nil {
 				p.replace(tile, 0, target)
 			} else if len(p.state.Drained) > 0 {
-				p.note(tile.Tile, kindBlocked, "a third replica needs a running, healthy machine that is not drained", 0)
+				p.note(tile.Tile, kindBlocked, "a third replica needs another running, healthy machine", 0)
 			}
 		}
 		return

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -50,10 +51,16 @@ func TestMachinesOfATileWithTwoReplicasAreRequired(t *testing.T) {
 	file.Tiles = append(file.Tiles, topology.TileSpec{Name: "added", Node: "n1", PrivateStrips: []string{"added"}})
 	r.apply(file, false)
 	r.waitUntil("the tile to be created", func() bool { return r.Nodes[1].GetOwnerEpoch("added") != 0 })
+	// Without its reports the node gets no new replica, but it is a current backup of the other tiles.
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		return packet.From == r.Nodes[2] && slices.ContainsFunc(packet.Split(), func(part *sim.Packet) bool { return part.MessageType() == wire.TypeReport })
+	}
 	r.Nodes[2].Start()
 	r.RunFor(20 * time.Second)
+	r.require(len(r.ListReplicas("added")) == 2, "the added tile to have two replicas")
 	r.requireStopAdvice(false, "m0", "m1")
 
+	r.Network.Intercept = nil
 	r.control(controller.Command{Undrain: "m2"})
 	r.RunFor(10 * time.Second)
 	r.requireStopAdvice(true)

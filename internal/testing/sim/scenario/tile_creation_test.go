@@ -153,3 +153,21 @@ func TestNewTileIsCreatedOnADrainedMachineIfNoOtherAnswers(t *testing.T) {
 	c.Start()
 	s.waitUntil("a third replica", func() bool { return len(s.ListReplicas("added")) == 3 })
 }
+
+func TestNewTileGetsItsThirdReplicaWhenADrainedMachineReturns(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@b"), 1)
+	a := s.GetNode("a")
+	s.awaitOperation(s.Control(controller.Command{Drain: "a"}))
+	s.isolate(a)
+	s.awaitOperation(s.beginApply(makeGroupFile(2, "abc", "first@b", "added@b")))
+	s.waitUntil("an owner with two replicas", func() bool { return s.hasOwner("added") && len(s.ListReplicas("added")) == 2 })
+	s.RunFor(settleTime)
+	s.writeValue(addedTilePath, cell.NewText("kept"))
+	s.Network.Heal()
+	s.waitUntil("a third replica", func() bool { return len(s.ListReplicas("added")) == 3 })
+	s.RunFor(settleTime)
+	s.require(!isOwner(a, "added"), "the drained node not to own the tile")
+	s.GetNode("b").Machine.LosePower()
+	s.waitUntil("a failover to c", func() bool { return isOwner(s.GetNode("c"), "added") })
+	s.requireShownValue(addedTilePath, "kept")
+}

@@ -18,22 +18,23 @@ func TestRequestWithoutWritesFencesLowerSequences(t *testing.T) {
 	west.callJSON(t, "Write", `{"tile": "west", "producerId": "p", "sequence": "1", "writes": [`+validWrite+`]}`).checkRefusal(t, connect.CodeAborted, "never will")
 }
 
-func TestClientOfAnotherClusterIsRefused(t *testing.T) {
-	t.Parallel()
+func checkForeignClientIsRefused(t *testing.T, header, value string) {
+	t.Helper()
 	west := startCluster(t).west
-	west.callJSON(t, "Write", formatRequest(validWrite), sheafv1.ClusterIDHeader, "other").checkRefusal(t, connect.CodeUnavailable, `expected "other"`)
+	west.callJSON(t, "Write", formatRequest(validWrite), header, value).checkRefusal(t, connect.CodeUnavailable, `expected "`+value+`"`)
 	if cells := west.readLocalCells(t); len(cells) != 0 {
 		t.Errorf("cells are %v, expected none", cells)
 	}
 }
 
+func TestClientOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	checkForeignClientIsRefused(t, sheafv1.ClusterIDHeader, "other")
+}
+
 func TestClientOfAnotherOriginIsRefused(t *testing.T) {
 	t.Parallel()
-	west := startCluster(t).west
-	west.callJSON(t, "Write", formatRequest(validWrite), sheafv1.ClusterOriginHeader, "1").checkRefusal(t, connect.CodeUnavailable, `expected "1"`)
-	if cells := west.readLocalCells(t); len(cells) != 0 {
-		t.Errorf("cells are %v, expected none", cells)
-	}
+	checkForeignClientIsRefused(t, sheafv1.ClusterOriginHeader, "1")
 }
 
 func TestRequestWithoutWritesAndAWriteExcludeEachOtherAtOneSequence(t *testing.T) {

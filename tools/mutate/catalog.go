@@ -9,10 +9,11 @@ const (
 	nodeDirectory        = "internal/core/node/"
 	sectionDirectory     = "internal/core/section/"
 	purgeDirectory       = "internal/core/purge/"
+	producerDirectory    = "internal/core/producer/"
 )
 
 // catalog lists the planted bugs. Each breaks one rule that the code relies on.
-var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations, purgeMutations, lineageMutations)
+var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations, purgeMutations, lineageMutations, recoveryMutations)
 
 // secondGuards holds, by mutation name, the edits that remove a guard in another file which would mask the bug.
 var secondGuards = map[string][]edit{

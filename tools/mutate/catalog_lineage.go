@@ -114,4 +114,19 @@ var lineageMutations = []mutation{
 		"getJoinRevision(overlap) == getJoinRevision(first)", "first != nil",
 		"TestAddedTileDoesNotBlockBorderAfterFailover",
 	},
+	{
+		"removal-drops-issue-time", "The removal of a tile does not record its producers' highest issue time", controllerDirectory + "removed_tile.go",
+		"next.RetireProducers(name, report.MaxIssueTime)", "next.RetireProducers(name, 0)",
+		"TestRetryFromClockThatIsAheadDoesNotCommitOnSuccessor",
+	},
+	{
+		"admit-producer-while-closing", "A tile that is being removed admits a higher issue time than it has reported", producerDirectory + "expiry.go",
+		"case t.IsClosing && ", "case false && ",
+		"TestTileAdmitsNoHigherIssueTimeWhileItIsRemoved",
+	},
+	{
+		"remove-before-issue-time", "A tile whose writes remain is removed without its highest issue time", topologyDirectory + "succession.go",
+		"; isFormerMember[name] {", "; isFormerMember[name] && false {",
+		"TestRemovalOfFormerMemberWaitsForItsProducers",
+	},
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -38,18 +39,27 @@ func TestFormerOwnerSeedsATileThatPrefersAnotherNode(t *testing.T) {
 			wipePreferred(u)
 		}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			u := newUpgrade(t, sim.NewOptions(1), c.editFile)
-			u.mayMoveTiles = true
-			formerOwner := u.GetNode("n0")
-			u.startWithoutElectionsOf(formerOwner.Machine)
-			formerOwner.Crash()
-			u.RunFor(2 * time.Minute)
-			if u.ListReplicas("t0")[0] == formerOwner || len(u.installed[topology.NewTileID("t0")]) > 0 {
-				t.Fatal("t0 has an epoch or still prefers n0")
-			}
-			c.injectFault(u)
-			u.finishAndCheck("after n0 has returned")
-		})
+		for _, electionDelay := range []time.Duration{0, 10 * time.Second} {
+			t.Run(name+", elections delayed by "+electionDelay.String(), func(t *testing.T) {
+				u := newUpgrade(t, sim.NewOptions(1), c.editFile)
+				u.mayMoveTiles = true
+				formerOwner := u.GetNode("n0")
+				u.startWithoutElectionsOf(formerOwner.Machine)
+				formerOwner.Crash()
+				u.RunFor(2 * time.Minute)
+				if u.ListReplicas("t0")[0] == formerOwner || len(u.installed[topology.NewTileID("t0")]) > 0 {
+					t.Fatal("t0 has an epoch or still prefers n0")
+				}
+				c.injectFault(u)
+				if electionDelay > 0 {
+					// Meanwhile no other node may seed the tiles, and n0 may not release its log.
+					u.dropMessages(func(part *sim.Packet) bool { return part.MessageType() == wire.TypeQuery && part.From == formerOwner })
+					u.StartAll()
+					u.RunFor(electionDelay)
+					u.Network.Intercept = nil
+				}
+				u.finishAndCheck("after n0 has returned")
+			})
+		}
 	}
 }

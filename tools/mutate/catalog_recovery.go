@@ -1,0 +1,111 @@
+package main
+
+const (
+	migrationDirectory = "internal/core/migration/"
+	// migrationScenarios is the prefix of the scenarios in migrationDirectory, relative to simulatorDirectory.
+	migrationScenarios = "../../core/migration/"
+)
+
+// recoveryMutations break the rules for restored, wiped and format 1 directories, and for copied logs.
+var recoveryMutations = []mutation{
+	{
+		"accept-forked-answer", "A replica does not compare its history with that of an answer", replicationDirectory + "fork.go",
+		"return haveForked(l.getHistory(), getAnsweredHistory(answer))", "return false",
+		"TestForkedLogYieldsToTheServingOne",
+	},
+	{
+		"accept-forked-append", "A replica takes an append of another history", replicationDirectory + "backup.go",
+		"case l.isForkedAppend(from, &request):", "case false:",
+		"TestAppendShowsAFork",
+	},
+	{
+		"elect-among-forked-logs", "An election adopts the greatest of two logs that have forked", replicationDirectory + "fork.go",
+		"range e.votes {", "range e.votes[:0] {",
+		"TestForkedLogsThatStartTogetherElectNobody",
+	},
+	{
+		"branch-without-record", "A branch without a write cannot show that it has committed", nodeDirectory + "tile.go",
+		"owner.IsBranchEmpty() && ", "false && ",
+		"TestForkedLogYieldsToTheServingOne",
+	},
+	{
+		"branch-without-nonce", "Two histories that restart at the same epoch have equal branches", replicationDirectory + "fork.go",
+		" Nonce: e.log.host.self.Nonce,", "",
+		"TestForkedLogsThatStartTogetherElectNobody",
+	},
+	{
+		"truncated-branches-fork", "A copy from before the oldest listed branch counts as another history", replicationDirectory + "fork.go",
+		"isAssumed := h.isLive && ", "isAssumed := false && ",
+		"TestCopyFromBeforeManyRestartsRejoins",
+	},
+	{
+		"assume-descent-of-copy", "An unconfirmed copy is assumed to descend from every branch that it no longer lists", replicationDirectory + "fork.go",
+		"isAssumed := h.isLive && ", "isAssumed := ",
+		"TestForkedLogsThatStartTogetherElectNobody",
+	},
+	{
+		"unconfirmed-disk-witnesses", "A wiped machine confirms the minimum epoch of the state that it has just fetched", replicationDirectory + "min_epoch.go",
+		"case !minEpoch.IsDiskUnconfirmed || e.acceptsAnyDisk:", "case true:",
+		"TestFormerMachinesWithEmptyDisksElectNobody",
+	},
+	{
+		"restart-confirms-disk", "A wiped machine becomes a witness by restarting", replicationDirectory + "host.go",
+		"h.isDiskUnconfirmed = entry.Type == stored.EntryDiskUnconfirmed", "h.isDiskUnconfirmed = false",
+		"TestFormerMachinesWithEmptyDisksElectNobody",
+	},
+	{
+		"new-machines-witness-alone", "Machines that an old state lists as new are witnesses without the older ones", replicationDirectory + "min_epoch.go",
+		"slices.ContainsFunc(h.Topology.Nodes, isMissing)", "slices.ContainsFunc(h.Topology.Nodes[:0], isMissing)",
+		"TestImageFromBeforeTheFirstStartOfAddedMachinesElectsNobody",
+	},
+	{
+		"new-machines-never-witness", "Added machines are no witnesses although all older ones have answered", replicationDirectory + "min_epoch.go",
+		"return len(e.newMachines)", "return 0",
+		"TestAddedMachinesAreWitnessesOnceAllOthersAre",
+	},
+	{
+		"restarted-founder-is-no-witness", "A founder that restarts before it has the state counts as wiped", nodeDirectory + "node.go",
+		"n.foundedOrigin = uint64(entry.Tile)", "",
+		"TestFounderThatRestartsBeforeItHasTheStateIsAWitness",
+	},
+	{
+		"backup-skips-staging", "A backup stores a copied log in one disk write", replicationDirectory + "backup.go",
+		"l.stageData(&staged.splice, max(request.CommitEnd, staged.header.BaseLength))", "",
+		"TestMovedLogIsStoredInSmallWrites",
+	},
+	{
+		"candidate-skips-staging", "A candidate stores an adopted log in one disk write", replicationDirectory + "adoption.go",
+		"if l.stageData(&e.plan, e.source.Log.End) {", "if false {",
+		"TestAdoptedLogIsStoredInSmallWrites",
+	},
+	{
+		"checkpoint-omits-staging-area", "A checkpoint during a copy omits the staged bytes", replicationDirectory + "replica.go",
+		"area := &r.stagingArea", "area := new(pagedLog)",
+		"TestMovedLogIsStoredInSmallWrites",
+	},
+	{
+		"stage-without-disk-space", "A copy is staged in the space that a checkpoint needs", replicationDirectory + "splice.go",
+		"plan.isKeptInMemory = true", "plan.isKeptInMemory = false",
+		"TestCopyIsNotStagedOnADiskWithLittleSpace",
+	},
+	{
+		"preferred-node-seeds-tile", "A tile's preferred node seeds it without evidence that it owned it in format 1", migrationDirectory + "former_owner.go",
+		"route.Revision <= 1 && route.Node == m.Topology.Self", "route.Node == m.Topology.Self",
+		migrationScenarios + "TestFormerOwnerSeedsATileThatPrefersAnotherNode",
+	},
+	{
+		"later-file-names-former-owner", "A later generation counts as evidence of a tile's owner in format 1", migrationDirectory + "former_owner.go",
+		"m.Topology.Generation == r.greatest.reply.generation && ", "",
+		migrationScenarios + "TestFormerOwnerSeedsATileThatPrefersAnotherNode",
+	},
+	{
+		"release-log-of-unseeded-tile", "A format 1 log is released once its tiles prefer another node", migrationDirectory + "migrator.go",
+		"!hasMoved && r.mayBeFormerOwner(route)", "!hasMoved && route.Node == m.Topology.Self",
+		migrationScenarios + "TestFormerOwnerSeedsATileThatPrefersAnotherNode",
+	},
+	{
+		"take-state-of-minority", "A node with format 1 data takes a state in which it has already run from a minority of the machines", migrationDirectory + "first_state.go",
+		"slices.Contains(state.NewNodes, m.Topology.Self.ID)", "true",
+		migrationScenarios + "TestStateOfARolledBackUpgradeIsNotTaken",
+	},
+}

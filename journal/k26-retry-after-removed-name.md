@@ -11,8 +11,10 @@
 A later independent model-run check found that the retry's superseded versions lacked the name of an origin that had joined the strip. It now comes from the strip's lineage
 (`TestRetryNamesAJoinedOriginAfterItsTileHasLeftTheStrip`).
 
-**Cost.** Such a refusal takes a confirmation of the owner.
+The name was still missing once the strip had been removed from every tile, because a result stores only an ID, and the strip's lineage is deleted with it.
+The lineage now keeps the names of the last 4,096 origins that no tile or strip has. Storing names in each result would enlarge every write's record.
+If a name is unknown all the same, as after a removal by an earlier release, the retry gets `out_of_range` and never a different result.
 
-**Not fixed.** The name is still missing if the strip has been removed from every tile. The result stores only an ID, and the lineage is deleted with the strip.
+**Cost.** Such a refusal takes a confirmation of the owner. The names take up to about 80 KiB of the cluster state, and the result of a request with a sequence is decoded twice.
 
-**Test.** `TestRetryGetsItsFirstResultAfterItsNamesAreRemoved`.
+**Tests.** `TestRetryGetsItsFirstResultAfterItsNamesAreRemoved`, the test above and `retry_after_strip_removal_lacks_origin.py`.

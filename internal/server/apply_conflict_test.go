@@ -51,10 +51,14 @@ func (n *testNode) applyEdits(t *testing.T, request *sheafv1.ApplyTopologyReques
 func startWithFirstGeneration(t *testing.T) (entry *testNode, first []byte) {
 	t.Parallel()
 	entry = startCluster(t).west
-	entry.waitForClusterState(t)
-	response, err := entry.client.GetTopologyFile(t.Context(), &sheafv1.GetTopologyFileRequest{})
+	return entry, entry.getFirstGeneration(t)
+}
+
+func (n *testNode) getFirstGeneration(t *testing.T) []byte {
+	n.waitForClusterState(t)
+	response, err := n.client.GetTopologyFile(t.Context(), &sheafv1.GetTopologyFileRequest{})
 	requireNoError(t, err)
-	return entry, response.File
+	return response.File
 }
 
 func labelTile(index int) func(*topology.File) {

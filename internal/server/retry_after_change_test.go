@@ -72,7 +72,9 @@ func TestRetryGetsItsFirstResultAfterItsNamesAreRemoved(t *testing.T) {
 }
 
 func TestRetryNamesAJoinedOriginAfterItsTileHasLeftTheStrip(t *testing.T) {
-	entry, first := startWithFirstGeneration(t)
+	t.Parallel()
+	cluster := startCluster(t)
+	entry, first := cluster.west, cluster.west.getFirstGeneration(t)
 	// The strip grows from depot to west, one tile in each generation.
 	tiles, generation := []string{"depot", "east", "central", "west"}, uint64(1)
 	applyOverlaps := func(count int) {
@@ -100,10 +102,26 @@ func TestRetryNamesAJoinedOriginAfterItsTileHasLeftTheStrip(t *testing.T) {
 	request.ProducerId, request.Sequence = "p", new(uint64(1))
 	expected, err := entry.client.Write(t.Context(), request)
 	requireNoError(t, err)
-	applyOverlaps(2)
-	retry, err := entry.client.Write(t.Context(), request)
-	requireNoError(t, err)
-	if !proto.Equal(&sheafv1.WriteResponse{Results: retry.Results}, &sheafv1.WriteResponse{Results: expected.Results}) {
-		t.Errorf("the retry has the results %v, expected %v", retry.Results, expected.Results)
+	checkRetry := func(step string) {
+		retry, err := entry.client.Write(t.Context(), request)
+		requireNoError(t, err)
+		if !proto.Equal(&sheafv1.WriteResponse{Results: retry.Results}, &sheafv1.WriteResponse{Results: expected.Results}) {
+			t.Errorf("%s: the retry has the results %v, expected %v", step, retry.Results, expected.Results)
+		}
 	}
+	// West leaves the strip, which is then removed, added again, and removed again.
+	for _, count := range []int{2, 0, 3, 0} {
+		applyOverlaps(count)
+		checkRetry(fmt.Sprint(count, " overlaps"))
+	}
+	_, err = entry.applyEditsOfFirstGeneration(t, first, generation+1, setBaseGeneration(generation), removeTile("central"))
+	requireNoError(t, err)
+	checkRetry("removed origin tile")
+
+	// A generation that an earlier release has applied keeps no removed origins.
+	for _, member := range []*testNode{cluster.west, cluster.central, cluster.east} {
+		clear(member.server.owners.Topology().OriginNames)
+	}
+	_, err = entry.client.Write(t.Context(), request)
+	checkGRPCRefusal(t, err, connect.CodeOutOfRange, "has committed")
 }

@@ -112,6 +112,9 @@ func (s *Server) needsForwarding(pending *pendingWrite, err error) bool {
 // handleLocalResult runs in the event loop. The node does not use a request after calling its Done.
 func (w *pendingWrite) handleLocalResult(results node.WriteResults, err error) {
 	s, relay := w.pipeline.server, w.pipeline.relay
+	if err == nil && w.request.Producer != "" {
+		err = codec.CheckOriginNames(s.owners.Topology(), &w.request, results)
+	}
 	if relay != nil && s.needsForwarding(w, err) {
 		w.RecordFailure(err)
 		relay.enqueue(w, true)

@@ -26,6 +26,8 @@ type Lineage struct {
 	OwnerEpochOffsets map[OverlapID]uint64 `json:"tenure_offsets,omitempty"`
 	// ReuseTimes has an entry for each tile that has ever been removed. It holds the LocalTile.ReuseTime of its latest successor.
 	ReuseTimes map[cell.TileID]uint64 `json:"reuse_times,omitempty"`
+	// RemovedOrigins holds the latest ones, the oldest first.
+	RemovedOrigins []RemovedOrigin `json:"removed_origins,omitempty"`
 	// Reversals holds, by generation and not by name, hashes of the changes that would revert it. It affects no identity.
 	Reversals map[uint64][]uint64 `json:"reversals,omitempty"`
 	// LiveChangeCounts holds, by generation, how many of its changes revert no earlier one and are still in effect.

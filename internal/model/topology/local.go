@@ -32,7 +32,7 @@ type Local struct {
 	DepartureRevision uint64
 	// StripLineages is set only in an outline; see HasEnded.
 	StripLineages map[StripID]StripLineage
-	// OriginNames holds the tile of each membership that began after its strip or has ended, on any strip.
+	// OriginNames holds the tile of each membership that began after its strip or has ended, on any strip, and of each RemovedOrigin.
 	OriginNames map[cell.TileID]string
 	// Format3Names is that of the Lineage.
 	Format3Names *NameRevisions

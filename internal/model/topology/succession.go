@@ -87,6 +87,9 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 	slices.SortFunc(departure.Leaving, Membership.Compare)
 	slices.SortFunc(departure.Sealing, Membership.Compare)
 	successor, err := next.WithLineage(lineage)
+	if err == nil {
+		successor.Lineage.RemovedOrigins = t.deriveRemovedOrigins(successor)
+	}
 	return successor, departure, err
 }
 

@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"fmt"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -11,8 +13,7 @@ import (
 func AppendWriteResults(buffer []byte, local *topology.Local, request *node.WriteRequest, results node.WriteResults) []byte {
 	index := 0
 	for version, predecessors := range results.All() {
-		// A repeated sequence returns the first result, whatever writes the repetition holds.
-		strip := request.Writes[min(index, len(request.Writes)-1)].Strip
+		strip := getResultStrip(request, index)
 		index++
 		var start int
 		buffer, start = beginMessage(buffer, tagResponseResults)
@@ -24,6 +25,26 @@ func AppendWriteResults(buffer []byte, local *topology.Local, request *node.Writ
 	}
 	buffer = appendVarint(buffer, tagResponseOutcome, uint64(sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED))
 	return appendSession(buffer, local.Origin, request.Tile, request.Position)
+}
+
+// CheckOriginNames refuses the retry of a committed request if AppendWriteResults could not repeat its first result.
+func CheckOriginNames(local *topology.Local, request *node.WriteRequest, results node.WriteResults) error {
+	index := 0
+	for _, predecessors := range results.All() {
+		for _, predecessor := range predecessors {
+			if findOriginName(local, getResultStrip(request, index), predecessor.Origin) == "" {
+				return &node.Error{Code: node.CodeOutOfRange, IsRefused: true, Message: fmt.Sprintf(
+					"producer %q: sequence %d has committed, but its result is no longer known, because the strip of writes[%d] was removed", request.Producer, request.Sequence, index)}
+			}
+		}
+		index++
+	}
+	return nil
+}
+
+// getResultStrip allows for a repeated sequence, which returns the first result, whatever writes the repetition holds.
+func getResultStrip(request *node.WriteRequest, index int) *topology.LocalStrip {
+	return request.Writes[min(index, len(request.Writes)-1)].Strip
 }
 
 func findOriginName(local *topology.Local, strip *topology.LocalStrip, origin cell.TileID) string {

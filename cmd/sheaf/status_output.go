@@ -11,7 +11,7 @@ import (
 )
 
 func isNodeHealthy(node *sheafv1.GetNodeStatusResponse) bool {
-	return node.State == sheafv1.NodeState_NODE_STATE_READY && node.RedundancyRestored
+	return node.State == sheafv1.NodeState_NODE_STATE_READY && node.RedundancyRestored && node.Detail == ""
 }
 
 func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusResponse) error {

@@ -58,6 +58,8 @@ type testNode struct {
 	stalledGeneration atomic.Uint64
 	mutex             sync.Mutex
 	submitted         []func(*node.Node)
+
+	isMemoryExhausted atomic.Bool
 }
 
 // Now is the server's clock.
@@ -80,6 +82,8 @@ func (n *testNode) Submit(function func(*node.Node)) {
 }
 
 func (n *testNode) NotifyAfterFlush(signal wait.Signal) { n.signals.Add(signal) }
+
+func (n *testNode) IsMemoryExhausted() bool { return n.isMemoryExhausted.Load() }
 
 func (n *testNode) RunTask(task func()) { task() }
 

@@ -100,6 +100,9 @@ func (s *Server) runSurvey(ctx context.Context, request *node.SurveyRequest) (no
 	if result.IsRedundant && s.checkStorage != nil {
 		result.IsRedundant = s.checkStorage(ctx) == nil
 	}
+	if s.backend.IsMemoryExhausted() {
+		markMemoryExhausted(&result, s.owners.Topology())
+	}
 	return result, err
 }
 

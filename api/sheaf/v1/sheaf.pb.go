@@ -4091,7 +4091,7 @@ type GetNodeStatusResponse struct {
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Machine string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
 	State   NodeState              `protobuf:"varint,3,opt,name=state,proto3,enum=sheaf.v1.NodeState" json:"state,omitempty"`
-	// Unless the state is READY: what the node waits for, and what the operator can do.
+	// What the node waits for, and what the operator can do. With the state READY, it is set only at the memory limit.
 	Detail      string          `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	Incarnation uint64          `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Generation  uint64          `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`

@@ -101,6 +101,9 @@ func (l *eventLoop) Submit(function func(*node.Node)) { l.enqueueFunction(&l.sub
 // NotifyAfterFlush postpones a notification until the node has flushed. Only the loop may call it.
 func (l *eventLoop) NotifyAfterFlush(signal wait.Signal) { l.signals.Add(signal) }
 
+// IsMemoryExhausted implements server.Backend.
+func (l *eventLoop) IsMemoryExhausted() bool { return l.memoryGuard.isExhausted.Load() }
+
 // RunTask runs a long computation without delaying the loop, and returns when it has. The loop must not call it.
 func (l *eventLoop) RunTask(task func()) { l.tasks.run(task) }
 

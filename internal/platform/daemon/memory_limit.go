@@ -40,6 +40,7 @@ type memoryGuard struct {
 	heap                 *heapReader
 	sampledAt, countedAt time.Time
 	isCollecting         atomic.Bool
+	isExhausted          atomic.Bool
 }
 
 // memoryConsumer is the part of node.Node that a memoryGuard informs.
@@ -63,6 +64,7 @@ func (g *memoryGuard) check(now time.Time, n memoryConsumer) {
 	n.SetMemoryLimit(limitBytes)
 	n.SetReplicaMemoryExhausted(liveBytes > bytesPerPercent*exhaustedReplicaHeapPercent)
 	isExhausted := liveBytes > bytesPerPercent*exhaustedHeapPercent
+	g.isExhausted.Store(isExhausted)
 	if n.SetMemoryExhausted(isExhausted); isExhausted && now.Sub(g.countedAt) >= recountInterval && g.isCollecting.CompareAndSwap(false, true) {
 		g.countedAt = now
 		go func() {

@@ -29,7 +29,7 @@ func TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit(t *testing.T) {
 		expected.limitBytes = limitBytes
 		for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 			now = now.Add(recountInterval)
-			if guard.check(now, &state); state == expected {
+			if guard.check(now, &state); state == expected && guard.isExhausted.Load() == expected.isExhausted {
 				return
 			}
 			if time.Now().After(deadline) {

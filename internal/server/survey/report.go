@@ -67,7 +67,7 @@ func newReport(result *NodeResult, generation uint64, options *sheafv1.GetCluste
 	status.Tiles = slices.DeleteFunc(status.Tiles, func(tile *sheafv1.TileStatus) bool {
 		return tile.Detail == "" && (!tile.Owned || tile.Writable && tile.Redundant)
 	})
-	if options.GetIncludeNodes() || status.State != sheafv1.NodeState_NODE_STATE_READY || status.UnhealthyReason != "" || report.RedundantNodeCount == 0 {
+	if options.GetIncludeNodes() || status.State != sheafv1.NodeState_NODE_STATE_READY || status.Detail != "" || status.UnhealthyReason != "" || report.RedundantNodeCount == 0 {
 		report.Nodes = []*sheafv1.GetNodeStatusResponse{status}
 	}
 	truncateLists(report, options)

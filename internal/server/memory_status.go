@@ -1,0 +1,30 @@
+package server
+
+import (
+	"cmp"
+	"maps"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+const memoryLimitDetail = "it has reached its memory limit, so any tile that it owns accepts only deletes; delete keys, move tiles or raise GOMEMLIMIT"
+
+// markMemoryExhausted amends the survey of a node whose memory is exhausted. If another machine stops, the node keeps
+// its tiles and may gain those of which it is a backup, so only its own machine can stop while they stay writable.
+func markMemoryExhausted(result *node.Survey, local *topology.Local) {
+	if result.Detail = cmp.Or(result.Detail, memoryLimitDetail); len(result.Tiles) == 0 {
+		return
+	}
+	for index := range result.Tiles {
+		result.Tiles[index].IsWritable = false
+	}
+	reasons := map[string]string{}
+	for _, peer := range local.Nodes {
+		if peer.Machine != local.Self.Machine {
+			reasons[peer.Machine] = memoryLimitDetail
+		}
+	}
+	maps.Copy(reasons, result.RequiredMachines)
+	result.RequiredMachines = reasons
+}

@@ -93,6 +93,23 @@ func listNodeIDs(nodes []*topology.Peer) (ids []topology.NodeID) {
 	return ids
 }
 
+// AppendGaps appends | count: v | (From: v, To: v) ... |.
+func AppendGaps(buffer []byte, gaps []Gap) []byte {
+	buffer = codec.AppendVarints(buffer, uint64(len(gaps)))
+	for _, gap := range gaps {
+		buffer = codec.AppendVarints(buffer, gap.From, gap.To)
+	}
+	return buffer
+}
+
+// ReadGaps reads the output of AppendGaps.
+func ReadGaps(d *codec.Decoder) (gaps []Gap) {
+	for range d.ReadCount(2) {
+		gaps = append(gaps, Gap{d.ReadVarint(), d.ReadVarint()})
+	}
+	return gaps
+}
+
 // appendHistory appends the last part of a delta's header:
 //
 //	| count: v | (From: v, To: v) ... | count: v | NodesBeforeGap: (Node: 8, GapCount: v) ... | count: v | NewNodes: 8 ... |
@@ -100,11 +117,7 @@ func listNodeIDs(nodes []*topology.Peer) (ids []topology.NodeID) {
 //
 // Stored format 4 lacks GapCount, which is then 1.
 func appendHistory(buffer []byte, s *State) []byte {
-	buffer = codec.AppendVarints(buffer, uint64(len(s.Gaps)))
-	for _, gap := range s.Gaps {
-		buffer = codec.AppendVarints(buffer, gap.From, gap.To)
-	}
-	buffer = codec.AppendVarints(buffer, uint64(len(s.NodesBeforeGap)))
+	buffer = codec.AppendVarints(AppendGaps(buffer, s.Gaps), uint64(len(s.NodesBeforeGap)))
 	for _, entry := range s.NodesBeforeGap {
 		buffer = codec.AppendVarints(codec.AppendFixed(buffer, entry.Node), entry.GapCount)
 	}
@@ -112,9 +125,7 @@ func appendHistory(buffer []byte, s *State) []byte {
 }
 
 func readHistory(d *deltaDecoder, s *State) {
-	for range d.ReadCount(2) {
-		s.Gaps = append(s.Gaps, Gap{d.ReadVarint(), d.ReadVarint()})
-	}
+	s.Gaps = ReadGaps(&d.Decoder)
 	for range d.ReadCount(8) {
 		entry := NodeBeforeGap{topology.NodeID(d.ReadFixed()), 1}
 		if d.isFormat5 {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -135,12 +136,15 @@ func TestEmptyNodeJoinsOnlyTheClusterAtTheAddressesOfItsFile(t *testing.T) {
 
 type conflictRecorder struct {
 	hasCurrentState bool
+	state           *clusterstate.State
 	// refusals holds isPeerConfirmed of each call.
 	refusals          []bool
 	removalGeneration uint64
 }
 
 func (r *conflictRecorder) HandleRemovalNotice(generation uint64) { r.removalGeneration = generation }
+
+func (r *conflictRecorder) ClusterState() *clusterstate.State { return r.state }
 
 func (r *conflictRecorder) HasCurrentState() bool { return r.hasCurrentState }
 
@@ -181,6 +185,36 @@ func TestRemovedPeerIsToldByAConfirmedNodeOfALaterGeneration(t *testing.T) {
 		n.send(1, "refused")
 		if n.expectReceived(0); initiator.removalGeneration != test.expected || initiator.refusals != nil {
 			t.Errorf("%+v: the initiator got %+v", test, initiator)
+		}
+	}
+}
+
+func TestConfirmedNodeIgnoresTheRemovalNoticeOfAnotherHistory(t *testing.T) {
+	// The states share 31 gaps with large revisions, so that the notice has its greatest size.
+	const forkRevision = 1 << 41
+	createState := func(gapSize uint64) *clusterstate.State {
+		state := &clusterstate.State{Revision: forkRevision + gapSize}
+		for index := range uint64(31) {
+			state.Gaps = append(state.Gaps, clusterstate.Gap{From: forkRevision/2 + 10*index, To: forkRevision/2 + 10*index + 5})
+		}
+		if gapSize != 0 {
+			state.Gaps = append(state.Gaps, clusterstate.Gap{From: forkRevision, To: state.Revision})
+		}
+		return state
+	}
+	for _, test := range []struct {
+		gapSize     uint64
+		isConfirmed bool
+		expected    uint64
+	}{{0, true, 2}, {2000, true, 2}, {1000, true, 0}, {3000, true, 0}, {1000, false, 2}} {
+		n, initiator := newTestNetwork(t), &conflictRecorder{hasCurrentState: test.isConfirmed, state: createState(test.gapSize)}
+		n.endpoints[1].topology.Self.ID = topology.NewNodeID("n1")
+		n.setVersion(0, 7, 2)
+		n.setVersion(1, 7, 1)
+		n.endpoints[0].conflicts, n.endpoints[1].conflicts = &conflictRecorder{hasCurrentState: true, state: createState(2000)}, initiator
+		n.send(1, "refused")
+		if n.expectReceived(0); initiator.removalGeneration != test.expected {
+			t.Errorf("%+v: the initiator got a notice of generation %d", test, initiator.removalGeneration)
 		}
 	}
 }

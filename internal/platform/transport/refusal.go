@@ -7,12 +7,15 @@ import (
 	"github.com/flynn/noise"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // ConflictHandler decides between two nodes of different clusters that list each other's addresses, and
 // learns that its node has been removed. node.Node implements it.
 type ConflictHandler interface {
+	// ClusterState returns nil until the node has one.
+	ClusterState() *clusterstate.State
 	HasCurrentState() bool
 	HandleForeignPeer(name string, isPeerConfirmed bool)
 	HandleRemovalNotice(generation uint64)
@@ -21,13 +24,13 @@ type ConflictHandler interface {
 // sendRefusal answers the initiation of another cluster's node, if that is at its address in this node's topology. The
 // packet is a handshake response, so it cannot be forged or replayed. Its payload is:
 //
-//	| HasCurrentState: 1 | introduction |
+//	| HasCurrentState, has history: 1 | Revision: v and clusterstate.AppendGaps, if flagged | introduction |
 func (e *endpoint) sendRefusal(p *peer, request header, state *noise.HandshakeState, sender *introduction, source netip.AddrPort) {
 	if e.conflicts == nil || !slices.Contains(p.addresses[:], source) || !p.responseLimiter.AllowN(e.now, 1) ||
 		!e.identity.VerifyCertificate(p.Name, state.PeerStatic(), sender.certificate) {
 		return
 	}
-	e.writeRefusal(request, state, source)
+	e.writeRefusal(request, state, source, nil)
 }
 
 // refuseRemovedPeer answers the initiation of a node of an earlier generation that the topology lacks, which may
@@ -36,14 +39,19 @@ func (e *endpoint) refuseRemovedPeer(request header, state *noise.HandshakeState
 	isEarlier := sender.Origin != 0 && sender.Origin == e.topology.Origin && sender.Generation < e.topology.Generation
 	if e.conflicts != nil && isEarlier && topology.NewNodeID(sender.name) == request.sender && e.refusalLimiter.AllowN(e.now, 1) &&
 		e.identity.VerifyCertificate(sender.name, state.PeerStatic(), sender.certificate) {
-		e.writeRefusal(request, state, source)
+		e.writeRefusal(request, state, source, e.conflicts.ClusterState())
 	}
 }
 
-func (e *endpoint) writeRefusal(request header, state *noise.HandshakeState, source netip.AddrPort) {
+// writeRefusal includes the revision and the gaps of history, unless that is nil.
+func (e *endpoint) writeRefusal(request header, state *noise.HandshakeState, source netip.AddrPort, history *clusterstate.State) {
 	h := newResponseHeader(request, e.topology.Self.ID)
 	h.kind = kindRefusal
-	payload := append(codec.AppendFlags(nil, e.conflicts.HasCurrentState()), e.introduceSelf()...)
+	payload := codec.AppendFlags(nil, e.conflicts.HasCurrentState(), history != nil)
+	if history != nil {
+		payload = clusterstate.AppendGaps(codec.AppendVarints(payload, history.Revision), history.Gaps)
+	}
+	payload = append(payload, e.introduceSelf()...)
 	if packet, _, _, err := state.WriteMessage(h.append(nil), payload); err == nil {
 		e.outbox.pushHandshake(source, packet)
 	}
@@ -57,9 +65,12 @@ func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
 	}
 	payload, _, _, err := i.state.ReadMessage(nil, packet[headerSize:])
 	e.replaceInitiation(p)
-	var isPeerConfirmed bool
+	var isPeerConfirmed, hasHistory bool
+	var history clusterstate.State
 	d := codec.Decoder{Input: payload}
-	d.ReadFlags(&isPeerConfirmed)
+	if d.ReadFlags(&isPeerConfirmed, &hasHistory); hasHistory {
+		history.Revision, history.Gaps = d.ReadVarint(), clusterstate.ReadGaps(&d)
+	}
 	sender := decodeIntroduction(d.ReadRest())
 	if err != nil || !e.identity.VerifyCertificate(p.Name, i.state.PeerStatic(), sender.certificate) {
 		e.counters.drop(dropUnauthenticated, 1)
@@ -67,7 +78,7 @@ func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
 	}
 	if !e.topology.IsForeign(sender.Origin) {
 		// The generation of an unconfirmed peer may be that of a discarded history.
-		if e.counters.drop(dropNoSession, 1); e.conflicts != nil && isPeerConfirmed {
+		if e.counters.drop(dropNoSession, 1); e.conflicts != nil && isPeerConfirmed && !e.isConfirmedInOtherHistory(&history) {
 			e.conflicts.HandleRemovalNotice(sender.Generation)
 		}
 		return
@@ -75,4 +86,11 @@ func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
 	if e.counters.drop(dropOtherCluster, 1); e.conflicts != nil {
 		e.conflicts.HandleForeignPeer(p.Name, isPeerConfirmed)
 	}
+}
+
+// isConfirmedInOtherHistory reports that a restore separates this node's confirmed state from peerState, so that their
+// generations cannot be compared. An unconfirmed node yields to a confirmed one, as in any conflict of histories.
+func (e *endpoint) isConfirmedInOtherHistory(peerState *clusterstate.State) bool {
+	own := e.conflicts.ClusterState()
+	return e.conflicts.HasCurrentState() && (own.FindGap(peerState.Revision) != nil || peerState.FindGap(own.GetRevision()) != nil)
 }

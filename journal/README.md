@@ -24,6 +24,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [batching-loopback](batching-loopback.md) | The client's hold on loopback |
 | [batching](batching.md) | Batching on one-core machines |
 | [black-box-checker](black-box-checker.md) | The black-box checker |
+| [candidate-cannot-fetch](candidate-cannot-fetch.md) | A candidate that could not fetch kept its tile without an owner |
 | [cell-layout](cell-layout.md) | The memory behind a write |
 | [client-api](client-api.md) | The client API: what a write and an event cost outside the node |
 | [client-connections](client-connections.md) | Client connections: evict instead of queueing |
@@ -43,6 +44,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [damaged-last-block](damaged-last-block.md) | Damage to a log's last block lost no write |
 | [dashboard-evidence](dashboard-evidence.md) | One rule for "agreed" on the dashboard |
 | [dashboard](dashboard.md) | Dashboard |
+| [declaration-shrinks-witness-quorum](declaration-shrinks-witness-quorum.md) | `declare-lost` left too few witnesses of the cluster state |
 | [dense-edge](dense-edge.md) | The dense layout outside the core: loop pacing, compression and collections |
 | [dense-failover](dense-failover.md) | The failover of a machine with 40 tiles |
 | [dense-tail](dense-tail.md) | The tail of the dense layout |
@@ -63,7 +65,9 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [first-use](first-use.md) | First use |
 | [floor-probes](floor-probes.md) | The floor, measured in the same run |
 | [forgetting-producers](forgetting-producers.md) | Forgetting producers |
+| [fork-without-branches](fork-without-branches.md) | Copies from around an upgrade overwrote logs that had no branch |
 | [former-owner-down-during-upgrade](former-owner-down-during-upgrade.md) | A machine that was down during an upgrade from format 1 lost its tiles' writes |
+| [forwarded-read-at-cut-off-owner](forwarded-read-at-cut-off-owner.md) | A forwarded read waited 2.7 s for a cut-off owner |
 | [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | A forwarded Go watch lost the first parts of a large event |
 | [forwarding](forwarding.md) | Forwarding: one hop, batches of writes, and expiries on the forwarder's clock |
 | [freeing-space](freeing-space.md) | Memory and disk that follow the live state |
@@ -155,9 +159,12 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k92-refusals-after-heal](k92-refusals-after-heal.md) | K92: writes are still refused just after a heal |
 | [kt2-recovery-under-starvation](kt2-recovery-under-starvation.md) | `sheaf verify` seed 52103 does not recover while its CPU is saturated |
 | [kt3-forwarding-races](kt3-forwarding-races.md) | Two data races in forwarding |
+| [kt5-operator-removes-dead-machines](kt5-operator-removes-dead-machines.md) | KT5: the simulator removes dead machines for the product |
 | [kt6-checker-exemptions](kt6-checker-exemptions.md) | KT6: `sheaf verify` excused more than the promises do |
 | [large-datagrams-between-two-sites](large-datagrams-between-two-sites.md) | K79 remained if the owners on both sides of a path wrote |
 | [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
+| [late-loss-verdict](late-loss-verdict.md) | Packet loss was found late in a slow cluster |
+| [late-purge-of-a-reused-key](late-purge-of-a-reused-key.md) | A key that was deleted again was purged late |
 | [late-revision-delayed-failover](late-revision-delayed-failover.md) | A late revision delayed a failover |
 | [late-snapshot-agreed](late-snapshot-agreed.md) | A late snapshot was agreed after an unsettled event |
 | [learned-cells](learned-cells.md) | Show a neighbour's cells before logging them |
@@ -185,6 +192,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [verification](measurements/verification.md) | Runs of `sheaf verify` and of the planted bugs |
 | [memory-limit](memory-limit.md) | A memory limit for the node |
 | [migration](migration.md) | Migrating stored format 1 |
+| [missed-restart-taken-for-fork](missed-restart-taken-for-fork.md) | After 32 restarts, a replica that had missed one counted as another history |
 | [mixed-restore](mixed-restore.md) | One directory that was not restored undid the restore |
 | [mixing](mixing.md) | Mixing on long strips |
 | [moving-trains](moving-trains.md) | A workload of moving trains |
@@ -212,11 +220,15 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [reference-layout](reference-layout.md) | The city on 1,000 machines |
 | [refused-reload](refused-reload.md) | `sheaf machine` restarted nodes from a refused file |
 | [relayed-cell-shown-early](relayed-cell-shown-early.md) | A slow node showed a third tile's write before its commit |
+| [removal-marker-after-power-loss](removal-marker-after-power-loss.md) | A removal marker returned after a power loss |
+| [removal-notice-of-discarded-history](removal-notice-of-discarded-history.md) | A node of a discarded history told members that they were removed |
 | [removals-before-upgrade](removals-before-upgrade.md) | Three fixes missed what 94a9312 had removed or committed |
 | [removed-floor](removed-floor.md) | A floor that only some tiles had removed converged late |
 | [replication-cost](replication-cost.md) | The packets and bytes of replication |
+| [restart-during-rolling-backup](restart-during-rolling-backup.md) | Status advised emptying every replica of a tile after a restore |
 | [restart-memory](restart-memory.md) | A restart needed more memory than the running node |
 | [restart-topology-check](restart-topology-check.md) | A restart checks the topology as a reload does |
+| [restore-after-an-empty-cluster](restore-after-an-empty-cluster.md) | The origin record stopped a restore |
 | [restored-checks](restored-checks.md) | Restoring loosened checks |
 | [restored-copy-refused](restored-copy-refused.md) | Copies of the restored backup were refused after a second start |
 | [restored-digest-lowers-version](restored-digest-lowers-version.md) | A restored digest could lower an agreed version |
@@ -235,6 +247,8 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [stalled-moves-and-creations](stalled-moves-and-creations.md) | A move that never ended, and a replica that was never dropped |
 | [stalled-watchers](stalled-watchers.md) | Stalled watchers were never dropped |
 | [starved-overlap](starved-overlap.md) | A busy overlap kept the others of its watch agreed with old values |
+| [status-hides-memory-limit](status-hides-memory-limit.md) | The status hid a memory limit, and permitted a restart |
+| [stop-advice-on-long-round-trip](stop-advice-on-long-round-trip.md) | `--can-restart` refused a healthy cluster with long round trips |
 | [storage](storage.md) | Storage: a preallocated segment log |
 | [storms-after-failover](storms-after-failover.md) | Storms after the move to replication by tile |
 | [suspend-clock](suspend-clock.md) | A clock that counts suspends |
@@ -242,6 +256,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [t7-3-large-datagram-checks](t7-3-large-datagram-checks.md) | t7-3, t7-5: K79 remained between two sites, and under concurrent writes |
 | [t7-4-inherited-rewrites](t7-4-inherited-rewrites.md) | t7-4: inherited log rewrites filled a slow link |
 | [tests-on-a-busy-host](tests-on-a-busy-host.md) | Real-time tests failed now and then |
+| [third-replica-on-a-drained-machine](third-replica-on-a-drained-machine.md) | A tile kept two replicas beside a running, drained machine |
 | [topology-analysis](topology-analysis.md) | Checking and calibrating loops, and measuring connectivity |
 | [topology-generation](topology-generation.md) | Generated cities, backup placement and GTFS import |
 | [topology-loading](topology-loading.md) | Loading the topology in every node |
@@ -250,8 +265,10 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [typescript-client](typescript-client.md) | The TypeScript client |
 | [unanswered-arp](unanswered-arp.md) | Dead machines filled the peer socket's send buffer |
 | [unchecked-timed-reads](unchecked-timed-reads.md) | sheaf bench did not check its timed reads |
+| [unconditional-write-overtaken](unconditional-write-overtaken.md) | The Go client refused an unconditional write as overtaken |
 | [undeclarable-witness](undeclarable-witness.md) | `declare-lost` ignored a machine that the cluster state waited for |
 | [unnoticed-file-loss](unnoticed-file-loss.md) | A running node did not notice the loss of its files |
+| [unqueried-format-1-copy-released](unqueried-format-1-copy-released.md) | A wiped owner released the only copies of its format 1 log |
 | [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped every start |
 | [unscrubbed-sectors](unscrubbed-sectors.md) | A running node missed bad sectors outside its records |
 | [unsynced-copy](unsynced-copy.md) | A node acknowledged writes on a copy that was not durable |

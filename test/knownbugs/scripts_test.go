@@ -82,11 +82,13 @@ func TestExpectedFailures(t *testing.T) {
 			for range maxSetupAttempts {
 				exitStatus, output := runScript(t, arguments)
 				verdict := output[strings.LastIndexByte(output, '\n')+1:]
-				switch exitStatus {
-				case 1:
+				switch {
+				case strings.Contains(output, "Traceback (most recent call last)"):
+					// Python also exits with status 1 if an import fails.
+				case exitStatus == 1:
 					t.Logf("expected failure: %s", verdict)
 					return
-				case 0:
+				case exitStatus == 0:
 					t.Logf("unexpected pass, by chance or after a fix: %s", verdict)
 					return
 				}

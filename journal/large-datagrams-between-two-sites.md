@@ -13,6 +13,6 @@ It chooses a backup that has all committed records, which therefore fetches noth
 
 **Not covered.** Only the latest pair of backups is checked again. A tile with other backups may return once a minute, and then stops for about 2 s.
 
-**Cost.** If every path drops large datagrams, a tile changes its owner every few seconds while large writes keep failing.
+**A second bug.** [If every path dropped large datagrams](large-datagrams-on-every-path.md), the handovers never ended.
 
 **Test.** `TestTilesOfTwoSitesLeaveThePathThatDropsLargeDatagrams`.

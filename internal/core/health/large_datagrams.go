@@ -29,8 +29,10 @@ func (p *partner) hasMissedOnlyPaddedQueries() bool {
 func (m *Monitor) recordDrops() {
 	hasDrops := false
 	for _, p := range m.partners {
+		p.peer.SmallDatagramsUntil = 0
 		if delete(m.dropsExpireAt, p.peer.ID); p.hasMissedOnlyPaddedQueries() {
-			m.dropsExpireAt[p.peer.ID], hasDrops = m.Clock.Now+dropLifetime, true
+			p.peer.SmallDatagramsUntil = m.Clock.Now + dropLifetime
+			m.dropsExpireAt[p.peer.ID], hasDrops = p.peer.SmallDatagramsUntil, true
 		}
 	}
 	if !hasDrops {

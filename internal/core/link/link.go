@@ -120,7 +120,7 @@ func (l *Link) Send(peer *Peer, class wire.Class, message []byte) *Transfer {
 // pack adds a message to the peer's open datagram of that class, or to a new one.
 func (l *Link) pack(peer *Peer, class wire.Class, message []byte) {
 	outbox, position := l.outbox[class], peer.open[class]
-	if position == 0 || len(outbox[position-1].Payload)+2+len(message) > wire.MaxPayloadSize {
+	if position == 0 || len(outbox[position-1].Payload)+2+len(message) > peer.getPackingLimit() {
 		if len(outbox) < cap(outbox) {
 			outbox = outbox[:len(outbox)+1]
 		} else {

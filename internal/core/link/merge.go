@@ -20,7 +20,7 @@ func (l *Link) mergeDatagram(target *wire.Datagram, source wire.Datagram) bool {
 	header, _, _ := wire.DecodeHeader(target.Payload)
 	sourceHeader, frames, _ := wire.DecodeHeader(source.Payload)
 	budget := &l.Budgets[target.Class]
-	if header != sourceHeader || len(target.Payload)+len(frames) > wire.MaxPayloadSize || !budget.IsAvailable() {
+	if header != sourceHeader || len(target.Payload)+len(frames) > l.peers[target.Peer].getPackingLimit() || !budget.IsAvailable() {
 		return false
 	}
 	target.Payload = append(target.Payload, frames...)

@@ -12,6 +12,8 @@ const (
 	// silenceMissCount is the number of consecutive timeouts after which a peer gets only pings.
 	// At 2% loss each way, a healthy peer reaches it once in 16,000 exchanges and for one round trip.
 	silenceMissCount = 3
+	// smallPayloadSize fits in a packet of 576 bytes, which every IPv4 host accepts.
+	smallPayloadSize = 576 - wire.PacketOverhead
 )
 
 // Peer is what the node knows about another node, or about itself.
@@ -22,6 +24,8 @@ type Peer struct {
 	Revision uint64
 	// RoundTrip times exchanges, without the replies that waited for a commit.
 	RoundTrip RoundTrip
+	// SmallDatagramsUntil is the time until which the path is taken to drop large datagrams.
+	SmallDatagramsUntil time.Duration
 
 	link       *Link
 	nonce      uint64
@@ -48,6 +52,15 @@ func (p *Peer) IsSelf() bool { return p.ID == p.link.self }
 
 // IsSilent reports that the peer has missed several replies and has sent nothing since.
 func (p *Peer) IsSilent() bool { return p.missCount >= silenceMissCount }
+
+// getPackingLimit returns the payload size up to which messages share a datagram. Small messages that are retried
+// together would otherwise be dropped together each time.
+func (p *Peer) getPackingLimit() int {
+	if p.link.clock.Now < p.SmallDatagramsUntil {
+		return smallPayloadSize
+	}
+	return wire.MaxPayloadSize
+}
 
 // RecordTimeout notes that a request sent at sentAt got no reply. Requests that were in flight
 // together count once.

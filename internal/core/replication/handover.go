@@ -173,6 +173,9 @@ func (o *Owner) mayAwaitCommits() bool {
 }
 
 func (o *Owner) resign(successor *topology.Peer) {
+	if o.isPathHandoverDue() {
+		o.log.pathHandoversExpireAt = max(o.log.pathHandoversExpireAt, o.host.Clock.Now) + pathHandoverInterval
+	}
 	if h := o.host.Health; (h.HasFault && h.Verdict == wire.HealthPacketLoss || o.reachesNoBackupWithLargeDatagrams()) && o.pending.Len() > 0 {
 		// The successor would have to fetch the uncommitted records over the links that have failed to carry them.
 		o.abort()

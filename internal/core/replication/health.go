@@ -37,9 +37,22 @@ func (o *Owner) reachesNoBackupWithLargeDatagrams() bool {
 	return o.log.header.CountVoters() == 3 && !slices.ContainsFunc(o.backups, func(b *backup) bool { return b.member.IsVoter && !b.dropsLargeDatagrams() })
 }
 
+// A node hands one tile over for its paths at most maxPathHandoverBurst times in a row, and then once per pathHandoverInterval.
+const (
+	maxPathHandoverBurst = 3
+	pathHandoverInterval = time.Minute
+)
+
+// isPathHandoverDue reports that the tile should try the path between the backups. That path may be no better, so each
+// handover needs an abort in this owner epoch, and their rate is limited (journal/large-datagrams-on-every-path.md).
+func (o *Owner) isPathHandoverDue() bool {
+	return o.truncationCount > 0 && o.reachesNoBackupWithLargeDatagrams() &&
+		o.log.pathHandoversExpireAt <= o.host.Clock.Now+(maxPathHandoverBurst-1)*pathHandoverInterval
+}
+
 // hasFault reports a fault of the node, or of its paths to this tile's backups.
 func (o *Owner) hasFault() bool {
-	return o.host.Health.HasFault || o.reachesNoBackupWithLargeDatagrams()
+	return o.host.Health.HasFault || o.isPathHandoverDue()
 }
 
 // handOverIfUnhealthy reports whether it has begun a handover or resigned. It waits neither for a handover slot nor
@@ -49,7 +62,7 @@ func (o *Owner) handOverIfUnhealthy() bool {
 		return false
 	}
 	switch successor := o.chooseSuccessor(); {
-	case successor == nil || successor.grant.HasFault && !o.hasWorstDisk() && !o.reachesNoBackupWithLargeDatagrams():
+	case successor == nil || successor.grant.HasFault && !o.hasWorstDisk() && !o.isPathHandoverDue():
 		return false
 	case o.hasWorstDisk() || o.isFenced() || o.epoch != epochCommitted:
 		// Nothing would commit within handoverTimeout.

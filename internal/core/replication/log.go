@@ -64,6 +64,8 @@ type Log struct {
 	leaseEnd        time.Duration
 	resignation     wire.Resignation
 	handoverBeganAt time.Duration
+	// pathHandoversExpireAt is when no past handover counts against maxPathHandoverBurst any more.
+	pathHandoversExpireAt time.Duration
 	// minNumber is a lower bound for the next epoch; see Outrank.
 	minNumber uint64
 	// lost is the node that an operator declared lost when the fence had the number lostAt, or 0.

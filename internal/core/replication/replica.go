@@ -119,6 +119,12 @@ func getCommonLength(header, other *stored.Header, end uint64) uint64 {
 		if ancestor.Epoch == epoch {
 			return min(ancestor.Length, end)
 		}
+		// The election of header may have missed the last aborts of other, which have kept only committed records.
+		for _, aborted := range other.Ancestors {
+			if aborted.Epoch == ancestor.Epoch && aborted.Epoch.Number == epoch.Number {
+				return min(ancestor.Length, aborted.Length, end)
+			}
+		}
 	}
 	return 0
 }

@@ -65,15 +65,15 @@ type Monitor struct {
 
 	symptoms
 	check
-	// remoteChecks holds the latest check of each node that has sent a query.
-	remoteChecks map[topology.NodeID]*remoteCheck
+	// remoteChecks holds the latest check of each process that has sent a query, oldest first.
+	remoteChecks map[topology.NodeID][]*remoteCheck
 	// dropsExpireAt holds the results for DropsLargeDatagrams.
 	dropsExpireAt map[topology.NodeID]time.Duration
 }
 
 // New returns the monitor of a healthy node.
 func New(options Options) *Monitor {
-	m := &Monitor{Options: options, remoteChecks: map[topology.NodeID]*remoteCheck{}, dropsExpireAt: map[topology.NodeID]time.Duration{}}
+	m := &Monitor{Options: options, remoteChecks: map[topology.NodeID][]*remoteCheck{}, dropsExpireAt: map[topology.NodeID]time.Duration{}}
 	m.Clock.Init(&m.cooldownTimer, m.endCooldown)
 	m.Clock.Init(&m.diskTimer, m.countSlowTick)
 	m.Clock.Init(&m.roundTimer, m.runRound)

@@ -150,31 +150,61 @@ func TestAbortForSilentBackupsStartsACheckOfLargeDatagrams(t *testing.T) {
 	r.require(lossy.StateMachine().Health().VerdictCount > 0, "a verdict")
 }
 
-// The network delivers copies of a check's queries after the partners have ended their own checks.
-func TestOvertakenQueryStartsNoCheck(t *testing.T) {
-	r := startRing(t, makeRingFile(1, 4, 4), nil)
+// requireNoCheckForDelayedQueries copies the first query that tests the links from each of processCount processes of
+// one node, and delivers the copies after the partners have ended their own checks. Unless isOvertaken, the original
+// is dropped and the process sends no later query.
+func (r *ring) requireNoCheckForDelayedQueries(processCount int, isOvertaken bool) {
+	r.t.Helper()
 	lossy, lastQueryAt := r.Nodes[0], time.Duration(0)
 	var first *sim.Packet
+	var copies []*sim.Packet
 	r.Network.Intercept = func(packet *sim.Packet) bool {
 		for _, part := range packet.Split() {
 			if query, isQuery := part.DecodeMessage().(*wire.HealthQuery); isQuery {
-				if lastQueryAt = r.Now(); first == nil && query.TestsLinks && part.From == lossy {
+				if lastQueryAt = r.Now(); first == nil && query.TestsLinks && part.From == lossy && part.To == r.Nodes[1] {
 					first = part
+					return !isOvertaken
 				}
 			}
 		}
 		return false
 	}
-	lossy.LossProbability = 0.3
-	r.waitUntil("a query that tests the links", func() bool { return first != nil })
-	lossy.LossProbability = 0
-	r.RunFor(100 * time.Millisecond)
-	lossy.Crash()
+	for range processCount {
+		lossy.Start()
+		first, lossy.LossProbability = nil, 0.3
+		r.waitUntil("a query that tests the links", func() bool { return first != nil })
+		copies, lossy.LossProbability = append(copies, first), 0
+		if isOvertaken {
+			r.RunFor(100 * time.Millisecond)
+		}
+		lossy.Crash()
+	}
+	if !isOvertaken {
+		r.RunFor(300 * time.Millisecond)
+	}
 	r.waitUntil("all checks to end", func() bool { return r.Now()-lastQueryAt > 100*time.Millisecond })
 	deliveredAt := r.Now()
-	r.Network.Deliver(first)
+	for _, packet := range copies {
+		r.Network.Deliver(packet)
+	}
 	r.RunFor(50 * time.Millisecond)
 	r.require(lastQueryAt < deliveredAt, "no further check")
+}
+
+func TestOvertakenQueryStartsNoCheck(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 4, 4), nil)
+	r.requireNoCheckForDelayedQueries(1, true)
+}
+
+func TestDelayedLastQueryStartsNoCheck(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 4, 4), nil)
+	r.requireNoCheckForDelayedQueries(1, false)
+}
+
+// The network delivers copies of the queries of two ended processes of one node in turn.
+func TestQueriesOfEarlierProcessesStartNoCheck(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 4, 4), nil)
+	r.requireNoCheckForDelayedQueries(2, true)
 }
 
 // n0 is preferred and lacks only one record, so it is the best candidate. It has had no abort, and so has no verdict.

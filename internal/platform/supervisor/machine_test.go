@@ -233,27 +233,34 @@ func TestEmptyNodeDoesNotStartFromARefusedFile(t *testing.T) {
 	waitUntilRedundant(t, file)
 }
 
+// runMachineWithoutWriteToken runs m0 in this process, where it cannot submit a file.
+func runMachineWithoutWriteToken(t *testing.T, path string, startProcess func(string, *exec.Cmd) (*supervisor.Process, error)) chan<- os.Signal {
+	t.Helper()
+	reloads, ctx := make(chan os.Signal), t.Context()
+	options := supervisor.MachineOptions{TopologyPath: path, Reloads: reloads, Logger: slog.New(slog.DiscardHandler),
+		Apply: func(context.Context, []string, []byte, bool) error { return os.ErrPermission }}
+	options.BinaryPath, options.Machine, options.DataDirectory = clustertest.BuildBinary(t), "m0", filepath.Join(filepath.Dir(path), "m0")
+	options.StartProcess = startProcess
+	var machine sync.WaitGroup
+	t.Cleanup(machine.Wait)
+	machine.Go(func() { _ = supervisor.RunMachine(ctx, options) }) // The caller's checks notice a failure.
+	return reloads
+}
+
 func TestReloadThatTheMachineCannotSubmitStillReplacesItsFile(t *testing.T) {
 	t.Parallel()
 	ports := &localcluster.PortAllocator{}
 	machines, file, path := startMachines(t, ports)
 	machines[0].stop(t)
-	reloads, ctx := make(chan os.Signal), t.Context()
 	startFiles := make(chan []byte, 100)
-	options := supervisor.MachineOptions{TopologyPath: path, Reloads: reloads, Logger: slog.New(slog.DiscardHandler),
-		Apply: func(context.Context, []string, []byte, bool) error { return os.ErrPermission }}
-	options.BinaryPath, options.Machine, options.DataDirectory = clustertest.BuildBinary(t), "m0", filepath.Join(filepath.Dir(path), "m0")
 	var process atomic.Pointer[os.Process]
-	options.StartProcess = func(_ string, command *exec.Cmd) (*supervisor.Process, error) {
+	reloads := runMachineWithoutWriteToken(t, path, func(_ string, command *exec.Cmd) (*supervisor.Process, error) {
 		content, _ := os.ReadFile(fmt.Sprint("/proc/self/fd/", command.ExtraFiles[0].Fd()))
 		started, err := supervisor.StartProcess(command)
 		process.Store(command.Process)
 		startFiles <- content
 		return started, err
-	}
-	var machine sync.WaitGroup
-	t.Cleanup(machine.Wait)
-	machine.Go(func() { _ = supervisor.RunMachine(ctx, options) }) // The checks below notice a failure.
+	})
 	waitUntilRedundant(t, file)
 
 	next := *file
@@ -329,6 +336,39 @@ func TestNodeThatIsAddedAgainUsesItsOldDirectory(t *testing.T) {
 	if response, err := store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: tile.Name}); err != nil || len(response.Cells) != 1 {
 		t.Errorf("the read gave %v and error %v, expected the cell that was written during the removal", response, err)
 	}
+}
+
+func TestReloadAddsANodeAgainThatHasNotYetLearnedOfItsRemoval(t *testing.T) {
+	t.Parallel()
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	machines[0].stop(t)
+	processes := make(chan *os.Process, 100)
+	reloads := runMachineWithoutWriteToken(t, path, func(name string, command *exec.Cmd) (*supervisor.Process, error) {
+		started, err := supervisor.StartProcess(command)
+		if name == file.Nodes[1].Name {
+			processes <- command.Process
+		}
+		return started, err
+	})
+	waitUntilRedundant(t, file)
+	paused := <-processes
+	clustertest.RequireNoError(t, paused.Signal(syscall.SIGSTOP))
+	next := *file
+	next.Generation, next.Nodes = 2, slices.Delete(slices.Clone(file.Nodes), 1, 2)
+	machines[1].reload(t, path, &next)
+	machines[1].waitUntilLogged(t, "reload complete")
+
+	next.Generation, next.Nodes = 3, file.Nodes
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, &next))
+	// The machine receives the third signal only after the first reload has ended.
+	for range 3 {
+		reloads <- syscall.SIGHUP
+	}
+	clustertest.RequireNoError(t, paused.Signal(syscall.SIGCONT))
+	clustertest.WaitUntil(t, "the removed node exits", func() bool { return clustertest.ReadProcessState(paused.Pid) == "" })
+	machines[2].reload(t, path, &next)
+	machines[2].waitUntilLogged(t, "reload complete")
+	waitUntilRedundant(t, &next)
 }
 
 func TestSystemdDoesNotRestartARemovedMachine(t *testing.T) {

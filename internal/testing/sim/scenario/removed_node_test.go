@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -28,6 +29,28 @@ func TestLaggingPeerDoesNotStopANodeThatWasAddedAgain(t *testing.T) {
 			s.require(requests.hasMatched() && d.IsRunning(), "d to ask e for its state, and to keep running")
 			s.Network.Heal()
 			s.waitUntil("d to have generation 3", func() bool { return d.Local.Generation == 3 })
+		})
+	}
+}
+
+func TestNodeThatIsAddedAgainWhileItCompilesItsRemovalKeepsRunning(t *testing.T) {
+	for name, isEmpty := range map[string]bool{"old disk": false, "empty disk": true} {
+		t.Run(name, func(t *testing.T) {
+			s, d, _ := startMovableSet(t)
+			if d.Crash(); isEmpty {
+				d.Machine.Wipe()
+			}
+			s.awaitOperation(s.beginApply(makePlacementFile(2, "abcexyz")))
+			taskLatency := s.Options.TaskLatency
+			s.Options.TaskLatency = sim.Latency{Min: 3 * time.Second, Max: 3 * time.Second}
+			requests := observe[wire.StateRequest](s.scenario, d, nil)
+			d.Start()
+			s.waitUntil("d to ask for the state", requests.hasMatched)
+			s.RunFor(time.Second)
+			s.Options.TaskLatency = taskLatency
+			s.awaitOperation(s.beginApply(makePlacementFile(3, "abcdexyz")))
+			s.RunFor(stepTimeout)
+			s.require(d.IsRunning() && d.Local.Generation == 3, "d to run with generation 3")
 		})
 	}
 }

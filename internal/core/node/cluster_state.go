@@ -40,6 +40,9 @@ type clusterState struct {
 	definitionTimes map[cell.TileID]time.Duration
 	// removalGeneration is the highest that a peer has reported to lack the node.
 	removalGeneration uint64
+	// removalCause, unless nil, is the ErrRemoved that compiling the document of removalRevision gave.
+	removalCause    error
+	removalRevision uint64
 	// isDefining is set while definitions are compiled.
 	isDefining bool
 
@@ -115,6 +118,10 @@ func (n *Node) offerState(state *clusterstate.State) {
 		n.storeOffered(n.local, nil)
 		return
 	}
+	if n.removalCause != nil && n.removalRevision == state.Document.Revision {
+		n.stopAsRemoved(state, n.removalCause)
+		return
+	}
 	name, isFirst := n.local.Self.Name, n.state == nil
 	n.tasks = append(n.tasks, func() func(*Node) {
 		var tiles []*topology.LocalTile
@@ -133,7 +140,7 @@ func (n *Node) offerState(state *clusterstate.State) {
 				// The node was started before the generation that adds it was applied.
 				n.offered = nil
 			case errors.Is(err, ErrRemoved):
-				n.stopAsRemoved(latest, err)
+				n.confirmRemoval(state.Document, err)
 			case err != nil:
 				n.Stop(err)
 			default:

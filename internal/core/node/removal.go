@@ -14,6 +14,14 @@ const (
 	removalPongInterval = 10 * time.Millisecond
 )
 
+// confirmRemoval ends the node's service and fetches the state again, since a later generation may have added the node
+// while it compiled document. It exits if that state still has document.
+func (n *Node) confirmRemoval(document *clusterstate.Document, cause error) {
+	n.offered, n.removalCause, n.removalRevision = nil, cause, document.Revision
+	n.removalGeneration = max(n.removalGeneration, document.Generation)
+	n.syncer.RefetchState()
+}
+
 // stopAsRemoved ends all service, and then shows the controller the revision of state, which lacks the node. Without
 // that evidence the node would count for ever as a holder of the tiles that were removed with it.
 func (n *Node) stopAsRemoved(state *clusterstate.State, cause error) {

@@ -127,6 +127,14 @@ func (s *Syncer) ConfirmEmpty() bool {
 	return true
 }
 
+// RefetchState discards the offered state and the deltas in flight, so that the next offer from a peer answers a later request.
+func (s *Syncer) RefetchState() {
+	s.offered, s.round, s.withheldUntil = s.state, s.round+1, s.clock.Now+withheldStateLifetime
+	if s.retryTimer.Stop(); s.source != nil {
+		s.HandleRevision(s.source)
+	}
+}
+
 // HandleRevision reacts to a datagram of a peer whose revision is above the installed one.
 func (s *Syncer) HandleRevision(peer *link.Peer) {
 	if s.repeatConflict(peer) {

@@ -62,6 +62,7 @@ func RunMachine(ctx context.Context, options MachineOptions) error {
 	defer lock.Close()
 	m.topologyCopy.setAccepted(content)
 	m.OpenTopology, m.onNodesDigest, m.usesNotifiedAddresses = m.topologyCopy.openFile, m.topologyCopy.setClusterDigest, true
+	m.supervisor.offerNewFile = m.topologyCopy.offerCandidate
 	m.NodeFlags = append(slices.Clip(m.NodeFlags), "--machine", m.Machine)
 	if m.nodes, err = NewNodeSet(m.Options, m.addStoredNodes(compiled.File.Nodes)); err != nil {
 		return err
@@ -163,9 +164,13 @@ func (m *machine) applyTopology(ctx, reloadCtx context.Context) error {
 	if errors.Is(checkErr, ErrRefused) {
 		return checkErr
 	}
+	nodeNames := map[string]bool{}
+	for _, entry := range entries {
+		nodeNames[entry.Name] = entry.Machine == m.Machine
+	}
 	// An added node waits until the cluster has it. So it starts even if this machine cannot submit the
 	// file, as without the write token.
-	m.topologyCopy.setCandidate(content, notify.ComputeNodesDigest(compiled.Nodes))
+	m.topologyCopy.setCandidate(content, notify.ComputeNodesDigest(compiled.Nodes), nodeNames)
 	m.startAddedNodes(ctx, content, entries)
 	if checkErr == nil {
 		checkErr = m.Apply(reloadCtx, addresses, content, false)

@@ -21,6 +21,8 @@ const (
 // Supervisor starts a node again whenever it exits, with exponential backoff, unless the node is retired.
 type Supervisor struct {
 	logger *slog.Logger
+	// offerNewFile, unless nil, reports whether a retired node's next start has a file that may add it again.
+	offerNewFile func(nodeName string) bool
 
 	mutex sync.Mutex
 	// releases holds, for each supervised node, a function that ends its goroutine and waits for it.
@@ -63,6 +65,10 @@ func (s *Supervisor) keepRunning(ctx context.Context, node *Node) {
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
 		startTime := time.Now()
 		err := runUntilExit(ctx, node)
+		if ctx.Err() == nil && node.IsRetired() && s.offerNewFile != nil && s.offerNewFile(node.name) {
+			s.logger.Info("starting the removed node with the file of the last reload, which lists it", "node", node.name)
+			continue
+		}
 		if ctx.Err() != nil || s.logIfRetired(node) {
 			return
 		}

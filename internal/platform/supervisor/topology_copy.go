@@ -19,6 +19,8 @@ type topologyCopy struct {
 	unapplied map[string][]byte
 	// candidate is the file of the last reload, which another machine or an operator may apply.
 	candidate []byte
+	// candidateNodes holds the machine's nodes that candidate lists, until they retire.
+	candidateNodes map[string]bool
 	// Each is a notify.ComputeNodesDigest.
 	candidateDigest, clusterDigest string
 }
@@ -29,10 +31,10 @@ func (c *topologyCopy) setAccepted(content []byte) {
 	c.accepted, c.unapplied = content, map[string][]byte{}
 }
 
-func (c *topologyCopy) setCandidate(content []byte, nodesDigest string) {
+func (c *topologyCopy) setCandidate(content []byte, nodesDigest string, nodeNames map[string]bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.candidate, c.candidateDigest = content, nodesDigest
+	c.candidate, c.candidateDigest, c.candidateNodes = content, nodesDigest, nodeNames
 	c.acceptIfCurrent()
 }
 
@@ -56,6 +58,18 @@ func (c *topologyCopy) offerUnapplied(nodeName string, content []byte, isAdded b
 	if isAdded || c.unapplied[nodeName] != nil {
 		c.unapplied[nodeName] = content
 	}
+}
+
+// offerCandidate gives a retired node the file of the last reload, once, if that lists it. The reload may have added
+// the node again while its process, which keeps the file of its start, had yet to learn of the removal.
+func (c *topologyCopy) offerCandidate(nodeName string) (isOffered bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isOffered = c.candidateNodes[nodeName]; isOffered {
+		delete(c.candidateNodes, nodeName)
+		c.unapplied[nodeName] = c.candidate
+	}
+	return isOffered
 }
 
 func (c *topologyCopy) getContent(nodeName string) []byte {

@@ -69,8 +69,9 @@ type election struct {
 	seed         Seed
 	// waitReason says what the election waits for, unless it is an answer.
 	waitReason string
-	// lostMachine has been declared lost during this election, and need not hold a replica; see selectMachines.
+	// lostMachine was declared lost at declaredAt, during this election, and need not hold a replica; see getLostMachine.
 	lostMachine string
+	declaredAt  time.Duration
 
 	minEpochCheck
 	adoption
@@ -218,7 +219,7 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 	if l.noteSender(from); answer.Log.Header.Epoch.Number != 0 && l.isRemoved(answer.Log.Header.Revision) {
 		return nil
 	}
-	if l.isForkedAnswer(answer) {
+	if l.isForkedAnswer(from, answer) {
 		if l.handleFork(from, answer.HasHadOwner); l.hasHadOwner || answer.HasHadOwner {
 			return nil
 		}

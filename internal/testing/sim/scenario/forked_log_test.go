@@ -34,6 +34,13 @@ func (s uncheckedScenario) requireRefusedHistory(name string) {
 	s.t.Helper()
 	_, detail := s.GetNode(name).StateMachine().State()
 	s.require(strings.Contains(detail, "another history"), fmt.Sprintf("%s to report another history, but it reports %q", name, detail))
+	s.require(strings.Contains(detail, "an empty one if no other machine is refused"), fmt.Sprintf("%s to advise at most one wipe, but it reports %q", name, detail))
+}
+
+func (s uncheckedScenario) requireWaitForFork() {
+	s.t.Helper()
+	detail := s.describeWait(s.GetNode("a"), "first")
+	s.require(!s.hasOwner("first") && strings.Contains(detail, "another history"), fmt.Sprintf("the tile to wait, but it reports %q", detail))
 }
 
 func (s uncheckedScenario) requireRecoveryAfterWipe(name, expected string) {
@@ -67,8 +74,7 @@ func TestForkedLogsThatStartTogetherElectNobody(t *testing.T) {
 		s := forkLog(t, restartCount, "abcxyz", "kept")
 		s.cutAllPower()
 		s.startAndSettle("abcxyz")
-		detail := s.describeWait(s.GetNode("a"), "first")
-		s.require(!s.hasOwner("first") && strings.Contains(detail, "another history"), fmt.Sprintf("the tile to wait, but it reports %q", detail))
+		s.requireWaitForFork()
 		s.requireRecoveryAfterWipe("c", "kept")
 	}
 }
@@ -88,5 +94,81 @@ func TestCopyFromBeforeManyRestartsRejoins(t *testing.T) {
 		c.Start()
 		s.requireRedundancy()
 		s.requireShownValue(restoredPath, "kept")
+		c.Machine.RollBack(images[index])
+		s.cutAllPower()
+		s.StartAll()
+		s.requireRedundancy()
+		s.requireShownValue(restoredPath, "kept")
 	}
+}
+
+// The present history has no branch, as after a restore under stored format 3. Only c has the one of an abandoned upgrade.
+func TestSingleBranchDoesNotOverwriteLogsWithoutBranches(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc xyz", "first@a"), 1)
+	c, backupImages := s.GetNode("c"), s.takeImages()
+	s.restartInTurn("a")
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	s.RunFor(settleTime)
+	presentImages := s.takeImages()
+	s.restoreImages(backupImages)
+	s.startAndSettle("abc")
+	presentImages[c] = c.Machine.TakeImage()
+	s.restoreImages(presentImages)
+	s.startAndSettle("abcxyz")
+	s.requireWaitForFork()
+	s.requireRecoveryAfterWipe("c", "kept")
+}
+
+// The headers are full, so each restart that c misses drops a branch which it lists.
+func TestMissedRestartsAreNoFork(t *testing.T) {
+	for _, missedCount := range []int{1, 40} {
+		for _, keepsRunning := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d missed, running %t", missedCount, keepsRunning), func(t *testing.T) {
+				s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+				for range 33 {
+					s.cutAllPower()
+					s.startAndSettle("abc")
+				}
+				s.Network.Isolate(s.GetNode("c"))
+				s.RunFor(2 * settleTime)
+				crashVoters := func() {
+					s.GetNode("a").Crash()
+					s.GetNode("b").Crash()
+				}
+				for range missedCount {
+					crashVoters()
+					s.startAndSettle("ab")
+				}
+				s.writeValue(restoredPath, cell.NewText("kept"))
+				if crashVoters(); !keepsRunning {
+					s.cutAllPower()
+					s.startAndSettle("c")
+				}
+				s.Network.Heal()
+				s.startAndSettle("a")
+				s.startAndSettle("b")
+				s.requireRedundancy()
+				s.requireShownValue(restoredPath, "kept")
+			})
+		}
+	}
+}
+
+// Two machines have no third replica to confirm the later log.
+func TestVoterThatIsOneBranchBehindIsNoFork(t *testing.T) {
+	file := makeGroupFile(1, "abc", "first@a")
+	file.Nodes = file.Nodes[:2]
+	file.Nodes[0].Backups, file.Nodes[1].Backups = nil, nil
+	s := startUnchecked(t, file, 1)
+	var image sim.DiskImage
+	for range 34 {
+		image = s.GetNode("b").Machine.TakeImage()
+		s.cutAllPower()
+		s.startAndSettle("ab")
+	}
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	s.cutAllPower()
+	s.GetNode("b").Machine.RollBack(image)
+	s.startAndSettle("ab")
+	s.requireShownValue(restoredPath, "kept")
 }

@@ -45,6 +45,10 @@ func (r *recovery) isDivergent(w *witness) bool {
 	if !w.isAncestorOf(greatest) {
 		return index >= 0 || !w.isPrefixOf(greatest)
 	}
+	// A restart adopts all that the owner has stored, so a later process has the bytes of any copy of the stopped owner.
+	if w == r.witnesses[0] && len(w.data) > 0 && !w.isPrefixOf(greatest) {
+		return true
+	}
 	// If both others lack the greatest's epoch, that has not committed, and so cannot have changed the log.
 	isEqual := func(holder *witness) bool {
 		return holder.reply.end == greatest.reply.end && (holder.reply.end == 0 || holder.hasEqualBytes(greatest))

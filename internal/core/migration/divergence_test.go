@@ -31,12 +31,28 @@ func TestLogOfAClusterThatWasStartedFromACopyDiverges(t *testing.T) {
 		"old copy with an abandoned epoch": {[]*witness{makeWitness("ac", 3, 1), makeWitness("ac", 3, 1), makeWitness("a", 2, 1)}, false},
 	} {
 		r := &recovery{witnesses: c.witnesses, greatest: c.witnesses[0]}
-		for _, w := range r.witnesses {
-			w.fetchEnd = min(w.reply.end, r.greatest.reply.end)
-			w.data = w.data[:w.fetchEnd]
-		}
+		limitToCommonRange(r)
 		if err := r.checkHistory(); (err != nil) != c.isDivergent {
 			t.Errorf("%s: checkHistory returned %v, expected isDivergent %t", name, err, c.isDivergent)
 		}
+	}
+}
+
+func TestOwnersReplicaMustBeAPrefixOfALaterProcess(t *testing.T) {
+	for ownLog, isDivergent := range map[string]bool{"": false, "a": false, "ax": false, "ab": true, "axb": true} {
+		own, greatest := makeWitness(ownLog, 1), makeWitness("ax", 9, 1)
+		r := &recovery{witnesses: []*witness{own, greatest, makeWitness("ax", 9, 1)}, greatest: greatest}
+		limitToCommonRange(r)
+		if err := r.checkHistory(); (err != nil) != isDivergent {
+			t.Errorf("own log %q: checkHistory returned %v, expected isDivergent %t", ownLog, err, isDivergent)
+		}
+	}
+}
+
+// limitToCommonRange leaves each witness the bytes that a recovery would fetch.
+func limitToCommonRange(r *recovery) {
+	for _, w := range r.witnesses {
+		w.fetchEnd = min(w.reply.end, r.greatest.reply.end)
+		w.data = w.data[:w.fetchEnd]
 	}
 }

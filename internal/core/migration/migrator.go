@@ -116,6 +116,14 @@ func (m *Migrator) SetTopology(local *topology.Local) { m.Topology = local }
 // HasReplicas reports whether the node holds data of format 1.
 func (m *Migrator) HasReplicas() bool { return len(m.replicas) > 0 }
 
+// DescribeRefusal says why the node has refused the replicas of its own log, or returns "".
+func (m *Migrator) DescribeRefusal() string {
+	if m.recovery == nil || m.recovery.refusal == nil {
+		return ""
+	}
+	return m.recovery.refusal.Error()
+}
+
 // CheckFile fails unless the node's file fits its frozen replicas, and so may become the first cluster state.
 func (m *Migrator) CheckFile() error {
 	file := m.Topology
@@ -206,7 +214,10 @@ func (m *Migrator) HandleMessage(message link.Message) error {
 			m.send(sender, newMessage(kindRelease))
 		}
 	case kindRelease:
-		m.dropReplica(sender)
+		// Until the replicas of this node's own log match, sender may run on another cluster's directory.
+		if m.startRecovery().phase == phaseSplit {
+			m.dropReplica(sender)
+		}
 	default:
 		return codec.ErrMalformed
 	}

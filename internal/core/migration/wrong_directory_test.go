@@ -8,6 +8,8 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -80,4 +82,45 @@ func TestFoundersResumeAnUpgradeThatOnlyAMinorityHasStored(t *testing.T) {
 	}
 	u.Network.Intercept = nil
 	u.finishAndCheck("after the power cut")
+}
+
+// The tiles of n0 have epochs already, so none of them waits for its recovery.
+func TestNodeWithADivergentLogKeepsAllReplicasAndIsNotRedundant(t *testing.T) {
+	u := newUpgrade(t, sim.NewOptions(1), nil)
+	u.finishAndCheck("the first upgrade")
+	n0, n1 := u.GetNode("n0"), u.GetNode("n1")
+	u.dropMessages(func(part *sim.Packet) bool { return part.MessageType() == wire.TypeMigration })
+	for _, n := range []*sim.Node{n0, n1} {
+		n.Crash()
+		if n.ReplaceDisk(loadDisk(t, n.Name)); n == n1 {
+			u.editReplica(n, migration.MakeForeign)
+		}
+		n.Start()
+		u.RunFor(10 * time.Second)
+	}
+	u.OnDurable = func(n *sim.Node, block []byte) {
+		visitEntries(t, block, func(entry *stored.Entry) {
+			if n == n0 && entry.Type == stored.EntryFormat1 {
+				t.Errorf("n0 dropped its replica of node %x", entry.Tile)
+			}
+		})
+	}
+	u.Network.Intercept = nil
+	u.RunFor(20 * time.Second)
+
+	var survey *node.Survey
+	n0.Submit(func(n *node.Node) {
+		n.Survey(&node.SurveyRequest{MaxAge: time.Second, Timeout: time.Second, Done: func(result node.Survey) { survey = &result }})
+	})
+	u.waitUntil("the survey has ended", func() bool { return survey != nil })
+	if survey.IsRedundant || !strings.Contains(survey.Detail, "diverges") {
+		t.Fatalf("n0 reports IsRedundant %t and %q, expected the divergence", survey.IsRedundant, survey.Detail)
+	}
+
+	u.OnDurable = nil
+	n1.Machine.Wipe()
+	u.finishAndCheck("after n1 has started on an empty disk")
+	if _, detail := n0.StateMachine().State(); strings.Contains(detail, "diverges") {
+		t.Fatalf("n0 still reports %q", detail)
+	}
 }

@@ -57,6 +57,7 @@ func (n *Node) advanceSurveys() {
 		s.deadline.Stop()
 		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps, IsRedundant: n.err == nil && n.reporter.HasCurrentState}
 		result.IsRedundant = result.IsRedundant && (n.state == nil || n.state.QuorumMinEpoch == n.local.StateRoute.MinEpoch)
+		result.IsRedundant = result.IsRedundant && n.migrator.DescribeRefusal() == ""
 		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
 		for _, status := range n.host.ListStatuses(s.check) {
 			result.IsRedundant = result.IsRedundant && status.IsRedundant && !n.health.HasFault && !n.local.LacksReplica(status.Tile)
@@ -108,7 +109,7 @@ func (n *Node) State() (State, string) {
 	if n.creator != nil {
 		return StateRecovering, n.describeMissingState()
 	}
-	local, state, detail := n.local, StateReady, ""
+	local, state, detail := n.local, StateReady, n.migrator.DescribeRefusal()
 	for _, route := range n.placed {
 		log := n.host.GetLog(route.ID)
 		if route.Node != local.Self && n.tiles[route.ID] == nil {

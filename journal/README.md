@@ -45,6 +45,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [dashboard-evidence](dashboard-evidence.md) | One rule for "agreed" on the dashboard |
 | [dashboard](dashboard.md) | Dashboard |
 | [declaration-shrinks-witness-quorum](declaration-shrinks-witness-quorum.md) | `declare-lost` left too few witnesses of the cluster state |
+| [delayed-health-queries](delayed-health-queries.md) | Delayed health queries kept an idle cluster checking |
 | [dense-edge](dense-edge.md) | The dense layout outside the core: loop pacing, compression and collections |
 | [dense-failover](dense-failover.md) | The failover of a machine with 40 tiles |
 | [dense-tail](dense-tail.md) | The tail of the dense layout |
@@ -162,6 +163,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [kt5-operator-removes-dead-machines](kt5-operator-removes-dead-machines.md) | KT5: the simulator removes dead machines for the product |
 | [kt6-checker-exemptions](kt6-checker-exemptions.md) | KT6: `sheaf verify` excused more than the promises do |
 | [large-datagrams-between-two-sites](large-datagrams-between-two-sites.md) | K79 remained if the owners on both sides of a path wrote |
+| [large-datagrams-on-every-path](large-datagrams-on-every-path.md) | All tiles stopped if every path dropped large datagrams |
 | [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
 | [late-loss-verdict](late-loss-verdict.md) | Packet loss was found late in a slow cluster |
 | [late-purge-of-a-reused-key](late-purge-of-a-reused-key.md) | A key that was deleted again was purged late |
@@ -215,6 +217,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [prototypes](prototypes/README.md) | Prototypes of a cheaper write path |
 | [purging](purging.md) | Purge with one watermark for each strip |
 | [raw-control-characters](raw-control-characters.md) | Topology commands printed control characters raw |
+| [readded-node-exits-late](readded-node-exits-late.md) | A node exited as removed after it had been added again |
 | [reconciliation](reconciliation.md) | Finding differing cells after a restart |
 | [recovery-time](recovery-time.md) | The time to restart a node |
 | [reference-layout](reference-layout.md) | The city on 1,000 machines |
@@ -289,3 +292,4 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [write-deadline](write-deadline.md) | One path and one deadline for a write |
 | [write-path](write-path.md) | A faster write path |
 | [write-stages](write-stages.md) | The stages of a write on a large machine |
+| [wrong-majority-in-upgrade](wrong-majority-in-upgrade.md) | Two wrong directories of three replaced the data in an upgrade from format 1 |

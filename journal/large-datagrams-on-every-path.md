@@ -16,4 +16,4 @@
 
 **Not covered.** A large write cannot commit if no path carries it, and a replica that lacks more than one small datagram may not catch up until its path is repaired.
 
-**Tests.** `TestSmallWritesCommitIfEveryPathDropsLargeDatagrams` fails without any one of the three fixes. `TestCommonLengthAfterAnAbortThatTheElectionMissed` covers the third, and `test/knownbugs/network/uniform_small_mtu_stops_tiles.py` runs real processes.
+**Tests.** `TestSmallWritesCommitIfEveryPathDropsLargeDatagrams` fails without any one of the three fixes. `TestCommonLengthAfterAnAbortThatTheElectionMissed` covers the third.

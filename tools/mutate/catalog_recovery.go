@@ -10,7 +10,7 @@ const (
 var recoveryMutations = []mutation{
 	{
 		"accept-forked-answer", "A replica does not compare its history with that of an answer", replicationDirectory + "fork.go",
-		"return haveForked(l.getHistory(), getAnsweredHistory(answer))", "return false",
+		"return haveForked(l.getHistory(), getAnsweredHistory(from.node.ID, answer))", "return false",
 		"TestForkedLogYieldsToTheServingOne",
 	},
 	{
@@ -35,12 +35,12 @@ var recoveryMutations = []mutation{
 	},
 	{
 		"truncated-branches-fork", "A copy from before the oldest listed branch counts as another history", replicationDirectory + "fork.go",
-		"isAssumed := h.isLive && ", "isAssumed := false && ",
+		" && h.mayDescendFrom(earlier)", " && false",
 		"TestCopyFromBeforeManyRestartsRejoins",
 	},
 	{
 		"assume-descent-of-copy", "An unconfirmed copy is assumed to descend from every branch that it no longer lists", replicationDirectory + "fork.go",
-		"isAssumed := h.isLive && ", "isAssumed := ",
+		" && h.mayDescendFrom(earlier)", "",
 		"TestForkedLogsThatStartTogetherElectNobody",
 	},
 	{

@@ -12,6 +12,8 @@ A step now also broadcasts at most 3 MiB divided by the most tiles of the strip 
 **Limits.** Every tile commits a broadcast at once, and nothing acknowledges that commit. The overlaps therefore still carry what exceeds that bound or 512 KiB in one step, or the gossip budget,
 a cell above 132 KiB, and large purges.
 
+**Not fixed.** The original request no longer travels hop by hop, but took 0.58 to 0.76 s in three runs, against its script's limit of 0.5 s. The cause was not diagnosed.
+
 **Cost.** A large request uses the gossip budget, and the disks of all tiles, within a shorter time.
 
 **Tests.** `TestLargeBatchIsSplitIntoBroadcasts`, `TestBroadcastBytesAreBoundedForEachNode`, `TestBroadcastBytesAreBoundedOverAllStrips`. `TestRepeatedWritesOfLargeCellAllocateAboutOneBroadcast` keeps its limit on allocation, and now expects one broadcast instead of none.

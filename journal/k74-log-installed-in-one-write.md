@@ -14,6 +14,8 @@ A candidate that fetched a long log did the same.
 **Regression.** An independent model-run test moved 200 MB to a disk of 200 MiB. The staged bytes filled it, and left no space for the checkpoint that would free them after the move was abandoned.
 The daemon now checks with each staged part that the rest of all copies, a checkpoint after them and 32 MiB fit. If not, the rest stays in memory and is stored in one write, with the delay described above.
 
+**Not fixed.** In two later runs of the original script on a busy host, the target's disk was judged to stall repeatedly, and one write of thousands ended as unknown in the handover.
+
 **Cost.** The stored format has two more entry types. A copy waits for an fsync after each catch-up message.
 
 **Tests.** `TestMovedLogIsStoredInSmallWrites`, `TestCopyIsNotStagedOnADiskWithLittleSpace`, `TestLackOfRequiredSpaceIsReported` and `TestAdoptedLogIsStoredInSmallWrites`.

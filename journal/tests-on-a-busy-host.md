@@ -11,5 +11,6 @@
 | `TestPagedReadListsEachKeyOnceWhileKeysAreAdded` had a token accepted after a restart | The tile had failed over, so the test restarted a backup | Its cluster has a failure timeout of 1 min |
 | Two tests of unknown tiles got `unavailable` at the same time | Probably the confirmation timed out, beside simulations that filled every core | The five packages that only simulate run at the lowest priority |
 | Five tests of `internal/server` missed those timers in one run | The process stalled for over 1 s, at five runnable threads for each core | CI tests one package for every four cores at a time |
+| A write in that package still missed the commit timeout | Probably the nodes of 32 tests, which shared one heap and scheduler, stalled each other | It runs four tests at a time, as under the race detector |
 
 **Not changed.** The server's own timers are real: 1 s to confirm `not_found`, and 1.5 s for a relay's probe. At that load and `nice` 10, they still failed half of the runs.

@@ -2,9 +2,13 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
@@ -12,10 +16,12 @@ const (
 	clockTickInterval = 5 * time.Millisecond
 	// maxClockTickDuration is the most that a testClock advances between two ticks.
 	maxClockTickDuration = 20 * time.Millisecond
+	// maxEventLoopDelay is the delay of an event loop after which a testClock waits for it.
+	maxEventLoopDelay = 20 * time.Millisecond
 )
 
-// testClock is real time without the periods in which the host does not run the test process. A node rightly fails
-// its writes after such a period of 1 s. A goroutine of its own ticks it, so a blocked or busy event loop does not stop it.
+// testClock is real time without the periods in which the host delays the test process or one of its event loops. A node
+// rightly fails its writes after such a period of 1 s. An event loop that a test pauses does not stop the clock.
 type testClock struct {
 	mutex sync.Mutex
 	// elapsed is the reading at lastTickTime.
@@ -23,15 +29,14 @@ type testClock struct {
 	lastTickTime time.Time
 }
 
-// startTestClock returns a clock that runs until ctx ends.
-func startTestClock(ctx context.Context) *testClock {
-	c := &testClock{lastTickTime: time.Now()}
-	go func() {
-		for wait.Sleep(ctx, clockTickInterval) == nil {
+// runTicker advances the clock until ctx ends, except while the event loop of one of nodes is overdue.
+func (c *testClock) runTicker(ctx context.Context, nodes []*testNode) {
+	for wait.Sleep(ctx, clockTickInterval) == nil {
+		cutoff := c.readTime() - maxEventLoopDelay
+		if !slices.ContainsFunc(nodes, func(n *testNode) bool { return n.isOverdue(cutoff) }) {
 			c.recordTick()
 		}
-	}()
-	return c
+	}
 }
 
 func (c *testClock) recordTick() {
@@ -49,4 +54,21 @@ func (c *testClock) readTime() time.Duration {
 
 func (c *testClock) convertTime(now time.Time) time.Duration {
 	return c.elapsed + min(now.Sub(c.lastTickTime), maxClockTickDuration)
+}
+
+func TestClockOmitsTheDelayOfOneEventLoop(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	elapsed := make(chan time.Duration)
+	west.Submit(func(*node.Node) {
+		startTime := west.getNodeTime()
+		time.Sleep(groupcommit.StallTimeout)
+		elapsed <- west.getNodeTime() - startTime
+	})
+	if actual, limit := <-elapsed, maxEventLoopDelay+2*maxClockTickDuration; actual > limit {
+		t.Errorf("the clock advanced by %v, expected at most %v", actual, limit)
+	}
+	endTime := west.getNodeTime() + groupcommit.StallTimeout
+	defer west.pauseEventLoop(t)()
+	waitUntil(t, "the clock advances beside a paused event loop", func() bool { return west.getNodeTime() > endTime })
 }

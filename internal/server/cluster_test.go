@@ -58,6 +58,9 @@ type testNode struct {
 	stalledGeneration atomic.Uint64
 	mutex             sync.Mutex
 	submitted         []func(*node.Node)
+	// dueTime is the time since which the event loop has had work, or else that of its next timer.
+	dueTime  time.Duration
+	isPaused atomic.Bool
 
 	isMemoryExhausted atomic.Bool
 }
@@ -75,8 +78,9 @@ func (n *testNode) getNodeTime() time.Duration {
 }
 
 func (n *testNode) Submit(function func(*node.Node)) {
+	now := n.getNodeTime()
 	n.mutex.Lock()
-	n.submitted = append(n.submitted, function)
+	n.submitted, n.dueTime = append(n.submitted, function), min(n.dueTime, now)
 	n.mutex.Unlock()
 	n.hasWork.Notify()
 }
@@ -120,7 +124,14 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 		if output.Checkpoint != nil {
 			n.Submit(func(*node.Node) { machine.CompleteCheckpoint(0) })
 		}
-		timer.Reset(max(output.Deadline-n.getNodeTime(), 0))
+		now := n.getNodeTime()
+		n.mutex.Lock()
+		n.dueTime = now
+		if len(n.submitted) == 0 {
+			n.dueTime = max(now, output.Deadline)
+		}
+		n.mutex.Unlock()
+		timer.Reset(max(output.Deadline-now, 0))
 		select {
 		case <-n.hasWork:
 		case <-timer.C:
@@ -132,8 +143,19 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 // pauseEventLoop blocks the event loop until the returned function is called.
 func (n *testNode) pauseEventLoop(t testing.TB) (resume func()) {
 	ctx, resume := context.WithCancel(t.Context())
-	n.Submit(func(*node.Node) { <-ctx.Done() })
+	n.Submit(func(*node.Node) {
+		n.isPaused.Store(true)
+		<-ctx.Done()
+		n.isPaused.Store(false)
+	})
 	return resume
+}
+
+// isOverdue reports whether the event loop, though not paused, has not finished work that was due before cutoff.
+func (n *testNode) isOverdue(cutoff time.Duration) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.dueTime < cutoff && !n.isPaused.Load()
 }
 
 // testCluster runs the example topology. Each node is named after its tile.
@@ -189,7 +211,7 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 
 	loopContext, stopLoops := context.WithCancel(context.Background())
 	t.Cleanup(stopLoops)
-	clock := startTestClock(loopContext)
+	clock := &testClock{lastTickTime: time.Now()}
 	var nodes []*testNode
 	peers := make(map[topology.NodeID]*testNode)
 	for _, spec := range file.Nodes {
@@ -199,6 +221,7 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 		member.owners = owners.NewTable(member.local)
 		nodes, peers[member.local.Self.ID] = append(nodes, member), member
 	}
+	go clock.runTicker(loopContext, nodes)
 	for index, member := range nodes {
 		config := node.NewConfig(member.local)
 		config.Bootstrap, config.TopologyDigest, config.OnOwnerChange = true, file.ComputeDigest(), member.owners.Update

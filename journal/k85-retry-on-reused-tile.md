@@ -19,17 +19,23 @@ prolonged the refusal of unstamped IDs by its error.
 **Rejected.** Passing on the producers themselves puts up to 65,536 IDs of each kind in the cluster state. Waiting for every removed tile would
 make `--abandon-writes` necessary for one whose writes are all deleted anyway; such a tile is awaited for 4 s.
 
-**What remains.** A tile that is removed while out of reach, which takes `--abandon-writes` if any of its writes survives, gives no final report.
-The controller uses its last one, which follows a new stamp within about 1 s, and otherwise the clock. The same holds for a tile that was
-[removed before the upgrade](removals-before-upgrade.md).
+**Without a final report.** A tile that is removed while out of reach gives none, nor did one that was [removed before the upgrade](removals-before-upgrade.md). The controller at first used
+its last periodic report, which missed a producer of the last second, or all of them after a change of controller.
 
-The successor cannot close that gap. In one execution the cut-off tile has committed the request of a producer with stamp S. In another it has committed the same
-write without a producer, and the request is new. Cells name no producer, so every node in reach has the same state in both. To refuse the first for every S,
-the successor would have to refuse every clock's stamps for good. To bound S beforehand, a new producer would have to wait for the controller (against P8), or every
-exchange and broadcast of cells would have to carry and log the stamps of their origins. The latter was not built, and would not cover a private strip.
+Each tile now has a limit for its stamps: 2^40 above the year 33658, or above its first watermark if that is higher. The limit replaces the missing report. The successor thus refuses
+every stamp that its predecessor could have admitted, and its refusal gives clients the stamp to exceed. It forgets idle producers although their stamps are in the future.
+
+No weaker refusal is safe. In one execution the cut-off tile has committed the request of a producer with stamp S. In another it has committed the same
+write without a producer, and the request is new. Cells name no producer, so every node in reach has the same state in both, for any S that the tile admits.
+To bound S earlier, a new producer would have to wait for the controller (against P8). Or every exchange and broadcast would have to carry the stamps of its cells' origins,
+and every receiver log them before the cells. That was not built: each new producer would cost a record on each tile of its strips, and a private strip would stay uncovered.
 
 **Cost.** Stored format 5 and peer protocol 4. While a tile is being removed it refuses new producers with `unavailable`, also on its private strips. Its removal takes one more
 revision if it has only private strips, and now waits for it if it has left a strip earlier. A stamp far in the future makes the successor refuse correct clocks' stamps until
-then; both clients go above it. A node reports up to once a second while it gains producers. A program without stamps cannot write to a reused name for 10 minutes.
+then; both clients go above it. A program without stamps cannot write to a reused name for 10 minutes.
 
-**Tests.** `TestRetryDoesNotCommitAgainOnTileThatIsAddedAgain`, and those in `reused_tile_retry_test.go`.
+After a removal without a final report, that refusal is permanent for the name. A client's first write there takes a second attempt, and ends as unknown if an attempt before the refusal did.
+A program that makes stamps from its clock and ignores the one in the refusal cannot write to that tile.
+
+**Tests.** `TestRetryDoesNotCommitAgainOnTileThatIsAddedAgain`, those in `reused_tile_retry_test.go`, `TestNoWatermarkAdmitsAnIssueTimeAboveTheLimit` and
+`TestTableWithAWatermarkAboveAllClocksForgetsIdleProducers`.

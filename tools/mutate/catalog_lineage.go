@@ -120,6 +120,11 @@ var lineageMutations = []mutation{
 		"TestRetryFromClockThatIsAheadDoesNotCommitOnSuccessor",
 	},
 	{
+		"removal-ignores-missing-report", "A tile that is removed without a final report counts as having had no producers", controllerDirectory + "removed_tile.go",
+		"next.RetireProducers(name, clusterstate.UnknownIssueTime)", "next.RetireProducers(name, 0)",
+		"TestSuccessorOfAbandonedTileRefusesItsUnreportedProducers",
+	},
+	{
 		"admit-producer-while-closing", "A tile that is being removed admits a higher issue time than it has reported", producerDirectory + "expiry.go",
 		"case t.IsClosing && ", "case false && ",
 		"TestTileAdmitsNoHigherIssueTimeWhileItIsRemoved",

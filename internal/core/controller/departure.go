@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -22,11 +24,20 @@ const (
 	maxListedTileCount = 5
 )
 
-// listIncompleteTiles returns the names of the tiles of memberships that have not completed the present departure. A new
-// tile may still be created again with an empty log, so its report does not count.
+// findDepartureReport returns nil unless tile has completed the present departure. A new tile may still be created again
+// with an empty log, so its report does not count.
+func (c *Controller) findDepartureReport(tile cell.TileID) *wire.TileReport {
+	report := c.tiles[tile]
+	if report == nil || report.DepartureRevision != c.state.DepartureRevision || c.state.Find(tile).IsNew {
+		return nil
+	}
+	return &report.TileReport
+}
+
+// listIncompleteTiles returns the names of the tiles of memberships that have not completed the present departure.
 func (c *Controller) listIncompleteTiles(memberships []topology.Membership) (names []string) {
 	for _, membership := range memberships {
-		if report := c.tiles[membership.Tile]; report == nil || report.DepartureRevision != c.state.DepartureRevision || c.state.Find(membership.Tile).IsNew {
+		if c.findDepartureReport(membership.Tile) == nil {
 			names = append(names, c.Host.Topology().RoutesByID[membership.Tile].Tile)
 		}
 	}

@@ -30,8 +30,10 @@ func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *cluste
 		}
 		name := c.Host.Topology().RoutesByID[placement.Tile].Tile
 		next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{Name: name, Revision: next.Revision, Holders: c.listHolders(&placement)})
-		if report := c.tiles[placement.Tile]; report != nil {
+		if report := c.findDepartureReport(placement.Tile); report != nil {
 			next.RetireProducers(name, report.MaxIssueTime)
+		} else if mayHaveServed := !placement.IsNew || placement.AttemptRevision == 0; mayHaveServed {
+			next.RetireProducers(name, clusterstate.UnknownIssueTime)
 		}
 	}
 	for index := 0; change.AbandonsWrites && index < len(next.RemovedTiles); index++ {

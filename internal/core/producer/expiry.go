@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 const (
@@ -20,9 +21,8 @@ const (
 	undatedRetentionFactor = 144
 	// maxForgetCount bounds a RecordForget at 64 KiB.
 	maxForgetCount = 250
-	// An issue time above maxClockTime, which is the year 33658, may exceed the watermark only by maxIssueTimeStep. No client
-	// can therefore use up the issue times.
-	maxClockTime     = 1e15
+	// An issue time above topology.MaxClockIssueTime may exceed the watermark only by maxIssueTimeStep. Using up
+	// a tile's issue times therefore takes a million consecutive expiries.
 	maxIssueTimeStep = 1 << 20
 )
 
@@ -62,7 +62,7 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration) (admiss
 		return AdmissionExpired, fmt.Sprintf("producer %q has expired, and the outcomes of its earlier requests are no longer known; use a new ID with a stamp above %d", name, t.watermark)
 	case p != nil || issueTime != 0 && t.forgetting != nil && issueTime <= t.forgetting.watermark:
 		return AdmissionExpiring, fmt.Sprintf("producer %q is about to expire; retry", name)
-	case issueTime > max(maxClockTime, t.watermark+maxIssueTimeStep):
+	case issueTime > max(topology.MaxClockIssueTime, t.watermark+maxIssueTimeStep) || issueTime > topology.ComputeIssueTimeLimit(t.reuseTime):
 		return AdmissionInvalid, fmt.Sprintf("producer %q has the stamp %d, expected milliseconds since 1970", name, issueTime)
 	case t.IsClosing && issueTime > t.GetMaxIssueTime():
 		return AdmissionExpiring, fmt.Sprintf("tile %q admits no new producer, because a running 'sheaf topology apply' removes it", tileName)
@@ -107,8 +107,8 @@ func (t *Table) BeginForgetting(now time.Duration, wallClock uint64) *stored.Rec
 		if !isOverLimit && now-p.usedAt < retention {
 			break
 		}
-		// Forgetting an issue time in the future would make the tile refuse the IDs of clients with a correct clock.
-		if p.issueTime > max(wallClock/1000, f.watermark) && (!isOverLimit || keptCount <= maxCount/16) {
+		// Forgetting an issue time in the future would make the tile refuse the IDs of clients with a correct clock, unless it already does.
+		if f.watermark < topology.MaxClockIssueTime && p.issueTime > max(wallClock/1000, f.watermark) && (!isOverLimit || keptCount <= maxCount/16) {
 			t.markUsed(p.name, now)
 			keptCount++
 		} else {

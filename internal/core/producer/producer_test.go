@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // wallClock is 5,000 milliseconds, in microseconds.
@@ -117,6 +118,25 @@ func TestForgettingTakesEffectOnlyWithItsCommit(t *testing.T) {
 	}
 	if actual := strings.Join(record.Forgotten, " "); actual != "@100:idle" {
 		t.Errorf("the record forgets %q, expected only the idle producer with a past issue time", actual)
+	}
+}
+
+func TestNoWatermarkAdmitsAnIssueTimeAboveTheLimit(t *testing.T) {
+	table, limit := NewTable(limits), topology.ComputeIssueTimeLimit(0)
+	last, next := fmt.Sprintf("@%d:p", limit), fmt.Sprintf("@%d:p", limit+1)
+	table.LoadRecord(&stored.Record{Type: stored.RecordForget, Watermark: limit - 1}, 0)
+	checkAdmissions(t, table, map[string]Admission{last: AdmissionGranted, next: AdmissionInvalid})
+	successor := NewTable(limits)
+	successor.SucceedRemovedTile(limit, 0)
+	checkAdmissions(t, successor, map[string]Admission{last: AdmissionExpired, next: AdmissionGranted})
+}
+
+func TestTableWithAWatermarkAboveAllClocksForgetsIdleProducers(t *testing.T) {
+	table, limit := NewTable(limits), topology.ComputeIssueTimeLimit(0)
+	table.SucceedRemovedTile(limit, 0)
+	commitRequest(table, fmt.Sprintf("@%d:idle", limit+1), 1)
+	if record := table.BeginForgetting(limits.Retention, wallClock); record == nil || record.Watermark != limit+1 {
+		t.Errorf("the record is %+v, expected one with the watermark %d", record, limit+1)
 	}
 }
 

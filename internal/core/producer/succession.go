@@ -14,12 +14,17 @@ import (
 //	removed tile -> controller Report(MaxIssueTime)
 //	controller                 commits the removal with it         the successor's watermark begins there
 //
+// Without that report, the watermark begins at the removed tile's topology.ComputeIssueTimeLimit. That is above every
+// clock, so a client gets its issue time from the successor's refusal.
+//
 // The successor refuses unknown IDs without an issue time during the retry window, which is Limits.Retention of monotonic time.
 type succession struct {
 	// IsClosing is set while the tile is being removed.
 	IsClosing bool
 	// maxIssueTime is the highest of any producer that the table has held.
 	maxIssueTime uint64
+	// reuseTime is the first watermark, or 0 without a predecessor.
+	reuseTime uint64
 	// retryWindowEnd is a node time, or 0 without a predecessor. It no longer counts once isWindowEndLogged.
 	retryWindowEnd    time.Duration
 	isWindowEndLogged bool
@@ -28,7 +33,7 @@ type succession struct {
 // SucceedRemovedTile refuses the producers of a removed tile, whose issue times are at most maxIssueTime. It was removed
 // before the node time removedBefore.
 func (t *Table) SucceedRemovedTile(maxIssueTime uint64, removedBefore time.Duration) {
-	t.watermark, t.retryWindowEnd = max(t.watermark, maxIssueTime), removedBefore+t.limits.Retention
+	t.watermark, t.reuseTime, t.retryWindowEnd = max(t.watermark, maxIssueTime), maxIssueTime, removedBefore+t.limits.Retention
 }
 
 // GetMaxIssueTime returns an upper bound of the issue times of all producers that have committed, also on removed tiles with this name.

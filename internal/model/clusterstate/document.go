@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/gzip"
@@ -27,10 +28,13 @@ type Document struct {
 	Outline, Overlaps, Lineage []byte
 	// Reversals holds sorted hashes of the changes that would restore the previous generation.
 	Reversals []uint64
-	// MaxIssueTimes holds, by the hash of its name, the last report of each tile that the document removes. The reports are
-	// later than Lineage, whose ReuseTimes they raise.
+	// MaxIssueTimes holds, by the hash of its name, the final report of each tile that the document removes, or UnknownIssueTime.
+	// The reports are later than Lineage, whose ReuseTimes they raise.
 	MaxIssueTimes map[cell.TileID]uint64
 }
+
+// UnknownIssueTime stands for the final report of a tile that was removed while out of reach.
+const UnknownIssueTime = math.MaxUint64
 
 func compressOutput(write func(io.Writer) error) ([]byte, error) {
 	var buffer bytes.Buffer
@@ -85,7 +89,11 @@ func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) 
 		return nil, fmt.Errorf("decode the stored topology's lineage: %w", err)
 	}
 	for tile, reuseTime := range lineage.ReuseTimes {
-		lineage.ReuseTimes[tile] = max(reuseTime, d.MaxIssueTimes[tile])
+		maxIssueTime := d.MaxIssueTimes[tile]
+		if maxIssueTime == UnknownIssueTime {
+			maxIssueTime = topology.ComputeIssueTimeLimit(reuseTime)
+		}
+		lineage.ReuseTimes[tile] = max(reuseTime, maxIssueTime)
 	}
 	compiled, err := topology.Compile(file)
 	if err != nil {

@@ -150,8 +150,8 @@ type LocalTile struct {
 	Name string
 	// IdentityRevision is that of the tile's Route.
 	IdentityRevision uint64
-	// ReuseTime is 0 unless the tile has the name of a removed one. It is the highest issue time that any predecessor has reported
-	// of its producers, and at least the Unix time of the reuse in milliseconds.
+	// ReuseTime is 0 unless the tile has the name of a removed one. It is an upper bound of the issue times of all predecessors'
+	// producers, and at least the Unix time of the reuse in milliseconds.
 	ReuseTime uint64
 	// Definition is a hash of the tile's strips and overlaps.
 	Definition     uint64

@@ -118,10 +118,10 @@ func (l *Lineage) indexFormerMembers() map[string]bool {
 
 func (t *Topology) deriveReuseTimes(next *Topology, succession Succession) map[cell.TileID]uint64 {
 	times := map[cell.TileID]uint64{}
-	// Stored format 3 kept no such entries, but a strip that holds a removed tile's writes names it.
+	// Stored format 3 kept neither such entries nor final reports, but a strip that holds a removed tile's writes names it.
 	for name := range t.Lineage.indexFormerMembers() {
 		if t.RoutesByTile[name] == nil {
-			times[NewTileID(name)] = 0
+			times[NewTileID(name)] = ComputeIssueTimeLimit(0)
 		}
 	}
 	maps.Copy(times, t.Lineage.ReuseTimes)

@@ -8,7 +8,7 @@ func TestFormerMemberShowsThatATileNameIsReused(t *testing.T) {
 	previous.Lineage.Strips = map[StripID]StripLineage{1: {FormerMembers: []FormerMember{{Name: "removed"}, {Name: "present"}}}}
 	next := &Topology{RoutesByTile: map[string]*Route{"present": {}, "removed": {}, "new": {}}}
 	times := previous.deriveReuseTimes(next, Succession{Time: 7})
-	if len(times) != 1 || times[NewTileID("removed")] != 7 {
-		t.Errorf("the reuse times are %v, expected only 7 for the removed tile", times)
+	if len(times) != 1 || times[NewTileID("removed")] != ComputeIssueTimeLimit(0) {
+		t.Errorf("the reuse times are %v, expected only %d for the removed tile", times, ComputeIssueTimeLimit(0))
 	}
 }

@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,6 +98,38 @@ func TestSuccessorOfAbandonedTileRefusesItsReportedProducers(t *testing.T) {
 	s.applyAbandoning(makeGroupFile(2, "abc xyz", "west@a"))
 	s.applyFile(makeGroupFile(3, "abc xyz", "west@a", "east@b"))
 	s.requireExpiredProducer(makeFutureProducer(0), eastPrivatePath)
+}
+
+// getAdvisedProducer returns the ID that a client makes after the tile of path has refused its first one.
+func (s uncheckedScenario) getAdvisedProducer(path string) string {
+	s.t.Helper()
+	_, err := s.writeFirstSequence("@1:gateway", path, "first")
+	s.requireRefusalCode(err, node.CodeOutOfRange)
+	_, text, _ := strings.Cut(err.Error(), "a stamp above ")
+	watermark, err := strconv.ParseUint(text, 10, 53)
+	s.require(err == nil, "a watermark that JavaScript can represent")
+	return fmt.Sprintf("@%d:gateway", watermark+1)
+}
+
+// From the second removal on, the producer has the stamp that the removed tile had advised.
+func TestSuccessorOfAbandonedTileRefusesItsUnreportedProducers(t *testing.T) {
+	groups := []string{"def", "ghi", "abc", "xyz"}
+	s, producer := startUnchecked(t, makeGroupFile(1, strings.Join(groups, " "), "west@a", "east@d"), 1), makeFutureProducer(0)
+	for index := range uint64(2) {
+		s.isolate(s.listNodes(groups[index])...)
+		s.requireFirstSequenceCommit(producer, eastPrivatePath)
+		remaining := strings.Join(groups[index+1:], " ")
+		s.applyAbandoning(makeGroupFile(2*index+2, remaining, "west@a"))
+		for _, n := range s.listNodes(groups[index]) {
+			n.Crash()
+		}
+		s.applyFile(makeGroupFile(2*index+3, remaining, "west@a", "east@"+remaining[:1]))
+		s.writeValue(eastPrivatePath, cell.NewText("later"))
+		s.requireExpiredProducer(producer, eastPrivatePath)
+		s.requireShownValue(eastPrivatePath, "later")
+		producer = s.getAdvisedProducer(eastPrivatePath)
+	}
+	s.requireFirstSequenceCommit(producer, eastPrivatePath)
 }
 
 func TestRetryWindowOfSuccessorFollowsNoWallClock(t *testing.T) {

@@ -40,7 +40,7 @@ The hashes take up to 40 KiB of the cluster state, in a JSON property that earli
 **Not fixed.** A file without a base passes, with a warning for each reverted change, if it keeps the last generation's changes and lacks an earlier one, or if all that the difference shows is one generation's reversal.
 That takes two operators who make the same edit, or an edit that appears in no line of the difference. The file is then byte for byte the one with which a single operator removes
 a machine that was added earlier, or adds one again, so refusing it would break those procedures.
-Of the generations that an earlier release applied, only the last is known. A base is only a number, so after a restore it does not tell a discarded generation from a new one with that number.
+Of the generations that an earlier release applied, only the last is known.
 
 **Tests.** `TestOldBaseIsRefusedExactlyOnAThreeWayConflict` compares the decision with a three-way comparison, for random edits by three operators. The others are
 `TestOutdatedRemovalOfATileDoesNotDeleteAStripOfOtherTiles`, `TestBaseOutsideTheChangeHistoryConflictsWithEveryEdit`,

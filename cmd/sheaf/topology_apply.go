@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +37,7 @@ func newTopologyGetCommand() *cobra.Command {
 			}
 			response, err := getFile(command.Context())
 			if err == nil {
-				_, err = fmt.Fprint(command.OutOrStdout(), escapeJSON(addBaseGeneration(string(response.File), response.Generation)))
+				_, err = fmt.Fprint(command.OutOrStdout(), escapeJSON(topology.InsertBase(response.File, response.Generation)))
 			}
 			return err
 		},
@@ -47,12 +46,6 @@ func newTopologyGetCommand() *cobra.Command {
 	command.Flags().BoolVar(&allowsStale, "allow-stale", false, "without a controller, print the highest generation in reach, which may be outdated")
 	cobra.CheckErr(command.Flags().MarkHidden("json"))
 	return command
-}
-
-// addBaseGeneration inserts base_generation into file, which is an output of topology.File.Write.
-func addBaseGeneration(file string, generation uint64) string {
-	line := fmt.Sprintf("\n  \"generation\": %d,", generation)
-	return strings.Replace(file, line, fmt.Sprintf("%s\n  \"base_generation\": %d,", line, generation), 1)
 }
 
 func newTopologyApplyCommand() *cobra.Command {

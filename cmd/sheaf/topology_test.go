@@ -65,7 +65,7 @@ func TestTopologyCommandsRepairARing(t *testing.T) {
 }
 
 func TestCommandsThatRewriteAFileKeepItsBaseGeneration(t *testing.T) {
-	const feedPath, property = "../../internal/tooling/gtfs/testdata/ring", `"base_generation": 1,`
+	const feedPath, property = "../../internal/tooling/gtfs/testdata/ring", `"base_generation": 1,` + "\n  " + `"base_digest": "0123456789abcdef",`
 	imported, _, err := runTopologyCommand("import-gtfs", feedPath)
 	if err != nil {
 		t.Fatal(err)

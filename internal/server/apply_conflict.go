@@ -48,7 +48,7 @@ func (s *Server) checkReversals(current *clusterstate.Document, file *topology.F
 	difference.Warnings = append(difference.Warnings, warnings...)
 	var refusal string
 	switch {
-	case file.BaseGeneration == current.Generation:
+	case file.BaseGeneration == current.Generation && baseConflict == "":
 		return nil
 	case file.Generation <= current.Generation:
 		s.conflictGeneration.Store(current.Generation)
@@ -56,8 +56,7 @@ func (s *Server) checkReversals(current *clusterstate.Document, file *topology.F
 	case isConfirmed:
 		return nil
 	case baseConflict != "":
-		refusal = fmt.Sprintf("base_generation is %d, expected %d: %s; %s; to replace the later changes on purpose, pass --revert",
-			file.BaseGeneration, current.Generation, baseConflict, rebaseAdvice)
+		refusal = fmt.Sprintf("%s; %s; to replace the later changes on purpose, pass --revert", baseConflict, rebaseAdvice)
 	case file.BaseGeneration != 0 || found.IsRollback || historical.HasPreviousContent:
 		return nil
 	case historical.IsOutdated || s.conflictGeneration.Load() == current.Generation && (historical.HasOtherChanges || len(found.Changes) > 0 && found.HasOtherChanges):
@@ -73,7 +72,7 @@ func (s *Server) checkReversals(current *clusterstate.Document, file *topology.F
 // describeBaseConflict returns "" unless file has a base, and may revert or replace a change of a later generation.
 // An old base alone is harmless, as when one operator edits and applies a file repeatedly.
 func describeBaseConflict(current *clusterstate.Document, file *topology.File) (string, error) {
-	if file.BaseGeneration == 0 || file.BaseGeneration == current.Generation {
+	if file.BaseGeneration == 0 || file.BaseGeneration == current.Generation && file.BaseDigest == "" {
 		return "", nil
 	}
 	compiled, err := current.Compile()
@@ -81,13 +80,16 @@ func describeBaseConflict(current *clusterstate.Document, file *topology.File) (
 		return "", err
 	}
 	conflicts, isExact := compiled.ListBaseConflicts(file)
+	mismatch := fmt.Sprintf("base_generation is %d, expected %d", file.BaseGeneration, current.Generation)
 	switch {
 	case len(conflicts) == 0:
 		return "", nil
+	case compiled.HasUnknownBase(file):
+		return fmt.Sprintf("base_digest %.40q belongs to no generation that the cluster remembers, as after a restore", file.BaseDigest), nil
 	case !isExact:
-		return "the cluster has no record of the changes since that generation", nil
+		return mismatch + ": the cluster has no record of the changes since that generation", nil
 	default:
-		return fmt.Sprintf("the file reverts or replaces %d of the later changes, including that of %s", len(conflicts), conflicts[0]), nil
+		return fmt.Sprintf("%s: the file reverts or replaces %d of the later changes, including that of %s", mismatch, len(conflicts), conflicts[0]), nil
 	}
 }
 

@@ -31,13 +31,10 @@ func (n *testNode) applyEdits(t *testing.T, request *sheafv1.ApplyTopologyReques
 		edit(file)
 	}
 	var text bytes.Buffer
-	if err := file.Write(&text); err != nil {
+	if err := file.WriteWithBase(&text); err != nil {
 		return nil, err
 	}
 	request.File = text.Bytes()
-	if file.BaseGeneration != 0 {
-		request.File = fmt.Appendf(nil, `{"base_generation": %d,%s`, file.BaseGeneration, request.File[1:])
-	}
 	stream, err := n.client.ApplyTopology(t.Context(), request)
 	if err != nil {
 		return nil, err
@@ -147,6 +144,28 @@ func TestBaseGenerationDecidesWhetherAFileIsOutdated(t *testing.T) {
 	requireRebaseAdvice(t, err)
 	for range 2 {
 		_, err = entry.applyEditsOfFirstGeneration(t, first, 4, setBaseGeneration(3), labelTile(1))
+		requireNoError(t, err)
+	}
+}
+
+func TestBaseOfADiscardedHistoryIsRefused(t *testing.T) {
+	entry, first := startWithFirstGeneration(t)
+	discarded, err := topology.Parse(first)
+	requireNoError(t, err)
+	discarded.Generation = 2
+	labelTile(0)(discarded)
+	var text bytes.Buffer
+	requireNoError(t, discarded.Write(&text))
+	outdated := []byte(topology.InsertBase(text.Bytes(), 2))
+	for generation := uint64(2); generation <= 3; generation++ {
+		_, err = entry.applyEditsOfFirstGeneration(t, []byte(topology.InsertBase(first, 1)), generation, addWestStrip("yard"))
+		requireNoError(t, err)
+		_, err = entry.applyEditsOfFirstGeneration(t, outdated, 4, labelTile(1))
+		requireRebaseAdvice(t, err)
+	}
+	// The second command only repeats the first.
+	for _, isConfirmed := range []bool{true, false} {
+		_, err = entry.applyEdits(t, &sheafv1.ApplyTopologyRequest{File: outdated, DeleteData: true, Revert: isConfirmed}, 4, labelTile(1))
 		requireNoError(t, err)
 	}
 }

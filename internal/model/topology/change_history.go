@@ -7,8 +7,12 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// maxChangeHistorySize limits a ChangeHistory to about 90 KiB of the cluster state.
-const maxChangeHistorySize = 8192
+const (
+	// maxChangeHistorySize limits ChangeHistory.Generations to about 90 KiB of the cluster state.
+	maxChangeHistorySize = 8192
+	// maxHistoryDigestCount limits ChangeHistory.Digests to about 10 KiB.
+	maxHistoryDigestCount = 1024
+)
 
 // ChangeHistory records when each entry and property of the file was last added, changed or removed. It replaces the
 // base file in a three-way comparison (journal/k15-outdated-file.md). Its JSON encoding is part of the stored format.
@@ -18,6 +22,8 @@ type ChangeHistory struct {
 	// Generations holds the generation of the last change by the hash of the property's description.
 	// A collision can only add a conflict.
 	Generations map[uint64]uint64 `json:"generations,omitempty"`
+	// Digests holds the File.ComputeDigest of the earlier generations, the oldest first.
+	Digests []uint64 `json:"digests,omitempty"`
 }
 
 // getChangeHistory allows for a first generation and for one that an earlier release has applied, which have no record.
@@ -32,6 +38,7 @@ func (t *Topology) getChangeHistory() ChangeHistory {
 func (t *Topology) deriveChangeHistory(next *File) *ChangeHistory {
 	previous := t.getChangeHistory()
 	history := &ChangeHistory{StartGeneration: previous.StartGeneration, Generations: map[uint64]uint64{}}
+	history.Digests = append(slices.Clone(previous.Digests[max(len(previous.Digests)+1-maxHistoryDigestCount, 0):]), t.File.ComputeDigest())
 	maps.Copy(history.Generations, previous.Generations)
 	for _, property := range listChangedProperties(t.File, next) {
 		history.Generations[xxh3.HashString(property)] = next.Generation
@@ -43,11 +50,17 @@ func (t *Topology) deriveChangeHistory(next *File) *ChangeHistory {
 	return history
 }
 
+// HasUnknownBase reports that file.BaseDigest is that of no recorded generation, as when a restore has discarded the base.
+func (t *Topology) HasUnknownBase(file *File) bool {
+	isBase := func(digest uint64) bool { return formatDigest(digest) == file.BaseDigest }
+	return file.BaseDigest != "" && !slices.ContainsFunc(t.getChangeHistory().Digests, isBase) && !isBase(t.File.ComputeDigest())
+}
+
 // ListBaseConflicts describes the entries and properties in which file differs from t, and which have changed after
 // file.BaseGeneration. If the history does not cover that generation, it lists every difference, and isExact is false.
 func (t *Topology) ListBaseConflicts(file *File) (conflicts []string, isExact bool) {
 	history, changed := t.getChangeHistory(), listChangedProperties(t.File, file)
-	if file.BaseGeneration < history.StartGeneration || file.BaseGeneration > t.File.Generation {
+	if file.BaseGeneration < history.StartGeneration || file.BaseGeneration > t.File.Generation || t.HasUnknownBase(file) {
 		return changed, false
 	}
 	return slices.DeleteFunc(changed, func(property string) bool {

@@ -17,8 +17,9 @@ type File struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id" jsonschema:"Names the cluster. It is stored with the data and never changes."`
 	Generation    uint64 `json:"generation" jsonschema:"Increases with every change of the file."`
-	// BaseGeneration is no part of the topology: Write omits it, and so it is neither stored nor in the digest.
+	// BaseGeneration and BaseDigest are no part of the topology: Write omits them, and so they are neither stored nor in the digest.
 	BaseGeneration uint64        `json:"base_generation,omitzero" jsonschema:"The generation that this file was edited from. 'sheaf topology get' writes it, and 'apply' checks it."`
+	BaseDigest     string        `json:"base_digest,omitempty" jsonschema:"Identifies that generation, whose number can recur after a restore. It counts only together with base_generation."`
 	Nodes          []NodeSpec    `json:"nodes"`
 	Fields         []FieldSpec   `json:"fields"`
 	Tiles          []TileSpec    `json:"tiles"`

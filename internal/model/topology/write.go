@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/zeebo/xxh3"
@@ -13,14 +14,21 @@ import (
 
 // Write prints the file as JSON with one node, field, tile or overlap on each line, so that line
 // tools and version control work on it.
-func (f *File) Write(output io.Writer) error { return f.writeDocument(output, 0) }
+func (f *File) Write(output io.Writer) error { return f.writeDocument(output, false) }
 
-// WriteWithBase also prints BaseGeneration, for a file that an operator will apply.
-func (f *File) WriteWithBase(output io.Writer) error {
-	return f.writeDocument(output, f.BaseGeneration)
+// WriteWithBase also prints BaseGeneration and BaseDigest, for a file that an operator will apply.
+func (f *File) WriteWithBase(output io.Writer) error { return f.writeDocument(output, true) }
+
+// InsertBase returns content, which is the output of Write for generation, as a file that has itself as its base.
+func InsertBase(content []byte, generation uint64) string {
+	line := fmt.Sprintf("\n  \"generation\": %d,", generation)
+	base := fmt.Sprintf("\n  \"base_generation\": %d,\n  \"base_digest\": %q,", generation, formatDigest(xxh3.Hash(content)))
+	return strings.Replace(string(content), line, line+base, 1)
 }
 
-func (f *File) writeDocument(output io.Writer, baseGeneration uint64) error {
+func formatDigest(digest uint64) string { return fmt.Sprintf("%016x", digest) }
+
+func (f *File) writeDocument(output io.Writer, includesBase bool) error {
 	writer := &documentWriter{output: bufio.NewWriter(output)}
 	writer.writeText("{\n")
 	if f.Schema != "" {
@@ -29,8 +37,11 @@ func (f *File) writeDocument(output io.Writer, baseGeneration uint64) error {
 	writer.writeProperty("format_version", f.FormatVersion)
 	writer.writeProperty("cluster_id", f.ClusterID)
 	writer.writeProperty("generation", f.Generation)
-	if baseGeneration != 0 {
-		writer.writeProperty("base_generation", baseGeneration)
+	if includesBase && f.BaseGeneration != 0 {
+		writer.writeProperty("base_generation", f.BaseGeneration)
+	}
+	if includesBase && f.BaseDigest != "" {
+		writer.writeProperty("base_digest", f.BaseDigest)
 	}
 	writeList(writer, "nodes", f.Nodes, ",\n")
 	writeList(writer, "fields", f.Fields, ",\n")

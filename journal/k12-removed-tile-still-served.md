@@ -23,11 +23,21 @@ It does not exit, since it may have been [added again](k43-readded-node-exits.md
 2. Its machines are destroyed, and the operator removes it with `--abandon-writes`. That must complete, or its strips could never be changed or purged again.
 3. Its machines run, and the operator does the same.
 
-The replicas receive the same messages in 3 as in 1, so they acknowledge. The other nodes receive the same as in 2, so they remove the tile. A lease from the controller gives up 1: every tile
-would stop when two of the cluster state's machines do. Waiting for the tile gives up 2, and is what `apply` does by default. A second flag would only repeat the statement that the first one makes.
+The replicas and their clients receive the same messages in 3 as in 1, so the tile acknowledges. The other nodes and the operator receive the same as in 2, so they remove it.
+This assumes nothing about the protocol or the clocks. Any fix gives up 1 or 2.
 
-Handing the writes over after the heal fails too. The strip's watermark has passed them by then, so they look like writes whose deletes were purged, and accepting them revives deleted values (against P11).
-Holding the watermark back gives up 2 again.
+- A lease from the controller gives up 1. A build in which a tile refused writes 24 s after the controller's last answer, and the removal waited 30 s, passed the script.
+  It also stopped every tile 24 s after the loss of two of the cluster state's machines. `TestTileIsWrittenLongAfterTheControllerIsLost` fails on it.
+- Waiting for the tile gives up 2, and is what `apply` does by default. A second flag would only repeat the statement that the first one makes.
+- A probe of the nodes from the operator's host separates 3 from 2 only if that host reaches both sides. It was not built.
+
+Nor can the writes be recovered in general. After the removal, the remaining tiles must purge (P11). Let the tile send a write and get no acknowledgement. In one execution the message was lost,
+and P1 requires the write after the heal. In another it arrived, and its key was deleted and purged, so P11 forbids it. Both sides have the same state in both, unless the strip keeps a record of
+the tile's purged writes for good, against P11. A protocol that hands over only the writes above the tile's highest timestamp at any remaining tile would save the later ones. It was not built:
+they lie below the strip's watermark, and so would need new versions.
+
+**The waits of `apply`.** Without `--abandon-writes`, neither the name nor two of the holders can go during the partition, since the old tile still acknowledges writes.
+On real processes, both changes completed within 1 s of the heal.
 
 **Tests.** `TestNodesThatMayServeRemovedTileAreNotRemoved`, `TestRemovedNodeStillCountsAsHolderOfRemovedTile`, `TestAbandonedNodesStopAtTheirFirstContact`,
 `TestAbandonedNodesServeNothingAfterALateNotice`, `TestRemovedPeerIsToldByAConfirmedNodeOfALaterGeneration` and

@@ -42,6 +42,14 @@ That takes two operators who make the same edit, or an edit that appears in no l
 a machine that was added earlier, or adds one again, so refusing it would break those procedures.
 Of the generations that an earlier release applied, only the last is known.
 
+No rule for files without a base is both safe and compatible. Take any file that differs from the cluster in a property which some generation has changed. In one execution a single operator
+has edited the current generation, and 94a9312 documents that as valid. In another, a second operator has edited a generation before that change. The request and the cluster's state are equal in both.
+Accepting it loses the change in the second, and refusing it breaks the first.
+
+The present rule cannot be loosened to any useful extent either. One simulated operator applied 5,966 random edits of a small topology without a base, in 300 histories. 159 were refused,
+and 158 of those conflict with an earlier generation as their base, so accepting them loses a change in the second execution. The rule accepted 1,320 other files with such a conflict.
+Closing K15 would thus refuse a quarter of those edits instead of 3%.
+
 **Tests.** `TestOldBaseIsRefusedExactlyOnAThreeWayConflict` compares the decision with a three-way comparison, for random edits by three operators. The others are
 `TestOutdatedRemovalOfATileDoesNotDeleteAStripOfOtherTiles`, `TestBaseOutsideTheChangeHistoryConflictsWithEveryEdit`,
 `TestOutdatedFileIsRefusedWithoutAnEarlierConflict`, `TestPartialReversalNeedsAConfirmation`, `TestBaseGenerationDecidesWhetherAFileIsOutdated`,

@@ -84,6 +84,8 @@ type Reporter struct {
 	missCount                       int
 	sentAt, busyUntil, settlesUntil time.Duration
 	timer                           timer.Timer
+	// acknowledgedAt is the time of the last answer to the latest report.
+	acknowledgedAt time.Duration
 	// confirmations holds the calls of ConfirmState, oldest first.
 	confirmations []stateConfirmation
 }
@@ -119,6 +121,11 @@ func NewReporter(l *link.Link, clock *timer.Clock, owners *directory.Directory, 
 	r.sent.Sequence = r.firstSequence - 1
 	clock.Init(&r.timer, r.check)
 	return r
+}
+
+// HasController reports that HasCurrentState holds, and that a controller has answered within maxReportAge.
+func (r *Reporter) HasController() bool {
+	return r.HasCurrentState && r.clock.Now-r.acknowledgedAt <= maxReportAge
 }
 
 // CheckSoon reacts to a change. The random delay spreads the reports of many nodes.
@@ -270,7 +277,7 @@ func (r *Reporter) HandleAck(message link.Message) error {
 		done()
 	}
 	if ack.Sequence == r.sent.Sequence {
-		r.isAcknowledged, r.missCount = true, 0
+		r.isAcknowledged, r.missCount, r.acknowledgedAt = true, 0, r.clock.Now
 	}
 	return nil
 }

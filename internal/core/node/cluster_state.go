@@ -40,6 +40,9 @@ type clusterState struct {
 	definitionTimes map[cell.TileID]time.Duration
 	// removalGeneration is the highest that a peer has reported to lack the node.
 	removalGeneration uint64
+	// noticeHistory holds that peer's revision and gaps, or is nil. isNoticeOfOtherHistory keeps the notice in force at any generation.
+	noticeHistory          *clusterstate.State
+	isNoticeOfOtherHistory bool
 	// removalCause, unless nil, is the ErrRemoved that compiling the document of removalRevision gave.
 	removalCause    error
 	removalRevision uint64

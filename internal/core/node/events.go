@@ -25,7 +25,7 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		n.syncer.NotifyRemovedPeer(message.Peer)
 		return nil
 	}
-	if (*Node)(n).hasRemovalNotice() && message.Type != wire.TypeStateRequest && message.Type != wire.TypeStateDelta {
+	if (*Node)(n).hasRemovalNotice() && !isAdmittedAfterNotice(message.Type) {
 		return nil
 	}
 	if n.creator != nil {
@@ -61,6 +61,7 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	case wire.TypeReport:
 		return (*Node)(n).handleReport(message)
 	case wire.TypeReportAck:
+		defer (*Node)(n).dropRefutedNotice()
 		return n.reporter.HandleAck(message)
 	case wire.TypeOwner, wire.TypeLocate:
 		return n.directory.HandleMessage(message)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 )
 
@@ -42,14 +43,34 @@ func (n *Node) stopAsRemoved(state *clusterstate.State, cause error) {
 
 // HandleRemovalNotice reports that generation lacks the node, which the others no longer admit. The node then exchanges only
 // cluster states, so it neither commits nor confirms a read. It does not exit, because a later generation may have added it again.
-func (n *Node) HandleRemovalNotice(generation uint64) {
-	if generation > max(n.local.Generation, n.removalGeneration) {
-		n.removalGeneration = generation
+// history has the revision and the gaps of the notice's sender.
+func (n *Node) HandleRemovalNotice(generation uint64, history *clusterstate.State) {
+	isOtherHistory := n.state.HasOtherHistoryThan(history)
+	if generation > max(n.local.Generation, n.removalGeneration) || isOtherHistory && !n.hasRemovalNotice() {
+		n.removalGeneration, n.noticeHistory, n.isNoticeOfOtherHistory = generation, history, isOtherHistory
 		n.config.Logger.Error("the node serves no tile any longer", "error", n.describeRemoval())
 	}
 }
 
-func (n *Node) hasRemovalNotice() bool { return n.removalGeneration > n.local.Generation }
+func (n *Node) hasRemovalNotice() bool {
+	return n.removalGeneration > n.local.Generation || n.isNoticeOfOtherHistory
+}
+
+// isAdmittedAfterNotice reports whether a message can end a removal notice.
+func isAdmittedAfterNotice(messageType wire.MessageType) bool {
+	return messageType == wire.TypeStateRequest || messageType == wire.TypeStateDelta || messageType == wire.TypeReportAck
+}
+
+// HasController reports that a controller has recently confirmed the node as a member.
+func (n *Node) HasController() bool { return n.reporter.HasController() }
+
+// dropRefutedNotice ends a notice of another history once the controller of the node's own has confirmed it.
+func (n *Node) dropRefutedNotice() {
+	if n.removalCause == nil && n.HasController() && n.state.HasOtherHistoryThan(n.noticeHistory) {
+		n.removalGeneration, n.noticeHistory, n.isNoticeOfOtherHistory = 0, nil, false
+		n.config.Logger.Info("the node serves again, because the notice of its removal was of another history")
+	}
+}
 
 func (n *Node) describeRemoval() string {
 	return fmt.Sprintf("generation %d of the cluster's topology no longer has this node; stop it, or apply a generation that adds it again", n.removalGeneration)

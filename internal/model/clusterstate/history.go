@@ -46,6 +46,11 @@ func (s *State) FindGap(revision uint64) *Gap {
 	return nil
 }
 
+// HasOtherHistoryThan reports that a restore separates the states, so that their generations cannot be compared. Each may be nil.
+func (s *State) HasOtherHistoryThan(other *State) bool {
+	return s.FindGap(other.GetRevision()) != nil || other.FindGap(s.GetRevision()) != nil
+}
+
 // GetLatestGap returns the zero Gap if there is none.
 func (s *State) GetLatestGap() Gap {
 	if len(s.Gaps) == 0 {

@@ -135,14 +135,18 @@ func TestEmptyNodeJoinsOnlyTheClusterAtTheAddressesOfItsFile(t *testing.T) {
 }
 
 type conflictRecorder struct {
-	hasCurrentState bool
-	state           *clusterstate.State
+	hasCurrentState, hasController bool
+	state                          *clusterstate.State
 	// refusals holds isPeerConfirmed of each call.
 	refusals          []bool
 	removalGeneration uint64
 }
 
-func (r *conflictRecorder) HandleRemovalNotice(generation uint64) { r.removalGeneration = generation }
+func (r *conflictRecorder) HandleRemovalNotice(generation uint64, _ *clusterstate.State) {
+	r.removalGeneration = generation
+}
+
+func (r *conflictRecorder) HasController() bool { return r.hasController }
 
 func (r *conflictRecorder) ClusterState() *clusterstate.State { return r.state }
 
@@ -212,6 +216,28 @@ func TestConfirmedNodeIgnoresTheRemovalNoticeOfAnotherHistory(t *testing.T) {
 		n.setVersion(0, 7, 2)
 		n.setVersion(1, 7, 1)
 		n.endpoints[0].conflicts, n.endpoints[1].conflicts = &conflictRecorder{hasCurrentState: true, state: createState(2000)}, initiator
+		n.send(1, "refused")
+		if n.expectReceived(0); initiator.removalGeneration != test.expected {
+			t.Errorf("%+v: the initiator got a notice of generation %d", test, initiator.removalGeneration)
+		}
+	}
+}
+
+func TestNodeWithoutAControllerObeysTheRemovalNoticeOfAHistoryWithOne(t *testing.T) {
+	createRecorder := func(revision uint64, hasController bool) *conflictRecorder {
+		state := &clusterstate.State{Revision: revision, Gaps: []clusterstate.Gap{{From: 1, To: revision}}}
+		return &conflictRecorder{hasCurrentState: true, hasController: hasController, state: state}
+	}
+	for _, test := range []struct {
+		generation                       uint64
+		hasController, peerHasController bool
+		expected                         uint64
+	}{{1, false, true, 2}, {2, false, true, 2}, {1, true, true, 0}, {1, false, false, 0}} {
+		n, initiator := newTestNetwork(t), createRecorder(2000, test.hasController)
+		n.endpoints[1].topology.Self.ID = topology.NewNodeID("n1")
+		n.setVersion(0, 7, 2)
+		n.setVersion(1, 7, test.generation)
+		n.endpoints[0].conflicts, n.endpoints[1].conflicts = createRecorder(3000, test.peerHasController), initiator
 		n.send(1, "refused")
 		if n.expectReceived(0); initiator.removalGeneration != test.expected {
 			t.Errorf("%+v: the initiator got a notice of generation %d", test, initiator.removalGeneration)

@@ -17,14 +17,15 @@ type ConflictHandler interface {
 	// ClusterState returns nil until the node has one.
 	ClusterState() *clusterstate.State
 	HasCurrentState() bool
+	HasController() bool
 	HandleForeignPeer(name string, isPeerConfirmed bool)
-	HandleRemovalNotice(generation uint64)
+	HandleRemovalNotice(generation uint64, history *clusterstate.State)
 }
 
 // sendRefusal answers the initiation of another cluster's node, if that is at its address in this node's topology. The
 // packet is a handshake response, so it cannot be forged or replayed. Its payload is:
 //
-//	| HasCurrentState, has history: 1 | Revision: v and clusterstate.AppendGaps, if flagged | introduction |
+//	| HasCurrentState, has history, HasController: 1 | Revision: v and clusterstate.AppendGaps, if flagged | introduction |
 func (e *endpoint) sendRefusal(p *peer, request header, state *noise.HandshakeState, sender *introduction, source netip.AddrPort) {
 	if e.conflicts == nil || !slices.Contains(p.addresses[:], source) || !p.responseLimiter.AllowN(e.now, 1) ||
 		!e.identity.VerifyCertificate(p.Name, state.PeerStatic(), sender.certificate) {
@@ -33,11 +34,11 @@ func (e *endpoint) sendRefusal(p *peer, request header, state *noise.HandshakeSt
 	e.writeRefusal(request, state, source, nil)
 }
 
-// refuseRemovedPeer answers the initiation of a node of an earlier generation that the topology lacks, which may
-// still serve a removed tile. It gets no session.
+// refuseRemovedPeer answers the initiation of a node that the topology lacks and that has no later generation. It may
+// still serve a removed tile, and gets no session.
 func (e *endpoint) refuseRemovedPeer(request header, state *noise.HandshakeState, sender *introduction, source netip.AddrPort) {
-	isEarlier := sender.Origin != 0 && sender.Origin == e.topology.Origin && sender.Generation < e.topology.Generation
-	if e.conflicts != nil && isEarlier && topology.NewNodeID(sender.name) == request.sender && e.refusalLimiter.AllowN(e.now, 1) &&
+	isRemoved := sender.Origin != 0 && sender.Origin == e.topology.Origin && sender.Generation <= e.topology.Generation
+	if e.conflicts != nil && isRemoved && topology.NewNodeID(sender.name) == request.sender && e.refusalLimiter.AllowN(e.now, 1) &&
 		e.identity.VerifyCertificate(sender.name, state.PeerStatic(), sender.certificate) {
 		e.writeRefusal(request, state, source, e.conflicts.ClusterState())
 	}
@@ -47,7 +48,7 @@ func (e *endpoint) refuseRemovedPeer(request header, state *noise.HandshakeState
 func (e *endpoint) writeRefusal(request header, state *noise.HandshakeState, source netip.AddrPort, history *clusterstate.State) {
 	h := newResponseHeader(request, e.topology.Self.ID)
 	h.kind = kindRefusal
-	payload := codec.AppendFlags(nil, e.conflicts.HasCurrentState(), history != nil)
+	payload := codec.AppendFlags(nil, e.conflicts.HasCurrentState(), history != nil, e.conflicts.HasController())
 	if history != nil {
 		payload = clusterstate.AppendGaps(codec.AppendVarints(payload, history.Revision), history.Gaps)
 	}
@@ -65,10 +66,10 @@ func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
 	}
 	payload, _, _, err := i.state.ReadMessage(nil, packet[headerSize:])
 	e.replaceInitiation(p)
-	var isPeerConfirmed, hasHistory bool
+	var isPeerConfirmed, hasHistory, peerHasController bool
 	var history clusterstate.State
 	d := codec.Decoder{Input: payload}
-	if d.ReadFlags(&isPeerConfirmed, &hasHistory); hasHistory {
+	if d.ReadFlags(&isPeerConfirmed, &hasHistory, &peerHasController); hasHistory {
 		history.Revision, history.Gaps = d.ReadVarint(), clusterstate.ReadGaps(&d)
 	}
 	sender := decodeIntroduction(d.ReadRest())
@@ -78,8 +79,8 @@ func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
 	}
 	if !e.topology.IsForeign(sender.Origin) {
 		// The generation of an unconfirmed peer may be that of a discarded history.
-		if e.counters.drop(dropNoSession, 1); e.conflicts != nil && isPeerConfirmed && !e.isConfirmedInOtherHistory(&history) {
-			e.conflicts.HandleRemovalNotice(sender.Generation)
+		if e.counters.drop(dropNoSession, 1); e.conflicts != nil && isPeerConfirmed && e.mustObeyNotice(sender.Generation, &history, peerHasController) {
+			e.conflicts.HandleRemovalNotice(sender.Generation, &history)
 		}
 		return
 	}
@@ -88,9 +89,12 @@ func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
 	}
 }
 
-// isConfirmedInOtherHistory reports that a restore separates this node's confirmed state from peerState, so that their
-// generations cannot be compared. An unconfirmed node yields to a confirmed one, as in any conflict of histories.
-func (e *endpoint) isConfirmedInOtherHistory(peerState *clusterstate.State) bool {
-	own := e.conflicts.ClusterState()
-	return e.conflicts.HasCurrentState() && (own.FindGap(peerState.Revision) != nil || peerState.FindGap(own.GetRevision()) != nil)
+// mustObeyNotice judges the removal notice of a confirmed peer. If a restore separates the two nodes, this one yields
+// while it is unconfirmed, as in any conflict of histories, or while only the peer has a controller.
+func (e *endpoint) mustObeyNotice(generation uint64, history *clusterstate.State, peerHasController bool) bool {
+	isLater := generation > e.topology.Generation
+	if !e.conflicts.ClusterState().HasOtherHistoryThan(history) {
+		return isLater
+	}
+	return isLater && !e.conflicts.HasCurrentState() || peerHasController && !e.conflicts.HasController()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -65,6 +66,16 @@ func TestAbandonedNodesStopAtTheirFirstContact(t *testing.T) {
 	s.requireStoppedNodes("def")
 }
 
+// A lease from the controller would fence an abandoned tile, and break P8.
+func TestTileIsWrittenLongAfterTheControllerIsLost(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(), 1)
+	for _, n := range s.listNodes("xy") {
+		n.Crash()
+	}
+	s.RunFor(10 * time.Minute)
+	s.writeValue("depot/depot/note/k", cell.NewText("kept"))
+}
+
 // The simulator has no handshakes, so the test delivers the notices.
 func TestAbandonedNodesServeNothingAfterALateNotice(t *testing.T) {
 	s := startUnchecked(t, makeDepotFile(), 1)
@@ -73,13 +84,33 @@ func TestAbandonedNodesServeNothingAfterALateNotice(t *testing.T) {
 	s.RunFor(topology.RemovalGracePeriod)
 	s.Network.Heal()
 	for _, n := range s.listNodes("def") {
-		n.Submit(func(machine *node.Node) { machine.HandleRemovalNotice(2) })
+		n.Submit(func(machine *node.Node) { machine.HandleRemovalNotice(2, nil) })
 	}
 	_, err := s.tryWriteAt(s.GetNode("d"), "depot/depot/note/k", cell.NewText("lost"))
 	s.require(err != nil, "the write to the removed tile to fail")
 	s.applyFile(makeGroupFile(3, "abc def xyz", "other@a", "yard@d"))
 	s.RunFor(settleTime)
 	s.writeValueAt(s.GetNode("d"), "yard/yard/note/k", cell.NewText("kept"))
+}
+
+// The notices arrive before the restored cluster has a controller, whose gap then contains their revision.
+func TestRestoredNodesServeAgainAfterTheNoticeOfADiscardedHistory(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(), 1)
+	s.restoreImages(s.takeImages())
+	for _, n := range s.listNodes("def") {
+		n.Start()
+	}
+	s.RunFor(settleTime)
+	for _, n := range s.listNodes("def") {
+		n.Submit(func(machine *node.Node) {
+			machine.HandleRemovalNotice(2, &clusterstate.State{Revision: machine.ClusterState().Revision + 100})
+		})
+	}
+	_, err := s.tryWriteAt(s.GetNode("d"), "depot/depot/note/k", cell.NewText("refused"))
+	s.require(err != nil, "the write to fail while no controller has confirmed the nodes")
+	s.startAndSettle("abcxyz")
+	s.RunFor(15 * time.Second)
+	s.writeValue("depot/depot/note/k", cell.NewText("kept"))
 }
 
 func TestNodeThatExitsAsRemovedIsNoHolderOfRemovedTile(t *testing.T) {

@@ -249,14 +249,21 @@ func TestProducerSequencesSurviveRestartAndWipe(t *testing.T) {
 
 func TestPagedReadListsEachKeyOnceWhileKeysAreAdded(t *testing.T) {
 	const keyCount = 30_000
-	// Page tokens belong to one owner, which must be n1.
-	f := startFixture(t, localcluster.Options{NodeFlags: withoutFailover})
+	f := startFixture(t, localcluster.Options{})
 	f.writeKeys("central", "east-bridge", keyCount)
 	f.writeKeys("central", "west-tunnel", 10)
 	request, occurrences, pageCount := &sheafv1.ReadTileRequest{Tile: "central", Local: true}, map[string]int{}, 0
 	var lastToken string
-	for ; pageCount == 0 || request.PageToken != ""; pageCount++ {
-		page := must(f.store.ReadTilePage(f.ctx, request))(t)
+	for epoch := f.getLatestOwnerEpoch("central"); pageCount == 0 || request.PageToken != ""; {
+		page, err := f.store.ReadTilePage(f.ctx, request)
+		// A busy host can cause a failover. Nothing else may invalidate a token.
+		if connect.CodeOf(err) == connect.CodeAborted {
+			if latest := f.getLatestOwnerEpoch("central"); latest > epoch {
+				epoch, request.PageToken, occurrences, pageCount = latest, "", map[string]int{}, 0
+				continue
+			}
+		}
+		checkNoError(t, err)
 		for _, cell := range page.Cells {
 			if cell.Field == "position" {
 				occurrences[cell.Strip+"/"+cell.Key]++
@@ -264,16 +271,26 @@ func TestPagedReadListsEachKeyOnceWhileKeysAreAdded(t *testing.T) {
 		}
 		f.write("central", client.Put("east-bridge", "note", fmt.Sprint(pageCount), client.Text("new")), newPositionWrite("east-bridge", "0", 1))
 		lastToken, request.PageToken = request.PageToken, page.NextPageToken
+		pageCount++
 	}
 	if pageCount < 2 || len(occurrences) != keyCount+10 || slices.Max(slices.Collect(maps.Values(occurrences))) != 1 {
 		t.Fatalf("%d pages list %d keys, expected several pages that list %d keys once each", pageCount, len(occurrences), keyCount+10)
 	}
 
-	f.restart("n1")
+	f.restart(f.Nodes().Names()...) // Any of them may have issued the token.
 	request.PageToken = lastToken
-	if _, err := f.store.ReadTilePage(f.ctx, request); err == nil {
-		t.Error("a page token from before the restart was accepted")
+	if _, err := f.store.ReadTilePage(f.ctx, request); connect.CodeOf(err) != connect.CodeAborted {
+		t.Errorf("a page token from before the owner's restart gave error %v, expected aborted", err)
 	}
+}
+
+// getLatestOwnerEpoch returns the highest owner epoch of tile that any node knows.
+func (f *fixture) getLatestOwnerEpoch(tile string) (epoch uint64) {
+	f.t.Helper()
+	for _, node := range f.Nodes().Names() {
+		epoch = max(epoch, must(f.getService(node).LocateTile(f.ctx, &sheafv1.LocateTileRequest{Tile: tile}))(f.t).Owner.GetEpoch())
+	}
+	return epoch
 }
 
 func TestAnotherNodesTileIsAnsweredWithItsOwner(t *testing.T) {

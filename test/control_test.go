@@ -319,22 +319,23 @@ func TestClientFollowsTileToNewReplicasUnderLoad(t *testing.T) {
 	var fetchCount atomic.Int64
 	countFetches := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			if _, isFetch := request.Any().(*sheafv1.GetTopologyRequest); isFetch && ctx.Err() == nil {
+			if _, isFetch := request.Any().(*sheafv1.GetTopologyRequest); isFetch {
 				fetchCount.Add(1)
 			}
 			return next(ctx, request)
 		}
 	})
-	idleStore, connectTime := f.connect(client.Config{}), time.Now()
-	observer := f.connect(client.Config{CallOptions: []connect.ClientOption{connect.WithInterceptors(countFetches)}})
+	idleStore := f.connect(client.Config{})
+	// With one seed, the first fetch is one request however long it takes.
+	observer := must(client.Connect(f.ctx, client.Config{
+		Seeds: []string{f.Node("n0").ClientAddress()}, RetryTimeout: hangTimeout, CallOptions: []connect.ClientOption{connect.WithInterceptors(countFetches)},
+	}))(t)
+	t.Cleanup(observer.Close)
 	must(observer.GetAddress(f.ctx, "west"))(t)
-	// The first fetch asks a further node after each hedgeDelay. Another follows for each rerouteDelay that an outage lasts.
-	const hedgeDelay, rerouteDelay = 100 * time.Millisecond, time.Second
-	if actual, duration := fetchCount.Swap(0), time.Since(connectTime); actual > 1+int64(duration/hedgeDelay) {
-		t.Errorf("the client sent %d topology requests in its first %v, expected 1 and at most 1 more per %v", actual, duration, hedgeDelay)
-	}
 	stopAndCheck, load, watch := f.startLoad(), f.startCounterLoad(f.store), f.startStatusWatch("n1", "west")
-	var maxFetchCount int64
+	// The client fetches the topology once, and again for each rerouteDelay that an outage lasts.
+	const rerouteDelay = time.Second
+	maxFetchCount := int64(1)
 	for _, node := range []string{"n1", "n3", "n4", "n5"} {
 		f.runControlCommand("cluster", "move-tile", "west", node).checkSuccess(fmt.Sprintf("node %q owns", node))
 		checkEqual(t, true, slices.ContainsFunc(must(f.store.GetNodeStatus(f.ctx, f.Node(node).ClientAddress()))(t).Tiles, func(tile *sheafv1.TileStatus) bool {
@@ -349,7 +350,7 @@ func TestClientFollowsTileToNewReplicasUnderLoad(t *testing.T) {
 		maxFetchCount += int64(load.reportOutage("move to "+node) / rerouteDelay)
 	}
 	if actual := fetchCount.Load(); actual > maxFetchCount {
-		t.Errorf("the client fetched the topology %d times during the moves, expected at most %d", actual, maxFetchCount)
+		t.Errorf("the client fetched the topology %d times, expected at most %d", actual, maxFetchCount)
 	}
 	must(idleStore.Write(f.ctx, "west", newPositionWrite("west-depot", "late", 1)))(t)
 

@@ -162,26 +162,52 @@ func TestMultiplexedEventThatExpiresDuringEncodingIsUnsettled(t *testing.T) {
 	}
 }
 
+// runWithAndWithoutHeartbeats runs check with the default heartbeat interval, which 0 selects, and with one that outlasts the test.
+func runWithAndWithoutHeartbeats(t *testing.T, check func(t *testing.T, heartbeatIntervalMs uint32)) {
+	t.Parallel()
+	t.Run("default heartbeats", func(t *testing.T) { check(t, 0) })
+	t.Run("no heartbeats", func(t *testing.T) { check(t, testTimeoutMs) })
+}
+
+// hasMissedDefaultHeartbeats reports the error with which a stall of the host rightly ends a watch under DisableRetries.
+func hasMissedDefaultHeartbeats(request *sheafv1.WatchRequest, err error) bool {
+	return request.HeartbeatIntervalMs == 0 && err != nil && strings.Contains(err.Error(), "missed two heartbeats")
+}
+
 // followNote watches the tile west, and sends each version of a note without its padding.
-func followNote(ctx context.Context, store *client.Client, notes chan<- string) error {
-	request := &sheafv1.WatchRequest{Tile: "west", TimeoutMs: testTimeoutMs, HeartbeatIntervalMs: testTimeoutMs}
-	return store.Watch(ctx, request, func(event *sheafv1.WatchEvent) error {
+func followNote(ctx context.Context, store *client.Client, heartbeatIntervalMs uint32, notes chan<- string) error {
+	request := &sheafv1.WatchRequest{Tile: "west", TimeoutMs: testTimeoutMs, HeartbeatIntervalMs: heartbeatIntervalMs}
+	var lastNote string
+	sendNotes := func(event *sheafv1.WatchEvent) error {
 		for _, content := range event.Cells {
+			note := strings.TrimRight(content.Value.GetText(), "t")
+			if heartbeatIntervalMs == 0 && event.Snapshot && note == lastNote {
+				continue
+			}
 			select {
-			case notes <- strings.TrimRight(content.Value.GetText(), "t"):
+			case notes <- note:
+				lastNote = note
 			case <-ctx.Done():
 			}
 		}
 		return nil
-	})
+	}
+	for {
+		if err := store.Watch(ctx, request, sendNotes); !hasMissedDefaultHeartbeats(request, err) {
+			return err
+		}
+	}
 }
 
 func TestSlowMultiplexedWatchIsCoalescedAndBlocksNoOther(t *testing.T) {
-	t.Parallel()
+	runWithAndWithoutHeartbeats(t, checkSlowMultiplexedWatch)
+}
+
+func checkSlowMultiplexedWatch(t *testing.T, heartbeatIntervalMs uint32) {
 	west := startCluster(t).west
 	store, slowNotes, fastNotes, results := west.connectClient(t), make(chan string), make(chan string), make(chan error, 2)
-	go func() { results <- followNote(t.Context(), store, slowNotes) }()
-	go func() { results <- followNote(t.Context(), store, fastNotes) }()
+	go func() { results <- followNote(t.Context(), store, heartbeatIntervalMs, slowNotes) }()
+	go func() { results <- followNote(t.Context(), store, heartbeatIntervalMs, fastNotes) }()
 	waitUntil(t, "both watches have started", func() bool { return west.countWatches(t) == 2 })
 	// This is several times what the client and the sink hold together.
 	const writeCount = 120
@@ -215,7 +241,10 @@ func TestSlowMultiplexedWatchIsCoalescedAndBlocksNoOther(t *testing.T) {
 }
 
 func TestMultiplexedSnapshotArrivesInParts(t *testing.T) {
-	t.Parallel()
+	runWithAndWithoutHeartbeats(t, checkMultiplexedSnapshot)
+}
+
+func checkMultiplexedSnapshot(t *testing.T, heartbeatIntervalMs uint32) {
 	west := startCluster(t).west
 	const cellCount = 40
 	for index := range cellCount {
@@ -223,12 +252,22 @@ func TestMultiplexedSnapshotArrivesInParts(t *testing.T) {
 	}
 	var actual []string
 	errAgreed := errors.New("agreed")
-	err := west.connectClient(t).Watch(t.Context(), &sheafv1.WatchRequest{Tile: "west", TimeoutMs: testTimeoutMs, HeartbeatIntervalMs: testTimeoutMs}, func(event *sheafv1.WatchEvent) error {
+	recordEvent := func(event *sheafv1.WatchEvent) error {
+		// A busy host delays heartbeats, which rightly adds unsettled events without cells.
+		if heartbeatIntervalMs == 0 && event.Version == 0 && !event.Snapshot && len(event.Cells) == 0 {
+			return nil
+		}
 		if actual = append(actual, fmt.Sprint(event.Snapshot, len(event.Cells))); event.Version != 0 {
 			return errAgreed
 		}
 		return nil
-	})
+	}
+	store, request := west.connectClient(t), &sheafv1.WatchRequest{Tile: "west", TimeoutMs: testTimeoutMs, HeartbeatIntervalMs: heartbeatIntervalMs}
+	err := store.Watch(t.Context(), request, recordEvent)
+	for hasMissedDefaultHeartbeats(request, err) {
+		actual = nil
+		err = store.Watch(t.Context(), request, recordEvent)
+	}
 	if expected := "true 40, false 0"; !errors.Is(err, errAgreed) || strings.Join(actual, ", ") != expected {
 		t.Errorf("snapshot flags and cell counts are %q with error %v, expected %q", actual, err, expected)
 	}

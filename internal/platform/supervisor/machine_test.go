@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -51,6 +52,21 @@ func (m machineProcess) listNodePIDs(t *testing.T) (pids []int) {
 		}
 	}
 	return pids
+}
+
+// listNodeNames returns the sorted --name of each child process, or "" if its command line is not that of a node.
+func (m machineProcess) listNodeNames(t *testing.T) (names []string) {
+	t.Helper()
+	pattern := regexp.MustCompile(` node .*--name (\S+)`)
+	for _, pid := range m.listNodePIDs(t) {
+		name := ""
+		if match := pattern.FindStringSubmatch(clustertest.ReadCommandLine(pid)); match != nil {
+			name = match[1]
+		}
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return names
 }
 
 // stop ends the test unless SIGTERM leads to a clean exit.
@@ -321,12 +337,12 @@ func TestNodeThatIsAddedAgainUsesItsOldDirectory(t *testing.T) {
 	_, err = store.Write(t.Context(), tile.Name, client.Put(tile.PrivateStrips[0], "note", "key", client.Text("written meanwhile")))
 	clustertest.RequireNoError(t, err)
 
-	// With the pin, the file would be an outdated edit of generation 1.
-	file.Generation = 3
-	machines[0].reload(t, path, file)
-	machines[0].waitUntilLogged(t, "reload complete")
-	file.Generation, tile.Pinned = 4, true
-	machines[0].reload(t, path, file)
+	// Without base_generation, the file would be an outdated edit of generation 1.
+	file.Generation, tile.Pinned = 3, true
+	var text strings.Builder
+	clustertest.RequireNoError(t, file.Write(&text))
+	clustertest.RequireNoError(t, os.WriteFile(path, []byte(strings.Replace(text.String(), "{", `{"base_generation": 2,`, 1)), 0o600))
+	clustertest.RequireNoError(t, machines[0].Process.Signal(syscall.SIGHUP))
 	checkPlacement(t, file)
 	// The directory is no longer marked as removed, so a stale file starts the node too.
 	machines[0].stop(t)
@@ -456,16 +472,23 @@ func TestRestartDoesNotApplyAChangedFile(t *testing.T) {
 				machines[0].reload(t, path, &changed)
 				machines[0].waitUntilLogged(t, refusal)
 			}
+			expected := []string{file.Nodes[0].Name, file.Nodes[1].Name}
 			// The second start also finds what the first has left in the data directory.
 			for range 2 {
 				machines[0].stop(t)
 				machines[0] = startMachine(t, path, "m0")
 				machines[0].waitUntilLogged(t, "ignores its topology file")
 				checkPlacement(t, file)
+				actual := machines[0].listNodeNames(t)
 				if test.startsOtherNode {
-					clustertest.WaitUntil(t, "the machine runs 2 processes", func() bool { return len(machines[0].listNodePIDs(t)) == 2 })
-				} else if pids := machines[0].listNodePIDs(t); len(pids) != 2 {
-					t.Errorf("processes are %v, expected 2", pids)
+					// A process that is starting or exiting has no name. The restart loop has at most one at a time.
+					if index := slices.IndexFunc(actual, func(name string) bool { return name == file.Nodes[2].Name || name == "" }); index >= 0 {
+						actual = slices.Delete(actual, index, index+1)
+					}
+					clustertest.WaitUntil(t, "the other node has exited", func() bool { return slices.Equal(machines[0].listNodeNames(t), expected) })
+				}
+				if !slices.Equal(actual, expected) {
+					t.Errorf("the machine runs the nodes %q, expected %q", actual, expected)
 				}
 			}
 			machines[0].stop(t)

@@ -64,9 +64,11 @@ func TestWatchKeepsAgreeingWhenTheRoundTripNearsItsTimeout(t *testing.T) {
 	for _, key := range []promise.Key{borderKey, lineKey} {
 		t.Run(key.Strip, func(t *testing.T) {
 			for seed, watcher := range slices.Repeat([]string{"c", "f"}, 3) {
-				s := newLine(newScenario(t, makeLineFile("m-f"), uint64(seed), func(config *node.Config) { config.DisableShortcuts = true }))
-				s.startAll()
-				s.requireSteadyAgreement(watcher, key, sim.Latency{Min: 20 * time.Millisecond, Max: 45 * time.Millisecond})
+				for _, disablesShortcuts := range []bool{true, false} {
+					s := newLine(newScenario(t, makeLineFile("m-f"), uint64(seed), func(config *node.Config) { config.DisableShortcuts = disablesShortcuts }))
+					s.startAll()
+					s.requireSteadyAgreement(watcher, key, sim.Latency{Min: 20 * time.Millisecond, Max: 45 * time.Millisecond})
+				}
 			}
 		})
 	}

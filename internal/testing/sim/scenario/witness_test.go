@@ -67,26 +67,36 @@ func TestDeclarationDoesNotReplaceAnotherWitness(t *testing.T) {
 	s.cutAllPower()
 	s.GetNode("a").Machine.Wipe()
 	s.startAndSettle("abe")
+	detail := s.describeCommandRefusal("b")
+	s.require(strings.Contains(detail, `["c" "d"]`) && !strings.Contains(detail, "declare-lost"), "only the advice to start c or d, but it was: "+detail)
 	s.declareLost("d")
 	s.RunFor(10 * time.Second)
 	s.require(!s.hasOwner("depot"), "the tile to wait for c")
+	detail = s.describeCommandRefusal("b")
+	s.require(strings.Contains(detail, `["c"]`), "the advice to start c, but it was: "+detail)
 	s.startAndSettle("c")
 	s.RunFor(2 * settleTime)
 	s.requireShownValue(depotPath, "kept")
+}
+
+// describeCommandRefusal returns the reason that the named node gives for having no controller.
+func (s uncheckedScenario) describeCommandRefusal(name string) string {
+	s.t.Helper()
+	var refusal error
+	request := &node.ControlRequest{Done: func(_ controller.Progress, err error) { refusal = err }}
+	s.GetNode(name).Submit(func(stateMachine *node.Node) { stateMachine.Control(request) })
+	s.waitUntil("a command to be refused", func() bool { return refusal != nil })
+	return refusal.Error()
 }
 
 func (s uncheckedScenario) requireReleaseByDeclaration(machine string) {
 	s.t.Helper()
 	s.RunFor(10 * time.Second)
 	s.require(!s.hasOwner("depot"), "the tile to wait")
-	var refusal error
-	request := &node.ControlRequest{Done: func(_ controller.Progress, err error) { refusal = err }}
-	s.GetNode("b").Submit(func(stateMachine *node.Node) { stateMachine.Control(request) })
-	s.waitUntil("a command to be refused", func() bool { return refusal != nil })
+	detail := s.describeCommandRefusal("b")
 	s.declareLost(machine)
 	s.RunFor(2 * settleTime)
 	s.require(s.hasOwner("depot"), "an owner after the declaration")
 	s.requireShownValue(depotPath, "kept")
-	detail := refusal.Error()
 	s.require(strings.Contains(detail, strconv.Quote(machine)) && strings.Contains(detail, "declare-lost"), "the advice to start or declare "+machine+", but it was: "+detail)
 }

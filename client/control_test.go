@@ -36,6 +36,11 @@ func TestTopologyFileIsOfTheCurrentGeneration(t *testing.T) {
 			nodes[index].fileGeneration.Store(generation)
 		}
 		for range 20 {
+			if status.Controller.GetNode() != "" {
+				if file, err := nodes[0].connect(t, client.Config{}).GetTopologyFile(t.Context()); file.GetGeneration() != 2 {
+					t.Fatalf("%s: GetTopologyFile gave generation %d and error %v, expected 2", name, file.GetGeneration(), err)
+				}
+			}
 			if file, err := nodes[0].connect(t, client.Config{}).GetTopologyFileAllowingStale(t.Context()); file.GetGeneration() != 2 {
 				t.Fatalf("%s: generation is %d and error is %v, expected 2", name, file.GetGeneration(), err)
 			}

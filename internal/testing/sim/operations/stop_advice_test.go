@@ -18,7 +18,7 @@ func (r *ring) requireStopAdvice(expectsRedundancy bool, expectedMachines ...str
 	r.t.Helper()
 	reasons, isRedundant, pendingCount := map[string]string{}, true, len(r.Nodes)
 	for _, n := range r.Nodes {
-		request := &node.SurveyRequest{Timeout: 3 * time.Second, Done: func(survey node.Survey) {
+		request := &node.SurveyRequest{Timeout: time.Second, Done: func(survey node.Survey) {
 			maps.Copy(reasons, survey.RequiredMachines)
 			isRedundant, pendingCount = isRedundant && survey.IsRedundant, pendingCount-1
 		}}

@@ -15,13 +15,29 @@ func (s uncheckedScenario) cutLink(first, second string) {
 	s.Network.Block(s.listNodes(second), s.listNodes(first))
 }
 
+// creationFaults obstruct a tile whose replicas are a, b and c.
+var creationFaults = map[string]func(uncheckedScenario){
+	"full disk":            func(s uncheckedScenario) { s.GetNode("b").Disk.SetFull(true) },
+	"first backup's link":  func(s uncheckedScenario) { s.cutLink("a", "b") },
+	"second backup's link": func(s uncheckedScenario) { s.cutLink("a", "c") },
+}
+
+func TestTileIsCreatedOnTheReplicasOfAnotherBesideAFullDiskOrACutLink(t *testing.T) {
+	for _, groups := range []string{"abc", "abc xyz"} {
+		for name, injectFault := range creationFaults {
+			t.Run(groups+"/"+name, func(t *testing.T) {
+				s := startUnchecked(t, makeGroupFile(1, groups, "depot@a"), 1)
+				injectFault(s)
+				s.beginApply(makeGroupFile(2, groups, "depot@a", "added@a"))
+				s.waitUntil("an owner", func() bool { return s.Topology.File.Generation == 2 && s.hasOwner("added") })
+			})
+		}
+	}
+}
+
 // The replicas of the added tile share no other tile, whose owner would report one of them as silent.
 func TestTileIsCreatedBesideAFullDiskOrACutLink(t *testing.T) {
-	for name, injectFault := range map[string]func(uncheckedScenario){
-		"full disk":            func(s uncheckedScenario) { s.GetNode("b").Disk.SetFull(true) },
-		"first backup's link":  func(s uncheckedScenario) { s.cutLink("a", "b") },
-		"second backup's link": func(s uncheckedScenario) { s.cutLink("a", "c") },
-	} {
+	for name, injectFault := range creationFaults {
 		t.Run(name, func(t *testing.T) {
 			s := startUnchecked(t, makeGroupFile(1, "abc xyz", "depot@x"), 1)
 			injectFault(s)

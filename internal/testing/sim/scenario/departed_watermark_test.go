@@ -75,3 +75,31 @@ func TestDepartureWaitsUntilRemainingTileHoldsNoPurgedValue(t *testing.T) {
 	s.requireShownValue("t3/line/note/k", "absent")
 	s.requireShownValue("t4/line/note/k", "absent")
 }
+
+// t2 has the watermark of t1, although the cutoffs of both have risen since.
+func TestDepartureDoesNotWaitForUnreachableTileIfWatermarksAreEqual(t *testing.T) {
+	s, partition := startWithPurgedValue(t)
+	s.writeValue("t1/line/note/raises_the_cutoffs", cell.Deleted)
+	s.RunFor(time.Minute)
+	s.applyFile(makeOverlapsFile(2, "t2-t3"))
+	s.remove(partition)
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t3/line/note/k", "absent")
+}
+
+func TestDepartureWaitsForTileThatHasJoinedWithAPurgedValue(t *testing.T) {
+	s, partition := startWithPurgedValue(t)
+	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
+	s.remove(partition)
+	partition = s.cutGossip("d")
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t4/line/note/k", "old")
+	removal := s.beginApply(makeOverlapsFile(3, "t4-t3"))
+	s.RunFor(time.Minute)
+	s.require(!removal.IsDone, "the removal to wait for the watermark of t4")
+	s.remove(partition)
+	s.awaitOperation(removal)
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t3/line/note/k", "absent")
+	s.requireShownValue("t4/line/note/k", "absent")
+}

@@ -1,6 +1,6 @@
 # `declare-lost` left too few witnesses of the cluster state
 
-**Found by** a review of [the declaration of witnesses](undeclarable-witness.md). The simulator shows the early elections; no lost write was observed.
+**Found by** a model-run review of [the declaration of witnesses](undeclarable-witness.md). The simulator shows the early elections; no lost write was observed.
 
 **Symptom.** The cluster state's log elected with a wiped voter although a machine that could know of its move had not answered.
 

@@ -1,4 +1,4 @@
-# An empty stale read passed as agreed
+# K29: an empty stale read passed as agreed
 
 **Found by** an independent model-run test of the clients.
 

@@ -1,6 +1,6 @@
 # A reused overlap name agreed on a lower version after restarts
 
-**Found by** a model acting as a tester, on real processes.
+**Found by** an independent model-run test, on real processes.
 
 **Symptom.** After five restarts of the whole cluster, an overlap was removed while its coordinator was down. Added again with another coordinator, it was AGREED at a lower version.
 

@@ -1,6 +1,6 @@
 # A node that had exited still blocked a tile's name
 
-**Found by** a model acting as a tester, on real processes.
+**Found by** an independent model-run test, on real processes.
 
 **Symptom.** One generation removed a tile and one of its running nodes, while another replica was dead. The name could not be reused, and removing the dead node asked for `--abandon-writes`.
 

@@ -1,6 +1,8 @@
-# A forwarded Go watch lost the first parts of a large event
+# K20: a forwarded Go watch lost the first parts of a large event
 
-**Found by** an independent model-run test of the clients. At 30 Mbit/s the watch was `AGREED` for good with 925 of 4,000 cells.
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** At 30 Mbit/s the watch was `AGREED` for good with 925 of 4,000 cells.
 
 **Cause.** A part took longer than two heartbeats, so the forwarding node reported the owner as unreachable between two parts.
 `joinEvents` assumed that a snapshot would follow and dropped the earlier parts, but the same stream continued.

@@ -1,4 +1,4 @@
-# An extended import put a new station on the wrong side of its neighbour
+# K91: an extended import put a new station on the wrong side of its neighbour
 
 **Found by** an independent model-run test of the clients and connectors.
 

@@ -1,4 +1,4 @@
-# A bus stop merged or split rail stations
+# K89: a bus stop merged or split rail stations
 
 **Found by** an independent model-run test of the clients and connectors.
 

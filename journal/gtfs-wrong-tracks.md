@@ -1,4 +1,4 @@
-# The GTFS import made short and duplicate tracks
+# K35: the GTFS import made short and duplicate tracks
 
 **Found by** independent model-run tests of the operator's tools and of upgrades.
 

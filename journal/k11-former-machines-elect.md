@@ -1,6 +1,6 @@
 # K11: former machines formed a second cluster
 
-**Found by** a model acting as a tester, on real processes.
+**Found by** an independent model-run test, on real processes.
 
 **Symptom.** One former machine with its old disk and three with empty ones elected a controller and owners. They reported a stale AGREED and lost a write.
 

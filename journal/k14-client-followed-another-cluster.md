@@ -1,6 +1,8 @@
 # K14: a client moved to another cluster
 
-**Found by** an independent model-run test of the clients. A second cluster without credentials took a dead node's ports, and received 50 of a Go client's 51 writes.
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** A second cluster without credentials took a dead node's ports, and received 50 of a Go client's 51 writes.
 
 **Cause.** `adoptTopology` compared only generations. Neither client told a node which cluster it meant, so a node at a reused owner's address also accepted writes directly.
 

@@ -1,6 +1,8 @@
-# Calls without a token exhausted memory
+# K16: calls without a token exhausted memory
 
-**Found by** an independent model-run test of limits. Unfinished health checks on one connection took a node from 29 MiB to over 1 GiB.
+**Found by** an independent model-run test of limits.
+
+**Symptom.** Unfinished health checks on one connection took a node from 29 MiB to over 1 GiB.
 
 **Cause.** Health checks, reflection, `/readyz`, the dashboard and every refusal were outside the limits on calls. net/http also keeps a goroutine for each HTTP/2 response that the client does not take, after the handler has returned.
 

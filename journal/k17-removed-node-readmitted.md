@@ -1,6 +1,6 @@
 # K17: a recovering node admitted a node that was removed long before
 
-**Found by** a model acting as a tester, on real processes.
+**Found by** an independent model-run test, on real processes.
 
 **Symptom.** A wiped node gave a session and the cluster state to a node that had been removed over a minute earlier.
 

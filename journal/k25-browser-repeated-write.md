@@ -2,6 +2,8 @@
 
 **Found by** an independent model-run test of the clients, in Chromium behind a layer 4 load balancer.
 
+**Symptom.** The TypeScript client reported the outcome `"refused"` for a write that had committed.
+
 **Cause.** Chromium repeats a POST whose keep-alive connection closes without a response. The first delivery had committed, another node refused the second
 as `unavailable`, and the client took that refusal to cover the attempt.
 

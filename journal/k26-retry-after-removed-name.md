@@ -17,4 +17,4 @@ If a name is unknown all the same, as after a removal by an earlier release, the
 
 **Cost.** Such a refusal takes a confirmation of the owner. The names take up to about 80 KiB of the cluster state, and the result of a request with a sequence is decoded twice.
 
-**Tests.** `TestRetryGetsItsFirstResultAfterItsNamesAreRemoved`, the test above and `retry_after_strip_removal_lacks_origin.py`.
+**Tests.** `TestRetryGetsItsFirstResultAfterItsNamesAreRemoved` and `TestRetryNamesAJoinedOriginAfterItsTileHasLeftTheStrip`.

@@ -1,8 +1,8 @@
-# t7-1, t7-2: stop advice lacked evidence about the remaining voters
+# K30: stop advice lacked evidence about the remaining voters
 
-**Found by** a tester of the fix of K30.
+**Found by** an independent model-run test of the fix of K30.
 
-**Symptom.** `--can-restart` approved a stop after which a tile took no write: if the link between the two backups was cut (t7-1), or if another machine's disk had hung while the cluster was idle (t7-2).
+**Symptom.** `--can-restart` approved a stop after which a tile took no write: if the link between the two backups was cut, or if another machine's disk had hung while the cluster was idle.
 
 **Cause.** The advice used only what an owner observes. No traffic tests the link between two backups, and an idle node writes nothing.
 

@@ -1,6 +1,6 @@
 # K30: advice to stop a machine that a tile needed
 
-**Found by** a tester of the control plane.
+**Found by** an independent model-run test of the control plane.
 
 **Symptom.** `status --can-stop`, `--can-restart`, `drain` and the dashboard's "Drained" approved a stop that ended a tile's writes: beside an unhealthy machine, for a tile with two replicas, and with two machines.
 

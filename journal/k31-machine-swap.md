@@ -1,6 +1,6 @@
 # K31: a swap of machines passed through two replicas
 
-**Found by** a tester of the control plane.
+**Found by** an independent model-run test of the control plane.
 
 **Symptom.** Replacing one of three machines in one generation was called safe, and one failure meanwhile stopped every tile. `diff` and `--dry-run` also approved files that `apply` refused.
 

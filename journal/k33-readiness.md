@@ -1,6 +1,6 @@
 # K33: ready without an owner
 
-**Found by** a tester of the control plane.
+**Found by** an independent model-run test of the control plane.
 
 **Symptom.** `/readyz` turned 200 at a node whose tile had no owner, once a generation touched that tile. The dashboard counted a node with a full or slow disk as ready.
 

@@ -1,6 +1,8 @@
-# The energy omitted what only a follower knew
+# K34: the energy omitted what only a follower knew
 
-**Found by** a reviewer's script. Tile b was cut off and then differed from a and from c by 100 each. The energy was 10,000 instead of 20,000, and the dashboard showed it as exact.
+**Found by** the script of an independent model-run review.
+
+**Symptom.** Tile b was cut off and then differed from a and from c by 100 each. The energy was 10,000 instead of 20,000, and the dashboard showed it as exact.
 
 **Cause.** A survey summed the residuals of the coordinators only. During a cut each side knows only its own unsent changes, so the coordinator of a-b had no residual. The dashboard ignored `unknown_residual_count`.
 

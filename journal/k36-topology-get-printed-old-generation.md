@@ -1,6 +1,8 @@
 # K36: topology get printed a cut-off node's old generation
 
-**Found by** an independent model-run test of the operator's commands: 14 of 30 calls printed generation 1 after generation 2 was applied.
+**Found by** an independent model-run test of the operator's commands.
+
+**Symptom.** 14 of 30 calls printed generation 1 after generation 2 was applied.
 
 **Cause.** The Go client took the file from a random node that answered, and each node answers from its own copy of the cluster state.
 

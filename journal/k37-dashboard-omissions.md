@@ -1,6 +1,6 @@
 # K37: the dashboard denied what exists, and showed old agreements without their age
 
-**Found by** reviewers in a browser.
+**Found by** independent model-run reviews in a browser.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # K39: a format 1 copy stopped the healthy nodes
 
-**Found by** a model acting as a tester, on real processes.
+**Found by** an independent model-run test, on real processes.
 
 **Symptom.** After an upgrade, one machine that was restored from a format 1 copy put two others into a crash loop. The backups of a removed machine
 refused to start with the cluster's own topology.

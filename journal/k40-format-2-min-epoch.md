@@ -1,6 +1,6 @@
 # K40: a minimum epoch of format 2 stopped a tile with a reused name
 
-**Found by** a model acting as a tester, on real processes.
+**Found by** an independent model-run test, on real processes.
 
 **Symptom.** A tile whose name had been removed and added again under c8d0076 had no owner after a move, for good.
 

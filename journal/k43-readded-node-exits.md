@@ -1,6 +1,6 @@
 # K43: a node that was added again exited as removed
 
-**Found by** a model acting as a tester, on real processes.
+**Found by** an independent model-run test, on real processes.
 
 **Symptom.** A generation removed a node and the next added it again. A lagging peer sent it the first of them, and it exited, also at each later start.
 

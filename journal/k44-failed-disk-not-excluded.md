@@ -1,6 +1,6 @@
 # K44: a voter with a failed disk was never excluded
 
-**Found by** a tester of storage faults.
+**Found by** an independent model-run test of storage faults.
 
 **Symptom.** With one replica's disk full or hung, a restart of another node stopped its tiles and the controller indefinitely.
 

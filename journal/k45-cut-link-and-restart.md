@@ -1,6 +1,6 @@
 # K45: a cut link and a restart stopped a tile
 
-**Found by** a tester of storage faults.
+**Found by** an independent model-run test of storage faults.
 
 **Symptom.** The owner could not reach one backup, and the other restarted. The tile refused writes indefinitely, although all three ran.
 

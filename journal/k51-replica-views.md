@@ -1,6 +1,8 @@
 # K51: reads at a backup kept a copy of the tile each
 
-**Found by** an independent model-run test of limits. Reads of one key at a backup of a busy tile took the node far beyond its memory limit.
+**Found by** an independent model-run test of limits.
+
+**Symptom.** Reads of one key at a backup of a busy tile took the node far beyond its memory limit.
 
 **Cause.** Each commit makes the next read build a new view of the replica. The replaced view left the node's list, but its timer kept it in memory for 5 s.
 

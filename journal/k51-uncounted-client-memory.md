@@ -1,6 +1,8 @@
-# Clients held memory outside every limit
+# K51: clients held memory outside every limit
 
-**Found by** an independent model-run test of limits. Idle connections, unread write streams, one large read or malformed reads took a node to two or three times its memory limit. Open watches kept `receiving_bytes`, and 7,000 unfinished writes took over 1 GiB.
+**Found by** an independent model-run test of limits.
+
+**Symptom.** Idle connections, unread write streams, one large read or malformed reads took a node to two or three times its memory limit. Open watches kept `receiving_bytes`, and 7,000 unfinished writes took over 1 GiB.
 
 **Cause.** Messages below 64 KiB and the calls themselves were not counted. A committed write left its limit before its response was sent. An unused limit admitted any size. Lists were decoded before their length was checked, and a multiplexed connection kept its largest buffer.
 

@@ -1,6 +1,6 @@
 # K53: an added tile was never created
 
-**Found by** a tester of the control plane.
+**Found by** an independent model-run test of the control plane.
 
 **Symptom.** `apply` never ended if one of the new tile's replicas had a full disk, or the link between two of them was cut.
 

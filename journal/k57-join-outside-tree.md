@@ -1,6 +1,8 @@
 # K57: a joining tile waited for one particular neighbour
 
-**Found by** an independent model-run test of agreement. A tile joined a strip with two neighbours while one was cut off. It refused writes, and its border with the other stayed unsettled.
+**Found by** an independent model-run test of agreement.
+
+**Symptom.** A tile joined a strip with two neighbours while one was cut off. It refused writes, and its border with the other stayed unsettled.
 
 **Cause.** The cutoff, and the statement that a neighbour has the strip's cells, travelled only along the strip's spanning tree.
 

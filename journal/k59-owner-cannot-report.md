@@ -1,6 +1,6 @@
 # K59: no repair while the owner could not reach the controller
 
-**Found by** a tester of the control plane.
+**Found by** an independent model-run test of the control plane.
 
 **Symptom.** With the link between a tile's owner and the controller's node cut, a dead replica was never rebuilt.
 

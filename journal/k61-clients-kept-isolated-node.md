@@ -1,6 +1,8 @@
 # K61: clients stayed at a node that was cut off
 
-**Found by** an independent model-run test of the clients. With two seeds, Go writes and TypeScript watches kept failing at the one that was cut off from the cluster.
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** With two seeds, Go writes and TypeScript watches kept failing at the one that was cut off from the cluster.
 `sheaf put` and `sheaf get` always failed if packets to the owner were dropped.
 
 **Cause.** Only a broken connection made a client change its path. A cut-off node answers: with `unavailable`, with unsettled events, and with the topology, which

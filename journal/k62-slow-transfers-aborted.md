@@ -1,6 +1,8 @@
 # K62: the Go client aborted transfers that were progressing
 
-**Found by** an independent model-run test of the clients. At 4 Mbit/s, neither a write of 3.6 MB nor a read of 2.4 MB could succeed.
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** At 4 Mbit/s, neither a write of 3.6 MB nor a read of 2.4 MB could succeed.
 
 **Cause.** `ResponseTimeout` is documented as a silence, but limited a whole read, and the upload of a write.
 

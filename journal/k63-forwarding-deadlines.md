@@ -1,6 +1,8 @@
-# Forwarded reads and large writes outlasted their deadlines
+# K63: forwarded reads and large writes outlasted their deadlines
 
-**Found by** an independent model-run test of limits. With a frozen owner, a forwarded read took 8 s instead of 1, and one with `allowStale` 1.7 s instead of 0.5. Large unary writes took 7.8 s instead of 1.9.
+**Found by** an independent model-run test of limits.
+
+**Symptom.** With a frozen owner, a forwarded read took 8 s instead of 1, and one with `allowStale` 1.7 s instead of 0.5. Large unary writes took 7.8 s instead of 1.9.
 
 **Cause.** A read had no timeout of its own, and waited for two HTTP/2 pings to fail. Replicas were tried in turn, frozen ones too. A large request waited for its decoding without a bound, before its deadline began.
 

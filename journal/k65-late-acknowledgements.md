@@ -1,6 +1,6 @@
 # K65: writes were accepted although no disk could commit them
 
-**Found by** a tester of storage faults.
+**Found by** an independent model-run test of storage faults.
 
 **Symptom.** With fsyncs of 1.2 s on both backups, writes were accepted and ended as unknown. With all three disks hung, one refusal took 1 s.
 

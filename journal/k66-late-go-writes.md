@@ -2,6 +2,8 @@
 
 **Found by** an independent model-run test of the clients, with 50,000 requests for one key on a slow link, and with a stalled connection.
 
+**Symptom.** Queued writes started after their cancellation and after `RetryTimeout`. An attempt lasted twice `ResponseTimeout`.
+
 **Cause.** Only a retry round checked a queued request's context and deadline. `monitorWrites` compared the number of answers once in each `ResponseTimeout`,
 so a silence that began just after an answer lasted two.
 

@@ -1,6 +1,8 @@
 # K67: a refusing strip held up a Go client's other strips
 
-**Found by** an independent model-run test of the clients. With 1,000 requests a second for a strip that refused them, a write to a private strip took 4.8 s.
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** With 1,000 requests a second for a strip that refused them, a write to a private strip took 4.8 s.
 
 **Cause.** Each retry round gave the refused requests new sequences until a window was full. The queue's head then waited for that window, and everything behind it.
 

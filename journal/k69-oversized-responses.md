@@ -1,6 +1,8 @@
-# Responses exceeded 4 MiB
+# K69: responses exceeded 4 MiB
 
-**Found by** an independent model-run test of limits. A `ReadTile` of 5,000 keys had 5 MB, a page with long names 4.9 MB, and a snapshot in JSON 10 MB.
+**Found by** an independent model-run test of limits.
+
+**Symptom.** A `ReadTile` of 5,000 keys had 5 MB, a page with long names 4.9 MB, and a snapshot in JSON 10 MB.
 
 **Cause.** Keys were not paged. Pages were cut by the size of the stored cells, and events by their size in protobuf.
 

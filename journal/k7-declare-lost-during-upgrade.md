@@ -1,6 +1,6 @@
 # K7: `declare-lost` during an upgrade from format 1 created tiles empty
 
-**Found by** a model acting as a tester, on real processes.
+**Found by** an independent model-run test, on real processes.
 
 **Symptom.** A machine died during the migration, and `sheaf status` advised `declare-lost`. Its tiles then served none of their keys, and the two intact
 copies were deleted.

@@ -1,6 +1,8 @@
 # K71: the residual did not steer gossip between two nodes
 
-**Found by** an independent model-run test of agreement. Of six overlaps between two nodes, the one with a million times the residual converged with the others.
+**Found by** an independent model-run test of agreement.
+
+**Symptom.** Of six overlaps between two nodes, the one with a million times the residual converged with the others.
 
 **Cause.** The receiver divided its budget into equal credits. Their sum is the sender's budget too, so they bound first, and the sender's scheduler never had a choice.
 

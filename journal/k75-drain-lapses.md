@@ -1,6 +1,6 @@
 # K75: a drain lapsed when the machine's node was replaced
 
-**Found by** a tester of the control plane.
+**Found by** an independent model-run test of the control plane.
 
 **Symptom.** A generation that replaced a drained machine's only node ended the drain, and the machine owned tiles again.
 

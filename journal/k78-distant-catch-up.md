@@ -1,6 +1,6 @@
 # K78: a distant backup caught up at the minimum rate
 
-**Found by** a tester of network faults.
+**Found by** an independent model-run test of network faults.
 
 **Symptom.** A backup 300 ms away caught up at 3.5 kB/s, and so never under load. From 500 ms an excluded one was not added again.
 

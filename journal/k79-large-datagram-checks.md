@@ -1,8 +1,8 @@
-# t7-3, t7-5: K79 remained between two sites, and under concurrent writes
+# K79 remained between two sites, and under concurrent writes
 
-**Found by** a tester of the fix of K79.
+**Found by** an independent model-run test of the fix of K79.
 
-**Symptom.** If only the path from an owner to its backups dropped large datagrams, no batched write committed and there was no verdict (t7-3). With four concurrent writers, the tile stopped for up to 24 s (t7-5).
+**Symptom.** If only the path from an owner to its backups dropped large datagrams, no batched write committed and there was no verdict. With four concurrent writers, the tile stopped for up to 24 s.
 
 **Causes and fixes.**
 

@@ -1,6 +1,6 @@
 # K79: a link that drops large datagrams
 
-**Found by** a tester of network faults.
+**Found by** an independent model-run test of network faults.
 
 **Symptom.** Every batched write of an owner was aborted, with no failover and `/readyz` at 200.
 

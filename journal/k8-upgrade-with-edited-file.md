@@ -1,6 +1,6 @@
 # K8: an upgrade from format 1 with an edited file dropped cells
 
-**Found by** a model acting as a tester, on real processes.
+**Found by** an independent model-run test, on real processes.
 
 **Symptom.** A file with a renamed strip, or with a tile on another node, became the first cluster state. Cells vanished, or the tile was served empty.
 

@@ -1,6 +1,6 @@
 # K80: distant backups were declared lost
 
-**Found by** a tester of network faults.
+**Found by** an independent model-run test of network faults.
 
 **Symptom.** From round trips of 450 ms, an owner aborted and refused writes without any fault, whatever `--failure-timeout` was.
 

@@ -1,6 +1,6 @@
 # K81: loss in bursts gave no verdict
 
-**Found by** a tester of network faults.
+**Found by** an independent model-run test of network faults.
 
 **Symptom.** A node that lost 30% of its packets, in bursts of 100 ms, kept its tiles.
 

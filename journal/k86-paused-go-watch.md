@@ -2,8 +2,12 @@
 
 **Found by** an independent model-run test of the clients, with SIGSTOP for 5 s after the watch's request had left.
 
+**Symptom.** Old events were delivered as `AGREED`.
+
 **Cause.** The client counted an event's age from its fastest response. After the pause, the oldest buffered event set that baseline.
 
 **Fix.** [The age counts from the request](watch-behind-standing-delay.md), which precedes the pause. No further change was needed.
 
-**Test.** The case of client/watch_suspend_test.go that suspends the client before its first response.
+**Cost.** None beyond that fix.
+
+**Test.** The case "before the first response" of `TestWatchTrustsNoEventThatAgedInASuspend`.

@@ -1,6 +1,6 @@
-# t7-4: inherited log rewrites filled a slow link
+# K94: inherited log rewrites filled a slow link
 
-**Found by** a tester of the fix of K48.
+**Found by** an independent model-run test of the fix of K48.
 
 **Symptom.** A drain of a node with 16 tiles of 2 MB, on links of 10 Mbit/s, made small writes end as unknown.
 

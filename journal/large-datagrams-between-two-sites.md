@@ -1,6 +1,6 @@
 # K79 remained if the owners on both sides of a path wrote
 
-**Found by** an independent model-run test of the fix of [K79](t7-3-large-datagram-checks.md), on real processes.
+**Found by** an independent model-run test of the fix of [K79](k79-large-datagram-checks.md), on real processes.
 
 **Symptom.** The path between two sites dropped large datagrams. No batch committed on any tile whose backups were both in the other site, and there was no verdict.
 
@@ -14,5 +14,7 @@ It chooses a backup that has all committed records, which therefore fetches noth
 **Not covered.** Only the latest pair of backups is checked again. A tile with other backups may return once a minute, and then stops for about 2 s.
 
 **A second bug.** [If every path dropped large datagrams](large-datagrams-on-every-path.md), the handovers never ended.
+
+**Cost.** A former owner sends a padded check each second while such a path remains.
 
 **Test.** `TestTilesOfTwoSitesLeaveThePathThatDropsLargeDatagrams`.

@@ -1,4 +1,4 @@
-# A killed node's direct write overwrote its successor's records
+# K1: a killed node's direct write overwrote its successor's records
 
 **Found by** an independent model-run test of the storage, with a disk that delays one write.
 

@@ -9,4 +9,6 @@ there, and so waited for each such cell ahead of it in turn.
 
 **Fix.** Purges and removals have separate queues, and a cell can be in both. The longest wait in the same run is 4.3 s.
 
+**Cost.** A second queue.
+
 **Test.** `TestPurgedKeyThatIsDeletedAgainIsPurgedInTime`.

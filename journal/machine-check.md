@@ -18,4 +18,6 @@ acknowledged writes with both copies there. A node that missed its removal canno
 **The flaky test.** `TestRestartDoesNotApplyAChangedFile` failed in 2 of 12 runs on two saturated cores, with three processes instead of two. One of its files places a running node on the
 restarted machine, whose copy exits on the busy ports and is restarted. The test counted processes at one instant, and now waits for the count.
 
+**Cost.** A node that missed its removal needs an empty directory on another machine.
+
 **Tests.** `TestNodeAddedAgainOnAnotherMachineKeepsItsDirectory`, `TestMemberExitsIfAnUnappliedFilePlacesItOnANewMachine` and `TestEmptyNodeExitsIfOnlyItsFilePlacesItOnTheMachine`.

@@ -11,4 +11,6 @@
 **Found with it.** The test restarted one machine five times, which doubled the tiles' documented return delay towards 64 s, beyond the test's 60 s.
 Each case now has its own cluster and restarts it twice, under the same timeout.
 
+**Cost.** None is known.
+
 **Test.** `TestStopFailsOnlyForANodeThatHadStarted`.

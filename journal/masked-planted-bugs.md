@@ -18,4 +18,6 @@
 **Failed attempt.** An acknowledgement within `reachTimeout` does not expose the guard in `Owner.Describe` alone: the owner
 probes the node again, and marks the backup as silent.
 
+**Cost.** None in the product.
+
 **Test.** `go run ./tools/mutate -checks scenarios`, which CI runs.

@@ -8,4 +8,6 @@
 
 **Fix.** Such a write ends with `unavailable`. The TypeScript client lets nodes forward, and so never gets that refusal.
 
+**Cost.** None is known.
+
 **Test.** `TestWriteThatEndsAtAnotherNodeIsNoFailedPrecondition`.

@@ -10,4 +10,6 @@ It was accepted, but `redundancy restored` stayed at `no`, and nothing said why.
 **Fix.** A replica that is not placed and awaits no release is dropped once a serving owner of a later epoch lists it neither as a voter nor as placed.
 Without such an owner it stays, since it may be the best copy.
 
+**Cost.** None is known.
+
 **Test.** `TestReplicaThatADiscardedHistoryHasPlacedIsDropped`.

@@ -1,4 +1,4 @@
-# Topology commands printed control characters raw
+# K18: topology commands printed control characters raw
 
 **Found by** an independent model-run test of the limits and guards.
 

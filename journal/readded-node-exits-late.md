@@ -17,7 +17,7 @@
 **Limit.** A generation can still commit while the last confirmation is in flight, or in the 40 ms before the exit. A node cannot tell that from a generation just after its exit.
 In both cases the documented start or SIGHUP with the new file runs it, whichever comes first.
 
-**Cost.** A removed node exits one confirmation later, about 200 ms. If it is cut off in between, it serves nothing and does not exit.
+**Cost.** A removed node exits one confirmation later, about 200 ms. If it is cut off in between, it owns no tile and does not exit.
 After an earlier reload, a removed node may be started once more, and retires again.
 
 **Tests.** `TestNodeThatIsAddedAgainWhileItCompilesItsRemovalKeepsRunning`, `TestReloadAddsANodeAgainThatHasNotYetLearnedOfItsRemoval`.

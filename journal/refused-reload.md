@@ -1,4 +1,4 @@
-# `sheaf machine` restarted nodes from a refused file
+# K42: `sheaf machine` restarted nodes from a refused file
 
 **Found by** an independent model-run test of the operator's tools.
 

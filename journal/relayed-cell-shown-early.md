@@ -1,6 +1,8 @@
 # A slow node showed a third tile's write before its commit
 
-**Found by** `sheaf verify` on a starved processor, in 2 of 14 runs. An unsettled read returned a write of a distant tile, and lacked it after a failover. P7 allows that only for a neighbour's writes.
+**Found by** `sheaf verify` on a starved processor, in 2 of 14 runs.
+
+**Symptom.** An unsettled read returned a write of a distant tile, and lacked it after a failover. P7 allows that only for a neighbour's writes.
 
 **Cause.** `mayShow` checked which neighbour had delivered a cell of an [open wide strip](open-wide-strips.md), but not which tile had written it.
 

@@ -1,6 +1,6 @@
 # Three fixes missed what 94a9312 had removed or committed
 
-**Found by** a model acting as a tester, on real processes.
+**Found by** an independent model-run test, on real processes.
 
 **Symptom.** Each case spans the upgrade.
 

@@ -1,4 +1,4 @@
-# A restart needed more memory than the running node
+# K52: a restart needed more memory than the running node
 
 **Found by** an independent model-run test of the storage.
 

@@ -1,4 +1,4 @@
-# A node filled its disk for good with its own files
+# K46: a node filled its disk for good with its own files
 
 **Found by** an independent model-run test of the storage.
 

@@ -1,6 +1,6 @@
 # A node exited with no message
 
-**Found by** a model acting as a tester, in one of three runs of the city under 2% loss and pauses.
+**Found by** an independent model-run test, in one of three runs of the city under 2% loss and pauses.
 
 **Symptom.** It recurred in one of two runs of three nodes, each with 2% loss and 147 pauses. The exit status showed SIGHUP. The sender was not found; the program sends none.
 

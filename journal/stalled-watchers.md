@@ -1,6 +1,8 @@
-# Stalled watchers were never dropped
+# K50: stalled watchers were never dropped
 
-**Found by** an independent model-run test of limits. Watchers that had stopped reading made new watches hang and a forwarding node's writes fail.
+**Found by** an independent model-run test of limits.
+
+**Symptom.** Watchers that had stopped reading made new watches hang and a forwarding node's writes fail.
 
 **Cause.** A response below 64 KiB had no write deadline, and a queue below 16 KiB was never evicted, although thousands of them use up the quota.
 

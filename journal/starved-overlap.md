@@ -1,6 +1,8 @@
-# A busy overlap kept the others of its watch agreed with old values
+# K19: a busy overlap kept the others of its watch agreed with old values
 
-**Found by** independent model-run tests of the clients and of recorded histories. On a link of 20 to 30 Mbit/s, a quiet overlap stayed
+**Found by** independent model-run tests of the clients and of recorded histories.
+
+**Symptom.** On a link of 20 to 30 Mbit/s, a quiet overlap stayed
 `AGREED` for over 20 s after its neighbour had acknowledged another value.
 
 **Cause.** A watch's overlaps share one sink. Whenever it drained, the busy overlap's round ended first and filled it, and the node dropped

@@ -8,4 +8,6 @@
 
 **Fix.** It does if no other machine can take that replica. The drained machine still owns no tile.
 
+**Cost.** A drained machine can receive a copy of a log.
+
 **Test.** `TestNewTileGetsItsThirdReplicaWhenADrainedMachineReturns`.

@@ -1,6 +1,6 @@
 # Dead machines filled the peer socket's send buffer
 
-**Found by** a model acting as a tester, as a lead. It was then shown with a network namespace for each node, and with the send buffer set to what the usual
+**Found by** an independent model-run test, as a suspicion. It was then shown with a network namespace for each node, and with the send buffer set to what the usual
 `net.core.wmem_max` of 208 KiB grants a process without `CAP_NET_ADMIN`.
 
 **Symptom.** With 24 dead neighbours, 100 of 1,446 writes failed at a tile whose three replicas were running. With 12, 12 of 2,336 failed, and with 6 none.

@@ -10,4 +10,6 @@ The client also counted a later request of unknown outcome as applied, although 
 **Fix.** A request that ends without a commit passes its predecessors to its successors and to its keys. An unknown outcome overtakes only a request that nothing names. The same runs have no such refusal.
 The TypeScript client sends one request at a time, and is not affected.
 
+**Cost.** None is known.
+
 **Test.** `TestUnconditionalWriteIsNotOvertakenAroundAFailedRequest` and `TestWriteFollowsAnUnansweredRequestAfterALaterOneHasFailed`.

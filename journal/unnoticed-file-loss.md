@@ -1,4 +1,4 @@
-# A running node did not notice the loss of its files
+# K2: a running node did not notice the loss of its files
 
 **Found by** an independent model-run test of the storage.
 

@@ -1,4 +1,4 @@
-# One unreadable sector stopped every start
+# K41: one unreadable sector stopped every start
 
 **Found by** an independent model-run test of the storage.
 

@@ -1,4 +1,4 @@
-# A node acknowledged writes on a copy that was not durable
+# K3: a node acknowledged writes on a copy that was not durable
 
 **Found by** an independent model-run test of the storage, with disks that lose their cache.
 

@@ -1,6 +1,8 @@
-# A Go watch behind a standing delay delivered old events as agreed
+# K21: a Go watch behind a standing delay delivered old events as agreed
 
-**Found by** an independent model-run check of this journal's stated limits. Behind a delay of 1.5 s, or after a reset during one, every event was `AGREED`.
+**Found by** an independent model-run check of this journal's stated limits.
+
+**Symptom.** Behind a delay of 1.5 s, or after a reset during one, every event was `AGREED`.
 
 **Cause.** The client counted an event's age from the fastest response since the last connection failure, which forgave any constant delay.
 

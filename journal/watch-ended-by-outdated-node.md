@@ -1,6 +1,8 @@
-# An outdated node ended a watch with not_found
+# K32: an outdated node ended a watch with not_found
 
-**Found by** an independent model-run test of the clients. After a power cut, a node that had missed a tile's addition started first, and ended that tile's watch for good.
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** After a power cut, a node that had missed a tile's addition started first, and ended that tile's watch for good.
 
 **Cause.** The node answered from its stored cluster state.
 

@@ -1,6 +1,8 @@
-# A fixed silence timeout overrode a watch's settings
+# K82, KT1: a fixed silence timeout overrode a watch's settings
 
-**Found by** an independent model-run test of networks: at a round trip of 450 ms a watch never agreed, whatever its `timeoutMs`.
+**Found by** an independent model-run test of networks.
+
+**Symptom.** At a round trip of 450 ms a watch never agreed, whatever its `timeoutMs`.
 `TestLargeSnapshotIsSplitAndFollowedByAgreement` also got an extra unsettled event on a busy host.
 
 **Cause.** A round ended 400 ms after the neighbour's last datagram, or after 100 ms on a quiet link. A slow link did that, and so does a neighbour that is

@@ -1,6 +1,8 @@
-# A long timeout kept a silent watch agreed
+# K22: a long timeout kept a silent watch agreed
 
-**Found by** independent model-run tests of the clients and of agreement. With `timeoutMs` 5000 an overlap stayed `AGREED` through 5.25 s of silence.
+**Found by** independent model-run tests of the clients and of agreement.
+
+**Symptom.** With `timeoutMs` 5000 an overlap stayed `AGREED` through 5.25 s of silence.
 
 **Cause.** The node's heartbeat waited for its round, up to the timeout, as long as the neighbour sent any datagram. The clients therefore added the timeout to their limit.
 
@@ -13,4 +15,4 @@ An unsettled overlap's heartbeats may be several round trips apart: each event v
 **Tests.** `TestLongTimeoutDoesNotDelayHeartbeats`, `TestLongTimeoutDoesNotDelayTheReportOfSilence`, and "an overlap without heartbeats expires" in TypeScript.
 
 Two tests of `multiplexer_test.go` had relied on a `timeoutMs` of 20 s to keep a busy host from causing an unsettled event. They now set `heartbeatIntervalMs` to that.
-An independent reviewer found them weaker than with the default interval. With the default, six copies on one core got such an event in 17 of 18 runs, as they should, so the interval stays.
+An independent model-run review found them weaker than with the default interval. With the default, six copies on one core got such an event in 17 of 18 runs, as they should. Both tests therefore run with each interval. With the default, they allow that event, and open a watch again that has missed its heartbeats.

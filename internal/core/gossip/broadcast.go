@@ -94,6 +94,7 @@ type Broadcaster struct {
 	// seen and seenBefore are two generations of received broadcasts.
 	seen, seenBefore map[wire.BroadcastID]bool
 	contention
+	largeBroadcasts
 	scratch []byte
 }
 
@@ -109,9 +110,12 @@ type delivery struct {
 	updates      []section.Update
 	attemptCount int
 	beganAt      time.Duration
+	firstSentAt  time.Duration
 	retryTimer   timer.Timer
 	// peer is the receiver of the last attempt, or nil.
 	peer *link.Peer
+	// inFlightBytes is its share of largeBroadcasts.inFlightBytes.
+	inFlightBytes int
 }
 
 // NewBroadcaster returns the broadcaster of a node. firstSerial must be random.
@@ -179,6 +183,8 @@ func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.U
 		if isLimited && limitBytes == 0 {
 			limitBytes = b.computeFlushLimit(strip)
 		}
+		// A cell cannot be split, so the first of a Flush may exceed the limit by half.
+		isLimited = isLimited && (flushBytes+totalBytes > 0 || size > limitBytes*3/2)
 		if size > maxBroadcastCellBytes || totalBytes+size > maxFlushBytes || isLimited && flushBytes+totalBytes+size > limitBytes || isLargePurge {
 			omitted = append(omitted, update)
 			continue
@@ -244,8 +250,7 @@ func (b *Broadcaster) send(d *delivery) {
 	}
 	peer := b.link.GetPeer(entry.Node.ID)
 	switch {
-	case d.message.Kind != wire.BroadcastWrites && len(b.deliveries) < b.maxDeliveryCount && !b.link.Budgets[wire.ClassGossip].IsAvailable():
-		// The overlaps would need far more of the budget for a contended cell.
+	case b.waitsForBudget(d) && len(b.deliveries) < b.maxDeliveryCount && !b.link.Budgets[wire.ClassGossip].IsAvailable():
 		b.deliveries[d.message.BroadcastID] = d
 		d.retryTimer.SetAfter(reportDelay)
 	case len(b.deliveries) >= b.maxDeliveryCount || !b.link.Budgets[wire.ClassGossip].IsAvailable():
@@ -261,10 +266,14 @@ func (b *Broadcaster) send(d *delivery) {
 		bypassed := d.message
 		bypassed.HopCount -= min(bypassed.HopCount, 1)
 		b.forward(d.strip, bypassed, d.updates)
+	case len(d.message.Cells) >= minLargeBytes && b.inFlightBytes >= b.getWindowBytes():
+		b.deliveries[d.message.BroadcastID] = d
+		b.blocked.Push(d)
 	default:
 		b.scratch = d.message.Append(b.scratch[:0], wire.TypeBroadcast)
 		var startsRound, delaysAck bool
 		if d.attemptCount == 0 {
+			d.firstSentAt = b.clock.Now
 			startsRound, delaysAck = b.relay.FindReaders(d.strip, peer.ID)
 		}
 		// Only the origin has joined the cells already, so only its round leaves now.
@@ -274,7 +283,7 @@ func (b *Broadcaster) send(d *delivery) {
 			timeout += max(timeout, minAckDelayAllowance)
 		}
 		b.deliveries[d.message.BroadcastID] = d
-		d.retryTimer.SetAfter(timeout)
+		d.retryTimer.SetAfter(timeout + b.beginAttempt(d))
 		d.peer, d.attemptCount = peer, d.attemptCount+1
 	}
 }
@@ -307,11 +316,12 @@ func (b *Broadcaster) isSuspected(peer *link.Peer, d *delivery) bool {
 }
 
 func (b *Broadcaster) retry(d *delivery) {
-	delete(b.deliveries, d.message.BroadcastID)
+	b.endAttempt(d)
 	if d.peer != nil && b.timedOutAt[d.peer.ID] <= d.peer.LastHeardAt {
 		b.timedOutAt[d.peer.ID] = b.clock.Now
 	}
 	b.send(d)
+	b.sendBlocked()
 }
 
 // HandleBroadcast forwards a broadcast before its own commit, since the writes are already committed.
@@ -386,11 +396,12 @@ func (b *Broadcaster) HandleAck(received link.Message) error {
 	if ack.Kind == wire.BroadcastNotice {
 		b.endNotice(ack.BroadcastID)
 	} else if d := b.deliveries[ack.BroadcastID]; d != nil {
-		if !received.Peer.IsSelf() {
-			b.link.GossipRoundTrip.AddSample(b.clock.Now - d.beganAt)
+		if !received.Peer.IsSelf() && d.attemptCount > 0 {
+			b.link.GossipRoundTrip.AddSample(b.clock.Now - d.firstSentAt)
 		}
 		d.retryTimer.Stop()
-		delete(b.deliveries, ack.BroadcastID)
+		b.endAttempt(d)
+		b.sendBlocked()
 	}
 	return nil
 }

@@ -7,16 +7,6 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 
 | File | Subject |
 |---|---|
-
-## Records of runs
-
-| File | Subject |
-|---|---|
-
-## Bugs
-
-| File | Subject |
-|---|---|
 | [agreement-latency](agreement-latency.md) | From a commit to the agreed event |
 | [agreement](agreement.md) | One exchange for gossip and agreement |
 | [balancing](balancing.md) | Placing nodes by their load |
@@ -24,14 +14,12 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [batching-loopback](batching-loopback.md) | The client's hold on loopback |
 | [batching](batching.md) | Batching on one-core machines |
 | [black-box-checker](black-box-checker.md) | The black-box checker |
-| [candidate-cannot-fetch](candidate-cannot-fetch.md) | A candidate that could not fetch kept its tile without an owner |
 | [cell-layout](cell-layout.md) | The memory behind a write |
 | [client-api](client-api.md) | The client API: what a write and an event cost outside the node |
 | [client-connections](client-connections.md) | Client connections: evict instead of queueing |
 | [client-decoding](client-decoding.md) | Decoding responses in the Go client |
 | [client-failover](client-failover.md) | How the Go client follows a tile's owner |
 | [client-writes](client-writes.md) | The Go client's write path |
-| [cloned-format-1-directory](cloned-format-1-directory.md) | A format 1 directory of a cloned cluster replaced the logs |
 | [cluster-identity](cluster-identity.md) | The cluster's identity, its creation, and addresses |
 | [cluster-status](cluster-status.md) | Cluster status: a tree that lists only the silent nodes |
 | [concurrent-applies](concurrent-applies.md) | Two operators who apply the same generation |
@@ -39,145 +27,96 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [contended-keys](contended-keys.md) | A key that all tiles write at once |
 | [control-api](control-api.md) | The server and the client under a changing topology |
 | [controller](controller.md) | The controller |
-| [converted-directory-in-upgrade](converted-directory-in-upgrade.md) | One converted directory took over an upgrade from format 1 |
-| [creation-beside-drained-machine](creation-beside-drained-machine.md) | A new tile waited for a failed machine while a drained one ran |
-| [damaged-last-block](damaged-last-block.md) | Damage to a log's last block lost no write |
 | [dashboard-evidence](dashboard-evidence.md) | One rule for "agreed" on the dashboard |
 | [dashboard](dashboard.md) | Dashboard |
-| [declaration-shrinks-witness-quorum](declaration-shrinks-witness-quorum.md) | `declare-lost` left too few witnesses of the cluster state |
-| [delayed-health-queries](delayed-health-queries.md) | Delayed health queries kept an idle cluster checking |
 | [dense-edge](dense-edge.md) | The dense layout outside the core: loop pacing, compression and collections |
 | [dense-failover](dense-failover.md) | The failover of a machine with 40 tiles |
 | [dense-tail](dense-tail.md) | The tail of the dense layout |
-| [disk-id-before-start](disk-id-before-start.md) | A checkpoint before the replicas' start stored disk ID 0 |
-| [dropped-planted-bugs](dropped-planted-bugs.md) | Three planted bugs had left the catalog |
-| [empty-node-on-full-disk](empty-node-on-full-disk.md) | An empty node exited on a full disk |
-| [empty-stale-read](empty-stale-read.md) | An empty stale read passed as agreed |
 | [end-to-end-tests](end-to-end-tests.md) | End-to-end tests and the recovery targets |
-| [epoch-gap-exceeds-margin](epoch-gap-exceeds-margin.md) | A reused overlap name agreed on a lower version after restarts |
-| [escaped-apply-summary](escaped-apply-summary.md) | apply printed its summary in quotes, with an escaped newline |
-| [exited-node-holds-removed-tile](exited-node-holds-removed-tile.md) | A node that had exited still blocked a tile's name |
 | [failover-measurement](failover-measurement.md) | Measuring failover |
 | [failure-detection](failure-detection.md) | Detect failures on demand |
 | [false-calm](false-calm.md) | False calm |
 | [fault-injection](fault-injection.md) | Injecting the faults of a machine that keeps running |
-| [files-deleted-during-allocation](files-deleted-during-allocation.md) | A node exited if its files were deleted during an allocation |
 | [final-check](final-check.md) | The independent check |
 | [first-use](first-use.md) | First use |
 | [floor-probes](floor-probes.md) | The floor, measured in the same run |
 | [forgetting-producers](forgetting-producers.md) | Forgetting producers |
-| [fork-without-branches](fork-without-branches.md) | Copies from around an upgrade overwrote logs that had no branch |
-| [former-owner-down-during-upgrade](former-owner-down-during-upgrade.md) | A machine that was down during an upgrade from format 1 lost its tiles' writes |
-| [forwarded-read-at-cut-off-owner](forwarded-read-at-cut-off-owner.md) | A forwarded read waited 2.7 s for a cut-off owner |
-| [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | A forwarded Go watch lost the first parts of a large event |
 | [forwarding](forwarding.md) | Forwarding: one hop, batches of writes, and expiries on the forwarder's clock |
 | [freeing-space](freeing-space.md) | Memory and disk that follow the live state |
-| [frozen-node-over-http1](frozen-node-over-http1.md) | A call of a frozen node was repeated over HTTP/1, and hung |
 | [gossip-scheduler](gossip-scheduler.md) | Sharing a scarce gossip budget |
 | [gossip-storms](gossip-storms.md) | The traffic after a partition heals |
 | [gtfs-identity](gtfs-identity.md) | Matching a GTFS feed to the deployed topology |
-| [gtfs-mirrored-station](gtfs-mirrored-station.md) | An extended import put a new station on the wrong side of its neighbour |
 | [gtfs-names](gtfs-names.md) | Stable names and silent misreads in the GTFS import |
-| [gtfs-other-routes-stops](gtfs-other-routes-stops.md) | A bus stop merged or split rail stations |
-| [gtfs-wrong-tracks](gtfs-wrong-tracks.md) | The GTFS import made short and duplicate tracks |
 | [health](health.md) | A node that answers, and serves badly |
 | [hedging](hedging.md) | Hedging against sending to both backups |
 | [identities-and-departures](identities-and-departures.md) | Identities of names, and tiles that leave a strip |
 | [incomplete-stop](incomplete-stop.md) | A SIGSTOP that never completes |
 | [json-responses](json-responses.md) | JSON responses |
-| [k10-foreign-format-1-directory](k10-foreign-format-1-directory.md) | K10: a format 1 directory of another cluster replaced the logs |
-| [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |
-| [k12-removed-tile-still-served](k12-removed-tile-still-served.md) | K12: a removed tile acknowledged writes under a reused name |
-| [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
-| [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
-| [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |
-| [k16-calls-without-token](k16-calls-without-token.md) | Calls without a token exhausted memory |
-| [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
-| [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
-| [k24-cut-response-through-nginx](k24-cut-response-through-nginx.md) | K24: a cut response through nginx counted as complete |
-| [k25-browser-repeated-write](k25-browser-repeated-write.md) | K25: a committed write was reported as refused in a browser |
-| [k26-retry-after-removed-name](k26-retry-after-removed-name.md) | K26: the retry of a committed request was reported as refused |
-| [k27-dropped-predecessor](k27-dropped-predecessor.md) | K27: a request overtook a refused predecessor |
-| [k28-precondition-within-request](k28-precondition-within-request.md) | K28: a precondition ignored the earlier writes of its request |
-| [k30-stop-advice](k30-stop-advice.md) | K30: advice to stop a machine that a tile needed |
-| [k31-machine-swap](k31-machine-swap.md) | K31: a swap of machines passed through two replicas |
-| [k33-readiness](k33-readiness.md) | K33: ready without an owner |
-| [k34-follower-residuals](k34-follower-residuals.md) | The energy omitted what only a follower knew |
-| [k36-topology-get-printed-old-generation](k36-topology-get-printed-old-generation.md) | K36: topology get printed a cut-off node's old generation |
-| [k37-dashboard-omissions](k37-dashboard-omissions.md) | K37: the dashboard denied what exists, and showed old agreements without their age |
-| [k38-repeated-key-broadcast](k38-repeated-key-broadcast.md) | K38: a request that repeated one key allocated 1.4 GB |
-| [k39-format-1-copy-stops-nodes](k39-format-1-copy-stops-nodes.md) | K39: a format 1 copy stopped the healthy nodes |
-| [k4-abandoned-write-overwrote-batch](k4-abandoned-write-overwrote-batch.md) | K4: an abandoned write overwrote a later batch |
-| [k40-format-2-min-epoch](k40-format-2-min-epoch.md) | K40: a minimum epoch of format 2 stopped a tile with a reused name |
-| [k43-readded-node-exits](k43-readded-node-exits.md) | K43: a node that was added again exited as removed |
-| [k44-failed-disk-not-excluded](k44-failed-disk-not-excluded.md) | K44: a voter with a failed disk was never excluded |
-| [k45-cut-link-and-restart](k45-cut-link-and-restart.md) | K45: a cut link and a restart stopped a tile |
-| [k47-oversized-internal-records](k47-oversized-internal-records.md) | K47: internal records that never committed |
-| [k48-maintenance-loses-to-writes](k48-maintenance-loses-to-writes.md) | K48: maintenance lost to sustained large writes |
-| [k5-reused-strip-or-field](k5-reused-strip-or-field.md) | K5: a write to a strip or field that was added again vanished |
-| [k51-replica-views](k51-replica-views.md) | K51: reads at a backup kept a copy of the tile each |
-| [k51-uncounted-client-memory](k51-uncounted-client-memory.md) | Clients held memory outside every limit |
-| [k52-state-above-memory-limit](k52-state-above-memory-limit.md) | K52: a node whose state exceeded its memory limit was killed |
-| [k53-creation-stalls](k53-creation-stalls.md) | K53: an added tile was never created |
-| [k54-unreachable-after-renumbering](k54-unreachable-after-renumbering.md) | Nodes were out of reach after a change of addresses |
-| [k55-nodes-verified-by-host](k55-nodes-verified-by-host.md) | Nodes verified each other by host |
-| [k56-interrupted-apply](k56-interrupted-apply.md) | K56: an interrupted change took effect, and two changes delayed each other |
-| [k57-join-outside-tree](k57-join-outside-tree.md) | K57: a joining tile waited for one particular neighbour |
-| [k58-open-strip-of-absent-neighbour](k58-open-strip-of-absent-neighbour.md) | K58: a third tile unsettled a healthy border after a failover |
-| [k59-owner-cannot-report](k59-owner-cannot-report.md) | K59: no repair while the owner could not reach the controller |
-| [k6-departure-loses-watermark](k6-departure-loses-watermark.md) | K6: a purged value returned after tiles left its strip |
-| [k60-restore-from-rolling-backup](k60-restore-from-rolling-backup.md) | K60: a cluster restored from a rolling backup had no working controller |
-| [k61-clients-kept-isolated-node](k61-clients-kept-isolated-node.md) | K61: clients stayed at a node that was cut off |
-| [k62-slow-transfers-aborted](k62-slow-transfers-aborted.md) | K62: the Go client aborted transfers that were progressing |
-| [k63-forwarding-deadlines](k63-forwarding-deadlines.md) | Forwarded reads and large writes outlasted their deadlines |
-| [k64-two-voters-on-one-machine](k64-two-voters-on-one-machine.md) | K64: two voters on one machine |
-| [k65-late-acknowledgements](k65-late-acknowledgements.md) | K65: writes were accepted although no disk could commit them |
-| [k66-late-go-writes](k66-late-go-writes.md) | K66: queued Go writes started after their cancellation and after RetryTimeout |
-| [k67-refusing-strip-blocked-others](k67-refusing-strip-blocked-others.md) | K67: a refusing strip held up a Go client's other strips |
-| [k69-oversized-responses](k69-oversized-responses.md) | Responses exceeded 4 MiB |
-| [k7-declare-lost-during-upgrade](k7-declare-lost-during-upgrade.md) | K7: `declare-lost` during an upgrade from format 1 created tiles empty |
-| [k70-large-broadcasts](k70-large-broadcasts.md) | K70: a large request travelled hop by hop |
-| [k71-equal-credits](k71-equal-credits.md) | K71: the residual did not steer gossip between two nodes |
-| [k72-catch-up-exceeded-budget](k72-catch-up-exceeded-budget.md) | K72: a catch-up under writes exceeded the budget |
-| [k73-starved-purges](k73-starved-purges.md) | K73: one unreachable neighbour stopped the purges of other strips |
-| [k74-log-installed-in-one-write](k74-log-installed-in-one-write.md) | K74: a copied log was installed in one disk write |
-| [k75-drain-lapses](k75-drain-lapses.md) | K75: a drain lapsed when the machine's node was replaced |
-| [k76-grpc-retry-policies](k76-grpc-retry-policies.md) | gRPC retry policies never applied |
-| [k77-gzip-code-and-old-listener](k77-gzip-code-and-old-listener.md) | An oversized gzip request looked like overload, and a new address evicted active connections |
-| [k78-distant-catch-up](k78-distant-catch-up.md) | K78: a distant backup caught up at the minimum rate |
-| [k79-large-datagrams-dropped](k79-large-datagrams-dropped.md) | K79: a link that drops large datagrams |
-| [k8-upgrade-with-edited-file](k8-upgrade-with-edited-file.md) | K8: an upgrade from format 1 with an edited file dropped cells |
-| [k80-distant-backups-lost](k80-distant-backups-lost.md) | K80: distant backups were declared lost |
-| [k81-burst-loss](k81-burst-loss.md) | K81: loss in bursts gave no verdict |
-| [k83-disable-retries-reordered-writes](k83-disable-retries-reordered-writes.md) | K83: with DisableRetries, an earlier write overwrote a later one |
-| [k84-proxy-repeated-go-write](k84-proxy-repeated-go-write.md) | K84: a proxy's repetition applied a Go write twice |
-| [k85-retry-on-reused-tile](k85-retry-on-reused-tile.md) | K85: a retry committed again on a tile that was added again |
-| [k86-paused-go-watch](k86-paused-go-watch.md) | K86: a Go client that was paused while its watch opened agreed on old events |
-| [k87-owner-misses-departure](k87-owner-misses-departure.md) | K87: a new owner accepted writes to a strip that its tile had left |
-| [k88-removed-overlap-stayed-agreed](k88-removed-overlap-stayed-agreed.md) | K88: a removed overlap stayed agreed after a watch moved to the owner |
-| [k9-later-copy-after-restore](k9-later-copy-after-restore.md) | K9: a copy from before a restore overwrote the running cluster |
-| [k90-digest-of-identities](k90-digest-of-identities.md) | K90: an identical retry was refused as other writes |
-| [k92-refusals-after-heal](k92-refusals-after-heal.md) | K92: writes are still refused just after a heal |
-| [kt2-recovery-under-starvation](kt2-recovery-under-starvation.md) | `sheaf verify` seed 52103 does not recover while its CPU is saturated |
-| [kt3-forwarding-races](kt3-forwarding-races.md) | Two data races in forwarding |
-| [kt5-operator-removes-dead-machines](kt5-operator-removes-dead-machines.md) | KT5: the simulator removes dead machines for the product |
-| [kt6-checker-exemptions](kt6-checker-exemptions.md) | KT6: `sheaf verify` excused more than the promises do |
-| [large-datagrams-between-two-sites](large-datagrams-between-two-sites.md) | K79 remained if the owners on both sides of a path wrote |
-| [large-datagrams-on-every-path](large-datagrams-on-every-path.md) | All tiles stopped if every path dropped large datagrams |
-| [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
-| [late-loss-verdict](late-loss-verdict.md) | Packet loss was found late in a slow cluster |
-| [late-purge-of-a-reused-key](late-purge-of-a-reused-key.md) | A key that was deleted again was purged late |
-| [late-revision-delayed-failover](late-revision-delayed-failover.md) | A late revision delayed a failover |
-| [late-snapshot-agreed](late-snapshot-agreed.md) | A late snapshot was agreed after an unsettled event |
 | [learned-cells](learned-cells.md) | Show a neighbour's cells before logging them |
 | [live-topology](live-topology.md) | A process whose topology changes while it runs |
 | [load-generator](load-generator.md) | The load generator |
 | [local-cluster](local-cluster.md) | Running many nodes on one host |
 | [log-compression](log-compression.md) | Compressing the log |
 | [log-snapshots](log-snapshots.md) | Snapshots are written into the log |
-| [machine-check](machine-check.md) | `--machine` was compared only with the state that a node started with |
-| [machine-stop-during-failed-start](machine-stop-during-failed-start.md) | `sheaf machine` exited 1 if it was stopped while a node failed to start |
-| [masked-planted-bugs](masked-planted-bugs.md) | Six planted bugs no longer failed their scenarios |
+| [memory-limit](memory-limit.md) | A memory limit for the node |
+| [migration](migration.md) | Migrating stored format 1 |
+| [mixing](mixing.md) | Mixing on long strips |
+| [moving-trains](moving-trains.md) | A workload of moving trains |
+| [multiplexed-calls](multiplexed-calls.md) | Reads and watches without HTTP/2 |
+| [one-connection](one-connection.md) | One connection for writes, reads and watches |
+| [open-wide-strips](open-wide-strips.md) | Showing a wide strip's cells before their commit |
+| [overload](overload.md) | Overload: a shared window, and eviction of clients that stop reading |
+| [ownership](ownership.md) | One log for each tile, and owners that confirm |
+| [packed-node](packed-node.md) | Making a packed node faster |
+| [packed-tail](packed-tail.md) | The slowest 1% of the packed city |
+| [page-faults](page-faults.md) | The first touch of a page |
+| [peer-addresses](peer-addresses.md) | Peer addresses that change, and the source of packets |
+| [peer-comparison](peer-comparison.md) | Comparing with etcd, NATS and Valkey |
+| [placement](placement.md) | Placing tiles so that overlaps lie inside a node |
+| [planted-bugs](planted-bugs.md) | Planted bugs |
+| [prepared-rounds](prepared-rounds.md) | Starting a watch's round while the write commits |
+| [prototypes](prototypes/README.md) | Prototypes of a cheaper write path |
+| [purging](purging.md) | Purge with one watermark for each strip |
+| [reconciliation](reconciliation.md) | Finding differing cells after a restart |
+| [recovery-time](recovery-time.md) | The time to restart a node |
+| [reference-layout](reference-layout.md) | The city on 1,000 machines |
+| [replication-cost](replication-cost.md) | The packets and bytes of replication |
+| [restart-topology-check](restart-topology-check.md) | A restart checks the topology as a reload does |
+| [restored-checks](restored-checks.md) | Restoring loosened checks |
+| [resumed-watches](resumed-watches.md) | Watches and logs at a new owner |
+| [review](review.md) | Review: what the simulator could not see |
+| [roofline](roofline.md) | The roofline of one large machine |
+| [sheaf-research](sheaf-research.md) | What the design takes from the literature |
+| [simulator-cluster-state](simulator-cluster-state.md) | Simulating the cluster state and the controller |
+| [simulator-failover](simulator-failover.md) | The simulator against replication by tile |
+| [simulator-reconfiguration](simulator-reconfiguration.md) | Why a million seeds missed two lost writes |
+| [simulator](simulator.md) | The simulator, and what it found |
+| [slow-handover](slow-handover.md) | A planned handover behind slow commits |
+| [sparse-tail](sparse-tail.md) | The tail of the sparse layouts |
+| [stalled-moves-and-creations](stalled-moves-and-creations.md) | A move that never ended, and a replica that was never dropped |
+| [storage](storage.md) | Storage: a preallocated segment log |
+| [storms-after-failover](storms-after-failover.md) | Storms after the move to replication by tile |
+| [suspend-clock](suspend-clock.md) | A clock that counts suspends |
+| [topology-analysis](topology-analysis.md) | Checking and calibrating loops, and measuring connectivity |
+| [topology-generation](topology-generation.md) | Generated cities, backup placement and GTFS import |
+| [topology-loading](topology-loading.md) | Loading the topology in every node |
+| [transport](transport.md) | Transport: encrypted datagrams on one socket |
+| [typescript-client](typescript-client.md) | The TypeScript client |
+| [verifying-controller-and-purge](verifying-controller-and-purge.md) | Verifying the controller and the purge from outside |
+| [verifying-failover](verifying-failover.md) | Verifying failover from outside |
+| [verifying-identity](verifying-identity.md) | Verifying removals and identities from outside |
+| [voters-and-disks](voters-and-disks.md) | Joint changes of voters, disk IDs and floors |
+| [wake-ups](wake-ups.md) | The daemon: wake-ups are the cost |
+| [watch-clock](watch-clock.md) | The age of a watch event under clock slew |
+| [watch-cost](watch-cost.md) | What a watch costs |
+| [write-deadline](write-deadline.md) | One path and one deadline for a write |
+| [write-path](write-path.md) | A faster write path |
+| [write-stages](write-stages.md) | The stages of a write on a large machine |
+
+## Records of runs
+
+| File | Subject |
+|---|---|
 | [city-layouts](measurements/city-layouts.md) | The dense, sparse and packed city at 7e5aafe, beside earlier releases |
 | [dense-city](measurements/dense-city.md) | The dense city, beside earlier releases |
 | [false-calm](measurements/false-calm.md) | False calm |
@@ -192,104 +131,168 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [performance-peers](measurements/performance-peers.md) | Against etcd, NATS and Valkey |
 | [unhealthy-machines](measurements/unhealthy-machines.md) | A slow disk and a lossy link |
 | [verification](measurements/verification.md) | Runs of `sheaf verify` and of the planted bugs |
-| [memory-limit](memory-limit.md) | A memory limit for the node |
-| [migration](migration.md) | Migrating stored format 1 |
+
+## Bugs
+
+| File | Subject |
+|---|---|
+| [candidate-cannot-fetch](candidate-cannot-fetch.md) | A candidate that could not fetch kept its tile without an owner |
+| [cloned-format-1-directory](cloned-format-1-directory.md) | A format 1 directory of a cloned cluster replaced the logs |
+| [converted-directory-in-upgrade](converted-directory-in-upgrade.md) | One converted directory took over an upgrade from format 1 |
+| [creation-beside-drained-machine](creation-beside-drained-machine.md) | A new tile waited for a failed machine while a drained one ran |
+| [damaged-last-block](damaged-last-block.md) | Damage to a log's last block lost no write |
+| [declaration-shrinks-witness-quorum](declaration-shrinks-witness-quorum.md) | `declare-lost` left too few witnesses of the cluster state |
+| [delayed-health-queries](delayed-health-queries.md) | Delayed health queries kept an idle cluster checking |
+| [disk-id-before-start](disk-id-before-start.md) | A checkpoint before the replicas' start stored disk ID 0 |
+| [dropped-planted-bugs](dropped-planted-bugs.md) | KT4: three planted bugs had left the catalog |
+| [empty-node-on-full-disk](empty-node-on-full-disk.md) | An empty node exited on a full disk |
+| [empty-stale-read](empty-stale-read.md) | K29: an empty stale read passed as agreed |
+| [epoch-gap-exceeds-margin](epoch-gap-exceeds-margin.md) | A reused overlap name agreed on a lower version after restarts |
+| [escaped-apply-summary](escaped-apply-summary.md) | apply printed its summary in quotes, with an escaped newline |
+| [exited-node-holds-removed-tile](exited-node-holds-removed-tile.md) | A node that had exited still blocked a tile's name |
+| [files-deleted-during-allocation](files-deleted-during-allocation.md) | A node exited if its files were deleted during an allocation |
+| [fork-without-branches](fork-without-branches.md) | Copies from around an upgrade overwrote logs that had no branch |
+| [former-owner-down-during-upgrade](former-owner-down-during-upgrade.md) | A machine that was down during an upgrade from format 1 lost its tiles' writes |
+| [forwarded-read-at-cut-off-owner](forwarded-read-at-cut-off-owner.md) | A forwarded read waited 2.7 s for a cut-off owner |
+| [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | K20: a forwarded Go watch lost the first parts of a large event |
+| [frozen-node-over-http1](frozen-node-over-http1.md) | A call of a frozen node was repeated over HTTP/1, and hung |
+| [gtfs-mirrored-station](gtfs-mirrored-station.md) | K91: an extended import put a new station on the wrong side of its neighbour |
+| [gtfs-other-routes-stops](gtfs-other-routes-stops.md) | K89: a bus stop merged or split rail stations |
+| [gtfs-wrong-tracks](gtfs-wrong-tracks.md) | K35: the GTFS import made short and duplicate tracks |
+| [k10-foreign-format-1-directory](k10-foreign-format-1-directory.md) | K10: a format 1 directory of another cluster replaced the logs |
+| [k100-base-of-discarded-history](k100-base-of-discarded-history.md) | K100: a file from before a restore passed as current |
+| [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |
+| [k12-removed-tile-still-served](k12-removed-tile-still-served.md) | K12: a removed tile acknowledged writes under a reused name |
+| [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
+| [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
+| [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |
+| [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |
+| [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
+| [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
+| [k24-cut-response-through-nginx](k24-cut-response-through-nginx.md) | K24: a cut response through nginx counted as complete |
+| [k25-browser-repeated-write](k25-browser-repeated-write.md) | K25: a committed write was reported as refused in a browser |
+| [k26-retry-after-removed-name](k26-retry-after-removed-name.md) | K26: the retry of a committed request was reported as refused |
+| [k27-dropped-predecessor](k27-dropped-predecessor.md) | K27: a request overtook a refused predecessor |
+| [k28-precondition-within-request](k28-precondition-within-request.md) | K28: a precondition ignored the earlier writes of its request |
+| [k30-stop-advice-evidence](k30-stop-advice-evidence.md) | K30: stop advice lacked evidence about the remaining voters |
+| [k30-stop-advice](k30-stop-advice.md) | K30: advice to stop a machine that a tile needed |
+| [k31-machine-swap](k31-machine-swap.md) | K31: a swap of machines passed through two replicas |
+| [k33-readiness](k33-readiness.md) | K33: ready without an owner |
+| [k34-follower-residuals](k34-follower-residuals.md) | K34: the energy omitted what only a follower knew |
+| [k36-topology-get-printed-old-generation](k36-topology-get-printed-old-generation.md) | K36: topology get printed a cut-off node's old generation |
+| [k37-dashboard-omissions](k37-dashboard-omissions.md) | K37: the dashboard denied what exists, and showed old agreements without their age |
+| [k38-repeated-key-broadcast](k38-repeated-key-broadcast.md) | K38: a request that repeated one key allocated 1.4 GB |
+| [k39-format-1-copy-stops-nodes](k39-format-1-copy-stops-nodes.md) | K39: a format 1 copy stopped the healthy nodes |
+| [k4-abandoned-write-overwrote-batch](k4-abandoned-write-overwrote-batch.md) | K4: an abandoned write overwrote a later batch |
+| [k40-format-2-min-epoch](k40-format-2-min-epoch.md) | K40: a minimum epoch of format 2 stopped a tile with a reused name |
+| [k43-readded-node-exits](k43-readded-node-exits.md) | K43: a node that was added again exited as removed |
+| [k44-failed-disk-not-excluded](k44-failed-disk-not-excluded.md) | K44: a voter with a failed disk was never excluded |
+| [k45-cut-link-and-restart](k45-cut-link-and-restart.md) | K45: a cut link and a restart stopped a tile |
+| [k47-oversized-internal-records](k47-oversized-internal-records.md) | K47: internal records that never committed |
+| [k48-maintenance-loses-to-writes](k48-maintenance-loses-to-writes.md) | K48: maintenance lost to sustained large writes |
+| [k5-reused-strip-or-field](k5-reused-strip-or-field.md) | K5: a write to a strip or field that was added again vanished |
+| [k51-replica-views](k51-replica-views.md) | K51: reads at a backup kept a copy of the tile each |
+| [k51-uncounted-client-memory](k51-uncounted-client-memory.md) | K51: clients held memory outside every limit |
+| [k52-state-above-memory-limit](k52-state-above-memory-limit.md) | K52: a node whose state exceeded its memory limit was killed |
+| [k53-creation-stalls](k53-creation-stalls.md) | K53: an added tile was never created |
+| [k54-unreachable-after-renumbering](k54-unreachable-after-renumbering.md) | K54: nodes were out of reach after a change of addresses |
+| [k55-nodes-verified-by-host](k55-nodes-verified-by-host.md) | K55: nodes verified each other by host |
+| [k56-interrupted-apply](k56-interrupted-apply.md) | K56: an interrupted change took effect, and two changes delayed each other |
+| [k57-join-outside-tree](k57-join-outside-tree.md) | K57: a joining tile waited for one particular neighbour |
+| [k58-open-strip-of-absent-neighbour](k58-open-strip-of-absent-neighbour.md) | K58: a third tile unsettled a healthy border after a failover |
+| [k59-owner-cannot-report](k59-owner-cannot-report.md) | K59: no repair while the owner could not reach the controller |
+| [k6-departure-loses-watermark](k6-departure-loses-watermark.md) | K6: a purged value returned after tiles left its strip |
+| [k60-restore-from-rolling-backup](k60-restore-from-rolling-backup.md) | K60: a cluster restored from a rolling backup had no working controller |
+| [k61-clients-kept-isolated-node](k61-clients-kept-isolated-node.md) | K61: clients stayed at a node that was cut off |
+| [k62-slow-transfers-aborted](k62-slow-transfers-aborted.md) | K62: the Go client aborted transfers that were progressing |
+| [k63-forwarding-deadlines](k63-forwarding-deadlines.md) | K63: forwarded reads and large writes outlasted their deadlines |
+| [k64-two-voters-on-one-machine](k64-two-voters-on-one-machine.md) | K64: two voters on one machine |
+| [k65-late-acknowledgements](k65-late-acknowledgements.md) | K65: writes were accepted although no disk could commit them |
+| [k66-late-go-writes](k66-late-go-writes.md) | K66: queued Go writes started after their cancellation and after RetryTimeout |
+| [k67-refusing-strip-blocked-others](k67-refusing-strip-blocked-others.md) | K67: a refusing strip held up a Go client's other strips |
+| [k69-oversized-responses](k69-oversized-responses.md) | K69: responses exceeded 4 MiB |
+| [k7-declare-lost-during-upgrade](k7-declare-lost-during-upgrade.md) | K7: `declare-lost` during an upgrade from format 1 created tiles empty |
+| [k70-large-broadcasts](k70-large-broadcasts.md) | K70: a large request travelled hop by hop |
+| [k71-equal-credits](k71-equal-credits.md) | K71: the residual did not steer gossip between two nodes |
+| [k72-catch-up-exceeded-budget](k72-catch-up-exceeded-budget.md) | K72: a catch-up under writes exceeded the budget |
+| [k73-starved-purges](k73-starved-purges.md) | K73: one unreachable neighbour stopped the purges of other strips |
+| [k74-log-installed-in-one-write](k74-log-installed-in-one-write.md) | K74: a copied log was installed in one disk write |
+| [k75-drain-lapses](k75-drain-lapses.md) | K75: a drain lapsed when the machine's node was replaced |
+| [k76-grpc-retry-policies](k76-grpc-retry-policies.md) | K76: gRPC retry policies never applied |
+| [k77-gzip-code-and-old-listener](k77-gzip-code-and-old-listener.md) | K77: an oversized gzip request looked like overload, and a new address evicted active connections |
+| [k78-distant-catch-up](k78-distant-catch-up.md) | K78: a distant backup caught up at the minimum rate |
+| [k79-large-datagram-checks](k79-large-datagram-checks.md) | K79 remained between two sites, and under concurrent writes |
+| [k79-large-datagrams-dropped](k79-large-datagrams-dropped.md) | K79: a link that drops large datagrams |
+| [k8-upgrade-with-edited-file](k8-upgrade-with-edited-file.md) | K8: an upgrade from format 1 with an edited file dropped cells |
+| [k80-distant-backups-lost](k80-distant-backups-lost.md) | K80: distant backups were declared lost |
+| [k81-burst-loss](k81-burst-loss.md) | K81: loss in bursts gave no verdict |
+| [k83-disable-retries-reordered-writes](k83-disable-retries-reordered-writes.md) | K83: with DisableRetries, an earlier write overwrote a later one |
+| [k84-proxy-repeated-go-write](k84-proxy-repeated-go-write.md) | K84: a proxy's repetition applied a Go write twice |
+| [k85-retry-on-reused-tile](k85-retry-on-reused-tile.md) | K85: a retry committed again on a tile that was added again |
+| [k86-paused-go-watch](k86-paused-go-watch.md) | K86: a Go client that was paused while its watch opened agreed on old events |
+| [k87-owner-misses-departure](k87-owner-misses-departure.md) | K87: a new owner accepted writes to a strip that its tile had left |
+| [k88-removed-overlap-stayed-agreed](k88-removed-overlap-stayed-agreed.md) | K88: a removed overlap stayed agreed after a watch moved to the owner |
+| [k9-later-copy-after-restore](k9-later-copy-after-restore.md) | K9: a copy from before a restore overwrote the running cluster |
+| [k90-digest-of-identities](k90-digest-of-identities.md) | K90: an identical retry was refused as other writes |
+| [k92-refusals-after-heal](k92-refusals-after-heal.md) | K92: writes are still refused just after a heal |
+| [k94-inherited-rewrites](k94-inherited-rewrites.md) | K94: inherited log rewrites filled a slow link |
+| [k98-rolling-format-1-backup](k98-rolling-format-1-backup.md) | K98: a rolling backup of format 1 was refused as divergent |
+| [kt2-recovery-under-starvation](kt2-recovery-under-starvation.md) | `sheaf verify` seed 52103 does not recover while its CPU is saturated |
+| [kt3-forwarding-races](kt3-forwarding-races.md) | KT3: two data races in forwarding |
+| [kt5-operator-removes-dead-machines](kt5-operator-removes-dead-machines.md) | KT5: the simulator removes dead machines for the product |
+| [kt6-checker-exemptions](kt6-checker-exemptions.md) | KT6: `sheaf verify` excused more than the promises do |
+| [kt7-omitted-test-cases](kt7-omitted-test-cases.md) | KT7: two tests omitted a failing seed and the default setting |
+| [large-datagrams-between-two-sites](large-datagrams-between-two-sites.md) | K79 remained if the owners on both sides of a path wrote |
+| [large-datagrams-on-every-path](large-datagrams-on-every-path.md) | All tiles stopped if every path dropped large datagrams |
+| [late-direct-write](late-direct-write.md) | K1: a killed node's direct write overwrote its successor's records |
+| [late-loss-verdict](late-loss-verdict.md) | Packet loss was found late in a slow cluster |
+| [late-purge-of-a-reused-key](late-purge-of-a-reused-key.md) | A key that was deleted again was purged late |
+| [late-revision-delayed-failover](late-revision-delayed-failover.md) | A late revision delayed a failover |
+| [late-snapshot-agreed](late-snapshot-agreed.md) | A late snapshot was agreed after an unsettled event |
+| [machine-check](machine-check.md) | `--machine` was compared only with the state that a node started with |
+| [machine-stop-during-failed-start](machine-stop-during-failed-start.md) | `sheaf machine` exited 1 if it was stopped while a node failed to start |
+| [masked-planted-bugs](masked-planted-bugs.md) | Six planted bugs no longer failed their scenarios |
 | [missed-restart-taken-for-fork](missed-restart-taken-for-fork.md) | After 32 restarts, a replica that had missed one counted as another history |
 | [mixed-restore](mixed-restore.md) | One directory that was not restored undid the restore |
-| [mixing](mixing.md) | Mixing on long strips |
-| [moving-trains](moving-trains.md) | A workload of moving trains |
-| [multiplexed-calls](multiplexed-calls.md) | Reads and watches without HTTP/2 |
 | [not-owner-as-failed-precondition](not-owner-as-failed-precondition.md) | A Go write that missed the owner looked like a failed precondition |
-| [one-connection](one-connection.md) | One connection for writes, reads and watches |
-| [open-wide-strips](open-wide-strips.md) | Showing a wide strip's cells before their commit |
 | [orphaned-replica](orphaned-replica.md) | A replica of a discarded history kept redundancy from being restored |
-| [overload](overload.md) | Overload: a shared window, and eviction of clients that stop reading |
-| [ownership](ownership.md) | One log for each tile, and owners that confirm |
-| [packed-node](packed-node.md) | Making a packed node faster |
-| [packed-tail](packed-tail.md) | The slowest 1% of the packed city |
-| [page-faults](page-faults.md) | The first touch of a page |
 | [parent-without-fsync](parent-without-fsync.md) | A parent directory without fsync kept a node from starting |
-| [peer-addresses](peer-addresses.md) | Peer addresses that change, and the source of packets |
-| [peer-comparison](peer-comparison.md) | Comparing with etcd, NATS and Valkey |
-| [placement](placement.md) | Placing tiles so that overlaps lie inside a node |
-| [planted-bugs](planted-bugs.md) | Planted bugs |
-| [prepared-rounds](prepared-rounds.md) | Starting a watch's round while the write commits |
-| [prototypes](prototypes/README.md) | Prototypes of a cheaper write path |
-| [purging](purging.md) | Purge with one watermark for each strip |
-| [raw-control-characters](raw-control-characters.md) | Topology commands printed control characters raw |
+| [raw-control-characters](raw-control-characters.md) | K18: topology commands printed control characters raw |
 | [readded-node-exits-late](readded-node-exits-late.md) | A node exited as removed after it had been added again |
-| [reconciliation](reconciliation.md) | Finding differing cells after a restart |
-| [recovery-time](recovery-time.md) | The time to restart a node |
-| [reference-layout](reference-layout.md) | The city on 1,000 machines |
-| [refused-reload](refused-reload.md) | `sheaf machine` restarted nodes from a refused file |
+| [refused-reload](refused-reload.md) | K42: `sheaf machine` restarted nodes from a refused file |
 | [relayed-cell-shown-early](relayed-cell-shown-early.md) | A slow node showed a third tile's write before its commit |
 | [removal-marker-after-power-loss](removal-marker-after-power-loss.md) | A removal marker returned after a power loss |
 | [removal-notice-of-discarded-history](removal-notice-of-discarded-history.md) | A node of a discarded history told members that they were removed |
 | [removals-before-upgrade](removals-before-upgrade.md) | Three fixes missed what 94a9312 had removed or committed |
 | [removed-floor](removed-floor.md) | A floor that only some tiles had removed converged late |
-| [replication-cost](replication-cost.md) | The packets and bytes of replication |
 | [restart-during-rolling-backup](restart-during-rolling-backup.md) | Status advised emptying every replica of a tile after a restore |
-| [restart-memory](restart-memory.md) | A restart needed more memory than the running node |
-| [restart-topology-check](restart-topology-check.md) | A restart checks the topology as a reload does |
+| [restart-memory](restart-memory.md) | K52: a restart needed more memory than the running node |
 | [restore-after-an-empty-cluster](restore-after-an-empty-cluster.md) | The origin record stopped a restore |
-| [restored-checks](restored-checks.md) | Restoring loosened checks |
 | [restored-copy-refused](restored-copy-refused.md) | Copies of the restored backup were refused after a second start |
 | [restored-digest-lowers-version](restored-digest-lowers-version.md) | A restored digest could lower an agreed version |
-| [resumed-watches](resumed-watches.md) | Watches and logs at a new owner |
-| [review](review.md) | Review: what the simulator could not see |
-| [roofline](roofline.md) | The roofline of one large machine |
-| [self-filled-disk](self-filled-disk.md) | A node filled its disk for good with its own files |
-| [sheaf-research](sheaf-research.md) | What the design takes from the literature |
+| [self-filled-disk](self-filled-disk.md) | K46: a node filled its disk for good with its own files |
 | [silent-exit](silent-exit.md) | A node exited with no message |
-| [simulator-cluster-state](simulator-cluster-state.md) | Simulating the cluster state and the controller |
-| [simulator-failover](simulator-failover.md) | The simulator against replication by tile |
-| [simulator-reconfiguration](simulator-reconfiguration.md) | Why a million seeds missed two lost writes |
-| [simulator](simulator.md) | The simulator, and what it found |
-| [slow-handover](slow-handover.md) | A planned handover behind slow commits |
-| [sparse-tail](sparse-tail.md) | The tail of the sparse layouts |
-| [stalled-moves-and-creations](stalled-moves-and-creations.md) | A move that never ended, and a replica that was never dropped |
-| [stalled-watchers](stalled-watchers.md) | Stalled watchers were never dropped |
-| [starved-overlap](starved-overlap.md) | A busy overlap kept the others of its watch agreed with old values |
+| [stalled-watchers](stalled-watchers.md) | K50: stalled watchers were never dropped |
+| [starved-overlap](starved-overlap.md) | K19: a busy overlap kept the others of its watch agreed with old values |
 | [status-hides-memory-limit](status-hides-memory-limit.md) | The status hid a memory limit, and permitted a restart |
 | [stop-advice-on-long-round-trip](stop-advice-on-long-round-trip.md) | `--can-restart` refused a healthy cluster with long round trips |
-| [storage](storage.md) | Storage: a preallocated segment log |
-| [storms-after-failover](storms-after-failover.md) | Storms after the move to replication by tile |
-| [suspend-clock](suspend-clock.md) | A clock that counts suspends |
-| [t7-1-stop-advice-evidence](t7-1-stop-advice-evidence.md) | t7-1, t7-2: stop advice lacked evidence about the remaining voters |
-| [t7-3-large-datagram-checks](t7-3-large-datagram-checks.md) | t7-3, t7-5: K79 remained between two sites, and under concurrent writes |
-| [t7-4-inherited-rewrites](t7-4-inherited-rewrites.md) | t7-4: inherited log rewrites filled a slow link |
 | [tests-on-a-busy-host](tests-on-a-busy-host.md) | Real-time tests failed now and then |
 | [third-replica-on-a-drained-machine](third-replica-on-a-drained-machine.md) | A tile kept two replicas beside a running, drained machine |
-| [topology-analysis](topology-analysis.md) | Checking and calibrating loops, and measuring connectivity |
-| [topology-generation](topology-generation.md) | Generated cities, backup placement and GTFS import |
-| [topology-loading](topology-loading.md) | Loading the topology in every node |
-| [transport](transport.md) | Transport: encrypted datagrams on one socket |
 | [two-foreign-format-1-directories](two-foreign-format-1-directories.md) | Two foreign directories of format 1 replaced an intact log |
-| [typescript-client](typescript-client.md) | The TypeScript client |
 | [unanswered-arp](unanswered-arp.md) | Dead machines filled the peer socket's send buffer |
 | [unchecked-timed-reads](unchecked-timed-reads.md) | sheaf bench did not check its timed reads |
 | [unconditional-write-overtaken](unconditional-write-overtaken.md) | The Go client refused an unconditional write as overtaken |
 | [undeclarable-witness](undeclarable-witness.md) | `declare-lost` ignored a machine that the cluster state waited for |
-| [unnoticed-file-loss](unnoticed-file-loss.md) | A running node did not notice the loss of its files |
+| [unnoticed-file-loss](unnoticed-file-loss.md) | K2: a running node did not notice the loss of its files |
 | [unqueried-format-1-copy-released](unqueried-format-1-copy-released.md) | A wiped owner released the only copies of its format 1 log |
-| [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped every start |
+| [unreadable-sector](unreadable-sector.md) | K41: one unreadable sector stopped every start |
 | [unscrubbed-sectors](unscrubbed-sectors.md) | A running node missed bad sectors outside its records |
-| [unsynced-copy](unsynced-copy.md) | A node acknowledged writes on a copy that was not durable |
-| [verifying-controller-and-purge](verifying-controller-and-purge.md) | Verifying the controller and the purge from outside |
-| [verifying-failover](verifying-failover.md) | Verifying failover from outside |
-| [verifying-identity](verifying-identity.md) | Verifying removals and identities from outside |
-| [voters-and-disks](voters-and-disks.md) | Joint changes of voters, disk IDs and floors |
-| [wake-ups](wake-ups.md) | The daemon: wake-ups are the cost |
-| [watch-behind-standing-delay](watch-behind-standing-delay.md) | A Go watch behind a standing delay delivered old events as agreed |
-| [watch-clock](watch-clock.md) | The age of a watch event under clock slew |
-| [watch-cost](watch-cost.md) | What a watch costs |
-| [watch-ended-by-outdated-node](watch-ended-by-outdated-node.md) | An outdated node ended a watch with not_found |
-| [watch-fan-out](watch-fan-out.md) | A large write with many watchers blocked the event loop |
-| [watch-on-long-round-trip](watch-on-long-round-trip.md) | A fixed silence timeout overrode a watch's settings |
-| [watch-timeout-delayed-heartbeats](watch-timeout-delayed-heartbeats.md) | A long timeout kept a silent watch agreed |
-| [watch-without-overlaps](watch-without-overlaps.md) | A TypeScript watch of a tile without overlaps failed |
-| [wide-strip-residual](wide-strip-residual.md) | A wide strip's residual counted from the wrong value |
-| [write-deadline](write-deadline.md) | One path and one deadline for a write |
-| [write-path](write-path.md) | A faster write path |
-| [write-stages](write-stages.md) | The stages of a write on a large machine |
+| [unsynced-copy](unsynced-copy.md) | K3: a node acknowledged writes on a copy that was not durable |
+| [watch-behind-standing-delay](watch-behind-standing-delay.md) | K21: a Go watch behind a standing delay delivered old events as agreed |
+| [watch-ended-by-outdated-node](watch-ended-by-outdated-node.md) | K32: an outdated node ended a watch with not_found |
+| [watch-fan-out](watch-fan-out.md) | K49: a large write with many watchers blocked the event loop |
+| [watch-on-long-round-trip](watch-on-long-round-trip.md) | K82, KT1: a fixed silence timeout overrode a watch's settings |
+| [watch-timeout-delayed-heartbeats](watch-timeout-delayed-heartbeats.md) | K22: a long timeout kept a silent watch agreed |
+| [watch-without-overlaps](watch-without-overlaps.md) | K68: a TypeScript watch of a tile without overlaps failed |
+| [wide-strip-residual](wide-strip-residual.md) | K34: a wide strip's residual counted from the wrong value |
 | [wrong-majority-in-upgrade](wrong-majority-in-upgrade.md) | Two wrong directories of three replaced the data in an upgrade from format 1 |

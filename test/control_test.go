@@ -170,7 +170,7 @@ func TestApplyAddsLineFieldAndCalibrationUnderLoad(t *testing.T) {
 		watch.waitUntilAgreed(t, 0, "central-east", "east-south")
 	}
 	load.reportOutage("new line")
-	expectedFile := strings.Replace(string(must(os.ReadFile(path))(t)), `"generation": 2,`, `"generation": 2,`+"\n"+`  "base_generation": 2,`, 1)
+	expectedFile := topology.InsertBase(must(os.ReadFile(path))(t), 2)
 	checkEqual(t, expectedFile, f.runControlCommand("topology", "get").checkSuccess())
 	f.runControlCommand("topology", "apply", path).checkSuccess("generation 2 is applied")
 

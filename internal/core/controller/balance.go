@@ -131,7 +131,7 @@ func (b *balancer) balance(p *plan) {
 	maps.DeleteFunc(b.movedAt, func(_ cell.TileID, movedAt time.Duration) bool { return now-movedAt > tileCooldown })
 	maps.DeleteFunc(b.leftAt, func(_ residence, leftAt time.Duration) bool { return now-leftAt > minReturnDelay })
 	usable := slices.DeleteFunc(slices.Clone(p.machines), func(m *machineModel) bool {
-		return !slices.ContainsFunc(m.nodes, func(node *nodeModel) bool { return node.isEligible })
+		return !slices.ContainsFunc(m.nodes, func(node *nodeModel) bool { return node.acceptsTiles() })
 	})
 	b.measureLoads(usable)
 	b.updateHistories(p, usable)

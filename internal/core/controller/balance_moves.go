@@ -253,13 +253,13 @@ func (m *machineModel) predictUtilization(load float64, donor *machineModel) flo
 	return (m.load + load*donor.speed/m.speed) / m.capacity
 }
 
-// chooseNode returns the eligible node of machine that is among replicas, or else has the least load and replicas.
+// chooseNode returns a node of machine that accepts tiles, and is among replicas, or else has the least load and replicas.
 func chooseNode(machine *machineModel, replicas []topology.NodeID) (best *nodeModel) {
 	for _, node := range machine.nodes {
-		if node.isEligible && slices.Contains(replicas, node.ID) {
+		if node.acceptsTiles() && slices.Contains(replicas, node.ID) {
 			return node
 		}
-		if node.isEligible && (best == nil || cmp.Or(cmp.Compare(math.Round(100*node.load), math.Round(100*best.load)), node.replicaCount-best.replicaCount) < 0) {
+		if node.acceptsTiles() && (best == nil || cmp.Or(cmp.Compare(math.Round(100*node.load), math.Round(100*best.load)), node.replicaCount-best.replicaCount) < 0) {
 			best = node
 		}
 	}

@@ -150,6 +150,7 @@ func (c *Controller) recordDrains() {
 func (c *Controller) describeDrain(machine string) (tileCount int, detail string) {
 	nodes, ownedCount, neededCount := c.Host.Topology().NodesByID, 0, 0
 	isThere := func(id topology.NodeID) bool { return nodes[id] != nil && nodes[id].Machine == machine }
+	var exhaustedNode *topology.Peer
 	for _, placement := range c.state.Placements {
 		report := c.getCurrentReport(placement.Tile)
 		// An owner that did not know of the drain may have handed the tile to the machine after its report.
@@ -170,6 +171,11 @@ func (c *Controller) describeDrain(machine string) (tileCount int, detail string
 			detail = fmt.Sprintf("the cluster state still needs machine %q", machine)
 		case isOwned:
 			ownedCount++
+			for _, voter := range voters {
+				if voter.Machine != machine && c.nodes[voter.ID].IsOwnerMemoryExhausted {
+					exhaustedNode = voter
+				}
+			}
 		default:
 			neededCount++
 		}
@@ -177,7 +183,11 @@ func (c *Controller) describeDrain(machine string) (tileCount int, detail string
 	if ownedCount+neededCount == 0 {
 		return 0, detail
 	}
-	return ownedCount + neededCount, fmt.Sprintf("machine %q still owns %d tiles, and %d others lack two ready, healthy replicas on machines that are not drained", machine, ownedCount, neededCount)
+	detail = fmt.Sprintf("machine %q still owns %d tiles, and %d others lack two ready, healthy replicas on machines that are not drained", machine, ownedCount, neededCount)
+	if exhaustedNode != nil {
+		detail += fmt.Sprintf("; node %q takes no tile, because it has reached its memory limit", exhaustedNode.Name)
+	}
+	return ownedCount + neededCount, detail
 }
 
 func (c *Controller) isReportedHealthy(node topology.NodeID) bool {
@@ -205,6 +215,8 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 		return nil, fmt.Sprintf("waiting for node %q, which is unhealthy (%v)", node.Name, c.nodes[node.ID].Health), nil
 	case placement.Goal == node.ID && placement.SkipsReturnDelay:
 		return nil, fmt.Sprintf("waiting for node %q to copy the log of tile %q and take it over", node.Name, route.Tile), nil
+	case !target.acceptsTiles():
+		return nil, fmt.Sprintf("waiting for node %q, which has reached its memory limit", node.Name), nil
 	}
 	placement = p.edit(route.ID)
 	placement.Goal, placement.SkipsReturnDelay = node.ID, true

@@ -69,7 +69,11 @@ type nodeModel struct {
 	// isAlive reports that it has reported since anyone found it silent. isUsable adds that it is healthy and not
 	// retiring, and isEligible that it is not drained either, so that it may get replicas.
 	isAlive, isUsable, isEligible, isRetiring bool
+	isMemoryExhausted                         bool
 }
+
+// acceptsTiles reports that the node is eligible, and that its own tiles accept writes.
+func (n *nodeModel) acceptsTiles() bool { return n.isEligible && !n.isMemoryExhausted }
 
 // tileModel is a tile whose owner has reported on its present placement.
 type tileModel struct {
@@ -157,6 +161,7 @@ func (p *plan) addNodes() {
 		node.isAlive = record.receivedAt > record.reportedSilentAt && p.Clock.Now-record.receivedAt <= maxReportAge
 		node.isUsable = node.isAlive && record.Health == wire.Healthy && !node.isRetiring
 		node.isEligible = node.isUsable && !p.local.IsDrained(peer)
+		node.isMemoryExhausted = record.IsOwnerMemoryExhausted
 		p.nodeList, p.nodesByID[peer.ID], machine.nodes = append(p.nodeList, node), node, append(machine.nodes, node)
 		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))
 		machine.isSilent = machine.isSilent || !node.isAlive || record.Health != wire.Healthy
@@ -255,8 +260,11 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 }
 
 // chooseReplica returns the best node for a further replica on none of the machines of excluded, or nil. It
-// prefers few replicas, a low load, and a node that already shares tiles with near, which is usually close to it.
+// prefers free memory, few replicas, a low load, and a node that already shares tiles with near, which is usually close to it.
 func (p *plan) chooseReplica(excluded []topology.NodeID, near topology.NodeID) *nodeModel {
+	if target := p.chooseReplicaAmong(func(node *nodeModel) bool { return node.acceptsTiles() }, excluded, near); target != nil {
+		return target
+	}
 	return p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isEligible }, excluded, near)
 }
 

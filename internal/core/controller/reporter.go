@@ -61,6 +61,8 @@ type Reporter struct {
 	// HasCurrentState reports that a confirmed controller has answered this process, and that the node has
 	// stored the revision which it showed then.
 	HasCurrentState bool
+	// IsOwnerMemoryExhausted is the value of wire.Report.IsOwnerMemoryExhausted.
+	IsOwnerMemoryExhausted bool
 	// stateMinEpoch is the value of wire.Report.StateMinEpoch.
 	stateMinEpoch uint64
 	health        wire.Health
@@ -196,7 +198,7 @@ func (r *Reporter) makeReport() wire.Report {
 	report := wire.Report{
 		Load: uint64(r.backupUsage.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed),
 		BusyShare: uint64(r.busyShare.value), StateMinEpoch: r.stateMinEpoch, Health: r.health, Tiles: r.source.ListOwnedTiles(),
-		HasCurrentState: r.HasCurrentState,
+		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.IsOwnerMemoryExhausted,
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]
@@ -218,6 +220,7 @@ func differsBy(previous, current uint64, fraction float64) bool {
 
 func hasChanged(previous, current *wire.Report) bool {
 	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) || previous.HasCurrentState != current.HasCurrentState ||
+		previous.IsOwnerMemoryExhausted != current.IsOwnerMemoryExhausted ||
 		previous.StateMinEpoch != current.StateMinEpoch || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
 		return a.Tile == b.Tile && a.OwnerEpoch == b.OwnerEpoch && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
 			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)

@@ -260,7 +260,11 @@ func (p *plan) preferAnother(tile tileModel) {
 	isSuitable := func(id topology.NodeID) bool {
 		return id != tile.report.owner && p.nodesByID[id].isEligible && tile.isReady(id)
 	}
-	if index := slices.IndexFunc(tile.Replicas, isSuitable); index > 0 {
+	index := slices.IndexFunc(tile.Replicas, func(id topology.NodeID) bool { return isSuitable(id) && p.nodesByID[id].acceptsTiles() })
+	if index < 0 || tile.SkipsReturnDelay && isSuitable(tile.Replicas[0]) {
+		index = slices.IndexFunc(tile.Replicas, isSuitable)
+	}
+	if index > 0 {
 		p.prefer(tile.Tile, tile.Replicas[index])
 	}
 }
@@ -271,7 +275,7 @@ func (p *plan) approachGoal(tile tileModel) {
 	if owner == nil || goal != nil && p.isExpected(goal) {
 		return
 	}
-	if goal == nil || !goal.isEligible || goal == owner && tile.Replicas[0] == goal.ID {
+	if goal == nil || !goal.isEligible || !goal.acceptsTiles() && !tile.SkipsReturnDelay || goal == owner && tile.Replicas[0] == goal.ID {
 		p.endMove(tile)
 		return
 	}

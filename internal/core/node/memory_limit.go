@@ -15,7 +15,8 @@ func (n *Node) SetMemoryExhausted(isExhausted bool) {
 	if isExhausted && !n.isMemoryExhausted {
 		n.config.Logger.Warn("refusing writes other than deletes, because the node's memory has reached its limit")
 	}
-	n.isMemoryExhausted = isExhausted
+	n.isMemoryExhausted, n.reporter.IsOwnerMemoryExhausted = isExhausted, isExhausted
+	n.host.SetOwnerMemoryExhausted(isExhausted)
 }
 
 // SetReplicaMemoryExhausted makes the owners of the node's replicas refuse those writes too, or accept them again.

@@ -15,7 +15,7 @@ func (h *Host) getMaxLeaseExtension() time.Duration { return h.FailureTimeout / 
 func (c *contact) makeGrant(requestTime uint64) wire.Grant {
 	h := c.host
 	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), HasFault: h.Health.HasFault, RequestTime: requestTime, ChangeCount: c.ownChangeCount}
-	grant.IsOutOfMemory = h.isOutOfMemory
+	grant.IsOutOfMemory, grant.IsOwnerMemoryExhausted = h.isOutOfMemory, h.isOwnerMemoryExhausted
 	// An owner behind such a path can neither count on this node nor return a tile to it.
 	grant.IsUnhealthy = grant.IsUnhealthy || c.dropsLargeDatagrams()
 	if grant.IsDiskSuspected = h.Health.IsDiskSuspected(); c.missCount < leaseMissLimit {

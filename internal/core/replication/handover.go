@@ -44,11 +44,11 @@ func (b *backup) canSucceed() bool {
 		b.hasPathForSuccession()
 }
 
-// chooseSuccessor prefers a healthy node, then one that has recovered, then the preferred one, and otherwise
+// chooseSuccessor prefers a healthy node with free memory, then one without a fault, then the preferred one, and otherwise
 // spreads the node's tiles over its backups.
 func (o *Owner) chooseSuccessor() (successor *backup) {
 	getScore := func(b *backup) uint64 {
-		return o.log.scoreCandidate(b.node.ID, b.node == o.log.route.Node, !b.isUnhealthy(), !b.grant.HasFault)
+		return o.log.scoreCandidate(b.node.ID, b.node == o.log.route.Node, !b.isUnhealthy() && !b.lacksMemoryToOwn(), !b.grant.HasFault)
 	}
 	for _, b := range o.backups {
 		if b.canSucceed() && (successor == nil || getScore(b) > getScore(successor)) {
@@ -66,7 +66,7 @@ func (o *Owner) beginHandoverIfDue() bool {
 		return true
 	}
 	o.refreshCandidates()
-	if o.phase != ownerServing || successor == nil {
+	if o.phase != ownerServing || successor == nil || successor.lacksMemoryToOwn() && !h.isLeaving {
 		return false
 	}
 	isReturn := successor.node == o.log.route.Node && !successor.isUnhealthy() && now >= o.getReturnTime(successor)

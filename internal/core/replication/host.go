@@ -131,6 +131,7 @@ type Host struct {
 	// pendingBytes is the length of the uncommitted records of all owned tiles.
 	pendingBytes                    uint64
 	isStarted, isLeaving, isFounder bool
+	isOwnerMemoryExhausted          bool
 	isOutOfMemory, hasStagedData    bool
 
 	ownerWrites *groupcommit.Waiters[ownerWrite]

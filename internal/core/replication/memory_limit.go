@@ -20,3 +20,13 @@ func (o *Owner) FindVoterOutOfMemory() *topology.Peer {
 	}
 	return nil
 }
+
+// SetOwnerMemoryExhausted sets wire.Grant.IsOwnerMemoryExhausted in this node's answers.
+func (h *Host) SetOwnerMemoryExhausted(isExhausted bool) { h.isOwnerMemoryExhausted = isExhausted }
+
+// lacksMemoryToOwn reports that the tile would refuse writes at the backup. A move that an operator has begun goes on
+// regardless, since loading the tile may be what has filled the memory.
+func (b *backup) lacksMemoryToOwn() bool {
+	route := b.owner.log.route
+	return b.grant.IsOwnerMemoryExhausted && route.ID != topology.StateTile && (!route.SkipsReturnDelay || b.node != route.Node)
+}

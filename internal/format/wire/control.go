@@ -53,7 +53,7 @@ func (m *StateConflict) Decode(body []byte) error {
 // Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Sequence.
 //
 //	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateMinEpoch: v | Health: v | count: v | Tiles |
-//	| HasCurrentState: 1 |
+//	| HasCurrentState, IsOwnerMemoryExhausted: 1 |
 type Report struct {
 	// Sequence rises with each report of a process.
 	Sequence uint64
@@ -67,6 +67,8 @@ type Report struct {
 	Tiles         []TileReport
 	// HasCurrentState reports that the process has stored a cluster state which a controller has confirmed.
 	HasCurrentState bool
+	// IsOwnerMemoryExhausted is that of Grant.
+	IsOwnerMemoryExhausted bool
 }
 
 // TileReport describes a tile as its owner sees it.
@@ -109,7 +111,7 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
 		}
 	}
-	return codec.AppendFlags(buffer, m.HasCurrentState)
+	return codec.AppendFlags(buffer, m.HasCurrentState, m.IsOwnerMemoryExhausted)
 }
 
 // Decode reads a message without its type byte.
@@ -128,6 +130,6 @@ func (m *Report) Decode(body []byte) error {
 		}
 		m.Tiles = append(m.Tiles, tile)
 	}
-	d.ReadFlags(&m.HasCurrentState)
+	d.ReadFlags(&m.HasCurrentState, &m.IsOwnerMemoryExhausted)
 	return d.Err
 }

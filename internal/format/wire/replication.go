@@ -58,6 +58,8 @@ type Grant struct {
 	IsDiskSuspected bool
 	// IsOutOfMemory asks the owners of the sender's replicas to refuse the writes that could enlarge them.
 	IsOutOfMemory bool
+	// IsOwnerMemoryExhausted reports that a tile would refuse those writes if the sender owned it.
+	IsOwnerMemoryExhausted bool
 	// RequestTime echoes the request.
 	RequestTime uint64
 	// ChangeCount counts how often a replica of the sender has stopped following the receiver. While it
@@ -68,11 +70,12 @@ type Grant struct {
 }
 
 func (g *Grant) append(buffer []byte) []byte {
-	return appendDuration(codec.AppendVarints(codec.AppendFlags(buffer, g.IsLeaving, g.IsUnhealthy, g.HasFault, g.IsDiskSuspected, g.IsOutOfMemory), g.RequestTime, g.ChangeCount), g.Lease)
+	buffer = codec.AppendFlags(buffer, g.IsLeaving, g.IsUnhealthy, g.HasFault, g.IsDiskSuspected, g.IsOutOfMemory, g.IsOwnerMemoryExhausted)
+	return appendDuration(codec.AppendVarints(buffer, g.RequestTime, g.ChangeCount), g.Lease)
 }
 
 func (g *Grant) read(d *codec.Decoder) {
-	d.ReadFlags(&g.IsLeaving, &g.IsUnhealthy, &g.HasFault, &g.IsDiskSuspected, &g.IsOutOfMemory)
+	d.ReadFlags(&g.IsLeaving, &g.IsUnhealthy, &g.HasFault, &g.IsDiskSuspected, &g.IsOutOfMemory, &g.IsOwnerMemoryExhausted)
 	g.RequestTime, g.ChangeCount, g.Lease = d.ReadVarint(), d.ReadVarint(), readDuration(d)
 }
 

@@ -12,6 +12,6 @@
 | Two tests of unknown tiles got `unavailable` at the same time | Probably the confirmation timed out, beside simulations that filled every core | The five packages that only simulate run at the lowest priority |
 | Five tests of `internal/server` missed those timers in one run | The process stalled for over 1 s, at five runnable threads for each core | CI runs the simulations first, and then two packages at a time |
 | A write in that package still missed the commit timeout | Probably the nodes of 32 tests, which shared one heap and scheduler, stalled each other | It runs four tests at a time, as under the race detector |
-| `TestWriteStreamAnswersInOrderAndSurvivesErrors` had a write refused for a stalled disk, twice in CI | Its disk is in memory, so one event loop was delayed for 900 ms while the clock's thread ran. Stopping single threads for 950 ms gave the same refusal in 3 of 15 runs | `testClock` also waits for an event loop that is behind, unless the test paused it: 0 of 15 |
+| `TestWriteStreamAnswersInOrderAndSurvivesErrors` had a write refused for a stalled disk, twice in CI | Its disk is in memory, so one event loop was delayed for 900 ms while the clock's thread ran. Stopping single threads for 950 ms gave the same refusal in 3 of 15 runs | `testClock` also waits for an event loop that is behind, unless the test paused it: 0 of 15. An iteration that takes 900 ms of CPU time still fails the test (99 ms is the longest under the race detector), but one that only sleeps does not |
 
 **Not changed.** The server's own timers are real: 1 s to confirm `not_found`, and 1.5 s for a relay's probe. At that load and `nice` 10, they still failed half of the runs.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 	maxEventLoopDelay = 20 * time.Millisecond
 )
 
-// testClock is real time without the periods in which the host delays the test process or one of its event loops. A node
+// testClock is real time without the periods in which the test process or one of its event loops is delayed. A node
 // rightly fails its writes after such a period of 1 s. An event loop that a test pauses does not stop the clock.
 type testClock struct {
 	mutex sync.Mutex
@@ -54,6 +55,14 @@ func (c *testClock) readTime() time.Duration {
 
 func (c *testClock) convertTime(now time.Time) time.Duration {
 	return c.elapsed + min(now.Sub(c.lastTickTime), maxClockTickDuration)
+}
+
+func readThreadUserTime() time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_THREAD, &usage); err != nil {
+		panic(err)
+	}
+	return time.Duration(usage.Utime.Nano())
 }
 
 func TestClockOmitsTheDelayOfOneEventLoop(t *testing.T) {

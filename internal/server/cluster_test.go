@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +22,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
@@ -61,6 +63,8 @@ type testNode struct {
 	// dueTime is the time since which the event loop has had work, or else that of its next timer.
 	dueTime  time.Duration
 	isPaused atomic.Bool
+	// maxIterationCPUTime shows a stall that the product causes, which testClock omits like one that the host causes.
+	maxIterationCPUTime time.Duration
 
 	isMemoryExhausted atomic.Bool
 }
@@ -92,8 +96,10 @@ func (n *testNode) IsMemoryExhausted() bool { return n.isMemoryExhausted.Load() 
 func (n *testNode) RunTask(task func()) { task() }
 
 func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers map[topology.NodeID]*testNode) {
+	runtime.LockOSThread()
 	timer := time.NewTimer(0)
 	for ctx.Err() == nil {
+		startCPUTime := readThreadUserTime()
 		machine.SetTime(n.getNodeTime(), time.Now())
 		n.mutex.Lock()
 		functions := n.submitted
@@ -126,7 +132,7 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 		}
 		now := n.getNodeTime()
 		n.mutex.Lock()
-		n.dueTime = now
+		n.dueTime, n.maxIterationCPUTime = now, max(n.maxIterationCPUTime, readThreadUserTime()-startCPUTime)
 		if len(n.submitted) == 0 {
 			n.dueTime = max(now, output.Deadline)
 		}
@@ -149,6 +155,14 @@ func (n *testNode) pauseEventLoop(t testing.TB) (resume func()) {
 		n.isPaused.Store(false)
 	})
 	return resume
+}
+
+func (n *testNode) checkIterationCPUTime(t testing.TB) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.maxIterationCPUTime > groupcommit.StallTimeout {
+		t.Errorf("one iteration of the event loop of %s took %v of CPU time, expected at most %v", n.local.Self.Name, n.maxIterationCPUTime, groupcommit.StallTimeout)
+	}
 }
 
 // isOverdue reports whether the event loop, though not paused, has not finished work that was due before cutoff.
@@ -236,6 +250,7 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 		machine.SetTime(member.getNodeTime(), time.Now())
 		requireNoError(t, machine.Start())
 		go member.runEventLoop(loopContext, machine, peers)
+		t.Cleanup(func() { member.checkIterationCPUTime(t) })
 		member.startServer(t, listeners[index], credentialsDirectory)
 	}
 	for index, tile := range file.Tiles {

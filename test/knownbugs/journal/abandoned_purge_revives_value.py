@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""A deleted value comes back after the tiles that purged it are removed with --abandon-writes (P11).
+
+On the line a - b - c, a and b purge a key while c, which has its value, is cut off. d joins between b and c, and agrees with b
+that the key is absent. The machines of a and b are lost, and after their removal d and c agree on the value.
+
+--control: c returns before the loss.
+Usage: abandoned_purge_revives_value.py SHEAF_BINARY [--control]"""
+import time
+from cluster import AGREED, Cluster, IS_CONTROL, call_method, create_overlap, create_topology, create_triples, get_values, heal_network, is_acknowledged, partition_network, read_overlap, run_main, wait_until, write_values
+
+def create_line(names, generation):
+    tiles = [{"name": name, "node": f"n{3 * 'abcd'.index(name)}"} for name in names]
+    return create_topology(create_triples(12), tiles, [create_overlap(*pair, "line") for pair in zip(names, names[1:])], generation)
+
+def delete_key(slot, tile, key):
+    assert is_acknowledged(call_method(slot, "Write", tile=tile, writes=[{"strip": "line", "field": "position", "key": key, "delete": True}]))
+
+def read_agreed_values(overlap):
+    response = wait_until(lambda: (read := read_overlap(9, "d", overlap)).get("status") == AGREED and read, 20)
+    assert response, f"overlap {overlap} is not agreed"
+    return get_values(response)
+
+def main():
+    cluster = Cluster(create_line("abc", 1), "--disable-balancing", "--purge-delay", "1s").bootstrap_nodes()
+    cluster.command_node = 9
+    assert is_acknowledged(write_values(0, "a", "line", train=1))
+    cluster.wait_until_settled()
+    partition_network(range(3), range(3, 12))
+    delete_key(0, "a", "train")
+    delete_key(3, "b", "other")  # This makes c send b a bound above both deletes.
+    time.sleep(6)
+    partition_network(range(6, 9), [*range(6), *range(9, 12)])
+    assert wait_until(lambda: not any({"cells", "code"} & call_method(slot, "ReadTile", tile=tile, local=True).keys() for slot, tile in ((0, "a"), (3, "b"))), 30), "the keys are not purged"
+    cluster.apply_topology(create_line("abdc", 2), "--abandon-writes")  # c cannot seal its overlap with b.
+    assert read_agreed_values("b-d") == {}
+    if IS_CONTROL:
+        heal_network()
+        cluster.wait_until_settled()
+    cluster.kill_nodes(*range(6))
+    heal_network()
+    cluster.apply_topology(create_line("dc", 3), "--delete-data", "--abandon-writes")
+    values = read_agreed_values("d-c")
+    return bool(values), f"d agreed on no value before the removal, and on {values} after it"
+
+run_main(main)

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -85,6 +86,23 @@ func TestAddedMachinesAreWitnessesOnceAllOthersAre(t *testing.T) {
 	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
 	s.addStoppedMachines()
 	s.GetNode("b").Machine.Wipe()
+	s.cutAllPower()
+	s.startAndSettle("abcdefg")
+	s.requireRedundancy()
+}
+
+func TestAddedMachinesDoNotWaitForAWipedVoterThatMissedTheFirstEpoch(t *testing.T) {
+	s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
+	s.StartAll()
+	s.waitUntil("the first revision", func() bool { return s.State != nil })
+	s.GetNode("b").Machine.Wipe()
+	s.waitUntil("the first controller", func() bool { return s.State.Controller != 0 })
+	addition := s.beginApply(makeGroupFile(2, "abc defg", "first@a"))
+	for _, n := range s.listNodes("defg") {
+		n.Crash()
+	}
+	s.awaitOperation(addition)
+	s.RunFor(100 * time.Millisecond)
 	s.cutAllPower()
 	s.startAndSettle("abcdefg")
 	s.requireRedundancy()

@@ -13,17 +13,14 @@ An unconfirmed node still obeys, as it yields in any conflict of histories: it m
 **Cost.** The notice grows by up to 400 bytes. Earlier commits with peer protocol 4 drop it as unauthenticated, and theirs is obeyed as before.
 
 **K99.** Two cases remained, and a model then showed both on real processes. A restored node that got the notice before its confirmation served nothing until it was restarted.
-And nodes that ran on through a restore ignored a true notice from the restored cluster, or got none at an equal generation, and acknowledged writes for good.
+And nodes that ran on through a restore ignored a true notice from the restored cluster, or got none at an equal or higher generation, and acknowledged writes for good.
 
 A running controller now decides between the histories. The notice says whether one has answered its sender in the last 24 s, and a node without such an answer obeys it.
-A node under a notice still takes the answers to its reports, and drops a notice of another history at the first. This adds a flag to peer protocol 4.
+A node under a notice still takes the answers to its reports, and drops a notice of another history at the first.
+Every handshake message of peer protocol 4 now carries the revision and gaps, up to 400 bytes, so that a higher generation of another history no longer passes for that of an added node.
 
-**Not fixed.** The procedure excludes both of these by stopping every machine first.
-
-- If the restored nodes that obey are needed to elect the controller, they wait for a restart. They hold the same disks and get the same notice as nodes that were truly removed.
-  Letting them elect would let those form a controller of their own, confirm themselves and serve a removed tile.
-- A node that ran on with a higher generation than the restored cluster's gets no notice. Its handshake is that of a node which a later generation has added, and must get a session.
-  Left to try: the revision and gaps in the handshake's first message.
+**Not fixed.** If the restored nodes that obey are needed to elect the controller, they wait for a restart. They hold the same disks and get the same notice as nodes that were truly removed.
+Letting them elect would let those form a controller of their own, confirm themselves and serve a removed tile. The procedure excludes this case by stopping every machine first.
 
 **Tests.** `TestConfirmedNodeIgnoresTheRemovalNoticeOfAnotherHistory`, `TestNodeWithoutAControllerObeysTheRemovalNoticeOfAHistoryWithOne` and
-`TestRestoredNodesServeAgainAfterTheNoticeOfADiscardedHistory`. `restored_nodes_obey_discarded_removal.py` and `discarded_generation_outranks_removal.py` show the rest.
+`TestRestoredNodesServeAgainAfterTheNoticeOfADiscardedHistory`. `restored_nodes_obey_discarded_removal.py` shows the rest.

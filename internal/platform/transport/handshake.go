@@ -183,8 +183,7 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 	state := e.newHandshakeState(h, e.topology.Self.ID)
 	payload, _, _, err := state.ReadMessage(nil, packet[headerSize:])
 	sender := decodeIntroduction(payload)
-	if p == nil && err == nil {
-		e.refuseRemovedPeer(h, state, &sender, source)
+	if p == nil && err == nil && !e.refuseRemovedPeer(h, state, &sender, source) {
 		p = e.addLaterPeer(h.sender, &sender, state.PeerStatic())
 	}
 	if p == nil {

@@ -1,36 +1,50 @@
 package transport
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // introduction is the payload of a handshake message.
 //
-//	| Origin: 8 | Generation: v | name: bytes | certificate ...
+//	| Origin: 8 | Generation: v | name: bytes | isConfirmed, hasController: 1 | Revision: v | clusterstate.AppendGaps | certificate ...
 //
 // Invariant: no session connects two nodes with different origins. A handshake between them is refused, and a node
 // that gets its origin ends the sessions whose peer has not shown the same. Datagrams therefore need not carry it.
 type introduction struct {
 	topology.ClusterVersion
-	name        string
+	name string
+	// isConfirmed and hasController are the sender's ConflictHandler.HasCurrentState and HasController.
+	isConfirmed, hasController bool
+	// history has only the revision and the gaps of its cluster state.
+	history     clusterstate.State
 	certificate []byte
 }
 
 func (e *endpoint) introduceSelf() []byte {
 	version := e.topology.GetClusterVersion()
 	payload := codec.AppendVarints(codec.AppendFixed(nil, version.Origin), version.Generation)
-	return append(codec.AppendBytes(payload, e.topology.Self.Name), e.identity.Certificate...)
+	var isConfirmed, hasController bool
+	state := new(clusterstate.State)
+	if e.conflicts != nil {
+		isConfirmed, hasController, state = e.conflicts.HasCurrentState(), e.conflicts.HasController(), cmp.Or(e.conflicts.ClusterState(), state)
+	}
+	payload = codec.AppendFlags(codec.AppendBytes(payload, e.topology.Self.Name), isConfirmed, hasController)
+	return append(clusterstate.AppendGaps(codec.AppendVarints(payload, state.Revision), state.Gaps), e.identity.Certificate...)
 }
 
 // decodeIntroduction returns no certificate if payload is malformed.
 func decodeIntroduction(payload []byte) introduction {
 	d := codec.Decoder{Input: payload}
-	decoded := introduction{topology.ClusterVersion{Origin: d.ReadFixed(), Generation: d.ReadVarint()}, string(d.ReadBytes()), d.ReadRest()}
+	decoded := introduction{ClusterVersion: topology.ClusterVersion{Origin: d.ReadFixed(), Generation: d.ReadVarint()}, name: string(d.ReadBytes())}
+	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController)
+	decoded.history.Revision, decoded.history.Gaps, decoded.certificate = d.ReadVarint(), clusterstate.ReadGaps(&d), d.ReadRest()
 	if d.Err != nil {
 		return introduction{}
 	}

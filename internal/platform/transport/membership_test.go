@@ -232,7 +232,7 @@ func TestNodeWithoutAControllerObeysTheRemovalNoticeOfAHistoryWithOne(t *testing
 		generation                       uint64
 		hasController, peerHasController bool
 		expected                         uint64
-	}{{1, false, true, 2}, {2, false, true, 2}, {1, true, true, 0}, {1, false, false, 0}} {
+	}{{1, false, true, 2}, {2, false, true, 2}, {3, false, true, 2}, {3, true, true, 0}, {1, true, true, 0}, {1, false, false, 0}} {
 		n, initiator := newTestNetwork(t), createRecorder(2000, test.hasController)
 		n.endpoints[1].topology.Self.ID = topology.NewNodeID("n1")
 		n.setVersion(0, 7, 2)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/flynn/noise"
 
-	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -23,37 +22,37 @@ type ConflictHandler interface {
 }
 
 // sendRefusal answers the initiation of another cluster's node, if that is at its address in this node's topology. The
-// packet is a handshake response, so it cannot be forged or replayed. Its payload is:
-//
-//	| HasCurrentState, has history, HasController: 1 | Revision: v and clusterstate.AppendGaps, if flagged | introduction |
+// packet is a handshake response, so it cannot be forged or replayed.
 func (e *endpoint) sendRefusal(p *peer, request header, state *noise.HandshakeState, sender *introduction, source netip.AddrPort) {
 	if e.conflicts == nil || !slices.Contains(p.addresses[:], source) || !p.responseLimiter.AllowN(e.now, 1) ||
 		!e.identity.VerifyCertificate(p.Name, state.PeerStatic(), sender.certificate) {
 		return
 	}
-	e.writeRefusal(request, state, source, nil)
+	e.writeRefusal(request, state, source)
 }
 
-// refuseRemovedPeer answers the initiation of a node that the topology lacks and that has no later generation. It may
-// still serve a removed tile, and gets no session.
-func (e *endpoint) refuseRemovedPeer(request header, state *noise.HandshakeState, sender *introduction, source netip.AddrPort) {
-	isRemoved := sender.Origin != 0 && sender.Origin == e.topology.Origin && sender.Generation <= e.topology.Generation
-	if e.conflicts != nil && isRemoved && topology.NewNodeID(sender.name) == request.sender && e.refusalLimiter.AllowN(e.now, 1) &&
-		e.identity.VerifyCertificate(sender.name, state.PeerStatic(), sender.certificate) {
-		e.writeRefusal(request, state, source, e.conflicts.ClusterState())
+// refuseRemovedPeer answers the initiation of a node that the topology lacks, unless a later generation may have added it.
+// It reports whether the node counts as removed. Such a node may still serve a removed tile, and gets no session.
+func (e *endpoint) refuseRemovedPeer(request header, state *noise.HandshakeState, sender *introduction, source netip.AddrPort) bool {
+	if e.conflicts == nil || sender.Origin == 0 || sender.Origin != e.topology.Origin || sender.Generation > e.topology.Generation && !e.hasDiscardedHistory(sender) {
+		return false
 	}
+	if topology.NewNodeID(sender.name) == request.sender && e.refusalLimiter.AllowN(e.now, 1) && e.identity.VerifyCertificate(sender.name, state.PeerStatic(), sender.certificate) {
+		e.writeRefusal(request, state, source)
+	}
+	return true
 }
 
-// writeRefusal includes the revision and the gaps of history, unless that is nil.
-func (e *endpoint) writeRefusal(request header, state *noise.HandshakeState, source netip.AddrPort, history *clusterstate.State) {
+// hasDiscardedHistory reports that sender has run on in another history than this node's controller. An unconfirmed
+// sender gets a session instead, over which it learns that its directory is refused.
+func (e *endpoint) hasDiscardedHistory(sender *introduction) bool {
+	return sender.isConfirmed && e.conflicts.HasController() && e.conflicts.ClusterState().HasOtherHistoryThan(&sender.history)
+}
+
+func (e *endpoint) writeRefusal(request header, state *noise.HandshakeState, source netip.AddrPort) {
 	h := newResponseHeader(request, e.topology.Self.ID)
 	h.kind = kindRefusal
-	payload := codec.AppendFlags(nil, e.conflicts.HasCurrentState(), history != nil, e.conflicts.HasController())
-	if history != nil {
-		payload = clusterstate.AppendGaps(codec.AppendVarints(payload, history.Revision), history.Gaps)
-	}
-	payload = append(payload, e.introduceSelf()...)
-	if packet, _, _, err := state.WriteMessage(h.append(nil), payload); err == nil {
+	if packet, _, _, err := state.WriteMessage(h.append(nil), e.introduceSelf()); err == nil {
 		e.outbox.pushHandshake(source, packet)
 	}
 }
@@ -66,35 +65,29 @@ func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
 	}
 	payload, _, _, err := i.state.ReadMessage(nil, packet[headerSize:])
 	e.replaceInitiation(p)
-	var isPeerConfirmed, hasHistory, peerHasController bool
-	var history clusterstate.State
-	d := codec.Decoder{Input: payload}
-	if d.ReadFlags(&isPeerConfirmed, &hasHistory, &peerHasController); hasHistory {
-		history.Revision, history.Gaps = d.ReadVarint(), clusterstate.ReadGaps(&d)
-	}
-	sender := decodeIntroduction(d.ReadRest())
+	sender := decodeIntroduction(payload)
 	if err != nil || !e.identity.VerifyCertificate(p.Name, i.state.PeerStatic(), sender.certificate) {
 		e.counters.drop(dropUnauthenticated, 1)
 		return
 	}
 	if !e.topology.IsForeign(sender.Origin) {
 		// The generation of an unconfirmed peer may be that of a discarded history.
-		if e.counters.drop(dropNoSession, 1); e.conflicts != nil && isPeerConfirmed && e.mustObeyNotice(sender.Generation, &history, peerHasController) {
-			e.conflicts.HandleRemovalNotice(sender.Generation, &history)
+		if e.counters.drop(dropNoSession, 1); e.conflicts != nil && sender.isConfirmed && e.mustObeyNotice(&sender) {
+			e.conflicts.HandleRemovalNotice(sender.Generation, &sender.history)
 		}
 		return
 	}
 	if e.counters.drop(dropOtherCluster, 1); e.conflicts != nil {
-		e.conflicts.HandleForeignPeer(p.Name, isPeerConfirmed)
+		e.conflicts.HandleForeignPeer(p.Name, sender.isConfirmed)
 	}
 }
 
 // mustObeyNotice judges the removal notice of a confirmed peer. If a restore separates the two nodes, this one yields
 // while it is unconfirmed, as in any conflict of histories, or while only the peer has a controller.
-func (e *endpoint) mustObeyNotice(generation uint64, history *clusterstate.State, peerHasController bool) bool {
-	isLater := generation > e.topology.Generation
-	if !e.conflicts.ClusterState().HasOtherHistoryThan(history) {
+func (e *endpoint) mustObeyNotice(sender *introduction) bool {
+	isLater := sender.Generation > e.topology.Generation
+	if !e.conflicts.ClusterState().HasOtherHistoryThan(&sender.history) {
 		return isLater
 	}
-	return isLater && !e.conflicts.HasCurrentState() || peerHasController && !e.conflicts.HasController()
+	return isLater && !e.conflicts.HasCurrentState() || sender.hasController && !e.conflicts.HasController()
 }

@@ -38,7 +38,7 @@ type Config struct {
 	FileNodes map[topology.NodeID]*topology.Peer
 	Identity  *credentials.PeerIdentity
 	Logger    *slog.Logger
-	// Conflicts, unless nil, is called during Receive.
+	// Conflicts, unless nil, is called on the goroutine that owns the Transport. Only Receive calls its Handle methods.
 	Conflicts ConflictHandler
 }
 

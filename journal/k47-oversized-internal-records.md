@@ -8,12 +8,19 @@
 
 **Fix.** Such an exchange carries 64 KiB, and aborted cells are logged again 16 KiB at a time. While 256 KiB await their commit, a wide strip commits a neighbour's cells before it shows them.
 
-**Not changed.** One request, or one cell, that the link cannot carry in 1 s still misses the commit timeout. A request is atomic, and must fail within 2 s.
+**Large requests.** One request that its link could not carry in 1 s missed the commit timeout on every retry, and each abort failed the tile's other writes.
+The timeout now restarts whenever a backup acknowledges further bytes of a record above 256 KiB. The call still ends after 1.9 s with an unknown outcome, but a retry with the same `sequence` waits for that record.
+On real processes, with three requests and retries for 10 s, as in the Go client:
 
-**Failed attempt.** A trial build postponed the abort while a backup acknowledged further bytes. At 8 Mbit/s, all five requests of 2 MB and all five concurrent small ones still failed, now at the call's deadline of 1.9 s.
-No design can acknowledge such a call in time, since the transfer alone takes 2 s. A retry could learn of a late commit, but the tile's other writes would wait for the whole transfer.
-Sparing them needs a request that is logged in parts between other records, and that a retry resumes. That was not built.
+| Request | Links | Committed before | Committed now |
+|---|---|---|---|
+| 3.5 MB | 20 Mbit/s | 0 | 3, after 2.1 to 4.7 s |
+| 2 MB | 8 Mbit/s | 0 | 3, after 3.2 to 4.6 s |
+| 1.5 MB | 4 Mbit/s | 0 | 1, after 5.4 s |
 
-**Cost.** A large join within one node takes a commit for each 64 KiB.
+**Not fixed.** A call without retries cannot succeed if the transfer alone outlasts its deadline. The tile's later writes wait behind the record, so their calls end with an unknown outcome too; `large_request_exceeds_commit_timeout.py` in `test/knownbugs` shows both.
+Sparing them needs a request that is logged in parts between other records, which was not built. A link that takes about 1 s for one append of 256 KiB still aborts the record.
 
-**Tests.** `TestTileJoinsALargeStripOfItsOwnNodeOverASlowLink` and `TestAbortedCellsAreLoggedAgainInSteps`.
+**Cost.** A large join within one node takes a commit for each 64 KiB. In the runs above, a small write behind a large one took up to 6.1 s with its retries, instead of 1.2 s. A write whose call has failed can commit seconds later, in the order of the log.
+
+**Tests.** `TestTileJoinsALargeStripOfItsOwnNodeOverASlowLink`, `TestAbortedCellsAreLoggedAgainInSteps`, `TestRequestCommitsWhileItsTransferProgresses` and `TestRequestIsAbortedOnceItsTransferStops`.

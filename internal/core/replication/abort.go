@@ -19,11 +19,33 @@ var ErrCommitTimeout = fmt.Errorf("the write was not durable on two machines wit
 
 var errLocalCommitTimeout = fmt.Errorf("%w: the local disk had not synced it", ErrCommitTimeout)
 
+// transferProgress is the latest acknowledgement of further bytes of a record that needs several appends.
+type transferProgress struct {
+	backedEnd uint64
+	ackedAt   time.Duration
+}
+
+// recordTransferProgress restarts the commit timeout of such a record and of those behind it, since each retry would
+// otherwise be aborted in turn. The server still ends each call at its deadline, and a retry learns the outcome.
+func (o *Owner) recordTransferProgress(backedEnd uint64) {
+	if o.pending.Len() == 0 {
+		return
+	}
+	end, previousEnd := o.pending.Oldest().end, max(o.transferProgress.backedEnd, o.commitEnd)
+	if end-o.commitEnd > maxAppendSize && end <= o.durableEnd && backedEnd > previousEnd {
+		o.transferProgress = transferProgress{backedEnd, o.host.Clock.Now}
+	}
+}
+
+func (o *Owner) getCommitDeadline() time.Duration {
+	return max(o.pending.Oldest().appendedAt, o.transferProgress.ackedAt) + commitTimeout
+}
+
 func (o *Owner) checkCommitTimeout() {
 	switch {
 	case o.pending.Len() == 0:
-	case o.pending.Oldest().appendedAt+commitTimeout > o.host.Clock.Now:
-		o.commitTimer.Set(o.pending.Oldest().appendedAt + commitTimeout)
+	case o.getCommitDeadline() > o.host.Clock.Now:
+		o.commitTimer.Set(o.getCommitDeadline())
 	case o.commitTimer.Lateness() > pauseGrace && !o.hasUsedGrace:
 		o.hasUsedGrace = true
 		o.commitTimer.SetAfter(pauseGrace)
@@ -51,7 +73,7 @@ func (o *Owner) abort() {
 	h.pendingBytes -= o.CountPendingBytes()
 	o.truncationCount++
 	o.aborted, o.hasUsedGrace = append(o.aborted, o.pending.PopAll()...), false
-	o.durableEnd = o.commitEnd
+	o.durableEnd, o.transferProgress = o.commitEnd, transferProgress{}
 	header.BaseLength, header.Ancestors = o.commitEnd, listAncestors(&header, o.commitEnd)
 	header.Epoch.AbortCount++
 	o.startEpoch(header)

@@ -9,7 +9,8 @@
 // is verified only while it runs with the listed nonce.
 //
 // Commit. A record commits when it is durable on the owner and on one other verified voter. If it misses
-// commitTimeout, the owner aborts: it starts an epoch that ends the log at the commit offset.
+// commitTimeout, the owner aborts: it starts an epoch that ends the log at the commit offset. Each acknowledged
+// append of a large record restarts that timeout.
 //
 // Election. A new owner, a restarted voter and a change of voters each need a new epoch. When owner A fails,
 // and B and C have both probed it in vain:

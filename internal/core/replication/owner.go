@@ -81,10 +81,11 @@ type Owner struct {
 	// The log's offsets obey commitEnd <= durableEnd <= queuedEnd <= log.end.
 	commitEnd, durableEnd, queuedEnd uint64
 	// truncationCount invalidates the disk completions of records that an abort removed.
-	truncationCount uint64
-	pending         fifo.Queue[pendingRecord]
-	aborted         []pendingRecord
-	hasUsedGrace    bool
+	truncationCount  uint64
+	pending          fifo.Queue[pendingRecord]
+	aborted          []pendingRecord
+	hasUsedGrace     bool
+	transferProgress transferProgress
 	// nextRetention is a completed log rewrite that waits for the backups before it trims the log.
 	nextRetention *stored.Retention
 	// trimDelayBytes bounds the records that this wait retains.
@@ -280,6 +281,7 @@ func (o *Owner) advanceCommit() {
 	if o.epoch != epochCommitted {
 		o.commitEpoch()
 	}
+	o.recordTransferProgress(backedEnd)
 	for o.pending.Len() > 0 && o.pending.Oldest().end <= min(backedEnd, o.durableEnd) {
 		record := o.pending.Pop()
 		o.host.pendingBytes -= record.end - o.commitEnd

@@ -33,3 +33,34 @@ func TestLargestRequestCommitsOverASlowLossyNetwork(t *testing.T) {
 	s.a.Submit(func(machine *node.Node) { machine.Write(request) })
 	s.waitUntil("the request to end", func() bool { return isDone })
 }
+
+// writeOutcome is the result of a request that was submitted to its owner.
+type writeOutcome struct {
+	isDone bool
+	err    error
+}
+
+// beginSlowRequest submits a request of 2 MB over links of 8 Mbit/s, and a small one 300 ms later.
+func beginSlowRequest(t *testing.T) (s uncheckedScenario, large, small *writeOutcome) {
+	s, large, small = startUnchecked(t, makeGroupFile(1, "abc", "depot@a"), 1), &writeOutcome{}, &writeOutcome{}
+	s.Network.Intercept, s.Network.BytesPerSecond, s.Network.MaxQueueDelay = nil, 1_000_000, 100*time.Millisecond
+	s.submitTexts(textBatch{"depot", "depot", 0, 2000, 1000}, func(err error) { *large = writeOutcome{true, err} })
+	s.RunFor(300 * time.Millisecond)
+	s.submitTexts(textBatch{"depot", "depot", 2000, 1, 8}, func(err error) { *small = writeOutcome{true, err} })
+	return s, large, small
+}
+
+func TestRequestCommitsWhileItsTransferProgresses(t *testing.T) {
+	s, large, small := beginSlowRequest(t)
+	s.waitUntil("both requests to end", func() bool { return large.isDone && small.isDone })
+	s.require(large.err == nil && small.err == nil, fmt.Sprintf("both requests to commit, but they returned %v and %v", large.err, small.err))
+}
+
+func TestRequestIsAbortedOnceItsTransferStops(t *testing.T) {
+	s, large, small := beginSlowRequest(t)
+	s.RunFor(1200 * time.Millisecond)
+	s.require(!large.isDone, "the request to outlast the commit timeout")
+	s.isolate(s.GetNode("a"))
+	s.RunFor(1200 * time.Millisecond)
+	s.require(large.err != nil && small.err != nil, "both requests to fail within 1.2 s of the partition")
+}

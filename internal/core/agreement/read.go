@@ -56,6 +56,7 @@ func (e *Endpoint) Read(timeout time.Duration, done func(*Outcome)) {
 		done(e.describeUnsettled(beganAt))
 	})
 	r.timer.SetAfter(timeout)
+	e.recordTimeout(timeout)
 	if e.reads = append(e.reads, r); !e.isWithinNode() {
 		e.hasUnsentDemand = true
 		e.markDirty()

@@ -110,7 +110,7 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		Envelope: e.getEnvelope(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
 		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: len(cells) < e.backlog.CountCells() || e.step != nil,
 		IsLeased: isLeased, IsDelayed: e.isReplyDelayed, ConfirmID: e.getConfirmID(), ConfirmedID: e.confirmedID,
-		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(), Cells: g.cells,
+		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(), Cells: g.cells, HasShortTimeout: e.hasOwnShortTimeout(),
 	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
 	if message.AllowsLateReply = e.allowsLateReply(&message); len(cells) > 0 {

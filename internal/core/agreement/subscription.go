@@ -95,7 +95,9 @@ func (s *Subscription) Check(isReportDue bool) {
 		// The round replaces the renewal, and inherits its timeout.
 		s.waitingSince = max(s.endpoint.renewalBeganAt, s.reportedAt)
 	}
-	s.deadline.Set(s.getDeadline())
+	deadline := s.getDeadline()
+	s.deadline.Set(deadline)
+	s.endpoint.recordTimeout(deadline - s.waitingSince)
 	s.state = subscriptionAwaitsRound
 	s.endpoint.waitingCount++
 	s.endpoint.hasUnsentDemand = true

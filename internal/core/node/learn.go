@@ -71,7 +71,7 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 				update.Register = update.Register.OmitKnown(update.Cell.Register())
 			}
 			mayShow := t.mayShow(update, source)
-			if mayShow || !isWide(strip) {
+			if !isWide(strip) || mayShow && source.HasShortTimeout() {
 				t.strips[strip.Index].learnedAt = n.clock.Now
 			}
 			changed, needsCommit, hasWideChange = append(changed, update), needsCommit || !mayShow, hasWideChange || isWide(strip)

@@ -33,6 +33,7 @@ const (
 	sealInterval = 500 * time.Millisecond
 	logInterval  = 1500 * time.Millisecond
 	// A strip is sealed after sealIdleDuration without a learned cell, or sealFailureDuration without an answer.
+	// On a wide strip, a cell counts only while its overlap has a reader with a short timeout.
 	sealIdleDuration    = 30 * time.Second
 	sealFailureDuration = time.Second
 	// An open wide strip makes the next owner's other overlaps wait for the neighbour, so the tile probes that neighbour

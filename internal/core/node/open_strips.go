@@ -15,7 +15,7 @@ import (
 
 // A tile shows a neighbour's cell before it has committed it only if its log marks the strip as open towards that
 // neighbour, so that its next owner knows whom to ask. A two-tile strip opens with its first learned cell. A wide strip
-// opens towards each neighbour separately, and only while the network is so slow that rounds would time out.
+// opens towards each neighbour separately, and only while the network is so slow that the overlap's readers would time out.
 
 type stripState uint8
 
@@ -78,7 +78,8 @@ func (t *ownedTile) openStrip(update section.Update, source *agreement.Endpoint)
 			t.appendMarker(strip, stored.Record{Type: stored.RecordOpen}, stripOpening)
 		}
 	// A wide strip must be sealed after an abort, since the log may then lack any of its neighbours.
-	case logging.state != stripUncertain && t.node.link.IsSlow() && !t.isMarkedOpen(strip.LocalStrip, source.Overlap) && isWrittenByNeighbour(update, source):
+	case logging.state != stripUncertain && t.node.link.IsSlow() && source.HasShortTimeout() &&
+		!t.isMarkedOpen(strip.LocalStrip, source.Overlap) && isWrittenByNeighbour(update, source):
 		if isSealPending := logging.state == stripSealed && len(t.openNeighbours[strip.Index]) > 0; !isSealPending {
 			logging.learnedAt = t.node.clock.Now
 			t.addOpenNeighbour(strip, source.Overlap.NeighbourID)

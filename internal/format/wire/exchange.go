@@ -81,6 +81,8 @@ type Exchange struct {
 	IsSuspended bool
 	// IsEnergyAmbiguous means that Energy depends on whether the receiver has had a broadcast.
 	IsEnergyAmbiguous bool
+	// HasShortTimeout means that a recent read at the sender cannot wait for commits on a slow network.
+	HasShortTimeout bool
 	// ID counts the sender's messages on this overlap, from 1.
 	ID uint64
 	// Echo is the ID of the receiver's last message that the view includes, or 0.
@@ -109,7 +111,7 @@ type Exchange struct {
 func (m *Exchange) Append(buffer []byte) []byte {
 	buffer = m.append(append(buffer, byte(TypeExchange)))
 	buffer = codec.AppendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.IsLeased, m.IsDelayed, m.Ranges != nil, m.Bounds != nil)
-	buffer = codec.AppendFlags(buffer, m.AllowsLateReply, m.IsSuspended, m.IsEnergyAmbiguous)
+	buffer = codec.AppendFlags(buffer, m.AllowsLateReply, m.IsSuspended, m.IsEnergyAmbiguous, m.HasShortTimeout)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendVarints(buffer, m.ID, m.Echo, m.Version), m.Digest.High), m.Digest.Low)
 	buffer = codec.AppendVarints(buffer, m.ConfirmID, m.ConfirmedID, m.Credit, math.Float64bits(m.Energy))
 	buffer = appendTime(appendTime(buffer, m.SenderTime), m.TakenAfter)
@@ -130,7 +132,7 @@ func (m *Exchange) Decode(body []byte) error {
 	d, hasRanges, hasBounds := codec.Decoder{Input: body}, false, false
 	*m = Exchange{Envelope: readEnvelope(&d)}
 	d.ReadFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &m.IsLeased, &m.IsDelayed, &hasRanges, &hasBounds)
-	d.ReadFlags(&m.AllowsLateReply, &m.IsSuspended, &m.IsEnergyAmbiguous)
+	d.ReadFlags(&m.AllowsLateReply, &m.IsSuspended, &m.IsEnergyAmbiguous, &m.HasShortTimeout)
 	m.ID, m.Echo, m.Version = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 	m.Digest = cell.Digest{High: d.ReadFixed(), Low: d.ReadFixed()}
 	m.ConfirmID, m.ConfirmedID = d.ReadVarint(), d.ReadVarint()

@@ -7,7 +7,7 @@ The strip does not open in every run, so repeat the script after exit status 0.
 Usage: third_tile_unsettles_healthy_overlap.py SHEAF_BINARY [--control]"""
 import collections, select, socket, threading
 import time
-from cluster import AGREED, Cluster, IS_CONTROL, create_overlap, create_topology, create_triples, describe_response, heal_network, partition_network, read_overlap, run_main, wait_until, write_values
+from cluster import AGREED, Cluster, IS_CONTROL, call_method, create_overlap, create_topology, create_triples, describe_response, heal_network, partition_network, read_overlap, run_main, wait_until, write_values
 
 def proxy_datagrams(delay_s, isolated):
     sockets, queue = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(9)], collections.deque()
@@ -29,11 +29,12 @@ def main():
     for index in range(9): cluster.start_node(index, "--bootstrap", "--peer-listen-address", f"127.0.0.1:{7100 + index}")
     cluster.wait_until_settled()
     # The strip opens only if a round brings b a cell before the broadcast does, so writes and reads are concurrent.
+    # The reads have the default timeout, since one of 1 s opens no strip.
     writer = threading.Thread(target=lambda: [write_values(6, "c", "line", train=value) for value in range(120)])
     writer.start()
     while writer.is_alive():
-        read_overlap(3, "b", "b-c")
-        read_overlap(6, "c", "b-c")
+        call_method(3, "ReadOverlap", tile="b", overlap="b-c")
+        call_method(6, "ReadOverlap", tile="c", overlap="b-c")
     isolated.update((6, 7, 8))
     partition_network(range(6), isolated)
     if IS_CONTROL: time.sleep(2)

@@ -8,6 +8,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
 // One of the two absent tiles is the parent of the joining tile in the spanning tree.
@@ -59,4 +61,43 @@ func TestFailoverDoesNotWaitForANeighbourThatFailedEarlier(t *testing.T) {
 	s.electFor("f", s.b1)
 	s.requireAgreed(s.beginRead(s.c, time.Second), written)
 	s.requireConvergence()
+}
+
+func TestFailoverDoesNotWaitForANeighbourWithoutShortReadTimeouts(t *testing.T) {
+	for _, wasOpen := range []bool{false, true} {
+		t.Run(fmt.Sprint("wasOpen=", wasOpen), func(t *testing.T) {
+			s := startLine(t, "m-f", noLogRewrites)
+			if wasOpen {
+				s.openLineAtF(s.third)
+			}
+			s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 15 * time.Millisecond}
+			var written *promise.Write
+			for end := s.Now() + 35*time.Second; s.Now() < end; {
+				written = s.commit(s.third, lineKey)
+				s.requireAgreed(s.checker.ReadOverlap(promise.OverlapQuery{Tile: "f", Overlap: "f-third", Timeout: time.Second}, nil), written)
+			}
+			s.Network.Intercept = s.applyRules
+			intercept[wire.Exchange](s.scenario, s.third, nil)
+			s.f.Crash()
+			s.electFor("f", s.b1)
+			s.requireAgreed(s.beginRead(s.c, time.Second), written)
+			s.requireConvergence()
+		})
+	}
+}
+
+func TestShortReadTimeoutOfTheNeighbourOpensAWideStrip(t *testing.T) {
+	s := startLine(t, "m-f", noLogRewrites)
+	// The start reads every tile with a short timeout.
+	s.RunFor(settleTime)
+	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 15 * time.Millisecond}
+	for range 20 {
+		s.beginRead(s.c, 100*time.Millisecond)
+		s.awaitWrite(s.f, s.commit(s.c, lineKey))
+	}
+	s.RunFor(200 * time.Millisecond)
+	written := s.commit(s.c, lineKey)
+	committedAt := s.Now()
+	s.awaitWrite(s.f, written)
+	s.require(s.Now()-committedAt < 45*time.Millisecond, "f to show the cell sooner than its transfer and commit allow")
 }

@@ -12,11 +12,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
-// openLineAtF opens the wide strip at f towards each writer, by writing it on a network that is slow for a while.
+// openLineAtF opens the wide strip at f towards each writer, by reading and writing it on a network that is slow for a while.
 func (s line) openLineAtF(writers ...*sim.Node) {
 	s.t.Helper()
 	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 10 * time.Millisecond}
 	for _, writer := range slices.Repeat(writers, 20) {
+		s.checker.ReadTile(promise.TileQuery{Tile: "f", Keys: []promise.Key{lineKey}, Timeout: 100 * time.Millisecond}, nil)
 		s.awaitWrite(s.f, s.commit(writer, lineKey))
 	}
 	s.RunFor(200 * time.Millisecond)

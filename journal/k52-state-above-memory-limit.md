@@ -10,11 +10,11 @@ A strip kept its purged cells in memory until they were more than half of it, so
 A backup took records beyond its limit too. From 90% it now says so in its answers, and the owners of its replicas refuse the same writes. A backup with 64 MiB stayed at 87 MiB of resident memory, where it had grown without a bound.
 Dropping its appends instead would keep the tile writable, but it would reduce redundancy, and the backup would never get the deletes that free it.
 
-A second test caused refusals under a limit of 96 MiB with 1.5 MB of live data, because the history of replaced cells took 60 MiB. The history now gets at most an eighth of the limit.
+A second test caused refusals under a limit of 96 MiB with 1.5 MB of live data, because the history of replaced cells took 60 MiB. It now omits the states that no view includes ([K101](k101-history-below-its-promise.md)).
 It also deleted a third of the long keys at the limit, and the refusals went on: deletes and purges lengthen the log, which was rewritten only at three times the live data.
 At the limit a rewrite is now due at 1.5 times. That alone did not end them within 40 s, so it also takes large steps. The peak memory of that case is unchanged, at 190 MiB under a limit of 128 MiB.
 
-**Cost.** Below a limit of 512 MiB, `atVersion` has less than 64 MiB. One backup at its limit stops the writes of all its tiles until it is stopped or has memory again. A node cannot use the last fifth of its limit for state, and a burst of client buffers that reaches it refuses writes for about 2 s. A mass delete compacts its strip more often.
+**Cost.** One backup at its limit stops the writes of all its tiles until it is stopped or has memory again. A node cannot use the last fifth of its limit for state, and a burst of client buffers that reaches it refuses writes for about 2 s. A mass delete compacts its strip more often.
 
 **Not fixed.** A node still takes deletes, a neighbour's cells, the copy of a new replica, and the tiles of a failed node.
 A running log rewrite still adds up to one copy of the tile's live data: a backup with 128 MiB reached 214 MiB. Pausing the rewrite would make the refusals permanent, because only its trim frees memory.
@@ -24,4 +24,4 @@ Broadcasting only the change would let a tile that missed a write show an older 
 A profile shows no single cost to remove: decoding and checking take 20%, the join 22%, and omitting known entries 13%.
 The 850 MB of that case are mostly the collector's headroom: under a limit of 256 MiB the node had 262 MB.
 
-**Tests.** `TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys`, `TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites`, `TestHistoryTakesASmallShareOfTheMemoryLimit`, `TestLogIsRewrittenEarlyAtTheMemoryLimit`, `TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit`, `TestRemovingAQuarterOfTheCellsFreesThem`.
+**Tests.** `TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys`, `TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites`, `TestLogIsRewrittenEarlyAtTheMemoryLimit`, `TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit`, `TestRemovingAQuarterOfTheCellsFreesThem`.

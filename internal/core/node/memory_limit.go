@@ -2,14 +2,6 @@ package node
 
 import "github.com/sarnhold-transit/sheafstore/internal/model/cell"
 
-// historyMemoryDivisor gives the history's share of the memory limit, so that replaced cells do not cause refusals.
-const historyMemoryDivisor = 8
-
-// SetMemoryLimit reports the memory limit of the process.
-func (n *Node) SetMemoryLimit(limitBytes uint64) {
-	n.store.HistoryLimit = int(min(uint64(n.config.HistoryBytes), limitBytes/historyMemoryDivisor))
-}
-
 // SetMemoryExhausted makes the node refuse the writes that could enlarge its state, or accept them again.
 func (n *Node) SetMemoryExhausted(isExhausted bool) {
 	if isExhausted && !n.isMemoryExhausted {

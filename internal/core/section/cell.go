@@ -45,7 +45,7 @@ type state struct {
 	register cell.Register
 	// sequence is the number of the change that produced this state.
 	sequence uint64
-	// previous is the index in the store's history of the state that this one replaced, or 0.
+	// previous is the index in the store's history of the last earlier state that it has kept, or 0.
 	previous uint64
 }
 
@@ -87,7 +87,7 @@ func (c *Cell) ComputeDigest() cell.Digest { return c.computeDigest(c.register) 
 // HasChangedSince reports whether a change numbered above sequence altered the cell.
 func (c *Cell) HasChangedSince(sequence uint64) bool { return c.sequence > sequence }
 
-// getStateAt returns the state after the change numbered sequence, which must be within the history.
+// getStateAt returns the state after the change numbered sequence, which must be that of a readable view.
 func (c *Cell) getStateAt(sequence uint64) state {
 	found := c.state
 	for found.sequence > sequence {

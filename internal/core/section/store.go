@@ -126,7 +126,10 @@ func (s *Store) Join(update Update) (previous cell.Register, isChanged bool) {
 	if joined == old.register {
 		return old.register, false
 	}
-	if s.replaceRegister(c, joined); old.register != "" {
+	if s.replaceRegister(c, joined); old.sequence > c.Strip.viewedSequence && !joined.IsEmpty() {
+		// No view includes old. A purge enters the history nevertheless, which delays the removal of the cell.
+		c.previous = old.previous
+	} else if old.register != "" {
 		replaced := change{strip: c.Strip, replaced: old, sequence: s.sequence, time: s.clock.Now}
 		c.previous = s.history.pushChange(replaced)
 		s.HistoryBytes += replaced.getSize()

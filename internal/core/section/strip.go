@@ -15,9 +15,11 @@ import (
 // Strip holds the cells of one strip of one tile. The fields that every exchange reads come first.
 type Strip struct {
 	digest cell.Digest
-	// horizon is the lowest sequence at which every cell's state is still known.
+	// horizon is the lowest sequence of a view whose cells' states are all still known.
 	horizon uint64
-	changes changeIndex
+	// viewedSequence is that of the latest view. No view can read a state with a higher one.
+	viewedSequence uint64
+	changes        changeIndex
 	// Cells is in order of creation. It may hold cells whose register is empty, removed ones among them.
 	Cells   []*Cell
 	index   cellIndex

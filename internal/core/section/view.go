@@ -20,7 +20,7 @@ type View struct {
 func (s *Store) TakeView(strips []*Strip) View {
 	view := View{Sequence: s.sequence, strips: strips}
 	for _, strip := range strips {
-		view.Digest = view.Digest.Add(strip.digest)
+		view.Digest, strip.viewedSequence = view.Digest.Add(strip.digest), s.sequence
 	}
 	return view
 }

@@ -45,7 +45,6 @@ type memoryGuard struct {
 
 // memoryConsumer is the part of node.Node that a memoryGuard informs.
 type memoryConsumer interface {
-	SetMemoryLimit(limitBytes uint64)
 	SetMemoryExhausted(bool)
 	SetReplicaMemoryExhausted(bool)
 }
@@ -59,9 +58,7 @@ func (g *memoryGuard) check(now time.Time, n memoryConsumer) {
 		g.heap = newHeapReader()
 	}
 	_, liveBytes := g.heap.read()
-	limitBytes := readMemoryLimit()
-	bytesPerPercent := limitBytes / 100
-	n.SetMemoryLimit(limitBytes)
+	bytesPerPercent := readMemoryLimit() / 100
 	n.SetReplicaMemoryExhausted(liveBytes > bytesPerPercent*exhaustedReplicaHeapPercent)
 	isExhausted := liveBytes > bytesPerPercent*exhaustedHeapPercent
 	g.isExhausted.Store(isExhausted)

@@ -7,12 +7,7 @@ import (
 	"time"
 )
 
-type memoryState struct {
-	isExhausted, isReplicaExhausted bool
-	limitBytes                      uint64
-}
-
-func (s *memoryState) SetMemoryLimit(limitBytes uint64) { s.limitBytes = limitBytes }
+type memoryState struct{ isExhausted, isReplicaExhausted bool }
 
 func (s *memoryState) SetMemoryExhausted(isExhausted bool) { s.isExhausted = isExhausted }
 
@@ -26,7 +21,6 @@ func TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit(t *testing.T) {
 	now := time.Now()
 	waitUntilState := func(expected memoryState) {
 		t.Helper()
-		expected.limitBytes = limitBytes
 		for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 			now = now.Add(recountInterval)
 			if guard.check(now, &state); state == expected && guard.isExhausted.Load() == expected.isExhausted {

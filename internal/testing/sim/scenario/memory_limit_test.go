@@ -48,16 +48,14 @@ func TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites(t *testing.T) {
 	}
 }
 
-func TestHistoryTakesASmallShareOfTheMemoryLimit(t *testing.T) {
-	const limitBytes = 16 << 20
+func TestHistoryOmitsStatesThatNoViewIncludes(t *testing.T) {
+	const keyCount, textBytes = 5, 60_000
 	s := startUnchecked(t, makeGroupFile(1, "abc", "depot@a"), 1)
-	owner := s.GetNode("a")
-	owner.Submit(func(machine *node.Node) { machine.SetMemoryLimit(limitBytes) })
 	for range 20 {
-		s.commitTexts(textBatch{"depot", "depot", 0, 5, 60_000})
+		s.commitTexts(textBatch{"depot", "depot", 0, keyCount, textBytes})
 	}
-	historyBytes := owner.StateMachine().Summarize().HistoryBytes
-	s.require(historyBytes <= limitBytes/8, fmt.Sprintf("a history of at most %d bytes, but it has %d", limitBytes/8, historyBytes))
+	historyBytes := s.GetNode("a").StateMachine().Summarize().HistoryBytes
+	s.require(historyBytes < textBytes, fmt.Sprintf("a history of less than %d bytes, but it has %d", textBytes, historyBytes))
 }
 
 func TestLogIsRewrittenEarlyAtTheMemoryLimit(t *testing.T) {

@@ -19,9 +19,11 @@ At the limit a rewrite is now due at 1.5 times. That alone did not end them with
 **Not fixed.** A node still takes deletes, a neighbour's cells, the copy of a new replica, and the tiles of a failed node.
 A running log rewrite still adds up to one copy of the tile's live data: a backup with 128 MiB reached 214 MiB. Pausing the rewrite would make the refusals permanent, because only its trim frees memory.
 
-A key that 800 tiles have written within the purge delay still costs 2.1 to 3.3 times the CPU of another key, until a floor replaces its superseded entries. Every tile checks, joins and hashes the whole register.
-Broadcasting only the change would let a tile that missed a write show an older value, and an earlier floor needs a second kind of watermark. Neither was built.
-A profile shows no single cost to remove: decoding and checking take 20%, the join 22%, and omitting known entries 13%.
-The 850 MB of that case are mostly the collector's headroom: under a limit of 256 MiB the node had 262 MB.
+**Many past writers.** A key that 800 tiles had written within the purge delay cost 3.0 to 3.2 times the CPU of another key, because every tile copied, checked and joined the whole register.
+The tiles of a node now share those results for registers from 256 bytes. Five runs on a busy host gave 1.9 to 2.3 times; the finder's script allows 2.5.
+The rest is the register's size in messages, logs and hashes, and lasts until a floor replaces its superseded entries. A node with one tile of the strip gains nothing.
+Skipping equal runs of entries in the join gained nothing either, probably because each tile's copy missed the processor's cache.
+Broadcasting only the change would let a tile that missed a write show an older value, and an earlier floor needs a second kind of watermark.
+The 780 MB of that case are mostly the collector's headroom: under a limit of 256 MiB the node had 262 MB.
 
-**Tests.** `TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys`, `TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites`, `TestLogIsRewrittenEarlyAtTheMemoryLimit`, `TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit`, `TestRemovingAQuarterOfTheCellsFreesThem`.
+**Tests.** `TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys`, `TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites`, `TestLogIsRewrittenEarlyAtTheMemoryLimit`, `TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit`, `TestRemovingAQuarterOfTheCellsFreesThem`, `TestTilesShareTheResultsForALargeRegister`.

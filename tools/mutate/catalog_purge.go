@@ -34,7 +34,7 @@ var purgeMutations = []mutation{
 	},
 	{
 		"accept-below-watermark", "A tile accepts an unknown write below its watermark", sectionDirectory + "garbage.go",
-		"oldest == 0 || oldest > s.Watermark", "oldest == 0 || oldest > 0",
+		"oldest == 0 || oldest > o.watermark", "oldest == 0 || oldest > 0",
 		"purge/TestLateBroadcastOfAForgottenWriteIsIgnored",
 	},
 	{

@@ -68,7 +68,7 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 				update.Register = joined
 			}
 			if isWide(strip) && !update.Cell.IsUnlogged {
-				update.Register = update.Register.OmitKnown(update.Cell.Register())
+				update.Register = update.OmitKnown()
 			}
 			mayShow := t.mayShow(update, source)
 			if mayShow || !isWide(strip) {

@@ -31,7 +31,7 @@ func (t *ownedTile) beginCellCommit(updates []section.Update, done func()) *cell
 			continue
 		}
 		current := update.Cell.Register()
-		if joined := cell.Join(current, update.Register); joined != current {
+		if joined := t.node.store.JoinRegisters(current, update.Register); joined != current {
 			if t.pendingCells == nil {
 				t.pendingCells = map[*section.Cell]pendingCell{}
 			}

@@ -96,6 +96,9 @@ func (t *Tile) resolveUpdate(strip *Strip, key, encoded []byte) (Update, error) 
 	if c != nil && string(c.register) == string(encoded) {
 		return Update{c, c.register}, nil
 	}
+	if c != nil && t.store.cache.hasDecoded(c, encoded) {
+		return Update{c, t.store.cache.decoded}, nil
+	}
 	name, register := key[FieldIDSize:], cell.Register(encoded)
 	if register.Validate() != nil {
 		return Update{}, codec.ErrMalformed
@@ -116,6 +119,7 @@ func (t *Tile) resolveUpdate(strip *Strip, key, encoded []byte) (Update, error) 
 				t.Name, strip.Name, c.Field.Name, name, ErrUndefined)
 		}
 	}
+	t.store.cache.setDecoded(c, register)
 	return Update{c, register}, nil
 }
 

@@ -29,14 +29,21 @@ type garbage struct {
 // join is cell.Join, except that a write below the watermark which held lacks is dead. The result then has a
 // floor, which tells the sender so.
 func (s *Strip) join(held, received cell.Register) cell.Register {
-	joined := cell.Join(held, received)
-	if s.Watermark == 0 || joined == held {
+	if held == received {
+		return held
+	}
+	return s.Section.store.cache.joins.getResult(joinOperands{s.Watermark, held, received}, joinOperands.computeJoin)
+}
+
+func (o joinOperands) computeJoin() cell.Register {
+	joined := cell.Join(o.held, o.received)
+	if o.watermark == 0 || joined == o.held {
 		return joined
 	}
-	if oldest := received.Summarize().OldestLive; oldest == 0 || oldest > s.Watermark {
+	if oldest := o.received.Summarize().OldestLive; oldest == 0 || oldest > o.watermark {
 		return joined
 	}
-	if filtered := cell.Join(held.RaiseFloor(s.Watermark), received); filtered.Summarize().LiveCount < joined.Summarize().LiveCount {
+	if filtered := cell.Join(o.held.RaiseFloor(o.watermark), o.received); filtered.Summarize().LiveCount < joined.Summarize().LiveCount {
 		return filtered
 	}
 	return joined

@@ -63,6 +63,7 @@ type Store struct {
 	sequence uint64
 	// history lists, oldest first, the changes whose replaced states a view can still read.
 	history changeQueue
+	cache   registerCache
 }
 
 // NewStore returns a store without tiles.

@@ -161,6 +161,8 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [gtfs-wrong-tracks](gtfs-wrong-tracks.md) | K35: the GTFS import made short and duplicate tracks |
 | [k10-foreign-format-1-directory](k10-foreign-format-1-directory.md) | K10: a format 1 directory of another cluster replaced the logs |
 | [k100-base-of-discarded-history](k100-base-of-discarded-history.md) | K100: a file from before a restore passed as current |
+| [k101-history-below-its-promise](k101-history-below-its-promise.md) | K101: `atVersion` kept less history than promised under a small memory limit |
+| [k102-machine-dials-its-own-address](k102-machine-dials-its-own-address.md) | K102: `sheaf machine` started only its first node after a renumbering |
 | [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |
 | [k12-removed-tile-still-served](k12-removed-tile-still-served.md) | K12: a removed tile acknowledged writes under a reused name |
 | [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |

@@ -68,10 +68,10 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 				update.Register = joined
 			}
 			if isWide(strip) && !update.Cell.IsUnlogged {
-				update.Register = update.Register.OmitKnown(update.Cell.Register())
+				update.Register = update.OmitKnown()
 			}
 			mayShow := t.mayShow(update, source)
-			if mayShow || !isWide(strip) {
+			if !isWide(strip) || mayShow && source.HasShortTimeout() {
 				t.strips[strip.Index].learnedAt = n.clock.Now
 			}
 			changed, needsCommit, hasWideChange = append(changed, update), needsCommit || !mayShow, hasWideChange || isWide(strip)

@@ -225,7 +225,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"wiped-voter-witnesses-minimum-epoch", "A wiped voter counts among the machines that confirm the cluster state's minimum epoch", replicationDirectory + "min_epoch.go",
-		"range e.listWiped(header) {", "range e.listWiped(header)[:0] {",
+		"range wiped {", "range wiped[:0] {",
 		"TestWipedVoterIsNoWitnessOfTheClusterStatesMinEpoch",
 	},
 	{

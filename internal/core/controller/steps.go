@@ -134,11 +134,15 @@ func (p *plan) repair(tile tileModel) {
 		return
 	}
 	if p.hasCopySlot(tile) && !p.revertMoveWithinMachine(tile, failed.ID) {
-		switch target := cmp.Or(p.findOutgoingVoter(tile, failed.ID), p.chooseReplica(tile.Replicas, tile.report.owner)); {
+		chooseTarget := p.chooseReplica
+		if !tile.isReady(failed.ID) {
+			chooseTarget = p.chooseReplicaOrDrained
+		}
+		switch target := cmp.Or(p.findOutgoingVoter(tile, failed.ID), chooseTarget(tile.Replicas, tile.report.owner)); {
 		case target == nil && failed.isRetiring:
 			return
 		case target == nil:
-			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one", failed.Machine, condition), 0)
+			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one%s", failed.Machine, condition, p.formatUndrainAdvice()), 0)
 			return
 		case p.replace(tile, failed.ID, target):
 			p.Logger.Info("replacing a failed replica", "tile", p.local.RoutesByID[tile.Tile].Tile, "node", failed.Name, "condition", condition, "replacement", target.Name)
@@ -217,8 +221,16 @@ func (p *plan) retire(tile tileModel) bool {
 			return true
 		}
 	}
-	p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q is being removed, but no running node on another machine can take its replicas", p.nodesByID[retiring[0]].Name), 0)
+	p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q is being removed, but no running node on another machine can take its replicas%s", p.nodesByID[retiring[0]].Name, p.formatUndrainAdvice()), 0)
 	return true
+}
+
+// formatUndrainAdvice ends the description of a replica that has no target.
+func (p *plan) formatUndrainAdvice() string {
+	if len(p.state.Drained) == 0 {
+		return ""
+	}
+	return "; a drained machine may need 'sheaf cluster undrain'"
 }
 
 func (t tileModel) rankForRemoval(node topology.NodeID) int {

@@ -3,8 +3,10 @@ package scenario
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 // The drain begins after the tile has returned to a, and before the controller has a report of that.
@@ -29,4 +31,22 @@ func TestDrainOutlastsTheReplacementOfTheMachinesOnlyNode(t *testing.T) {
 	s.require(len(s.State.Drained) == 1, "the machine to stay drained")
 	s.applyFile(makeGroupFile(3, "abc", "depot@a"))
 	s.require(len(s.State.Drained) == 0, "the drain to end with its machine")
+}
+
+func TestDrainedMachineReplacesADeadOneIfNoOtherCan(t *testing.T) {
+	for name, replaceMachine := range map[string]func(uncheckedScenario){
+		"repair":  func(s uncheckedScenario) { s.RunFor(2 * time.Minute) },
+		"removal": func(s uncheckedScenario) { s.applyFile(makeGroupFile(2, "bcd", "depot@b")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startUnchecked(t, makeGroupFile(1, "abcd", "depot@a"), 1)
+			s.awaitOperation(s.Control(controller.Command{Drain: "d"}))
+			s.GetNode("a").Crash()
+			replaceMachine(s)
+			s.require(!isOwner(s.GetNode("d"), "depot"), "the drained machine to own no tile")
+			s.GetNode("b").Crash()
+			s.RunFor(settleTime)
+			s.writeValue(depotPath, cell.NewText("written"))
+		})
+	}
 }

@@ -11,12 +11,7 @@ with the later log. A replica can miss a restart only while it is no voter, so t
 
 **Rejected.** Undoing 58e094e1. One copy with 32 restarts in a discarded history would win again.
 
-**Not fixed (K97).** A second test let a replica miss 33 restarts, declared another lost, and restarted the third while it copied the log to the first. The header already
-listed the returning replica as a voter, so the tile waited as for a fork. Emptying the returning replica releases it with every write. The status now advises
-an empty directory only after a restore, and to keep the old one.
-
-**Failed attempt.** Counting a voter that an incomplete change adds as no member. The script still failed, because the declaration completes that change at once.
-The header would have to record which voters have ever held the log.
+That missed a [voter which has not received its log](k97-interrupted-return.md).
 
 **Cost.** None.
 

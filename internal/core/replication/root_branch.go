@@ -59,5 +59,8 @@ func (b *ballot) contradictsRoot(v, greatest *vote) bool {
 	}
 	root := getRootBranch(header)
 	// A full list may have lost its root branch.
-	return len(header.Branches) == maxBranchCount || other.Epoch.Number >= root.Number && getRootBranch(other) != root
+	if len(header.Branches) == maxBranchCount && root.BaseLength != math.MaxUint64 {
+		return !getAnsweredHistory(v.Node, v.Answer).awaitsLogOf(header)
+	}
+	return other.Epoch.Number >= root.Number && getRootBranch(other) != root
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -171,4 +172,39 @@ func TestVoterThatIsOneBranchBehindIsNoFork(t *testing.T) {
 	s.GetNode("b").Machine.RollBack(image)
 	s.startAndSettle("ab")
 	s.requireShownValue(restoredPath, "kept")
+}
+
+// The declaration makes c a voter before it has received the log, whose header lists none of its branches.
+func TestInterruptedReturnIsNoFork(t *testing.T) {
+	for _, hasBranch := range []bool{false, true} {
+		for _, restarted := range []string{"a", "ac"} {
+			t.Run(fmt.Sprintf("branch %t, restart of %s", hasBranch, restarted), func(t *testing.T) {
+				s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+				if hasBranch {
+					s.cutAllPower()
+					s.startAndSettle("abc")
+				}
+				s.GetNode("c").Crash()
+				s.RunFor(2 * settleTime)
+				for range 33 {
+					s.cutAllPower()
+					s.startAndSettle("ab")
+				}
+				s.writeValue(restoredPath, cell.NewText("kept"))
+				s.cutAllPower()
+				appends, fetches := intercept[wire.Append](s.scenario, nil, nil), intercept[wire.Fetch](s.scenario, nil, nil)
+				s.startAndSettle("ac")
+				s.declareLost("b")
+				s.RunFor(settleTime)
+				for _, n := range s.listNodes(restarted) {
+					n.Crash()
+				}
+				s.remove(appends, fetches)
+				s.startAndSettle(restarted)
+				s.declareLost("b")
+				s.RunFor(settleTime)
+				s.requireShownValue(restoredPath, "kept")
+			})
+		}
+	}
 }

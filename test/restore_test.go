@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,13 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+)
+
+const (
+	// batchDelay lets the second backup receive its next batch of records.
+	batchDelay = time.Second
+	// exclusionWait exceeds the time after which a stopped voter is excluded.
+	exclusionWait = 4 * time.Second
 )
 
 // The steps are those of "Back up and restore" in docs/operate/operations.md.
@@ -59,8 +67,7 @@ func TestRollingBackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 				for tile, strip := range tiles {
 					f.writeKeys(tile, strip, 10)
 				}
-				// The second backup receives its records in batches.
-				time.Sleep(time.Second)
+				time.Sleep(batchDelay)
 				checkNoError(t, f.selectNodes(name).Stop())
 				restores = append(restores, copyDirectories(t, f.selectNodes(name)))
 				f.restart(name)
@@ -89,8 +96,7 @@ func TestCloneOfAStoppedFormat1ClusterIsNotAdopted(t *testing.T) {
 	f.restart(f.Nodes().Names()...)
 	f.waitUntilRedundant()
 	f.writeKeys("west", "west-depot", 20)
-	// The second backup receives its records in batches.
-	time.Sleep(time.Second)
+	time.Sleep(batchDelay)
 	checkNoError(t, f.Nodes().Stop())
 	restoreOthers()
 	f.installWorkingTree()
@@ -110,4 +116,62 @@ func (f *fixture) checkUnsettled(expected string) {
 	f.t.Helper()
 	result := f.runControlCommand("status", "--wait", "--timeout", "8s")
 	checkContains(f.t, result.stdout, "redundancy restored   no", expected)
+}
+
+// n2 is upgraded on a copy from a history that a restore under stored format 3 has discarded, and that has more epochs.
+func TestDiscardedCopyDoesNotWinTheUpgrade(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		discardedKeyCount int
+		// Headers alone show the fork unless n1 is excluded before the others stop.
+		excludesVoter, trimsDiscardedLog bool
+	}{
+		"other records":     {60, true, false},
+		"a shorter epoch":   {1, true, true},
+		"no common records": {60, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startRelease(t, format3Commit, localcluster.Options{})
+			f.waitUntilRedundant()
+			f.Nodes().Kill()
+			restoreBackup := copyDirectories(t, f.Nodes())
+			runWithWrites := func(prefix string, keyCount int) {
+				f.restart(f.Nodes().Names()...)
+				f.waitUntilRedundant()
+				f.store = f.connect(client.Config{})
+				for index := range keyCount {
+					f.write("west", client.Put("west-depot", "position", fmt.Sprint(prefix, index), client.Integer(1)))
+				}
+			}
+			for index := range 4 {
+				if runWithWrites("discarded", test.discardedKeyCount); index == 3 && test.trimsDiscardedLog {
+					f.overwriteText(12)
+				}
+				time.Sleep(batchDelay)
+				f.Nodes().Kill()
+			}
+			restoreDiscardedCopy := copyDirectories(t, f.selectNodes("n2"))
+			restoreBackup()
+			runWithWrites("kept", 30)
+			if time.Sleep(batchDelay); test.excludesVoter {
+				checkNoError(t, f.selectNodes("n1").Stop())
+				time.Sleep(exclusionWait)
+			}
+			f.Nodes().Kill()
+			restoreOwnDirectory := copyDirectories(t, f.selectNodes("n2"))
+
+			restoreDiscardedCopy()
+			f.installWorkingTree()
+			checkNoError(t, f.Nodes().Start(f.ctx))
+			f.checkUnsettled("another history")
+			f.selectNodes("n2").Kill()
+			restoreOwnDirectory()
+			f.restart("n2")
+			f.waitUntilRedundant()
+			cells := f.readLocalCells("west")
+			for index := range 30 {
+				checkInteger(t, cells, fmt.Sprint("west-depot/position/kept", index), 1)
+			}
+		})
+	}
 }

@@ -74,11 +74,15 @@ func (n *Node) handleConflict(isPeerConfirmed bool, description string) {
 }
 
 func (n *Node) refuseDirectory(description string) {
+	n.beginQuarantine(description + ", which was running first; check --data-dir, and restart this node on its own directory, " +
+		"or on an empty one if no other machine is refused; several refused machines may hold all replicas of a tile, so keep their directories")
+}
+
+func (n *Node) beginQuarantine(reason string) {
 	if n.quarantineReason != "" {
 		return
 	}
-	n.quarantineReason = description + ", which was running first; check --data-dir, and restart this node on its own directory, " +
-		"or on an empty one if no other machine is refused; several refused machines may hold all replicas of a tile, so keep their directories"
+	n.quarantineReason = reason
 	n.config.Logger.Error("refusing the data directory", "error", n.quarantineReason)
 	if len(n.tiles) > 0 {
 		n.Stop(errors.New(n.quarantineReason))
@@ -88,13 +92,30 @@ func (n *Node) refuseDirectory(description string) {
 // withholdsState reports that a peer at revision must wait for the node's cluster state. That peer lacks both a restart of the whole
 // cluster and a topology, so it may have been restored while this node was not. Its controller's gap will then refuse the state.
 func (n *eventHandler) withholdsState(revision uint64) bool {
-	if revision == 0 || revision > n.state.GetLatestGap().From || revision >= n.state.Document.Revision || n.HasCurrentState() {
+	if !n.lacksGapAndTopology(revision) || n.HasCurrentState() {
 		return false
+	}
+	if n.haveOtherVotersBeenRestored() && !n.config.TrustLocalDisk {
+		(*Node)(n).beginQuarantine("the data directory is of another history, since it is later than the backup from which both other replicas of the " +
+			"cluster state were restored; restore this machine from that backup too or, to keep the later data, restart this node with --trust-local-disk")
+		return true
 	}
 	if n.restoreDeadline == 0 {
 		n.restoreDeadline = n.clock.Now + restoreDelay
 	}
 	return n.clock.Now < n.restoreDeadline
+}
+
+func (n *eventHandler) lacksGapAndTopology(revision uint64) bool {
+	return revision != 0 && revision <= n.state.GetLatestGap().From && revision < n.state.Document.Revision
+}
+
+// haveOtherVotersBeenRestored reports that no restored controller can be elected without this node's log. A revision after a gap
+// commits only once a second voter has stored that gap, so no crash leaves both others without it.
+func (n *eventHandler) haveOtherVotersBeenRestored() bool {
+	voters := n.host.GetLog(topology.StateTile).ListOtherVoters()
+	return len(voters) == 2 && n.state.Revision > n.state.GetLatestGap().To &&
+		n.lacksGapAndTopology(n.link.GetPeer(voters[0]).Revision) && n.lacksGapAndTopology(n.link.GetPeer(voters[1]).Revision)
 }
 
 // isDirectoryDisputed reports that the replicas may hold cells which are not the cluster's.

@@ -111,7 +111,7 @@ func (e *election) addOwnVote() {
 
 func (e *election) sendQuery(c *contact) {
 	l := e.log
-	query := wire.Query{Tile: l.tile, IsOwner: l.owner != nil, Round: e.round, Number: e.number, Suspect: e.change.removed, Resignation: l.resignation}
+	query := wire.Query{Tile: l.tile, IsOwner: l.owner != nil, Round: e.round, Number: e.number, Suspect: e.change.removed, Resignation: l.resignation, Committed: l.getComparableRange()}
 	if previous := l.host.getContact(l.fence.Candidate.Node); previous != nil && previous.isSilent() {
 		query.Suspect = previous.node.ID
 	}

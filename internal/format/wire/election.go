@@ -11,7 +11,7 @@ import (
 
 // Query asks a replica for its state. With a Number, it first asks for a fence for the sender.
 //
-//	| type: 1 | Tile: 8 | IsOwner: 1 | Round: 8 | Number: v | Suspect: 8 | Resignation |
+//	| type: 1 | Tile: 8 | IsOwner: 1 | Round: 8 | Number: v | Suspect: 8 | Resignation | Committed |
 type Query struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile and needs a new epoch for its voters.
@@ -21,6 +21,22 @@ type Query struct {
 	// Suspect, unless 0, is a voter that the owner proposes to exclude, or the previous owner if a candidate finds it silent.
 	Suspect     topology.NodeID
 	Resignation Resignation
+	// Committed, unless it is the zero value, is the committed part of the sender's log, and asks for Answer.Comparison.
+	Committed LogRange
+}
+
+// LogRange is the bytes [Start, End) of a log.
+//
+//	| Start: v | End: v |
+type LogRange struct{ Start, End uint64 }
+
+// Comparison lets the sender of a Query compare its committed records with those of a replica.
+//
+//	| CommitEnd: v | Digest: 8, unless CommitEnd is 0 |
+type Comparison struct {
+	CommitEnd uint64
+	// Digest covers the end of the committed bytes that both retain.
+	Digest uint64
 }
 
 // Resignation states that the owner of an epoch has stopped serving and has given up its lease.
@@ -36,7 +52,8 @@ type Resignation struct {
 func (m *Query) Append(buffer []byte) []byte {
 	buffer = codec.AppendFixed(codec.AppendFlags(appendTile(buffer, TypeQuery, m.Tile), m.IsOwner), m.Round)
 	buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Number), m.Suspect)
-	return codec.AppendFixed(codec.AppendVarints(buffer, m.Resignation.Number), m.Resignation.Successor)
+	buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Resignation.Number), m.Resignation.Successor)
+	return codec.AppendVarints(buffer, m.Committed.Start, m.Committed.End)
 }
 
 // Decode reads a message without its type byte.
@@ -46,6 +63,7 @@ func (m *Query) Decode(body []byte) error {
 	d.ReadFlags(&m.IsOwner)
 	m.Round, m.Number, m.Suspect = d.ReadFixed(), d.ReadVarint(), readNode(&d)
 	m.Resignation = Resignation{d.ReadVarint(), readNode(&d)}
+	m.Committed = LogRange{d.ReadVarint(), d.ReadVarint()}
 	return d.Err
 }
 
@@ -64,7 +82,7 @@ type LogState struct {
 // Round 0 it rejects an Append.
 //
 //	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Fence | MinEpoch: v | LogState | LeaseWait in microseconds: v |
-//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... |
+//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... | Comparison |
 type Answer struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile. HasLeader means that it follows a node that still
@@ -91,7 +109,8 @@ type Answer struct {
 	// MinRevision is the revision of the cluster state that defines every cell of its log.
 	MinRevision uint64
 	// Placement lists the tile's replicas in the sender's cluster state.
-	Placement []topology.NodeID
+	Placement  []topology.NodeID
+	Comparison Comparison
 }
 
 // Append appends the encoding of m.
@@ -103,6 +122,9 @@ func (m *Answer) Append(buffer []byte) []byte {
 	buffer = codec.AppendVarints(codec.AppendFixed(buffer, m.Lost), m.MinRevision, uint64(len(m.Placement)))
 	for _, node := range m.Placement {
 		buffer = codec.AppendFixed(buffer, node)
+	}
+	if buffer = codec.AppendVarints(buffer, m.Comparison.CommitEnd); m.Comparison.CommitEnd != 0 {
+		buffer = codec.AppendFixed(buffer, m.Comparison.Digest)
 	}
 	return buffer
 }
@@ -117,6 +139,9 @@ func (m *Answer) Decode(body []byte) error {
 	m.LeaseWait, m.DiskID, m.Lost, m.MinRevision = readDuration(&d), d.ReadFixed(), readNode(&d), d.ReadVarint()
 	for range d.ReadCount(8) {
 		m.Placement = append(m.Placement, readNode(&d))
+	}
+	if m.Comparison.CommitEnd = d.ReadVarint(); m.Comparison.CommitEnd != 0 {
+		m.Comparison.Digest = d.ReadFixed()
 	}
 	if m.Log.RewriteEnd > m.Log.End {
 		d.Fail()

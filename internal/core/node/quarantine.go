@@ -3,9 +3,11 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -74,15 +76,11 @@ func (n *Node) handleConflict(isPeerConfirmed bool, description string) {
 }
 
 func (n *Node) refuseDirectory(description string) {
-	n.beginQuarantine(description + ", which was running first; check --data-dir, and restart this node on its own directory, " +
-		"or on an empty one if no other machine is refused; several refused machines may hold all replicas of a tile, so keep their directories")
-}
-
-func (n *Node) beginQuarantine(reason string) {
 	if n.quarantineReason != "" {
 		return
 	}
-	n.quarantineReason = reason
+	n.quarantineReason = description + ", which was running first; check --data-dir, and restart this node on its own directory, " +
+		"or on an empty one if no other machine is refused; several refused machines may hold all replicas of a tile, so keep their directories"
 	n.config.Logger.Error("refusing the data directory", "error", n.quarantineReason)
 	if len(n.tiles) > 0 {
 		n.Stop(errors.New(n.quarantineReason))
@@ -92,30 +90,37 @@ func (n *Node) beginQuarantine(reason string) {
 // withholdsState reports that a peer at revision must wait for the node's cluster state. That peer lacks both a restart of the whole
 // cluster and a topology, so it may have been restored while this node was not. Its controller's gap will then refuse the state.
 func (n *eventHandler) withholdsState(revision uint64) bool {
-	if !n.lacksGapAndTopology(revision) || n.HasCurrentState() {
+	if !(*Node)(n).lacksGapAndTopology(revision) || n.HasCurrentState() {
 		return false
-	}
-	if n.haveOtherVotersBeenRestored() && !n.config.TrustLocalDisk {
-		(*Node)(n).beginQuarantine("the data directory is of another history, since it is later than the backup from which both other replicas of the " +
-			"cluster state were restored; restore this machine from that backup too or, to keep the later data, restart this node with --trust-local-disk")
-		return true
 	}
 	if n.restoreDeadline == 0 {
 		n.restoreDeadline = n.clock.Now + restoreDelay
 	}
-	return n.clock.Now < n.restoreDeadline
+	return n.clock.Now < n.restoreDeadline || (*Node)(n).hasMissedRestore()
 }
 
-func (n *eventHandler) lacksGapAndTopology(revision uint64) bool {
+func (n *Node) lacksGapAndTopology(revision uint64) bool {
 	return revision != 0 && revision <= n.state.GetLatestGap().From && revision < n.state.Document.Revision
 }
 
-// haveOtherVotersBeenRestored reports that no restored controller can be elected without this node's log. A revision after a gap
-// commits only once a second voter has stored that gap, so no crash leaves both others without it.
-func (n *eventHandler) haveOtherVotersBeenRestored() bool {
-	voters := n.host.GetLog(topology.StateTile).ListOtherVoters()
-	return len(voters) == 2 && n.state.Revision > n.state.GetLatestGap().To &&
-		n.lacksGapAndTopology(n.link.GetPeer(voters[0]).Revision) && n.lacksGapAndTopology(n.link.GetPeer(voters[1]).Revision)
+const missedRestoreDetail = "the data directory may be of another history, since it is later than the backup from which both other replicas of the " +
+	"cluster state were restored; restore this machine from that backup too or, to keep the later data, restart this node with --trust-local-disk"
+
+// hasMissedRestore reports that this node has a replica of the cluster state, and that both others run on old copies, which is more
+// than the one disk fault. They may be unable to elect a controller without it.
+func (n *Node) hasMissedRestore() bool {
+	if n.state == nil || n.HasCurrentState() || n.config.TrustLocalDisk || !n.local.IsPlaced(topology.StateTile) {
+		return false
+	}
+	copyCount := 0
+	for _, replica := range n.local.StateRoute.Replicas {
+		peer := n.link.GetPeer(replica.ID)
+		hadStoredGap := !slices.ContainsFunc(n.state.NodesBeforeGap, func(entry clusterstate.NodeBeforeGap) bool { return entry.Node == replica.ID })
+		if replica != n.local.Self && hadStoredGap && n.lacksGapAndTopology(peer.Revision) && n.clock.Now-peer.LastHeardAt < restoreDelay {
+			copyCount++
+		}
+	}
+	return copyCount >= 2
 }
 
 // isDirectoryDisputed reports that the replicas may hold cells which are not the cluster's.

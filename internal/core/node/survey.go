@@ -103,6 +103,9 @@ func (n *Node) State() (State, string) {
 	if n.quarantineReason != "" {
 		return StateRecovering, n.quarantineReason
 	}
+	if n.hasMissedRestore() {
+		return StateRecovering, missedRestoreDetail
+	}
 	if n.hasRemovalNotice() {
 		return StateRecovering, n.describeRemoval()
 	}

@@ -35,9 +35,7 @@ func (b *ballot) isLaterCopy(greatest *vote) bool {
 		return false
 	}
 	first, second := &copies[0], &copies[1]
-	// The node that stopped first may have been excluded. So may one that was still catching up in a rolling backup, which adds no branch.
-	toleratesExclusion := findBranch(header, header.Epoch.Number).Number > max(first.Fence.Number, second.Fence.Number)
-	return first.listsProcessOf(second, toleratesExclusion) && second.listsProcessOf(first, toleratesExclusion)
+	return first.listsNoLaterProcessOf(second) && second.listsNoLaterProcessOf(first) && greatest.hasRestartedSince(first) && greatest.hasRestartedSince(second)
 }
 
 // getStoredNonce returns the nonce that the header of v has for its own node, or 0 if that is no member.
@@ -46,26 +44,21 @@ func (v *vote) getStoredNonce() uint64 { return v.Log.Header.GetMember(v.Node).N
 // isRolledBack reports that header lists a later process of the voter v, although the disk of v lacks the fence for that election.
 func (v *vote) isRolledBack(header *stored.Header) bool {
 	member, number := header.GetMember(v.Node), v.Log.Header.Epoch.Number
-	return member.IsVoter && number != 0 && member.Nonce != v.getStoredNonce() &&
-		(v.Fence.Number == number || v.Fence.Number < findBranch(header, header.Epoch.Number).Number)
+	return member.IsVoter && number != 0 && member.Nonce != v.getStoredNonce() && (v.Fence.Number == number || v.precedesLatestBranch(header))
 }
 
-// listsProcessOf reports that the header of v lists the process that last ran on the disk of other.
-func (v *vote) listsProcessOf(other *vote, toleratesExclusion bool) bool {
+// listsNoLaterProcessOf reports that the header of v lists the process that last ran on the disk of other, or has excluded it.
+func (v *vote) listsNoLaterProcessOf(other *vote) bool {
 	member := v.Log.Header.GetMember(other.Node)
-	if member.Node == 0 {
-		return toleratesExclusion
-	}
-	return member.Nonce == other.getStoredNonce()
+	return member.Node == 0 || member.Nonce == other.getStoredNonce()
 }
 
-// ListOtherVoters returns nothing unless the replica's header lists its own node as a voter.
-func (l *Log) ListOtherVoters() (voters []topology.NodeID) {
-	self := l.host.self.Node
-	for _, member := range l.header.Members {
-		if member.IsVoter && member.Node != self && l.header.GetMember(self).IsVoter {
-			voters = append(voters, member.Node)
-		}
-	}
-	return voters
+// hasRestartedSince is false for the last copy of a rolling backup, even if the stops of the first two nodes overlapped.
+func (v *vote) hasRestartedSince(earlier *vote) bool {
+	previousNonce, nonce := earlier.Log.Header.GetMember(v.Node).Nonce, v.getStoredNonce()
+	return earlier.precedesLatestBranch(&v.Log.Header) || previousNonce != 0 && nonce != 0 && nonce != previousNonce
+}
+
+func (v *vote) precedesLatestBranch(header *stored.Header) bool {
+	return v.Fence.Number < findBranch(header, header.Epoch.Number).Number
 }

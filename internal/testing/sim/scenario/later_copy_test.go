@@ -112,6 +112,18 @@ func TestLastCopyOfARollingBackupIsAdopted(t *testing.T) {
 	}
 }
 
+func TestRollingBackupWithOverlappingStopsIsAdopted(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+	images := s.takeImages()
+	s.GetNode("a").Crash()
+	s.GetNode("b").Crash()
+	s.startAndSettle("ab")
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	s.restoreExcept("c", images)
+	s.requireRedundancy()
+	s.requireShownValue(restoredPath, "kept")
+}
+
 // a, b, c and x have the same disks as after a restore that has left x out.
 func TestMissedRemovalSpreadsWithoutAController(t *testing.T) {
 	s := startUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a", "other@x"), 1)

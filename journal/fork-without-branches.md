@@ -18,10 +18,7 @@ number, so the copy kept its records as a common prefix. In the second, the conv
 
 **Failed attempt.** Waiting if two voters have more records of an epoch than the greatest log's ancestors. A deposed owner and a disk that was rolled back look the same, so seed 1184 stalled.
 
-**Not fixed.** A copy of a history that was discarded under an earlier format still wins if it is present at the upgrade itself, and has a higher epoch.
-Its header is then that of a true descendant. Only comparing records could tell, which needs a new message and fails once a log
-is trimmed. That has not been tried. After a trim, two executions give the same headers and no common bytes. In one, the copy is of a discarded history and must lose.
-In the other, the three directories are a rolling backup, the copy is its latest, and it must win. `test/knownbugs/control/discarded_copy_wins_at_upgrade.py` shows it.
+A copy that is present at the upgrade itself needs [other evidence](k9-discarded-copy-at-upgrade.md).
 
 **Cost.** About 20 bytes in a header. Once in a log's life, a replica that had missed an epoch at the first restart of all voters receives the whole log. No format changes.
 

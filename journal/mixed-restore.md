@@ -14,11 +14,20 @@ reports `blocked`, until the cluster is restored again or its node runs with `--
 
 **Rejected.** Withholding the state until a controller confirms it. A peer that has merely been down may be needed to elect that controller.
 
-**No fix.** A later directory's logs are adopted if they descend from the restored ones, the cluster state's log included. The nodes then have the same
-disks as after a rolling backup that copied this machine last. The backup is intact.
+A later directory's [logs](k9-later-directory-at-restore.md) need another check.
 
-Writes are lost only if clients start before the restored cluster has a controller, and the later state has removed or moved their tile. Its replicas then have the same disks and messages as after a
-power cut in which they missed that removal, and P8 makes them serve without a controller. `test/knownbugs/control/later_state_reaches_restored_tile.py` shows the removal.
+**No fix (K9).** Writes are lost if clients start before the restored cluster has a controller, and a later state that has removed their tile then spreads.
+`test/knownbugs/control/later_state_reaches_restored_tile.py` shows it. Let a, b and c hold the tile at revision r, and let x hold a state with a gap after r and without the tile. No other node runs.
+
+| Execution | Required |
+|---|---|
+| 1. a, b and c were restored, and x was not. | They keep the tile (P1) and serve it without a controller (P8). |
+| 2. a, b and c were down while the others restarted and removed the tile. Nothing was restored. | They stop serving it, since its writes vanish. |
+
+x can have stopped before any replica confirmed the removal, so all four disks and all messages are the same. Any rule breaks one row. A rule that kept the data but stopped serving would break only P8 in
+the first, but in the second a, b and c could not take the state, and so could neither converge with the others (P2) nor vote for a controller.
+
+**Failed attempt.** Withholding the state without a deadline. The script passed, and the removed tile was never withdrawn in `TestMissedRemovalSpreadsWithoutAController`, which is execution 2.
 
 **Cost.** A node that has missed a restart of the whole cluster and a topology waits up to 5 s after the next such restart. A rolling backup during which a
 topology was applied, which the manual excludes, may need `--trust-local-disk`.

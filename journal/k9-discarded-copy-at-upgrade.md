@@ -17,6 +17,6 @@ The earlier attempt took two holders for proof of a commit, which a deposed owne
 since b's epoch, b and c went on, and b returns with an old copy. The headers, offsets and digests are the same, and P1 requires c to win. `test/knownbugs/control/discarded_copy_wins_at_upgrade.py` shows it.
 A replica stores the commit offset with its next record, so the last write before the stop is not compared either.
 
-**Cost.** Two bytes in a query and one in an answer of peer protocol 4, and about 15 and two digests in a log's first election after a restart of all its voters.
+**Cost.** While a restarted replica has neither a branch nor an owner, its queries and their answers in peer protocol 4 are up to about 15 bytes longer, and each answer costs digests of up to 96 KiB.
 
 **Test.** `TestDiscardedCopyDoesNotWinTheUpgrade`.

@@ -123,7 +123,7 @@ func TestDiscardedCopyDoesNotWinTheUpgrade(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		discardedKeyCount int
-		// Headers alone show the fork unless n1 is excluded before the others stop.
+		// Headers alone show the fork unless the discarded history has excluded n1.
 		excludesVoter, trimsDiscardedLog bool
 	}{
 		"other records":     {60, true, false},
@@ -147,16 +147,16 @@ func TestDiscardedCopyDoesNotWinTheUpgrade(t *testing.T) {
 				if runWithWrites("discarded", test.discardedKeyCount); index == 3 && test.trimsDiscardedLog {
 					f.overwriteText(12)
 				}
-				time.Sleep(batchDelay)
+				if time.Sleep(batchDelay); index == 3 && test.excludesVoter {
+					f.selectNodes("n1").Kill()
+					time.Sleep(exclusionWait)
+				}
 				f.Nodes().Kill()
 			}
 			restoreDiscardedCopy := copyDirectories(t, f.selectNodes("n2"))
 			restoreBackup()
 			runWithWrites("kept", 30)
-			if time.Sleep(batchDelay); test.excludesVoter {
-				checkNoError(t, f.selectNodes("n1").Stop())
-				time.Sleep(exclusionWait)
-			}
+			time.Sleep(batchDelay)
 			f.Nodes().Kill()
 			restoreOwnDirectory := copyDirectories(t, f.selectNodes("n2"))
 

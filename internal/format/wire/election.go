@@ -11,7 +11,7 @@ import (
 
 // Query asks a replica for its state. With a Number, it first asks for a fence for the sender.
 //
-//	| type: 1 | Tile: 8 | IsOwner: 1 | Round: 8 | Number: v | Suspect: 8 | Resignation | Committed |
+//	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Number: v | Suspect: 8 | Resignation | Committed, if flagged |
 type Query struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile and needs a new epoch for its voters.
@@ -32,7 +32,7 @@ type LogRange struct{ Start, End uint64 }
 
 // Comparison lets the sender of a Query compare its committed records with those of a replica.
 //
-//	| CommitEnd: v | Digest: 8, unless CommitEnd is 0 |
+//	| CommitEnd: v | Digest: 8 |
 type Comparison struct {
 	CommitEnd uint64
 	// Digest covers the end of the committed bytes that both retain.
@@ -50,20 +50,26 @@ type Resignation struct {
 
 // Append appends the encoding of m.
 func (m *Query) Append(buffer []byte) []byte {
-	buffer = codec.AppendFixed(codec.AppendFlags(appendTile(buffer, TypeQuery, m.Tile), m.IsOwner), m.Round)
+	buffer = codec.AppendFixed(codec.AppendFlags(appendTile(buffer, TypeQuery, m.Tile), m.IsOwner, m.Committed.End != 0), m.Round)
 	buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Number), m.Suspect)
 	buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Resignation.Number), m.Resignation.Successor)
-	return codec.AppendVarints(buffer, m.Committed.Start, m.Committed.End)
+	if m.Committed.End != 0 {
+		buffer = codec.AppendVarints(buffer, m.Committed.Start, m.Committed.End)
+	}
+	return buffer
 }
 
 // Decode reads a message without its type byte.
 func (m *Query) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	m.Tile = readTile(&d)
-	d.ReadFlags(&m.IsOwner)
+	*m = Query{Tile: readTile(&d)}
+	var hasRange bool
+	d.ReadFlags(&m.IsOwner, &hasRange)
 	m.Round, m.Number, m.Suspect = d.ReadFixed(), d.ReadVarint(), readNode(&d)
 	m.Resignation = Resignation{d.ReadVarint(), readNode(&d)}
-	m.Committed = LogRange{d.ReadVarint(), d.ReadVarint()}
+	if hasRange {
+		m.Committed = LogRange{d.ReadVarint(), d.ReadVarint()}
+	}
 	return d.Err
 }
 
@@ -82,7 +88,7 @@ type LogState struct {
 // Round 0 it rejects an Append.
 //
 //	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Fence | MinEpoch: v | LogState | LeaseWait in microseconds: v |
-//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... | Comparison |
+//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... | Comparison, if flagged |
 type Answer struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile. HasLeader means that it follows a node that still
@@ -115,7 +121,8 @@ type Answer struct {
 
 // Append appends the encoding of m.
 func (m *Answer) Append(buffer []byte) []byte {
-	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent, m.IsFounder, m.HasHadOwner)
+	hasComparison := m.Comparison.CommitEnd != 0
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent, m.IsFounder, m.HasHadOwner, hasComparison)
 	buffer = codec.AppendVarints(stored.AppendFence(codec.AppendFixed(buffer, m.Round), m.Fence), m.MinEpoch)
 	buffer = codec.AppendVarints(stored.AppendRetention(stored.AppendHeader(buffer, &m.Log.Header), m.Log.Retention), m.Log.End)
 	buffer = codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.DiskID)
@@ -123,8 +130,8 @@ func (m *Answer) Append(buffer []byte) []byte {
 	for _, node := range m.Placement {
 		buffer = codec.AppendFixed(buffer, node)
 	}
-	if buffer = codec.AppendVarints(buffer, m.Comparison.CommitEnd); m.Comparison.CommitEnd != 0 {
-		buffer = codec.AppendFixed(buffer, m.Comparison.Digest)
+	if hasComparison {
+		buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Comparison.CommitEnd), m.Comparison.Digest)
 	}
 	return buffer
 }
@@ -133,15 +140,16 @@ func (m *Answer) Append(buffer []byte) []byte {
 func (m *Answer) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	*m = Answer{Tile: readTile(&d)}
-	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent, &m.IsFounder, &m.HasHadOwner)
+	var hasComparison bool
+	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent, &m.IsFounder, &m.HasHadOwner, &hasComparison)
 	m.Round, m.Fence, m.MinEpoch = d.ReadFixed(), stored.ReadFence(&d), d.ReadVarint()
 	m.Log = LogState{stored.ReadHeader(&d), stored.ReadRetention(&d), d.ReadVarint()}
 	m.LeaseWait, m.DiskID, m.Lost, m.MinRevision = readDuration(&d), d.ReadFixed(), readNode(&d), d.ReadVarint()
 	for range d.ReadCount(8) {
 		m.Placement = append(m.Placement, readNode(&d))
 	}
-	if m.Comparison.CommitEnd = d.ReadVarint(); m.Comparison.CommitEnd != 0 {
-		m.Comparison.Digest = d.ReadFixed()
+	if hasComparison {
+		m.Comparison = Comparison{d.ReadVarint(), d.ReadFixed()}
 	}
 	if m.Log.RewriteEnd > m.Log.End {
 		d.Fail()

@@ -5,6 +5,7 @@ Five machines are backed up during a rolling restart. Tile t4 is then removed by
 n0, which holds a replica of the cluster state, keeps its later directory. All machines start together.
 Expected: t4 has its keys, at the latest once n0 has reported 'another history' and has been restored too. The control restores n0 too."""
 import copy
+import signal
 import time
 from cluster_harness import ARGUMENTS, CallError, Cluster, IS_CONTROL, build_topology, enter_namespace, report_result
 
@@ -16,7 +17,7 @@ cluster.wait_until_settled()
 expected = {f"key-{index}": index for index in range(10)}
 cluster.write_values("t4", "p4", expected)
 for node in cluster.list_nodes():
-    cluster.kill_node(node)
+    cluster.stop_node(node)
     cluster.copy_directory(node, "backup")
     cluster.start_node(node)
     cluster.wait_until_settled()
@@ -24,7 +25,8 @@ topology = copy.deepcopy(first_topology)
 del topology["tiles"][4], topology["overlaps"][3]
 cluster.apply_topology(topology, "--delete-data")
 
-cluster.stop_nodes()
+# SIGTERM could exclude n0 as a voter, and the others would then elect without it.
+cluster.stop_nodes(signal.SIGKILL)
 cluster.topology, cluster.topology_path = first_topology, cluster.save_topology(first_topology)
 for node in cluster.list_nodes():
     if IS_CONTROL or node != "n0":

@@ -1,4 +1,4 @@
-# K98: a rolling backup of format 1 was refused as divergent
+# K98: a rolling backup of format 1 is refused as divergent
 
 **Found by** an independent model-run test of upgrades, on real processes.
 
@@ -7,13 +7,17 @@
 **Cause.** The [check for a clone](cloned-format-1-directory.md) refused a log that a later process of the owner had changed, if both other replicas lacked that process. The last copy of a rolling
 backup holds such a log of the node that was copied second.
 
-**Fix.** The three replicas of that log are the same in both cases, but the holder's own log differs. A clone has restarted every node, so no real backup knows the process that last wrote it.
-A rolling backup copies a node before its restart. A node now says in each reply whether its backups have confirmed its own log, and the owner adopts the later log once they have.
+**Failed attempt.** 526a78f adopted the later log once the backups of its holder had confirmed that node's own log, since a clone restarts every node and a rolling backup copies each before its restart.
+The script passed. An independent model-run test then lost acknowledged values to one clone's directory in three ways, so it was reverted:
 
-**Rejected.** Accepting any log of which both others are prefixes. A trial that was started from the copies of a stopped cluster would overwrite that cluster's values.
+1. The real cluster had written more to the holder's log, so the clone's was a mere prefix, and was confirmed.
+2. The clone had also trimmed the later log, which hid the real cluster's later writes from the comparison.
+3. The clone ran only one log's three nodes, so the holder began no epoch of its own.
 
-**No fix.** A node that restarted between the copies of its backups and its own has the same bytes as in a clone of the earlier copies. Its tiles wait, and the release that wrote the backup restores it.
+**No fix.** A stricter confirmation would cover the first two. In the third, the three replicas of the later log and those of the holder's own are the same as in a rolling backup that copied the
+other backup, the owner and the holder in that order. That backup must be served and the clone refused. Refusing loses nothing, and the release that wrote the backup restores it.
+`test/knownbugs/upgrade/rolling_format_1_backup_diverges.py` shows the wait.
 
-**Cost.** One byte in a reply of peer protocol 4. Such a tile waits 2 s longer.
+**Cost.** None.
 
-**Tests.** `TestRollingBackupOfAnEarlierReleaseIsRestored`, `TestCloneOfAStoppedFormat1ClusterIsNotAdopted`, `TestLaterCopyIsAdoptedOnceItsOwnLogIsConfirmed` and `TestCloneWithAnUnchangedOwnLogIsNotConfirmed`.
+**Tests.** `TestDirectoryOfAFormat1CloneIsNotAdopted` has the first two cases, and `TestLaterProcessOnOneBackupDiverges` the replicas of the third.

@@ -58,25 +58,18 @@ func TestBackupAndRestore(t *testing.T) {
 
 func TestRollingBackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{format1Commit, format2Commit, format3Commit} {
+	for _, commit := range []string{format2Commit, format3Commit} {
 		t.Run(commit, func(t *testing.T) {
 			f := startRelease(t, commit, localcluster.Options{})
 			tiles := map[string]string{"west": "west-depot", "central": "line-a", "east": "east-bridge"}
-			var restores []func()
-			for _, name := range f.Nodes().Names() {
+			restoreBackup := f.takeRollingBackup(func() {
 				for tile, strip := range tiles {
 					f.writeKeys(tile, strip, 10)
 				}
 				time.Sleep(batchDelay)
-				checkNoError(t, f.selectNodes(name).Stop())
-				restores = append(restores, copyDirectories(t, f.selectNodes(name)))
-				f.restart(name)
-				f.waitUntilRedundant()
-			}
+			})
 			checkNoError(t, f.Nodes().Stop())
-			for _, restore := range restores {
-				restore()
-			}
+			restoreBackup()
 			f.installWorkingTree()
 			f.restart(f.Nodes().Names()...)
 			f.waitUntilRedundant()
@@ -87,28 +80,67 @@ func TestRollingBackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 	}
 }
 
-// Each log on the clone's directory continues the cluster's own, as on the last copy of a rolling backup.
-func TestCloneOfAStoppedFormat1ClusterIsNotAdopted(t *testing.T) {
-	f := startRelease(t, format1Commit, localcluster.Options{})
-	f.writeKeys("west", "west-depot", 10)
-	checkNoError(t, f.Nodes().Stop())
-	restoreOthers, restoreLast := copyDirectories(t, f.selectNodes("n0", "n1")), copyDirectories(t, f.selectNodes("n2"))
-	f.restart(f.Nodes().Names()...)
-	f.waitUntilRedundant()
-	f.writeKeys("west", "west-depot", 20)
-	time.Sleep(batchDelay)
-	checkNoError(t, f.Nodes().Stop())
-	restoreOthers()
-	f.installWorkingTree()
-	checkNoError(t, f.Nodes().Start(f.ctx))
-	f.waitForLogText("n0", "to confirm its directory", "n2")
-	f.checkUnsettled("to confirm its directory")
+// The log of n0 on the clone's n2 continues the cluster's own, as on the last copy of a rolling backup.
+func TestDirectoryOfAFormat1CloneIsNotAdopted(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ isRolling, trimsLog bool }{
+		"stopped cluster": {false, false},
+		"rolling backup":  {true, false},
+		"trimmed log":     {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startRelease(t, format1Commit, localcluster.Options{})
+			writeValue := func(tile, strip string, value int64) {
+				f.write(tile, client.Put(strip, "position", "key", client.Integer(value)))
+				time.Sleep(batchDelay)
+			}
+			writeValue("west", "west-depot", 1)
+			restoreBackup := func() {}
+			if test.isRolling {
+				restoreBackup = f.takeRollingBackup(func() {})
+				writeValue("east", "east-bridge", 1)
+			}
+			if test.trimsLog {
+				writeValue("west", "west-depot", 1)
+			}
+			checkNoError(t, f.Nodes().Stop())
+			restoreOthers, restoreLast := copyDirectories(t, f.selectNodes("n0", "n1")), copyDirectories(t, f.selectNodes("n2"))
+			restoreBackup()
+			f.restart(f.Nodes().Names()...)
+			if f.waitUntilRedundant(); test.trimsLog {
+				f.overwriteText(12)
+			}
+			writeValue("west", "west-depot", 2)
+			checkNoError(t, f.Nodes().Stop())
+			restoreOthers()
+			f.installWorkingTree()
+			checkNoError(t, f.Nodes().Start(f.ctx))
+			f.checkUnsettled("diverges")
 
-	checkNoError(t, f.selectNodes("n2").Stop())
-	restoreLast()
-	f.restart("n2")
-	f.waitUntilRedundant()
-	f.checkKeys("west", "west-depot", 10)
+			checkNoError(t, f.selectNodes("n2").Stop())
+			restoreLast()
+			f.restart("n2")
+			f.waitUntilRedundant()
+			checkInteger(t, f.readLocalCells("west"), "west-depot/position/key", 1)
+		})
+	}
+}
+
+// takeRollingBackup calls prepareStop before each node stops, and returns a function that restores all copies.
+func (f *releaseFixture) takeRollingBackup(prepareStop func()) (restoreBackup func()) {
+	var restores []func()
+	for _, name := range f.Nodes().Names() {
+		prepareStop()
+		checkNoError(f.t, f.selectNodes(name).Stop())
+		restores = append(restores, copyDirectories(f.t, f.selectNodes(name)))
+		f.restart(name)
+		f.waitUntilRedundant()
+	}
+	return func() {
+		for _, restore := range restores {
+			restore()
+		}
+	}
 }
 
 // checkUnsettled requires that the cluster does not settle in 8 s, and that its status contains expected.

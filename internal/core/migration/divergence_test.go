@@ -57,24 +57,11 @@ func limitToCommonRange(r *recovery) {
 	}
 }
 
-// The owner was copied after one backup and before the other, which has the records of the owner's next process.
-func TestLaterCopyIsAdoptedOnceItsOwnLogIsConfirmed(t *testing.T) {
-	for _, isConfirmed := range []bool{false, true} {
-		greatest := makeWitness("abc", 9, 1)
-		greatest.reply.isOwnLogConfirmed = isConfirmed
-		r := &recovery{witnesses: []*witness{makeWitness("ab", 1), greatest, makeWitness("a", 1)}, greatest: greatest}
-		limitToCommonRange(r)
-		if err := r.checkHistory(); (err == nil) != isConfirmed || !r.isOwnLogConfirmed {
-			t.Errorf("isConfirmed %t: checkHistory returned %v, and isOwnLogConfirmed is %t", isConfirmed, err, r.isOwnLogConfirmed)
-		}
-	}
-}
-
-func TestCloneWithAnUnchangedOwnLogIsNotConfirmed(t *testing.T) {
-	own := makeWitness("a", 9, 1)
-	r := &recovery{witnesses: []*witness{own, makeWitness("a", 1), makeWitness("a", 1)}, greatest: own}
-	limitToCommonRange(r)
-	if err := r.checkHistory(); err != nil || r.isOwnLogConfirmed {
-		t.Errorf("checkHistory returned %v, and isOwnLogConfirmed is %t; expected nil and false", err, r.isOwnLogConfirmed)
+// A clone that ran only this log's nodes leaves no other evidence on the greatest's directory.
+func TestLaterProcessOnOneBackupDiverges(t *testing.T) {
+	greatest := makeWitness("ax", 9, 1)
+	r := &recovery{witnesses: []*witness{makeWitness("a", 1), greatest, makeWitness("a", 1)}, greatest: greatest}
+	if limitToCommonRange(r); r.checkHistory() == nil {
+		t.Error("checkHistory accepted a log that only one backup holds")
 	}
 }

@@ -27,7 +27,7 @@ const releaseInterval = time.Second
 //
 //	| kindQuery: 1 |
 //	| kindFetch: 1 | offset: v |
-//	| kindReply: 1 | summary | nonces | isOwnLogConfirmed: 1 | offset: v | log bytes ...
+//	| kindReply: 1 | summary | nonces | offset: v | log bytes ...
 //	| kindReleaseRequest: 1 |
 //	| kindRelease: 1 |
 const (
@@ -184,9 +184,8 @@ func (m *Migrator) getReplica(owner topology.NodeID) *replica {
 
 func newMessage(kind byte) []byte { return []byte{byte(wire.TypeMigration), kind} }
 
-func (m *Migrator) newReply(r *replica, offset uint64) []byte {
-	reply := codec.AppendFlags(r.appendNonces(r.appendSummary(newMessage(kindReply))), m.recovery != nil && m.recovery.isOwnLogConfirmed)
-	return codec.AppendVarints(reply, offset)
+func (s *summary) newReply(offset uint64) []byte {
+	return codec.AppendVarints(s.appendNonces(s.appendSummary(newMessage(kindReply))), offset)
 }
 
 func (m *Migrator) send(node topology.NodeID, message []byte) {
@@ -199,7 +198,7 @@ func (m *Migrator) HandleMessage(message link.Message) error {
 	d, sender := &codec.Decoder{Input: message.Body}, message.Peer.ID
 	switch d.ReadUint8() {
 	case kindQuery:
-		m.send(sender, m.newReply(m.getReplica(sender), 0))
+		m.send(sender, m.getReplica(sender).newReply(0))
 	case kindFetch:
 		if offset := d.ReadVarint(); d.Err == nil {
 			m.sendLogPart(message.Peer, offset)
@@ -207,7 +206,6 @@ func (m *Migrator) HandleMessage(message link.Message) error {
 	case kindReply:
 		reported := readSummary(d)
 		reported.readNonces(d)
-		d.ReadFlags(&reported.isOwnLogConfirmed)
 		if offset, data := d.ReadVarint(), d.ReadRest(); d.Err == nil && m.recovery != nil {
 			m.recovery.handleReply(sender, &reported, offset, data)
 		}
@@ -232,7 +230,7 @@ func (m *Migrator) sendLogPart(owner *link.Peer, offset uint64) {
 		return
 	}
 	r := m.getReplica(owner.ID)
-	reply := m.newReply(r, offset)
+	reply := r.newReply(offset)
 	if r.start <= offset && offset < r.end {
 		data := r.log[offset-r.start:]
 		reply = append(reply, data[:min(len(data), m.Link.GetCatchUpSize())]...)
@@ -269,8 +267,6 @@ func (m *Migrator) requestReleases() {
 				m.dropReplica(owner)
 			}
 		case local.NodesByID[owner] != nil:
-			// The owner may be waiting for this node's isOwnLogConfirmed.
-			m.startRecovery()
 			m.send(owner, newMessage(kindReleaseRequest))
 		case local.Generation > m.replicas[owner].generation:
 			// A generation removes a node only after its tiles have moved.

@@ -72,8 +72,6 @@ type recovery struct {
 	greatest, source *witness
 	// refusal is the error of the latest attempt.
 	refusal error
-	// isOwnLogConfirmed reports that the latest attempt found this node's directory to be of its backups' cluster.
-	isOwnLogConfirmed bool
 
 	// tileLogs is freed once every tile holds its part. tiles holds those of which the adopted log has records.
 	tileLogs map[cell.TileID][]byte

@@ -27,8 +27,6 @@ type summary struct {
 	//
 	//	| count: v | nonce: 8 ... |
 	nonces []uint64
-	// isOwnLogConfirmed is recovery.isOwnLogConfirmed of the node that sent the summary. It is not stored.
-	isOwnLogConfirmed bool
 }
 
 func (s *summary) appendNonces(buffer []byte) []byte {
@@ -59,7 +57,7 @@ func (s *summary) appendSummary(buffer []byte) []byte {
 }
 
 func readSummary(d *codec.Decoder) summary {
-	return summary{d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), readNodeIDs(d), nil, false}
+	return summary{d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), readNodeIDs(d), nil}
 }
 
 func readNodeIDs(d *codec.Decoder) (ids []topology.NodeID) {

@@ -62,7 +62,7 @@ func TestRollingBackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 		t.Run(commit, func(t *testing.T) {
 			f := startRelease(t, commit, localcluster.Options{})
 			tiles := map[string]string{"west": "west-depot", "central": "line-a", "east": "east-bridge"}
-			restoreBackup := f.takeRollingBackup(func() {
+			restoreBackup := f.takeRollingBackup(t, func() {
 				for tile, strip := range tiles {
 					f.writeKeys(tile, strip, 10)
 				}
@@ -97,7 +97,7 @@ func TestDirectoryOfAFormat1CloneIsNotAdopted(t *testing.T) {
 			writeValue("west", "west-depot", 1)
 			restoreBackup := func() {}
 			if test.isRolling {
-				restoreBackup = f.takeRollingBackup(func() {})
+				restoreBackup = f.takeRollingBackup(t, func() {})
 				writeValue("east", "east-bridge", 1)
 			}
 			if test.trimsLog {
@@ -127,12 +127,12 @@ func TestDirectoryOfAFormat1CloneIsNotAdopted(t *testing.T) {
 }
 
 // takeRollingBackup calls prepareStop before each node stops, and returns a function that restores all copies.
-func (f *releaseFixture) takeRollingBackup(prepareStop func()) (restoreBackup func()) {
+func (f *releaseFixture) takeRollingBackup(t *testing.T, prepareStop func()) (restoreBackup func()) {
 	var restores []func()
 	for _, name := range f.Nodes().Names() {
 		prepareStop()
-		checkNoError(f.t, f.selectNodes(name).Stop())
-		restores = append(restores, copyDirectories(f.t, f.selectNodes(name)))
+		checkNoError(t, f.selectNodes(name).Stop())
+		restores = append(restores, copyDirectories(t, f.selectNodes(name)))
 		f.restart(name)
 		f.waitUntilRedundant()
 	}

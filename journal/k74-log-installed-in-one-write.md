@@ -14,8 +14,13 @@ A candidate that fetched a long log did the same.
 **Regression.** An independent model-run test moved 200 MB to a disk of 200 MiB. The staged bytes filled it, and left no space for the checkpoint that would free them after the move was abandoned.
 The daemon now checks with each staged part that the rest of all copies, a checkpoint after them and 32 MiB fit. If not, the rest stays in memory and is stored in one write, with the delay described above.
 
-**Not fixed.** In two later runs of the original script on a busy host, the target's disk was judged to stall repeatedly, and one write of thousands ended as unknown in the handover.
+**Second cause.** On a busy host the target's disk was still judged to stall repeatedly, and a write ended as unknown in the handover. A disk of 10 MB/s reproduced that, and the move then began again without end.
+The copy grew the log fast, which made the checkpoint and the spare segment urgent. Each append of 256 KiB then waited for 512 KiB of both, 130 ms in all.
+Staged bytes no longer count as growth of the log, so those files keep their pace of 3 MiB/s.
+The move now ends with no failed write and no verdict at 10 MB/s, and at 20 MB/s with 8 ms for each flush. Neither had ended within 200 s.
 
-**Cost.** The stored format has two more entry types. A copy waits for an fsync after each catch-up message.
+A disk that needs over 50 ms for each 256 KiB of the copy alone can still count as slow.
 
-**Tests.** `TestMovedLogIsStoredInSmallWrites`, `TestCopyIsNotStagedOnADiskWithLittleSpace`, `TestLackOfRequiredSpaceIsReported` and `TestAdoptedLogIsStoredInSmallWrites`.
+**Cost.** The stored format has two more entry types. A copy waits for an fsync after each catch-up message. A checkpoint during a copy frees its space later.
+
+**Tests.** `TestMovedLogIsStoredInSmallWrites`, `TestCopyIsNotStagedOnADiskWithLittleSpace`, `TestLackOfRequiredSpaceIsReported`, `TestCopiedLogMakesNoCheckpointUrgent` and `TestAdoptedLogIsStoredInSmallWrites`.

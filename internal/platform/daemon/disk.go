@@ -15,6 +15,8 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
@@ -66,6 +68,23 @@ type diskWrite struct {
 	checkpoint        iter.Seq[[]byte]
 	shrinksSegments   bool
 	requiredFreeBytes uint64
+}
+
+// countCopiedBytes returns the size of the block's entries that stage the copy of a log.
+func (d *diskWrite) countCopiedBytes() (byteCount uint64) {
+	if d.requiredFreeBytes == 0 {
+		return 0
+	}
+	// The count only paces other writes, so an error may end it early.
+	_ = codec.VisitFrames(d.block, func(frame []byte) error {
+		var entry stored.Entry
+		err := entry.Decode(frame)
+		if entry.Type == stored.EntryStage {
+			byteCount += uint64(len(frame))
+		}
+		return err
+	})
+	return byteCount
 }
 
 // openStore waits, until ctx ends, while the disk has no space for the store's first files. Such a failure replays nothing.
@@ -212,13 +231,13 @@ func (w *diskWriter) tryStoreBlock(write *diskWrite) error {
 		if damage != nil {
 			w.checkpointing.Wait() // The node's next write then has the checkpoint that handleCheckResult requested.
 		}
-		return w.appendBlock(write.block)
+		return w.appendBlock(write)
 	}
 	if damage == nil && write.block != nil {
 		if !w.store.HasCheckpointSpace(uint64(len(write.block))) {
 			w.store.SuspendGrowth()
 		}
-		if err := w.appendBlock(write.block); !errors.Is(err, storage.ErrDiskFull) {
+		if err := w.appendBlock(write); !errors.Is(err, storage.ErrDiskFull) {
 			return err
 		}
 	}
@@ -234,9 +253,9 @@ func (w *diskWriter) tryStoreBlock(write *diskWrite) error {
 	return nil
 }
 
-func (w *diskWriter) appendBlock(block []byte) error {
+func (w *diskWriter) appendBlock(write *diskWrite) error {
 	startTime := w.loop.Now()
-	err := w.store.Append(block)
+	err := w.store.AppendWithCopy(write.block, write.countCopiedBytes())
 	if !errors.Is(err, storage.ErrDiskFull) {
 		w.loop.metrics.appendSeconds.Observe((w.loop.Now() - startTime).Seconds())
 	}

@@ -42,7 +42,7 @@ type Store struct {
 	headerSize uint64
 	// failure is the first error that made the store unusable.
 	failure atomic.Pointer[error]
-	// appendedBytes counts the records that this process has added to the log.
+	// appendedBytes counts the records that this process has added to the log, without the copiedBytes of AppendWithCopy.
 	appendedBytes atomic.Uint64
 	durable       durableState
 	// isGrowthSuspended lasts from SuspendGrowth to the next checkpoint.
@@ -79,7 +79,11 @@ type Store struct {
 
 // Append adds block to the log and makes it durable. After a crash the block is either whole or
 // absent. An empty block is not replayed. See ErrDiskFull for the errors.
-func (s *Store) Append(block []byte) error {
+func (s *Store) Append(block []byte) error { return s.AppendWithCopy(block, 0) }
+
+// AppendWithCopy is Append for a block that holds copiedBytes of another node's log. Those make no checkpoint or spare
+// segment urgent, because a copy alone can saturate a slow disk, and a checkpoint would free none of it.
+func (s *Store) AppendWithCopy(block []byte, copiedBytes uint64) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
@@ -95,7 +99,7 @@ func (s *Store) Append(block []byte) error {
 	if err := s.writeRecordDurably(block); err != nil {
 		return s.recordFailure(fmt.Errorf("append %d bytes: %w", len(block), err))
 	}
-	s.appendedBytes.Add(recordSize)
+	s.appendedBytes.Add(recordSize - copiedBytes)
 	s.end.offset += recordSize
 	s.end.sequence++
 	s.durable.setEnd(s.end, recordSize)

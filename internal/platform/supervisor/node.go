@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,7 +38,7 @@ type Node struct {
 	entry          topology.NodeSpec
 	process        *Process
 	needsBootstrap bool
-	// notifiedAddress is the client_address that the latest run has reported. It overrides that of entry.
+	// notifiedAddress is the local form of the client_address that the latest run has reported. It overrides that of entry.
 	notifiedAddress string
 	// retirement yields, once the latest run has exited, whether the node is no part of this machine.
 	retirement func() bool
@@ -53,7 +54,7 @@ func (n *Node) Machine() string {
 	return n.entry.Machine
 }
 
-// ClientAddress returns the host and port of the client API that the node last reported, or else the topology file's.
+// ClientAddress returns the local address of the client API that the node last reported, or else the topology file's.
 func (n *Node) ClientAddress() string {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -203,7 +204,12 @@ func (n *Node) start(ctx context.Context, extraFlags []string) error {
 	return nil
 }
 
+// setNotifiedAddress replaces any other host with loopback. The node then listens on all interfaces, and the host may be
+// unreachable from here: behind address translation, without DNS, or until a renumbering is applied.
 func (n *Node) setNotifiedAddress(address string) {
+	if _, port, err := net.SplitHostPort(address); err == nil && !topology.IsLoopbackAddress(address) {
+		address = net.JoinHostPort("127.0.0.1", port)
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.notifiedAddress = address

@@ -39,7 +39,13 @@ func (s *NodeSet) configureHTTPClient() error {
 }
 
 func (n *Node) waitUntilListening(ctx context.Context) error {
-	return n.pollUntil(ctx, "listening", func() error { return probeListener(ctx, n.ClientAddress()) })
+	return n.pollUntil(ctx, "listening", func() error {
+		address := n.ClientAddress()
+		if address != "" && n.set.options.usesNotifiedAddresses {
+			return nil
+		}
+		return probeListener(ctx, address)
+	})
 }
 
 // probeListener returns nil if a program accepts TCP connections at address.

@@ -48,6 +48,9 @@ func TestLocalClusterKeepsPromisesUnderFaults(t *testing.T) {
 	if len(report.Faults) < 2 {
 		t.Errorf("injected %v, expected a partition and a process fault", report.Faults)
 	}
+	if report.AgreedLibraryEvents == 0 {
+		t.Error("the Go client delivered no agreed watch event")
+	}
 	if report.LibraryCalls == 0 {
 		t.Error("no call through the Go client succeeded, expected some")
 	}

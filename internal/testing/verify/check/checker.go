@@ -139,7 +139,7 @@ func (c *checker) indexRecord(record *history.Record) {
 }
 
 func (c *checker) checkRecord(record *history.Record) {
-	if record.IsLibraryCall() && record.Failure == nil {
+	if record.IsLibraryCall() && record.Failure == nil && record.Stream == 0 {
 		c.report.LibraryCalls++
 	}
 	c.checkErrorCode(record)

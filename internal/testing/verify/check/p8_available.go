@@ -139,6 +139,10 @@ func (c *checker) checkAgreementService(record *history.Record, tile *model.Tile
 // checkWatchService requires a watch to be accepted, and a forwarded one to find the owner again. record is a
 // response or the end of the stream, and isServed says whether it has an event from the owner.
 func (c *checker) checkWatchService(record *history.Record, w *watch, isServed bool) {
+	if record.IsLibraryCall() {
+		c.checkLibrarySilence(record, w)
+		return
+	}
 	isDue := c.newObligation(w.tile, nil)
 	if isServed || isOutageFailure(record.Failure) && record.Failure.FromNode {
 		c.checkService(record, service{tile: w.tile, operation: "watch", subject: "overlaps"}, isDue, !isServed)

@@ -106,6 +106,8 @@ type Report struct {
 	NotOwnerRefusals int `json:"not_owner_refusals"`
 	// LibraryCalls counts the successful writes and reads through the Go client.
 	LibraryCalls int `json:"library_calls"`
+	// AgreedLibraryEvents counts those of AgreedWatchEvents that it delivered.
+	AgreedLibraryEvents int `json:"agreed_library_events"`
 	// UnconfirmedReads counts the answers to reads with a session or allowStale that did not prove an owner.
 	UnconfirmedReads int `json:"unconfirmed_reads"`
 	// RegressedReads counts the unsettled reads that lacked another tile's write which an earlier epoch of the
@@ -213,7 +215,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "writes\t%d acknowledged, in %d attempts; %d commit timeouts; %d requests never resolved\n",
 		r.AcknowledgedWrites, r.WriteAttempts, r.CommitTimeouts, r.UnknownRequests)
 	fmt.Fprintf(table, "reads\t%d, of which %d agreed\n", r.Reads, r.AgreedReads)
-	fmt.Fprintf(table, "Go client\t%d successful calls\n", r.LibraryCalls)
+	fmt.Fprintf(table, "Go client\t%d successful calls, %d agreed watch events\n", r.LibraryCalls, r.AgreedLibraryEvents)
 	fmt.Fprintf(table, "watch events\t%d, of which %d agreed\n", r.WatchEvents, r.AgreedWatchEvents)
 	fmt.Fprintf(table, "owners\t%d changes; %d calls refused by a node that was not the owner; %d unconfirmed reads\n",
 		r.OwnerChanges, r.NotOwnerRefusals, r.UnconfirmedReads)

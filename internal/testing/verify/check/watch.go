@@ -106,6 +106,9 @@ func (c *checker) checkWatchEvents(record *history.Record) {
 			continue
 		}
 		watched := w.overlaps[overlap]
+		if watched == nil && isLibraryNotice(record, event) {
+			continue
+		}
 		if watched == nil {
 			watched = &watchedOverlap{view: c.findInitialView(record, w, overlap, event), sentAfter: w.openedAt}
 			w.overlaps[overlap] = watched
@@ -154,7 +157,11 @@ func (c *checker) checkWatchEvent(record *history.Record, w *watch, overlap *mod
 		return
 	}
 	c.report.AgreedWatchEvents++
-	if event.GetVersion() < watched.highestVersion {
+	if record.IsLibraryCall() {
+		c.report.AgreedLibraryEvents++
+	}
+	// The Go client may resume at a deposed owner, whose lease a frozen clock prolongs.
+	if event.GetVersion() < watched.highestVersion && (!record.IsLibraryCall() || c.didClocksRun(record, w, overlap, w.openedAt)) {
 		c.addViolation(RuleChain, record, "overlap %q went from version %d to %d on one stream", overlap.Name, watched.highestVersion, event.GetVersion())
 	}
 	watched.highestVersion = max(watched.highestVersion, event.GetVersion())
@@ -173,18 +180,24 @@ func (c *checker) checkWatchEvent(record *history.Record, w *watch, overlap *mod
 		r.keys = slices.Collect(maps.Keys(changed))
 	}
 	// Unlike an explicit read, an event may rely on the clocks of both owners.
-	if all(slices.Concat(tile.replicas, c.environment.tiles[overlap.FindNeighbour(w.tile)].replicas, []string{record.Node}), func(name string) bool {
-		return !c.environment.findNode(name).frozenClock.intersects(start-maxLeaseDuration, record.End)
-	}) {
+	if c.didClocksRun(record, w, overlap, start) {
 		c.checkAgreed(r, overlap, event.GetVersion(), complete)
 	} else {
 		c.checkVersionContent(r, overlap, event.GetVersion(), complete)
 	}
 }
 
+// didClocksRun reports that no clock on which an event may rely was frozen from a lease before start until record.
+func (c *checker) didClocksRun(record *history.Record, w *watch, overlap *model.Overlap, start time.Duration) bool {
+	e := c.environment
+	return all(slices.Concat(e.tiles[w.tile].replicas, e.tiles[overlap.FindNeighbour(w.tile)].replicas, c.listCalledNodes(record)), func(name string) bool {
+		return !e.findNode(name).frozenClock.intersects(start-maxLeaseDuration, record.End)
+	})
+}
+
 // findClockDrift returns the share by which the clock of a node that served the watch until record may be wrong.
 func (c *checker) findClockDrift(record *history.Record, w *watch) float64 {
-	if all(append([]string{record.Node}, c.environment.tiles[w.tile].replicas...), func(name string) bool {
+	if all(append(c.listCalledNodes(record), c.environment.tiles[w.tile].replicas...), func(name string) bool {
 		return !c.environment.findNode(name).slewedClock.intersects(w.openedAt, record.End)
 	}) {
 		return maxClockDrift
@@ -202,6 +215,9 @@ func (c *checker) wasWatchResponsive(record *history.Record, w *watch, from, to 
 // order says nothing about a response that the node itself held back. This bound does, and no delay in transit
 // affects it. It requires that the node ran, since a pause may fall between an event's last check and elapsed_ms.
 func (c *checker) findReportedSendTime(record *history.Record, w *watch, drift float64) time.Duration {
+	if record.IsLibraryCall() {
+		return c.findLibrarySendTime(record, w, drift)
+	}
 	elapsedMs := float64(record.Response.(*sheafv1.WatchResponse).GetElapsedMs())
 	sentAt := min(record.End, w.openedAt+time.Duration(elapsedMs*(1-drift))*time.Millisecond)
 	if !c.wasWatchResponsive(record, w, sentAt-timingTolerance, sentAt) {
@@ -213,7 +229,7 @@ func (c *checker) findReportedSendTime(record *history.Record, w *watch, drift f
 // checkWatchDeadlines judges the time for which the client has regarded an overlap as agreed: from the last
 // event until record.
 func (c *checker) checkWatchDeadlines(record *history.Record, w *watch, overlap *model.Overlap, watched *watchedOverlap) {
-	if !watched.agreed {
+	if !watched.agreed || record.IsLibraryCall() {
 		return
 	}
 	// Until record.Start the client had read all that the node had sent.

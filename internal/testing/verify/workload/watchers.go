@@ -18,24 +18,33 @@ const (
 	minBlockedDuration = time.Millisecond
 )
 
-func (w *Workload) runWatcher(ctx context.Context, random *rand.Rand, target *target, slow bool) {
-	request := &sheafv1.WatchRequest{
-		Tile: target.Name, HeartbeatIntervalMs: uint32(w.options.HeartbeatInterval.Milliseconds()), ResumeDigests: map[string]uint64{},
-	}
+func (w *Workload) newWatchRequest(target *target) *sheafv1.WatchRequest {
+	request := &sheafv1.WatchRequest{Tile: target.Name, HeartbeatIntervalMs: uint32(w.options.HeartbeatInterval.Milliseconds())}
 	for _, overlap := range target.overlaps {
 		request.Overlaps = append(request.Overlaps, overlap.Name)
 	}
+	return request
+}
+
+// runForRandomDuration cancels watch after meanWatchDuration on average. A timer, unlike a deadline, is not sent to the node.
+func runForRandomDuration(ctx context.Context, random *rand.Rand, watch func(context.Context)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(time.Duration(random.Int64N(int64(2*meanWatchDuration))), cancel).Stop()
+	watch(ctx)
+}
+
+func (w *Workload) runWatcher(ctx context.Context, random *rand.Rand, target *target, slow bool) {
+	request := w.newWatchRequest(target)
+	request.ResumeDigests = map[string]uint64{}
 	for Sleep(ctx, failureDelay) {
-		// A timer, unlike a deadline, is not sent to the node.
-		streamContext, cancel := context.WithCancel(ctx)
-		timer := time.AfterFunc(time.Duration(random.Int64N(int64(2*meanWatchDuration))), cancel)
-		if random.IntN(4) == 0 {
-			clear(request.GetResumeDigests())
-		}
-		request.ResumeWithChanges = !request.GetResumeWithChanges()
-		w.recordWatch(streamContext, w.chooseLiveRoute(random, target), request, slow)
-		timer.Stop()
-		cancel()
+		runForRandomDuration(ctx, random, func(ctx context.Context) {
+			if random.IntN(4) == 0 {
+				clear(request.GetResumeDigests())
+			}
+			request.ResumeWithChanges = !request.GetResumeWithChanges()
+			w.recordWatch(ctx, w.chooseLiveRoute(random, target), request, slow)
+		})
 	}
 }
 

@@ -214,6 +214,7 @@ func (w *Workload) RunReaders(ctx context.Context) {
 		}
 	}
 	w.startBusiestReaders(ctx, start)
+	w.startLibraryWatchers(ctx, &group)
 	start(func(random *rand.Rand) { w.runSurveys(ctx, random) })
 	group.Wait()
 }

@@ -23,7 +23,9 @@ const (
 	maxWatchEventBytes = 64 << 20
 	// fullMemoryLimit is the memory of a node from which the four limits on bytes have these values, and together take a
 	// third of it. Below, they shrink in proportion. The rest is for the node's state, uncounted copies and garbage.
-	fullMemoryLimit = 3 * (maxPendingWriteBytes + maxReceivingBytes + maxResponseBytes + maxWatchEventBytes)
+	fullMemoryLimit = clientBytesDivisor * (maxPendingWriteBytes + maxReceivingBytes + maxResponseBytes + maxWatchEventBytes)
+	// clientBytesDivisor gives the share of the memory limit that those four and the calls have together.
+	clientBytesDivisor = 3
 	// minCountedBytes is the size from which a message counts against these limits. callOverheadBytes covers smaller ones.
 	minCountedBytes = quota.MinEvictedBytes
 	// largeMessageBytes is the size from which a message is converted and sent apart from others.
@@ -137,6 +139,8 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		l.responseBytes.MaxSoleAmount = memoryLimit / maxSoleResponseDivisor
 		l.watchWindowBytes = int(min(max(memoryLimit/watchWindowDivisor, minWatchWindowBytes), peer.DefaultWindowBytes))
 		l.countedWindowBytes = l.watchWindowBytes
+		quota.ShareCapacity("client_bytes", memoryLimit/clientBytesDivisor,
+			[]*quota.Limit{l.callBytes, l.pendingWriteBytes}, []*quota.Memory{l.receivingBytes, l.responseBytes, l.watchEventBytes})
 	}
 	return l
 }

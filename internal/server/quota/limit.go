@@ -18,15 +18,21 @@ type Limit struct {
 	MaxSoleAmount int64
 	Usage         atomic.Int64
 	RefusalCount  atomic.Uint64
+	// shared is nil unless ShareCapacity has set it.
+	shared *sharedLimit
 }
 
 // NewLimit returns an unused limit. Its name appears in refusals and metrics.
 func NewLimit(name string, capacity int64) *Limit {
-	return &Limit{Name: name, Capacity: capacity, MaxSoleAmount: math.MaxInt64, Overload: &node.Error{
+	return &Limit{Name: name, Capacity: capacity, MaxSoleAmount: math.MaxInt64, Overload: newOverload(name, capacity)}
+}
+
+func newOverload(name string, capacity int64) *node.Error {
+	return &node.Error{
 		Code:      node.CodeResourceExhausted,
 		IsRefused: true,
 		Message:   fmt.Sprintf("the node is overloaded: %s would exceed the limit of %d; retry later", name, capacity),
-	}}
+	}
 }
 
 // Reserve takes amount, or returns a refusal. An unused Limit admits up to MaxSoleAmount, so that a response
@@ -39,12 +45,17 @@ func (q *Limit) Extend(reservedAmount, amount int) error {
 }
 
 func (q *Limit) extendWithin(capacity int64, reservedAmount, amount int) error {
+	var refusal error
 	if usage := q.Usage.Add(int64(amount)); usage > capacity && usage > min(int64(reservedAmount+amount), q.MaxSoleAmount) {
+		refusal = q.Overload
+	} else if q.shared.checkExceeded() {
+		refusal = q.shared.overload
+	}
+	if refusal != nil {
 		q.Release(amount)
 		q.RefusalCount.Add(1)
-		return q.Overload
 	}
-	return nil
+	return refusal
 }
 
 // Release returns what Reserve has taken.

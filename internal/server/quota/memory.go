@@ -158,7 +158,8 @@ func (a *Account) Close() {
 // CheckExhausted reports whether the memory is used up, which counts as contention.
 func (a *Account) CheckExhausted() bool {
 	m := a.memory
-	isExhausted := m.Usage.Load() > m.Capacity
+	usage := m.Usage.Load()
+	isExhausted := usage > m.Capacity || usage > 0 && m.shared.checkExceeded()
 	if isExhausted {
 		m.reportContention()
 	}

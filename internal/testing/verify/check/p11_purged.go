@@ -59,10 +59,11 @@ func (c *checker) indexUncertainDelete(proposed *proposal) {
 		return
 	}
 	appliedBy := request.lastAttemptEnd
-	for _, node := range c.environment.nodes {
+	for name, node := range c.environment.nodes {
 		// A node that stalled during the attempt, and kept its process, may have had the request in a buffer.
+		// The connection of its probes does not outlast a long pause.
 		if index := node.responsive.findFirstEndingAfter(request.lastAttemptEnd); index < len(node.responsive) &&
-			node.sameProcess.intersects(request.lastAttemptEnd, request.lastAttemptEnd) {
+			(node.sameProcess.intersects(request.lastAttemptEnd, request.lastAttemptEnd) || slices.Contains(request.silentNodes, name)) {
 			appliedBy = max(appliedBy, node.responsive[index].from)
 		}
 	}

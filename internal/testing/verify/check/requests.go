@@ -37,6 +37,8 @@ type request struct {
 	proposals []*proposal
 	// hasLostResponse means that an attempt ended in neither success, refusal nor commit timeout.
 	hasLostResponse bool
+	// silentNodes lists the nodes that kept an attempt's connection open until its deadline, which a killed process does not.
+	silentNodes []string
 	// rejectedBy is the first attempt that was refused as aborted or already_exists, which is final.
 	rejectedBy *history.Record
 	// sequenceRefusals lists the attempts that were refused as aborted, already_exists or out_of_range.
@@ -101,6 +103,9 @@ func (c *checker) indexWrite(record *history.Record) {
 			c.report.CommitTimeouts++
 		} else {
 			request.hasLostResponse = true
+		}
+		if failure.Code == connect.CodeDeadlineExceeded && !failure.FromNode {
+			request.silentNodes = append(request.silentNodes, record.Node)
 		}
 	case failure.Code == connect.CodeAborted || failure.Code == connect.CodeAlreadyExists:
 		request.rejectedBy = cmp.Or(request.rejectedBy, record)

@@ -22,6 +22,9 @@ a session with another tag is now `unavailable`. `TestTwoDirectoriesOfAnEarlierC
 
 A tenth more writes, each with a read, now go through the Go client.
 
-**Not changed.** No watch uses the Go client, and no call the TypeScript client. P8 is demanded only where the history proves that none of its exceptions applies.
+Two watches use it too. Its agreed events are held to P3 across reconnections, and it must report silence. Two runs with faults judged 32,150 such events and found no violation.
+A client that delivered stale events as agreed was detected in one run of one, and one that dropped their cells in one of two, each of 20 s.
 
-**Tests.** Five cases of `TestAgreed` that begin with "a new epoch lacks a cell of a wide strip", `TestPlacements`, `TestPurge` and `TestForeignDirectory`. The case that passes under a loss now lasts long enough for the exception.
+**Not changed.** No call uses the TypeScript client. P8 is demanded only where the history proves that none of its exceptions applies.
+
+**Tests.** Five cases of `TestAgreed` that begin with "a new epoch lacks a cell of a wide strip", `TestPlacements`, `TestPurge`, `TestLibraryWatch` and `TestForeignDirectory`. The case that passes under a loss now lasts long enough for the exception.

@@ -150,6 +150,10 @@ func (e *extension) locateTile(existing *topology.Strip, tile string) (anchor st
 	if len(members) == 0 {
 		return "", 0
 	}
+	// The deployed track to another branch may differ in length from the imported one.
+	if junction := strings.TrimPrefix(existing.Name, junctionStripPrefix); slices.Contains(members, junction) {
+		members = []string{junction}
+	}
 	location := e.imported.RoutesByTile[tile].Location
 	anchor = slices.MinFunc(members, func(a, b string) int {
 		return cmp.Compare(measureDistance(location, e.imported.RoutesByTile[a].Location), measureDistance(location, e.imported.RoutesByTile[b].Location))

@@ -107,3 +107,14 @@ func TestExtensionKeepsTheDirectionOfALineWithOneRemainingStation(t *testing.T) 
 		}
 	}
 }
+
+func TestExtensionMeasuresANewBranchFromItsJunction(t *testing.T) {
+	stops := map[string]testStop{"j": {"j", 0, 0}, "west": {"west", -1000, 0}, "east": {"east", 1000, 0}, "north": {"north", 0, 1000}, "new": {"new", 600, 800}}
+	current := importTrips(t, Options{}, stops, "R west j east", "R j north")
+	// The track to the member that is nearest to the new station keeps its deployed length.
+	stops["north"] = testStop{"north", 0, 850}
+	next := importTrips(t, Options{Current: current}, stops, "R west j east", "R j north", "R j new")
+	if actual := math.Abs(float64(getDistance(next, "junction-"+makeName("j", "j"), "j", "new") / centimetresPerMetre)); math.Abs(actual-1000) > 2 {
+		t.Errorf("the new station is %g m from the junction, expected 1000 m", actual)
+	}
+}

@@ -31,6 +31,7 @@ const (
 	centimetresPerMetre = 100
 	routeStripPrefix    = "line-"
 	borderStripPrefix   = "border-"
+	junctionStripPrefix = "junction-"
 	depotStripPrefix    = "depot-"
 )
 
@@ -197,7 +198,7 @@ func (t *tiling) addJunctionStrips(file *topology.File) {
 			if t.links[index].Head == junction {
 				first, second = second, first
 			}
-			addPositionStrip(&file.Overlaps[index], "junction-"+t.tiles[junction].name, first, second)
+			addPositionStrip(&file.Overlaps[index], junctionStripPrefix+t.tiles[junction].name, first, second)
 		}
 	}
 }

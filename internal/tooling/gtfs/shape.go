@@ -12,6 +12,8 @@ const (
 	minMeasureTolerance = 100
 	// detourPenalty makes the shorter way win when a shape passes a station twice, as on a ring.
 	detourPenalty = 0.01
+	// minSegmentLength, in metres, exceeds the rounding of coordinates, so that a longer segment has a direction.
+	minSegmentLength = 2
 )
 
 // shape is the path of a trip.
@@ -67,6 +69,29 @@ func (s shape) cutInEitherDirection(from, to point) polyline {
 		if other != nil && length <= maxAlternativeRatio*from.computeDistance(to) && (part == nil || length < minPartRatio*part.computeLength()) {
 			part = other
 		}
+	}
+	if part == nil {
+		return nil
+	}
+	for _, station := range []point{from, to} {
+		part = s.extendStart(part, station)
+		slices.Reverse(part)
+	}
+	return part
+}
+
+// extendStart continues a part that starts at an end of the shape in a straight line, until it is level with station.
+func (s shape) extendStart(part polyline, station point) polyline {
+	isDistinct := func(other point) bool { return part[0].computeDistance(other) > minSegmentLength }
+	inner := slices.IndexFunc(part, isDistinct)
+	if inner < 0 || isDistinct(s[0].point) && isDistinct(s[len(s)-1].point) {
+		return part
+	}
+	segmentEast, segmentNorth := part[0].measureTo(part[inner])
+	east, north := part[0].measureTo(station)
+	length := math.Hypot(segmentEast, segmentNorth)
+	if gap := -(east*segmentEast + north*segmentNorth) / length; gap > minSegmentLength {
+		return slices.Insert(part, 0, part[0].interpolate(part[inner], -gap/length))
 	}
 	return part
 }

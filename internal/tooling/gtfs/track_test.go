@@ -64,6 +64,15 @@ func TestTrackLengthsIgnoreTheDirectionAndStartOfAShape(t *testing.T) {
 	}
 }
 
+func checkTrackLengths(t *testing.T, stations string, locate func(float64) (float64, float64), toleranceCentimetres int64) {
+	t.Helper()
+	for _, overlap := range importRoutes(t, Options{}, locate, map[string]string{"local": stations}).Overlaps {
+		if actual := overlap.Strips[0].GetRestriction(&topology.Field{Name: generate.FieldPosition})[1].Offset; max(actual-40_000, 40_000-actual) > toleranceCentimetres {
+			t.Errorf("trip %s: overlap %s has %d cm, expected 40,000", stations, overlap.Name, actual)
+		}
+	}
+}
+
 func TestNoTrackIsFarShorterThanTheDistanceOfItsStations(t *testing.T) {
 	// The shape begins 10 m before B, so it lacks the track from A.
 	locateOnShortShape := func(metres float64) (float64, float64) {
@@ -73,11 +82,7 @@ func TestNoTrackIsFarShorterThanTheDistanceOfItsStations(t *testing.T) {
 		return 0, max(metres, 390)
 	}
 	for stations, locate := range map[string]func(float64) (float64, float64){"ABCDEFEDCBA": locateOnLine, "FEDCBABCDEF": locateOnLine, "ABCDEF": locateOnShortShape} {
-		for _, overlap := range importRoutes(t, Options{}, locate, map[string]string{"local": stations}).Overlaps {
-			if actual := overlap.Strips[0].GetRestriction(&topology.Field{Name: generate.FieldPosition})[1].Offset; actual < 39_800 || actual > 40_200 {
-				t.Errorf("trip %s: overlap %s has %d cm, expected 40,000", stations, overlap.Name, actual)
-			}
-		}
+		checkTrackLengths(t, stations, locate, 200)
 	}
 }
 
@@ -93,11 +98,7 @@ func TestNoTrackTakesADetourAlongItsShape(t *testing.T) {
 		return 30, 2000 - metres
 	}
 	for stations, locate := range map[string]func(float64) (float64, float64){"DCBABCD": locateOnRing, "ABCBA": locateOnRoundTrip} {
-		for _, overlap := range importRoutes(t, Options{}, locate, map[string]string{"local": stations}).Overlaps {
-			if actual := overlap.Strips[0].GetRestriction(&topology.Field{Name: generate.FieldPosition})[1].Offset; actual < 39_000 || actual > 41_000 {
-				t.Errorf("trip %s: overlap %s has %d cm, expected 40,000", stations, overlap.Name, actual)
-			}
-		}
+		checkTrackLengths(t, stations, locate, 1000)
 	}
 }
 
@@ -110,5 +111,18 @@ func TestExtensionRunsThroughAClosedStation(t *testing.T) {
 				t.Errorf("%d tiles, routes %v: the changes are %q, expected only the strip of an added route", tileCount, routes, topology.Diff(current, compileFile(t, next), true).Changes)
 			}
 		}
+	}
+}
+
+func TestTrackReachesAStationBeyondTheEndOfItsShape(t *testing.T) {
+	// The shape runs 20 m beside the stations, and repeats its end points, which are 60 m short of A and F.
+	locate := func(metres float64) (float64, float64) {
+		if math.Mod(metres, 400) == 1 {
+			return 0, metres
+		}
+		return 20, min(max(metres, 61), 1941)
+	}
+	for _, stations := range []string{"ABCDEF", "FEDCBA"} {
+		checkTrackLengths(t, stations, locate, 200)
 	}
 }

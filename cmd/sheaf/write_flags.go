@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -28,8 +29,11 @@ func (f *writeFlags) register(command *cobra.Command) {
 	command.ValidArgsFunction = f.completeArguments(listTileNames, nil, listFieldNames)
 }
 
-// runWrite writes the key that arguments name as TILE STRIP FIELD KEY. setValue completes the write.
-func (f *writeFlags) runWrite(command *cobra.Command, arguments []string, setValue func(*client.Client, *sheafv1.Write) error) error {
+// valueSetter completes a write with its value or its deletion.
+type valueSetter func(*client.Client, *sheafv1.Write) error
+
+// prepareWrite connects and builds the write of runWrite. The caller closes the client.
+func (f *writeFlags) prepareWrite(ctx context.Context, arguments []string, setValue valueSetter) (*client.Client, *sheafv1.Write, error) {
 	write := &sheafv1.Write{Strip: arguments[1], Field: arguments[2], Key: arguments[3]}
 	if f.expectsUnwritten || len(f.expectedVersions) > 0 {
 		write.Precondition = &sheafv1.Precondition{}
@@ -38,18 +42,28 @@ func (f *writeFlags) runWrite(command *cobra.Command, arguments []string, setVal
 		digits, origin, _ := strings.Cut(text, "@")
 		timestamp, err := strconv.ParseUint(digits, 10, 64)
 		if err != nil || origin == "" {
-			return fmt.Errorf("--if-version is %q, expected TIMESTAMP@ORIGIN as printed by 'sheaf get'", text)
+			return nil, nil, fmt.Errorf("--if-version is %q, expected TIMESTAMP@ORIGIN as printed by 'sheaf get'", text)
 		}
 		write.Precondition.Versions = append(write.Precondition.Versions, &sheafv1.Version{Timestamp: timestamp, Origin: origin})
 	}
-	store, err := f.connect(command.Context())
+	store, err := f.connect(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
+	}
+	if err := setValue(store, write); err != nil {
+		store.Close()
+		return nil, nil, err
+	}
+	return store, write, nil
+}
+
+// runWrite writes the key that arguments name as TILE STRIP FIELD KEY.
+func (f *writeFlags) runWrite(command *cobra.Command, arguments []string, setValue valueSetter) error {
+	store, write, err := f.prepareWrite(command.Context(), arguments, setValue)
+	if err != nil {
+		return fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}
 	defer store.Close()
-	if err := setValue(store, write); err != nil {
-		return err
-	}
 	results, err := store.Write(command.Context(), arguments[0], write)
 	if err != nil {
 		return err

@@ -163,7 +163,13 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k100-base-of-discarded-history](k100-base-of-discarded-history.md) | K100: a file from before a restore passed as current |
 | [k101-history-below-its-promise](k101-history-below-its-promise.md) | K101: `atVersion` kept less history than promised under a small memory limit |
 | [k102-machine-dials-its-own-address](k102-machine-dials-its-own-address.md) | K102: `sheaf machine` started only its first node after a renumbering |
+| [k103-tiles-moved-to-exhausted-node](k103-tiles-moved-to-exhausted-node.md) | K103: tiles were moved to a node at its memory limit |
+| [k106-abandoned-delete](k106-abandoned-delete.md) | K106: a deleted value returns after `--abandon-writes` |
+| [k108-full-backup-stops-writes](k108-full-backup-stops-writes.md) | K108: a backup at its memory limit stops its tiles' writes |
 | [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |
+| [k115-shape-ends-before-station](k115-shape-ends-before-station.md) | K115: a track was shorter than the distance of its stations |
+| [k116-new-branch-of-junction](k116-new-branch-of-junction.md) | K116: an extended import gave a junction's new branch a wrong length |
+| [k117-write-error-without-outcome](k117-write-error-without-outcome.md) | K117: errors of `sheaf put` and `sheaf delete` lacked their outcome |
 | [k12-removed-tile-still-served](k12-removed-tile-still-served.md) | K12: a removed tile acknowledged writes under a reused name |
 | [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
@@ -234,11 +240,14 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k86-paused-go-watch](k86-paused-go-watch.md) | K86: a Go client that was paused while its watch opened agreed on old events |
 | [k87-owner-misses-departure](k87-owner-misses-departure.md) | K87: a new owner accepted writes to a strip that its tile had left |
 | [k88-removed-overlap-stayed-agreed](k88-removed-overlap-stayed-agreed.md) | K88: a removed overlap stayed agreed after a watch moved to the owner |
+| [k9-discarded-copy-at-upgrade](k9-discarded-copy-at-upgrade.md) | K9: a discarded copy won at the upgrade from 94a9312 |
 | [k9-later-copy-after-restore](k9-later-copy-after-restore.md) | K9: a copy from before a restore overwrote the running cluster |
+| [k9-later-directory-at-restore](k9-later-directory-at-restore.md) | K9: the logs of a directory that was not restored undid the restore |
 | [k90-digest-of-identities](k90-digest-of-identities.md) | K90: an identical retry was refused as other writes |
 | [k92-refusals-after-heal](k92-refusals-after-heal.md) | K92: writes are still refused just after a heal |
 | [k94-inherited-rewrites](k94-inherited-rewrites.md) | K94: inherited log rewrites filled a slow link |
-| [k98-rolling-format-1-backup](k98-rolling-format-1-backup.md) | K98: a rolling backup of format 1 was refused as divergent |
+| [k97-interrupted-return](k97-interrupted-return.md) | K97: an interrupted return after 32 missed restarts counted as another history |
+| [k98-rolling-format-1-backup](k98-rolling-format-1-backup.md) | K98: a rolling backup of format 1 is refused as divergent |
 | [kt2-recovery-under-starvation](kt2-recovery-under-starvation.md) | `sheaf verify` seed 52103 does not recover while its CPU is saturated |
 | [kt3-forwarding-races](kt3-forwarding-races.md) | KT3: two data races in forwarding |
 | [kt5-operator-removes-dead-machines](kt5-operator-removes-dead-machines.md) | KT5: the simulator removes dead machines for the product |

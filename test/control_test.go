@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/zeebo/xxh3"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
@@ -170,7 +171,9 @@ func TestApplyAddsLineFieldAndCalibrationUnderLoad(t *testing.T) {
 		watch.waitUntilAgreed(t, 0, "central-east", "east-south")
 	}
 	load.reportOutage("new line")
-	expectedFile := topology.InsertBase(must(os.ReadFile(path))(t), 2)
+	content := must(os.ReadFile(path))(t)
+	base := fmt.Sprintf("\n  \"base_generation\": 2,\n  \"base_digest\": \"%016x\",", xxh3.Hash(content))
+	expectedFile := strings.Replace(string(content), `"generation": 2,`, `"generation": 2,`+base, 1)
 	checkEqual(t, expectedFile, f.runControlCommand("topology", "get").checkSuccess())
 	f.runControlCommand("topology", "apply", path).checkSuccess("generation 2 is applied")
 

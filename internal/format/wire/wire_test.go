@@ -41,7 +41,7 @@ func encodeEntry(entry *stored.Entry) []byte {
 
 func listEncodings() []encoding {
 	epoch, retention, data := stored.Epoch{Number: 3, AbortCount: 2}, stored.Retention{Start: 10, RewriteEnd: 300}, []byte("data")
-	fence, grant := stored.Fence{Number: 4, Candidate: stored.Process{Node: 5, Nonce: 1 << 60}}, Grant{true, true, true, true, true, 99, 2, 120 * time.Millisecond}
+	fence, grant := stored.Fence{Number: 4, Candidate: stored.Process{Node: 5, Nonce: 1 << 60}}, Grant{true, true, true, true, true, true, 99, 2, 120 * time.Millisecond}
 	header := stored.Header{
 		Epoch: epoch, OwnerEpoch: 2, Revision: 7, BaseLength: 400,
 		Members: []stored.Member{{Process: fence.Candidate, DiskID: 3, IsVoter: true, IsHolder: true}, {WasVoter: true}}, Ancestors: []stored.Ancestor{{Epoch: epoch, Length: 350}},
@@ -63,7 +63,7 @@ func listEncodings() []encoding {
 		newEncoding(StateConflict{7, true}, encodeBody),
 		newEncoding(CreationQuery{7, 8, 9, string(data)}, encodeBody),
 		newEncoding(CreationAnswer{7, 9, true, false}, encodeBody),
-		newEncoding(Report{1, 2, 3, 4, 5, 650_000, HealthFullDisk, []TileReport{{7, 3, 2, 900, 5, time.Second, 8, 9, 10, 11, []VoterReport{{6, true}}}}, true}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
+		newEncoding(Report{1, 2, 3, 4, 5, 650_000, HealthFullDisk, []TileReport{{7, 3, 2, 900, 5, time.Second, 8, 9, 10, 11, []VoterReport{{6, true}}}}, true, true}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
 		newEncoding(HealthQuery{true, false, true, 7, 9}, func(m *HealthQuery) []byte { return m.Append(nil)[1:] }),
 		newEncoding(HealthAnswer{true, false, 7, 9, 30, 4, time.Millisecond}, func(m *HealthAnswer) []byte { return m.Append(nil)[1:] }),
 		newEncoding(MinEpoch{7, 9, 3, true}, func(m *MinEpoch) []byte { return m.Append(nil, TypeMinEpochAnswer)[1:] }),

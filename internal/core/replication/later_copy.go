@@ -1,0 +1,64 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// A directory that a restore has left out descends from the restored ones, as does the last copy of a rolling backup. The
+// nonces in the two earlier copies tell them apart, because a rolling backup restarts the first node before it stops the second:
+//
+//	                  header on a   header on b   header on c
+//	rolling backup    a  b  c       a' b  c       a' b' c       c is adopted
+//	one stop          a  b  c       a  b  c       a' b' c'      the election waits
+
+// describeLaterCopy returns a wait reason if both other voters are copies from one stop that greatest has outlived, and otherwise "".
+func (e *election) describeLaterCopy(greatest *vote) string {
+	h := e.log.host
+	if !e.isLaterCopy(greatest) || h.TrustLocalDisk && greatest.Process == h.self {
+		return ""
+	}
+	return fmt.Sprintf("%s may be of another history, since it is later than the backup from which both other replicas were restored; restore every machine "+
+		"from one backup again or, to keep the later data, restart that node with --trust-local-disk", h.describeNodes([]topology.NodeID{greatest.Node}))
+}
+
+func (b *ballot) isLaterCopy(greatest *vote) bool {
+	header := &greatest.Log.Header
+	if greatest.HasHadOwner || !b.haveAllRestarted(header) {
+		return false
+	}
+	copies := slices.DeleteFunc(slices.Clone(b.votes), func(v vote) bool { return !v.isRolledBack(header) })
+	if len(copies) != 2 {
+		return false
+	}
+	first, second := &copies[0], &copies[1]
+	return first.listsNoLaterProcessOf(second) && second.listsNoLaterProcessOf(first) && greatest.hasRestartedSince(first) && greatest.hasRestartedSince(second)
+}
+
+// getStoredNonce returns the nonce that the header of v has for its own node, or 0 if that is no member.
+func (v *vote) getStoredNonce() uint64 { return v.Log.Header.GetMember(v.Node).Nonce }
+
+// isRolledBack reports that header lists a later process of the voter v, although the disk of v lacks the fence for that election.
+func (v *vote) isRolledBack(header *stored.Header) bool {
+	member, number := header.GetMember(v.Node), v.Log.Header.Epoch.Number
+	return member.IsVoter && number != 0 && member.Nonce != v.getStoredNonce() && (v.Fence.Number == number || v.precedesLatestBranch(header))
+}
+
+// listsNoLaterProcessOf reports that the header of v lists the process that last ran on the disk of other, or has excluded it.
+func (v *vote) listsNoLaterProcessOf(other *vote) bool {
+	member := v.Log.Header.GetMember(other.Node)
+	return member.Node == 0 || member.Nonce == other.getStoredNonce()
+}
+
+// hasRestartedSince is false for the last copy of a rolling backup, even if the stops of the first two nodes overlapped.
+func (v *vote) hasRestartedSince(earlier *vote) bool {
+	previousNonce, nonce := earlier.Log.Header.GetMember(v.Node).Nonce, v.getStoredNonce()
+	return earlier.precedesLatestBranch(&v.Log.Header) || previousNonce != 0 && nonce != 0 && nonce != previousNonce
+}
+
+func (v *vote) precedesLatestBranch(header *stored.Header) bool {
+	return v.Fence.Number < findBranch(header, header.Epoch.Number).Number
+}

@@ -14,7 +14,7 @@ import (
 //
 //	controller          commits revision R without the tile    RemovedTiles lists its replicas A, B and C
 //	controller -> A, B, C   Ping                               while a change that adds the name waits
-//	A, B -> controller      Pong(revision R)                   both have dropped the log, so C has no quorum
+//	A, B -> controller      Report(DurableRevision R)          no restart brings their logs back, so C has no quorum
 //	controller          commits the successor
 //
 // A removed node shows the revision as it exits, but may never learn of it. At most one holder may therefore leave the
@@ -46,16 +46,24 @@ func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *cluste
 
 // listUnfencedTiles returns the removed tiles that two nodes may still serve.
 func (c *Controller) listUnfencedTiles() (tiles []clusterstate.RemovedTile) {
-	local := c.Host.Topology()
 	for _, tile := range c.state.RemovedTiles {
 		tile.Holders = slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool {
-			return node == local.Self.ID || c.Link.GetPeer(node).Revision >= tile.Revision
+			return c.hasStoredRemoval(node, tile.Revision)
 		})
 		if len(tile.Holders) >= 2 {
 			tiles = append(tiles, tile)
 		}
 	}
 	return tiles
+}
+
+// hasStoredRemoval reports that node cannot serve a tile that revision has removed, even after a restart.
+func (c *Controller) hasStoredRemoval(node topology.NodeID, revision uint64) bool {
+	if record := c.nodes[node]; record != nil && record.DurableRevision >= revision {
+		return true
+	}
+	// A node shows a revision that lacks it only once its disk has a new ID.
+	return c.Host.Topology().NodesByID[node] == nil && c.Link.GetPeer(node).Revision >= c.state.Document.Revision
 }
 
 // forgetFencedTiles keeps the list out of later deltas once the periodic reports have shown the revision.
@@ -96,7 +104,7 @@ func (c *Controller) describeUnfencedTiles(change *clusterstate.Change) (detail 
 			}
 		}
 		if names != nil {
-			detail = fmt.Sprintf("the nodes %q may still serve the removed tile %q; %s", names, tile.Name, advice)
+			detail = fmt.Sprintf("the nodes %q may still serve the removed tile %q until their disks have stored its removal; %s", names, tile.Name, advice)
 		}
 	}
 	return detail

@@ -63,9 +63,9 @@ type Reporter struct {
 	HasCurrentState bool
 	// IsOwnerMemoryExhausted is the value of wire.Report.IsOwnerMemoryExhausted.
 	IsOwnerMemoryExhausted bool
-	// stateMinEpoch is the value of wire.Report.StateMinEpoch.
-	stateMinEpoch uint64
-	health        wire.Health
+	// stateMinEpoch and durableRevision are the values of wire.Report.StateMinEpoch and DurableRevision.
+	stateMinEpoch, durableRevision uint64
+	health                         wire.Health
 
 	link      *link.Link
 	clock     *timer.Clock
@@ -137,8 +137,14 @@ func (r *Reporter) CheckSoon() {
 }
 
 // HandleState reacts to a revision that the node has installed.
-func (r *Reporter) HandleState(state *clusterstate.State) {
-	r.source.AfterDurable(func() { r.stateMinEpoch = state.Find(topology.StateTile).MinEpoch })
+func (r *Reporter) HandleState(state *clusterstate.State, self topology.NodeID) {
+	r.source.AfterDurable(func() {
+		r.stateMinEpoch, r.durableRevision = state.Find(topology.StateTile).MinEpoch, state.Revision
+		if state.HoldsRemovedTile(self) {
+			r.RequestReport()
+			r.CheckSoon()
+		}
+	})
 }
 
 // RequestReport makes the next check send a report even if nothing has changed.
@@ -198,7 +204,7 @@ func (r *Reporter) makeReport() wire.Report {
 	report := wire.Report{
 		Load: uint64(r.backupUsage.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed),
 		BusyShare: uint64(r.busyShare.value), StateMinEpoch: r.stateMinEpoch, Health: r.health, Tiles: r.source.ListOwnedTiles(),
-		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.IsOwnerMemoryExhausted,
+		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.IsOwnerMemoryExhausted, DurableRevision: r.durableRevision,
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]

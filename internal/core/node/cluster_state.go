@@ -174,7 +174,7 @@ func (n *Node) installState(state *clusterstate.State, outline *topology.Local, 
 	}
 	n.setTopology(local, defined)
 	n.syncer.SetState(state, local, previous)
-	if n.reporter.HandleState(state); n.controller != nil {
+	if n.reporter.HandleState(state, local.Self.ID); n.controller != nil {
 		n.controller.NotifyOwners(previous.Revision)
 	}
 	n.directory.Observe(topology.StateTile, state.Controller, state.ControllerEpoch)

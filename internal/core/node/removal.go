@@ -24,18 +24,24 @@ func (n *Node) confirmRemoval(document *clusterstate.Document, cause error) {
 }
 
 // stopAsRemoved ends all service, and then shows the controller the revision of state, which lacks the node. Without
-// that evidence the node would count for ever as a holder of the tiles that were removed with it.
+// that evidence the node would count for ever as a holder of the tiles that were removed with it. Its logs stay on its
+// disk, which therefore gets a new ID first. A node whose disk has stalled stops without the evidence.
 func (n *Node) stopAsRemoved(state *clusterstate.State, cause error) {
-	n.quarantineReason, n.link.Revision = cause.Error(), state.Revision
-	n.host.Stop(cause)
+	n.quarantineReason = cause.Error()
+	if n.host.Stop(cause); n.state != nil && state.HoldsRemovedTile(n.local.Self.ID) {
+		n.host.RenewDiskID()
+	}
+	n.disk.AfterDurable(func() { n.link.Revision = state.Revision })
 	pongTimer, remainingCount := new(timer.Timer), removalPongCount
 	n.clock.Init(pongTimer, func() {
-		if remainingCount == 0 {
+		if remainingCount == 0 || n.disk.IsStalled() {
 			n.Stop(cause)
 			return
 		}
-		remainingCount--
-		n.link.SendPong(n.link.GetPeer(state.Controller))
+		if n.link.Revision == state.Revision {
+			remainingCount--
+			n.link.SendPong(n.link.GetPeer(state.Controller))
+		}
 		pongTimer.SetAfter(removalPongInterval)
 	})
 	pongTimer.SetAfter(0)

@@ -180,8 +180,7 @@ func (h *Host) Start(isFounder bool) {
 	h.startedAt, h.isStarted, h.isFounder = h.Clock.Now, true, isFounder
 	// A directory of format 2 keeps the ID 0, under which the headers of that format list it.
 	if !h.hasReplayed {
-		h.diskID = h.Random.Uint64() | 1
-		h.Disk.Append(&stored.Entry{Type: stored.EntryDisk, DiskID: h.diskID})
+		h.RenewDiskID()
 		if h.isDiskUnconfirmed = !isFounder; h.isDiskUnconfirmed {
 			h.Disk.Append(&stored.Entry{Type: stored.EntryDiskUnconfirmed})
 		}
@@ -271,6 +270,12 @@ func (h *Host) Stop(cause error) {
 	for _, l := range h.logs {
 		l.becomeBackup(cause)
 	}
+}
+
+// RenewDiskID makes the node's voters count as wiped after a restart. An election that needs one then needs the controller.
+func (h *Host) RenewDiskID() {
+	h.diskID = h.Random.Uint64() | 1
+	h.Disk.Append(&stored.Entry{Type: stored.EntryDisk, DiskID: h.diskID})
 }
 
 // CountBytes returns the memory that the logs hold.

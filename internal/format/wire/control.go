@@ -53,7 +53,7 @@ func (m *StateConflict) Decode(body []byte) error {
 // Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Sequence.
 //
 //	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateMinEpoch: v | Health: v | count: v | Tiles |
-//	| HasCurrentState, IsOwnerMemoryExhausted: 1 |
+//	| HasCurrentState, IsOwnerMemoryExhausted: 1 | DurableRevision: v |
 type Report struct {
 	// Sequence rises with each report of a process.
 	Sequence uint64
@@ -69,6 +69,8 @@ type Report struct {
 	HasCurrentState bool
 	// IsOwnerMemoryExhausted is that of Grant.
 	IsOwnerMemoryExhausted bool
+	// DurableRevision is that of the cluster state on the node's disk. The revision of a datagram may be only in memory.
+	DurableRevision uint64
 }
 
 // TileReport describes a tile as its owner sees it.
@@ -111,7 +113,7 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
 		}
 	}
-	return codec.AppendFlags(buffer, m.HasCurrentState, m.IsOwnerMemoryExhausted)
+	return codec.AppendVarints(codec.AppendFlags(buffer, m.HasCurrentState, m.IsOwnerMemoryExhausted), m.DurableRevision)
 }
 
 // Decode reads a message without its type byte.
@@ -131,5 +133,6 @@ func (m *Report) Decode(body []byte) error {
 		m.Tiles = append(m.Tiles, tile)
 	}
 	d.ReadFlags(&m.HasCurrentState, &m.IsOwnerMemoryExhausted)
+	m.DurableRevision = d.ReadVarint()
 	return d.Err
 }

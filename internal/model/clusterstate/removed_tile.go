@@ -1,6 +1,7 @@
 package clusterstate
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -12,9 +13,14 @@ import (
 // RemovedTile is a tile that two of its former replicas may still serve, because they have not learned of its removal.
 type RemovedTile struct {
 	Name string
-	// Revision removed it. Holders lists the replicas that have not shown that revision to a controller.
+	// Revision removed it. Holders lists the replicas that have not shown a controller that they have stored that revision.
 	Revision uint64
 	Holders  []topology.NodeID
+}
+
+// HoldsRemovedTile reports whether node is among the holders of any of RemovedTiles.
+func (s *State) HoldsRemovedTile(node topology.NodeID) bool {
+	return slices.ContainsFunc(s.RemovedTiles, func(tile RemovedTile) bool { return slices.Contains(tile.Holders, node) })
 }
 
 // RemovedNames lists strips or fields that a tile may still serve with an outdated definition.

@@ -1,0 +1,57 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+func TestNameIsReusedOnlyOnceHoldersHaveStoredTheRemoval(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(), 1)
+	for _, n := range s.listNodes("def") {
+		n.StallDisk(time.Minute)
+	}
+	s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+	addition := s.beginApply(makeGroupFile(3, "abc def xyz", "other@a", "depot@b"))
+	s.RunFor(30 * time.Second)
+	s.requireWait(addition, "may still serve the removed tile")
+	s.RunFor(30 * time.Second)
+	s.awaitOperation(addition)
+}
+
+// f is down, and d is removed together with the tile or after it.
+func TestNodeThatExitsWithAStalledDiskRemainsAHolder(t *testing.T) {
+	for _, groups := range []string{"abcef xyz", "abc def xyz"} {
+		t.Run(groups, func(t *testing.T) {
+			s := startUnchecked(t, makeDepotFile(), 1)
+			s.GetNode("f").Crash()
+			s.GetNode("d").StallDisk(time.Hour)
+			s.applyFile(makeGroupFile(2, groups, "other@a"))
+			s.applyFile(makeGroupFile(3, "abcef xyz", "other@a"))
+			addition := s.beginApply(makeGroupFile(4, "abcef xyz", "other@a", "depot@b"))
+			s.RunFor(stallTimeout)
+			s.requireStoppedNodes("d")
+			s.requireWait(addition, "may still serve the removed tile")
+		})
+	}
+}
+
+// The voters are d and f, of which f misses the removal. d returns on its disk, as a node that is added again does.
+func TestExitedHolderGivesARemovedTileNoQuorum(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(), 1)
+	s.GetNode("e").Crash()
+	s.RunFor(2 * settleTime)
+	s.GetNode("f").Crash()
+	s.applyFile(makeGroupFile(2, "abcef xyz", "other@a"))
+	s.startAndSettle("e")
+	s.applyFile(makeGroupFile(3, "abcef xyz", "other@a", "depot@b"))
+	s.requireStoppedNodes("d")
+	s.isolate(s.listNodes("df")...)
+	s.GetNode("d").IsRemoved = false
+	s.startAndSettle("df")
+	for _, n := range s.listNodes("df") {
+		_, err := s.tryWriteAt(n, "depot/depot/note/k", cell.NewText("lost"))
+		s.require(err != nil, "the write to the removed tile to fail")
+	}
+}

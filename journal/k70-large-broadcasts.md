@@ -13,17 +13,20 @@ A step now also broadcasts at most 3 MiB divided by the most tiles of the strip 
 
 | Cause | Fix | Before | After |
 |---|---|---|---|
-| A node sent all deliveries at once, with the timeout of a small message. They timed out in its own queue, were sent up to three times, and healthy relays were bypassed. | Broadcasts from 8 KiB share a window of 256 KiB to 1 MiB, and a full window adds 250 ms to each timeout. | 274 ms (172 to 325) | 125 ms (101 to 169) |
+| A node sent all deliveries at once, with the timeout of a small message. They timed out in its own queue, were sent up to three times, and healthy relays were bypassed. | Broadcasts from 8 KiB that are in flight add up to 250 ms to each timeout. | 274 ms (172 to 325) | 173 ms (153 to 182) |
 | A request of 3,000 keys spent the gossip budget of a node with a few tiles, which left the rest to the overlaps. | While large broadcasts are leaving, a delivery waits for the budget. | 2.6 s | 89 ms |
 | One text of 60 kB exceeded the bound for 64 tiles on a node. | A step's first cell may exceed that bound by half. | 2.5 s | under 250 ms |
 
-The first row is the script's median and range of five runs on an idle 32-core AMD EPYC. The others are simulated. For 350 keys, 94a9312 and the first fix sent the same bytes and used the same CPU time within the noise, so that fix had not slowed small requests.
+The first row is the script's median and range on a 32-core AMD EPYC: five runs before, on the idle host, and three after, on a busy one. The others are simulated. For 350 keys, 94a9312 and the first fix sent the same bytes and used the same CPU time within the noise, so that fix had not slowed small requests.
 
-**Not fixed.** Every tile commits a broadcast at once, and nothing acknowledges that commit. The overlaps therefore still carry what exceeds the bound or 512 KiB in one step, what waits over 1.5 s for the window or the budget,
+**Not fixed.** Every tile commits a broadcast at once, and nothing acknowledges that commit. The overlaps therefore still carry what exceeds the bound or 512 KiB in one step, what waits over 1.5 s for the budget,
 a cell above 132 KiB, and large purges. `large_request_bypasses_shortcuts.py --double` in `test/knownbugs` shows it.
 
 **Failed attempt.** Broadcasting the excess in further steps, one a second, took 1,400 keys from 2.6 s to 1.0 s. But 455 kB with 32 tiles on each node, on links of 96 Mbit/s, again failed 21 writes to other tiles.
 Further steps need to be paced by the receivers' commits.
+
+**Second regression.** That fix first also limited a node's large broadcasts in flight to one window. An independent model-run test of the change showed that large writes on one strip then delayed
+a write on another from 0.2 s to 1.6 s, at a round trip of 100 ms. The window is deleted (`TestLargeBroadcastsDoNotWaitForEachOther`).
 
 **Cost.** A large request uses the gossip budget, and the disks of all tiles, within a shorter time. While large broadcasts are in flight, each attempt on a dead relay takes up to about 250 ms longer.
 

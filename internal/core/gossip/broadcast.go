@@ -266,9 +266,6 @@ func (b *Broadcaster) send(d *delivery) {
 		bypassed := d.message
 		bypassed.HopCount -= min(bypassed.HopCount, 1)
 		b.forward(d.strip, bypassed, d.updates)
-	case len(d.message.Cells) >= minLargeBytes && b.inFlightBytes >= b.getWindowBytes():
-		b.deliveries[d.message.BroadcastID] = d
-		b.blocked.Push(d)
 	default:
 		b.scratch = d.message.Append(b.scratch[:0], wire.TypeBroadcast)
 		var startsRound, delaysAck bool
@@ -321,7 +318,6 @@ func (b *Broadcaster) retry(d *delivery) {
 		b.timedOutAt[d.peer.ID] = b.clock.Now
 	}
 	b.send(d)
-	b.sendBlocked()
 }
 
 // HandleBroadcast forwards a broadcast before its own commit, since the writes are already committed.
@@ -401,7 +397,6 @@ func (b *Broadcaster) HandleAck(received link.Message) error {
 		}
 		d.retryTimer.Stop()
 		b.endAttempt(d)
-		b.sendBlocked()
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package gossip
 import (
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/fifo"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -14,11 +13,11 @@ import (
 const (
 	// minLargeBytes is the size of the cells from which a broadcast counts as large.
 	minLargeBytes = 8 << 10
-	// The large broadcasts in flight are limited to a window, which a link is given windowTransmitTime to carry.
-	minWindowBytes     = 256 << 10
-	maxWindowBytes     = 1 << 20
-	windowTransmitTime = 250 * time.Millisecond
-	// maxDeliveryWait bounds the wait for that window and for the gossip budget. Under a lasting overload, the overlaps
+	// The large broadcasts in flight prolong each timeout, by at most maxQueueDelay, which they reach at getFullQueueBytes.
+	minFullQueueBytes = 256 << 10
+	maxFullQueueBytes = 1 << 20
+	maxQueueDelay     = 250 * time.Millisecond
+	// maxDeliveryWait bounds the wait for the gossip budget. Under a lasting overload, the overlaps
 	// are cheaper, because they send only the latest state of each cell.
 	maxDeliveryWait = 1500 * time.Millisecond
 	// A delivery waits for the budget only while large broadcasts leave at most maxLargeSendInterval apart.
@@ -29,14 +28,12 @@ const (
 type largeBroadcasts struct {
 	// inFlightBytes counts the large broadcasts that await an acknowledgement.
 	inFlightBytes int
-	// blocked lists the deliveries that wait until the window has room.
-	blocked fifo.Queue[*delivery]
 	// waitsForBudgetUntil is maxLargeSendInterval after the last large broadcast was sent.
 	waitsForBudgetUntil time.Duration
 }
 
-func (b *Broadcaster) getWindowBytes() int {
-	return min(max(b.link.Budgets[wire.ClassGossip].GetBurstBytes()/2, minWindowBytes), maxWindowBytes)
+func (b *Broadcaster) getFullQueueBytes() int {
+	return min(max(b.link.Budgets[wire.ClassGossip].GetBurstBytes()/2, minFullQueueBytes), maxFullQueueBytes)
 }
 
 // beginAttempt counts an attempt of d, and returns the time that the large broadcasts in flight add to its timeout.
@@ -44,27 +41,13 @@ func (b *Broadcaster) beginAttempt(d *delivery) time.Duration {
 	if size := len(d.message.Cells); size >= minLargeBytes {
 		d.inFlightBytes, b.inFlightBytes, b.waitsForBudgetUntil = size, b.inFlightBytes+size, b.clock.Now+maxLargeSendInterval
 	}
-	return time.Duration(b.inFlightBytes) * windowTransmitTime / time.Duration(b.getWindowBytes())
+	return min(time.Duration(b.inFlightBytes)*maxQueueDelay/time.Duration(b.getFullQueueBytes()), maxQueueDelay)
 }
 
 // endAttempt runs when d is acknowledged or times out.
 func (b *Broadcaster) endAttempt(d *delivery) {
 	delete(b.deliveries, d.message.BroadcastID)
 	b.inFlightBytes, d.inFlightBytes = b.inFlightBytes-d.inFlightBytes, 0
-}
-
-func (b *Broadcaster) sendBlocked() {
-	for b.blocked.Len() > 0 && b.inFlightBytes < b.getWindowBytes() {
-		d := b.blocked.Pop()
-		if b.deliveries[d.message.BroadcastID] != d {
-			continue // An earlier attempt has been acknowledged.
-		}
-		if delete(b.deliveries, d.message.BroadcastID); b.clock.Now < d.beganAt+maxDeliveryWait {
-			b.send(d)
-		} else {
-			b.fallBack(d.strip, d.updates)
-		}
-	}
 }
 
 // waitsForBudget reports that d outlasts an exhausted gossip budget. The overlaps would need far more of it for a contended cell.

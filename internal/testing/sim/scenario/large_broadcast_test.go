@@ -86,3 +86,14 @@ func TestQueuedBroadcastsAreNotRetransmitted(t *testing.T) {
 	sentBytes := s.countSentBytes(wire.ClassGossip) - previousBytes
 	s.require(sentBytes < corridorTileCount*keyCount*textBytes, fmt.Sprint("less gossip than one copy for each tile, but its byte count is ", sentBytes))
 }
+
+// The request takes six one-way delays, so one round trip of waiting exceeds the limit.
+func TestLargeBroadcastsDoNotWaitForEachOther(t *testing.T) {
+	const latency = 50 * time.Millisecond
+	s := startCorridor(t, 16)
+	s.Network.Latency = sim.Latency{Min: latency}
+	s.RunFor(settleTime)
+	s.measureMixingTime(textBatch{"t000", "line", 0, 1, 1})
+	duration := s.measureMixingTime(textBatch{"t000", "line", 1, 30, 1000})
+	s.require(duration < 7*latency, fmt.Sprint("the request to reach every tile within 350 ms, but it took ", duration))
+}

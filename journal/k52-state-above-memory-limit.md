@@ -18,6 +18,8 @@ At the limit a rewrite is now due at 1.5 times. That alone did not end them with
 
 **Not fixed.** A node still takes deletes, a neighbour's cells, the copy of a new replica, and the tiles of a failed node.
 A running log rewrite still adds up to one copy of the tile's live data: a backup with 128 MiB reached 214 MiB. Pausing the rewrite would make the refusals permanent, because only its trim frees memory.
+Skipping every rewrite that frees less than a third of the log was tried. It kept that backup at 153 MiB under new keys alone, but overwrites still took it to 183 and 195 MiB,
+and `TestReceiptsOfManyProducersStayWithinTheirLimit` failed. A fix needs memory reserved for the rewrite, or a trim in steps.
 
 **Many past writers.** A key that 800 tiles had written within the purge delay cost 3.0 to 3.2 times the CPU of another key, because every tile copied, checked and joined the whole register.
 The tiles of a node now share those results for registers from 256 bytes. Five runs on a busy host gave 1.9 to 2.3 times; the finder's script allows 2.5.

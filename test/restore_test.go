@@ -95,6 +95,7 @@ func TestDirectoryOfAFormat1CloneIsNotAdopted(t *testing.T) {
 				time.Sleep(batchDelay)
 			}
 			writeValue("west", "west-depot", 1)
+			writeValue("east", "east-bridge", 0)
 			restoreBackup := func() {}
 			if test.isRolling {
 				restoreBackup = f.takeRollingBackup(t, func() {})

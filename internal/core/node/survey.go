@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
@@ -112,6 +113,19 @@ func (n *Node) State() (State, string) {
 	if n.creator != nil {
 		return StateRecovering, n.describeMissingState()
 	}
+	state, detail := n.describeTiles()
+	if !n.local.IsPlaced(topology.StateTile) {
+		return state, detail
+	}
+	// Nothing else in a status shows why there is no controller although its replicas run.
+	if log := n.host.GetLog(topology.StateTile); log.IsBlockedDespiteQuorum() {
+		detail = strings.TrimSuffix(fmt.Sprintf("the cluster state: %s; %s", log.DescribeWait(), detail), "; ")
+	}
+	return state, detail
+}
+
+// describeTiles is State for a node that has a cluster state.
+func (n *Node) describeTiles() (State, string) {
 	local, state, detail := n.local, StateReady, n.migrator.DescribeRefusal()
 	for _, route := range n.placed {
 		log := n.host.GetLog(route.ID)

@@ -143,6 +143,16 @@ const (
 	maxNamedMachineCount = 5
 )
 
+// IsBlockedDespiteQuorum reports that enough replicas have answered the election, which waits for something else.
+func (l *Log) IsBlockedDespiteQuorum() bool {
+	e := l.election
+	if e == nil || l.owner != nil || e.waitReason == "" || l.HasOwner() {
+		return false
+	}
+	_, header := e.findGreatest()
+	return header.Epoch.Number != 0 && len(e.listMissing(&header)) == 0
+}
+
 // DescribeWait returns Status.Detail.
 func (l *Log) DescribeWait() string {
 	h, e, o := l.host, l.election, l.owner
@@ -176,7 +186,8 @@ func (l *Log) DescribeWait() string {
 	case e.phase == phaseMinEpoch && len(e.pendingMachines) > 0 && e.waitReason != belowMinEpochWaitReason:
 		machines := slices.Sorted(maps.Keys(e.pendingMachines))
 		detail := fmt.Sprintf("%s (%d more, such as %q)", e.waitReason, e.missingMachineCount, machines[:min(len(machines), maxNamedMachineCount)])
-		if e.missingMachineCount >= len(machines) {
+		// A second declaration would only replace the first.
+		if _, header := e.findGreatest(); e.missingMachineCount >= len(machines) && e.getLostMachine(&header) == "" {
 			detail += declarationAdvice
 		}
 		return detail

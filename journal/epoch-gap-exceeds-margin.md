@@ -8,7 +8,7 @@
 
 **Fix.** The cluster state records the highest reported owner epoch, in steps of 256, and the margin is added to that. A restart skips 256 epochs.
 
-**Not fixed.** The margin is exceeded if all of a tile's replicas restart 15 times without one report to a controller.
+That missed [restarts without a controller](k105-versions-beyond-margin.md).
 
 **Cost.** At most one revision for each 256 epochs.
 

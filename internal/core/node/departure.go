@@ -58,7 +58,9 @@ func (d *departure) getCompletedRevision() uint64 {
 
 // followDeparture keeps the roles of an outdated definition, since the generation that replaced it relies on them.
 func (t *ownedTile) followDeparture() {
-	t.followTopology()
+	if t.followTopology(); t.exceedsEpochLimit {
+		t.updateSuspensions()
+	}
 	d, local := &t.departure, t.section.Local
 	if d.revision == local.DepartureRevision {
 		return

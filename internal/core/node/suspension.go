@@ -20,7 +20,9 @@ func (t *ownedTile) updateSuspensions() {
 			}
 		}
 	}
+	// An overlap can be removed while this tile is out of reach, and its successor's versions begin at the limit.
+	t.exceedsEpochLimit = t.node.state != nil && t.OwnerEpoch() >= t.node.state.GetOwnerEpochLimit()
 	for index, endpoint := range t.endpoints.Endpoints {
-		endpoint.SetSuspended(isSuspended[index])
+		endpoint.SetSuspended(isSuspended[index] || t.exceedsEpochLimit && endpoint.Overlap.IsCoordinator)
 	}
 }

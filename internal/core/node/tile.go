@@ -18,6 +18,8 @@ type ownedTile struct {
 	*replication.Owner
 	endpoints *agreement.Tile
 	isActive  bool
+	// exceedsEpochLimit suspends the overlaps that the tile coordinates, until a controller has recorded its owner epoch.
+	exceedsEpochLimit bool
 
 	learnedLog
 	staleStrips

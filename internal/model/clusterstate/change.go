@@ -9,7 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// ownerEpochMargin exceeds the number of owner epochs that a tile can have had since its last report to the controller.
+// ownerEpochMargin is the number of owner epochs above State.MaxOwnerEpoch in which a tile may issue versions.
 const ownerEpochMargin = 1 << 12
 
 // MaxOwnerEpochStep keeps State.MaxOwnerEpoch from costing a revision for each failover.
@@ -127,8 +127,12 @@ func findRemovedOffsets(previous, next *topology.Topology) map[cell.TileID]uint6
 // RetireVersions follows ApplyChange. It puts the versions of later overlaps above those of a removed one, whose
 // coordinator last reported owner epoch.
 func (s *State) RetireVersions(ownerEpochOffset, ownerEpoch uint64) {
-	s.Document.OwnerEpochOffset = max(s.Document.OwnerEpochOffset, ownerEpochOffset+ownerEpoch+ownerEpochMargin)
+	s.Document.OwnerEpochOffset = max(s.Document.OwnerEpochOffset, ownerEpochOffset+max(ownerEpoch+ownerEpochMargin, s.GetOwnerEpochLimit()))
 }
+
+// GetOwnerEpochLimit returns the owner epoch from which a coordinator that holds s may issue no version, because RetireVersions
+// would not cover it.
+func (s *State) GetOwnerEpochLimit() uint64 { return s.MaxOwnerEpoch + ownerEpochMargin }
 
 // ApplyChange makes a revision from BeginRevision hold change. The tiles that remain keep their placement, which
 // must name only nodes that remain.

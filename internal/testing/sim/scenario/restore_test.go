@@ -198,3 +198,42 @@ func TestVersionsOfARemovedOverlapAreRetiredAfterManyRestarts(t *testing.T) {
 	offset := s.State.Document.OwnerEpochOffset
 	s.require(offset > ownerEpoch, fmt.Sprintf("later overlaps to begin above the owner epoch %d, but their offset is %d", ownerEpoch, offset))
 }
+
+// exceedEpochLimit restarts the coordinator west 20 times without a controller, and returns the highest agreed version.
+func exceedEpochLimit(t *testing.T, tiles ...string) (s uncheckedScenario, highestVersion uint64) {
+	t.Helper()
+	s = startUnchecked(t, addOverlaps(makeGroupFile(1, "abc def xyz", tiles...), "border", "west-east"), 1)
+	for index := range 20 {
+		for _, n := range s.listNodes("abcxyz") {
+			n.Crash()
+		}
+		s.startAndSettle("abc")
+		result := s.readOverlap("west", "west-east")
+		s.require(result.Version != 0 || index >= 15, fmt.Sprintf("agreement after restart %d", index))
+		highestVersion = max(highestVersion, result.Version)
+	}
+	return s, highestVersion
+}
+
+func TestReusedOverlapNameExceedsTheVersionsOfRestartsWithoutAController(t *testing.T) {
+	tiles := []string{"west@a", "east@d", "north@x"}
+	s, highestVersion := exceedEpochLimit(t, tiles...)
+	s.cutAllPower()
+	s.startAndSettle("defxyz")
+	s.applyAbandoning(makeGroupFile(2, "abc def xyz", tiles...))
+	file := addOverlaps(makeGroupFile(3, "abc def xyz", tiles...), "bridge", "north-east")
+	file.Overlaps[0].Name = "west-east"
+	s.applyAbandoning(file)
+	version := s.readOverlap("north", "west-east").Version
+	s.require(version > highestVersion, fmt.Sprintf("a version above %d, but it is %d", highestVersion, version))
+}
+
+func TestControllerRaisesTheOwnerEpochLimit(t *testing.T) {
+	s, highestVersion := exceedEpochLimit(t, "west@a", "east@d")
+	s.writeValue("west/border/note/key", cell.NewText("kept"))
+	s.RunFor(settleTime)
+	s.requireShownValue("east/border/note/key", "kept")
+	s.startAndSettle("xyz")
+	s.RunFor(settleTime)
+	s.require(s.readOverlap("east", "west-east").Version > highestVersion, "agreement once a controller runs")
+}

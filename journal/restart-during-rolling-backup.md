@@ -12,4 +12,7 @@
 **Not fixed.** The copies are still refused, until the restore is repeated with all machines starting together. They equal those of a later backup, and their revision may be above the
 controller's, which no node can lower. `test/knownbugs/control/restart_during_backup_refuses_copies.py` shows it.
 
+**Failed attempt.** Letting a node that returns for the first time take the restored state although it has a gap of its own. The script still failed in 6 of 6 runs.
+A complete version would also accept three copies of a later backup, which have the same bytes, and so silently undo the restore of their tile.
+
 **Test.** `TestForkedLogYieldsToTheServingOne` checks the advice.

@@ -164,6 +164,8 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k101-history-below-its-promise](k101-history-below-its-promise.md) | K101: `atVersion` kept less history than promised under a small memory limit |
 | [k102-machine-dials-its-own-address](k102-machine-dials-its-own-address.md) | K102: `sheaf machine` started only its first node after a renumbering |
 | [k103-tiles-moved-to-exhausted-node](k103-tiles-moved-to-exhausted-node.md) | K103: tiles were moved to a node at its memory limit |
+| [k104-witness-advice](k104-witness-advice.md) | K104: status hid the wait for witnesses, and the advice to declare a machine lost looped |
+| [k105-versions-beyond-margin](k105-versions-beyond-margin.md) | K105: restarts without a controller lowered a reused overlap's version |
 | [k106-abandoned-delete](k106-abandoned-delete.md) | K106: a deleted value returns after `--abandon-writes` |
 | [k108-full-backup-stops-writes](k108-full-backup-stops-writes.md) | K108: a backup at its memory limit stops its tiles' writes |
 | [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |

@@ -126,3 +126,22 @@ func TestCheckAdditionsFindsCopiesAndImpossibleTracks(t *testing.T) {
 		t.Errorf("a new line has the problems %q, expected none", actual)
 	}
 }
+
+// The last track was the shortest for the release with stored format 1, because the shape ends 150 m before L.
+func TestExtensionRepeatsMergesWithTheTrackLengthsOfFormat1(t *testing.T) {
+	current, err := topology.LoadTopology("testdata/unlabelled/short-shape-7.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	next, _, err := ImportPath("testdata/short-shape", Options{Current: current})
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual := map[string]string{}
+	for _, spec := range next.Tiles {
+		actual[spec.Name] = spec.Labels[stopIDLabel]
+	}
+	if difference := cmp.Diff(map[string]string{"a": "A,B", "c": "C,D", "e": "E,F", "g": "G,H", "i": "", "j": "", "k": "K,L"}, actual); difference != "" {
+		t.Error(difference)
+	}
+}

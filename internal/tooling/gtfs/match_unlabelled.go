@@ -118,6 +118,7 @@ func (m *stationMatcher) matchMergedStations(tileCount int) bool {
 		tail, _ := slices.BinarySearchFunc(merged.tiles, m.plan.tiles[current.Tail], compareTiles)
 		head, _ := slices.BinarySearchFunc(merged.tiles, m.plan.tiles[current.Head], compareTiles)
 		current.Edge, current.routes = sheaf.Edge{Tail: tail, Head: head}.SortEnds(), maps.Clone(current.routes)
+		current.length = current.format1Length
 		merged.links = append(merged.links, current)
 	}
 	isAssigned := func(station *stop) bool { return m.tilesByStation[station] != nil }

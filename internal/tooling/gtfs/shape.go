@@ -102,9 +102,10 @@ func (s shape) cutByLocation(from, to point) (part polyline, cost float64) {
 	return s.cutWithPenalty(from, to, maxShapeDistance, detourPenalty)
 }
 
-// cutWithPenalty minimizes the stations' offsets, each at most maxOffset, plus penalty times the part's length.
-func (s shape) cutWithPenalty(from, to point, maxOffset, penalty float64) (part polyline, cost float64) {
-	var start, bestStart, bestEnd projection
+// findBestFit minimizes the stations' offsets, each at most maxOffset, plus penalty times the length between them.
+// bestCost is infinite if nothing fits.
+func (s shape) findBestFit(from, to point, maxOffset, penalty float64) (bestStart, bestEnd projection, bestCost float64) {
+	var start projection
 	startCost, bestCost, chainage := math.Inf(1), math.Inf(1), 0.0
 	for segment := range len(s) - 1 {
 		if candidate := s.project(from, segment, chainage); candidate.offset <= maxOffset {
@@ -119,6 +120,21 @@ func (s shape) cutWithPenalty(from, to point, maxOffset, penalty float64) (part 
 		}
 		chainage += s[segment].computeDistance(s[segment+1].point)
 	}
+	return bestStart, bestEnd, bestCost
+}
+
+// measureAsFormat1 returns the length that the release with stored format 1 found between two locations, or 0.
+func (s shape) measureAsFormat1(from, to point) float64 {
+	start, end, cost := s.findBestFit(from, to, maxShapeDistance, detourPenalty)
+	if math.IsInf(cost, 1) {
+		return 0
+	}
+	return s.extractPart(start, end).computeLength()
+}
+
+// cutWithPenalty returns the part that findBestFit selects, unless that is too short to reach the stations.
+func (s shape) cutWithPenalty(from, to point, maxOffset, penalty float64) (part polyline, cost float64) {
+	bestStart, bestEnd, bestCost := s.findBestFit(from, to, maxOffset, penalty)
 	if math.IsInf(bestCost, 1) || bestEnd.chainage-bestStart.chainage < minPartRatio*from.computeDistance(to) {
 		return nil, 2*maxShapeDistance + from.computeDistance(to)
 	}

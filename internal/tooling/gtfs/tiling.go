@@ -58,6 +58,8 @@ type link struct {
 	path   polyline
 	length float64
 	routes map[*route]bool
+	// format1Length is that of the track, until tiles are merged or added.
+	format1Length float64
 }
 
 // newTiling returns one tile for each station and one link for each track.
@@ -74,7 +76,7 @@ func newTiling(tracks []*track) *tiling {
 	}
 	for _, current := range tracks {
 		edge := sheaf.Edge{Tail: indexes[current.ends[0]], Head: indexes[current.ends[1]]}
-		result.links = append(result.links, link{edge, current.path, current.length, current.routes})
+		result.links = append(result.links, link{edge, current.path, current.length, current.routes, current.format1Length})
 	}
 	return result
 }
@@ -174,7 +176,7 @@ func (t *tiling) mergeTiles(absorbers map[int]int) {
 		} else if edge.Tail != edge.Head {
 			routesByEdge[edge] = current.routes
 			path := polyline{merged.tiles[edge.Tail].location, merged.tiles[edge.Head].location}
-			merged.links = append(merged.links, link{edge, path, max(current.length, path.computeLength()), current.routes})
+			merged.links = append(merged.links, link{Edge: edge, path: path, length: max(current.length, path.computeLength()), routes: current.routes})
 		}
 	}
 	*t = merged

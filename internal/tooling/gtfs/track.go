@@ -26,8 +26,10 @@ type track struct {
 	routes map[*route]bool
 	// hasMeasures is set if a trip gives shape_dist_traveled at both ends, and isMeasured if path follows it.
 	hasMeasures, isMeasured bool
-	// triedShapes holds the IDs of the shapes that do not pass both ends.
+	// triedShapes holds the IDs of the shapes that have been searched for both ends.
 	triedShapes map[string]bool
+	// format1Length is the length by which the release with stored format 1 chose the stations to merge.
+	format1Length float64
 }
 
 // addPath takes the path from one more trip, unless an earlier trip gave one as reliable. Measures are
@@ -38,9 +40,14 @@ func (t *track) addPath(shapeID string, tripShape shape, getAlignedShape func() 
 	}
 	t.hasMeasures = t.hasMeasures || !math.IsNaN(from.measure+to.measure)
 	path := tripShape.cutByMeasure(from, to)
-	if t.isMeasured = path != nil; !t.isMeasured && t.path == nil && !t.triedShapes[shapeID] {
+	if t.isMeasured = path != nil; !t.isMeasured && !t.triedShapes[shapeID] {
 		t.triedShapes[shapeID] = true
-		path = getAlignedShape().cutInEitherDirection(*from.station.location, *to.station.location)
+		if t.path == nil {
+			path = getAlignedShape().cutInEitherDirection(*from.station.location, *to.station.location)
+		}
+		if t.format1Length == 0 {
+			t.format1Length = tripShape.measureAsFormat1(*from.station.location, *to.station.location)
+		}
 	}
 	if path == nil {
 		return
@@ -107,6 +114,11 @@ func (f *feed) measureTracks(tracks []*track) {
 		if current.length = current.path.computeLength(); current.length > maxPlausibleLength {
 			f.notes = append(f.notes, fmt.Sprintf("the track between stops %.80q and %.80q is %.0f km long; check their stop_lat and stop_lon",
 				current.ends[0].id, current.ends[1].id, current.length/1000))
+		}
+		if current.isMeasured {
+			current.format1Length = current.length
+		} else if current.format1Length == 0 {
+			current.format1Length = current.ends[0].location.computeDistance(*current.ends[1].location)
 		}
 	}
 	f.addNote(straightCount, "station pairs joined by a straight line because no shape passes both")

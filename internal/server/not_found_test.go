@@ -27,6 +27,15 @@ func TestUnknownNameIsUnavailableUntilTheNodeHasCaughtUp(t *testing.T) {
 	checkCodes(connect.CodeNotFound)
 }
 
+// checkCodesAsPeersStop expects not_found while west reaches one peer, and unavailable once it reaches none.
+func checkCodesAsPeersStop(t *testing.T, cluster *testCluster, checkCodes func(expected connect.Code)) {
+	t.Helper()
+	requireNoError(t, cluster.east.server.httpServer.Close())
+	checkCodes(connect.CodeNotFound)
+	requireNoError(t, cluster.central.server.httpServer.Close())
+	checkCodes(connect.CodeUnavailable)
+}
+
 func TestWatchOfAnUnknownNameIsUnavailableAtANodeThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -43,10 +52,7 @@ func TestWatchOfAnUnknownNameIsUnavailableAtANodeThatIsCutOff(t *testing.T) {
 			}
 		}
 	}
-	requireNoError(t, cluster.east.server.httpServer.Close())
-	checkCodes(connect.CodeNotFound)
-	requireNoError(t, cluster.central.server.httpServer.Close())
-	checkCodes(connect.CodeUnavailable)
+	checkCodesAsPeersStop(t, cluster, checkCodes)
 }
 
 func TestUnaryCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff(t *testing.T) {
@@ -61,10 +67,7 @@ func TestUnaryCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff(t *testing.T) 
 			t.Errorf("the read failed with %v and the write with %v, expected %v", readErr, writeErr, expected)
 		}
 	}
-	requireNoError(t, cluster.east.server.httpServer.Close())
-	checkCodes(connect.CodeNotFound)
-	requireNoError(t, cluster.central.server.httpServer.Close())
-	checkCodes(connect.CodeUnavailable)
+	checkCodesAsPeersStop(t, cluster, checkCodes)
 }
 
 func TestStreamedCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff(t *testing.T) {
@@ -92,10 +95,7 @@ func TestStreamedCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff(t *testing.
 			}
 		}
 	}
-	requireNoError(t, cluster.east.server.httpServer.Close())
-	checkCodes(connect.CodeNotFound)
-	requireNoError(t, cluster.central.server.httpServer.Close())
-	checkCodes(connect.CodeUnavailable)
+	checkCodesAsPeersStop(t, cluster, checkCodes)
 }
 
 func TestFirstResponseHasTheOrigin(t *testing.T) {

@@ -44,15 +44,21 @@ func startWithPurgedValue(t *testing.T) (s uncheckedScenario, partition *rule) {
 	return s, partition
 }
 
+// requirePurgedValueAbsent lets the tiles settle, and checks that t3 and t4 lack the key of startWithPurgedValue.
+func (s uncheckedScenario) requirePurgedValueAbsent() {
+	s.t.Helper()
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t3/line/note/k", "absent")
+	s.requireShownValue("t4/line/note/k", "absent")
+}
+
 // t4 joins behind the partition, so the strip's tree gives it no watermark.
 func TestRemainingTileRejectsValueThatDepartedTilesHavePurged(t *testing.T) {
 	s, partition := startWithPurgedValue(t)
 	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
 	s.applyFile(makeOverlapsFile(3, "t4-t3"))
 	s.remove(partition)
-	s.RunFor(5 * settleTime)
-	s.requireShownValue("t3/line/note/k", "absent")
-	s.requireShownValue("t4/line/note/k", "absent")
+	s.requirePurgedValueAbsent()
 }
 
 // The value may reach t4 after the last bound of t2, but before t4 has committed the watermark.
@@ -71,9 +77,7 @@ func TestDepartureWaitsUntilRemainingTileHoldsNoPurgedValue(t *testing.T) {
 	s.require(!removal.IsDone, "the removal to wait until t4 has compared its cells with those of t2 again")
 	s.remove(leavingPartition)
 	s.awaitOperation(removal)
-	s.RunFor(5 * settleTime)
-	s.requireShownValue("t3/line/note/k", "absent")
-	s.requireShownValue("t4/line/note/k", "absent")
+	s.requirePurgedValueAbsent()
 }
 
 // t2 has the watermark of t1, although the cutoffs of both have risen since.
@@ -99,7 +103,5 @@ func TestDepartureWaitsForTileThatHasJoinedWithAPurgedValue(t *testing.T) {
 	s.require(!removal.IsDone, "the removal to wait for the watermark of t4")
 	s.remove(partition)
 	s.awaitOperation(removal)
-	s.RunFor(5 * settleTime)
-	s.requireShownValue("t3/line/note/k", "absent")
-	s.requireShownValue("t4/line/note/k", "absent")
+	s.requirePurgedValueAbsent()
 }

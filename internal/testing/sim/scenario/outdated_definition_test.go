@@ -32,9 +32,7 @@ func (s uncheckedScenario) requireWait(operation *sim.Operation, expectedDetail 
 }
 
 func TestNameIsNotAddedAgainWhileCutOffTileMayServeIt(t *testing.T) {
-	withoutField := makeBorderFile(2)
-	withoutField.Fields = withoutField.Fields[:1]
-	for name, removal := range map[string]*topology.File{"strip": makeGroupFile(2, "abc def xyz", "west@a", "east@d"), "field": withoutField} {
+	for name, removal := range makeRemovalFiles() {
 		t.Run(name, func(t *testing.T) {
 			s := startUnchecked(t, makeBorderFile(1), 1)
 			s.isolate(s.listNodes("def")...)

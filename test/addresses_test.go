@@ -120,3 +120,47 @@ func TestStoppedClusterIsRenumbered(t *testing.T) {
 	f.waitUntilAtOwnAddresses()
 	f.checkKeys("west", "west-depot", 10)
 }
+
+func TestStoppedClusterExchangesPortsInTwoGenerations(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.writeKeys("west", "west-depot", 10)
+	exchanged := f.cloneTopology()
+	exchangeAddresses(exchanged)
+	renumberCluster := func(change func(*topology.File)) {
+		f.Nodes().Kill()
+		path := f.editGeneration(change)
+		checkNoError(t, f.Nodes().Start(f.ctx))
+		f.waitUntilAtOwnAddresses()
+		f.applyFile(path).checkSuccess("is applied")
+	}
+	renumberCluster(func(file *topology.File) {
+		f.assignAddresses(&file.Nodes[0], "temporary n0")
+		f.assignAddresses(&file.Nodes[1], "temporary n1")
+	})
+	renumberCluster(func(file *topology.File) { file.Nodes = exchanged.Nodes })
+	f.checkKeys("west", "west-depot", 10)
+}
+
+func TestOneOfTwoMachinesIsReplacedAtNewAddresses(t *testing.T) {
+	file := must(topology.Load(exampleTopologyPath))(t)
+	file.Nodes = file.Nodes[:2]
+	file.Nodes[0].Backups, file.Nodes[1].Backups = nil, nil
+	for index := range file.Tiles {
+		file.Tiles[index].Node = "n1"
+	}
+	f := startFixture(t, localcluster.Options{TopologyPath: writeTopologyFile(t, file), CredentialsDirectory: t.TempDir()})
+	f.writeKeys("west", "west-depot", 10)
+	checkNoError(t, f.selectNodes("n1").Wipe())
+	path := f.editGeneration(func(file *topology.File) {
+		node := &file.Nodes[1]
+		f.occupyPeerAddress(node.PeerAddress)
+		f.occupyClientAddress(node.ClientAddress)
+		f.assignAddresses(node, "replacement")
+		node.ClientAddress = strings.Replace(node.ClientAddress, "127.0.0.1", "127.0.0.2", 1)
+	})
+	checkNoError(t, f.selectNodes("n1").Start(f.ctx))
+	f.runCommand("topology", "apply", path, "--topology", path, "--credentials", f.options.CredentialsDirectory).checkSuccess("is applied")
+	f.waitUntilAtOwnAddresses()
+	f.waitUntilRedundant()
+	f.checkKeys("west", "west-depot", 10)
+}

@@ -11,7 +11,7 @@ import (
 
 // Query asks a replica for its state. With a Number, it first asks for a fence for the sender.
 //
-//	| type: 1 | Tile: 8 | IsOwner: 1 | Round: 8 | Number: v | Suspect: 8 | Resignation |
+//	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Number: v | Suspect: 8 | Resignation | Committed, if flagged |
 type Query struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile and needs a new epoch for its voters.
@@ -21,6 +21,22 @@ type Query struct {
 	// Suspect, unless 0, is a voter that the owner proposes to exclude, or the previous owner if a candidate finds it silent.
 	Suspect     topology.NodeID
 	Resignation Resignation
+	// Committed, unless it is the zero value, is the committed part of the sender's log, and asks for Answer.Comparison.
+	Committed LogRange
+}
+
+// LogRange is the bytes [Start, End) of a log.
+//
+//	| Start: v | End: v |
+type LogRange struct{ Start, End uint64 }
+
+// Comparison lets the sender of a Query compare its committed records with those of a replica.
+//
+//	| CommitEnd: v | Digest: 8 |
+type Comparison struct {
+	CommitEnd uint64
+	// Digest covers the end of the committed bytes that both retain.
+	Digest uint64
 }
 
 // Resignation states that the owner of an epoch has stopped serving and has given up its lease.
@@ -34,18 +50,26 @@ type Resignation struct {
 
 // Append appends the encoding of m.
 func (m *Query) Append(buffer []byte) []byte {
-	buffer = codec.AppendFixed(codec.AppendFlags(appendTile(buffer, TypeQuery, m.Tile), m.IsOwner), m.Round)
+	buffer = codec.AppendFixed(codec.AppendFlags(appendTile(buffer, TypeQuery, m.Tile), m.IsOwner, m.Committed.End != 0), m.Round)
 	buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Number), m.Suspect)
-	return codec.AppendFixed(codec.AppendVarints(buffer, m.Resignation.Number), m.Resignation.Successor)
+	buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Resignation.Number), m.Resignation.Successor)
+	if m.Committed.End != 0 {
+		buffer = codec.AppendVarints(buffer, m.Committed.Start, m.Committed.End)
+	}
+	return buffer
 }
 
 // Decode reads a message without its type byte.
 func (m *Query) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	m.Tile = readTile(&d)
-	d.ReadFlags(&m.IsOwner)
+	*m = Query{Tile: readTile(&d)}
+	var hasRange bool
+	d.ReadFlags(&m.IsOwner, &hasRange)
 	m.Round, m.Number, m.Suspect = d.ReadFixed(), d.ReadVarint(), readNode(&d)
 	m.Resignation = Resignation{d.ReadVarint(), readNode(&d)}
+	if hasRange {
+		m.Committed = LogRange{d.ReadVarint(), d.ReadVarint()}
+	}
 	return d.Err
 }
 
@@ -64,7 +88,7 @@ type LogState struct {
 // Round 0 it rejects an Append.
 //
 //	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Fence | MinEpoch: v | LogState | LeaseWait in microseconds: v |
-//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... |
+//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... | Comparison, if flagged |
 type Answer struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile. HasLeader means that it follows a node that still
@@ -91,18 +115,23 @@ type Answer struct {
 	// MinRevision is the revision of the cluster state that defines every cell of its log.
 	MinRevision uint64
 	// Placement lists the tile's replicas in the sender's cluster state.
-	Placement []topology.NodeID
+	Placement  []topology.NodeID
+	Comparison Comparison
 }
 
 // Append appends the encoding of m.
 func (m *Answer) Append(buffer []byte) []byte {
-	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent, m.IsFounder, m.HasHadOwner)
+	hasComparison := m.Comparison.CommitEnd != 0
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent, m.IsFounder, m.HasHadOwner, hasComparison)
 	buffer = codec.AppendVarints(stored.AppendFence(codec.AppendFixed(buffer, m.Round), m.Fence), m.MinEpoch)
 	buffer = codec.AppendVarints(stored.AppendRetention(stored.AppendHeader(buffer, &m.Log.Header), m.Log.Retention), m.Log.End)
 	buffer = codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.DiskID)
 	buffer = codec.AppendVarints(codec.AppendFixed(buffer, m.Lost), m.MinRevision, uint64(len(m.Placement)))
 	for _, node := range m.Placement {
 		buffer = codec.AppendFixed(buffer, node)
+	}
+	if hasComparison {
+		buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Comparison.CommitEnd), m.Comparison.Digest)
 	}
 	return buffer
 }
@@ -111,12 +140,16 @@ func (m *Answer) Append(buffer []byte) []byte {
 func (m *Answer) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	*m = Answer{Tile: readTile(&d)}
-	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent, &m.IsFounder, &m.HasHadOwner)
+	var hasComparison bool
+	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent, &m.IsFounder, &m.HasHadOwner, &hasComparison)
 	m.Round, m.Fence, m.MinEpoch = d.ReadFixed(), stored.ReadFence(&d), d.ReadVarint()
 	m.Log = LogState{stored.ReadHeader(&d), stored.ReadRetention(&d), d.ReadVarint()}
 	m.LeaseWait, m.DiskID, m.Lost, m.MinRevision = readDuration(&d), d.ReadFixed(), readNode(&d), d.ReadVarint()
 	for range d.ReadCount(8) {
 		m.Placement = append(m.Placement, readNode(&d))
+	}
+	if hasComparison {
+		m.Comparison = Comparison{d.ReadVarint(), d.ReadFixed()}
 	}
 	if m.Log.RewriteEnd > m.Log.End {
 		d.Fail()

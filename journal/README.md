@@ -169,10 +169,14 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k106-abandoned-delete](k106-abandoned-delete.md) | K106: a deleted value returns after `--abandon-writes` |
 | [k108-full-backup-stops-writes](k108-full-backup-stops-writes.md) | K108: a backup at its memory limit stops its tiles' writes |
 | [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |
+| [k114-repair-beside-drained-machine](k114-repair-beside-drained-machine.md) | K114: a dead machine was not replaced by a running, drained one |
 | [k115-shape-ends-before-station](k115-shape-ends-before-station.md) | K115: a track was shorter than the distance of its stations |
 | [k116-new-branch-of-junction](k116-new-branch-of-junction.md) | K116: an extended import gave a junction's new branch a wrong length |
 | [k117-write-error-without-outcome](k117-write-error-without-outcome.md) | K117: errors of `sheaf put` and `sheaf delete` lacked their outcome |
+| [k118-replacing-one-of-two-machines](k118-replacing-one-of-two-machines.md) | K118: two procedures for new addresses failed as written |
+| [k119-merges-of-format-1](k119-merges-of-format-1.md) | K119: `--extend` refused a merged topology of the first release |
 | [k12-removed-tile-still-served](k12-removed-tile-still-served.md) | K12: a removed tile acknowledged writes under a reused name |
+| [k120-removal-shown-before-stored](k120-removal-shown-before-stored.md) | K120: a tile's name was freed before its replicas had stored the removal |
 | [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
 | [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |
@@ -267,6 +271,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [masked-planted-bugs](masked-planted-bugs.md) | Six planted bugs no longer failed their scenarios |
 | [missed-restart-taken-for-fork](missed-restart-taken-for-fork.md) | After 32 restarts, a replica that had missed one counted as another history |
 | [mixed-restore](mixed-restore.md) | One directory that was not restored undid the restore |
+| [new-witnesses-wait-for-wiped-voter](new-witnesses-wait-for-wiped-voter.md) | Added machines waited for a wiped voter |
 | [not-owner-as-failed-precondition](not-owner-as-failed-precondition.md) | A Go write that missed the owner looked like a failed precondition |
 | [orphaned-replica](orphaned-replica.md) | A replica of a discarded history kept redundancy from being restored |
 | [parent-without-fsync](parent-without-fsync.md) | A parent directory without fsync kept a node from starting |

@@ -41,7 +41,7 @@ func (t *Tile) addJoinCount(strip *section.Strip, delta int) {
 // repeatJoinRequests runs when a message may have been lost. Requests wait for the join, and so cannot wait for a Poll.
 func (e *Endpoint) repeatJoinRequests() {
 	for _, link := range e.links {
-		if link.tree.isJoining() {
+		if link.tree.isJoining() || link.needsSubtreeCells() {
 			link.attach()
 		}
 	}

@@ -24,7 +24,7 @@ import (
 // A watermark thus costs a few bytes on each edge, however many tiles the strip has. Nothing is acknowledged: a tile
 // that lacks a bound asks again.
 //
-// join.go and departure.go describe how a tile joins and leaves a strip.
+// join.go, rejoin.go and departure.go describe how a tile joins and leaves a strip.
 
 // StripTree is a tile's part of a strip's spanning tree in one owner epoch, with the progress of watermarks, joins and departures along it.
 type StripTree struct {
@@ -41,10 +41,13 @@ type StripTree struct {
 	joinLinks  []*treeLink
 	departure  departure
 	lacksCells bool
+	// isRejoin reports that the tree began without the cells, and that the tile has been a member before.
+	isRejoin bool
 }
 
 // treeLink is one edge of a strip's tree.
 type treeLink struct {
+	subtreeState
 	tree     *StripTree
 	endpoint *Endpoint
 	// stripIndex is the strip's position in the overlap.
@@ -61,7 +64,7 @@ type treeLink struct {
 
 // NewTree returns the tree of a strip, which must not have one. lacksCells reports that the tile is joining it.
 func (t *Tile) NewTree(strip *section.Strip, cutoff uint64, lacksCells bool) *StripTree {
-	tree := &StripTree{strip: strip, cutoff: cutoff, lacksCells: lacksCells}
+	tree := &StripTree{strip: strip, cutoff: cutoff, lacksCells: lacksCells, isRejoin: lacksCells && strip.HasFormerMembership()}
 	if lacksCells {
 		t.addJoinCount(strip, 1)
 	}
@@ -98,7 +101,7 @@ func (tree *StripTree) GetInherited() uint64 { return tree.inherited }
 
 // IsPending reports whether the tile wants a bound, a cutoff or the final cells of a neighbour.
 func (tree *StripTree) IsPending() bool {
-	return tree.isJoining() || tree.GetWatermark() < tree.Target || !tree.HasFinalCells()
+	return tree.isJoining() || tree.GetWatermark() < tree.Target || !tree.HasFinalCells() || tree.needsSubtreeCells()
 }
 
 // SetCutoff passes on a cutoff that has committed.
@@ -140,7 +143,7 @@ func (tree *StripTree) sendBounds() {
 }
 
 func (l *treeLink) isLacking() bool {
-	return l.tree.isJoining() || !l.isJoinLink && (l.lacksFinalCells() || max(l.received, l.tree.strip.Watermark) < l.tree.Target)
+	return l.tree.isJoining() || l.needsSubtreeCells() || !l.isJoinLink && (l.lacksFinalCells() || max(l.received, l.tree.strip.Watermark) < l.tree.Target)
 }
 
 func (l *treeLink) send() {
@@ -161,6 +164,7 @@ func (e *Endpoint) takeBounds() (bounds []wire.Bound) {
 		tree := link.tree
 		link.isDue, link.sent = false, tree.getBound(link)
 		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: tree.Target, Cutoff: max(tree.cutoff, 1), IsRequest: link.isLacking(), HasCells: !tree.lacksCells}
+		bound.NeedsSubtreeCells, bound.HasSubtreeCells = link.needsSubtreeCells(), link.hasSubtreeCellsToSend()
 		if tree.NeedsCutoff {
 			bound.Cutoff = 0
 		}
@@ -186,7 +190,8 @@ func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 		tree := e.tile.owner.GetTree(strip)
 		link := e.links[slices.IndexFunc(e.links, func(link *treeLink) bool { return link.tree == tree })]
 		tree.inherited = max(tree.inherited, bound.Cutoff)
-		if bound.HasCells && tree.lacksCells && !slices.Contains(e.arrivingTrees, tree) {
+		link.applySubtreeFlags(bound, isVerified)
+		if bound.HasCells && tree.lacksCells && !tree.mayLackFormerCells() && !slices.Contains(e.arrivingTrees, tree) {
 			e.arrivingTrees = append(e.arrivingTrees, tree)
 		}
 		if link.followWatermark(); bound.DepartureRevision > link.finalRevision {

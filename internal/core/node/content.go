@@ -140,7 +140,7 @@ func (n *Node) InspectStrip(strip *topology.LocalStrip) []Cell {
 // InspectLacksCells reports that an owned tile has joined strip and has not received its cells, for the simulator's checks.
 func (n *Node) InspectLacksCells(strip *topology.LocalStrip) bool {
 	t := n.getTile(strip.Tile)
-	return t != nil && t.purger.IsJoining(t.section.Strips[strip.Index]) && t.purger.FindTree(strip.Index).LacksCells()
+	return t != nil && t.purger.LacksCells(t.section.Strips[strip.Index])
 }
 
 // InspectIsStale reports that an owned tile may lack cells of strip which an earlier owner has shown, for the simulator's checks.

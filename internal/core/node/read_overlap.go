@@ -22,6 +22,9 @@ func (n *Node) ReadOverlap(request *ReadOverlapRequest) {
 		request.Done(OverlapResult{}, n.newNotOwnerError(overlap.Tile))
 	case t == nil:
 		n.readReplica(overlap.Tile, request.Consistency, 0, func(content *tileContent, err error) {
+			if err == nil {
+				err = content.checkRejoined(request.Consistency, overlap.Strips...)
+			}
 			if err != nil {
 				request.Done(OverlapResult{}, err)
 				return
@@ -41,7 +44,11 @@ func (n *Node) ReadOverlap(request *ReadOverlapRequest) {
 }
 
 func (r *overlapRead) finish() {
-	if err := r.checkAnswerable(); err != nil {
+	err := r.checkAnswerable()
+	if err == nil {
+		err = r.tile.checkRejoined(r.consistency, r.request.Overlap.Strips...)
+	}
+	if err != nil {
 		r.request.Done(OverlapResult{}, err)
 		return
 	}

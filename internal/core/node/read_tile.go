@@ -95,14 +95,26 @@ func (r *tileRead) selectOverlaps(strip *topology.LocalStrip) {
 	}
 }
 
+func (r *tileRead) checkReadable() error {
+	if r.tile != nil {
+		if err := r.checkAnswerable(); err != nil {
+			return err
+		}
+	}
+	for _, key := range r.request.Keys {
+		if err := r.content.checkRejoined(r.request.Consistency, key.Strip); err != nil {
+			return err
+		}
+	}
+	return r.content.checkRejoined(r.request.Consistency, r.listWholeStrips()...)
+}
+
 // finish answers the read, and returns the number of cells in its page.
 func (r *tileRead) finish() (cellCount int) {
 	var result TileResult
-	if r.tile != nil {
-		if err := r.checkAnswerable(); err != nil {
-			r.request.Done(result, err)
-			return 0
-		}
+	if err := r.checkReadable(); err != nil {
+		r.request.Done(result, err)
+		return 0
 	}
 	for index, outcome := range r.outcomes {
 		if outcome != nil && r.tile == nil {

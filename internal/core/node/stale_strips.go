@@ -11,7 +11,7 @@ import (
 // A write must supersede everything that its tile has shown for the key. On a strip that the log marks as
 // open, an earlier owner may have shown cells that only the neighbour's log has. Such a strip is stale until
 // the new owner has synchronized with that neighbour, which takes a few round trips. So is a strip that the tile
-// has joined, until it has inherited a cutoff; see package purge.
+// has joined, until it has inherited a cutoff; see package purge. A strip that it joins again is stale until it has the cells.
 
 // maxDeferDuration is how long after a change of owner writes wait for stale strips, instead of being refused.
 // It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
@@ -41,12 +41,17 @@ func (t *ownedTile) markStaleStrips() {
 			t.strips[index].isStale = true
 			t.staleCount++
 		}
-		if t.purger.NeedsCutoff(strip) {
+		if t.isAwaitingJoin(strip.LocalStrip) {
 			t.joinDeadline = t.node.clock.Now + maxJoinDuration
 		}
 	}
 	t.node.clock.Init(&t.deferTimer, t.releaseWrites)
 	t.deferTimer.SetAfter(maxDeferDuration)
+}
+
+// isAwaitingJoin reports that the tile's join of strip does not permit writes yet.
+func (t *ownedTile) isAwaitingJoin(strip *topology.LocalStrip) bool {
+	return t.purger.NeedsCutoff(t.section.Strips[strip.Index]) || t.isRejoining(strip)
 }
 
 // hasSynchronized reports that the tile has the cells of each neighbour towards which strip is open.
@@ -78,7 +83,7 @@ func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 
 func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
 	for index := 0; (t.staleCount > 0 || t.joinDeadline != 0) && index < len(request.Writes); index++ {
-		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale || t.purger.NeedsCutoff(t.section.Strips[strip.Index]) {
+		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale || t.isAwaitingJoin(strip) {
 			return strip
 		}
 	}
@@ -87,7 +92,7 @@ func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
 
 func (t *ownedTile) admitWrite(request *WriteRequest) {
 	if !t.deferTimer.IsArmed() && t.node.clock.Now < t.joinDeadline {
-		if strip := t.findStaleStrip(request); strip != nil && t.purger.NeedsCutoff(t.section.Strips[strip.Index]) {
+		if strip := t.findStaleStrip(request); strip != nil && t.isAwaitingJoin(strip) {
 			t.deferTimer.SetAfter(maxDeferDuration)
 		}
 	}

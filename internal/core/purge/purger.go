@@ -52,7 +52,7 @@ type Owner interface {
 	IsInUse(*section.Cell) bool
 	// PublishPurge joins a committed purge, and sends it to the other tiles.
 	PublishPurge(section.Update)
-	// HandleCutoff reports that Purger.NeedsCutoff has become false for some strip.
+	// HandleCutoff reports that a joining strip has committed a cutoff, possibly with the end of its join.
 	HandleCutoff()
 }
 

@@ -57,6 +57,12 @@ func (p *Purger) IsJoining(strip *section.Strip) bool {
 	return !p.strips[strip.Index].hasJoined && !strip.GetMember().IsFounder
 }
 
+// LacksCells reports that the tile is joining the strip, and does not have its cells in memory either.
+func (p *Purger) LacksCells(strip *section.Strip) bool {
+	tree := p.FindTree(strip.Index)
+	return p.IsJoining(strip) && (tree == nil || tree.LacksCells())
+}
+
 // NeedsCutoff reports that the other tiles of the strip may have watermarks above this tile's clock, so that it must not write.
 func (p *Purger) NeedsCutoff(strip *section.Strip) bool {
 	return p.strips[strip.Index].cutoff == 0 && !strip.GetMember().IsFounder
@@ -165,8 +171,8 @@ func (p *Purger) finishRecord(strip *section.Strip, record *stored.Record, err e
 	if p.HandleTree(strip); err != nil {
 		return
 	}
+	wasWaiting := s.tree.NeedsCutoff || p.IsJoining(strip)
 	p.ApplyRecord(strip, record)
-	wasWaiting := s.tree.NeedsCutoff
 	if s.tree.SetCutoff(s.cutoff); wasWaiting {
 		p.owner.HandleCutoff()
 	}

@@ -121,7 +121,7 @@ func (m *Exchange) Append(buffer []byte) []byte {
 	if m.Bounds != nil {
 		buffer = codec.AppendVarints(buffer, uint64(len(m.Bounds)))
 		for _, b := range m.Bounds {
-			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Cutoff, b.DepartureRevision), b.IsRequest, b.HasCells)
+			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Cutoff, b.DepartureRevision), b.IsRequest, b.HasCells, b.NeedsSubtreeCells, b.HasSubtreeCells)
 		}
 	}
 	return append(buffer, m.Cells...)
@@ -149,7 +149,7 @@ func (m *Exchange) Decode(body []byte) error {
 	}
 	for index := range m.Bounds {
 		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Cutoff: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
-		d.ReadFlags(&m.Bounds[index].IsRequest, &m.Bounds[index].HasCells)
+		d.ReadFlags(&m.Bounds[index].IsRequest, &m.Bounds[index].HasCells, &m.Bounds[index].NeedsSubtreeCells, &m.Bounds[index].HasSubtreeCells)
 	}
 	m.Cells = d.ReadRest()
 	return d.Err
@@ -157,7 +157,7 @@ func (m *Exchange) Decode(body []byte) error {
 
 // Bound is the sender's part of the watermark of one strip.
 //
-//	| Strip: v | Timestamp: v | Target: v | Cutoff: v | DepartureRevision: v | IsRequest, HasCells: 1 |
+//	| Strip: v | Timestamp: v | Target: v | Cutoff: v | DepartureRevision: v | IsRequest, HasCells, NeedsSubtreeCells, HasSubtreeCells: 1 |
 type Bound struct {
 	// Strip is an index in the overlap's strips.
 	Strip uint64
@@ -175,6 +175,8 @@ type Bound struct {
 	IsRequest bool
 	// HasCells is false while the sender has joined the strip and has not received its cells.
 	HasCells bool
+	// NeedsSubtreeCells asks for HasSubtreeCells, which means that the view includes one of each tile on the sender's side of the tree.
+	NeedsSubtreeCells, HasSubtreeCells bool
 }
 
 // Mismatch answers an Exchange whose Receiver the node does not serve.

@@ -27,6 +27,16 @@ func (s *Strip) CountOrigins() int { return len(s.Members) + len(s.otherOrigins)
 // IsFormer reports that the membership has ended. Only its Name, Origin and ToRoot are then set.
 func (m *Member) IsFormer() bool { return m.Tile == 0 }
 
+// HasFormerMembership reports that the tile, or a removed one with its name, has left the strip before its present membership.
+func (s *LocalStrip) HasFormerMembership() bool {
+	for _, member := range s.otherOrigins {
+		if member.IsFormer() && member.Name == s.Tile.Name {
+			return true
+		}
+	}
+	return false
+}
+
 // computeTransport returns the map from the coordinates of m to those of target.
 func (m *Member) computeTransport(target *Member, field *Field) sheaf.Map {
 	return m.ToRoot.Get(field).Then(target.ToRoot.Get(field).Invert(field.Modulus), field.Modulus)

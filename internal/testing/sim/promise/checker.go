@@ -90,6 +90,8 @@ type Checker struct {
 	// stagingAreas holds the data of each replica's stored.EntryStage entries.
 	stagingAreas map[replicaID][]byte
 	stateHistory
+	// originsByTile lists the origins of all memberships that tiles with a name have had.
+	originsByTile map[string][]cell.TileID
 }
 
 // nodeRecord holds what the checks know about the running process of a node.
@@ -124,6 +126,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		nodes:        map[*sim.Node]*nodeRecord{},
 	}
 	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, stripsByStoredID: map[topology.StripID]*topology.Strip{}}
+	c.originsByTile = map[string][]cell.TileID{}
 	c.recordGeneration()
 	cluster.Hooks = sim.Hooks{
 		OnSend:               c.checkBudget,

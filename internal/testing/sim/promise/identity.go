@@ -65,6 +65,9 @@ func (c *Checker) recordIdentities(previous *topology.Topology, tiles []*topolog
 				c.cluster.Failf("P11: strip %s has the ID of a removed strip, or has lost its own", strip.Name)
 			}
 			c.stripsByStoredID[strip.GetMember().StoredID] = strip.Strip
+			if origin := strip.GetMember().Origin; !slices.Contains(c.originsByTile[tile.Name], origin) {
+				c.originsByTile[tile.Name] = append(c.originsByTile[tile.Name], origin)
+			}
 		}
 	}
 }

@@ -127,20 +127,46 @@ func (c *Checker) AwaitsAbsentCells(strip *topology.LocalStrip, isAbsent func(ti
 			awaitsAbsentTile = true
 			continue
 		}
-		if c.cluster.Topology.RoutesByTile[names[index]] == nil {
+		joining := c.findJoiningStrip(names[index], strip.Name)
+		if joining == nil {
 			return false
 		}
-		owner, tile := c.getTile(nil, names[index])
-		if tile == nil || tile.StripsByName[strip.Name] == nil || !owner.StateMachine().InspectLacksCells(tile.StripsByName[strip.Name]) {
-			return false
-		}
-		for _, overlap := range tile.StripsByName[strip.Name].Overlaps {
+		for _, overlap := range joining.Overlaps {
 			if !slices.Contains(names, overlap.Neighbour) {
 				names = append(names, overlap.Neighbour)
 			}
 		}
 	}
 	return awaitsAbsentTile
+}
+
+// AwaitsAbsentMember reports that a tile of overlap lacks the cells of one of its strips, while a tile that has joined that
+// strip again waits for a member that isAbsent selects. P4 then requires the refusal.
+func (c *Checker) AwaitsAbsentMember(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
+	return slices.ContainsFunc(overlap.Strips, func(strip *topology.LocalStrip) bool {
+		var hasAbsentMember, hasRejoiningMember, isOverlapJoining bool
+		for _, member := range strip.Members {
+			if isAbsent(member.Name) {
+				hasAbsentMember = true
+			} else if joining := c.findJoiningStrip(member.Name, strip.Name); joining != nil {
+				hasRejoiningMember = hasRejoiningMember || joining.HasFormerMembership()
+				isOverlapJoining = isOverlapJoining || member.Name == overlap.Tile.Name || member.Name == overlap.Neighbour
+			}
+		}
+		return hasAbsentMember && hasRejoiningMember && isOverlapJoining
+	})
+}
+
+// findJoiningStrip returns nil unless the owner of the named tile has joined the named strip, and lacks its cells.
+func (c *Checker) findJoiningStrip(tileName, stripName string) *topology.LocalStrip {
+	if c.cluster.Topology.RoutesByTile[tileName] == nil {
+		return nil
+	}
+	owner, tile := c.getTile(nil, tileName)
+	if tile == nil || tile.StripsByName[stripName] == nil || !owner.StateMachine().InspectLacksCells(tile.StripsByName[stripName]) {
+		return nil
+	}
+	return tile.StripsByName[stripName]
 }
 
 // AwaitsAbsentNeighbour reports that a tile of overlap has a new owner that has not yet synchronized one of the overlap's

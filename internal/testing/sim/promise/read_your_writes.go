@@ -11,20 +11,38 @@ import (
 // checkReadYourWrites requires that cells, which a read of keys returned, include every write that
 // the tile acknowledged before the read began. A session limits that to the writes up to its own.
 func (c *Checker) checkReadYourWrites(tile *topology.LocalTile, target Target, start time.Duration, keys []*keyHistory, cells Cells) {
-	for _, history := range keys {
-		write := history.findLastAcknowledged(history.getOrigin(tile, tile.ID), start)
-		for write != nil && target.Session != nil && write.request.position > target.Session.position {
-			write = history.findLastAcknowledged(history.getOrigin(tile, tile.ID), write.request.acknowledgedAt)
-		}
-		if write == nil || target.AllowsStale && target.Session == nil {
-			continue
-		}
-		if !write.isIncludedIn(cells[history.Key]) {
-			c.cluster.Failf("P4: %v was acknowledged as %s, but a read that began at %v shows %s",
-				write, c.formatVersion(write.Version), start, c.formatRegister(cells[history.Key]))
-		}
-		c.checkSupersedesReturned(write, cells[history.Key])
+	if target.AllowsStale && target.Session == nil {
+		return
 	}
+	for _, history := range keys {
+		for _, origin := range c.originsByTile[tile.Name] {
+			write := history.findLastAcknowledged(origin, start)
+			for write != nil && target.Session != nil && !target.Session.coversRequest(write.request) {
+				write = history.findLastAcknowledged(origin, write.request.acknowledgedAt)
+			}
+			if write == nil {
+				continue
+			}
+			if !write.isIncludedIn(cells[history.Key]) {
+				c.cluster.Failf("P4: %v was acknowledged as %s, but a read that began at %v shows %s",
+					write, c.formatVersion(write.Version), start, c.formatRegister(cells[history.Key]))
+			}
+			c.checkSupersedesReturned(write, cells[history.Key])
+		}
+	}
+}
+
+// coversRequest reports that the session of r covers other. A session is valid only for the tile that issued it.
+func (r *Request) coversRequest(other *Request) bool {
+	return other.tileID == r.tileID && other.position <= r.position
+}
+
+// listReturnedVersions returns what the named tile has returned for the key, in its present and its earlier memberships.
+func (c *Checker) listReturnedVersions(history *keyHistory, tileName string) (versions []cell.Version) {
+	for _, origin := range c.originsByTile[tileName] {
+		versions = append(versions, history.returned[origin]...)
+	}
+	return versions
 }
 
 // checkSupersedesReturned requires that register, which includes write, lists nothing that the write's

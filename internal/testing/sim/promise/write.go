@@ -181,7 +181,7 @@ func (c *Checker) registerWrites(request *Request) {
 	request.tile = c.getTileHistory(request.tileID)
 	for _, write := range request.Writes {
 		write.request, write.history, write.serial = request, c.getKey(write.Key), len(c.writes)
-		write.value, write.returnedBefore = cell.Deleted, slices.Clone(write.history.returned[write.origin])
+		write.value, write.returnedBefore = cell.Deleted, c.listReturnedVersions(write.history, request.Tile)
 		if !write.IsDelete {
 			write.value = makeValue(write.kind, write.serial, write.TextSize)
 		}

@@ -179,19 +179,24 @@ func TestDeleteOfFormerMemberIsPurged(t *testing.T) {
 	s.requireShownValue("t2/line/note/k", "absent")
 }
 
-// t3 writes before its earlier write, which has a higher timestamp, has come back to it.
+// The earlier write of t3 has a timestamp above its clock.
 func TestWriteOfEarlierMembershipDoesNotEraseNewWrite(t *testing.T) {
 	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
 	s.GetNode("g").Machine.SetWallClock(time.Hour, false)
 	s.writeValue("t3/line/peak/k", cell.NewInteger(1))
 	s.GetNode("g").Machine.SetWallClock(0, false)
+	earlierOrigin := listLiveVersions(s.readKey("t3/line/peak/k").Cells[0].Register)[0].Origin
 	s.applyFile(makeLineOfTiles(2, 3, 2))
 	delayed := intercept(s.scenario, nil, nil, hasCells)
 	s.applyFile(makeLineOfTiles(3, 3, 3))
-	s.writeValue("t3/line/peak/k", cell.NewInteger(2))
+	s.requireRefusedWrite("t3/line/note/k")
 	s.remove(delayed)
+	s.RunFor(settleTime)
+	s.writeValue("t3/line/peak/k", cell.NewInteger(2))
 	s.RunFor(5 * settleTime)
 	s.requireShownValue("t1/line/peak/k", "2")
+	versions := listLiveVersions(s.readKey("t1/line/peak/k").Cells[0].Register)
+	s.require(len(versions) == 1 && versions[0].Origin != earlierOrigin, fmt.Sprint("one live write with a new origin, but the versions are ", versions))
 }
 
 // The replicas of t3 never have generation 2, so its log still holds the cell when it joins again.
@@ -207,7 +212,10 @@ func TestTileThatJoinsAgainLoadsNoOldCell(t *testing.T) {
 	intercept[wire.Exchange](s.scenario, nil, nil)
 	s.Network.Heal()
 	s.RunFor(5 * settleTime)
-	s.requireShownValue("t3/line/note/k", "absent")
+	owner := s.GetOwner("t3")
+	key := resolveKey(owner, "t3/line/note/k")
+	s.require(owner.StateMachine().InspectLacksCells(key.Strip), "t3 to have an owner that is joining the strip")
+	s.require(owner.StateMachine().InspectCell(key) == "", "t3 to hold no cell of its earlier membership")
 }
 
 // The log of t1 has the write of t3 and its own, but not the write of t2 between them.

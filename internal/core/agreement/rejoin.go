@@ -1,0 +1,55 @@
+package agreement
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// A tile that joins a strip again must get back the cells that it held when it left (P4). Some member has committed them, but
+// they may not have reached its present neighbours. It therefore collects a view of every member along the strip's spanning
+// tree before it accepts a neighbour's HasCells. For the line A - B - C, which C joins again:
+//
+//	C -> B, B -> A   Bound(NeedsSubtreeCells)
+//	A -> B           Bound(HasSubtreeCells)             counts once the digests match
+//	B -> C           Bound(HasSubtreeCells, HasCells)   likewise; C logs the end of its join
+
+// subtreeState is a treeLink's part of that collection.
+type subtreeState struct {
+	// hasSubtreeCells reports that the tile holds a view of each member behind the link.
+	hasSubtreeCells bool
+	// isSubtreeRequested reports that the neighbour has asked for those of the members on this side.
+	isSubtreeRequested bool
+}
+
+func (l *treeLink) needsSubtreeCells() bool {
+	isOtherRequest := func(other *treeLink) bool { return other != l && other.isSubtreeRequested }
+	return !l.isJoinLink && !l.hasSubtreeCells && (l.tree.isRejoin || slices.ContainsFunc(l.tree.links, isOtherRequest))
+}
+
+func (tree *StripTree) needsSubtreeCells() bool {
+	return slices.ContainsFunc(tree.links, (*treeLink).needsSubtreeCells)
+}
+
+func (tree *StripTree) mayLackFormerCells() bool { return tree.isRejoin && tree.needsSubtreeCells() }
+
+func (l *treeLink) hasSubtreeCellsToSend() bool {
+	return l.isSubtreeRequested && !slices.ContainsFunc(l.tree.links, func(other *treeLink) bool { return other != l && !other.hasSubtreeCells })
+}
+
+// applySubtreeFlags handles those of bound. isVerified reports that the tile holds its view.
+func (l *treeLink) applySubtreeFlags(bound wire.Bound, isVerified bool) {
+	previous := l.subtreeState
+	l.isSubtreeRequested = l.isSubtreeRequested || bound.NeedsSubtreeCells
+	if l.hasSubtreeCells = l.hasSubtreeCells || bound.HasSubtreeCells && isVerified; bound.HasSubtreeCells && l.needsSubtreeCells() {
+		l.send()
+	}
+	if l.subtreeState == previous {
+		return
+	}
+	for _, link := range slices.Concat(l.tree.links, l.tree.joinLinks) {
+		if link.isLacking() || link.hasSubtreeCellsToSend() {
+			link.send()
+		}
+	}
+}

@@ -22,7 +22,7 @@ make `--abandon-writes` necessary for one whose writes are all deleted anyway; s
 **Without a final report.** A tile that is removed while out of reach gives none, nor did one that was [removed before the upgrade](removals-before-upgrade.md). The controller at first used
 its last periodic report, which missed a producer of the last second, or all of them after a change of controller.
 
-Each tile now has a limit for its stamps: 2^40 above the year 33658, or above its first watermark if that is higher. The limit replaces the missing report. The successor thus refuses
+Each tile now has a limit for its stamps: 2^43 above the year 33658, or above the limit of its latest predecessor without a report. The limit replaces the missing report. The successor thus refuses
 every stamp that its predecessor could have admitted, and its refusal gives clients the stamp to exceed. It forgets idle producers although their stamps are in the future.
 
 No weaker refusal is safe. In one execution the cut-off tile has committed the request of a producer with stamp S. In another it has committed the same

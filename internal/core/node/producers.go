@@ -66,7 +66,7 @@ var admissionCodes = [...]Code{
 
 // checkProducer refuses a new request that its producer may not make.
 func (t *ownedTile) checkProducer(request *WriteRequest) *Error {
-	if admission, message := t.producers.CheckAdmission(request.Tile.Name, request.Producer, t.node.clock.Now); admission != producer.AdmissionGranted {
+	if admission, message := t.producers.CheckAdmission(request.Tile.Name, request.Producer, t.node.clock.Now, t.node.clock.Wall); admission != producer.AdmissionGranted {
 		return newRefusal(admissionCodes[admission], "%s", message)
 	}
 	for _, sequence := range request.AfterSequences {

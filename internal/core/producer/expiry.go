@@ -3,6 +3,7 @@ package producer
 import (
 	"container/list"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,8 +22,8 @@ const (
 	undatedRetentionFactor = 144
 	// maxForgetCount bounds a RecordForget at 64 KiB.
 	maxForgetCount = 250
-	// An issue time above topology.MaxClockIssueTime may exceed the watermark only by maxIssueTimeStep. Using up
-	// a tile's issue times therefore takes a million consecutive expiries.
+	// An issue time that no clock can give may exceed the watermark only by maxIssueTimeStep. Using up
+	// a tile's issue times therefore takes a million or more consecutive expiries.
 	maxIssueTimeStep = 1 << 20
 )
 
@@ -51,7 +52,7 @@ const (
 )
 
 // CheckAdmission refuses a new request of a producer that the tile has forgotten, or has no room for. message is for the client.
-func (t *Table) CheckAdmission(tileName, name string, now time.Duration) (admission Admission, message string) {
+func (t *Table) CheckAdmission(tileName, name string, now time.Duration, wallClock uint64) (admission Admission, message string) {
 	p := t.Find(name)
 	if name == "" || p != nil && !p.isForgotten {
 		return AdmissionGranted, ""
@@ -59,10 +60,10 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration) (admiss
 	switch issueTime := parseIssueTime(name); {
 	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && t.isInRetryWindow(now)):
 		// Clients parse the end of this message.
-		return AdmissionExpired, fmt.Sprintf("producer %q has expired, and the outcomes of its earlier requests are no longer known; use a new ID with a stamp above %d", name, t.watermark)
+		return AdmissionExpired, fmt.Sprintf("producer %q has expired, and the outcomes of its earlier requests are no longer known; use a new ID with a stamp above %d", name, t.computeAdvisedIssueTime(wallClock))
 	case p != nil || issueTime != 0 && t.forgetting != nil && issueTime <= t.forgetting.watermark:
 		return AdmissionExpiring, fmt.Sprintf("producer %q is about to expire; retry", name)
-	case issueTime > max(topology.MaxClockIssueTime, t.watermark+maxIssueTimeStep) || issueTime > topology.ComputeIssueTimeLimit(t.reuseTime):
+	case issueTime > t.computeMaxValidIssueTime():
 		return AdmissionInvalid, fmt.Sprintf("producer %q has the stamp %d, expected milliseconds since 1970", name, issueTime)
 	case t.IsClosing && issueTime > t.GetMaxIssueTime():
 		return AdmissionExpiring, fmt.Sprintf("tile %q admits no new producer, because a running 'sheaf topology apply' removes it", tileName)
@@ -71,6 +72,24 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration) (admiss
 			tileName, t.getList(issueTime).Len())
 	}
 	return AdmissionGranted, ""
+}
+
+func (t *Table) computeMaxValidIssueTime() uint64 {
+	maxClockTime := max(topology.MaxClockIssueTime, topology.ConvertToIssueTime(t.reuseTime, math.MaxUint64)+maxIssueTimeStep)
+	return min(max(maxClockTime, t.watermark+maxIssueTimeStep), topology.ComputeIssueTimeLimit(t.reuseTime))
+}
+
+// computeAdvisedIssueTime returns the issue time that a refused client should exceed. A tile with a reused name may refuse
+// correct clocks, and nothing else may distinguish the IDs of a program's processes. Its advice therefore follows wallClock, or the
+// highest issue time that the table has held while the watermark is ahead of that.
+func (t *Table) computeAdvisedIssueTime(wallClock uint64) uint64 {
+	if t.reuseTime == 0 {
+		return t.watermark
+	}
+	if clockTime := topology.ConvertToIssueTime(t.reuseTime, wallClock/1000); clockTime > t.watermark {
+		return clockTime
+	}
+	return max(t.watermark, min(t.maxIssueTime, t.computeMaxValidIssueTime()-maxIssueTimeStep/2))
 }
 
 // IsOverLimit reports that BeginForgetting should run now.
@@ -107,8 +126,8 @@ func (t *Table) BeginForgetting(now time.Duration, wallClock uint64) *stored.Rec
 		if !isOverLimit && now-p.usedAt < retention {
 			break
 		}
-		// Forgetting an issue time in the future would make the tile refuse the IDs of clients with a correct clock, unless it already does.
-		if f.watermark < topology.MaxClockIssueTime && p.issueTime > max(wallClock/1000, f.watermark) && (!isOverLimit || keptCount <= maxCount/16) {
+		// Forgetting an issue time in the future would make the tile refuse the IDs of clients with a correct clock.
+		if p.issueTime > max(topology.ConvertToIssueTime(t.reuseTime, wallClock/1000), f.watermark) && (!isOverLimit || keptCount <= maxCount/16) {
 			t.markUsed(p.name, now)
 			keptCount++
 		} else {

@@ -2,6 +2,8 @@ package producer
 
 import (
 	"fmt"
+	"math"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -39,7 +41,7 @@ func checkStatuses(t *testing.T, p *Producer, expected map[uint64]Status) {
 func checkAdmissions(t *testing.T, table *Table, expected map[string]Admission) {
 	t.Helper()
 	for name, admission := range expected {
-		if actual, message := table.CheckAdmission("west", name, 0); actual != admission {
+		if actual, message := table.CheckAdmission("west", name, 0, wallClock); actual != admission {
 			t.Errorf("producer %q has admission %d (%s), expected %d", name, actual, message, admission)
 		}
 	}
@@ -167,6 +169,47 @@ func TestDroppedSequenceIsAcceptedOnlyIfItHasCertainlyCommitted(t *testing.T) {
 	for sequence, expected := range map[uint64]bool{1: false, 3: false, 4: true, 5: true, 6: true, 7: false} {
 		if p.HasAccepted(sequence) != expected {
 			t.Errorf("HasAccepted(%d) is %t, expected %t", sequence, !expected, expected)
+		}
+	}
+}
+
+// getAdvisedProducer returns the ID that a new process makes from the refusal of its first one, at the wall clock wallTime.
+func getAdvisedProducer(t *testing.T, table *Table, wallTime uint64) string {
+	t.Helper()
+	_, message := table.CheckAdmission("west", "@1:gateway", 0, wallTime)
+	_, text, _ := strings.Cut(message, "a stamp above ")
+	issueTime, err := strconv.ParseUint(text, 10, 53)
+	if err != nil {
+		t.Fatalf("the refusal %q has no stamp that JavaScript can represent: %v", message, err)
+	}
+	name := fmt.Sprintf("@%d:gateway", issueTime+1)
+	checkAdmissions(t, table, map[string]Admission{name: AdmissionGranted})
+	return name
+}
+
+func TestRefusalAdvisesANewStampToEachProcess(t *testing.T) {
+	const wallTime = 1_800_000_000_000_000
+	limit := topology.ComputeIssueTimeLimit(0)
+	for _, reuseTime := range []uint64{wallTime/1000 - 1, wallTime/1000 + 86_400_000, limit, limit + wallTime/1000, topology.ComputeIssueTimeLimit(limit + wallTime/1000)} {
+		table := NewTable(limits)
+		table.SucceedRemovedTile(reuseTime, 0)
+		for index := range uint64(3) {
+			name := getAdvisedProducer(t, table, wallTime+index*1000)
+			if table.Find(name) != nil {
+				t.Fatalf("with reuseTime %d, process %d gets the ID %q of an earlier one", reuseTime, index, name)
+			}
+			commitRequest(table, name, 1)
+		}
+	}
+}
+
+func TestAdvisedStampAboveAllClocksAdvancesWithoutACommit(t *testing.T) {
+	table := NewTable(limits)
+	table.SucceedRemovedTile(topology.ComputeIssueTimeLimit(0), 0)
+	first := getAdvisedProducer(t, table, wallClock)
+	for _, wallTime := range []uint64{wallClock + 1000, math.MaxUint64} {
+		if getAdvisedProducer(t, table, wallTime) == first {
+			t.Errorf("the wall clocks %d and %d both give the ID %q", wallClock, wallTime, first)
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 //	controller                 commits the removal with it         the successor's watermark begins there
 //
 // Without that report, the watermark begins at the removed tile's topology.ComputeIssueTimeLimit. That is above every
-// clock, so a client gets its issue time from the successor's refusal.
+// clock, so a client gets its issue time from the successor's refusal, which adds the owner's clock to that limit.
 //
 // The successor refuses unknown IDs without an issue time during the retry window, which is Limits.Retention of monotonic time.
 type succession struct {

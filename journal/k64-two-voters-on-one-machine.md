@@ -17,6 +17,9 @@ A ready voter now needs no slot (`TestSwapWithinAMachineDoesNotBlockRepairs`).
 C is excluded so that A's machine can restart, and go on with B alone (P8). Suppose that this machine could also go on with C alone, and acknowledged a write. It then returns with an old disk, which the promises cover, while C is out of reach and B is back.
 A and B see exactly what they see after an ordinary restart, so they go on without that write. A tie-break between the two voters fails in the same way, and a witness would make every such restart depend on it.
 
+The script confirms this: the tile still waits after 95 s both with the move and with `--no-move`. If B returns with an empty disk (`--replace`), it is writable after 5 s.
+That A and D both hold the log does not help, because one disk fault can roll back both.
+
 **Rejected.** Replacing A with D between two voters needs a further quorum rule, and still lists both nodes in one header, of which a declaration waives only one.
 
 **Cost.** A move within a machine that meets a failed replica ends only after that has returned or has been repaired, like one that begins after the failure.

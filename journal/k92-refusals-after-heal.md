@@ -21,6 +21,11 @@ and has refused that strip since. The refusals end once the two have exchanged c
 
 B is the storm that the window prevents: 344 of its 443 failures were not refusals for a stale strip. B and C together shorten the refusals, but give up the same protection and do not end them.
 
+**Never opening a two-tile strip** removes the cause, since a tile then commits each cell before it shows it. No write failed in the test's eight seeds. It was not kept, because it breaks a healthy cluster on slow links:
+`TestWatchKeepsAgreeingWhenTheRoundTripNearsItsTimeout` got 0 agreed and 68 unsettled events. Nine more scenario tests rely on open strips.
+In two runs each of `sheaf bench --tiles 100 --duration 12s` on a busy host, fsyncs per write rose from 2.6 to 4.2, and CPU per write from 1.3 to 1.7 ms.
+Opening such a strip only on slow links, like a wide one, was not tried. It would have that cost, and keep the refusals on those links.
+
 **Why waiting cannot end them.** P4 forbids the write before the exchange. A producer's later write to another strip may wait only 50 ms behind it, so the first is then refused. An exchange on a busy link takes longer.
 
 **Test.** `heal_on_capped_links` in `test/knownbugs`, which is expected to fail.

@@ -13,6 +13,11 @@ An isolated node's status gives only the reason for the isolation.
 **No fix for the empty machine.** The nodes see the same directories, files and records as when two of them have a wrong `--data-dir` and the third has a new disk, where
 `TestDirectoriesOfAnEarlierClusterWaitForEveryNodeOrTheOperator` requires them to wait. Only the operator knows which case it is, so the restore has a further step: delete the records that status names.
 
+This case is K96. Two narrower rules were considered, and not built:
+
+- Ignoring one empty machine if at least three others show the origin. Three wrong directories and one new disk would then acknowledge writes that vanish at the correction, which is K13.
+- Ignoring the record of a cluster that has taken no write. A host does not know the writes of tiles that have no replica on it, and a new cluster that has none yet would lose the protection.
+
 **Cost.** The record is rewritten when a node is added or removed.
 
 **Test.** `TestRemovedNodeInTheFileDelaysARestoreOnlyIfTheRecordedClusterHadIt`.

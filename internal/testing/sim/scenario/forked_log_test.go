@@ -76,6 +76,9 @@ func TestForkedLogsThatStartTogetherElectNobody(t *testing.T) {
 		s.cutAllPower()
 		s.startAndSettle("abcxyz")
 		s.requireWaitForFork()
+		// The wait for a later copy would let --trust-local-disk discard the value.
+		detail := s.describeWait(s.GetNode("a"), "first")
+		s.require(strings.Contains(detail, "is of another history"), fmt.Sprintf("a proven fork, but the tile reports %q", detail))
 		s.requireRecoveryAfterWipe("c", "kept")
 	}
 }

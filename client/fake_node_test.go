@@ -66,7 +66,9 @@ type fakeCluster struct {
 	refusedStrip string
 	// watermark is the issue time up to which unknown producers are refused.
 	watermark uint64
-	owner     *sheafv1.TileOwner
+	// expiryAgeMs is the age that such a refusal reports.
+	expiryAgeMs int
+	owner       *sheafv1.TileOwner
 	// ownerChanged is closed and replaced when owner changes.
 	ownerChanged chan struct{}
 	// handleLocate, unless nil, runs at the start of each LocateTile call.
@@ -408,7 +410,8 @@ func (n *fakeNode) applyWrite(request *sheafv1.WriteRequest) *sheafv1.WriteRespo
 	switch {
 	case request.ProducerId == "":
 	case len(commits) == 0 && issueTime <= n.watermark:
-		return newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeOutOfRange, fmt.Sprint("expired; use a new ID with a stamp above ", n.watermark))
+		return newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeOutOfRange,
+			fmt.Sprintf("requests sent at least %d ms ago have expired; use a new ID with a stamp above %d", n.expiryAgeMs, n.watermark))
 	case len(commits) == 0 || sequence > commits[len(commits)-1]:
 		if slices.ContainsFunc(request.AfterSequences, func(required uint64) bool { return !slices.Contains(commits, required) }) {
 			return newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, "an earlier sequence has not committed")

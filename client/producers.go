@@ -31,6 +31,8 @@ const (
 	maxProducerIdleTime = 5 * time.Minute
 	// expiryMessagePrefix precedes the tile's watermark at the end of the refusal of a forgotten ID.
 	expiryMessagePrefix = "use a new ID with a stamp above "
+	// expiryAgePrefix precedes, in that refusal, the least age in milliseconds of a request that the tile may have forgotten.
+	expiryAgePrefix = "requests sent at least "
 	// maxRetainedPins is the size beyond which an idle pool frees its pins, since a map never shrinks.
 	maxRetainedPins = 256
 )
@@ -223,6 +225,16 @@ func parseWatermark(err error) (watermark uint64, isExpiry bool) {
 	_, text, _ := strings.Cut(err.Error(), expiryMessagePrefix)
 	watermark, parseError := strconv.ParseUint(text, 10, 63)
 	return watermark, parseError == nil
+}
+
+// mayPredateExpiry reports that a request sent since callTime may have committed before the expiry that err reports.
+func mayPredateExpiry(err error, callTime time.Time) bool {
+	_, text, _ := strings.Cut(err.Error(), expiryAgePrefix)
+	digits, _, _ := strings.Cut(text, " ")
+	ageMs, parseError := strconv.ParseInt(digits, 10, 64)
+	elapsed := time.Since(callTime)
+	// The margin allows for clocks with different rates.
+	return parseError == nil && (elapsed+elapsed/16).Milliseconds() >= ageMs
 }
 
 // recordExpiry reports whether err says that the tile has forgotten the request's producer.

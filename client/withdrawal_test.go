@@ -42,3 +42,35 @@ func TestDelayedCopyOfAFailedPreconditionMatchesTheOutcome(t *testing.T) {
 		})
 	}
 }
+
+func TestProxiedWriteGetsANewProducerOnlyIfItIsNewerThanTheExpiry(t *testing.T) {
+	node := startFakeNode(t)
+	_ = node.server.Close()
+	store := node.startNode(t, "proxy").connect(t, client.Config{})
+	node.update(func() {
+		// The first delivery commits, and the second reaches a successor of the tile.
+		node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+			if node.watermark == 0 {
+				node.applyWrite(request)
+				node.watermark = 1e14
+				clear(node.commits)
+			}
+			return faultNone
+		}
+	})
+	_, err := store.Write(t.Context(), tileName, newWrite("k", 1))
+	if history := node.getHistory("k"); !errors.Is(err, client.ErrUnknownOutcome) || !slices.Equal(history, []int64{1}) {
+		t.Fatalf("error is %v and history is %v, expected an unknown outcome and one commit", err, history)
+	}
+	if _, err := store.Write(t.Context(), tileName, newWrite("k", 2)); err != nil {
+		t.Fatal(err)
+	}
+	node.update(func() {
+		node.watermark, node.expiryAgeMs = 2e14, 3_600_000
+		clear(node.commits)
+	})
+	_, err = store.Write(t.Context(), tileName, newWrite("k", 3))
+	if history := node.getHistory("k"); err != nil || !slices.Equal(history, []int64{1, 2, 3}) {
+		t.Errorf("error is %v and history is %v, expected one commit of each write", err, history)
+	}
+}

@@ -138,7 +138,7 @@ func (r *writeRequest) recordFailure(err error, isRefused bool) {
 	switch {
 	case r.hasUnrefusedAttempt:
 		r.mayHaveCommitted = true
-	case !connect.IsWireError(err) || isExpiry:
+	case !connect.IsWireError(err) || isExpiry && !mayPredateExpiry(err, r.callTime):
 	case slices.Contains(nodeDependentCodes, code) || code != connect.CodeAborted && isTransient(err):
 		r.mayHaveCommitted = r.mayHaveCommitted || r.isProxied()
 	default:

@@ -56,7 +56,8 @@ export class Watch {
     // A heartbeat is a read, which a node does not shorten to less than the default timeout.
     this.#silenceTimeoutMs = this.#heartbeatIntervalMs + Math.max(this.#heartbeatIntervalMs, Math.min(timeoutMs, defaultReadTimeoutMs));
     for (const overlap of [...request.overlaps, ...Object.keys(request.resumeDigests)]) {
-      this.#overlaps.set(overlap, { digest: request.resumeDigests[overlap] ?? 0n, isUnreachable: false, expiryTime: Infinity });
+      const digest = Object.hasOwn(request.resumeDigests, overlap) ? request.resumeDigests[overlap]! : 0n;
+      this.#overlaps.set(overlap, { digest, isUnreachable: false, expiryTime: Infinity });
     }
   }
 

@@ -1,5 +1,6 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
+import { readClockMs } from "./clock.js";
 import { isCertificateError, isTransient, isWireError } from "./errors.js";
 import { type Cell, type WriteRequest, WriteRequestSchema, type WriteResponse, type WriteResult, type WriteSchema } from "./gen/sheaf/v1/sheaf_pb.js";
 import { type CallOptions, type Router, copyRequest } from "./router.js";
@@ -58,6 +59,13 @@ function parseWatermark({ code, rawMessage }: ConnectError): number | undefined 
   return code === Code.OutOfRange && watermark !== undefined ? Number(watermark) : undefined;
 }
 
+/** Reports whether error is the refusal of a forgotten producer, none of whose requests of the last elapsedMs can have committed. */
+function isConclusiveExpiry(error: ConnectError, elapsedMs: number): boolean {
+  const ageMs = Number(/requests sent at least (\d+) ms ago/.exec(error.rawMessage)?.[1] ?? Infinity);
+  // The margin allows for clocks with different rates.
+  return parseWatermark(error) !== undefined && elapsedMs + elapsedMs / 16 < ageMs;
+}
+
 /**
  * The attempts of one request. A refusal covers only its own attempt. A browser or a proxy may deliver an attempt twice
  * and pass on only the second answer, so a transient refusal does not even cover that.
@@ -79,13 +87,14 @@ class WriteAttempts {
 
   sendAttempt(service: Service, request: WriteRequest, options: CallOptions): Promise<WriteResponse> {
     const earlierCompletion = this.#completion;
+    const sendTime = readClockMs();
     this.#unrefusedCount++;
     const response = service.write(request, options).catch(async (cause: unknown) => {
       const error = ConnectError.from(cause);
       if (error.metadata.get("Sheaf-Outcome") === "refused") {
         this.#unrefusedCount--;
         // While the tokens are replaced, one node may reject a token that another has accepted.
-        this.#hasInconclusiveRefusal ||= isTransient(error) || [Code.Unauthenticated, Code.NotFound].includes(error.code) || (error.code === Code.OutOfRange && parseWatermark(error) === undefined);
+        this.#hasInconclusiveRefusal ||= isTransient(error) || [Code.Unauthenticated, Code.NotFound].includes(error.code) || (error.code === Code.OutOfRange && !isConclusiveExpiry(error, readClockMs() - sendTime));
         this.#hasConclusiveRefusal ||= conclusiveCodes.includes(error.code);
       } else if (isCertificateError(error)) {
         this.#unrefusedCount--;

@@ -153,6 +153,26 @@ test("an expired producer is replaced, unless an attempt may have committed", as
   await client.write("west", createPosition("expired", 3n));
 });
 
+test("a request gets a new producer only if it is newer than the expiry", async () => {
+  const watermark = Date.now() + 60_000;
+  const createRefusedClient = (ageMs: number) => {
+    const error = { code: "out_of_range", message: `requests sent at least ${ageMs} ms ago have expired; use a new ID with a stamp above ${watermark}` };
+    const createRefusal = () => Response.json(error, { status: 400, headers: { "Sheaf-Outcome": "refused" } });
+    return createClient({ fetch: interceptWrites(async (request, send) => (parseInt(request.producerId.slice(1)) > watermark ? send() : createRefusal())) });
+  };
+  await createRefusedClient(3_600_000).write("west", createPosition("reused", 1n));
+  const client = createRefusedClient(0);
+  await assert.rejects(client.write("west", createPosition("reused", 2n)), { outcome: "unknown", code: Code.OutOfRange });
+  assert.equal((await readCell(client, "reused"))?.value?.kind.value, 1n);
+  await client.write("west", createPosition("reused", 3n));
+});
+
+test("a watch sends overlap names that are members of Object.prototype", async () => {
+  for (const name of ["constructor", "__proto__"]) {
+    await assert.rejects(createClient().watch({ tile: "west", overlaps: [name] }).next(), { code: Code.NotFound, message: new RegExp(name) });
+  }
+});
+
 test("readTilePages yields every page", async () => {
   const client = createClient();
   const keys = Array.from({ length: 80 }, (_, index) => `note-${index}`);

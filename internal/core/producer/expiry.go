@@ -59,8 +59,9 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration, wallClo
 	}
 	switch issueTime := parseIssueTime(name); {
 	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && t.isInRetryWindow(now)):
-		// Clients parse the end of this message.
-		return AdmissionExpired, fmt.Sprintf("producer %q has expired, and the outcomes of its earlier requests are no longer known; use a new ID with a stamp above %d", name, t.computeAdvisedIssueTime(wallClock))
+		// Clients parse both numbers of this message.
+		return AdmissionExpired, fmt.Sprintf("producer %q has expired, and the outcomes of its requests sent at least %d ms ago are no longer known; use a new ID with a stamp above %d",
+			name, (now - t.lastUnknownRequestTime).Milliseconds(), t.computeAdvisedIssueTime(wallClock))
 	case p != nil || issueTime != 0 && t.forgetting != nil && issueTime <= t.forgetting.watermark:
 		return AdmissionExpiring, fmt.Sprintf("producer %q is about to expire; retry", name)
 	case issueTime > t.computeMaxValidIssueTime():
@@ -159,6 +160,7 @@ func (t *Table) FinishForgetting(isCommitted bool) (hasMore bool) {
 	}
 	t.watermark = f.watermark
 	for _, p := range f.producers {
+		t.lastUnknownRequestTime = max(t.lastUnknownRequestTime, p.usedAt)
 		t.removeProducer(p)
 	}
 	return len(f.producers) == maxForgetCount

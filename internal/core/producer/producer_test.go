@@ -213,3 +213,24 @@ func TestAdvisedStampAboveAllClocksAdvancesWithoutACommit(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalGivesTheAgeOfTheLatestUnknownRequest(t *testing.T) {
+	table := NewTable(limits)
+	checkAge := func(now, expected time.Duration) {
+		t.Helper()
+		if _, message := table.CheckAdmission("west", "@1:p", now, wallClock); !strings.Contains(message, fmt.Sprintf("sent at least %d ms ago", expected.Milliseconds())) {
+			t.Errorf("the refusal at %v is %q, expected the age %v", now, message, expected)
+		}
+	}
+	table.SucceedRemovedTile(10, time.Second)
+	checkAge(3*time.Second, 2*time.Second)
+	pending := &Pending{Receipt: stored.Receipt{Sequence: 1}}
+	table.Begin("@11:p", pending, time.Minute, wallClock)
+	table.Finish(pending, true)
+	record := table.BeginForgetting(time.Hour, wallClock)
+	table.FinishForgetting(true)
+	checkAge(time.Hour, 59*time.Minute)
+	table = NewTable(limits)
+	table.LoadRecord(record, time.Hour)
+	checkAge(time.Hour+time.Second, time.Second)
+}

@@ -34,6 +34,7 @@ type succession struct {
 // before the node time removedBefore.
 func (t *Table) SucceedRemovedTile(maxIssueTime uint64, removedBefore time.Duration) {
 	t.watermark, t.reuseTime, t.retryWindowEnd = max(t.watermark, maxIssueTime), maxIssueTime, removedBefore+t.limits.Retention
+	t.lastUnknownRequestTime = removedBefore
 }
 
 // GetMaxIssueTime returns an upper bound of the issue times of all producers that have committed, also on removed tiles with this name.

@@ -42,6 +42,8 @@ type Table struct {
 	// markedBytes was addedBytes at markedAt.
 	markedBytes uint64
 	markedAt    time.Duration
+	// lastUnknownRequestTime is a node time by which each request of a forgotten producer, or to a removed tile, had arrived.
+	lastUnknownRequestTime time.Duration
 }
 
 // NewTable returns a table without producers.
@@ -127,7 +129,7 @@ func (t *Table) LoadRecord(record *stored.Record, now time.Duration) {
 	if record.Type != stored.RecordForget {
 		return
 	}
-	t.watermark = max(t.watermark, record.Watermark)
+	t.watermark, t.lastUnknownRequestTime = max(t.watermark, record.Watermark), now
 	for _, name := range record.Forgotten {
 		if p := t.byName[name]; p != nil {
 			t.removeProducer(p)

@@ -8,6 +8,6 @@
 
 **Fix.** An error before the first message goes out as one HEADERS frame that ends the stream. A write with an unknown outcome keeps its headers, because a retry could apply it twice, or report a refusal although the first attempt committed.
 
-**Cost.** None is known.
+**Cost.** None is known. A policy also [repeats a call whose connection broke](k112-grpc-policy-repeats-write.md).
 
 **Test.** `TestGRPCErrorIsTrailersOnlyUnlessAWriteMayHaveApplied`.

@@ -290,6 +290,9 @@ func isGRPC(request *http.Request) bool {
 // markRefused declares that the request had no effect. gRPC clients look for the metadata of an
 // error in the trailers, so they get it there too.
 func markRefused(writer http.ResponseWriter, request *http.Request) {
+	if isGRPCRetry(request) {
+		return // An earlier attempt may have committed.
+	}
 	writer.Header().Set(sheafv1.OutcomeHeader, sheafv1.OutcomeRefused)
 	if isGRPC(request) {
 		writer.Header().Set(http.TrailerPrefix+sheafv1.OutcomeHeader, sheafv1.OutcomeRefused)

@@ -42,6 +42,12 @@ func (s *Server) runWrites(ctx context.Context, mayForward bool, requests [][]by
 func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (response *codec.Message, failure error) {
 	current, local := getCall(ctx), s.owners.Topology()
 	current.clearRefused()
+	if isGRPCRetry(current.request) {
+		if err := checkRepeatable(message.Data); err != nil {
+			current.writer.mayOmitHeaders = false
+			return nil, err
+		}
+	}
 	err := s.runWrites(ctx, current.mayForward(), [][]byte{message.Data}, func(write *pendingWrite) {
 		if failure = write.Err; failure == nil {
 			owners.SetHeaders(current.writer.Header(), write.Owner)
@@ -56,6 +62,8 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 	// A retry policy could apply a write with an unknown outcome twice, or replace its error with a refusal.
 	if _, isRefused := codec.ClassifyError(failure); err != nil || !isRefused {
 		current.writer.mayOmitHeaders = false
+	} else if current.writer.mayOmitHeaders && !codec.HasWriteSequence(message.Data) {
+		forbidGRPCRetry(current.writer)
 	}
 	return response, cmp.Or(err, failure)
 }
@@ -108,6 +116,7 @@ func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStre
 // receiveWrites returns nil at the end of the stream.
 func receiveWrites(ctx context.Context, connection connect.StreamingHandlerConn, pipeline *writePipeline) error {
 	var message codec.WriteRequest
+	isRetry := isGRPCRetry(getCall(ctx).request)
 	for body := getCall(ctx).body; ; message.Data = recycleBuffer(message.Data) {
 		for pipeline.isFull() {
 			pipeline.submitReceived()
@@ -123,6 +132,10 @@ func receiveWrites(ctx context.Context, connection connect.StreamingHandlerConn,
 		err := body.receiveMessage(connection, &message)
 		var refusal error
 		switch {
+		case err == nil && isRetry:
+			if err := checkRepeatable(message.Data); err != nil {
+				return err
+			}
 		case err == nil:
 		case errors.Is(err, io.EOF):
 			return nil

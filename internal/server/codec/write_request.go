@@ -23,6 +23,16 @@ func FindWriteTile(data []byte) string {
 	return string(tileName)
 }
 
+// HasWriteSequence reports whether an encoded sheaf.v1.WriteRequest has a sequence.
+func HasWriteSequence(data []byte) bool {
+	for reader := (fieldReader{remaining: data}); reader.readField(); {
+		if reader.tag == tagRequestSequence {
+			return true
+		}
+	}
+	return false
+}
+
 // DecodeWriteRequest decodes and validates a sheaf.v1.WriteRequest into request, all but its Done.
 // It uses the capacity of request.Writes, and does not retain data. With a *NotOwnerError it still sets Producer.
 // If an earlier topology may have committed the request, it decodes all of it, and returns request.Refusal.

@@ -1,0 +1,31 @@
+package server
+
+// A gRPC retry policy repeats a call whose connection broke before the response headers, although its write may have committed.
+
+import (
+	"errors"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+)
+
+// isGRPCRetry reports that a retry or hedging policy has sent earlier attempts of request.
+func isGRPCRetry(request *http.Request) bool {
+	attemptCount := request.Header.Get("Grpc-Previous-Rpc-Attempts")
+	return attemptCount != "" && attemptCount != "0"
+}
+
+// checkRepeatable returns an error of unknown outcome unless the encoded sheaf.v1.WriteRequest in data is safe to apply in a retry.
+func checkRepeatable(data []byte) error {
+	if codec.HasWriteSequence(data) {
+		return nil
+	}
+	return connect.NewError(connect.CodeUnknown, errors.New("a gRPC retry policy has repeated a write without producerId and sequence; this attempt was not applied, but an earlier one may have been"))
+}
+
+// forbidGRPCRetry keeps a retry policy from replacing a refusal with the error of checkRepeatable.
+func forbidGRPCRetry(writer http.ResponseWriter) {
+	writer.Header().Set(http.TrailerPrefix+"Grpc-Retry-Pushback-Ms", "-1")
+}

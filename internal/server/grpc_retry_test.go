@@ -1,0 +1,55 @@
+package server
+
+import (
+	"errors"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+)
+
+func TestGRPCRetryAppliesOnlyAWriteWithASequence(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	newClient := func(procedure string) *connect.Client[sheafv1.WriteRequest, sheafv1.WriteResponse] {
+		return connect.NewClient[sheafv1.WriteRequest, sheafv1.WriteResponse](west.grpcClient, west.url+procedure, connect.WithGRPC())
+	}
+	unary := newClient(sheafv1connect.SheafServiceWriteProcedure)
+	sendRetry := func(message *sheafv1.WriteRequest) (*connect.Response[sheafv1.WriteResponse], error) {
+		request := connect.NewRequest(message)
+		request.Header().Set("Grpc-Previous-Rpc-Attempts", "1")
+		return unary.CallUnary(t.Context(), request)
+	}
+	checkUnknownOutcome := func(err error, expected connect.Code) {
+		t.Helper()
+		if failure, isFailure := errors.AsType[*connect.Error](err); !isFailure || failure.Code() != expected || failure.Meta().Get(sheafv1.OutcomeHeader) != "" {
+			t.Errorf("the error is %v, expected %v without the header %s", err, expected, sheafv1.OutcomeHeader)
+		}
+	}
+	message := newWestRequest(newPositionWrite("k", 1))
+	_, err := sendRetry(message)
+	checkUnknownOutcome(err, connect.CodeUnknown)
+
+	stream := newClient(sheafv1connect.SheafServiceWriteStreamProcedure).CallBidiStream(t.Context())
+	stream.RequestHeader().Set("Grpc-Previous-Rpc-Attempts", "1")
+	requireNoError(t, errors.Join(stream.Send(message), stream.CloseRequest()))
+	_, err = stream.Receive()
+	checkUnknownOutcome(err, connect.CodeUnknown)
+
+	message.ProducerId, message.Sequence = "gateway", new(uint64(1))
+	response, err := sendRetry(message)
+	requireNoError(t, err)
+	if superseded := response.Msg.Results[0].Supersedes; len(superseded) > 0 {
+		t.Errorf("the write supersedes %v, expected that no retry without a sequence has committed", superseded)
+	}
+	message.Tile = "unknown"
+	_, err = sendRetry(message)
+	checkUnknownOutcome(err, connect.CodeNotFound)
+
+	_, err = unary.CallUnary(t.Context(), connect.NewRequest(newWestRequest()))
+	if failure, isFailure := errors.AsType[*connect.Error](err); !isFailure || failure.Meta().Get("Grpc-Retry-Pushback-Ms") != "-1" {
+		t.Errorf("the refusal %v of a request without a sequence does not forbid a retry", err)
+	}
+}

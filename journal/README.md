@@ -167,8 +167,13 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k104-witness-advice](k104-witness-advice.md) | K104: status hid the wait for witnesses, and the advice to declare a machine lost looped |
 | [k105-versions-beyond-margin](k105-versions-beyond-margin.md) | K105: restarts without a controller lowered a reused overlap's version |
 | [k106-abandoned-delete](k106-abandoned-delete.md) | K106: a deleted value returns after `--abandon-writes` |
-| [k108-full-backup-stops-writes](k108-full-backup-stops-writes.md) | K108: a backup at its memory limit stops its tiles' writes |
+| [k108-full-backup-stops-writes](k108-full-backup-stops-writes.md) | K108: a backup at its memory limit stopped its tiles' writes |
+| [k109-rejoined-strip](k109-rejoined-strip.md) | K109: a tile that joined a strip again showed its older value over its newer write |
 | [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |
+| [k110-advised-stamp-repeats](k110-advised-stamp-repeats.md) | K110: a restarted program got its previous process's producer ID |
+| [k111-proxy-repeat-on-reused-tile](k111-proxy-repeat-on-reused-tile.md) | K111: both clients applied a write twice if a proxy repeated it after its tile was added again |
+| [k112-grpc-policy-repeats-write](k112-grpc-policy-repeats-write.md) | K112: a gRPC retry policy applied a write twice |
+| [k113-overlap-named-constructor](k113-overlap-named-constructor.md) | K113: a TypeScript watch could not name an overlap called "constructor" |
 | [k114-repair-beside-drained-machine](k114-repair-beside-drained-machine.md) | K114: a dead machine was not replaced by a running, drained one |
 | [k115-shape-ends-before-station](k115-shape-ends-before-station.md) | K115: a track was shorter than the distance of its stations |
 | [k116-new-branch-of-junction](k116-new-branch-of-junction.md) | K116: an extended import gave a junction's new branch a wrong length |
@@ -177,6 +182,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k119-merges-of-format-1](k119-merges-of-format-1.md) | K119: `--extend` refused a merged topology of the first release |
 | [k12-removed-tile-still-served](k12-removed-tile-still-served.md) | K12: a removed tile acknowledged writes under a reused name |
 | [k120-removal-shown-before-stored](k120-removal-shown-before-stored.md) | K120: a tile's name was freed before its replicas had stored the removal |
+| [k121-rejoin-through-lagging-neighbour](k121-rejoin-through-lagging-neighbour.md) | K121: a tile that joined a strip again reported agreement without its own write |
 | [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
 | [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |

@@ -283,13 +283,14 @@ func (n *Node) makeDefinitionTask() Task {
 }
 
 // installDefinitions holds back the definition of a tile that the node serves until it has loaded the log with that.
+// A node at its memory limit cannot hold both copies, so its tile pauses for the rest of the load instead.
 func (n *Node) installDefinitions(tiles []*topology.LocalTile) {
 	if n.err != nil {
 		return
 	}
 	var ready, held []*topology.LocalTile
 	for _, tile := range tiles {
-		if n.tiles[tile.ID] == nil || n.local.RoutesByID[tile.ID].Definition != tile.Definition ||
+		if n.tiles[tile.ID] == nil || n.local.RoutesByID[tile.ID].Definition != tile.Definition || n.isMemoryExhausted ||
 			n.host.GetLog(tile.ID).Preload(tile, func() replication.StateMachine { return n.newOwnedTile(tile) }) {
 			ready = append(ready, tile)
 		} else {

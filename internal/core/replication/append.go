@@ -68,6 +68,7 @@ type backup struct {
 	catchUpEnd                         uint64
 	pacing                             pacing
 	preload                            preloadRequest
+	preloadBackoff                     preloadBackoff
 	lagLimit                           lagLimit
 
 	// isDue makes the next Flush send an append even if it is empty or the replica is the secondary.

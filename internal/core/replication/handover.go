@@ -59,6 +59,7 @@ func (o *Owner) chooseSuccessor() (successor *backup) {
 }
 
 func (o *Owner) beginHandoverIfDue() bool {
+	o.abandonPreloadsWithoutMemory()
 	h, now, successor := o.host, o.host.Clock.Now, o.chooseSuccessor()
 	if o.phase == ownerServing && o.needsReload {
 		o.log.handoverBeganAt = now

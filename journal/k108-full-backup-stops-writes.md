@@ -22,5 +22,8 @@ No rule of commits, elections or exclusions changes, and the cluster state's log
 - A repair can take a spare node to its own limit, as after any failure.
 - Writes are refused while a full backup copies a shorter log. Under overwrites of 20 MB of live data, the longest wait rose from 2.9 to 4.2 s, and the backup's peak from 103 to 112 MiB.
 
+**Not fixed.** Those refusals still break P8, and last longer than before: with 40 MB of overwritten keys and a limit of 128 MiB, 204 of 800 requests were refused instead of 85.
+Accepting writes during the copy was not tried, because each copy could then end longer than the last. `test/knownbugs/limits/full_backup_refuses_overwrites.py` is expected to fail.
+
 **Tests.** `TestFullBackupCountsAsFailedUntilItHasMemory`, `TestDeletesFreeAFullBackup`, `TestFullBackupDoesNotGrowAfterASecondFailure`, `TestExcludedFullBackupDoesNotGrowWhenItReturns` and `TestFullBackupIsReplacedOnlyByANodeWithMemory`.
 `TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites` required the bug, and now requires the refusal when the other backup is full or down.

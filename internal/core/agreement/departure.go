@@ -21,7 +21,8 @@ import (
 //
 // A purged delete outlives its tiles too, although only their watermarks record it. Such a bound therefore has the sender's
 // watermark as its timestamp. It counts only once the receiver has adopted and committed it, so that it rejects the dead
-// writes, and the digests have matched since, so that it holds none of them.
+// writes, and the digests have matched since, so that it holds none of them. The sender's watermark may rise after its last
+// bound, so a leaving tile purges nothing.
 
 // departure is a tree's part of the cluster state's topology.Departure.
 type departure struct {
@@ -38,6 +39,11 @@ func (tree *StripTree) SetDeparture(local *topology.Local, hasStopped bool) {
 	tree.departure = departure{local.DepartureRevision, local.Departure.Leaving, hasStopped, tree.departure.watermark}
 	tree.Poll()
 	tree.sendFinalCells()
+}
+
+// IsLeaving reports that the tile leaves the strip in the present departure.
+func (tree *StripTree) IsLeaving() bool {
+	return topology.Membership{Tile: tree.strip.Section.ID, Strip: tree.strip.ID}.IsIn(tree.departure.leaving)
 }
 
 // HasFinalCells reports that the tile holds all cells of its leaving neighbours in the tree.

@@ -31,7 +31,8 @@ func (p *Purger) sweepStrips() {
 	stepCount := min(max(garbageCount/sweepDivisor, minSweepCount), maxSweepCount)
 	record, remaining := []byte{byte(stored.RecordCells)}, stepCount
 	for _, strip := range p.tile.Strips {
-		if !strip.HasGarbage() {
+		// Only the watermark records a purge, and that of a leaving tile may not reach a remaining one.
+		if tree := p.FindTree(strip.Index); !strip.HasGarbage() || tree != nil && tree.IsLeaving() {
 			continue
 		}
 		maxBacklogCount, isFailing := p.inspectBacklogs(strip)

@@ -15,12 +15,12 @@ func makeOverlapsFile(generation uint64, overlaps ...string) *topology.File {
 	return addOverlaps(makeLineOfTiles(generation, 4, 1), "line", overlaps...)
 }
 
-// cutGossip drops the exchanges and broadcasts of the named node.
-func (s uncheckedScenario) cutGossip(name string) *rule {
-	n := s.GetNode(name)
+// cutGossip drops the exchanges and broadcasts of one node, or those between two. Each character of names is a node.
+func (s uncheckedScenario) cutGossip(names string) *rule {
+	nodes := s.listNodes(names)
 	r := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
 		isGossip := packet.MessageType() == wire.TypeExchange || packet.MessageType() == wire.TypeBroadcast
-		return isGossip && (packet.From == n || packet.To == n)
+		return isGossip && !slices.ContainsFunc(nodes, func(n *sim.Node) bool { return packet.From != n && packet.To != n })
 	}}
 	s.rules = append(s.rules, r)
 	return r
@@ -104,4 +104,44 @@ func TestDepartureWaitsForTileThatHasJoinedWithAPurgedValue(t *testing.T) {
 	s.remove(partition)
 	s.awaitOperation(removal)
 	s.requirePurgedValueAbsent()
+}
+
+// t2 gets its watermark only during its departure. t3 has lost the bound of t4 in a restart, and gets none.
+func TestLeavingTileDoesNotPurgeAfterItsFinalBound(t *testing.T) {
+	makeFile := func(generation uint64, overlaps ...string) *topology.File {
+		return addOverlaps(makeGroupFile(generation, "abc def ghi jkl xyz", "t1@a", "t2@d", "t3@g", "t4@j", "t5@x"), "line", overlaps...)
+	}
+	s := startUnchecked(t, makeFile(1, "t1-t2", "t2-t3", "t3-t4"), 1)
+	s.writeValue("t1/line/note/k", cell.NewText("old"))
+	s.RunFor(settleTime)
+	middlePartition := s.cutGossip("dg")
+	intercept[wire.Broadcast](s.scenario, nil, nil)
+	s.writeValue("t2/line/note/k", cell.Deleted)
+	s.writeValue("t4/line/note/raises_the_target", cell.Deleted)
+	s.RunFor(settleTime)
+	firstPartition := s.cutGossip("a")
+	s.RunFor(time.Minute)
+	lastPartition := s.cutGossip("j")
+	s.remove(middlePartition)
+	s.RunFor(5 * settleTime)
+	s.GetNode("g").Crash()
+	s.GetNode("g").Start()
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t3/line/note/k", "deleted")
+
+	// Without the reports of t3's owner, the departure lasts until t2 has had time to purge.
+	reports := intercept[wire.Report](s.scenario, s.GetOwner("t3"), nil)
+	removal := s.beginApply(makeFile(2, "t3-t5", "t5-t4"))
+	s.RunFor(settleTime)
+	s.remove(firstPartition)
+	s.RunFor(2 * settleTime)
+	s.remove(reports)
+	s.awaitOperation(removal)
+	s.RunFor(settleTime)
+	s.applyFile(makeFile(3, "t5-t4"))
+	s.requireShownValue("t4/line/note/k", "old")
+	s.remove(lastPartition)
+	s.RunFor(time.Minute)
+	s.requireShownValue("t4/line/note/k", "absent")
+	s.requireShownValue("t5/line/note/k", "absent")
 }

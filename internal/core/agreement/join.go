@@ -18,6 +18,12 @@ import (
 //	B -> C           cells, until the digests match
 //
 // Any neighbour will do, inside the spanning tree or not: no watermark exceeds the cutoff of any member.
+//
+// Once the strip's founders have left, every member with the cells or a cutoff may have been abandoned. A joining tile then also
+// collects a view of every member, as rejoin.go shows. With those it has all cells that remain, and a cutoff if any member has one.
+
+// minCutoff is the cutoff of a strip that has none: no write has a timestamp of 1 or less.
+const minCutoff = 1
 
 // LacksCells reports that the tile has joined the strip, and has not received its cells.
 func (tree *StripTree) LacksCells() bool { return tree.lacksCells }

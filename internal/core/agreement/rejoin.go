@@ -24,16 +24,24 @@ type subtreeState struct {
 
 func (l *treeLink) needsSubtreeCells() bool {
 	isOtherRequest := func(other *treeLink) bool { return other != l && other.isSubtreeRequested }
-	return !l.isJoinLink && !l.hasSubtreeCells && (l.tree.isRejoin || slices.ContainsFunc(l.tree.links, isOtherRequest))
+	return !l.isJoinLink && !l.hasSubtreeCells && (l.tree.isRejoin || l.tree.lacksFounder && l.tree.isJoining() || slices.ContainsFunc(l.tree.links, isOtherRequest))
 }
 
 func (tree *StripTree) needsSubtreeCells() bool {
 	return slices.ContainsFunc(tree.links, (*treeLink).needsSubtreeCells)
 }
 
+func (tree *StripTree) hasAllSubtreeCells() bool {
+	return !slices.ContainsFunc(tree.links, func(link *treeLink) bool { return !link.hasSubtreeCells })
+}
+
 func (tree *StripTree) mayLackFormerCells() bool { return tree.isRejoin && tree.needsSubtreeCells() }
 
 func (l *treeLink) hasSubtreeCellsToSend() bool {
+	if l.tree.NeedsCutoff && l.tree.inherited != 0 {
+		// Until the inherited cutoff has committed, the bound would imply that no member on this side has one.
+		return false
+	}
 	return l.isSubtreeRequested && !slices.ContainsFunc(l.tree.links, func(other *treeLink) bool { return other != l && !other.hasSubtreeCells })
 }
 

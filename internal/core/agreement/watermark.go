@@ -43,6 +43,8 @@ type StripTree struct {
 	lacksCells bool
 	// isRejoin reports that the tree began without the cells, and that the tile has been a member before.
 	isRejoin bool
+	// lacksFounder reports that the tree began without the cells, and that no member is a topology.Member.IsFounder.
+	lacksFounder bool
 }
 
 // treeLink is one edge of a strip's tree.
@@ -65,7 +67,10 @@ type treeLink struct {
 // NewTree returns the tree of a strip, which must not have one. lacksCells reports that the tile is joining it.
 func (t *Tile) NewTree(strip *section.Strip, cutoff uint64, lacksCells bool) *StripTree {
 	tree := &StripTree{strip: strip, cutoff: cutoff, lacksCells: lacksCells, isRejoin: lacksCells && strip.HasFormerMembership()}
-	if lacksCells {
+	tree.lacksFounder = lacksCells && !slices.ContainsFunc(strip.Members, func(member topology.Member) bool { return member.IsFounder })
+	if tree.lacksFounder && len(strip.Members) == 1 {
+		tree.lacksCells, tree.inherited = false, minCutoff
+	} else if lacksCells {
 		t.addJoinCount(strip, 1)
 	}
 	treeOverlaps := strip.ListTreeOverlaps()
@@ -163,7 +168,7 @@ func (e *Endpoint) takeBounds() (bounds []wire.Bound) {
 	for _, link := range e.dueLinks {
 		tree := link.tree
 		link.isDue, link.sent = false, tree.getBound(link)
-		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: tree.Target, Cutoff: max(tree.cutoff, 1), IsRequest: link.isLacking(), HasCells: !tree.lacksCells}
+		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: tree.Target, Cutoff: max(tree.cutoff, minCutoff), IsRequest: link.isLacking(), HasCells: !tree.lacksCells}
 		bound.NeedsSubtreeCells, bound.HasSubtreeCells = link.needsSubtreeCells(), link.hasSubtreeCellsToSend()
 		if tree.NeedsCutoff {
 			bound.Cutoff = 0
@@ -190,7 +195,9 @@ func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 		tree := e.tile.owner.GetTree(strip)
 		link := e.links[slices.IndexFunc(e.links, func(link *treeLink) bool { return link.tree == tree })]
 		tree.inherited = max(tree.inherited, bound.Cutoff)
-		link.applySubtreeFlags(bound, isVerified)
+		if link.applySubtreeFlags(bound, isVerified); tree.lacksFounder && tree.hasAllSubtreeCells() {
+			bound.HasCells, tree.inherited = true, max(tree.inherited, minCutoff)
+		}
 		if bound.HasCells && tree.lacksCells && !tree.mayLackFormerCells() && !slices.Contains(e.arrivingTrees, tree) {
 			e.arrivingTrees = append(e.arrivingTrees, tree)
 		}

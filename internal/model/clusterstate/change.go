@@ -79,7 +79,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	}
 	// The hash of a tile covers the offsets of its overlaps but not their names, so an added overlap needs an unused offset.
 	succession := topology.Succession{
-		Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, Time: uint64(max(now.UnixMilli(), 1)), AbandonsWrites: permissions.AbandonsWrites,
+		Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, Time: uint64(max(now.UnixMilli(), 1)),
 	}
 	next, departure, err := previous.DeriveSuccessor(next, succession)
 	if err != nil {

@@ -17,8 +17,6 @@ type Succession struct {
 	OwnerEpochOffset uint64
 	// Time is the wall clock in Unix milliseconds.
 	Time uint64
-	// AbandonsWrites reports that the Departure may be left incomplete.
-	AbandonsWrites bool
 }
 
 // WholeTile is the strip of a Membership that stands for a tile which is removed. Such a tile admits no producer with a
@@ -182,19 +180,15 @@ func (s stripStep) hasRemainingMember() bool {
 func (s stripStep) deriveLineage(succession Succession) StripLineage {
 	lineage := s.previous.Lineage.Strips[NewStripID(s.name)]
 	lineage.FoundersRevision = lineage.getFoundersRevision(len(s.before))
-	joins, firstJoin := map[cell.TileID]uint64{}, succession.Revision
+	joins := map[cell.TileID]uint64{}
 	for tile := range s.after {
 		inheritEntry(joins, lineage.Joins, NewTileID(tile), s.isRemaining(tile), succession.Revision)
-		firstJoin = min(firstJoin, joins[NewTileID(tile)])
 	}
 	anchors := s.findAnchors()
 	if lineage.Joins = joins; len(anchors) == 0 {
 		return lineage
 	}
-	if lineage.FormerMembers = s.listFormerMembers(lineage.FormerMembers, anchors); succession.AbandonsWrites {
-		// Every member with a cutoff may be gone, and the others would wait for one for ever.
-		lineage.FoundersRevision = max(lineage.FoundersRevision, firstJoin)
-	}
+	lineage.FormerMembers = s.listFormerMembers(lineage.FormerMembers, anchors)
 	return lineage
 }
 

@@ -184,6 +184,10 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k120-removal-shown-before-stored](k120-removal-shown-before-stored.md) | K120: a tile's name was freed before its replicas had stored the removal |
 | [k121-rejoin-through-lagging-neighbour](k121-rejoin-through-lagging-neighbour.md) | K121: a tile that joined a strip again reported agreement without its own write |
 | [k122-rejoin-waits-for-third-tile](k122-rejoin-waits-for-third-tile.md) | K122: a tile that joins a strip again waits for all of the strip's tiles |
+| [k123-purge-during-departure](k123-purge-during-departure.md) | K123: a delete that was purged during a departure was forgotten |
+| [k124-abandonment-ends-joins](k124-abandonment-ends-joins.md) | K124: `--abandon-writes` ended the joins of tiles without cells |
+| [k126-repeated-preload](k126-repeated-preload.md) | K126: a return that did not fit in memory was repeated without end |
+| [k127-apply-beyond-memory-limit](k127-apply-beyond-memory-limit.md) | K127: an apply loads a second copy of a tile beyond the memory limit |
 | [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
 | [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |

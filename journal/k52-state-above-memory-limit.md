@@ -14,7 +14,7 @@ A second test caused refusals under a limit of 96 MiB with 1.5 MB of live data, 
 It also deleted a third of the long keys at the limit, and the refusals went on: deletes and purges lengthen the log, which was rewritten only at three times the live data.
 At the limit a rewrite is now due at 1.5 times. That alone did not end them within 40 s, so it also takes large steps. The peak memory of that case is unchanged, at 190 MiB under a limit of 128 MiB.
 
-**Cost.** One backup at its limit stopped the writes of all its tiles, which became [K108](k108-full-backup-stops-writes.md). A node cannot use the last fifth of its limit for state, and a burst of client buffers that reaches it refuses writes for about 2 s. A mass delete compacts its strip more often.
+**Cost.** One backup at its limit stops the writes of all its tiles until it is stopped or has memory again. A node cannot use the last fifth of its limit for state, and a burst of client buffers that reaches it refuses writes for about 2 s. A mass delete compacts its strip more often.
 
 **Not fixed.** A node still takes deletes, a neighbour's cells, the copy of a new replica, and the tiles of a failed node.
 A running log rewrite still adds up to one copy of the tile's live data: a backup with 128 MiB reached 214 MiB. Pausing the rewrite would make the refusals permanent, because only its trim frees memory.

@@ -144,20 +144,11 @@ func (p *plan) repair(tile tileModel) {
 		case target == nil:
 			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one%s", failed.Machine, condition, p.formatUndrainAdvice()), 0)
 			return
-		case target.isMemoryExhausted && !tile.isReady(target.ID) && p.isRunningAtMemoryLimit(failed):
-			// Two such nodes would replace each other indefinitely.
-			p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q has reached its memory limit, and no other node has memory for its replicas; raise GOMEMLIMIT or add a machine", failed.Name), 0)
-			return
 		case p.replace(tile, failed.ID, target):
 			p.Logger.Info("replacing a failed replica", "tile", p.local.RoutesByID[tile.Tile].Tile, "node", failed.Name, "condition", condition, "replacement", target.Name)
 		}
 	}
 	p.note(tile.Tile, kindRepair, fmt.Sprintf("replacing the replicas of machine %q", failed.Machine), 0)
-}
-
-func (p *plan) isRunningAtMemoryLimit(node *nodeModel) bool {
-	record := p.nodes[node.ID]
-	return node.isMemoryExhausted && record.Health == wire.Healthy && p.Clock.Now-record.receivedAt <= maxReportAge
 }
 
 // revertMoveWithinMachine places an outgoing voter again instead of its replacement on the same machine, and reports

@@ -11,7 +11,7 @@ func (n *Node) SetMemoryExhausted(isExhausted bool) {
 	n.host.SetOwnerMemoryExhausted(isExhausted)
 }
 
-// SetReplicaMemoryExhausted makes the owners of the node's replicas continue without it, or else refuse those writes too.
+// SetReplicaMemoryExhausted makes the owners of the node's replicas refuse those writes too, or accept them again.
 func (n *Node) SetReplicaMemoryExhausted(isExhausted bool) { n.host.SetOutOfMemory(isExhausted) }
 
 // checkMemory admits only deletes of existing keys while the memory of a replica is exhausted, since their purge frees it.
@@ -33,5 +33,5 @@ func (t *ownedTile) checkMemory(request *WriteRequest) *Error {
 
 // needsRewriteForMemory reports that a replica's memory is exhausted, and that a log rewrite would free a third of logLength.
 func (t *ownedTile) needsRewriteForMemory(logLength uint64) bool {
-	return (t.node.isMemoryExhausted || t.HasVoterOutOfMemory()) && logLength > t.estimateRewriteBytes()*3/2
+	return (t.node.isMemoryExhausted || t.FindVoterOutOfMemory() != nil) && logLength > t.estimateRewriteBytes()*3/2
 }

@@ -79,7 +79,7 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 		b.lagLimit = lagLimit{}
 	}
 	b.nonce, b.ack, b.canOwn, b.isInstalled, b.ackedRequestTime, b.timeoutCount = nonce, ack.Grant, ack.CanOwn, ack.IsInstalled, ack.RequestTime, 0
-	b.isChanging, b.preload.isComplete, b.retainedBytes = ack.IsChanging, ack.IsPreloaded, ack.RetainedBytes
+	b.isChanging, b.preload.isComplete = ack.IsChanging, ack.IsPreloaded
 	if b.hasHeader = !ack.NeedsHeader; ack.NeedsHeader {
 		b.isDue, b.inFlight = true, b.inFlight[:0]
 		if previous != backupSilent {
@@ -92,11 +92,7 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 		b.next, b.rewindTime, b.isDue = ack.Next, b.host.Clock.LastUniqueTime, b.isDue || ack.Next < end
 	}
 	b.received, b.next = ack.Next, max(b.next, ack.Next)
-	b.isSuspended = previous == backupSilent && b.lacksMemoryForLog()
 	switch {
-	case b.isSuspended:
-		// pollSuspendedBackups sends the next append.
-		b.isDue = false
 	case previous == backupSilent && b.host.Clock.Now-time.Duration(ack.RequestTime) >= reachTimeout:
 		// A record would miss its commit timeout, so the replica stays silent.
 		b.isDue = true

@@ -40,7 +40,7 @@ const (
 	// backupCatchingUp gets the log up to catchUpEnd within the gossip budget, and cannot commit meanwhile.
 	backupCatchingUp
 	backupReplicating
-	// backupSilent does not answer, or lacks memory for the log. It gets one empty append at a time, while its node answers probes.
+	// backupSilent does not answer. It gets one empty append at a time, while its node answers probes.
 	backupSilent
 )
 
@@ -57,10 +57,6 @@ type backup struct {
 	nonce  uint64
 	ack    wire.Grant
 	canOwn bool
-	// retainedBytes repeats wire.AppendAck.RetainedBytes.
-	retainedBytes uint64
-	// isSuspended reports that lacksMemoryForLog kept it silent at its latest acknowledgement.
-	isSuspended bool
 	// isInstalled reports that it durably holds the present epoch up to received; otherwise it has only staged that much.
 	// hasHeader reports that it has at least staged the epoch's header. isChanging repeats wire.AppendAck.IsChanging.
 	isInstalled, hasHeader, isChanging bool

@@ -73,7 +73,6 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		h.Application.ObserveOwner(l.tile, from.node.ID, header.OwnerEpoch)
 	}
 	ack.CanOwn, ack.IsChanging = l.canOwn(), ack.IsInstalled && l.header.IsChanging()
-	ack.RetainedBytes = l.countRetainedBytes()
 	if request.Preloads && ack.CanOwn && ack.IsInstalled {
 		ack.IsPreloaded = l.Preload(h.Topology.TilesByID[l.tile], l.newStateMachine)
 	}

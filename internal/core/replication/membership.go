@@ -50,7 +50,6 @@ func (o *Owner) review() {
 		return
 	}
 	o.updateMayLeave()
-	o.pollSuspendedBackups()
 	if _, isDue := o.chooseChange(); l.election == nil && isDue {
 		l.beginElection()
 	} else if l.election == nil && o.beginHandoverIfDue() {

@@ -1,86 +1,24 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // SetOutOfMemory sets wire.Grant.IsOutOfMemory in this node's answers. The node still takes every append, because
-// only the owner knows whether the tile can continue without it; see lacksMemoryForLog.
+// deletes and log rewrites are what frees its memory.
 func (h *Host) SetOutOfMemory(isOutOfMemory bool) {
 	if isOutOfMemory && !h.isOutOfMemory {
-		h.Logger.Warn("the tiles of this node's replicas continue without it or accept only deletes, because its memory has reached its limit")
+		h.Logger.Warn("the tiles of this node's replicas refuse writes other than deletes, because its memory has reached its limit")
 	}
 	h.isOutOfMemory = isOutOfMemory
 }
 
-// countRetainedBytes returns wire.AppendAck.RetainedBytes.
-func (l *Log) countRetainedBytes() uint64 {
-	if l.staged == nil {
-		return l.log.getLength()
-	}
-	return l.log.getLength() + l.staged.getEnd() - l.staged.offset
-}
-
-func (b *backup) isOutOfMemory() bool {
-	return b.grant.IsOutOfMemory && !b.isSilent() && b.owner.log.tile != topology.StateTile
-}
-
-func (b *backup) isVoterOutOfMemory() bool { return b.member.IsVoter && b.isOutOfMemory() }
-
-// HasVoterOutOfMemory reports that a reachable voter has reached its memory limit.
-func (o *Owner) HasVoterOutOfMemory() bool {
-	return slices.ContainsFunc(o.backups, (*backup).isVoterOutOfMemory)
-}
-
-// canGrowWithout reports that the owner and a ready voter other than b both have memory for new records.
-func (o *Owner) canGrowWithout(b *backup) bool {
-	return !o.host.isOwnerMemoryExhausted && slices.ContainsFunc(o.backups, func(other *backup) bool {
-		return other != b && other.isReady() && !other.grant.IsOutOfMemory
-	})
-}
-
-// lacksMemoryForLog reports that the backup counts as failed and gets no records, because it is out of memory and the
-// owner's log is longer than what it retains. If the tile cannot grow without it, it still gets deletes and log
-// rewrites, unless it must first catch up by more than one append.
-func (b *backup) lacksMemoryForLog() bool {
-	if !b.isOutOfMemory() {
-		return false
-	}
-	o, log := b.owner, &b.owner.log.log
-	maxEnd := max(b.received, log.start+b.retainedBytes)
-	if o.canGrowWithout(b) {
-		return log.end > maxEnd
-	}
-	return b.progress != backupReplicating && o.commitEnd > maxEnd+maxAppendSize
-}
-
-// suspendBackupsOutOfMemory applies lacksMemoryForLog. It can abort, and so begin an epoch that must not be sent yet.
-func (o *Owner) suspendBackupsOutOfMemory() {
-	for _, b := range o.backups {
-		if b.progress != backupSilent && b.lacksMemoryForLog() {
-			b.markDue()
-			b.becomeSilent()
-		}
-	}
-}
-
-// pollSuspendedBackups sends an empty append to each. The answer resumes its catch-up if it has memory again, or if
-// the log has become short enough.
-func (o *Owner) pollSuspendedBackups() {
-	for _, b := range o.backups {
-		if b.isSuspended && o.host.Clock.Now-b.sentAt >= reviewInterval {
-			b.markDue()
-		}
-	}
-}
-
-// FindVoterOutOfMemory returns the node of a voter that would get a new record and has no memory for it, or nil.
+// FindVoterOutOfMemory returns the node of a voter that gets the tile's records and has no memory for them, or nil.
 func (o *Owner) FindVoterOutOfMemory() *topology.Peer {
 	for _, b := range o.backups {
-		if b.isVoterOutOfMemory() && b.isResponsive() && (b.progress == backupCatchingUp || !o.canGrowWithout(b)) {
+		if b.grant.IsOutOfMemory && b.member.IsVoter && b.isResponsive() {
 			return b.node
 		}
 	}

@@ -229,7 +229,6 @@ func (o *Owner) flush() {
 	if o.phase == ownerServing {
 		o.machine.PrepareSend(o.queuedEnd < o.log.log.end)
 	}
-	o.suspendBackupsOutOfMemory()
 	if o.isReviewDue || o.phase == ownerHandingOver {
 		if o.review(); o.phase == ownerStopped {
 			return

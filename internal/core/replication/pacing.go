@@ -58,9 +58,9 @@ func (b *backup) startPacing() bool {
 	return true
 }
 
-// isNeeded reports that writes, a change of voters, a handover or another replica's exit wait for this one.
+// isNeeded reports that commits, a change of voters, a handover or another replica's exit wait for this one.
 func (b *backup) isNeeded() bool {
-	return b.host.isLeaving || b.grant.IsOutOfMemory || b.member.WasVoter && !b.member.IsHolder || !slices.ContainsFunc(b.owner.backups, func(other *backup) bool {
+	return b.host.isLeaving || b.member.WasVoter && !b.member.IsHolder || !slices.ContainsFunc(b.owner.backups, func(other *backup) bool {
 		return other != b && other.canCommit() && !other.isSilent() && !other.isLeaving()
 	})
 }

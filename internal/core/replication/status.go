@@ -164,11 +164,7 @@ func (l *Log) DescribeWait() string {
 	case o != nil && !o.canCommit():
 		var nodes []topology.NodeID
 		sharesMachine := false
-		memoryAdvice := ""
 		for _, b := range o.backups {
-			if b.lacksMemoryForLog() {
-				memoryAdvice = fmt.Sprintf("; node %q has reached its memory limit, so raise its GOMEMLIMIT", b.node.Name)
-			}
 			if b.member.IsVoter && b.node.Machine == h.Topology.Self.Machine {
 				sharesMachine = true
 			} else if b.member.IsVoter && !b.canCommit() {
@@ -182,7 +178,7 @@ func (l *Log) DescribeWait() string {
 		if len(nodes) == 1 && o.findBackup(nodes[0]).isSilent() {
 			detail += declarationAdvice
 		}
-		return detail + memoryAdvice
+		return detail
 	case e == nil && l.awaitsController():
 		return "waiting for the controller to confirm that the new tile has a log"
 	case e == nil || o != nil:

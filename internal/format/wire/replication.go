@@ -56,7 +56,7 @@ type Grant struct {
 	IsLeaving, IsUnhealthy, HasFault bool
 	// IsDiskSuspected reports slow writes to its disk, whatever those of other machines take.
 	IsDiskSuspected bool
-	// IsOutOfMemory asks the owners of the sender's replicas to send no records that could enlarge them.
+	// IsOutOfMemory asks the owners of the sender's replicas to refuse the writes that could enlarge them.
 	IsOutOfMemory bool
 	// IsOwnerMemoryExhausted reports that a tile would refuse those writes if the sender owned it.
 	IsOwnerMemoryExhausted bool
@@ -155,7 +155,7 @@ func (m *Append) Decode(body []byte) error {
 
 // AppendAck answers an Append once the replica's disk has caught up with it.
 //
-//	| type: 1 | Tile: 8 | flags: 1 | Epoch | Next: v | Grant | RetainedBytes: v, if IsOutOfMemory |
+//	| type: 1 | Tile: 8 | flags: 1 | Epoch | Next: v | Grant |
 type AppendAck struct {
 	Tile cell.TileID
 	// NeedsHeader means that the replica does not know the epoch; Next is then meaningless.
@@ -174,18 +174,12 @@ type AppendAck struct {
 	Epoch       stored.Epoch
 	Next        uint64
 	Grant
-	// RetainedBytes is the length of the replica's log and of its incomplete copy. It is sent only with IsOutOfMemory.
-	RetainedBytes uint64
 }
 
 // Append appends the encoding of m.
 func (m *AppendAck) Append(buffer []byte) []byte {
 	buffer = codec.AppendFlags(appendTile(buffer, TypeAppendAck, m.Tile), m.NeedsHeader, m.IsInstalled, m.HasGap, m.IsEmpty, m.CanOwn, m.IsChanging, m.IsPreloaded)
-	buffer = m.append(codec.AppendVarints(stored.AppendEpoch(buffer, m.Epoch), m.Next))
-	if m.IsOutOfMemory {
-		buffer = codec.AppendVarints(buffer, m.RetainedBytes)
-	}
-	return buffer
+	return m.append(codec.AppendVarints(stored.AppendEpoch(buffer, m.Epoch), m.Next))
 }
 
 // Decode reads a message without its type byte.
@@ -194,8 +188,6 @@ func (m *AppendAck) Decode(body []byte) error {
 	m.Tile = readTile(&d)
 	d.ReadFlags(&m.NeedsHeader, &m.IsInstalled, &m.HasGap, &m.IsEmpty, &m.CanOwn, &m.IsChanging, &m.IsPreloaded)
 	m.Epoch, m.Next = stored.ReadEpoch(&d), d.ReadVarint()
-	if m.read(&d); m.IsOutOfMemory {
-		m.RetainedBytes = d.ReadVarint()
-	}
+	m.read(&d)
 	return d.Err
 }

@@ -1,6 +1,6 @@
 """P11: a log rewrite takes a backup beyond its GOMEMLIMIT, although the owner refuses writes by then.
 
-n2 owns no tile and has a limit of 128 MiB. The owner has 2 GiB, and gets 40 MB of keys four times. With --control every node has 2 GiB.
+n2 owns no tile and has a limit of 128 MiB. The owner has 2 GiB, and gets 160 MB of new keys. With --control every node has 2 GiB.
 """
 
 import base64
@@ -9,7 +9,7 @@ import time
 
 from cluster import CallError, Cluster, build_topology, build_write, run_script
 
-REQUEST_COUNT, DISTINCT_REQUEST_COUNT, CELLS_PER_REQUEST, OWNER_LIMIT_MIB = 800, 200, 200, 2048
+REQUEST_COUNT, CELLS_PER_REQUEST, OWNER_LIMIT_MIB = 800, 200, 2048
 # The resident memory includes the executable, which GOMEMLIMIT does not cover.
 SLACK_MIB, REWRITE_TIMEOUT_S = 40, 30
 
@@ -23,7 +23,7 @@ def check_memory(binary, is_control):
         cluster.wait_until_redundant()
         refusal_count = 0
         for request in range(REQUEST_COUNT):
-            writes = [build_write("p0", f"k{request % DISTINCT_REQUEST_COUNT}-{index}", base64.b64encode(os.urandom(750)).decode()) for index in range(CELLS_PER_REQUEST)]
+            writes = [build_write("p0", f"k{request}-{index}", base64.b64encode(os.urandom(750)).decode()) for index in range(CELLS_PER_REQUEST)]
             try:
                 cluster.call_method("n0", "Write", {"tile": "t0", "writes": writes})
             except CallError as error:

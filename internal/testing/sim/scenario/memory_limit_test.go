@@ -34,15 +34,15 @@ func TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys(t *testing.T) {
 }
 
 func TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites(t *testing.T) {
-	for _, names := range [][2]string{{"b", "c"}, {"c", "b"}} {
-		for _, isOtherStopped := range []bool{false, true} {
+	for _, backup := range []string{"b", "c"} {
+		for _, isStopped := range []bool{false, true} {
 			checkMemoryLimit(t, func(s uncheckedScenario, isExhausted bool) {
-				if isExhausted && isOtherStopped {
-					s.GetNode(names[1]).Crash()
-				} else if isExhausted {
-					s.setReplicaMemoryExhausted(names[1], true)
+				if isStopped && !isExhausted {
+					s.GetNode(backup).Crash()
+				} else {
+					s.GetNode(backup).Submit(func(machine *node.Node) { machine.SetReplicaMemoryExhausted(isExhausted) })
 				}
-				s.setReplicaMemoryExhausted(names[0], isExhausted)
+				s.RunFor(settleTime)
 			})
 		}
 	}

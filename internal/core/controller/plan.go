@@ -243,7 +243,7 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 	placement := p.edit(tile.Tile)
 	placement.Replicas, placement.Added = slices.DeleteFunc(placement.Replicas, func(node topology.NodeID) bool { return node == removed }), 0
 	if removed != 0 {
-		placement.RemovalRevision = placement.Revision
+		placement.RecordReplicaRemoval(removed)
 		p.nodesByID[removed].replicaCount--
 		p.nodesByID[removed].machine.replicaCount--
 	}

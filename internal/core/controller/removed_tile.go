@@ -122,13 +122,15 @@ func (c *Controller) findUnevacuatedTile(change *clusterstate.Change, retiring [
 	return ""
 }
 
+// listHolders returns the nodes that may be voters of the tile. It uses no report, since a new controller may have none.
 func (c *Controller) listHolders(placement *clusterstate.Placement) []topology.NodeID {
 	holders := slices.Clone(placement.Replicas)
-	if report := c.tiles[placement.Tile]; report != nil {
-		// A move may not have replaced its outgoing voter yet.
-		for _, voter := range report.Voters {
-			holders = append(holders, voter.Node)
+	if placement.HasUnknownFormerReplicas() {
+		for _, node := range c.Host.Topology().Nodes {
+			holders = append(holders, node.ID)
 		}
+	} else if placement.RemovalRevision != 0 {
+		holders = append(holders, placement.FormerReplicas...)
 	}
 	slices.Sort(holders)
 	return slices.Compact(holders)

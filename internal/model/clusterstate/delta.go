@@ -21,7 +21,8 @@ import (
 //	Document:  see appendDocument.
 //	Placement: | Tile: 8 | Revision: v | DefinitionRevision: v | CreatedRevision: v | Definition: 8 |
 //	           | Goal: 8 | Added: 8 | IsNew: 1 | count: v | Replicas: 8 ... |
-//	           | MinEpoch*: v | RemovalRevision*: v | AttemptRevision*: v | SkipsReturnDelay*: 1 |
+//	           | MinEpoch*: v | RemovalRevision*: v | AttemptRevision*: v | SkipsReturnDelay*, has former replicas: 1 |
+//	           | count: v | FormerReplicas: 8 ... |, if flagged
 //
 // With a document it lists every placement, and otherwise those that changed after From.
 const (
@@ -169,7 +170,11 @@ func appendPlacement(buffer []byte, p *Placement) []byte {
 	buffer = codec.AppendVarints(codec.AppendFixed(buffer, p.Tile), p.Revision, p.DefinitionRevision, p.CreatedRevision)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendFixed(buffer, p.Definition), p.Goal), p.Added)
 	buffer = appendNodes(codec.AppendFlags(buffer, p.IsNew), p.Replicas)
-	buffer = codec.AppendFlags(codec.AppendVarints(buffer, p.MinEpoch, p.RemovalRevision, p.AttemptRevision), p.SkipsReturnDelay)
+	hasFormerReplicas := len(p.FormerReplicas) > 0
+	buffer = codec.AppendFlags(codec.AppendVarints(buffer, p.MinEpoch, p.RemovalRevision, p.AttemptRevision), p.SkipsReturnDelay, hasFormerReplicas)
+	if hasFormerReplicas {
+		buffer = appendNodes(buffer, p.FormerReplicas)
+	}
 	return buffer
 }
 
@@ -187,7 +192,10 @@ func readPlacement(d *deltaDecoder) Placement {
 		p.RemovalRevision = p.Revision
 	} else {
 		p.MinEpoch, p.RemovalRevision, p.AttemptRevision = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
-		d.ReadFlags(&p.SkipsReturnDelay)
+		var hasFormerReplicas bool
+		if d.ReadFlags(&p.SkipsReturnDelay, &hasFormerReplicas); hasFormerReplicas {
+			p.FormerReplicas = readNodes(d)
+		}
 	}
 	return p
 }

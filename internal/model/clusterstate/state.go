@@ -50,9 +50,28 @@ type Placement struct {
 	SkipsReturnDelay                              bool
 	// Replicas has the preferred owner first.
 	Replicas []topology.NodeID
+	// FormerReplicas lists the nodes that have left Replicas since RemovalRevision was last 0. They may be voters until it
+	// is 0 again. The list is empty if an earlier stored format set RemovalRevision.
+	FormerReplicas []topology.NodeID
 	// Goal, unless 0, is the node to which the tile is moving. Added, unless 0, is a replica that is being built.
 	Goal, Added topology.NodeID
 	IsNew       bool
+}
+
+// RecordReplicaRemoval notes that the placement's present revision removes node from Replicas.
+func (p *Placement) RecordReplicaRemoval(node topology.NodeID) {
+	if p.RemovalRevision == 0 {
+		p.FormerReplicas = nil
+	}
+	if !p.HasUnknownFormerReplicas() && !slices.Contains(p.FormerReplicas, node) {
+		p.FormerReplicas = append(slices.Clip(p.FormerReplicas), node)
+	}
+	p.RemovalRevision = p.Revision
+}
+
+// HasUnknownFormerReplicas reports that any node may be a voter, because a move that an earlier stored format began is incomplete.
+func (p *Placement) HasUnknownFormerReplicas() bool {
+	return p.RemovalRevision != 0 && len(p.FormerReplicas) == 0
 }
 
 // GetRevision returns 0 for nil.

@@ -125,3 +125,26 @@ func TestDeltaKeepsRemovedTilesAndNames(t *testing.T) {
 		t.Errorf("the delta gives %+v and the error %v, expected %+v", actual, err, state)
 	}
 }
+
+func TestDeltaKeepsTheReplicasRemovedSinceTheLastRelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		removalRevision  uint64
+		former, expected []topology.NodeID
+	}{
+		"released":              {0, []topology.NodeID{1}, []topology.NodeID{2}},
+		"unreleased":            {1, []topology.NodeID{1}, []topology.NodeID{1, 2}},
+		"earlier stored format": {1, nil, nil},
+	} {
+		state := makeHistory(t)[0]
+		placement := &state.Placements[1]
+		placement.Revision, placement.RemovalRevision, placement.FormerReplicas = 2, test.removalRevision, test.former
+		placement.RecordReplicaRemoval(2)
+		decoded, err := (*State)(nil).ApplyDelta(state.AppendDelta(nil, 0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := decoded.Placements[1]; !reflect.DeepEqual(actual.FormerReplicas, test.expected) || actual.HasUnknownFormerReplicas() != (test.expected == nil) {
+			t.Errorf("%s: the placement is %+v, expected the former replicas %v", name, actual, test.expected)
+		}
+	}
+}

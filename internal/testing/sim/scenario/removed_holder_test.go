@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 func makeDepotFile() *topology.File {
@@ -119,4 +121,27 @@ func TestNodeThatExitsAsRemovedIsNoHolderOfRemovedTile(t *testing.T) {
 	s.applyFile(makeGroupFile(2, "abcef xyz", "other@a"))
 	s.requireStoppedNodes("d")
 	s.applyFile(makeGroupFile(3, "abcef xyz", "other@a", "depot@b"))
+}
+
+// The owner and the outgoing voter are a quorum, and the new controller has no report of the tile.
+func TestOutgoingVoterIsAHolderAfterTheControllerRestarts(t *testing.T) {
+	for _, removesNodes := range []bool{false, true} {
+		t.Run(fmt.Sprint("removes nodes: ", removesNodes), func(t *testing.T) {
+			s := startUnchecked(t, makeDepotFile(), 1)
+			remaining, appends := s.beginStalledMove(s.GetNode("b"))
+			s.isolate(slices.DeleteFunc(s.listNodes("def"), func(n *sim.Node) bool { return n == remaining })...)
+			s.restartInTurn(s.GetController().Name)
+			file, expectedDetail := makeGroupFile(2, "abc"+remaining.Name+" xyz", "other@a"), "--abandon-writes"
+			if !removesNodes {
+				s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+				file, expectedDetail = makeGroupFile(3, "abc def xyz", "other@a", "depot@a"), "may still serve the removed tile"
+			}
+			change := s.beginApply(file)
+			s.RunFor(stallTimeout)
+			s.requireWait(change, expectedDetail)
+			s.remove(appends)
+			s.Network.Heal()
+			s.awaitOperation(change)
+		})
+	}
 }

@@ -43,5 +43,6 @@ On real processes, both changes completed within 1 s of the heal.
 `TestAbandonedNodesServeNothingAfterALateNotice`, `TestRemovedPeerIsToldByAConfirmedNodeOfALaterGeneration` and
 `TestSessionIsNotAnsweredFromRemovedTile`, which expected the successor to accept the session.
 
-**After a restore.** An independent model-run test of the removal notices found that nodes which run on through a restore serve the removed tile for up to 65 s after the removal, even if the network heals sooner.
-During the grace period they are still admitted, so they get no notice, and they refuse the new state as another history. No fix has been tried; a notice during that period is the candidate. `removed_tile_serves_after_restore.py` shows it.
+**After a restore.** An independent model-run test of the removal notices found that nodes which run on through a restore served the removed tile for up to 65 s after the removal, even if the network healed sooner.
+During the grace period they were still admitted, so they got no notice, and they refused the new state as another history. A removed peer whose latest handshake showed a discarded history now has
+no grace period, so its next handshake gets the notice. That costs one stored introduction per peer. The test is `TestRemovedPeerOfADiscardedHistoryHasNoGracePeriod`.

@@ -94,6 +94,8 @@ type peer struct {
 	throttledFrom, nextThrottledAt time.Time
 	// expiresAt is zero unless the topology no longer has the node.
 	expiresAt time.Time
+	// introduction is that of the latest handshake, or nil.
+	introduction *introduction
 }
 
 func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logger *slog.Logger, startLookup func(topology.NodeID, string)) *endpoint {

@@ -235,7 +235,7 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 	}
 	s := newSession(h.sessionIndex, toInitiator, fromInitiator, e.now)
 	s.initiatorKey, s.response, s.peerOrigin = initiatorKey, response, sender.Origin
-	p.unconfirmedSessions = appendSession(p.unconfirmedSessions, s)
+	p.unconfirmedSessions, p.introduction = appendSession(p.unconfirmedSessions, s), &sender
 	e.outbox.pushHandshake(source, response)
 }
 
@@ -258,7 +258,7 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 		return
 	}
 	s := newSession(i.index, toResponder, fromResponder, e.now)
-	s.peerOrigin = sender.Origin
+	s.peerOrigin, p.introduction = sender.Origin, &sender
 	// source itself may be another interface of the peer, which no route need reach.
 	e.adoptSession(p, s, p.addresses.selectAddress(getFamily(source)))
 	if s.sentCount == 0 {

@@ -49,9 +49,10 @@ func (e *endpoint) updatePeer(p *peer, node *topology.Peer) {
 	e.connectIfMoved(p)
 }
 
-// removeIfExpired forgets a removed node, and its sessions, after topology.RemovalGracePeriod.
+// removeIfExpired forgets a removed node, and its sessions, after topology.RemovalGracePeriod. A node of a discarded
+// history gets no grace period: it refuses the state that lacks it, and stops only at the notice of refuseRemovedPeer.
 func (e *endpoint) removeIfExpired(p *peer) (isRemoved bool) {
-	if p.expiresAt.IsZero() || e.now.Before(p.expiresAt) {
+	if p.expiresAt.IsZero() || e.now.Before(p.expiresAt) && (p.introduction == nil || !e.hasDiscardedHistory(p.introduction)) {
 		return false
 	}
 	e.counters.drop(dropNoSession, len(e.stopWaiting(p)))

@@ -245,6 +245,25 @@ func TestNodeWithoutAControllerObeysTheRemovalNoticeOfAHistoryWithOne(t *testing
 	}
 }
 
+func TestRemovedPeerOfADiscardedHistoryHasNoGracePeriod(t *testing.T) {
+	for _, test := range []struct {
+		initiator               int
+		revision                uint64
+		isConfirmed, isAdmitted bool
+	}{{0, 5, true, false}, {1, 5, true, false}, {1, 5, false, true}, {1, 1, true, true}} {
+		n := newTestNetwork(t)
+		restored := &clusterstate.State{Revision: 3000, Gaps: []clusterstate.Gap{{From: 1, To: 3000}}}
+		n.endpoints[0].conflicts = &conflictRecorder{hasCurrentState: true, hasController: true, state: restored}
+		n.endpoints[1].conflicts = &conflictRecorder{hasCurrentState: test.isConfirmed, state: &clusterstate.State{Revision: test.revision}}
+		n.send(test.initiator, "first")
+		n.expectReceived(1-test.initiator, "first")
+		n.setAddresses(n.addresses[0].String())
+		if isAdmitted := n.endpoints[0].getPeer(n.endpoints[1].topology.Self.ID) != nil; isAdmitted != test.isAdmitted {
+			t.Errorf("%+v: the removed peer is admitted: %t", test, isAdmitted)
+		}
+	}
+}
+
 func TestFirstStateEndsThePeersThatOnlyTheFileListed(t *testing.T) {
 	n := newConnectedNetwork(t)
 	local := newTestConfig(t, 0, n.addresses[0].String()).Topology

@@ -17,13 +17,16 @@ import (
 //	A, B -> controller      Report(DurableRevision R)          no restart brings their logs back, so C has no quorum
 //	controller          commits the successor
 //
+// If A and C were the only voters, an old copy of A's disk would give C a quorum. A then remains a holder until C has
+// stored the removal too, or the operator abandons its writes.
+//
 // A removed node shows the revision as it exits, but may never learn of it. At most one holder may therefore leave the
 // topology, unless the operator abandons its writes.
 
 // recordRemovedTiles lists in next the tiles that change removes, and the earlier ones that may still be served. It also
 // keeps the highest issue time of each one's producers, up to which a successor refuses them.
 func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *clusterstate.Change) {
-	next.RemovedTiles = c.listUnfencedTiles()
+	next.RemovedTiles = slices.DeleteFunc(c.listUnfencedTiles(), func(tile clusterstate.RemovedTile) bool { return change.TileNames[tile.Name] })
 	for _, placement := range c.state.Placements {
 		if next.Find(placement.Tile) != nil {
 			continue
@@ -47,14 +50,26 @@ func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *cluste
 // listUnfencedTiles returns the removed tiles that two nodes may still serve.
 func (c *Controller) listUnfencedTiles() (tiles []clusterstate.RemovedTile) {
 	for _, tile := range c.state.RemovedTiles {
+		pending := c.listPendingHolders(tile)
 		tile.Holders = slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool {
-			return c.hasStoredRemoval(node, tile.Revision)
+			return !slices.Contains(pending, node) && !c.isPairedWithAny(node, pending)
 		})
 		if len(tile.Holders) >= 2 {
 			tiles = append(tiles, tile)
 		}
 	}
 	return tiles
+}
+
+// listPendingHolders returns the holders that are not known to have stored the removal of tile.
+func (c *Controller) listPendingHolders(tile clusterstate.RemovedTile) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool { return c.hasStoredRemoval(node, tile.Revision) })
+}
+
+// isPairedWithAny reports whether an old copy of node's disk may have a quorum with one of holders.
+func (c *Controller) isPairedWithAny(node topology.NodeID, holders []topology.NodeID) bool {
+	record := c.nodes[node]
+	return record != nil && slices.ContainsFunc(record.PairedVoters, func(voter topology.NodeID) bool { return slices.Contains(holders, voter) })
 }
 
 // hasStoredRemoval reports that node cannot serve a tile that revision has removed, even after a restart.
@@ -86,14 +101,15 @@ func countRemovedNodes(change *clusterstate.Change, nodes []topology.NodeID) (co
 func (c *Controller) describeUnfencedTiles(change *clusterstate.Change) (detail string) {
 	isPinged := map[topology.NodeID]bool{}
 	for _, tile := range c.listUnfencedTiles() {
+		pending := c.listPendingHolders(tile)
 		advice := "reconnect them, or pass --abandon-writes if they are lost for good"
 		if change.TileNames[tile.Name] {
 			advice = "reconnect them, remove them in a generation of their own, or use another name"
-		} else if change.AbandonsWrites || countRemovedNodes(change, tile.Holders) < 2 {
+		} else if change.AbandonsWrites || countRemovedNodes(change, pending) < 2 {
 			continue
 		}
 		var names []string
-		for _, id := range tile.Holders {
+		for _, id := range pending {
 			node := c.Host.Topology().NodesByID[id]
 			if node == nil {
 				continue
@@ -105,6 +121,8 @@ func (c *Controller) describeUnfencedTiles(change *clusterstate.Change) (detail 
 		}
 		if names != nil {
 			detail = fmt.Sprintf("the nodes %q may still serve the removed tile %q until their disks have stored its removal; %s", names, tile.Name, advice)
+		} else if change.TileNames[tile.Name] && !change.AbandonsWrites {
+			detail = fmt.Sprintf("a removed node may still serve the removed tile %q; pass --abandon-writes if that node is lost for good, or use another name", tile.Name)
 		}
 	}
 	return detail

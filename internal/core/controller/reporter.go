@@ -53,6 +53,8 @@ type Source interface {
 	AfterDurable(done func())
 	// ConfirmDisk reports that the controller has confirmed the installed cluster state.
 	ConfirmDisk()
+	// TakePairedVoters is that of replication.Host.
+	TakePairedVoters() []topology.NodeID
 }
 
 // Reporter tells the controller when the node's tiles or its load have changed, so that the controller's work
@@ -66,6 +68,9 @@ type Reporter struct {
 	// stateMinEpoch and durableRevision are the values of wire.Report.StateMinEpoch and DurableRevision.
 	stateMinEpoch, durableRevision uint64
 	health                         wire.Health
+	// pairedVoters is the value of wire.Report.PairedVoters. hasState is set by the first call of HandleState.
+	pairedVoters []topology.NodeID
+	hasState     bool
 
 	link      *link.Link
 	clock     *timer.Clock
@@ -138,6 +143,7 @@ func (r *Reporter) CheckSoon() {
 
 // HandleState reacts to a revision that the node has installed.
 func (r *Reporter) HandleState(state *clusterstate.State, self topology.NodeID) {
+	r.updatePairedVoters(state, self)
 	r.source.AfterDurable(func() {
 		r.stateMinEpoch, r.durableRevision = state.Find(topology.StateTile).MinEpoch, state.Revision
 		if state.HoldsRemovedTile(self) {
@@ -145,6 +151,24 @@ func (r *Reporter) HandleState(state *clusterstate.State, self topology.NodeID) 
 			r.CheckSoon()
 		}
 	})
+}
+
+// updatePairedVoters keeps the nodes with which self still shares a removed tile. The headers of the tiles that the
+// process's first state lacks may have been dropped, so all their holders count.
+func (r *Reporter) updatePairedVoters(state *clusterstate.State, self topology.NodeID) {
+	candidates := slices.Concat(r.pairedVoters, r.source.TakePairedVoters())
+	r.pairedVoters = nil
+	for _, tile := range state.RemovedTiles {
+		if !slices.Contains(tile.Holders, self) {
+			continue
+		}
+		for _, node := range tile.Holders {
+			if node != self && (!r.hasState || slices.Contains(candidates, node)) && !slices.Contains(r.pairedVoters, node) {
+				r.pairedVoters = append(r.pairedVoters, node)
+			}
+		}
+	}
+	r.hasState = true
 }
 
 // RequestReport makes the next check send a report even if nothing has changed.
@@ -204,7 +228,7 @@ func (r *Reporter) makeReport() wire.Report {
 	report := wire.Report{
 		Load: uint64(r.backupUsage.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed),
 		BusyShare: uint64(r.busyShare.value), StateMinEpoch: r.stateMinEpoch, Health: r.health, Tiles: r.source.ListOwnedTiles(),
-		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.IsOwnerMemoryExhausted, DurableRevision: r.durableRevision,
+		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.IsOwnerMemoryExhausted, DurableRevision: r.durableRevision, PairedVoters: r.pairedVoters,
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]

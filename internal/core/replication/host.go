@@ -110,6 +110,8 @@ type Host struct {
 	hasReplayed bool
 	// isDiskUnconfirmed follows stored.EntryDiskUnconfirmed.
 	isDiskUnconfirmed bool
+	// pairedVoters is the next result of TakePairedVoters.
+	pairedVoters []topology.NodeID
 	// logs and contacts are in order of creation, which keeps the node deterministic.
 	logs           []*Log
 	logsByTile     map[cell.TileID]*Log

@@ -34,6 +34,9 @@ func (h *Host) SetTopology(local *topology.Local) {
 	for _, l := range h.logs {
 		old := previous.RoutesByID[l.tile]
 		l.route, l.isPlaced = local.RoutesByID[l.tile], local.IsPlaced(l.tile)
+		if old != nil && l.route == nil {
+			l.recordPairedVoters()
+		}
 		if h.isStarted && l.route != nil && l.route.Node == local.Self && (old == nil || old.Node.ID != local.Self.ID) {
 			l.arrivalDeadline = h.Clock.Now + arrivalTimeout
 		}

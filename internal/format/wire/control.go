@@ -53,7 +53,7 @@ func (m *StateConflict) Decode(body []byte) error {
 // Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Sequence.
 //
 //	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateMinEpoch: v | Health: v | count: v | Tiles |
-//	| HasCurrentState, IsOwnerMemoryExhausted: 1 | DurableRevision: v |
+//	| HasCurrentState, IsOwnerMemoryExhausted: 1 | DurableRevision: v | count: v | PairedVoters: 8 ... |
 type Report struct {
 	// Sequence rises with each report of a process.
 	Sequence uint64
@@ -71,6 +71,8 @@ type Report struct {
 	IsOwnerMemoryExhausted bool
 	// DurableRevision is that of the cluster state on the node's disk. The revision of a datagram may be only in memory.
 	DurableRevision uint64
+	// PairedVoters lists each holder of a removed tile that may have been its only voter besides the sender.
+	PairedVoters []topology.NodeID
 }
 
 // TileReport describes a tile as its owner sees it.
@@ -113,7 +115,11 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
 		}
 	}
-	return codec.AppendVarints(codec.AppendFlags(buffer, m.HasCurrentState, m.IsOwnerMemoryExhausted), m.DurableRevision)
+	buffer = codec.AppendVarints(codec.AppendFlags(buffer, m.HasCurrentState, m.IsOwnerMemoryExhausted), m.DurableRevision, uint64(len(m.PairedVoters)))
+	for _, node := range m.PairedVoters {
+		buffer = codec.AppendFixed(buffer, node)
+	}
+	return buffer
 }
 
 // Decode reads a message without its type byte.
@@ -134,5 +140,8 @@ func (m *Report) Decode(body []byte) error {
 	}
 	d.ReadFlags(&m.HasCurrentState, &m.IsOwnerMemoryExhausted)
 	m.DurableRevision = d.ReadVarint()
+	for range d.ReadCount(8) {
+		m.PairedVoters = append(m.PairedVoters, readNode(&d))
+	}
 	return d.Err
 }

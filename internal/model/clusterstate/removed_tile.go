@@ -13,7 +13,8 @@ import (
 // RemovedTile is a tile that two of its former replicas may still serve, because they have not learned of its removal.
 type RemovedTile struct {
 	Name string
-	// Revision removed it. Holders lists the replicas that have not shown a controller that they have stored that revision.
+	// Revision removed it. Holders lists the replicas that have not shown a controller that they have stored that revision,
+	// and each that was the only voter besides one of those.
 	Revision uint64
 	Holders  []topology.NodeID
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -54,4 +55,47 @@ func TestExitedHolderGivesARemovedTileNoQuorum(t *testing.T) {
 		_, err := s.tryWriteAt(n, "depot/depot/note/k", cell.NewText("lost"))
 		s.require(err != nil, "the write to the removed tile to fail")
 	}
+}
+
+// The voters are d and f, so f would have a quorum with an old copy of d's disk.
+func TestNameIsReusedOnlyOnceBothOfTwoVotersHaveStoredTheRemoval(t *testing.T) {
+	for _, removesVoter := range []bool{false, true} {
+		t.Run(fmt.Sprint("removes the voter: ", removesVoter), func(t *testing.T) {
+			s := startUnchecked(t, makeDepotFile(), 1)
+			s.GetNode("e").Crash()
+			s.RunFor(2 * settleTime)
+			s.GetNode("f").Crash()
+			s.startAndSettle("e")
+			s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+			addition := s.beginApply(makeGroupFile(3, "abc def xyz", "other@a", "depot@b"))
+			for _, restarted := range []string{"", "d", s.GetController().Name} {
+				s.restartInTurn(restarted)
+				s.RunFor(stallTimeout)
+				s.requireWait(addition, `["f"] may still serve the removed tile`)
+			}
+			if removesVoter {
+				addition.Cancel()
+				s.applyFile(makeGroupFile(3, "abcde xyz", "other@a"))
+				file := makeGroupFile(4, "abcde xyz", "other@a", "depot@b")
+				addition = s.beginApply(file)
+				s.RunFor(stallTimeout)
+				s.requireWait(addition, "--abandon-writes")
+				addition.Cancel()
+				s.applyAbandoning(file)
+				s.applyFile(makeGroupFile(5, "abcde xyz", "other@a", "depot@b", "yard@c"))
+				return
+			}
+			s.GetNode("f").Start()
+			s.awaitOperation(addition)
+		})
+	}
+}
+
+func TestNameIsReusedWhileAnExcludedReplicaIsDown(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(), 1)
+	s.GetNode("e").Crash()
+	s.RunFor(2 * settleTime)
+	s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+	s.applyFile(makeGroupFile(3, "abc def xyz", "other@a", "depot@b"))
+	s.writeValue("depot/depot/note/k", cell.NewText("kept"))
 }

@@ -55,7 +55,11 @@ func TestRemovedNodeStillCountsAsHolderOfRemovedTile(t *testing.T) {
 	s.RunFor(stallTimeout)
 	s.requireWait(addition, "may still serve the removed tile")
 	s.isolate(s.GetNode("f"))
-	s.awaitOperation(addition)
+	s.RunFor(stallTimeout)
+	// e and f have excluded d, so f still has a quorum with an old copy of e's disk.
+	s.requireWait(addition, "a removed node may still serve")
+	addition.Cancel()
+	s.applyAbandoning(makeGroupFile(4, "abcde xyz", "other@a", "depot@b"))
 }
 
 func TestAbandonedNodesStopAtTheirFirstContact(t *testing.T) {

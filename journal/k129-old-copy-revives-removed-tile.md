@@ -1,0 +1,20 @@
+# K129: an old copy of a directory revived a removed tile
+
+**Found by** an independent model-run test of the removal of tiles.
+
+**Symptom.** A tile was down to the voters A and C. C stopped, and the tile was removed and added again. A returned with an old copy of its directory, and started beside C
+before the other nodes. They elected an owner of the removed tile, and acknowledged a write that vanished.
+
+**Cause.** The name was free once all but one holder had stored the removal. That tolerates an old copy only with three voters, where a restarted replica needs the answers of all three.
+
+**Fix.** A node that drops a removed tile of two voters reports the other one, and remains a holder until that one has stored the removal too. A process that starts with the removal
+may lack the header, so it reports all holders. The owner's last report would not do, since a tile excludes a voter without the controller.
+
+**Cost.** One more list in the report of peer protocol 4. The name stays reserved while the second of two voters is down, or while any holder is down and another has restarted or lost its disk
+before the controller has committed its evidence. If the missing node is removed without `--abandon-writes`, the generation that adds the name needs that flag. An excluded replica that is down delays nothing.
+
+**Tests.** `TestNameIsReusedOnlyOnceBothOfTwoVotersHaveStoredTheRemoval` and `TestNameIsReusedWhileAnExcludedReplicaIsDown`.
+
+**Still open.** If A is removed together with the tile, it exits without a report. Its disk gets a new ID, but an old copy keeps the earlier one, and revives the tile if the removed node is started on it beside C.
+`old_copy_of_removed_node_serves_removed_tile.py` shows that. No fix has been built. If A withheld its evidence, the name would need `--abandon-writes` even after C has stored the removal.
+The candidate is a last report from A, which the controller does not admit from a removed node.

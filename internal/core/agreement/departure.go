@@ -19,10 +19,8 @@ import (
 //	A -> controller   Report(DepartureRevision R)
 //	controller        commits the generation          B and C are former members
 //
-// A purged delete outlives its tiles too, although only their watermarks record it. Such a bound therefore has the sender's
-// watermark as its timestamp. It counts only once the receiver has adopted and committed it, so that it rejects the dead
-// writes, and the digests have matched since, so that it holds none of them. The sender's watermark may rise after its last
-// bound, so a leaving tile purges nothing.
+// A purged delete outlives its tiles too, although only their watermarks record it. Such a bound therefore counts only once the
+// receiver has adopted its watermark. The sender's watermark may rise after its last bound, so a leaving tile purges nothing.
 
 // departure is a tree's part of the cluster state's topology.Departure.
 type departure struct {
@@ -30,13 +28,11 @@ type departure struct {
 	leaving  []topology.Membership
 	// hasStopped reports that this tile is leaving, and that none of its owners will write the strip again.
 	hasStopped bool
-	// watermark is the highest of a leaving neighbour whose view the tile holds, and with it every write that this covers.
-	watermark uint64
 }
 
 // SetDeparture follows the departure of local, which may have none.
 func (tree *StripTree) SetDeparture(local *topology.Local, hasStopped bool) {
-	tree.departure = departure{local.DepartureRevision, local.Departure.Leaving, hasStopped, tree.departure.watermark}
+	tree.departure = departure{local.DepartureRevision, local.Departure.Leaving, hasStopped}
 	tree.Poll()
 	tree.sendFinalCells()
 }
@@ -58,23 +54,9 @@ func (l *treeLink) lacksFinalCells() bool {
 	return topology.Membership{Tile: l.endpoint.Overlap.NeighbourID, Strip: l.tree.strip.ID}.IsIn(l.tree.departure.leaving)
 }
 
-func (l *treeLink) followWatermark() {
-	if watermark := l.tree.strip.Watermark; watermark > l.watermark {
-		l.watermark, l.minEchoID = watermark, l.endpoint.nextID
-	}
-}
-
 // applyFinalBound handles a bound with a new DepartureRevision. isVerified reports that the tile holds its view.
 func (l *treeLink) applyFinalBound(bound wire.Bound, isVerified bool) {
-	// No write has a timestamp of 1 or less.
-	switch hasPurged := bound.Timestamp > 1; {
-	case !isVerified:
-	case hasPurged && l.watermark < bound.Timestamp:
-		l.tree.departure.watermark = max(l.tree.departure.watermark, bound.Timestamp)
-		l.tree.RaiseTarget(bound.Timestamp)
-	case hasPurged && l.endpoint.received.Echo < l.minEchoID:
-		l.send()
-	default:
+	if isVerified && l.adoptWatermark(bound.Watermark) {
 		l.finalRevision = bound.DepartureRevision
 		l.tree.sendFinalCells()
 	}

@@ -76,10 +76,10 @@ type Endpoint struct {
 	stepTimer timer.Timer
 	// links has one element for each of the overlap's strips that has a tree, and dueLinks those whose bounds the next message carries.
 	links, dueLinks []*treeLink
-	// joinCount is the number of the overlap's strips whose cells the tile lacks. arrivingTrees lists those whose
+	// joinCount is the number of the overlap's strips whose cells the tile lacks. arrivingLinks lists those whose
 	// cells the neighbour's present owner has.
 	joinCount     int
-	arrivingTrees []*StripTree
+	arrivingLinks []*treeLink
 
 	// received is the last message applied from the neighbour's present owner, without its cells.
 	received   wire.Exchange
@@ -122,7 +122,7 @@ func (e *Endpoint) reset() {
 	e.confirmation, e.contact = confirmation{}, min(e.contact, contactFailing)
 	e.forgetDigestMatch()
 	e.resetCount++
-	e.step, e.arrivingTrees, e.blocked = nil, nil, nil
+	e.step, e.arrivingLinks, e.blocked = nil, nil, nil
 	for _, r := range e.reads {
 		r.state = readUnconfirmed
 	}

@@ -18,6 +18,7 @@ import (
 //	B -> C           cells, until the digests match
 //
 // Any neighbour will do, inside the spanning tree or not: no watermark exceeds the cutoff of any member.
+// The neighbour's watermark stands for the deletes that it has purged, so the tile has its cells only once it has adopted that too.
 //
 // Once the strip's founders have left, every member with the cells or a cutoff may have been abandoned. A joining tile then also
 // collects a view of every member, as rejoin.go shows. With those it has all cells that remain, and a cutoff if any member has one.
@@ -53,20 +54,20 @@ func (e *Endpoint) repeatJoinRequests() {
 	}
 }
 
-// advanceJoins compares digests again until isVerified reports that the tile holds a view with the cells of arrivingTrees.
+// advanceJoins compares digests again until isVerified reports that the tile holds a view with the cells of arrivingLinks.
 func (e *Endpoint) advanceJoins(isVerified bool) {
 	if !isVerified {
 		e.probe()
 		return
 	}
-	for _, tree := range e.arrivingTrees {
-		if !tree.lacksCells {
-			continue
+	for _, link := range e.arrivingLinks {
+		tree := link.tree
+		if tree.lacksCells && link.adoptWatermark(link.joinWatermark) {
+			tree.lacksCells = false
+			e.tile.addJoinCount(tree.strip, -1)
+			tree.sendToAllNeighbours()
 		}
-		tree.lacksCells = false
-		e.tile.addJoinCount(tree.strip, -1)
-		tree.sendToAllNeighbours()
 		e.tile.owner.HandleTree(tree.strip)
 	}
-	e.arrivingTrees = nil
+	e.arrivingLinks = slices.DeleteFunc(e.arrivingLinks, func(link *treeLink) bool { return !link.tree.lacksCells })
 }

@@ -36,7 +36,9 @@ type StripTree struct {
 	strip *section.Strip
 	// cutoff is the committed one, and inherited the highest that a neighbour has shown.
 	cutoff, inherited uint64
-	links             []*treeLink
+	// adoptedWatermark is the highest argument of adoptWatermark. The tile holds every write that it covers.
+	adoptedWatermark uint64
+	links            []*treeLink
 	// joinLinks are on the strip's other overlaps. They serve only joins, and carry no watermark or departure.
 	joinLinks  []*treeLink
 	departure  departure
@@ -57,6 +59,8 @@ type treeLink struct {
 	received, sent uint64
 	// finalRevision is the highest wire.Bound.DepartureRevision of a view that the tile holds.
 	finalRevision uint64
+	// joinWatermark is that of the bound with which the link entered Endpoint.arrivingLinks.
+	joinWatermark uint64
 	// The messages from minEchoID on have views that the committed watermark has filtered.
 	watermark, minEchoID uint64
 	isDue                bool
@@ -95,7 +99,7 @@ func (tree *StripTree) getBound(excluded *treeLink) uint64 {
 			bound = min(bound, link.received)
 		}
 	}
-	return max(bound, tree.strip.Watermark, min(tree.departure.watermark, tree.cutoff))
+	return max(bound, tree.strip.Watermark, min(tree.adoptedWatermark, tree.cutoff))
 }
 
 // GetWatermark returns the watermark that the tile may log, after all cells that it now holds.
@@ -111,7 +115,7 @@ func (tree *StripTree) IsPending() bool {
 
 // SetCutoff passes on a cutoff that has committed.
 func (tree *StripTree) SetCutoff(cutoff uint64) {
-	if tree.NeedsCutoff {
+	if tree.isJoining() {
 		tree.sendToAllNeighbours()
 	}
 	tree.cutoff, tree.NeedsCutoff = max(tree.cutoff, cutoff), false
@@ -151,6 +155,28 @@ func (l *treeLink) isLacking() bool {
 	return l.tree.isJoining() || l.needsSubtreeCells() || !l.isJoinLink && (l.lacksFinalCells() || max(l.received, l.tree.strip.Watermark) < l.tree.Target)
 }
 
+func (l *treeLink) followWatermark() {
+	if watermark := l.tree.strip.Watermark; watermark > l.watermark {
+		l.watermark, l.minEchoID = watermark, l.endpoint.nextID
+	}
+}
+
+// adoptWatermark takes the watermark of a neighbour whose view the tile holds. It reports that the tile has committed it, and so rejects
+// the dead writes, and that the digests have matched since, so that it holds none of them.
+func (l *treeLink) adoptWatermark(watermark uint64) bool {
+	switch l.followWatermark(); {
+	case watermark <= minCutoff:
+	case l.watermark < watermark:
+		l.tree.adoptedWatermark = max(l.tree.adoptedWatermark, watermark)
+		l.tree.RaiseTarget(watermark)
+		return false
+	case l.endpoint.received.Echo < l.minEchoID:
+		l.send()
+		return false
+	}
+	return true
+}
+
 func (l *treeLink) send() {
 	l.attach()
 	l.endpoint.probe()
@@ -169,17 +195,16 @@ func (e *Endpoint) takeBounds() (bounds []wire.Bound) {
 		tree := link.tree
 		link.isDue, link.sent = false, tree.getBound(link)
 		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: tree.Target, Cutoff: max(tree.cutoff, minCutoff), IsRequest: link.isLacking(), HasCells: !tree.lacksCells}
-		bound.NeedsSubtreeCells, bound.HasSubtreeCells = link.needsSubtreeCells(), link.hasSubtreeCellsToSend()
+		bound.Watermark, bound.NeedsSubtreeCells, bound.HasSubtreeCells = tree.strip.Watermark, link.needsSubtreeCells(), link.hasSubtreeCellsToSend()
 		if tree.NeedsCutoff {
 			bound.Cutoff = 0
 		}
 		if link.isJoinLink {
 			bound.Timestamp = 0
+		} else if link.hasFinalCellsToSend() {
+			bound.DepartureRevision = tree.departure.revision
 		}
-		if bounds = append(bounds, bound); !link.isJoinLink && link.hasFinalCellsToSend() {
-			bound.Timestamp, bound.DepartureRevision = tree.strip.Watermark, tree.departure.revision
-			bounds = append(bounds, bound)
-		}
+		bounds = append(bounds, bound)
 	}
 	e.dueLinks = nil
 	return bounds
@@ -198,8 +223,8 @@ func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 		if link.applySubtreeFlags(bound, isVerified); tree.lacksFounder && tree.hasAllSubtreeCells() {
 			bound.HasCells, tree.inherited = true, max(tree.inherited, minCutoff)
 		}
-		if bound.HasCells && tree.lacksCells && !tree.mayLackFormerCells() && !slices.Contains(e.arrivingTrees, tree) {
-			e.arrivingTrees = append(e.arrivingTrees, tree)
+		if bound.HasCells && tree.lacksCells && !tree.mayLackFormerCells() && !slices.Contains(e.arrivingLinks, link) {
+			e.arrivingLinks, link.joinWatermark = append(e.arrivingLinks, link), bound.Watermark
 		}
 		if link.followWatermark(); bound.DepartureRevision > link.finalRevision {
 			link.applyFinalBound(bound, isVerified)
@@ -214,7 +239,7 @@ func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 		}
 		e.tile.owner.HandleTree(strip)
 	}
-	if len(e.arrivingTrees) > 0 {
+	if len(e.arrivingLinks) > 0 {
 		e.advanceJoins(isVerified)
 	}
 }

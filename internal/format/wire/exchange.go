@@ -121,7 +121,7 @@ func (m *Exchange) Append(buffer []byte) []byte {
 	if m.Bounds != nil {
 		buffer = codec.AppendVarints(buffer, uint64(len(m.Bounds)))
 		for _, b := range m.Bounds {
-			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Cutoff, b.DepartureRevision), b.IsRequest, b.HasCells, b.NeedsSubtreeCells, b.HasSubtreeCells)
+			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Cutoff, b.Watermark, b.DepartureRevision), b.IsRequest, b.HasCells, b.NeedsSubtreeCells, b.HasSubtreeCells)
 		}
 	}
 	return append(buffer, m.Cells...)
@@ -145,10 +145,10 @@ func (m *Exchange) Decode(body []byte) error {
 		m.Ranges = readRanges(&d)
 	}
 	if hasBounds {
-		m.Bounds = make([]Bound, d.ReadCount(6))
+		m.Bounds = make([]Bound, d.ReadCount(7))
 	}
 	for index := range m.Bounds {
-		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Cutoff: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
+		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Cutoff: d.ReadVarint(), Watermark: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
 		d.ReadFlags(&m.Bounds[index].IsRequest, &m.Bounds[index].HasCells, &m.Bounds[index].NeedsSubtreeCells, &m.Bounds[index].HasSubtreeCells)
 	}
 	m.Cells = d.ReadRest()
@@ -157,7 +157,7 @@ func (m *Exchange) Decode(body []byte) error {
 
 // Bound is the sender's part of the watermark of one strip.
 //
-//	| Strip: v | Timestamp: v | Target: v | Cutoff: v | DepartureRevision: v | IsRequest, HasCells, NeedsSubtreeCells, HasSubtreeCells: 1 |
+//	| Strip: v | Timestamp: v | Target: v | Cutoff: v | Watermark: v | DepartureRevision: v | IsRequest, HasCells, NeedsSubtreeCells, HasSubtreeCells: 1 |
 type Bound struct {
 	// Strip is an index in the overlap's strips.
 	Strip uint64
@@ -167,9 +167,10 @@ type Bound struct {
 	Target uint64
 	// Cutoff is at least the sender's, or 0 if it has joined the strip and has not inherited one yet.
 	Cutoff uint64
+	// Watermark is the sender's.
+	Watermark uint64
 	// DepartureRevision, unless 0, names a departure in which the sender leaves the strip. The view then holds its
-	// last write, and those of the leaving tiles that adjoin it on its side of the tree. Timestamp is then the sender's
-	// watermark, and an ordinary Bound for the same strip precedes this one.
+	// last write, and those of the leaving tiles that adjoin it on its side of the tree.
 	DepartureRevision uint64
 	// IsRequest asks for the receiver's Bound.
 	IsRequest bool

@@ -15,6 +15,10 @@ func makeOverlapsFile(generation uint64, overlaps ...string) *topology.File {
 	return addOverlaps(makeLineOfTiles(generation, 4, 1), "line", overlaps...)
 }
 
+func makeFiveTileFile(generation uint64, overlaps ...string) *topology.File {
+	return addOverlaps(makeGroupFile(generation, "abc def ghi jkl xyz", "t1@a", "t2@d", "t3@g", "t4@j", "t5@x"), "line", overlaps...)
+}
+
 // cutGossip drops the exchanges and broadcasts of one node, or those between two. Each character of names is a node.
 func (s uncheckedScenario) cutGossip(names string) *rule {
 	nodes := s.listNodes(names)
@@ -44,6 +48,45 @@ func startWithPurgedValue(t *testing.T) (s uncheckedScenario, partition *rule) {
 	return s, partition
 }
 
+// startWithJoinBelowWatermark returns the line t5 - t1 - t2 - t4 - t3. t1 has purged a key, whose value t3 holds behind partition.
+// t2 has a floor but no watermark, and t4 has joined with neither.
+func startWithJoinBelowWatermark(t *testing.T) (s uncheckedScenario, partition *rule) {
+	t.Helper()
+	s, firstPartition, partition := startWithBlockedPurge(t)
+	s.remove(firstPartition)
+	s.RunFor(time.Minute)
+	s.requireShownValue("t2/line/note/k", "absent")
+	s.applyFile(makeFiveTileFile(2, "t5-t1", "t1-t2", "t2-t4", "t4-t3"))
+	s.RunFor(settleTime)
+	return s, partition
+}
+
+// startWithBlockedPurge returns the line t5 - t1 - t2 - t3. t1 has deleted a key, and lacks only the bound of t5, which is behind firstPartition.
+// t3 holds the value behind lastPartition, and t2 has lost its bound in a restart.
+func startWithBlockedPurge(t *testing.T) (s uncheckedScenario, firstPartition, lastPartition *rule) {
+	t.Helper()
+	s = startUnchecked(t, makeFiveTileFile(1, "t5-t1", "t1-t2", "t2-t3"), 1)
+	s.writeValue("t1/line/note/k", cell.NewText("old"))
+	s.RunFor(settleTime)
+	middlePartition := s.cutGossip("ad")
+	intercept[wire.Broadcast](s.scenario, nil, nil)
+	s.writeValue("t1/line/note/k", cell.Deleted)
+	s.writeValue("t3/line/note/raises_the_target", cell.Deleted)
+	s.RunFor(settleTime)
+	firstPartition = s.cutGossip("x")
+	s.RunFor(time.Minute)
+	lastPartition = s.cutGossip("g")
+	s.remove(middlePartition)
+	s.RunFor(5 * settleTime)
+	s.GetNode("d").Crash()
+	s.GetNode("d").Start()
+	s.RunFor(time.Minute)
+	s.awaitOwner(s.GetNode("d"), "t2")
+	s.requireShownValue("t2/line/note/k", "deleted")
+	s.requireShownValue("t3/line/note/k", "old")
+	return s, firstPartition, lastPartition
+}
+
 // requirePurgedValueAbsent lets the tiles settle, and checks that t3 and t4 lack the key of startWithPurgedValue.
 func (s uncheckedScenario) requirePurgedValueAbsent() {
 	s.t.Helper()
@@ -54,22 +97,20 @@ func (s uncheckedScenario) requirePurgedValueAbsent() {
 
 // t4 joins behind the partition, so the strip's tree gives it no watermark.
 func TestRemainingTileRejectsValueThatDepartedTilesHavePurged(t *testing.T) {
-	s, partition := startWithPurgedValue(t)
-	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
-	s.applyFile(makeOverlapsFile(3, "t4-t3"))
+	s, partition := startWithJoinBelowWatermark(t)
+	s.applyFile(makeFiveTileFile(3, "t4-t3"))
 	s.remove(partition)
 	s.requirePurgedValueAbsent()
 }
 
 // The value may reach t4 after the last bound of t2, but before t4 has committed the watermark.
 func TestDepartureWaitsUntilRemainingTileHoldsNoPurgedValue(t *testing.T) {
-	s, partition := startWithPurgedValue(t)
-	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
+	s, partition := startWithJoinBelowWatermark(t)
 	d, j := s.GetNode("d"), s.GetNode("j")
 	lastBounds := observe(s.scenario, d, j, func(m *wire.Exchange) bool {
 		return slices.ContainsFunc(m.Bounds, func(bound wire.Bound) bool { return bound.DepartureRevision != 0 })
 	})
-	removal := s.beginApply(makeOverlapsFile(3, "t4-t3"))
+	removal := s.beginApply(makeFiveTileFile(3, "t4-t3"))
 	s.waitUntil("the last bound of t2", lastBounds.hasMatched)
 	leavingPartition := s.cutGossip("d")
 	s.remove(partition)
@@ -92,13 +133,12 @@ func TestDepartureDoesNotWaitForUnreachableTileIfWatermarksAreEqual(t *testing.T
 }
 
 func TestDepartureWaitsForTileThatHasJoinedWithAPurgedValue(t *testing.T) {
-	s, partition := startWithPurgedValue(t)
-	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
+	s, partition := startWithJoinBelowWatermark(t)
 	s.remove(partition)
 	partition = s.cutGossip("d")
 	s.RunFor(5 * settleTime)
 	s.requireShownValue("t4/line/note/k", "old")
-	removal := s.beginApply(makeOverlapsFile(3, "t4-t3"))
+	removal := s.beginApply(makeFiveTileFile(3, "t4-t3"))
 	s.RunFor(time.Minute)
 	s.require(!removal.IsDone, "the removal to wait for the watermark of t4")
 	s.remove(partition)
@@ -106,42 +146,31 @@ func TestDepartureWaitsForTileThatHasJoinedWithAPurgedValue(t *testing.T) {
 	s.requirePurgedValueAbsent()
 }
 
-// t2 gets its watermark only during its departure. t3 has lost the bound of t4 in a restart, and gets none.
+// t1 gets its watermark only during its departure, and t2 gets none.
 func TestLeavingTileDoesNotPurgeAfterItsFinalBound(t *testing.T) {
-	makeFile := func(generation uint64, overlaps ...string) *topology.File {
-		return addOverlaps(makeGroupFile(generation, "abc def ghi jkl xyz", "t1@a", "t2@d", "t3@g", "t4@j", "t5@x"), "line", overlaps...)
-	}
-	s := startUnchecked(t, makeFile(1, "t1-t2", "t2-t3", "t3-t4"), 1)
-	s.writeValue("t1/line/note/k", cell.NewText("old"))
-	s.RunFor(settleTime)
-	middlePartition := s.cutGossip("dg")
-	intercept[wire.Broadcast](s.scenario, nil, nil)
-	s.writeValue("t2/line/note/k", cell.Deleted)
-	s.writeValue("t4/line/note/raises_the_target", cell.Deleted)
-	s.RunFor(settleTime)
-	firstPartition := s.cutGossip("a")
-	s.RunFor(time.Minute)
-	lastPartition := s.cutGossip("j")
-	s.remove(middlePartition)
-	s.RunFor(5 * settleTime)
-	s.GetNode("g").Crash()
-	s.GetNode("g").Start()
-	s.RunFor(5 * settleTime)
-	s.requireShownValue("t3/line/note/k", "deleted")
-
-	// Without the reports of t3's owner, the departure lasts until t2 has had time to purge.
-	reports := intercept[wire.Report](s.scenario, s.GetOwner("t3"), nil)
-	removal := s.beginApply(makeFile(2, "t3-t5", "t5-t4"))
+	s, firstPartition, lastPartition := startWithBlockedPurge(t)
+	// Without the reports of t2's owner, the departure lasts until t1 has had time to purge.
+	reports := intercept[wire.Report](s.scenario, s.GetOwner("t2"), nil)
+	removal := s.beginApply(makeFiveTileFile(2, "t2-t4", "t4-t3"))
 	s.RunFor(settleTime)
 	s.remove(firstPartition)
 	s.RunFor(2 * settleTime)
 	s.remove(reports)
 	s.awaitOperation(removal)
 	s.RunFor(settleTime)
-	s.applyFile(makeFile(3, "t5-t4"))
-	s.requireShownValue("t4/line/note/k", "old")
+	s.applyFile(makeFiveTileFile(3, "t4-t3"))
 	s.remove(lastPartition)
 	s.RunFor(time.Minute)
-	s.requireShownValue("t4/line/note/k", "absent")
-	s.requireShownValue("t5/line/note/k", "absent")
+	s.requirePurgedValueAbsent()
+}
+
+func TestJoinedTileRejectsValueThatAbandonedTilesHavePurged(t *testing.T) {
+	s, partition := startWithPurgedValue(t)
+	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
+	s.RunFor(settleTime)
+	s.requireLacksCells(false, "t4")
+	s.isolate(s.listNodes("abcdef")...)
+	s.applyAbandoning(makeOverlapsFile(3, "t4-t3"))
+	s.remove(partition)
+	s.requirePurgedValueAbsent()
 }

@@ -125,7 +125,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		logTails:     map[replicaID][]byte{},
 		nodes:        map[*sim.Node]*nodeRecord{},
 	}
-	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, stripsByStoredID: map[topology.StripID]*topology.Strip{}}
+	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, stripsByStoredID: map[topology.StripID]*topology.Strip{}, watermarks: map[topology.StripID]uint64{}}
 	c.originsByTile = map[string][]cell.TileID{}
 	c.recordGeneration()
 	cluster.Hooks = sim.Hooks{

@@ -24,6 +24,8 @@ type stateHistory struct {
 	strips           identityTable[topology.StripID]
 	fields           identityTable[topology.FieldID]
 	stripsByStoredID map[topology.StripID]*topology.Strip
+	// watermarks holds the highest that any log has recorded for each membership.
+	watermarks map[topology.StripID]uint64
 	// lostOrigins lists the first revisions that crashes have erased before their use. They must not reappear.
 	lostOrigins []uint64
 }
@@ -161,6 +163,7 @@ func (c *Checker) recordGeneration() {
 	}
 	for _, history := range c.keys {
 		history.isFieldRemoved = !c.hasField(history.Field)
+		c.checkPurgeIsRecorded(history)
 	}
 }
 

@@ -17,8 +17,11 @@ import (
 // history of the key instead: a write may be absent only if a delete can have followed it and a log holds a purge that
 // covers it, and none that an acknowledged write has superseded, directly or not, may be live beside or after that write.
 
-// recordPurges notes the purged cells of a record.
+// recordPurges notes the watermark or the purged cells of a record.
 func (c *Checker) recordPurges(record *stored.Record) {
+	if record.Type == stored.RecordWatermark || record.Type == stored.RecordJoin {
+		c.watermarks[record.Strip] = max(c.watermarks[record.Strip], record.Watermark)
+	}
 	for d := (codec.Decoder{Input: record.Cells}); d.HasMore(); {
 		strip, key, register := c.stripsByStoredID[topology.StripID(d.ReadFixed())], d.ReadBytes(), cell.Register(d.ReadBytes())
 		if strip == nil || register == "" || !register.IsEmpty() {
@@ -29,6 +32,23 @@ func (c *Checker) recordPurges(record *stored.Record) {
 			if history.Key == purged {
 				history.purgedTimestamp = max(history.purgedTimestamp, register.GetFloor())
 			}
+		}
+	}
+}
+
+// checkPurgeIsRecorded requires that a member of the latest generation has a watermark that covers each purged delete of the key.
+func (c *Checker) checkPurgeIsRecorded(history *keyHistory) {
+	strip := c.latestTopology.GetStrip(trimQualifier(history.Strip))
+	if history.purgedTimestamp == 0 || strip == nil || c.qualifyStrip(strip) != history.Strip {
+		return
+	}
+	var watermark uint64
+	for _, member := range strip.Members {
+		watermark = max(watermark, c.watermarks[member.StoredID])
+	}
+	for _, write := range history.acknowledged {
+		if timestamp := write.Version.Timestamp; write.IsDelete && watermark < timestamp && timestamp <= history.purgedTimestamp {
+			c.cluster.Failf("P11: the delete of %s at timestamp %d is purged, but the highest watermark of a remaining tile is %d", history.Key, timestamp, watermark)
 		}
 	}
 }

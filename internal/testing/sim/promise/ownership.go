@@ -140,20 +140,20 @@ func (c *Checker) AwaitsAbsentCells(strip *topology.LocalStrip, isAbsent func(ti
 	return awaitsAbsentTile
 }
 
-// AwaitsAbsentMember reports that a tile of overlap lacks the cells of one of its strips, while a tile that has joined that
-// strip again waits for a member that isAbsent selects. P4 then requires the refusal.
+// AwaitsAbsentMember reports that a tile of overlap has joined one of its strips again, and waits for a member that isAbsent
+// selects, or that it can get the strip's cells only through such a tile or an absent one. P4 then requires the refusal.
 func (c *Checker) AwaitsAbsentMember(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
 	return slices.ContainsFunc(overlap.Strips, func(strip *topology.LocalStrip) bool {
-		var hasAbsentMember, hasRejoiningMember, isOverlapJoining bool
-		for _, member := range strip.Members {
-			if isAbsent(member.Name) {
-				hasAbsentMember = true
-			} else if joining := c.findJoiningStrip(member.Name, strip.Name); joining != nil {
-				hasRejoiningMember = hasRejoiningMember || joining.HasFormerMembership()
-				isOverlapJoining = isOverlapJoining || member.Name == overlap.Tile.Name || member.Name == overlap.Neighbour
-			}
+		isBlocked := func(tile string) bool {
+			joining := c.findJoiningStrip(tile, strip.Name)
+			return isAbsent(tile) || joining != nil && joining.HasFormerMembership()
 		}
-		return hasAbsentMember && hasRejoiningMember && isOverlapJoining
+		awaitsBlockedTile := func(tile string) bool {
+			joining := c.findJoiningStrip(tile, strip.Name)
+			return joining != nil && !isAbsent(tile) && c.AwaitsAbsentCells(joining, isBlocked)
+		}
+		hasAbsentMember := slices.ContainsFunc(strip.Members, func(member topology.Member) bool { return isAbsent(member.Name) })
+		return hasAbsentMember && (awaitsBlockedTile(overlap.Tile.Name) || awaitsBlockedTile(overlap.Neighbour))
 	})
 }
 

@@ -10,6 +10,10 @@ removed with `--abandon-writes`. The remaining tiles then agreed on the value.
 **No complete fix.** Let a tile acknowledge a delete while it is cut off, as P8 requires, and then lose all its machines. Every remaining node has the state that it would have
 without the delete, in which P1 requires it to keep the value. Only never completing the removal avoids this, and `apply` does that by default.
 
-**Not built.** A joining tile could commit its neighbour's watermark before it first agrees. That would cover the script's case, in which a remaining tile has shown the key as absent, but not the one above.
+**Partial fix.** Every bound carries its sender's watermark. A joining tile adopts that of the neighbour which gives it the cells, as the neighbour of a leaving tile does, before it first agrees.
+That covers the symptom, in which a joined tile has shown the key as absent. By reading, one more case remains: a tile that has the purge's floor but no watermark rejects the value itself,
+but passes neither on when it leaves or another tile joins through it.
 
-**Test.** `abandoned_purge_revives_value.py`, which is expected to fail.
+**Cost.** A join of a strip that has a watermark agrees only after its cells are in the log, and one more exchange. A bound grows by up to 8 bytes, in peer protocol 4.
+
+**Tests.** `TestJoinedTileRejectsValueThatAbandonedTilesHavePurged` shows the part that is fixed. `abandoned_purge_revives_value.py`, in which no remaining tile has seen the delete, is expected to fail.

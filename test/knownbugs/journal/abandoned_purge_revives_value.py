@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A deleted value comes back after the tiles that purged it are removed with --abandon-writes (P11).
 
-On the line a - b - c, a and b purge a key while c, which has its value, is cut off. d joins between b and c, and agrees with b
-that the key is absent. The machines of a and b are lost, and after their removal d and c agree on the value.
+On the line a - b - c - d, a and b purge a key while c and d, which have its value, are cut off from them.
+The machines of a and b are lost, and after their removal d and c agree on the value.
 
 --control: c returns before the loss.
 Usage: abandoned_purge_revives_value.py SHEAF_BINARY [--control]"""
@@ -22,7 +22,7 @@ def read_agreed_values(overlap):
     return get_values(response)
 
 def main():
-    cluster = Cluster(create_line("abc", 1), "--disable-balancing", "--purge-delay", "1s").bootstrap_nodes()
+    cluster = Cluster(create_line("abcd", 1), "--disable-balancing", "--purge-delay", "1s").bootstrap_nodes()
     cluster.command_node = 9
     assert is_acknowledged(write_values(0, "a", "line", train=1))
     cluster.wait_until_settled()
@@ -30,17 +30,15 @@ def main():
     delete_key(0, "a", "train")
     delete_key(3, "b", "other")  # This makes c send b a bound above both deletes.
     time.sleep(6)
-    partition_network(range(6, 9), [*range(6), *range(9, 12)])
+    partition_network(range(6), range(6, 12))
     assert wait_until(lambda: not any({"cells", "code"} & call_method(slot, "ReadTile", tile=tile, local=True).keys() for slot, tile in ((0, "a"), (3, "b"))), 30), "the keys are not purged"
-    cluster.apply_topology(create_line("abdc", 2), "--abandon-writes")  # c cannot seal its overlap with b.
-    assert read_agreed_values("b-d") == {}
     if IS_CONTROL:
         heal_network()
         cluster.wait_until_settled()
     cluster.kill_nodes(*range(6))
     heal_network()
-    cluster.apply_topology(create_line("dc", 3), "--delete-data", "--abandon-writes")
-    values = read_agreed_values("d-c")
-    return bool(values), f"d agreed on no value before the removal, and on {values} after it"
+    cluster.apply_topology(create_line("cd", 2), "--delete-data", "--abandon-writes")
+    values = read_agreed_values("c-d")
+    return bool(values), f"c and d agreed on {values} after the acknowledged delete"
 
 run_main(main)

@@ -13,6 +13,8 @@ import (
 //	C -> B, B -> A   Bound(NeedsSubtreeCells)
 //	A -> B           Bound(HasSubtreeCells)             counts once the digests match
 //	B -> C           Bound(HasSubtreeCells, HasCells)   likewise; C logs the end of its join
+//
+// A purged delete is in no view, so each receiver also adopts the sender's watermark.
 
 // subtreeState is a treeLink's part of that collection.
 type subtreeState struct {
@@ -37,6 +39,11 @@ func (tree *StripTree) hasAllSubtreeCells() bool {
 
 func (tree *StripTree) mayLackFormerCells() bool { return tree.isRejoin && tree.needsSubtreeCells() }
 
+// isRejoining reports that the tile may lack its own earlier writes although the digests match, so that the neighbour must not agree either.
+func (e *Endpoint) isRejoining() bool {
+	return e.joinCount > 0 && slices.ContainsFunc(e.links, func(link *treeLink) bool { return link.tree.isRejoin && link.tree.lacksCells })
+}
+
 func (l *treeLink) hasSubtreeCellsToSend() bool {
 	if l.tree.NeedsCutoff && l.tree.inherited != 0 {
 		// Until the inherited cutoff has committed, the bound would imply that no member on this side has one.
@@ -49,7 +56,11 @@ func (l *treeLink) hasSubtreeCellsToSend() bool {
 func (l *treeLink) applySubtreeFlags(bound wire.Bound, isVerified bool) {
 	previous := l.subtreeState
 	l.isSubtreeRequested = l.isSubtreeRequested || bound.NeedsSubtreeCells
-	if l.hasSubtreeCells = l.hasSubtreeCells || bound.HasSubtreeCells && isVerified; bound.HasSubtreeCells && l.needsSubtreeCells() {
+	switch {
+	case !bound.HasSubtreeCells || l.hasSubtreeCells:
+	case isVerified:
+		l.hasSubtreeCells = l.adoptWatermark(bound.Watermark)
+	case l.needsSubtreeCells():
 		l.send()
 	}
 	if l.subtreeState == previous {

@@ -119,7 +119,7 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 	if message.Version == 0 && e.Overlap.IsCoordinator {
 		e.tile.owner.HandleExhaustion()
 	}
-	if message.IsSuspended = e.isSuspended; e.isSuspended {
+	if message.IsSuspended = e.isSuspended || e.isRejoining(); message.IsSuspended {
 		message.Version = 0
 	}
 	if message.IsPartial {

@@ -113,10 +113,10 @@ func (tree *StripTree) IsPending() bool {
 	return tree.isJoining() || tree.GetWatermark() < tree.Target || !tree.HasFinalCells() || tree.needsSubtreeCells()
 }
 
-// SetCutoff passes on a cutoff that has committed.
+// SetCutoff passes on a cutoff that has committed, possibly with a watermark for which a join waits.
 func (tree *StripTree) SetCutoff(cutoff uint64) {
-	if tree.isJoining() {
-		tree.sendToAllNeighbours()
+	if tree.isJoining() || tree.needsSubtreeCells() {
+		tree.Poll()
 	}
 	tree.cutoff, tree.NeedsCutoff = max(tree.cutoff, cutoff), false
 	tree.sendBounds()

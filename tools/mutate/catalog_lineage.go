@@ -86,12 +86,12 @@ var lineageMutations = []mutation{
 	},
 	{
 		"unverified-final-cells", "A leaving tile's last bound counts although the digests differ", agreementDirectory + "departure.go",
-		"case !isVerified:", "case !isVerified && false:",
+		"isVerified && l.adoptWatermark", "l.adoptWatermark",
 		"TestRemovalWaitsForTheWholeBacklog",
 	},
 	{
 		"leave-before-watermark", "A tile leaves before a remaining one has its watermark", agreementDirectory + "departure.go",
-		"hasPurged := bound.Timestamp > 1;", "hasPurged := false;",
+		"adoptWatermark(bound.Watermark)", "adoptWatermark(0)",
 		"TestRemainingTileRejectsValueThatDepartedTilesHavePurged",
 	},
 	{

@@ -167,7 +167,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k104-witness-advice](k104-witness-advice.md) | K104: status hid the wait for witnesses, and the advice to declare a machine lost looped |
 | [k105-versions-beyond-margin](k105-versions-beyond-margin.md) | K105: restarts without a controller lowered a reused overlap's version |
 | [k106-abandoned-delete](k106-abandoned-delete.md) | K106: a deleted value returns after `--abandon-writes` |
-| [k108-full-backup-stops-writes](k108-full-backup-stops-writes.md) | K108: a backup at its memory limit stopped its tiles' writes |
+| [k108-full-backup-stops-writes](k108-full-backup-stops-writes.md) | K108: a backup at its memory limit stops its tiles' writes |
 | [k109-rejoined-strip](k109-rejoined-strip.md) | K109: a tile that joined a strip again showed its older value over its newer write |
 | [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |
 | [k110-advised-stamp-repeats](k110-advised-stamp-repeats.md) | K110: a restarted program got its previous process's producer ID |
@@ -188,7 +188,10 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k124-abandonment-ends-joins](k124-abandonment-ends-joins.md) | K124: `--abandon-writes` ended the joins of tiles without cells |
 | [k126-repeated-preload](k126-repeated-preload.md) | K126: a return that did not fit in memory was repeated without end |
 | [k127-apply-beyond-memory-limit](k127-apply-beyond-memory-limit.md) | K127: an apply loads a second copy of a tile beyond the memory limit |
+| [k128-outgoing-voter-of-removed-tile](k128-outgoing-voter-of-removed-tile.md) | K128: a new controller omitted an outgoing voter from a removed tile's holders |
+| [k129-old-copy-revives-removed-tile](k129-old-copy-revives-removed-tile.md) | K129: an old copy of a directory revived a removed tile |
 | [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
+| [k131-false-agreement-after-rejoin](k131-false-agreement-after-rejoin.md) | K131: two false agreements around a tile that joined a strip again |
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
 | [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |
 | [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |

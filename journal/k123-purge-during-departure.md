@@ -10,6 +10,9 @@ The floor replaced the neighbour's copy of the delete, and has the digest of an 
 **Fix.** A leaving tile purges nothing in the strip, just as it accepts no write. Its last bound thus covers all its purges. A remaining tile purges the other deletes.
 The other sources of floors remove no delete: a write's floor is part of a live register, and the reply to a dead write repeats an earlier purge.
 
-**Cost.** A leaving tile frees none of the strip's deleted keys until its departure ends.
+**Regression.** The first fix skipped the whole sweep of a leaving tile, and so also the removal of the cells that other tiles had purged. Those tiles go on writing, so the memory grew without bound while an apply waited.
+An independent model-run test of the fix found it on real processes: after 500,000 deletes, a node with 96 MiB refused all writes. A leaving tile now sweeps, and defers only its own purges.
 
-**Test.** `TestLeavingTileDoesNotPurgeAfterItsFinalBound`.
+**Cost.** The keys that a leaving tile has deleted, or would purge for a former member, stay in memory until its departure ends. Their number cannot grow meanwhile.
+
+**Tests.** `TestLeavingTileDoesNotPurgeAfterItsFinalBound` and `TestLeavingTileRemovesCellsThatOtherTilesPurge`.

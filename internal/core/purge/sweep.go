@@ -31,17 +31,22 @@ func (p *Purger) sweepStrips() {
 	stepCount := min(max(garbageCount/sweepDivisor, minSweepCount), maxSweepCount)
 	record, remaining := []byte{byte(stored.RecordCells)}, stepCount
 	for _, strip := range p.tile.Strips {
-		// Only the watermark records a purge, and that of a leaving tile may not reach a remaining one.
-		if tree := p.FindTree(strip.Index); !strip.HasGarbage() || tree != nil && tree.IsLeaving() {
+		if !strip.HasGarbage() {
 			continue
+		}
+		purge := func(update section.Update) {
+			updates, record = append(updates, update), section.AppendStoredCell(record, update.Cell, update.Register)
+		}
+		// Only the watermark records a purge, and that of a leaving tile may not reach a remaining one.
+		// The tile still removes the cells that other tiles purge, since those go on writing.
+		if tree := p.FindTree(strip.Index); tree != nil && tree.IsLeaving() {
+			purge = nil
 		}
 		maxBacklogCount, isFailing := p.inspectBacklogs(strip)
 		isBlocked := maxBacklogCount > maxBacklogSteps*stepCount
 		if !isBlocked {
 			// Cells that wait for a neighbour take nothing from the step, or they would starve the following strips.
-			advancedCount, blockedCount := strip.Sweep(remaining, p.owner.IsInUse, func(update section.Update) {
-				updates, record = append(updates, update), section.AppendStoredCell(record, update.Cell, update.Register)
-			})
+			advancedCount, blockedCount := strip.Sweep(remaining, p.owner.IsInUse, purge)
 			isBlocked, remaining = blockedCount > 0 && advancedCount+blockedCount == remaining, remaining-advancedCount
 		}
 		if isBlocked && !isFailing {

@@ -125,6 +125,7 @@ func popCell(queue *[]*Cell) *Cell {
 
 // Sweep looks at up to maxCount cells of garbage. It returns how many it has advanced, and how many must stay as they are. It calls purge with the update that purges a
 // deleted key; if that update is lost, the caller must queue the cell again. It removes the purged cells unless isInUse.
+// If purge is nil, the deleted keys stay queued.
 func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)) (advancedCount, blockedCount int) {
 	count := 0
 	for remaining := len(s.removable); count < maxCount && remaining > 0; count, remaining = count+1, remaining-1 {
@@ -140,7 +141,7 @@ func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)
 			blockedCount++
 		}
 	}
-	for ; count < maxCount && len(s.purgeable) > 0; count++ {
+	for ; purge != nil && count < maxCount && len(s.purgeable) > 0; count++ {
 		s.sweepCell(popCell(&s.purgeable), isInUse, purge)
 	}
 	for ; count < maxCount && s.sweepCount > 0; count, s.sweepCount = count+1, s.sweepCount-1 {
@@ -158,7 +159,7 @@ func (s *Strip) sweepCell(c *Cell, isInUse func(*Cell) bool, purge func(Update))
 	case c.isRemoved: // Its entry in another queue came first.
 	case summary.MaxTimestamp > s.Watermark:
 		c.QueueIfGarbage()
-	case c.isDeletedHere(&summary):
+	case purge != nil && c.isDeletedHere(&summary):
 		purge(Update{c, cell.NewPurged(summary.MaxTimestamp)})
 	case !c.register.IsEmpty() || c.hasHistory() || c.PendingCount > 0 || c.IsUnlogged || isInUse(c):
 		c.QueueIfGarbage()

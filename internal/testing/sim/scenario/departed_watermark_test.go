@@ -164,6 +164,26 @@ func TestLeavingTileDoesNotPurgeAfterItsFinalBound(t *testing.T) {
 	s.requirePurgedValueAbsent()
 }
 
+func TestLeavingTileRemovesCellsThatOtherTilesPurge(t *testing.T) {
+	s := startUnchecked(t, addOverlaps(makeFiveTileFile(1, "t1-t2"), "other", "t3-t4", "t4-t5"), 1)
+	partition := s.cutGossip("ad")
+	s.writeValue("t1/line/note/own", cell.Deleted)
+	// t1 is leaving for as long as t5 cannot leave the other strip.
+	s.cutGossip("x")
+	removal := s.beginApply(addOverlaps(makeFiveTileFile(2, "t2-t3"), "other", "t3-t4"))
+	s.RunFor(settleTime)
+	s.remove(partition)
+	s.writeValue("t2/line/note/k", cell.Deleted)
+	s.RunFor(2 * time.Minute)
+	s.require(!removal.IsDone, "the removal to wait for t5")
+	s.requireShownValue("t1/line/note/own", "deleted")
+	s.require(s.GetOwner("t1").StateMachine().Summarize().CellCount == 1, "t1 to store only its own delete")
+
+	removal.Cancel()
+	s.RunFor(time.Minute)
+	s.requireShownValue("t1/line/note/own", "absent")
+}
+
 func TestJoinedTileRejectsValueThatAbandonedTilesHavePurged(t *testing.T) {
 	s, partition := startWithPurgedValue(t)
 	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))

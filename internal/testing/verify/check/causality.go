@@ -202,7 +202,7 @@ func (c *checker) buildCausalOrder() {
 		for _, proposed := range request.proposals {
 			proposed.key.proposals = append(proposed.key.proposals, proposed)
 			proposed.key.uncertainFrom = min(proposed.key.uncertainFrom, request.start)
-			c.indexUncertainDelete(proposed)
+			c.indexUncertainDelete(proposed, nil)
 		}
 	}
 	for _, key := range c.keys {
@@ -232,13 +232,21 @@ func (c *checker) buildCausalOrder() {
 		}
 		c.checkOpaqueCount(key, opaque)
 		for _, writes := range key.acknowledged {
-			for index, w := range writes[1:] {
-				c.checkOriginOrder(w, writes[index])
-			}
 			earliest := forever
 			for _, w := range slices.Backward(writes) {
 				earliest = min(earliest, w.sentAt)
 				w.earliestSentOnwards = earliest
+			}
+		}
+	}
+}
+
+// checkOriginOrders runs after the second pass, whose reads show which unacknowledged deletes were applied.
+func (c *checker) checkOriginOrders() {
+	for _, key := range c.keys {
+		for _, writes := range key.acknowledged {
+			for index, w := range writes[1:] {
+				c.checkOriginOrder(w, writes[index])
 			}
 		}
 	}

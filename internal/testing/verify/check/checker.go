@@ -98,6 +98,7 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 	if err := scan(c.checkRecord); err != nil {
 		return nil, err
 	}
+	c.checkOriginOrders()
 	for _, d := range c.environment.degradations {
 		c.checkDegradation(d)
 	}

@@ -52,8 +52,9 @@ func (w *write) findFirstDelete() time.Duration {
 }
 
 // indexUncertainDelete notes when a delete that was never acknowledged may have been applied. A node that was
-// paused applies it when it resumes, even if the client has given up.
-func (c *checker) indexUncertainDelete(proposed *proposal) {
+// paused applies it when it resumes, even if the client has given up. resumedNodes kept their process although
+// no probe proves it.
+func (c *checker) indexUncertainDelete(proposed *proposal, resumedNodes []string) {
 	request := proposed.request
 	if proposed.value != (value{}) || request.start == forever || request.rejectedBy != nil {
 		return
@@ -61,9 +62,8 @@ func (c *checker) indexUncertainDelete(proposed *proposal) {
 	appliedBy := request.lastAttemptEnd
 	for name, node := range c.environment.nodes {
 		// A node that stalled during the attempt, and kept its process, may have had the request in a buffer.
-		// The connection of its probes does not outlast a long pause.
 		if index := node.responsive.findFirstEndingAfter(request.lastAttemptEnd); index < len(node.responsive) &&
-			(node.sameProcess.intersects(request.lastAttemptEnd, request.lastAttemptEnd) || slices.Contains(request.silentNodes, name)) {
+			(node.sameProcess.intersects(request.lastAttemptEnd, request.lastAttemptEnd) || slices.Contains(resumedNodes, name)) {
 			appliedBy = max(appliedBy, node.responsive[index].from)
 		}
 	}
@@ -72,6 +72,19 @@ func (c *checker) indexUncertainDelete(proposed *proposal) {
 		appliedBy = forever
 	}
 	proposed.key.uncertainDeletes = append(proposed.key.uncertainDeletes, interval{request.start, appliedBy})
+}
+
+// noteOpaqueDelete handles a listed delete that no acknowledgement named. The connection of a node's probes does not
+// outlast a long pause, so only such a delete shows that a node at which its request timed out was not killed.
+func (c *checker) noteOpaqueDelete(deletion *write) {
+	for _, proposed := range deletion.key.proposals {
+		if request := proposed.request; request.tile.Name == deletion.origin && len(request.silentNodes) > 0 {
+			c.indexUncertainDelete(proposed, request.silentNodes)
+		}
+	}
+	for _, w := range deletion.key.writes {
+		w.deletedAt = 0
+	}
 }
 
 // supersession says that a tile acknowledged, at some time, a write that supersedes one with this timestamp.

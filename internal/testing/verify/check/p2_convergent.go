@@ -133,7 +133,9 @@ func (c *checker) checkOpaqueWrite(record *history.Record, w *write) {
 		}
 	}
 	if isMatched {
-		w.sentAt = sentAt
+		if w.sentAt = sentAt; w.isDelete() {
+			c.noteOpaqueDelete(w)
+		}
 		return
 	}
 	if ineffective != nil {

@@ -37,7 +37,7 @@ type request struct {
 	proposals []*proposal
 	// hasLostResponse means that an attempt ended in neither success, refusal nor commit timeout.
 	hasLostResponse bool
-	// silentNodes lists the nodes that kept an attempt's connection open until its deadline, which a killed process does not.
+	// silentNodes lists the nodes that kept an attempt's connection open until its deadline. They may have been killed later.
 	silentNodes []string
 	// rejectedBy is the first attempt that was refused as aborted or already_exists, which is final.
 	rejectedBy *history.Record

@@ -14,3 +14,6 @@ The refusal of a write without a `sequence` tells gRPC not to retry, so that it 
 **Cost.** A policy no longer completes a write without a `sequence`, even if its first attempt reached no node. A proxy that repeats a call by itself, or removes the header, is not detected.
 
 **Test.** `TestGRPCRetryAppliesOnlyAWriteWithASequence`.
+
+**Gap.** Two independent model-run tests of this fix found that a repeated `WriteStream` still answered `REFUSED` for a write that its first attempt had committed.
+Every failure on such a stream now has an unknown outcome, for as long as the stream lasts (`TestRepeatedWriteStreamReportsNoRefusal`).

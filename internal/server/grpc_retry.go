@@ -29,3 +29,11 @@ func checkRepeatable(data []byte) error {
 func forbidGRPCRetry(writer http.ResponseWriter) {
 	writer.Header().Set(http.TrailerPrefix+"Grpc-Retry-Pushback-Ms", "-1")
 }
+
+// convertToUnknownOutcome returns an error with the code and message of err that is no refusal.
+func convertToUnknownOutcome(err error) error {
+	if code, isRefused := codec.ClassifyError(err); isRefused {
+		return connect.NewError(code, errors.New(err.Error()))
+	}
+	return err
+}

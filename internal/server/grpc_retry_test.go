@@ -53,3 +53,21 @@ func TestGRPCRetryAppliesOnlyAWriteWithASequence(t *testing.T) {
 		t.Errorf("the refusal %v of a request without a sequence does not forbid a retry", err)
 	}
 }
+
+func TestRepeatedWriteStreamReportsNoRefusal(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	client := connect.NewClient[sheafv1.WriteRequest, sheafv1.WriteResponse](west.grpcClient, west.url+sheafv1connect.SheafServiceWriteStreamProcedure, connect.WithGRPC())
+	message := newWestRequest(newPositionWrite("k", 1))
+	message.Tile, message.ProducerId, message.Sequence = "unknown", "gateway", new(uint64(1))
+	for attemptCount, expected := range map[string]sheafv1.WriteOutcome{"0": sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, "1": sheafv1.WriteOutcome_WRITE_OUTCOME_UNKNOWN} {
+		stream := client.CallBidiStream(t.Context())
+		stream.RequestHeader().Set("Grpc-Previous-Rpc-Attempts", attemptCount)
+		requireNoError(t, errors.Join(stream.Send(message), stream.CloseRequest()))
+		response, err := stream.Receive()
+		requireNoError(t, errors.Join(err, stream.CloseResponse()))
+		if response.Outcome != expected || response.Error.GetCode() != connect.CodeNotFound.String() {
+			t.Errorf("the response after %s attempts is %v, expected not_found with %v", attemptCount, response, expected)
+		}
+	}
+}

@@ -170,6 +170,9 @@ func (s *Server) sendWriteResponses(current *call, connection connect.StreamingH
 	defer releaseResponse(response)
 	current.writer.cork()
 	for _, write := range writes {
+		if write.Err != nil && isGRPCRetry(current.request) {
+			write.Err = convertToUnknownOutcome(write.Err)
+		}
 		response.Data = s.appendStreamResponse(response.Data[:0], write, now)
 		if err = connection.Send(response); err != nil {
 			break

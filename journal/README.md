@@ -186,11 +186,13 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k122-rejoin-waits-for-third-tile](k122-rejoin-waits-for-third-tile.md) | K122: a tile that joins a strip again waits for all of the strip's tiles |
 | [k123-purge-during-departure](k123-purge-during-departure.md) | K123: a delete that was purged during a departure was forgotten |
 | [k124-abandonment-ends-joins](k124-abandonment-ends-joins.md) | K124: `--abandon-writes` ended the joins of tiles without cells |
+| [k125-restore-remedy](k125-restore-remedy.md) | K125: the manual's remedy for an unrestored directory failed after a topology change |
 | [k126-repeated-preload](k126-repeated-preload.md) | K126: a return that did not fit in memory was repeated without end |
 | [k127-apply-beyond-memory-limit](k127-apply-beyond-memory-limit.md) | K127: an apply loads a second copy of a tile beyond the memory limit |
 | [k128-outgoing-voter-of-removed-tile](k128-outgoing-voter-of-removed-tile.md) | K128: a new controller omitted an outgoing voter from a removed tile's holders |
 | [k129-old-copy-revives-removed-tile](k129-old-copy-revives-removed-tile.md) | K129: an old copy of a directory revived a removed tile |
 | [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
+| [k130-recalibration-refuses-writes](k130-recalibration-refuses-writes.md) | K130: a recalibration makes a tile refuse writes to a busy border |
 | [k131-false-agreement-after-rejoin](k131-false-agreement-after-rejoin.md) | K131: two false agreements around a tile that joined a strip again |
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
 | [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |

@@ -145,3 +145,43 @@ func TestExtensionRepeatsMergesWithTheTrackLengthsOfFormat1(t *testing.T) {
 		t.Error(difference)
 	}
 }
+
+// The release with stored format 1 merged B into tile a, and L into tile k.
+func TestExtensionRequiresLabelsForAFewStationsThatMayBeMerged(t *testing.T) {
+	for name, test := range map[string]struct {
+		stopIDsByTile     map[string]string
+		expectedErrors    []string
+		expectedTileCount int
+	}{
+		"unlabelled":         {expectedErrors: []string{`stop "B" (B)`, `tile "a"`, `"A,B"`, `stop "L" (L)`, `tile "k"`, `"K,L"`}},
+		"labelled as merged": {stopIDsByTile: map[string]string{"a": "A,B", "k": "K,L"}, expectedTileCount: 10},
+		"labelled as new":    {stopIDsByTile: map[string]string{"a": "A", "k": "K"}, expectedTileCount: 12},
+	} {
+		t.Run(name, func(t *testing.T) {
+			current, err := topology.Load("testdata/unlabelled/short-shape-10.json")
+			if err != nil {
+				t.Fatal(err)
+			}
+			for index, spec := range current.Tiles {
+				if stopIDs := test.stopIDsByTile[spec.Name]; stopIDs != "" {
+					current.Tiles[index].Labels = map[string]string{stopIDLabel: stopIDs}
+				}
+			}
+			next, _, err := ImportPath("testdata/short-shape", Options{Current: compileFile(t, current)})
+			for _, expected := range test.expectedErrors {
+				if err == nil || !strings.Contains(err.Error(), expected) {
+					t.Errorf("error %v, expected it to contain %s", err, expected)
+				}
+			}
+			if test.expectedErrors != nil {
+				return
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			if len(next.Tiles) != test.expectedTileCount {
+				t.Errorf("the extension has %d tiles, expected %d", len(next.Tiles), test.expectedTileCount)
+			}
+		})
+	}
+}

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// minMergedCount is the number of stations without a tile from which they may have been merged into others. Fewer
-	// cannot be told from new stations on short tracks.
+	// minMergedCount is the number of stations without a tile from which repeated merges are trusted. Fewer
+	// cannot be told from new stations on short tracks, so the operator must label their tiles.
 	minMergedCount = 5
 	// maxBypassedShare is the share of the overlaps between unlabelled stations that new stations may plausibly split.
 	maxBypassedShare = 0.25
@@ -54,6 +54,9 @@ func (m *stationMatcher) matchUnlabelledTiles() (mismatches []string) {
 	if len(tiles) > 0 && len(stations) >= minMergedCount && !m.matchMergedStations(len(tiles)) && m.measureBypassedShare(tiles) > maxBypassedShare {
 		return []string{fmt.Sprintf("%d stations, among them stop %.80q (%.80s), appear to have been merged into tiles that have no stop_ids label",
 			len(stations), stations[0].id, stations[0].name)}
+	}
+	if len(stations) < minMergedCount && len(tiles)+len(stations) == len(m.plan.tiles) {
+		mismatches = m.listAmbiguousMerges(len(tiles))
 	}
 	for _, deployed := range tiles {
 		if len(deployed.stations) > 0 {
@@ -108,9 +111,8 @@ func (m *stationMatcher) countCommonNeighbours(station *stop, deployed *deployed
 	return count
 }
 
-// matchMergedStations repeats the merges of an import with tileCount tiles. If they yield the deployed tiles, it
-// assigns the merged stations to those and reports so.
-func (m *stationMatcher) matchMergedStations(tileCount int) bool {
+// repeatMerges returns the tiles of an import with tileCount tiles, or nil if the network has more separate parts.
+func (m *stationMatcher) repeatMerges(tileCount int) []tile {
 	// Of two tiles, the one whose ID came first as text absorbed the other.
 	compareTiles := func(a, b tile) int { return strings.Compare(a.stations[0].id, b.stations[0].id) }
 	merged := tiling{tiles: slices.SortedFunc(slices.Values(m.plan.tiles), compareTiles)}
@@ -121,11 +123,37 @@ func (m *stationMatcher) matchMergedStations(tileCount int) bool {
 		current.length = current.format1Length
 		merged.links = append(merged.links, current)
 	}
+	if merged.coarsen(tileCount) != nil {
+		return nil
+	}
+	return merged.tiles
+}
+
+// listAmbiguousMerges describes each merged tile of an import with tileCount tiles, if that yields exactly the deployed tiles.
+func (m *stationMatcher) listAmbiguousMerges(tileCount int) (mismatches []string) {
+	for _, planned := range m.repeatMerges(tileCount) {
+		deployed := m.tilesByStation[planned.stations[0]]
+		if deployed == nil || deployed.hasStopIDs() {
+			return nil
+		}
+		if len(planned.stations) > 1 {
+			mismatches = append(mismatches, fmt.Sprintf("stop %.80q (%.80s) may have been merged into tile %q; set the tile's stop_ids label to %q if so, or to %q if the station is new",
+				planned.stations[1].id, planned.stations[1].name, deployed.Name,
+				planned.buildLabels()[stopIDLabel], strings.Join(planned.stations[0].memberIDs, stopIDSeparator)))
+		}
+	}
+	return mismatches
+}
+
+// matchMergedStations repeats the merges of an import with tileCount tiles. If they yield the deployed tiles, it
+// assigns the merged stations to those and reports so.
+func (m *stationMatcher) matchMergedStations(tileCount int) bool {
+	mergedTiles := m.repeatMerges(tileCount)
 	isAssigned := func(station *stop) bool { return m.tilesByStation[station] != nil }
-	if merged.coarsen(tileCount) != nil || slices.ContainsFunc(merged.tiles, func(planned tile) bool { return !slices.ContainsFunc(planned.stations, isAssigned) }) {
+	if mergedTiles == nil || slices.ContainsFunc(mergedTiles, func(planned tile) bool { return !slices.ContainsFunc(planned.stations, isAssigned) }) {
 		return false
 	}
-	for _, planned := range merged.tiles {
+	for _, planned := range mergedTiles {
 		deployed := m.tilesByStation[planned.stations[slices.IndexFunc(planned.stations, isAssigned)]]
 		for _, station := range planned.stations {
 			if !isAssigned(station) {

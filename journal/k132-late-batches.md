@@ -12,6 +12,7 @@ and the tile holds exactly the 432 acknowledged requests.
 
 **Limits.** An attempt that started in time keeps the 100 ms for which a batch may gather. In a backlog every attempt starts just before its deadline, so most would be refused without that.
 The two timeouts do not bound the time of the callback: a failed request is reported once the tile's other attempts have ended.
+In the two original runs, repeated with the fix, 0 of 10,999 and 8 of 41,010 callbacks came after more than 13.5 s, against 166 and 39 before.
 
 **Cost.** Such a backlog gets refusals, where it used to be slow. A later request for the key of a refused one needs a retry. Through a proxy its outcome is unknown if it has no time left for that.
 

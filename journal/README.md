@@ -194,6 +194,8 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
 | [k130-recalibration-refuses-writes](k130-recalibration-refuses-writes.md) | K130: a recalibration makes a tile refuse writes to a busy border |
 | [k131-false-agreement-after-rejoin](k131-false-agreement-after-rejoin.md) | K131: two false agreements around a tile that joined a strip again |
+| [k132-late-batches](k132-late-batches.md) | K132: Go writes left the connection's queue after RetryTimeout |
+| [k133-few-merged-stations](k133-few-merged-stations.md) | K133: `--extend` added stations that the first release had merged |
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
 | [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |
 | [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |

@@ -54,7 +54,7 @@ type Source interface {
 	// ConfirmDisk reports that the controller has confirmed the installed cluster state.
 	ConfirmDisk()
 	// TakePairedVoters is that of replication.Host.
-	TakePairedVoters() []topology.NodeID
+	TakePairedVoters() map[string][]topology.NodeID
 }
 
 // Reporter tells the controller when the node's tiles or its load have changed, so that the controller's work
@@ -68,9 +68,9 @@ type Reporter struct {
 	// stateMinEpoch and durableRevision are the values of wire.Report.StateMinEpoch and DurableRevision.
 	stateMinEpoch, durableRevision uint64
 	health                         wire.Health
-	// pairedVoters is the value of wire.Report.PairedVoters. hasState is set by the first call of HandleState.
-	pairedVoters []topology.NodeID
-	hasState     bool
+	// pairedVoters is the value of wire.Report.PairedVoters. handledRevision is that of the last call of HandleState, or 0.
+	pairedVoters    []topology.NodeID
+	handledRevision uint64
 
 	link      *link.Link
 	clock     *timer.Clock
@@ -153,22 +153,27 @@ func (r *Reporter) HandleState(state *clusterstate.State, self topology.NodeID) 
 	})
 }
 
-// updatePairedVoters keeps the nodes with which self still shares a removed tile. The headers of the tiles that the
-// process's first state lacks may have been dropped, so all their holders count.
+// updatePairedVoters keeps the nodes with which self still shares a removed tile. All holders count
+// if the process did not know the tile's voters when it learned of the removal.
 func (r *Reporter) updatePairedVoters(state *clusterstate.State, self topology.NodeID) {
-	candidates := slices.Concat(r.pairedVoters, r.source.TakePairedVoters())
+	previousVoters, votersByTile := r.pairedVoters, r.source.TakePairedVoters()
 	r.pairedVoters = nil
 	for _, tile := range state.RemovedTiles {
 		if !slices.Contains(tile.Holders, self) {
 			continue
 		}
+		voters, isKnown := votersByTile[tile.Name]
+		if !isKnown && tile.Revision > r.handledRevision {
+			voters = tile.Holders
+		}
+		candidates := slices.Concat(previousVoters, voters)
 		for _, node := range tile.Holders {
-			if node != self && (!r.hasState || slices.Contains(candidates, node)) && !slices.Contains(r.pairedVoters, node) {
+			if node != self && slices.Contains(candidates, node) && !slices.Contains(r.pairedVoters, node) {
 				r.pairedVoters = append(r.pairedVoters, node)
 			}
 		}
 	}
-	r.hasState = true
+	r.handledRevision = state.Revision
 }
 
 // RequestReport makes the next check send a report even if nothing has changed.

@@ -145,6 +145,8 @@ func (n *reportSource) AfterDurable(done func()) { n.disk.AfterDurable(done) }
 
 func (n *reportSource) ConfirmDisk() { n.host.ConfirmDisk() }
 
-func (n *reportSource) TakePairedVoters() []topology.NodeID { return n.host.TakePairedVoters() }
+func (n *reportSource) TakePairedVoters() map[string][]topology.NodeID {
+	return n.host.TakePairedVoters()
+}
 
 func (n *reportSource) CountBackupMessages() uint64 { return 2 * n.host.BackupAppendCount }

@@ -111,7 +111,7 @@ type Host struct {
 	// isDiskUnconfirmed follows stored.EntryDiskUnconfirmed.
 	isDiskUnconfirmed bool
 	// pairedVoters is the next result of TakePairedVoters.
-	pairedVoters []topology.NodeID
+	pairedVoters map[string][]topology.NodeID
 	// logs and contacts are in order of creation, which keeps the node deterministic.
 	logs           []*Log
 	logsByTile     map[cell.TileID]*Log

@@ -26,8 +26,12 @@ func (h *Host) ForgetRemovedTiles() {
 }
 
 // recordPairedVoters notes the other voter of each set of two that includes this node. A change of voters has two sets.
-func (l *Log) recordPairedVoters() {
-	var voters, previousVoters []topology.NodeID
+// It records nothing unless an owner has confirmed the header, since another copy of the disk may have a later one.
+func (l *Log) recordPairedVoters(tileName string) {
+	if l.isEmpty() || !l.hasHadOwner {
+		return
+	}
+	var voters, previousVoters, pairedVoters []topology.NodeID
 	for _, member := range l.header.Members {
 		if member.IsVoter {
 			voters = append(voters, member.Node)
@@ -38,13 +42,18 @@ func (l *Log) recordPairedVoters() {
 	}
 	for _, set := range [][]topology.NodeID{voters, previousVoters} {
 		if index := slices.Index(set, l.host.Topology.Self.ID); len(set) == 2 && index >= 0 {
-			l.host.pairedVoters = append(l.host.pairedVoters, set[1-index])
+			pairedVoters = append(pairedVoters, set[1-index])
 		}
 	}
+	if l.host.pairedVoters == nil {
+		l.host.pairedVoters = map[string][]topology.NodeID{}
+	}
+	l.host.pairedVoters[tileName] = pairedVoters
 }
 
-// TakePairedVoters returns each node that was the only other voter of a tile which SetTopology has removed since the last call.
-func (h *Host) TakePairedVoters() (nodes []topology.NodeID) {
-	nodes, h.pairedVoters = h.pairedVoters, nil
-	return nodes
+// TakePairedVoters returns, by name of each tile that SetTopology has removed since the last call, the nodes that were
+// its only other voter. A tile whose voters are unknown has no entry.
+func (h *Host) TakePairedVoters() (votersByTile map[string][]topology.NodeID) {
+	votersByTile, h.pairedVoters = h.pairedVoters, nil
+	return votersByTile
 }

@@ -35,7 +35,7 @@ func (h *Host) SetTopology(local *topology.Local) {
 		old := previous.RoutesByID[l.tile]
 		l.route, l.isPlaced = local.RoutesByID[l.tile], local.IsPlaced(l.tile)
 		if old != nil && l.route == nil {
-			l.recordPairedVoters()
+			l.recordPairedVoters(old.Tile)
 		}
 		if h.isStarted && l.route != nil && l.route.Node == local.Self && (old == nil || old.Node.ID != local.Self.ID) {
 			l.arrivalDeadline = h.Clock.Now + arrivalTimeout

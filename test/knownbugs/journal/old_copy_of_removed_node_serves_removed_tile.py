@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """F2, P1: an old copy of a removed node's directory serves a removed tile beside its successor.
 
-1. n1 is down, so the voters of the tile depot are n0 and n2. Both stop, and the directory of n0 is copied.
+1. n1 is paused, so the voters of the tile depot are n0 and n2. Both stop, and the directory of n0 is copied.
 2. n0 and n1 run again. Generation 2 removes the tile and n0, which exits. Generation 3 adds the tile again, without --abandon-writes.
 3. All nodes stop. The removed n0 starts on the copy, beside n2. They acknowledge a write to the removed tile.
 
 --control: n0 keeps its present directory.
 Usage: old_copy_of_removed_node_serves_removed_tile.py SHEAF_BINARY [--control]"""
 import shutil
+import signal
 import time
 from cluster import Cluster, IS_CONTROL, create_node, create_topology, create_triples, is_acknowledged, run_main, wait_until, write_values
 
@@ -19,13 +20,14 @@ def main():
     cluster = Cluster(topology, "--disable-balancing").bootstrap_nodes()
     cluster.command_node, first_path = 3, cluster.save_topology(topology)
     time.sleep(2)
-    cluster.kill_nodes(1)
+    cluster.nodes[1].send_signal(signal.SIGSTOP)  # A restart of n1 would keep the name reserved.
     time.sleep(4)
     assert is_acknowledged(write_values(0, "depot", "yard", before=1))
     cluster.kill_nodes(0, 2)
     data_directory = cluster.get_data_directory(0)
     copy_directory = shutil.copytree(data_directory, data_directory + "-copy")
-    for index in (0, 1): cluster.start_node(index)
+    cluster.start_node(0)
+    cluster.nodes[1].send_signal(signal.SIGCONT)
     remaining_nodes = [create_node(1, (2, 3)), create_node(2, (1, 3)), *nodes[3:]]
     cluster.apply_topology(create_topology(remaining_nodes, tiles[:1], generation=2), "--delete-data")
     cluster.apply_topology(create_topology(remaining_nodes, [tiles[0], tiles[1] | {"node": "n3"}], generation=3))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
 )
 
 func TestNameIsReusedOnlyOnceHoldersHaveStoredTheRemoval(t *testing.T) {
@@ -41,11 +42,13 @@ func TestNodeThatExitsWithAStalledDiskRemainsAHolder(t *testing.T) {
 // The voters are d and f, of which f misses the removal. d returns on its disk, as a node that is added again does.
 func TestExitedHolderGivesARemovedTileNoQuorum(t *testing.T) {
 	s := startUnchecked(t, makeDepotFile(), 1)
-	s.GetNode("e").Crash()
+	// A restart of e would keep the name reserved.
+	s.GetNode("e").Pause()
 	s.RunFor(2 * settleTime)
 	s.GetNode("f").Crash()
 	s.applyFile(makeGroupFile(2, "abcef xyz", "other@a"))
-	s.startAndSettle("e")
+	s.GetNode("e").Resume()
+	s.RunFor(settleTime)
 	s.applyFile(makeGroupFile(3, "abcef xyz", "other@a", "depot@b"))
 	s.requireStoppedNodes("d")
 	s.isolate(s.listNodes("df")...)
@@ -98,4 +101,29 @@ func TestNameIsReusedWhileAnExcludedReplicaIsDown(t *testing.T) {
 	s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
 	s.applyFile(makeGroupFile(3, "abc def xyz", "other@a", "depot@b"))
 	s.writeValue("depot/depot/note/k", cell.NewText("kept"))
+}
+
+// The voters are d and f, but d learns of the removal on a disk that has no header, or one with three voters.
+func TestNameStaysReservedIfAVoterLosesItsHeaderBeforeTheRemoval(t *testing.T) {
+	for _, usesOldCopy := range []bool{false, true} {
+		t.Run(fmt.Sprint("uses an old copy: ", usesOldCopy), func(t *testing.T) {
+			s := startUnchecked(t, makeDepotFile(), 1)
+			voter, disk := s.GetNode("d"), memdisk.New()
+			if usesOldCopy {
+				disk = voter.Disk.Clone()
+			}
+			s.GetNode("e").Crash()
+			s.RunFor(2 * settleTime)
+			s.GetNode("f").Crash()
+			voter.Crash()
+			voter.ReplaceDisk(disk)
+			s.startAndSettle("de")
+			s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+			addition := s.beginApply(makeGroupFile(3, "abc def xyz", "other@a", "depot@b"))
+			s.RunFor(stallTimeout)
+			s.requireWait(addition, `["f"] may still serve the removed tile`)
+			s.GetNode("f").Start()
+			s.awaitOperation(addition)
+		})
+	}
 }

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,8 +40,6 @@ const (
 	maxSequenceFieldsBytes = 64 + producerWindow*(1+binary.MaxVarintLen64)
 )
 
-var errSendDeadline = errors.New("earlier writes on the connection took more than RetryTimeout")
-
 // writeQueue is the part of a connection that holds its writes. The connection's mutex guards it.
 //
 // A request on an idle connection leaves at once. While a slow node has not answered earlier ones, requests gather
@@ -74,12 +70,6 @@ type writeQueue struct {
 type writeAttempt struct {
 	request *writeRequest
 	size    int
-	// sendDeadline is zero if the attempt waits for no earlier write.
-	sendDeadline time.Time
-}
-
-func (a writeAttempt) isExpired(now time.Time) bool {
-	return !a.sendDeadline.IsZero() && now.After(a.sendDeadline)
 }
 
 func appendWriteFrame(buffer []byte, request *writeRequest) []byte {
@@ -105,12 +95,7 @@ func (c *connection) startWrite(request *writeRequest) {
 	}
 	q := &c.writes
 	size, _ := q.unsent.Write(appendWriteFrame(q.unsent.AvailableBuffer(), request))
-	attempt := writeAttempt{request: request, size: size}
-	if q.attempts.len() > 0 && !request.sendDeadline.IsZero() {
-		// In a backlog every attempt starts just before its deadline, and must still join the next batch.
-		attempt.sendDeadline = request.sendDeadline.Add(maxBatchDelay)
-	}
-	if q.attempts.push(attempt); q.attempts.len() == 1 {
+	if q.attempts.push(writeAttempt{request, size}); q.attempts.len() == 1 {
 		c.recordWriteProgress()
 	}
 	if c.scheduleSend(maxBatchDelay); !q.isMonitored {
@@ -140,10 +125,7 @@ func (c *connection) takeWrites(buffer []byte) []byte {
 		q.batchDelay = 0
 		c.batchTimer.Stop()
 	}
-	if q.sentCount > 0 { // The first batch has waited only for the connection to open.
-		c.refuseExpiredWrites(q.sentAt)
-	}
-	for _, attempt := range q.listUnsent() {
+	for _, attempt := range q.attempts.list()[q.sentCount-q.firstIndex:] {
 		if q.inFlightBytes >= multiplex.WriteWindowBytes {
 			break
 		}
@@ -157,28 +139,6 @@ func (c *connection) takeWrites(buffer []byte) []byte {
 		q.sampledAt, q.sampledCount = q.sentAt, q.sentCount
 	}
 	return append(buffer, q.unsent.Next(size)...)
-}
-
-func (q *writeQueue) listUnsent() []writeAttempt { return q.attempts.list()[q.sentCount-q.firstIndex:] }
-
-// refuseExpiredWrites removes and fails the unsent attempts whose sendDeadline is before now. It needs the mutex.
-func (c *connection) refuseExpiredWrites(now time.Time) {
-	q := &c.writes
-	if !slices.ContainsFunc(q.listUnsent(), func(attempt writeAttempt) bool { return attempt.isExpired(now) }) {
-		return
-	}
-	attempts, frames, keptBytes := q.listUnsent(), q.unsent.Bytes(), 0
-	q.attempts = queue[writeAttempt]{items: slices.Clone(q.attempts.list()[:q.sentCount-q.firstIndex])}
-	for _, attempt := range attempts {
-		if !attempt.isExpired(now) {
-			q.attempts.push(attempt)
-			keptBytes += copy(q.unsent.Bytes()[keptBytes:], frames[:attempt.size])
-		} else if request := attempt.request; request != nil {
-			go request.writer.finishAttempt(request, nil, connect.NewError(connect.CodeDeadlineExceeded, errSendDeadline), true)
-		}
-		frames = frames[attempt.size:]
-	}
-	q.unsent.Truncate(keptBytes)
 }
 
 // completeWrite reports the outcome of the connection's write with the given index. response is storage to decode data into.

@@ -165,7 +165,6 @@ func (w *tileWriter) startAttempt(request *writeRequest) {
 	}
 	w.attemptCount++
 	request.target, request.connection = w.target, w.connection
-	request.sendDeadline = request.callTime.Add(w.client.config.RetryTimeout)
 	w.route.beginAttempt()
 	w.connection.startWrite(request)
 }

@@ -7,13 +7,8 @@
 **Cause.** The deadline was checked when a request left its tile's queue. It can then wait in the connection's queue: through a proxy one batch of 64 KiB is in flight at a time, and
 a multiplexed connection has a window of 2 MiB. The TypeScript client checks the deadline in its queue and in its retry loop, and is unchanged.
 
-**Fix.** Before each batch, the connection refuses the unsent attempts that have waited behind others beyond their deadline. In the same case the last batch leaves after 9.6 s,
-and the tile holds exactly the 432 acknowledged requests.
+**Failed attempt.** 85503147 refused, before each batch, the unsent attempts that had waited beyond their deadline. The last batch then left after 9.6 s.
+An independent model-run test of that change showed that later requests for the same keys still named the dropped ones in `after_sequences`, so the node refused them too.
+In a backlog through a proxy, commits fell from 233 to about 30 a second, and a fifth of the outcomes became unknown. It was reverted. Encoding `after_sequences` at send time has not been tried.
 
-**Limits.** An attempt that started in time keeps the 100 ms for which a batch may gather. In a backlog every attempt starts just before its deadline, so most would be refused without that.
-The two timeouts do not bound the time of the callback: a failed request is reported once the tile's other attempts have ended.
-In the two original runs, repeated with the fix, 0 of 10,999 and 8 of 41,010 callbacks came after more than 13.5 s, against 166 and 39 before.
-
-**Cost.** Such a backlog gets refusals, where it used to be slow. A later request for the key of a refused one needs a retry. Through a proxy its outcome is unknown if it has no time left for that.
-
-**Test.** `TestWriteBehindAnUnansweredBatchIsNotSentAfterRetryTimeout`.
+**Test.** `TestWriteBehindAnUnansweredBatchIsNotSentAfterRetryTimeout` is expected to fail, through `test/knownbugs/network/late_batch_is_sent.py`.

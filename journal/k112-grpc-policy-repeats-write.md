@@ -17,3 +17,4 @@ The refusal of a write without a `sequence` tells gRPC not to retry, so that it 
 
 **Gap.** Two independent model-run tests of this fix found that a repeated `WriteStream` still answered `REFUSED` for a write that its first attempt had committed.
 Every failure on such a stream now has an unknown outcome, for as long as the stream lasts (`TestRepeatedWriteStreamReportsNoRefusal`).
+A first version also dropped the owner's address from such a failure (`TestRepeatedWriteStreamNamesTheOwner`).

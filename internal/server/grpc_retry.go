@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
@@ -30,10 +31,13 @@ func forbidGRPCRetry(writer http.ResponseWriter) {
 	writer.Header().Set(http.TrailerPrefix+"Grpc-Retry-Pushback-Ms", "-1")
 }
 
-// convertToUnknownOutcome returns an error with the code and message of err that is no refusal.
-func convertToUnknownOutcome(err error) error {
-	if code, isRefused := codec.ClassifyError(err); isRefused {
-		return connect.NewError(code, errors.New(err.Error()))
-	}
-	return err
+// retriedWriteError is the failure of a write that an earlier attempt may have committed, so it is no refusal.
+type retriedWriteError struct{ cause error }
+
+func (e retriedWriteError) Error() string { return e.cause.Error() }
+
+// Unwrap lists the classification first, so that it overrides that of the cause.
+func (e retriedWriteError) Unwrap() []error {
+	code, _ := codec.ClassifyError(e.cause)
+	return []error{&node.Error{Code: node.Code(code)}, e.cause}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -70,4 +71,27 @@ func TestRepeatedWriteStreamReportsNoRefusal(t *testing.T) {
 			t.Errorf("the response after %s attempts is %v, expected not_found with %v", attemptCount, response, expected)
 		}
 	}
+}
+
+func TestRepeatedWriteStreamNamesTheOwner(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	stream, err := cluster.east.client.WriteStream(withRetryHeaders(t.Context()))
+	requireNoError(t, err)
+	message := newWestRequest(newPositionWrite("k", 1))
+	message.ProducerId, message.Sequence = "gateway", new(uint64(1))
+	waitUntil(t, "east knows the owner of west", func() bool { return cluster.east.getTileOwner("west").View.Load().Node != nil })
+	requireNoError(t, errors.Join(stream.Send(message), stream.CloseRequest()))
+	response, err := stream.Receive()
+	requireNoError(t, errors.Join(err, stream.CloseResponse()))
+	if expected := cluster.west.local.Self.ClientAddress; response.Outcome != sheafv1.WriteOutcome_WRITE_OUTCOME_UNKNOWN || response.Error.GetOwnerAddress() != expected {
+		t.Errorf("the response is %v, expected an unknown outcome and the owner %s", response, expected)
+	}
+}
+
+func withRetryHeaders(ctx context.Context) context.Context {
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set("Grpc-Previous-Rpc-Attempts", "1")
+	call.RequestHeader().Set(sheafv1.ForwardHeader, sheafv1.ForwardNever)
+	return ctx
 }

@@ -171,7 +171,7 @@ func (s *Server) sendWriteResponses(current *call, connection connect.StreamingH
 	current.writer.cork()
 	for _, write := range writes {
 		if write.Err != nil && isGRPCRetry(current.request) {
-			write.Err = convertToUnknownOutcome(write.Err)
+			write.Err = retriedWriteError{write.Err}
 		}
 		response.Data = s.appendStreamResponse(response.Data[:0], write, now)
 		if err = connection.Send(response); err != nil {

@@ -15,3 +15,5 @@ If all tiles are labelled and each is named exactly as its stop ID, the file is 
 **Cost.** A new station on the shortest track of a file without labels may need a label on its neighbour.
 
 **Test.** `TestExtensionRequiresLabelsForAFewStationsThatMayBeMerged`, whose topology is the output of dc5f4d6.
+
+**Gap.** An independent model-run test of this fix found that one tile added by hand disabled the refusal. A tile with neither a station nor a depot strip no longer counts as imported.

@@ -152,7 +152,9 @@ func TestExtensionRequiresLabelsForAFewStationsThatMayBeMerged(t *testing.T) {
 		stopIDsByTile     map[string]string
 		expectedErrors    []string
 		expectedTileCount int
+		addedTiles        []topology.TileSpec
 	}{
+		"with an added tile": {expectedErrors: []string{`"A,B"`, `"K,L"`}, addedTiles: []topology.TileSpec{{Name: "workshop", Node: "n0", PrivateStrips: []string{"tools"}}}},
 		"unlabelled":         {expectedErrors: []string{`stop "B" (B)`, `tile "a"`, `"A,B"`, `stop "L" (L)`, `tile "k"`, `"K,L"`}},
 		"labelled as merged": {stopIDsByTile: map[string]string{"a": "A,B", "k": "K,L"}, expectedTileCount: 10},
 		"labelled as new":    {stopIDsByTile: map[string]string{"a": "A", "k": "K"}, expectedTileCount: 12},
@@ -167,6 +169,7 @@ func TestExtensionRequiresLabelsForAFewStationsThatMayBeMerged(t *testing.T) {
 					current.Tiles[index].Labels = map[string]string{stopIDLabel: stopIDs}
 				}
 			}
+			current.Tiles = append(current.Tiles, test.addedTiles...)
 			next, _, err := ImportPath("testdata/short-shape", Options{Current: compileFile(t, current)})
 			for _, expected := range test.expectedErrors {
 				if err == nil || !strings.Contains(err.Error(), expected) {

@@ -33,6 +33,10 @@ func (d *deployedTile) isUnlabelledStation() bool {
 	return !d.hasStopIDs() && !strings.Contains(d.Name, ".")
 }
 
+func (d *deployedTile) hasDepotStrip() bool {
+	return slices.Contains(d.PrivateStrips, depotStripPrefix+d.Name)
+}
+
 func (d *deployedTile) isNamedAfter(station *stop) bool {
 	return d.Name == makeName(station.name, station.id) || isNumberedName(d.Name, cmp.Or(makeSlug(station.name), makeSlug(station.id), "station"))
 }
@@ -51,12 +55,13 @@ func (m *stationMatcher) matchUnlabelledTiles() (mismatches []string) {
 	tiles := slices.DeleteFunc(slices.Clone(m.tiles), func(deployed *deployedTile) bool { return !deployed.isUnlabelledStation() })
 	m.matchLocations(tiles)
 	stations := m.listUnassignedStations()
-	if len(tiles) > 0 && len(stations) >= minMergedCount && !m.matchMergedStations(len(tiles)) && m.measureBypassedShare(tiles) > maxBypassedShare {
+	importedCount := len(slices.DeleteFunc(slices.Clone(tiles), func(deployed *deployedTile) bool { return len(deployed.stations) == 0 && !deployed.hasDepotStrip() }))
+	if len(tiles) > 0 && len(stations) >= minMergedCount && !m.matchMergedStations(cmp.Or(importedCount, len(tiles))) && m.measureBypassedShare(tiles) > maxBypassedShare {
 		return []string{fmt.Sprintf("%d stations, among them stop %.80q (%.80s), appear to have been merged into tiles that have no stop_ids label",
 			len(stations), stations[0].id, stations[0].name)}
 	}
-	if len(stations) < minMergedCount && len(tiles)+len(stations) == len(m.plan.tiles) {
-		mismatches = m.listAmbiguousMerges(len(tiles))
+	if len(stations) < minMergedCount && importedCount > 0 && importedCount+len(stations) == len(m.plan.tiles) {
+		mismatches = m.listAmbiguousMerges(importedCount)
 	}
 	for _, deployed := range tiles {
 		if len(deployed.stations) > 0 {
@@ -84,7 +89,7 @@ func (m *stationMatcher) matchLocations(tiles []*deployedTile) {
 			switch distance := math.Round(deployed.measureDistance(station)); {
 			case distance <= maxStationShift && deployed.isNamedAfter(station):
 				pairs = append(pairs, pair{station, deployed, distance})
-			case distance <= maxPlatformDistance && len(deployed.Location) > 0 && slices.Contains(deployed.PrivateStrips, depotStripPrefix+deployed.Name):
+			case distance <= maxPlatformDistance && len(deployed.Location) > 0 && deployed.hasDepotStrip():
 				// A tile that was added by hand has no such strip, and is not a renamed station.
 				pairs = append(pairs, pair{station, deployed, 2*maxStationShift + distance})
 			}

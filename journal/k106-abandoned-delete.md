@@ -11,8 +11,7 @@ removed with `--abandon-writes`. The remaining tiles then agreed on the value.
 without the delete, in which P1 requires it to keep the value. Only never completing the removal avoids this, and `apply` does that by default.
 
 **Partial fix.** Every bound carries its sender's watermark. A joining tile adopts that of the neighbour which gives it the cells, as the neighbour of a leaving tile does, before it first agrees.
-That covers the symptom, in which a joined tile has shown the key as absent. [K140](k140-floor-above-watermark.md) remains: a tile that has the purge's floor but no watermark rejects the value itself,
-but passes neither on when it leaves or another tile joins through it.
+That covers the symptom, in which a joined tile has shown the key as absent. [K140](k140-floor-above-watermark.md) describes a tile that has the purge's floor but no watermark.
 
 **Cost.** A join of a strip that has a watermark agrees only after its cells are in the log, and one more exchange. A bound grows by up to 8 bytes, in peer protocol 4.
 

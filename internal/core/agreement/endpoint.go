@@ -31,7 +31,8 @@ type sentMessage struct {
 	// awaitsConfirmation is set for a round without cells whose reply waits for the neighbour's backups. New cells do not wait for it.
 	awaitsConfirmation bool
 	// mayAgree is unset if the tile may have lacked cells that every agreed version must have.
-	mayAgree bool
+	mayAgree     bool
+	floorBatches []floorBatch
 }
 
 // Endpoint is one tile's end of an overlap.
@@ -115,6 +116,9 @@ type Endpoint struct {
 }
 
 func (e *Endpoint) reset() {
+	for _, link := range e.links {
+		link.nextFloorIndex = 0
+	}
 	e.stopWaiting()
 	e.transfer.Cancel()
 	e.setReceived(wire.Exchange{})

@@ -156,6 +156,7 @@ func (e *Endpoint) acknowledge(sent *sentMessage) {
 	for index := range sent.cells {
 		e.backlog.Acknowledge(section.GetPrefetched(sent.cells, index), &sent.view)
 	}
+	acknowledgeFloors(sent.floorBatches)
 	if e.searchID != 0 && sent.id >= e.searchID {
 		e.search, e.searchID = nil, 0
 	}

@@ -105,12 +105,14 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		c := section.GetPrefetched(cells, index)
 		g.cells = section.AppendCell(g.cells, c, c.Register())
 	}
+	backlogCellCount := len(cells)
+	cells, floorBatches := e.appendFloors(cells, quota.Bytes)
 	view := e.TakeView()
 	message := wire.Exchange{
 		Envelope: e.getEnvelope(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
-		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: len(cells) < e.backlog.CountCells() || e.step != nil,
+		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: backlogCellCount < e.backlog.CountCells() || e.step != nil,
 		IsLeased: isLeased, IsDelayed: e.isReplyDelayed, ConfirmID: e.getConfirmID(), ConfirmedID: e.confirmedID,
-		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(), Cells: g.cells, HasShortTimeout: e.hasOwnShortTimeout(),
+		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(floorBatches), Cells: g.cells, HasShortTimeout: e.hasOwnShortTimeout(),
 	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
 	if message.AllowsLateReply = e.allowsLateReply(&message); len(cells) > 0 {
@@ -123,7 +125,7 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		message.Version = 0
 	}
 	if message.IsPartial {
-		message.Energy, message.IsEnergyAmbiguous = e.backlog.GetEnergyWithout(cells), e.isEnergyAmbiguous()
+		message.Energy, message.IsEnergyAmbiguous = e.backlog.GetEnergyWithout(cells[:backlogCellCount]), e.isEnergyAmbiguous()
 	} else if message.SenderTime = g.Clock.Now; e.received.HasReaders {
 		message.TakenAfter = e.getNeighbourTime()
 	}
@@ -132,7 +134,7 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		e.history.record(message.Version, view, g.Clock.Now)
 	}
 	*s = sentMessage{
-		id: message.ID, version: message.Version, view: view, cells: cells, sentAt: g.Clock.Now,
+		id: message.ID, version: message.Version, view: view, cells: cells, floorBatches: floorBatches, sentAt: g.Clock.Now,
 		isInconclusive: message.IsPartial || e.search != nil, timesLink: message.RequestsReply, mayAgree: e.mayAgree(),
 		awaitsConfirmation: len(cells) == 0 && message.ConfirmID > e.received.ConfirmedID && e.received.ID != 0,
 		mayWait:            message.IsRound || e.received.ID == 0 || len(cells) > 0 && len(cells[0].Strip.Members) > 2,

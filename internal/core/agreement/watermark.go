@@ -61,6 +61,8 @@ type treeLink struct {
 	finalRevision uint64
 	// joinWatermark is that of the bound with which the link entered Endpoint.arrivingLinks.
 	joinWatermark uint64
+	// nextFloorIndex is the first index of section.Strip.ListUncoveredFloors that the neighbour's owner has not acknowledged.
+	nextFloorIndex int
 	// The messages from minEchoID on have views that the committed watermark has filtered.
 	watermark, minEchoID uint64
 	isDue                bool
@@ -189,8 +191,8 @@ func (l *treeLink) attach() {
 	}
 }
 
-// takeBounds returns the bounds for a message whose view is taken now.
-func (e *Endpoint) takeBounds() (bounds []wire.Bound) {
+// takeBounds returns the bounds for a message whose view is taken now, and which carries floorBatches.
+func (e *Endpoint) takeBounds(floorBatches []floorBatch) (bounds []wire.Bound) {
 	for _, link := range e.dueLinks {
 		tree := link.tree
 		link.isDue, link.sent = false, tree.getBound(link)
@@ -203,6 +205,9 @@ func (e *Endpoint) takeBounds() (bounds []wire.Bound) {
 			bound.Timestamp = 0
 		} else if link.hasFinalCellsToSend() {
 			bound.DepartureRevision = tree.departure.revision
+		}
+		if slices.ContainsFunc(floorBatches, func(batch floorBatch) bool { return batch.link == link && batch.isPartial }) {
+			bound.HasSubtreeCells, bound.DepartureRevision = false, 0
 		}
 		bounds = append(bounds, bound)
 	}

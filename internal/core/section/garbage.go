@@ -24,6 +24,7 @@ type garbage struct {
 	// removedCount counts the removed cells that Cells still holds. removedSequence is that of the last change of any.
 	removedCount    int
 	removedSequence uint64
+	floors          floorQueue
 }
 
 // join is cell.Join, except that a write below the watermark which held lacks is dead. The result then has a
@@ -103,6 +104,7 @@ func (c *Cell) QueueIfGarbage() {
 func (s *Strip) RaiseWatermark(watermark uint64) {
 	if watermark > s.Watermark {
 		s.Watermark, s.sweepCount = watermark, len(s.waiting)
+		s.floors.dropCovered(watermark)
 	}
 }
 

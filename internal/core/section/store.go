@@ -111,6 +111,7 @@ func (s *Store) Load(update Update) {
 func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 	strip, difference := c.Strip, c.computeDigest(register).Subtract(c.ComputeDigest())
 	strip.Section.LiveBytes += c.estimateSize(register) - c.estimateSize(c.register)
+	strip.recordFloor(c, register)
 	s.sequence++
 	c.state = state{register: register, sequence: s.sequence}
 	strip.addToDigest(c, difference)

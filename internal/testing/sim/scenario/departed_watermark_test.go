@@ -1,10 +1,12 @@
 package scenario
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -19,11 +21,27 @@ func makeFiveTileFile(generation uint64, overlaps ...string) *topology.File {
 	return addOverlaps(makeGroupFile(generation, "abc def ghi jkl xyz", "t1@a", "t2@d", "t3@g", "t4@j", "t5@x"), "line", overlaps...)
 }
 
+// getInnerType is Packet.MessageType, except that it looks inside a first fragment and a compressed message.
+func getInnerType(packet *sim.Packet) wire.MessageType {
+	_, frames, _ := wire.DecodeHeader(packet.Payload)
+	message, _, _ := codec.SplitFrame(frames)
+	if fragment, isFragment := packet.DecodeMessage().(*wire.Fragment); isFragment && fragment.Index == 0 {
+		message = fragment.Data
+	}
+	if wire.MessageType(message[0]) == wire.TypeCompressed {
+		// A Snappy block begins with its decoded size and a literal. A length code above 59 has that many more bytes.
+		_, sizeBytes := binary.Uvarint(message[1:])
+		literal := message[1+sizeBytes:]
+		message = literal[1+max(int(literal[0]>>2)-59, 0):]
+	}
+	return wire.MessageType(message[0])
+}
+
 // cutGossip drops the exchanges and broadcasts of one node, or those between two. Each character of names is a node.
 func (s uncheckedScenario) cutGossip(names string) *rule {
 	nodes := s.listNodes(names)
 	r := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
-		isGossip := packet.MessageType() == wire.TypeExchange || packet.MessageType() == wire.TypeBroadcast
+		isGossip := getInnerType(packet) == wire.TypeExchange || getInnerType(packet) == wire.TypeBroadcast
 		return isGossip && !slices.ContainsFunc(nodes, func(n *sim.Node) bool { return packet.From != n && packet.To != n })
 	}}
 	s.rules = append(s.rules, r)
@@ -66,11 +84,21 @@ func startWithJoinBelowWatermark(t *testing.T) (s uncheckedScenario, partition *
 func startWithBlockedPurge(t *testing.T) (s uncheckedScenario, firstPartition, lastPartition *rule) {
 	t.Helper()
 	s = startUnchecked(t, makeFiveTileFile(1, "t5-t1", "t1-t2", "t2-t3"), 1)
+	firstPartition, lastPartition = s.blockPurge()
+	return s, firstPartition, lastPartition
+}
+
+// blockPurge takes the steps of startWithBlockedPurge. t1 also deletes extraKeys, which are paths without the tile's name.
+func (s uncheckedScenario) blockPurge(extraKeys ...string) (firstPartition, lastPartition *rule) {
+	s.t.Helper()
 	s.writeValue("t1/line/note/k", cell.NewText("old"))
 	s.RunFor(settleTime)
 	middlePartition := s.cutGossip("ad")
 	intercept[wire.Broadcast](s.scenario, nil, nil)
 	s.writeValue("t1/line/note/k", cell.Deleted)
+	for _, key := range extraKeys {
+		s.writeValue("t1"+key, cell.Deleted)
+	}
 	s.writeValue("t3/line/note/raises_the_target", cell.Deleted)
 	s.RunFor(settleTime)
 	firstPartition = s.cutGossip("x")
@@ -84,7 +112,7 @@ func startWithBlockedPurge(t *testing.T) (s uncheckedScenario, firstPartition, l
 	s.awaitOwner(s.GetNode("d"), "t2")
 	s.requireShownValue("t2/line/note/k", "deleted")
 	s.requireShownValue("t3/line/note/k", "old")
-	return s, firstPartition, lastPartition
+	return firstPartition, lastPartition
 }
 
 // requirePurgedValueAbsent lets the tiles settle, and checks that t3 and t4 lack the key of startWithPurgedValue.

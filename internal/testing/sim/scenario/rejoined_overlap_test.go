@@ -31,8 +31,9 @@ func TestNeighbourOfRejoiningTileDoesNotAgree(t *testing.T) {
 }
 
 // t1 purges its delete and leaves, so that only t5 has the watermark. In the second case t2 must relay it.
+// In the third, no remaining tile has the floor.
 func TestRejoinedTileRejectsValueThatItHasDeleted(t *testing.T) {
-	for _, overlaps := range [][]string{{"t2-t5", "t5-t1", "t1-t3"}, {"t5-t2", "t2-t1", "t1-t3"}} {
+	for _, overlaps := range [][]string{{"t2-t5", "t5-t1", "t1-t3"}, {"t5-t2", "t2-t1", "t1-t3"}, {"t5-t1", "t1-t3"}} {
 		t.Run(fmt.Sprint(overlaps), func(t *testing.T) {
 			s := startUnchecked(t, makeFiveTileFile(1, "t1-t5", "t5-t2", "t2-t3"), 1)
 			s.writeValue("t1/line/note/k", cell.NewText("old"))

@@ -264,6 +264,17 @@ func TestRemovedPeerOfADiscardedHistoryHasNoGracePeriod(t *testing.T) {
 	}
 }
 
+func TestRemovedPeerHasAGracePeriodWithoutAConflictHandler(t *testing.T) {
+	n := newTestNetwork(t)
+	n.endpoints[1].conflicts = &conflictRecorder{hasCurrentState: true}
+	n.send(1, "first")
+	n.expectReceived(0, "first")
+	n.setAddresses(n.addresses[0].String())
+	if n.endpoints[0].getPeer(n.endpoints[1].topology.Self.ID) == nil {
+		t.Error("the removed peer is not admitted during RemovalGracePeriod")
+	}
+}
+
 func TestFirstStateEndsThePeersThatOnlyTheFileListed(t *testing.T) {
 	n := newConnectedNetwork(t)
 	local := newTestConfig(t, 0, n.addresses[0].String()).Topology

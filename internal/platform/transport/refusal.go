@@ -46,7 +46,7 @@ func (e *endpoint) refuseRemovedPeer(request header, state *noise.HandshakeState
 // hasDiscardedHistory reports that sender has run on in another history than this node's controller. An unconfirmed
 // sender gets a session instead, over which it learns that its directory is refused.
 func (e *endpoint) hasDiscardedHistory(sender *introduction) bool {
-	return sender.isConfirmed && e.conflicts.HasController() && e.conflicts.ClusterState().HasOtherHistoryThan(&sender.history)
+	return e.conflicts != nil && sender.isConfirmed && e.conflicts.HasController() && e.conflicts.ClusterState().HasOtherHistoryThan(&sender.history)
 }
 
 func (e *endpoint) writeRefusal(request header, state *noise.HandshakeState, source netip.AddrPort) {

@@ -199,7 +199,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k135-dead-paired-holder-blocks-removal](k135-dead-paired-holder-blocks-removal.md) | K135: removing a dead node needs `--abandon-writes` for a tile removal that it has stored |
 | [k136-discarded-nodes-serve-after-heal](k136-discarded-nodes-serve-after-heal.md) | K136: nodes that ran on through a restore serve a removed tile after the heal |
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
-| [k140-floor-above-watermark](k140-floor-above-watermark.md) | K140: a tile does not pass on a delete that it holds only as a floor |
+| [k140-floor-above-watermark](k140-floor-above-watermark.md) | K140: a tile did not pass on a delete that it held only as a floor |
 | [k141-removal-exhausts-memory](k141-removal-exhausts-memory.md) | K141: the removal of a machine hands its tile to a backup that cannot hold it |
 | [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |
 | [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |

@@ -9,11 +9,20 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/storm"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/randomized"
 )
 
 // simulationsByName holds the cases that only the simulator shows. Each returns a description of its failure, or "" if it passes.
 var simulationsByName = map[string]func(t *testing.T) string{
 	"heal_on_capped_links": simulateHealOnCappedLinks,
+	"wipe_after_creation":  simulateWipeAfterCreation,
+}
+
+func simulateWipeAfterCreation(*testing.T) string {
+	if _, err := randomized.Run(8800015102, nil); err != nil {
+		return err.Error()
+	}
+	return ""
 }
 
 func simulateHealOnCappedLinks(t *testing.T) string {

@@ -23,3 +23,5 @@ The cost is that a replica which restarts on its own disk, and finds no owner be
 **Still open.** If A is removed together with the tile, it exits without a report. Its disk gets a new ID, but an old copy keeps the earlier one, and revives the tile if the removed node is started on it beside C.
 `old_copy_of_removed_node_serves_removed_tile.py` shows that. No fix has been built. If A withheld its evidence, the name would need `--abandon-writes` even after C has stored the removal.
 The candidate is a last report from A, which the controller does not admit from a removed node.
+
+**A deposed owner.** A further independent model-run test showed that the appends of a deposed owner also made such a holder trust its header. The header must now list the holder's own process (`TestNameStaysReservedIfADeposedOwnerReachesAReplacedDisk`).

@@ -26,9 +26,9 @@ func (h *Host) ForgetRemovedTiles() {
 }
 
 // recordPairedVoters notes the other voter of each set of two that includes this node. A change of voters has two sets.
-// It records nothing unless an owner has confirmed the header, since another copy of the disk may have a later one.
+// It records nothing unless an owner has listed this process in the header, since another copy of the disk may have a later one.
 func (l *Log) recordPairedVoters(tileName string) {
-	if l.isEmpty() || !l.hasHadOwner {
+	if l.isEmpty() || !l.hasHadOwner || l.header.GetMember(l.host.self.Node).Process != l.host.self {
 		return
 	}
 	var voters, previousVoters, pairedVoters []topology.NodeID

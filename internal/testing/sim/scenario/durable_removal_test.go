@@ -127,3 +127,29 @@ func TestNameStaysReservedIfAVoterLosesItsHeaderBeforeTheRemoval(t *testing.T) {
 		})
 	}
 }
+
+// The voters are e and f. The appends of the deposed owner d do not confirm the header on e's replaced disk.
+func TestNameStaysReservedIfADeposedOwnerReachesAReplacedDisk(t *testing.T) {
+	for _, usesOldCopy := range []bool{false, true} {
+		t.Run(fmt.Sprint("uses an old copy: ", usesOldCopy), func(t *testing.T) {
+			s := startUnchecked(t, makeDepotFile(), 1)
+			voter, disk := s.GetNode("e"), memdisk.New()
+			if usesOldCopy {
+				disk = voter.Disk.Clone()
+			}
+			s.Network.Isolate(s.GetNode("d"))
+			s.RunFor(2 * settleTime)
+			s.GetNode("f").Crash()
+			voter.Crash()
+			voter.ReplaceDisk(disk)
+			s.Network.Heal()
+			s.startAndSettle("e")
+			s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+			addition := s.beginApply(makeGroupFile(3, "abc def xyz", "other@a", "depot@b"))
+			s.RunFor(stallTimeout)
+			s.requireWait(addition, `["f"] may still serve the removed tile`)
+			s.GetNode("f").Start()
+			s.awaitOperation(addition)
+		})
+	}
+}

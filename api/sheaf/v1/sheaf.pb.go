@@ -677,7 +677,7 @@ type WriteError struct {
 	// Other calls return them as the metadata Sheaf-Owner and Sheaf-Epoch.
 	OwnerAddress string `protobuf:"bytes,3,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
 	OwnerEpoch   uint64 `protobuf:"varint,4,opt,name=owner_epoch,json=ownerEpoch,proto3" json:"owner_epoch,omitempty"`
-	// The called node does not own the tile now, and the request had no effect. Other calls return it as
+	// The called node does not own the tile now, and this attempt had no effect. Other calls return it as
 	// the metadata "Sheaf-Not-Owner: true".
 	NotOwner      bool `protobuf:"varint,5,opt,name=not_owner,json=notOwner,proto3" json:"not_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -123,10 +123,25 @@ func (s uncheckedScenario) requirePurgedValueAbsent() {
 	s.requireShownValue("t4/line/note/k", "absent")
 }
 
+// observeWatermarks returns a function that reports whether sender has since sent a bound with a watermark.
+// An absent value does not show that, because a floor also rejects it.
+func (s uncheckedScenario) observeWatermarks(sender *sim.Node) (hasSentWatermark func() bool) {
+	var watermark uint64
+	observe(s.scenario, sender, nil, func(exchange *wire.Exchange) bool {
+		for _, bound := range exchange.Bounds {
+			watermark = max(watermark, bound.Watermark)
+		}
+		return false
+	})
+	return func() bool { return watermark > 1 }
+}
+
 // t4 joins behind the partition, so the strip's tree gives it no watermark.
 func TestRemainingTileRejectsValueThatDepartedTilesHavePurged(t *testing.T) {
 	s, partition := startWithJoinBelowWatermark(t)
+	hasSentWatermark := s.observeWatermarks(s.GetOwner("t4"))
 	s.applyFile(makeFiveTileFile(3, "t4-t3"))
+	s.require(hasSentWatermark(), "t4 to adopt the watermark before the departure ends")
 	s.remove(partition)
 	s.requirePurgedValueAbsent()
 }

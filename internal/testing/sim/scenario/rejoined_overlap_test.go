@@ -53,16 +53,9 @@ func TestRejoinedTileRejectsValueThatItHasDeleted(t *testing.T) {
 			s.RunFor(5 * settleTime)
 			// Without the bounds of t3, the tree raises no watermark.
 			s.applyAbandoning(makeFiveTileFile(3, overlaps...))
-			// A floor alone would also reject the value.
-			var watermark uint64
-			observe(s.scenario, s.GetNode("a"), nil, func(exchange *wire.Exchange) bool {
-				for _, bound := range exchange.Bounds {
-					watermark = max(watermark, bound.Watermark)
-				}
-				return false
-			})
+			hasSentWatermark := s.observeWatermarks(s.GetNode("a"))
 			s.RunFor(5 * settleTime)
-			s.require(watermark > 1, "t1 to adopt the watermark of t5")
+			s.require(hasSentWatermark(), "t1 to adopt the watermark of t5")
 			s.cutGossip("d")
 			s.cutGossip("x")
 			s.remove(lastPartition)

@@ -123,9 +123,9 @@ func (s uncheckedScenario) requirePurgedValueAbsent() {
 	s.requireShownValue("t4/line/note/k", "absent")
 }
 
-// observeWatermarks returns a function that reports whether sender has since sent a bound with a watermark.
+// observeWatermarks returns a function for the highest watermark that sender has since sent in a bound.
 // An absent value does not show that, because a floor also rejects it.
-func (s uncheckedScenario) observeWatermarks(sender *sim.Node) (hasSentWatermark func() bool) {
+func (s uncheckedScenario) observeWatermarks(sender *sim.Node) (getWatermark func() uint64) {
 	var watermark uint64
 	observe(s.scenario, sender, nil, func(exchange *wire.Exchange) bool {
 		for _, bound := range exchange.Bounds {
@@ -133,15 +133,15 @@ func (s uncheckedScenario) observeWatermarks(sender *sim.Node) (hasSentWatermark
 		}
 		return false
 	})
-	return func() bool { return watermark > 1 }
+	return func() uint64 { return watermark }
 }
 
 // t4 joins behind the partition, so the strip's tree gives it no watermark.
 func TestRemainingTileRejectsValueThatDepartedTilesHavePurged(t *testing.T) {
 	s, partition := startWithJoinBelowWatermark(t)
-	hasSentWatermark := s.observeWatermarks(s.GetOwner("t4"))
+	getPurgedWatermark, getAdoptedWatermark := s.observeWatermarks(s.GetOwner("t1")), s.observeWatermarks(s.GetOwner("t4"))
 	s.applyFile(makeFiveTileFile(3, "t4-t3"))
-	s.require(hasSentWatermark(), "t4 to adopt the watermark before the departure ends")
+	s.require(getPurgedWatermark() > 1 && getAdoptedWatermark() >= getPurgedWatermark(), "t4 to adopt the watermark of t1 before the departure ends")
 	s.remove(partition)
 	s.requirePurgedValueAbsent()
 }

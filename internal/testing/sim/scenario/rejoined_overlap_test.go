@@ -53,9 +53,9 @@ func TestRejoinedTileRejectsValueThatItHasDeleted(t *testing.T) {
 			s.RunFor(5 * settleTime)
 			// Without the bounds of t3, the tree raises no watermark.
 			s.applyAbandoning(makeFiveTileFile(3, overlaps...))
-			hasSentWatermark := s.observeWatermarks(s.GetNode("a"))
+			getWatermark := s.observeWatermarks(s.GetNode("a"))
 			s.RunFor(5 * settleTime)
-			s.require(hasSentWatermark(), "t1 to adopt the watermark of t5")
+			s.require(getWatermark() > 1, "t1 to adopt the watermark of t5")
 			s.cutGossip("d")
 			s.cutGossip("x")
 			s.remove(lastPartition)

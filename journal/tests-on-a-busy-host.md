@@ -13,5 +13,6 @@
 | Five tests of `internal/server` missed those timers in one run | The process stalled for over 1 s, at five runnable threads for each core | CI runs the simulations first, and then two packages at a time |
 | A write in that package still missed the commit timeout | Probably the nodes of 32 tests, which shared one heap and scheduler, stalled each other | It runs four tests at a time, as under the race detector |
 | `TestWriteStreamAnswersInOrderAndSurvivesErrors` had a write refused for a stalled disk, twice in CI | Its disk is in memory, so one event loop was delayed for 900 ms while the clock's thread ran. Stopping single threads for 950 ms gave the same refusal in 3 of 15 runs | `testClock` also waits for an event loop that is behind, unless the test paused it: 0 of 15. An iteration that takes 900 ms of CPU time still fails the test (99 ms is the longest under the race detector), but one that only sleeps does not |
+| `TestDiskErrorStopsTheProcess` had a write acknowledged after the disk failure | The tile had failed over during a slow start, so the node forwarded the write | Both writes forbid forwarding |
 
 **Not changed.** The server's own timers are real: 1 s to confirm `not_found`, and 1.5 s for a relay's probe. At that load and `nice` 10, they still failed half of the runs.

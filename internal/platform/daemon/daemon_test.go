@@ -39,10 +39,18 @@ func waitUntil(t *testing.T, check func() error) {
 	}
 }
 
-// callMethod returns an error unless the JSON response contains expected.
-func callMethod(node *localcluster.Node, method, request, expected string) error {
+// callMethod returns an error unless the JSON response contains expected. headers alternates names and values.
+func callMethod(node *localcluster.Node, method, request, expected string, headers ...string) error {
+	call, err := http.NewRequest(http.MethodPost, node.URL()+"/sheaf.v1.SheafService/"+method, strings.NewReader(request))
+	if err != nil {
+		return err
+	}
+	call.Header.Set("Content-Type", "application/json")
+	for index := 0; index < len(headers); index += 2 {
+		call.Header.Set(headers[index], headers[index+1])
+	}
 	client := http.Client{Timeout: testTimeout}
-	response, err := client.Post(node.URL()+"/sheaf.v1.SheafService/"+method, "application/json", strings.NewReader(request))
+	response, err := client.Do(call)
 	if err != nil {
 		return err
 	}
@@ -53,9 +61,9 @@ func callMethod(node *localcluster.Node, method, request, expected string) error
 	return nil
 }
 
-func writeNote(node *localcluster.Node, text string) error {
+func writeNote(node *localcluster.Node, text string, headers ...string) error {
 	const format = `{"tile": "west", "writes": [{"strip": "west-depot", "field": "note", "key": %q, "value": {"text": %[1]q}}]}`
-	return callMethod(node, "Write", fmt.Sprintf(format, text), "WRITE_OUTCOME_COMMITTED")
+	return callMethod(node, "Write", fmt.Sprintf(format, text), "WRITE_OUTCOME_COMMITTED", headers...)
 }
 
 func readNote(node *localcluster.Node, text string) error {
@@ -89,10 +97,11 @@ func TestDiskErrorStopsTheProcess(t *testing.T) {
 	for name, flags := range map[string][]string{"io_uring": nil, "fdatasync": {"--disable-io-uring"}} {
 		t.Run(name, func(t *testing.T) {
 			owner := startCluster(t, localcluster.Options{NodeFlags: flags}).Node("n0")
-			clustertest.RequireNoError(t, writeNote(owner, "before"))
+			// After a failover during a slow start, the node would forward both writes to a healthy owner.
+			waitUntil(t, func() error { return writeNote(owner, "before", "Sheaf-Forward", "never") })
 			// Every write to a file now fails with EFBIG.
 			clustertest.RequireNoError(t, unix.Prlimit(owner.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
-			if writeNote(owner, "after") == nil {
+			if writeNote(owner, "after", "Sheaf-Forward", "never") == nil {
 				t.Error("a write was acknowledged after the disk had failed")
 			}
 			select {

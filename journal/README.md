@@ -204,6 +204,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k142-unconfirmed-witness-after-creation](k142-unconfirmed-witness-after-creation.md) | K142: a disk loss soon after the cluster's creation leaves no controller |
 | [k143-new-station-beside-merged-ones](k143-new-station-beside-merged-ones.md) | K143: `--extend` mistakes a new station beside merged ones |
 | [k144-repair-reserves-removed-name](k144-repair-reserves-removed-name.md) | K144: a removal during a repair reserves the tile's name |
+| [k145-concurrent-handovers](k145-concurrent-handovers.md) | K145: two handovers at once delay their overlap's agreement |
 | [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |
 | [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |
 | [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |

@@ -15,14 +15,17 @@ import (
 // simulationsByName holds the cases that only the simulator shows. Each returns a description of its failure, or "" if it passes.
 var simulationsByName = map[string]func(t *testing.T) string{
 	"heal_on_capped_links": simulateHealOnCappedLinks,
-	"wipe_after_creation":  simulateWipeAfterCreation,
+	"wipe_after_creation":  newSeedReplay(8800015102),
+	"concurrent_handovers": newSeedReplay(9900075066),
 }
 
-func simulateWipeAfterCreation(*testing.T) string {
-	if _, err := randomized.Run(8800015102, nil); err != nil {
-		return err.Error()
+func newSeedReplay(seed uint64) func(*testing.T) string {
+	return func(*testing.T) string {
+		if _, err := randomized.Run(seed, nil); err != nil {
+			return err.Error()
+		}
+		return ""
 	}
-	return ""
 }
 
 func simulateHealOnCappedLinks(t *testing.T) string {

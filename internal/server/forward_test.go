@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -183,15 +185,17 @@ func TestNodesThatNameEachOtherAsOwnerDoNotLoop(t *testing.T) {
 	}
 }
 
-// streamPositions writes the positions 1 to count to one key of each of tiles, in turn on one stream, and calls
-// onHalfway after half of the responses. Each write must commit and supersede the previous one.
-func streamPositions(t *testing.T, member *testNode, count uint64, tiles []string, onHalfway func()) {
+// streamPositions writes ascending positions to one key of each of tiles, in turn on one stream. It calls isComplete
+// after the responses to each position, and stops sending once that returns true. Each write that it has sent must
+// commit and supersede the previous one.
+func streamPositions(t *testing.T, member *testNode, tiles []string, isComplete func(sequence uint64) bool) {
 	stream, err := member.client.WriteStream(t.Context())
 	requireNoError(t, err)
 	// A producer may have 128 requests in flight.
 	window := make(chan struct{}, 100)
+	var isStopped atomic.Bool
 	go func() {
-		for sequence := uint64(1); sequence <= count; sequence++ {
+		for sequence := uint64(1); !isStopped.Load(); sequence++ {
 			for _, tile := range tiles {
 				request := newSequencedRequest(sequence, newPositionWrite(tile, int64(sequence)))
 				request.Tile, request.Writes[0].Strip = tile, "line-a"
@@ -203,9 +207,13 @@ func streamPositions(t *testing.T, member *testNode, count uint64, tiles []strin
 		_ = stream.CloseRequest()
 	}()
 	previous := map[string]*sheafv1.WriteResponse{}
-	for sequence := uint64(1); sequence <= count; sequence++ {
+	for sequence := uint64(1); ; sequence++ {
 		for _, tile := range tiles {
 			response, err := stream.Receive()
+			if errors.Is(err, io.EOF) && isStopped.Load() && len(window) == 0 {
+				member.waitUntilIdle(t)
+				return
+			}
 			requireNoError(t, err)
 			<-window
 			if response.Error != nil || response.Results[0].Version.Origin != tile {
@@ -216,17 +224,16 @@ func streamPositions(t *testing.T, member *testNode, count uint64, tiles []strin
 			}
 			previous[tile] = response
 		}
-		if sequence == count/2 {
-			onHalfway()
+		if isComplete(sequence) {
+			isStopped.Store(true)
 		}
 	}
-	member.waitUntilIdle(t)
 }
 
 func TestForwardedStreamKeepsTheOrderOfEachTile(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
-	streamPositions(t, cluster.central, 2000, []string{"west", "central", "east"}, func() {})
+	streamPositions(t, cluster.central, []string{"west", "central", "east"}, func(sequence uint64) bool { return sequence >= 2000 })
 }
 
 // listOwnerFaults returns ways for the tile "west" to lose its owner, each with the node that the client calls.
@@ -245,11 +252,22 @@ func TestStreamSurvivesChangesOfOwner(t *testing.T) {
 	for name, test := range listOwnerFaults() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			entry, fault := test(t, startFailoverCluster(t))
-			streamPositions(t, entry, 2000, []string{"west"}, fault)
-			if owner := entry.getTileOwner("west").View.Load().Node; owner.Name == "n0" {
-				t.Error("the tile has not moved")
-			}
+			cluster := startFailoverCluster(t)
+			entry, fault := test(t, cluster)
+			// A leaving owner serves until its successor has loaded the tile, which no count of writes bounds.
+			const writeCountPerOwner = 1000
+			successorWriteCount, deadline := 0, entry.Now()+time.Minute
+			streamPositions(t, entry, []string{"west"}, func(sequence uint64) bool {
+				switch owner := entry.getTileOwner("west").View.Load().Node; {
+				case sequence == writeCountPerOwner:
+					fault()
+				case sequence > writeCountPerOwner && owner != nil && owner.ID != cluster.west.local.Self.ID:
+					successorWriteCount++
+				case entry.Now() > deadline:
+					t.Fatalf("the tile has not moved after %d writes", sequence)
+				}
+				return successorWriteCount >= writeCountPerOwner
+			})
 		})
 	}
 }

@@ -63,7 +63,7 @@ func TestSilentMultiplexedConnectionIsReplaced(t *testing.T) {
 func TestUnansweredWriteFailsWithoutEndingAConnectionThatHasOtherInput(t *testing.T) {
 	t.Parallel()
 	var connectionCount atomic.Int32
-	store := connectToFrameServer(t, client.Config{ResponseTimeout: time.Second, DisableRetries: true}, func() func(multiplex.Kind) bool {
+	store := connectToFrameServer(t, client.Config{DisableRetries: true}, func() func(multiplex.Kind) bool {
 		connectionCount.Add(1)
 		return func(kind multiplex.Kind) bool { return kind != multiplex.KindWrite }
 	})

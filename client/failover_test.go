@@ -85,6 +85,8 @@ func TestCallsFollowAnElectionThatTheyStart(t *testing.T) {
 
 func TestSingleAttemptReachesTheCurrentOwner(t *testing.T) {
 	nodes := startReadableCluster(t)
+	// An announcement of the owner would rightly end an attempt whose refusal takes another 80 ms.
+	nodes[0].namesOwnerOnlyInRefusals.Store(true)
 	nodes[1].takeOwnership()
 	store := nodes[2].connect(t, client.Config{DisableRetries: true})
 	checkWriteSucceeds(t, store, 1)

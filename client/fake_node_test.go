@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,6 +74,8 @@ type fakeCluster struct {
 	ownerChanged chan struct{}
 	// handleLocate, unless nil, runs at the start of each LocateTile call.
 	handleLocate func(*fakeNode)
+	// namesOwnerOnlyInRefusals makes WatchOwners and LocateTile name no owner.
+	namesOwnerOnlyInRefusals atomic.Bool
 	// acceptsUpgrades makes the nodes take writes on multiplexed connections, and answer them in a random order.
 	acceptsUpgrades atomic.Bool
 	// writeCounts holds the number of writes by committed producer and sequence.
@@ -119,8 +122,13 @@ func startFakeCluster(t *testing.T, nodeCount int) (nodes []*fakeNode) {
 	return nodes
 }
 
+var fakeHostCount atomic.Uint32
+
+// startNode gives the node a loopback host of its own. Clients keep dialing a closed node, whose port on a shared host
+// the kernel may assign to a listener of another test or process.
 func (c *fakeCluster) startNode(t *testing.T, name string) *fakeNode {
-	return c.startNodeAt(t, name, "127.0.0.1:0")
+	index := fakeHostCount.Add(1)
+	return c.startNodeAt(t, name, fmt.Sprintf("127.%d.%d.%d:0", 128+os.Getpid()%127, byte(index>>8), byte(index)))
 }
 
 func (c *fakeCluster) startNodeAt(t *testing.T, name, address string) *fakeNode {
@@ -155,7 +163,14 @@ func (c *fakeCluster) startNodeAt(t *testing.T, name, address string) *fakeNode 
 	})}
 	node.server.Protocols.SetHTTP1(true)
 	node.server.Protocols.SetUnencryptedHTTP2(true)
+	// Close leaves a listener open that Serve has not registered yet.
+	isServing := make(chan struct{})
+	node.server.BaseContext = func(net.Listener) context.Context {
+		close(isServing)
+		return context.Background()
+	}
 	go func() { _ = node.server.Serve(listener) }()
+	<-isServing
 	t.Cleanup(func() { _ = node.server.Close() })
 	return node
 }
@@ -222,7 +237,7 @@ func (n *fakeNode) WatchOwners(ctx context.Context, _ *sheafv1.WatchOwnersReques
 	for err == nil {
 		owner, changed := n.getOwner()
 		response := &sheafv1.WatchOwnersResponse{}
-		if owner.Node == n.name {
+		if owner.Node == n.name && !n.namesOwnerOnlyInRefusals.Load() {
 			response.Owners = append(response.Owners, owner)
 		}
 		err = stream.Send(response)
@@ -236,6 +251,9 @@ func (n *fakeNode) WatchOwners(ctx context.Context, _ *sheafv1.WatchOwnersReques
 }
 
 func (n *fakeNode) LocateTile(_ context.Context, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
+	if n.namesOwnerOnlyInRefusals.Load() {
+		return &sheafv1.LocateTileResponse{}, nil
+	}
 	var handle func(*fakeNode)
 	if n.update(func() { handle = n.handleLocate }); handle != nil {
 		handle(n)

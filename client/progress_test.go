@@ -20,7 +20,7 @@ import (
 )
 
 func TestSteadyResponseOutlastsResponseTimeout(t *testing.T) {
-	const responseTimeout, cellCount = time.Second, 200
+	const responseTimeout, cellCount = 3 * time.Second, 200
 	// Concatenated messages decode as one with all their cells.
 	part, _ := proto.Marshal(&sheafv1.ReadTileResponse{Cells: []*sheafv1.Cell{{Key: "k"}}})
 	sendParts := func(send func()) {

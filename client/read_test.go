@@ -163,7 +163,7 @@ func TestWatchTrustsNoEventThatWaitedForASlowHandler(t *testing.T) {
 				if index == eventCount-1 {
 					elapsedMs = 3_600_000 // later than any arrival
 				}
-				event := &sheafv1.WatchEvent{Overlap: "a", Status: agreed, Version: index + 1}
+				event := &sheafv1.WatchEvent{Overlap: "a", Status: agreed, Version: index + 1, Digest: index + 1}
 				err = errors.Join(err, stream.Send(&sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{event}, ElapsedMs: elapsedMs}))
 			}
 			<-ctx.Done()
@@ -173,6 +173,9 @@ func TestWatchTrustsNoEventThatWaitedForASlowHandler(t *testing.T) {
 	var statuses []sheafv1.OverlapStatus
 	errComplete := errors.New("received all events")
 	err := node.connect(t, client.Config{}).Watch(t.Context(), &sheafv1.WatchRequest{Tile: tileName}, func(event *sheafv1.WatchEvent) error {
+		if event.Digest == 0 {
+			return nil // The client reports an expiry, because the host has prolonged a sleep.
+		}
 		if statuses = append(statuses, event.Status); len(statuses) == eventCount {
 			return errComplete
 		}

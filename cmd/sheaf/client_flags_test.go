@@ -54,12 +54,14 @@ func (otherCluster) ApplyTopology(_ context.Context, _ *sheafv1.ApplyTopologyReq
 func startOtherCluster(t *testing.T) (address, path string) {
 	mux := http.NewServeMux()
 	mux.Handle(sheafv1connect.NewSheafServiceHandler(otherCluster{}))
-	server := httptest.NewServer(mux)
+	// Both nodes answer, because a client reports only the failure that arrives first.
+	server, secondServer := httptest.NewServer(mux), httptest.NewServer(mux)
 	t.Cleanup(server.Close)
+	t.Cleanup(secondServer.Close)
 	address, path = server.Listener.Addr().String(), filepath.Join(t.TempDir(), "topology.json")
 	file := `{"format_version": 1, "cluster_id": "own", "generation": 1, "fields": [{"name": "position", "type": "integer"}],
 		"nodes": [{"name": "n0", "machine": "m0", "peer_address": "127.0.0.1:1", "client_address": "` + address + `"},
-			{"name": "n1", "machine": "m1", "peer_address": "127.0.0.1:2", "client_address": "127.0.0.1:3"}],
+			{"name": "n1", "machine": "m1", "peer_address": "127.0.0.1:2", "client_address": "` + secondServer.Listener.Addr().String() + `"}],
 		"tiles": [{"name": "west", "node": "n0", "private_strips": ["yard"]}], "overlaps": []}`
 	if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
 		t.Fatal(err)

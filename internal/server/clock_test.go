@@ -4,9 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -57,12 +58,15 @@ func (c *testClock) convertTime(now time.Time) time.Duration {
 	return c.elapsed + min(now.Sub(c.lastTickTime), maxClockTickDuration)
 }
 
+// readThreadUserTime counts the timer ticks that found the calling thread in user mode. getrusage would also count
+// the time for which a hypervisor stops the thread's core, as for a page fault of the host.
 func readThreadUserTime() time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_THREAD, &usage); err != nil {
+	const threadVirtualClockID = -3 // MAKE_THREAD_CPUCLOCK(0, CPUCLOCK_VIRT) in Linux
+	var userTime unix.Timespec
+	if err := unix.ClockGettime(threadVirtualClockID, &userTime); err != nil {
 		panic(err)
 	}
-	return time.Duration(usage.Utime.Nano())
+	return time.Duration(userTime.Nano())
 }
 
 func TestClockOmitsTheDelayOfOneEventLoop(t *testing.T) {

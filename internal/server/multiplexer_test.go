@@ -211,19 +211,22 @@ func checkSlowMultiplexedWatch(t *testing.T, heartbeatIntervalMs uint32) {
 	waitUntil(t, "both watches have started", func() bool { return west.countWatches(t) == 2 })
 	// This is several times what the client and the sink hold together.
 	const writeCount = 120
-	for index := range writeCount {
-		west.commitWrites(t, newNoteWrite("k", fmt.Sprint(index, strings.Repeat("t", 60<<10))))
+	receiveNote := func(notes <-chan string) (note string) {
 		select {
 		case err := <-results:
-			t.Fatalf("a watch ended with %v before note %d", err, index)
-		case actual := <-fastNotes:
-			if actual != fmt.Sprint(index) {
-				t.Fatalf("the fast watch received note %q, expected %d", actual, index)
-			}
+			t.Fatalf("a watch ended with %v before the last note", err)
+		case note = <-notes:
+		}
+		return note
+	}
+	for index := range writeCount {
+		west.commitWrites(t, newNoteWrite("k", fmt.Sprint(index, strings.Repeat("t", 60<<10))))
+		if actual := receiveNote(fastNotes); actual != fmt.Sprint(index) {
+			t.Fatalf("the fast watch received note %q, expected %d", actual, index)
 		}
 	}
 	changeCount := 1
-	for <-slowNotes != fmt.Sprint(writeCount-1) {
+	for receiveNote(slowNotes) != fmt.Sprint(writeCount-1) {
 		changeCount++
 	}
 	if changeCount > writeCount*3/4 {

@@ -13,7 +13,8 @@ func TestUnknownNameIsUnavailableUntilTheNodeHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	// A further server has not seen the node confirm its state, and the paused event loop cannot tell it.
 	first := startCluster(t).west
-	west, resume := first.startSecondServer(t), first.pauseEventLoop(t)
+	resume := first.pauseEventLoop(t)
+	west := first.startSecondServer(t)
 	checkCodes := func(expected connect.Code) {
 		for method, body := range map[string]string{
 			"Write": `{"tile": "new", "writes": [` + validWrite + `]}`, "ReadTile": `{"tile": "new"}`, "LocateTile": `{"tile": "new"}`,

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -16,6 +17,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 )
 
 const validWrite = `{"strip": "west-tunnel", "field": "position", "key": "train", "value": {"integer": "2000"}}`
@@ -172,12 +174,14 @@ func TestWriteStreamAnswersInOrderAndSurvivesErrors(t *testing.T) {
 	for name, options := range map[string][]connect.ClientOption{"grpc": {connect.WithGRPC()}, "json": {connect.WithProtoJSON()}} {
 		stream, err := sheafv1connect.NewSheafServiceClient(west.grpcClient, west.url, options...).WriteStream(t.Context())
 		requireNoError(t, err)
+		sendTimes := make(chan time.Time, requestCount)
 		go func() {
 			defer func() { _ = stream.CloseRequest() }()
 			for index := range requestCount {
 				request := newWestRequest(newPositionWrite(name, int64(index)))
 				if index%errorInterval == 1 {
 					request.Tile = fmt.Sprint(index)
+					sendTimes <- time.Now()
 				}
 				if stream.Send(request) != nil {
 					return
@@ -185,12 +189,17 @@ func TestWriteStreamAnswersInOrderAndSurvivesErrors(t *testing.T) {
 			}
 		}()
 		var previous *sheafv1.Version
+		confirmedCount := 0
 		for index := range requestCount {
 			response, err := stream.Receive()
 			requireNoError(t, err)
 			if index%errorInterval == 1 {
-				if expected := fmt.Sprintf(`unknown tile "%d"`, index); response.Error.GetMessage() != expected {
-					t.Fatalf("response %d is %v, expected %s", index, response, expected)
+				// The confirmation of not_found has a timeout in real time, which the other nodes get in whole milliseconds.
+				expected, latency := fmt.Errorf(`unknown tile "%d"`, index), time.Since(<-sendTimes)
+				if actual := response.Error.GetMessage(); actual == expected.Error() {
+					confirmedCount++
+				} else if actual != newOutdatedError(expected).Error() || latency < forward.MinOwnerTimeout-time.Millisecond {
+					t.Fatalf("response %d is %v after %v, expected %s", index, response, latency, expected)
 				}
 				continue
 			}
@@ -198,6 +207,9 @@ func TestWriteStreamAnswersInOrderAndSurvivesErrors(t *testing.T) {
 				t.Fatalf("response %d is %v, expected it to supersede %v", index, response, previous)
 			}
 			previous = response.Results[0].Version
+		}
+		if confirmedCount == 0 {
+			t.Error("the confirmation of every unknown tile has timed out")
 		}
 		if _, err := stream.Receive(); !errors.Is(err, io.EOF) || stream.ResponseHeader().Get(sheafv1.OutcomeHeader)+stream.ResponseTrailer().Get(sheafv1.OutcomeHeader) != "" {
 			t.Errorf("the stream ended with %v, expected EOF and no %s", err, sheafv1.OutcomeHeader)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -142,9 +143,36 @@ func TestWritesWithoutBackupFailAndNeverAppear(t *testing.T) {
 	}
 }
 
-// waitUntilExcluded waits until n0 has stopped counting its backup n2, and has committed a write since.
-func (f *fixture) waitUntilExcluded() {
+// killBackup kills n2, which must be one of three voters of every tile and of the cluster state.
+func (f *fixture) killBackup() (waitUntilExcluded func()) {
 	f.t.Helper()
+	logOffsets := map[string]int{}
+	for _, node := range f.Nodes() {
+		logOffsets[node.LogPath()] = len(must(os.ReadFile(node.LogPath()))(f.t))
+	}
+	f.selectNodes("n2").Kill()
+	return func() { f.waitUntilExcluded(logOffsets) }
+}
+
+// waitUntilExcluded waits until every tile and the cluster state have excluded n2, which they do independently, and
+// n0 has committed a write since. logOffsets holds the size of each log file before n2 was killed.
+func (f *fixture) waitUntilExcluded(logOffsets map[string]int) {
+	f.t.Helper()
+	names := []string{`"(cluster state)"`}
+	for _, tile := range f.topology.Tiles {
+		names = append(names, tile.Name)
+	}
+	for _, name := range names {
+		pattern := regexp.MustCompile(`"changed the voters of a tile".* tile=` + regexp.QuoteMeta(name) + ` .*voter_count=2`)
+		waitUntil(f.t, func() error {
+			for path, offset := range logOffsets {
+				if pattern.Match(must(os.ReadFile(path))(f.t)[offset:]) {
+					return nil
+				}
+			}
+			return fmt.Errorf("no node has logged a line that matches %s", pattern)
+		})
+	}
 	f.waitForNodeStatus("n0", func(status *sheafv1.GetNodeStatusResponse) bool {
 		return slices.ContainsFunc(status.Backups, func(backup *sheafv1.BackupStatus) bool { return backup.Node == "n2" && !backup.Counted })
 	})
@@ -153,9 +181,9 @@ func (f *fixture) waitUntilExcluded() {
 
 func TestRestartWithExcludedBackup(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
-	f.selectNodes("n2").Kill()
+	waitUntilExcluded := f.killBackup()
 	f.writeKeys("west", "west-depot", 100)
-	f.waitUntilExcluded()
+	waitUntilExcluded()
 	f.selectNodes("n0").Kill()
 	f.restart("n0")
 	f.writeKeys("west", "west-depot", 200)

@@ -281,8 +281,8 @@ func TestRemovingBackupUnderLoad(t *testing.T) {
 	checkContains(t, result.stderr, "has been removed from the topology")
 
 	// With n2 excluded, only the new backup can restore n0.
-	f.selectNodes("n2").Kill()
-	f.waitUntilExcluded()
+	waitUntilExcluded := f.killBackup()
+	waitUntilExcluded()
 	f.wipeAndRestart("n0")
 	f.restart("n2")
 	stopAndCheck()

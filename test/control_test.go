@@ -344,12 +344,7 @@ func TestClientFollowsTileToNewReplicasUnderLoad(t *testing.T) {
 		checkEqual(t, true, slices.ContainsFunc(must(f.store.GetNodeStatus(f.ctx, f.Node(node).ClientAddress()))(t).Tiles, func(tile *sheafv1.TileStatus) bool {
 			return tile.Tile == "west" && tile.Owned
 		}))
-		waitUntil(t, func() error {
-			if address := must(observer.GetAddress(f.ctx, "west"))(t); address != f.Node(node).ClientAddress() {
-				return fmt.Errorf("the client calls %s, expected node %s", address, node)
-			}
-			return nil
-		})
+		f.waitForRoute(observer, "west", f.Node(node).ClientAddress())
 		maxFetchCount += int64(load.reportOutage("move to "+node) / rerouteDelay)
 	}
 	if actual := fetchCount.Load(); actual > maxFetchCount {

@@ -179,6 +179,17 @@ func (f *fixture) waitUntilOwner(tile, node string) {
 	})
 }
 
+// waitForRoute waits until store sends the calls of tile to address.
+func (f *fixture) waitForRoute(store *client.Client, tile, address string) {
+	f.t.Helper()
+	waitUntil(f.t, func() error {
+		if actual := must(store.GetAddress(f.ctx, tile))(f.t); actual != address {
+			return fmt.Errorf("the client calls %s for tile %s, expected %s", actual, tile, address)
+		}
+		return nil
+	})
+}
+
 // machineFault takes n0, the preferred owner of west, away and brings it back.
 type machineFault struct{ begin, end func(*fixture) }
 
@@ -204,7 +215,7 @@ func TestClientFollowsOwnerThroughFaults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, localcluster.Options{RelayNetwork: name == "cut", CredentialsDirectory: filepath.Join(t.TempDir(), "credentials")})
 			f.runFaultUnderLoad(f.store, fault)
-			checkEqual(t, f.Node("n0").ClientAddress(), must(f.store.GetAddress(f.ctx, "west"))(t))
+			f.waitForRoute(f.store, "west", f.Node("n0").ClientAddress())
 		})
 	}
 }

@@ -211,8 +211,8 @@ func TestReplacingMachineAtOtherAddressesUnderLoad(t *testing.T) {
 	f.applyGeneration(func(file *topology.File) { f.assignAddresses(&file.Nodes[0], "the replacement of n0") })
 	f.restart("n0")
 	f.waitUntilOwner("west", "n0")
+	f.waitForRoute(f.store, "west", f.topology.Nodes[0].ClientAddress)
 	stopAndCheck()
-	checkEqual(t, f.topology.Nodes[0].ClientAddress, must(f.store.GetAddress(f.ctx, "west"))(t))
 	f.readAgreed("west", "west-central")
 }
 

@@ -18,9 +18,15 @@ func (f *fixture) replaceEast() {
 	removal := *addition
 	removal.Tiles, removal.Overlaps = removal.Tiles[:2], removal.Overlaps[:1]
 	removal.Generation, addition.Generation = 2, 3
-	for _, file := range []*topology.File{&removal, addition} {
+	applyFile := func(file *topology.File) {
 		f.runCommand("topology", "apply", writeTopologyFile(f.t, file), "--delete-data", "--address", f.Node("n0").ClientAddress()).checkSuccess("is applied")
 	}
+	applyFile(&removal)
+	// In stored format 2, central keeps the cells of east-bridge unless it has had an owner without that strip.
+	waitUntil(f.t, func() error {
+		return getError(f.getService("n0").Write(f.ctx, &sheafv1.WriteRequest{Tile: "central", Writes: listPositionWrites("west-tunnel", 1)}))
+	})
+	applyFile(addition)
 }
 
 // n2 still has the removed tile, whose log is longer than that of its successor.

@@ -169,13 +169,15 @@ func (l *counterLoad) reportOutage(event string) time.Duration {
 
 func (f *fixture) waitUntilOwner(tile, node string) {
 	f.t.Helper()
-	f.waitForNodeStatus(node, func(status *sheafv1.GetNodeStatusResponse) bool {
-		for _, state := range status.Tiles {
-			if state.Tile == tile {
-				return state.Owned && state.Writable && state.Redundant
-			}
+	isServed := func(state *sheafv1.TileStatus) bool {
+		return state.Tile == tile && state.Owned && state.Writable && state.Redundant
+	}
+	waitWithTimeout(f.t, maxReturnDelay+hangTimeout, func() error {
+		status, err := f.store.GetNodeStatus(f.ctx, f.Node(node).ClientAddress())
+		if err == nil && !slices.ContainsFunc(status.Tiles, isServed) {
+			return fmt.Errorf("unexpected status: %v", status)
 		}
-		return false
+		return err
 	})
 }
 

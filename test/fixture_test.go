@@ -29,6 +29,8 @@ const (
 	hangTimeout   = time.Minute
 	readTimeoutMs = 5000
 	pollInterval  = 20 * time.Millisecond
+	// maxReturnDelay is the longest time that a preferred node waits for its tiles after repeated failures.
+	maxReturnDelay = 64 * time.Second
 
 	agreed    = sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
 	unsettled = sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED
@@ -117,13 +119,18 @@ func checkContains(t testing.TB, text string, expectedParts ...string) {
 // waitUntil polls check until it returns nil.
 func waitUntil(t testing.TB, check func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(hangTimeout); ; time.Sleep(pollInterval) {
+	waitWithTimeout(t, hangTimeout, check)
+}
+
+func waitWithTimeout(t testing.TB, timeout time.Duration, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
 		err := check()
 		if err == nil {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("after %v: %v", hangTimeout, err)
+			t.Fatalf("after %v: %v", timeout, err)
 		}
 	}
 }

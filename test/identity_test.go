@@ -55,7 +55,14 @@ func TestDirectoryAndSessionOfAnEarlierClusterAreRefused(t *testing.T) {
 		}
 		return getError(f.store.GetNodeStatus(f.ctx, f.Node("n2").ClientAddress()))
 	})
-	checkContains(t, f.postJSON("n2", "ReadTile", `{"tile": "west"}`).body, `node \"n0\" belongs to cluster`)
+	// n2 stops waiting for a node that it takes for silent, so only a prompt refusal is passed on.
+	waitUntil(t, func() error {
+		body := f.postJSON("n2", "ReadTile", `{"tile": "west"}`).body
+		if checkContains(t, body, `"code":"unavailable"`); !strings.Contains(body, `node \"n0\" belongs to cluster`) {
+			return fmt.Errorf("the response is %s, expected it to name the cluster of n0", body)
+		}
+		return nil
+	})
 	f.runCommand("status", "--address", f.Node("n0").ClientAddress()).checkSuccess("n2")
 	f.checkKeys("west", "west-depot", 10)
 	checkEqual(t, 10, len(f.readLocalCells("west")))

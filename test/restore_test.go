@@ -148,7 +148,17 @@ func (f *releaseFixture) takeRollingBackup(t *testing.T, prepareStop func()) (re
 func (f *fixture) checkUnsettled(expected string) {
 	f.t.Helper()
 	result := f.runControlCommand("status", "--wait", "--timeout", "8s")
-	checkContains(f.t, result.stdout, "redundancy restored   no", expected)
+	result.checkExitStatus(1)
+	checkContains(f.t, collapseSpaces(result.stdout), "redundancy restored no")
+	// A survey lacks the details of a node that answers late.
+	waitUntil(f.t, func() error {
+		if strings.Contains(result.stdout, expected) {
+			return nil
+		}
+		result = f.runControlCommand("status")
+		checkContains(f.t, collapseSpaces(result.stdout), "redundancy restored no")
+		return fmt.Errorf("expected %q in:\n%s", expected, result.stdout)
+	})
 }
 
 // n2 is upgraded on a copy from a history that a restore under stored format 3 has discarded, and that has more epochs.

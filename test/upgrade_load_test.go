@@ -145,7 +145,15 @@ func (f *fixture) readSettledCells() map[string]map[string]*sheafv1.Cell {
 	f.runControlCommand("status", "--wait").checkSuccess()
 	cellsByTile := map[string]map[string]*sheafv1.Cell{}
 	for _, tile := range f.topology.Tiles {
-		cellsByTile[tile.Name] = f.readLocalCells(tile.Name)
+		// Another replica may answer a read with a session, and then marks no cell as settled.
+		waitUntil(f.t, func() error {
+			response := must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile.Name, Local: true}))(f.t)
+			if response.Overlaps[0].Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED {
+				return fmt.Errorf("the read of tile %s has no confirmed owner", tile.Name)
+			}
+			cellsByTile[tile.Name] = indexCells(response.Cells)
+			return nil
+		})
 	}
 	return cellsByTile
 }

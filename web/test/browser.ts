@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { API_ADDRESS, DASHBOARD_URL, SHEAF_PATH, SHEAF_TOKEN, findNodeProcess, page, postFault, putValue, runSheaf, waitForText } from "./dev_cluster";
+import { API_ADDRESS, DASHBOARD_URL, SHEAF_PATH, SHEAF_TOKEN, findNodeProcess, page, postFault, putValue, returnTimeoutMs, runSheaf, waitForText } from "./dev_cluster";
 import { hasAgreedPixel, submitInput, waitUntil } from "./page";
 
 const markupText = "<img src=x>";
@@ -15,7 +15,7 @@ page.on("pageerror", (error) => problems.push(error.message));
 page.on("console", (message) => /Content.Security.Policy/i.test(message.text()) && problems.push(message.text()));
 page.on("request", (request) => new URL(request.url()).hostname === "127.0.0.1" || problems.push(request.url()));
 
-const waitUntilAgreed = () => waitForText("#summary", /^2of 2 overlaps agreed.*3\/3nodes readyFullredundancy0without owner0moved/);
+const waitUntilAgreed = () => waitForText("#summary", /^2of 2 overlaps agreed.*3\/3nodes readyFullredundancy0without owner0moved/, returnTimeoutMs);
 
 const waitForAgreedPixels = (isExpected: boolean) => waitUntil(`the map has agreed pixels: ${isExpected}`, async () => (await hasAgreedPixel(page)) === isExpected);
 

@@ -6,8 +6,10 @@ import { createPage } from "./page";
 
 export const { DASHBOARD_URL = "", API_ADDRESS = "", DATA_DIRECTORY = "", SHEAF_PATH = "", SHEAF_TOKEN = "" } = process.env;
 export const page = await createPage();
+/** After repeated faults, a node is unhealthy for up to a minute and waits up to 64 s for its tiles. */
+export const returnTimeoutMs = 180_000;
 
-export const waitForText = (selector: string, text: string | RegExp) => page.locator(selector, { hasText: text }).first().waitFor();
+export const waitForText = (selector: string, text: string | RegExp, timeoutMs?: number) => page.locator(selector, { hasText: text }).first().waitFor({ timeout: timeoutMs });
 export const runSheaf = (...words: string[]) => execFileSync(SHEAF_PATH, [...words, "--address", API_ADDRESS], { encoding: "utf8" });
 export const putValue = (...words: string[]) => runSheaf("put", ...words);
 export const postFault = (data: object) => page.request.post(`${DASHBOARD_URL}dev/faults`, { headers: { Authorization: `Bearer ${SHEAF_TOKEN}` }, data, failOnStatusCode: true });

@@ -3,10 +3,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { DASHBOARD_URL, SHEAF_TOKEN, page, putValue, waitForText } from "./dev_cluster";
+import { DASHBOARD_URL, SHEAF_TOKEN, page, putValue, returnTimeoutMs, waitForText } from "./dev_cluster";
 import { submitInput } from "./page";
 
-const waitUntilAgreed = () => waitForText("#summary", /^2of 2 overlaps agreed.*6\/6nodes readyFullredundancy0without owner0moved/);
+const waitUntilAgreed = () => waitForText("#summary", /^2of 2 overlaps agreed.*6\/6nodes readyFullredundancy0without owner0moved/, returnTimeoutMs);
 
 test("a cut shows the difference, and healing removes it", async () => {
   await page.goto(DASHBOARD_URL);

@@ -340,8 +340,13 @@ func TestClientFollowsTileToNewReplicasUnderLoad(t *testing.T) {
 	const rerouteDelay = time.Second
 	maxFetchCount := int64(1)
 	for _, node := range []string{"n1", "n3", "n4", "n5"} {
+		countEpochs := func() int {
+			return strings.Count(string(must(os.ReadFile(f.Node(node).LogPath()))(t)), `msg="owns a tile" node=`+node+" tile=west ")
+		}
+		earlierEpochCount := countEpochs()
 		f.runControlCommand("cluster", "move-tile", "west", node).checkSuccess(fmt.Sprintf("node %q owns", node))
-		checkEqual(t, true, slices.ContainsFunc(must(f.store.GetNodeStatus(f.ctx, f.Node(node).ClientAddress()))(t).Tiles, func(tile *sheafv1.TileStatus) bool {
+		// The log proves the move even if a stall has cost the node the tile since.
+		checkEqual(t, true, countEpochs() > earlierEpochCount || slices.ContainsFunc(must(f.store.GetNodeStatus(f.ctx, f.Node(node).ClientAddress()))(t).Tiles, func(tile *sheafv1.TileStatus) bool {
 			return tile.Tile == "west" && tile.Owned
 		}))
 		f.waitForRoute(observer, "west", f.Node(node).ClientAddress())

@@ -5,6 +5,8 @@ import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fromBinary } from "@bufbuild/protobuf";
+import { createClient as createService } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-web";
 import * as sheaf from "@sarnhold-transit/sheafstore";
 import { type Cell, Client, type ClientOptions, Code, OverlapStatus, UnsettledReason, type WatchEvent, createPut } from "@sarnhold-transit/sheafstore";
 import { build } from "esbuild";
@@ -266,7 +268,24 @@ test("a browser can call the cluster only from an allowed origin", async (t) => 
   assert.equal((await readCell(createClient(), "browser"))?.value?.kind.value, setup.allowedOrigin);
 });
 
+/** Waits until the cluster tolerates another fault, and west is on its preferred node, so that no handover is pending. */
+async function prepareFault(): Promise<void> {
+  const service = createService(sheaf.SheafService, createConnectTransport({ baseUrl: seeds[0] }));
+  const options = { headers: { Authorization: `Bearer ${setup.writeToken}` } };
+  await waitUntil(async () => {
+    try {
+      for await (const _ of service.moveTile({ tile: "west", node: "n0" }, options));
+      return true;
+    } catch (error) {
+      assert.equal(sheaf.ConnectError.from(error).code, Code.Unavailable, String(error)); // The controller is changing.
+      return false;
+    }
+  });
+  await waitUntil(async () => (await service.getClusterStatus({}, options)).redundancyRestored);
+}
+
 test("a silent watch turns unsettled, and resumes at another node without a snapshot", async (t) => {
+  await prepareFault();
   await createClient().write("west", createPosition("silent", 1n));
   const client = createClient({ followsOwner: false, responseTimeoutMs: 3000 });
   const watch = startWatch(client, t.signal);
@@ -280,19 +299,41 @@ test("a silent watch turns unsettled, and resumes at another node without a snap
   assert(!watch.events.some((event) => event.snapshot));
 });
 
+/**
+ * Returns a fetch that holds the calls to ownerUrl until another node has answered, and calls freezeOwner then.
+ * A client that first learns the owner after the failover has seen no change of owner.
+ */
+function holdUntilLocated(ownerUrl: string, freezeOwner: () => void): typeof fetch {
+  let reportAnswer: () => void;
+  const freeze = new Promise<void>((resolve) => (reportAnswer = resolve)).then(freezeOwner);
+  return async (url, init) => {
+    if (String(url).startsWith(`${ownerUrl}/`)) {
+      await freeze;
+    }
+    const response = await fetch(url, init);
+    reportAnswer();
+    return response;
+  };
+}
+
 for (const followsOwner of [true, false]) {
   for (const kind of ["write", "read", "watch", "first write"]) {
     // The response timeout exceeds the test's, so only the report to the other nodes can end the attempt at the frozen one.
     test(`a ${kind} leaves a frozen owner without a timeout, with followsOwner ${followsOwner}`, { timeout: hangTimeoutMs }, async (t) => {
       const key = `frozen ${kind} ${followsOwner}`;
+      await prepareFault();
       const writer = createClient();
       await writer.write("west", createPosition(key, 1n));
       const ownerUrl = writer.getUrl("west");
-      const client = createClient({ seeds: [ownerUrl, ...seeds], followsOwner, responseTimeoutMs: 10 * hangTimeoutMs });
-      const watch = kind === "watch" ? startWatch(client, t.signal) : undefined;
-      await (kind === "first write" || (watch?.waitUntilAgreed(key, 1n) ?? readCell(client, key)));
-      process.kill(setup.pidsByUrl[ownerUrl], "SIGSTOP");
+      const freezeOwner = () => process.kill(setup.pidsByUrl[ownerUrl], "SIGSTOP");
       t.after(() => process.kill(setup.pidsByUrl[ownerUrl], "SIGCONT"));
+      const send = kind === "first write" ? holdUntilLocated(ownerUrl, freezeOwner) : fetch;
+      const client = createClient({ seeds: [ownerUrl, ...seeds], followsOwner, responseTimeoutMs: 10 * hangTimeoutMs, fetch: send });
+      const watch = kind === "watch" ? startWatch(client, t.signal) : undefined;
+      if (kind !== "first write") {
+        await (watch?.waitUntilAgreed(key, 1n) ?? readCell(client, key));
+        freezeOwner();
+      }
       const startTime = performance.now();
       if (watch) {
         watch.events.length = 0;
@@ -309,6 +350,7 @@ for (const followsOwner of [true, false]) {
 }
 
 test("writes and a watch continue when the owner is killed", async (t) => {
+  await prepareFault();
   const client = createClient();
   await client.write("west", createPosition("failover", 0n));
   const watch = startWatch(client, t.signal);

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
 func TestRequireAgreedNeedsAnOwnerForAnEmptyStrip(t *testing.T) {
@@ -14,7 +15,8 @@ func TestRequireAgreedNeedsAnOwnerForAnEmptyStrip(t *testing.T) {
 	}
 	f.write("west", newPositionWrite("west-tunnel", "train-7", 1))
 	f.waitUntilRedundant()
-	readDepot("--require-agreed").checkSuccess()
+	// n2 answers from its own replica if the owner is late.
+	clustertest.WaitUntil(t, "the owner answers the read", func() bool { return readDepot("--require-agreed").exitStatus == 0 })
 
 	f.selectNodes("n2").Kill()
 	f.write("west", newPositionWrite("west-depot", "train-8", 1))

@@ -95,6 +95,7 @@ func TestCLIStatusNamesMissingNodesAndGuardsStops(t *testing.T) {
 	f.runClientCommand("status", "--wait", "--can-stop", "m0").checkSuccess("machine m0 can stop")
 	f.runClientCommand("status", "--wait", "--can-stop", "m9").checkFailure(`machine "m9" is not in`)
 
+	f.waitUntilOwner("central", "n1")
 	f.selectNodes("n0", "n1").Kill()
 	checkNoError(t, f.selectNodes("n1").Start(f.ctx))
 	f.waitForNodeStatus("n1", func(status *sheafv1.GetNodeStatusResponse) bool { return strings.Contains(status.Detail, "n0") })

@@ -267,7 +267,8 @@ func TestPipelinedWritesToOneKeyKeepTheirOrderAcrossCrash(t *testing.T) {
 }
 
 func TestDeletesAndConflictsSurviveSnapshotsAndWipes(t *testing.T) {
-	f := startFixture(t, localcluster.Options{RelayNetwork: true})
+	// The test compares the deleted key too, and may outlast the default delay.
+	f := startFixture(t, localcluster.Options{RelayNetwork: true, NodeFlags: []string{"--purge-delay", "1h"}})
 	f.write("central", newPositionWrite("west-tunnel", "deleted", 1))
 	f.writeConflict("conflict")
 	f.readAgreed("west", "west-central")

@@ -49,6 +49,9 @@ type fixture struct {
 	options  localcluster.Options
 }
 
+// serialTest keeps newFixture from making a test parallel, so that its cluster has the disk and the cores to itself.
+type serialTest struct{ *testing.T }
+
 // newFixture prepares a cluster and starts no node. options.TopologyPath may replace the example.
 func newFixture(t testing.TB, options localcluster.Options) *fixture {
 	t.Helper()
@@ -228,6 +231,23 @@ func (f *fixture) readAgreed(tile, overlap string) (response *sheafv1.ReadOverla
 func (f *fixture) readLocalCells(tile string) map[string]*sheafv1.Cell {
 	f.t.Helper()
 	return indexCells(must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile, Local: true}))(f.t).Cells)
+}
+
+// readAgreedCells returns a tile's cells from the first read that has every overlap agreed. A local read may lack a
+// neighbour's writes after a failover, and marks no cell as settled if another replica answers it.
+func (f *fixture) readAgreedCells(tile string) map[string]*sheafv1.Cell {
+	f.t.Helper()
+	var response *sheafv1.ReadTileResponse
+	waitUntil(f.t, func() error {
+		response = must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile, TimeoutMs: readTimeoutMs}))(f.t)
+		for _, overlap := range response.Overlaps {
+			if overlap.Status != agreed {
+				return fmt.Errorf("tile %s has the unsettled overlap {%v}", tile, overlap)
+			}
+		}
+		return nil
+	})
+	return indexCells(response.Cells)
 }
 
 func indexCells(cells []*sheafv1.Cell) map[string]*sheafv1.Cell {

@@ -131,14 +131,14 @@ func (f *fixture) checkRecordedWrite(line []byte) {
 func TestFormat1DirectoryThatReturnsAfterTheMigrationIsOutranked(t *testing.T) {
 	f := startFormat1Fixture(t, format1Directory, "none")
 	f.writeKeys("west", "west-depot", 100)
-	expected := f.readLocalCells("west")
+	expected := f.readAgreedCells("west")
 	f.Nodes().Kill()
 	checkNoError(t, f.selectNodes("n0").Wipe())
 	copyFormat1Directory(t, format1Directory, f.Node("n0"))
 	checkNoError(t, os.Remove(f.Node("n0").LogPath()))
 	f.restart(f.Nodes().Names()...)
 	f.waitForLogText("n0", "migration complete")
-	checkEqual(t, expected, f.readLocalCells("west"))
+	checkEqual(t, expected, f.readAgreedCells("west"))
 }
 
 // checkFormat1Retries repeats requests of the producer "gateway", whose sequences 1, 3 and 4 committed.

@@ -14,7 +14,8 @@ import (
 func TestAtVersionIsServedUnderASmallMemoryLimit(t *testing.T) {
 	// The requests replace 14 MiB of cells, which is more than an eighth of the limit.
 	const promisedDuration, requestCount, keyCount, textBytes = 5 * time.Second, 50, 5, 60_000
-	f := startFixture(t, localcluster.Options{Environment: []string{"GOMEMLIMIT=96MiB"}, NodeFlags: withoutFailover})
+	// The requests must take less than promisedDuration.
+	f := startFixture(serialTest{t}, localcluster.Options{Environment: []string{"GOMEMLIMIT=96MiB"}, NodeFlags: withoutFailover})
 	var writes []*sheafv1.Write
 	for key := range keyCount {
 		writes = append(writes, client.Put("west-depot", "note", fmt.Sprint(key), client.Text(strings.Repeat("x", textBytes))))

@@ -122,6 +122,14 @@ func (f *releaseFixture) checkUpgradeUnderLoad(stop func(*releaseFixture)) {
 // checkReleasedPrograms runs the previous release's clients against the upgraded nodes.
 func (f *releaseFixture) checkReleasedPrograms() {
 	f.t.Helper()
+	if f.commit == format1Commit {
+		// Its bench reaches a tile only at the node of the topology file, so a stall must not cause a failover.
+		checkNoError(f.t, f.Nodes().Stop())
+		checkNoError(f.t, f.Nodes().Start(f.ctx, "--failure-timeout=3s", "--disable-balancing"))
+		for _, tile := range f.topology.Tiles {
+			f.waitUntilOwner(tile.Name, tile.Node)
+		}
+	}
 	f.runReleasedBench()
 	overlap := f.topology.Overlaps[0]
 	writer, reader, strip := overlap.Tiles[0], overlap.Tiles[1], overlap.Strips[0].Name
@@ -145,15 +153,7 @@ func (f *fixture) readSettledCells() map[string]map[string]*sheafv1.Cell {
 	f.runControlCommand("status", "--wait").checkSuccess()
 	cellsByTile := map[string]map[string]*sheafv1.Cell{}
 	for _, tile := range f.topology.Tiles {
-		// Another replica may answer a read with a session, and then marks no cell as settled.
-		waitUntil(f.t, func() error {
-			response := must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile.Name, Local: true}))(f.t)
-			if response.Overlaps[0].Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED {
-				return fmt.Errorf("the read of tile %s has no confirmed owner", tile.Name)
-			}
-			cellsByTile[tile.Name] = indexCells(response.Cells)
-			return nil
-		})
+		cellsByTile[tile.Name] = f.readAgreedCells(tile.Name)
 	}
 	return cellsByTile
 }

@@ -27,7 +27,7 @@ const (
 // releaseFixture is a cluster that an earlier release has created.
 type releaseFixture struct {
 	*fixture
-	releasePath string
+	commit, releasePath string
 }
 
 // startRelease starts the nodes through a symbolic link, so that a later start can use another executable.
@@ -36,7 +36,7 @@ func startRelease(t *testing.T, commit string, options localcluster.Options) *re
 	releasePath := clustertest.BuildRelease(t, commit)
 	options.BinaryPath = filepath.Join(t.TempDir(), "sheaf")
 	checkNoError(t, os.Symlink(releasePath, options.BinaryPath))
-	return &releaseFixture{startFixture(t, options), releasePath}
+	return &releaseFixture{startFixture(t, options), commit, releasePath}
 }
 
 // installWorkingTree makes later starts and commands use the executable of the working tree.

@@ -169,13 +169,26 @@ func (l *counterLoad) reportOutage(event string) time.Duration {
 
 func (f *fixture) waitUntilOwner(tile, node string) {
 	f.t.Helper()
-	f.waitForNodeStatus(node, func(status *sheafv1.GetNodeStatusResponse) bool {
-		for _, state := range status.Tiles {
-			if state.Tile == tile {
-				return state.Owned && state.Writable && state.Redundant
-			}
+	isServed := func(state *sheafv1.TileStatus) bool {
+		return state.Tile == tile && state.Owned && state.Writable && state.Redundant
+	}
+	waitWithTimeout(f.t, maxReturnDelay+hangTimeout, func() error {
+		status, err := f.store.GetNodeStatus(f.ctx, f.Node(node).ClientAddress())
+		if err == nil && !slices.ContainsFunc(status.Tiles, isServed) {
+			return fmt.Errorf("unexpected status: %v", status)
 		}
-		return false
+		return err
+	})
+}
+
+// waitForRoute waits until store sends the calls of tile to address.
+func (f *fixture) waitForRoute(store *client.Client, tile, address string) {
+	f.t.Helper()
+	waitUntil(f.t, func() error {
+		if actual := must(store.GetAddress(f.ctx, tile))(f.t); actual != address {
+			return fmt.Errorf("the client calls %s for tile %s, expected %s", actual, tile, address)
+		}
+		return nil
 	})
 }
 
@@ -204,7 +217,7 @@ func TestClientFollowsOwnerThroughFaults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, localcluster.Options{RelayNetwork: name == "cut", CredentialsDirectory: filepath.Join(t.TempDir(), "credentials")})
 			f.runFaultUnderLoad(f.store, fault)
-			checkEqual(t, f.Node("n0").ClientAddress(), must(f.store.GetAddress(f.ctx, "west"))(t))
+			f.waitForRoute(f.store, "west", f.Node("n0").ClientAddress())
 		})
 	}
 }

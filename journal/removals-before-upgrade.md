@@ -16,9 +16,7 @@
 2. A former member of a strip counts as a removed tile.
 3. New digests carry a 16-bit tag. If an untagged one differs and the request has a name whose ID may have changed, the answer is `out_of_range`, which claims no outcome.
 
-**Not fixed.** A removed tile leaves no trace in format 3 if none of its strips survives; its retry then commits on the empty successor (K107, `retry_commits_after_removal_by_format_3.py`).
-The upgraded cluster cannot tell that name from one that was never used. To be safe, it would have to treat every tile that is ever added as a [successor without a final report](k85-retry-on-reused-tile.md).
-Each would then refuse the stamps of all clocks for good, and IDs without one for 10 minutes, which breaks the ordinary addition of a tile.
+**Not fixed.** A removed tile leaves no trace in format 3 if none of its strips survives, which is [K107](k107-tile-removed-without-a-record.md).
 1 in 65,536 old digests looks tagged. Case 3 [later got its first result](k90-digest-of-identities.md).
 
 **Cost.** A tile without an owner since the upgrade blocks additions until it has one or is removed. A digest has 48 bits instead of 64.

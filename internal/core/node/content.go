@@ -33,6 +33,9 @@ func (n *Node) newContent(tile *topology.LocalTile) tileContent {
 	if tile.ReuseTime != 0 {
 		producers.SucceedRemovedTile(tile.ReuseTime, n.getDefinitionTime(tile.ID))
 	}
+	if tile.IsReuseUncertain {
+		producers.SkipRetryWindow()
+	}
 	return tileContent{
 		node: n, id: n.random.Uint64()>>16 + 1, section: cells, producers: producers, purger: purge.NewPurger(cells), strips: make([]stripLogging, len(tile.Strips)),
 		openNeighbours: map[int][]cell.TileID{},

@@ -37,6 +37,9 @@ func (t *Table) SucceedRemovedTile(maxIssueTime uint64, removedBefore time.Durat
 	t.lastUnknownRequestTime = removedBefore
 }
 
+// SkipRetryWindow follows SucceedRemovedTile for a name that may never have been used. The table then admits IDs without an issue time.
+func (t *Table) SkipRetryWindow() { t.retryWindowEnd = 0 }
+
 // GetMaxIssueTime returns an upper bound of the issue times of all producers that have committed, also on removed tiles with this name.
 func (t *Table) GetMaxIssueTime() uint64 { return max(t.maxIssueTime, t.watermark) }
 

@@ -43,6 +43,8 @@ type Lineage struct {
 	HasFormat2Removals bool `json:"has_format_2_removals,omitzero"`
 	// Format3Names is nil until stored format 5 has applied a generation.
 	Format3Names *NameRevisions `json:"format_3_names,omitzero"`
+	// UnknownRemovals is nil unless both an earlier stored format and format 5 have applied a generation.
+	UnknownRemovals *UnknownRemovals `json:"unknown_removals,omitzero"`
 }
 
 // StripLineage is the lineage of one strip.

@@ -153,6 +153,8 @@ type LocalTile struct {
 	// ReuseTime is 0 unless the tile has the name of a removed one. It is an upper bound of the issue times of all predecessors'
 	// producers, and at least the Unix time of the reuse in milliseconds.
 	ReuseTime uint64
+	// IsReuseUncertain reports that the name may only be among the UnknownRemovals. ReuseTime is then their Time.
+	IsReuseUncertain bool
 	// Definition is a hash of the tile's strips and overlaps.
 	Definition     uint64
 	Strips         []*LocalStrip

@@ -103,9 +103,10 @@ func (t *Topology) DefineTiles(isSelected func(cell.TileID) bool, fieldVersion u
 	for index, spec := range t.File.Tiles {
 		if route := t.RoutesByTile[spec.Name]; isSelected(route.ID) {
 			tiles[index] = &LocalTile{
-				ID: route.ID, Name: spec.Name, IdentityRevision: route.IdentityRevision, ReuseTime: t.Lineage.ReuseTimes[NewTileID(spec.Name)],
+				ID: route.ID, Name: spec.Name, IdentityRevision: route.IdentityRevision,
 				StripsByName: map[string]*LocalStrip{}, OverlapsByName: map[string]*LocalOverlap{},
 			}
+			tiles[index].ReuseTime, tiles[index].IsReuseUncertain = t.Lineage.getReuseTime(spec.Name)
 			for _, name := range spec.PrivateStrips {
 				tiles[index].addStrip(t.GetStrip(name))
 			}

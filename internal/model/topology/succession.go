@@ -60,7 +60,7 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 	lineage := Lineage{
 		Tiles: map[cell.TileID]uint64{}, Fields: map[FieldID]uint64{}, Strips: map[StripID]StripLineage{}, OwnerEpochOffsets: map[OverlapID]uint64{},
 		Format2Revision: t.Lineage.Format2Revision, HasFormat2Removals: t.Lineage.HasFormat2Removals, ReuseTimes: t.deriveReuseTimes(next, succession),
-		Format3Names: t.Lineage.deriveFormat3Names(), ChangeHistory: t.deriveChangeHistory(next.File),
+		Format3Names: t.Lineage.deriveFormat3Names(), ChangeHistory: t.deriveChangeHistory(next.File), UnknownRemovals: t.Lineage.deriveUnknownRemovals(succession),
 	}
 	for name := range next.RoutesByTile {
 		inheritEntry(lineage.Tiles, t.Lineage.Tiles, NewTileID(name), t.RoutesByTile[name] != nil, succession.Revision)

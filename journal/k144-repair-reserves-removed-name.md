@@ -6,6 +6,10 @@
 
 **Cause.** Since 422d5247, a holder without a header reports all holders as paired voters, and the new replica has none yet.
 
-**Not fixed.** No fix has been tried. That commit stays, because it prevents a [lost write](k129-old-copy-revives-removed-tile.md).
+**Fix.** The owner of two voters adds the third before the copy, so the first append carries a header that lists the new replica's process. The replica now uses that staged header,
+under the conditions that [apply to an installed one](k129-old-copy-revives-removed-tile.md).
 
-**Test.** `test/knownbugs/journal/repair_reserves_removed_name.py` is expected to fail.
+**Limit.** A replica that no header has listed yet still reports all holders, because it cannot tell its disk from a replaced one. That lasts until its first append in a repair,
+and until it becomes a voter in a move.
+
+**Test.** `TestRemovalDuringARepairReservesNoName`.

@@ -27,12 +27,17 @@ func (h *Host) ForgetRemovedTiles() {
 
 // recordPairedVoters notes the other voter of each set of two that includes this node. A change of voters has two sets.
 // It records nothing unless an owner has listed this process in the header, since another copy of the disk may have a later one.
+// A replica that is still copying the log has that header only in staged.
 func (l *Log) recordPairedVoters(tileName string) {
-	if l.isEmpty() || !l.hasHadOwner || l.header.GetMember(l.host.self.Node).Process != l.host.self {
+	header, self := &l.header, l.host.self
+	if header.GetMember(self.Node).Process != self && l.staged != nil {
+		header = &l.staged.header
+	}
+	if !l.hasHadOwner || header.GetMember(self.Node).Process != self {
 		return
 	}
 	var voters, previousVoters, pairedVoters []topology.NodeID
-	for _, member := range l.header.Members {
+	for _, member := range header.Members {
 		if member.IsVoter {
 			voters = append(voters, member.Node)
 		}

@@ -1,0 +1,34 @@
+package scenario
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// The replacement of f is still copying the log. f counts as a holder until its release, within 1 s of the start of the repair.
+func TestRemovalDuringARepairReservesNoName(t *testing.T) {
+	for _, delay := range []time.Duration{0, 10 * time.Millisecond, 100 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := startUnchecked(t, makeDepotFile(), 1)
+			s.Options.Configure = withoutBalancing(func(config *node.Config) { config.GossipBytesPerSecond = 100_000 })
+			s.restartInTurn("def")
+			random := rand.New(rand.NewPCG(1, 1))
+			for index := range 1000 {
+				s.writeValue(fmt.Sprint("depot/depot/note/k", index), cell.NewText(fmt.Sprint(random.Perm(250))))
+			}
+			s.GetNode("f").Crash()
+			isRepairing := func() bool { return s.State.Find(s.GetTileID("depot")).RemovalRevision != 0 }
+			s.require(s.RunUntil(2*time.Minute, isRepairing), "the repair to begin")
+			s.RunFor(delay)
+			s.require(isRepairing(), "f not to be released yet")
+			s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+			s.applyFile(makeGroupFile(3, "abc def xyz", "other@a", "depot@b"))
+			s.writeValue("depot/depot/note/k", cell.NewText("kept"))
+		})
+	}
+}

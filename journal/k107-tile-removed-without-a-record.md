@@ -4,7 +4,7 @@
 
 **Symptom.** 94a9312 removed a tile with all its strips, and the name was reused after the upgrade. The retry of a committed request then replaced a later write.
 
-**Cause.** Stored format 3 has no list of removed tiles, so the successor counted as the first tile with its name.
+**Cause.** Stored format 3 lists a removed tile only until its replicas have learned of the removal, so the successor counted as the first tile with its name.
 
 **Fix.** If an earlier format has applied any generation, the first one after the upgrade stores its time. Each tile that is added from then on, and has no known predecessor, begins with that time as its watermark.
 That covers the IDs of both clients, unless the producer's clock was ahead by more than the ID's age at that generation.

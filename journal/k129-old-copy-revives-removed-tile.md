@@ -18,10 +18,11 @@ before the controller has committed its evidence. If the missing node is removed
 **A gap in the fix.** An independent model-run test of the fix started A on an empty directory before the removal. A had no header and reported no paired voter, so the name was freed, and A's former directory revived the tile.
 A copy from the time of three voters had the same effect in the simulator. A process now trusts only a header for which it has known an owner, and otherwise reports all holders. That also covers a former replica without a log.
 The cost is that a replica which restarts on its own disk, and finds no owner before it learns of the removal, reserves the name while another holder is down. It cannot tell its disk from an old copy.
-`TestNameStaysReservedIfAVoterLosesItsHeaderBeforeTheRemoval` covers both disks. `TestExitedHolderGivesARemovedTileNoQuorum` and the script below now pause the third replica instead of restarting it, so that they still reach the reuse of the name.
+`TestNameStaysReservedIfAVoterLosesItsHeaderBeforeTheRemoval` covers both disks.
 
-**Still open.** If A is removed together with the tile, it exits without a report. Its disk gets a new ID, but an old copy keeps the earlier one, and revives the tile if the removed node is started on it beside C.
-`old_copy_of_removed_node_serves_removed_tile.py` shows that. No fix has been built. If A withheld its evidence, the name would need `--abandon-writes` even after C has stored the removal.
-The candidate is a last report from A, which the controller does not admit from a removed node.
+**A removed voter.** If A was removed together with the tile, it exited without a report. Its disk got a new ID, but an old copy kept the earlier one, and revived the tile beside C.
+The controller now takes a holder without a report of the removal as paired with all others. An exiting holder sends a final report, from which the controller takes only the revision and the paired voters,
+so an excluded replica that is down still delays nothing. If that report is lost, the name waits for all holders. [The cluster state keeps A's evidence](k135-dead-paired-holder-blocks-removal.md), so C's return frees the name.
+The tests are `TestNameStaysReservedForThePartnerOfAnExitedVoter` and `TestExitedVoterReservesNoNameForAnExcludedReplica`.
 
 **A deposed owner.** A further independent model-run test showed that the appends of a deposed owner also made such a holder trust its header. The header must now list the holder's own process (`TestNameStaysReservedIfADeposedOwnerReachesAReplacedDisk`).

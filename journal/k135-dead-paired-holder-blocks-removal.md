@@ -7,7 +7,9 @@ The generation that removed A waited with `may still serve the removed tile`, an
 
 **Cause.** C never reports, so A and C stay in `RemovedTile.Holders` until the name is reused. Only the controller's memory shows that A has stored the removal, so a new controller counts both as pending.
 
-**Still open.** No fix has been built. The candidate is to mark in the cluster state which holders are only paired. That changes the encoding of deltas, and needs a commit when a holder's evidence arrives.
+**Fix.** The controller commits `RemovedTile.PairedHolders`, which lists the holders that have stored the removal. A later controller does not count them as pending, and keeps them as paired until they report otherwise.
 Dropping A from the list instead would free the name, and bring back K129.
 
-**Test.** `dead_paired_holder_blocks_removal.py` in `test/knownbugs/journal` is expected to fail.
+**Cost.** One more list for each removed tile in stored format 5 and peer protocol 4, and one revision when a paired holder reports before its partner.
+
+**Tests.** `TestDeadHolderThatHasStoredTheRemovalIsRemoved`. A first version also expected the list in the deltas of stored format 3, and could not open its directories (`TestRemovedTileOfFormat3HasNoPairedHolders`).

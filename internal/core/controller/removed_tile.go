@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -20,8 +22,8 @@ import (
 // If A and C were the only voters, an old copy of A's disk would give C a quorum. A then remains a holder until C has
 // stored the removal too, or the operator abandons its writes.
 //
-// A removed node shows the revision as it exits, but may never learn of it. At most one holder may therefore leave the
-// topology, unless the operator abandons its writes.
+// A removed node shows the revision and its paired voters as it exits, but may never learn of it. At most one holder may
+// therefore leave the topology, unless the operator abandons its writes.
 
 // recordRemovedTiles lists in next the tiles that change removes, and the earlier ones that may still be served. It also
 // keeps the highest issue time of each one's producers, up to which a successor refuses them.
@@ -52,8 +54,9 @@ func (c *Controller) listUnfencedTiles() (tiles []clusterstate.RemovedTile) {
 	for _, tile := range c.state.RemovedTiles {
 		pending := c.listPendingHolders(tile)
 		tile.Holders = slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool {
-			return !slices.Contains(pending, node) && !c.isPairedWithAny(node, pending)
+			return !slices.Contains(pending, node) && !c.isPairedWithAny(node, tile.Revision, pending)
 		})
+		tile.PairedHolders = slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool { return slices.Contains(pending, node) })
 		if len(tile.Holders) >= 2 {
 			tiles = append(tiles, tile)
 		}
@@ -63,13 +66,19 @@ func (c *Controller) listUnfencedTiles() (tiles []clusterstate.RemovedTile) {
 
 // listPendingHolders returns the holders that are not known to have stored the removal of tile.
 func (c *Controller) listPendingHolders(tile clusterstate.RemovedTile) []topology.NodeID {
-	return slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool { return c.hasStoredRemoval(node, tile.Revision) })
+	return slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool {
+		return slices.Contains(tile.PairedHolders, node) || c.hasStoredRemoval(node, tile.Revision)
+	})
 }
 
-// isPairedWithAny reports whether an old copy of node's disk may have a quorum with one of holders.
-func (c *Controller) isPairedWithAny(node topology.NodeID, holders []topology.NodeID) bool {
+// isPairedWithAny reports whether an old copy of node's disk may have a quorum with one of holders, for a tile that
+// revision has removed. Only a report from that revision or a later one rules that out.
+func (c *Controller) isPairedWithAny(node topology.NodeID, revision uint64, holders []topology.NodeID) bool {
 	record := c.nodes[node]
-	return record != nil && slices.ContainsFunc(record.PairedVoters, func(voter topology.NodeID) bool { return slices.Contains(holders, voter) })
+	if record == nil || record.DurableRevision < revision {
+		return len(holders) > 0
+	}
+	return slices.ContainsFunc(record.PairedVoters, func(voter topology.NodeID) bool { return slices.Contains(holders, voter) })
 }
 
 // hasStoredRemoval reports that node cannot serve a tile that revision has removed, even after a restart.
@@ -81,9 +90,24 @@ func (c *Controller) hasStoredRemoval(node topology.NodeID, revision uint64) boo
 	return c.Host.Topology().NodesByID[node] == nil && c.Link.GetPeer(node).Revision >= c.state.Document.Revision
 }
 
+// HandleFinalReport records the paired voters of a removed node that exits. It ignores any other report.
+func (c *Controller) HandleFinalReport(message link.Message) {
+	var report wire.Report
+	if report.Decode(message.Body) != nil || c.Host.Topology().NodesByID[message.Peer.ID] != nil {
+		return
+	}
+	if revision := report.DurableRevision; revision < c.state.Document.Revision || revision > c.state.Revision || c.state.FindGap(revision) != nil {
+		return
+	}
+	record := c.getNodeRecord(message.Peer.ID)
+	record.DurableRevision, record.PairedVoters = report.DurableRevision, report.PairedVoters
+}
+
 // forgetFencedTiles keeps the list out of later deltas once the periodic reports have shown the revision.
+// It also commits new PairedHolders, since those nodes may be down when a later controller starts.
 func (p *plan) forgetFencedTiles() {
-	if tiles := p.listUnfencedTiles(); len(tiles) < len(p.state.RemovedTiles) {
+	hasSamePairedHolders := func(a, b clusterstate.RemovedTile) bool { return slices.Equal(a.PairedHolders, b.PairedHolders) }
+	if tiles := p.listUnfencedTiles(); !slices.EqualFunc(tiles, p.state.RemovedTiles, hasSamePairedHolders) {
 		p.editState().RemovedTiles = tiles
 	}
 }

@@ -176,6 +176,12 @@ func (r *Reporter) updatePairedVoters(state *clusterstate.State, self topology.N
 	r.handledRevision = state.Revision
 }
 
+// MakeFinalReport returns the message for Controller.HandleFinalReport. state lacks the node self.
+func (r *Reporter) MakeFinalReport(state *clusterstate.State, self topology.NodeID) []byte {
+	r.updatePairedVoters(state, self)
+	return (&wire.Report{DurableRevision: state.Revision, PairedVoters: r.pairedVoters}).Append(nil, wire.TypeReport)
+}
+
 // RequestReport makes the next check send a report even if nothing has changed.
 func (r *Reporter) RequestReport() { r.isRequested = true }
 

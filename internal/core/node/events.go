@@ -22,6 +22,9 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		return nil
 	}
 	if !n.syncer.AdmitsMessage(message) {
+		if message.Type == wire.TypeReport && n.controller != nil {
+			n.controller.HandleFinalReport(message)
+		}
 		n.syncer.NotifyRemovedPeer(message.Peer)
 		return nil
 	}

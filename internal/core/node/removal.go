@@ -28,8 +28,11 @@ func (n *Node) confirmRemoval(document *clusterstate.Document, cause error) {
 // disk, which therefore gets a new ID first. A node whose disk has stalled stops without the evidence.
 func (n *Node) stopAsRemoved(state *clusterstate.State, cause error) {
 	n.quarantineReason = cause.Error()
+	var finalReport []byte
 	if n.host.Stop(cause); n.state != nil && state.HoldsRemovedTile(n.local.Self.ID) {
 		n.host.RenewDiskID()
+		n.host.RecordAllPairedVoters()
+		finalReport = n.reporter.MakeFinalReport(state, n.local.Self.ID)
 	}
 	n.disk.AfterDurable(func() { n.link.Revision = state.Revision })
 	pongTimer, remainingCount := new(timer.Timer), removalPongCount
@@ -40,7 +43,10 @@ func (n *Node) stopAsRemoved(state *clusterstate.State, cause error) {
 		}
 		if n.link.Revision == state.Revision {
 			remainingCount--
-			n.link.SendPong(n.link.GetPeer(state.Controller))
+			controller := n.link.GetPeer(state.Controller)
+			if n.link.SendPong(controller); finalReport != nil {
+				n.link.Send(controller, wire.ClassCommit, finalReport)
+			}
 		}
 		pongTimer.SetAfter(removalPongInterval)
 	})

@@ -56,6 +56,15 @@ func (l *Log) recordPairedVoters(tileName string) {
 	l.host.pairedVoters[tileName] = pairedVoters
 }
 
+// RecordAllPairedVoters replaces SetTopology for a node that has been removed, and so installs no further topology.
+func (h *Host) RecordAllPairedVoters() {
+	for _, l := range h.logs {
+		if l.route != nil {
+			l.recordPairedVoters(l.route.Tile)
+		}
+	}
+}
+
 // TakePairedVoters returns, by name of each tile that SetTopology has removed since the last call, the nodes that were
 // its only other voter. A tile whose voters are unknown has no entry.
 func (h *Host) TakePairedVoters() (votersByTile map[string][]topology.NodeID) {

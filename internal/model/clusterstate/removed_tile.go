@@ -17,6 +17,8 @@ type RemovedTile struct {
 	// and each that was the only voter besides one of those.
 	Revision uint64
 	Holders  []topology.NodeID
+	// PairedHolders lists those of Holders that have stored the revision.
+	PairedHolders []topology.NodeID
 }
 
 // HoldsRemovedTile reports whether node is among the holders of any of RemovedTiles.
@@ -44,14 +46,17 @@ const removedNamesPrefix = "\x00"
 
 // appendRemovals appends the last part of a delta, which is absent if it has no entry:
 //
-//	| count: v | (Name: bytes, Revision: v, count: v, Holders: 8 ...) ... |
+//	| count: v | (Name: bytes, Revision: v, count: v, Holders: 8 ..., count: v, PairedHolders: 8 ...) ... |
 //	| (removedNamesPrefix and Tile: bytes, Revision: v, count: v, Hashes: 8 ...) ... |
+//
+// Stored formats before 5 lack PairedHolders.
 func appendRemovals(buffer []byte, tiles []RemovedTile, names []RemovedNames) []byte {
 	if count := len(tiles) + len(names); count > 0 {
 		buffer = codec.AppendVarints(buffer, uint64(count))
 	}
 	for _, tile := range tiles {
 		buffer = appendNodes(codec.AppendVarints(codec.AppendBytes(buffer, tile.Name), tile.Revision), tile.Holders)
+		buffer = appendNodes(buffer, tile.PairedHolders)
 	}
 	for _, entry := range names {
 		buffer = codec.AppendVarints(codec.AppendBytes(buffer, removedNamesPrefix+entry.Tile), entry.Revision, uint64(len(entry.Hashes)))
@@ -69,7 +74,11 @@ func readRemovals(d *deltaDecoder) (tiles []RemovedTile, names []RemovedNames) {
 	for range d.ReadCount(3) {
 		name, isNames := strings.CutPrefix(string(d.ReadBytes()), removedNamesPrefix)
 		if !isNames {
-			tiles = append(tiles, RemovedTile{name, d.ReadVarint(), readNodes(d)})
+			tile := RemovedTile{Name: name, Revision: d.ReadVarint(), Holders: readNodes(d)}
+			if d.isFormat5 {
+				tile.PairedHolders = readNodes(d)
+			}
+			tiles = append(tiles, tile)
 			continue
 		}
 		entry := RemovedNames{Tile: name, Revision: d.ReadVarint()}

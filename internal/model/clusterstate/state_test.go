@@ -118,7 +118,7 @@ func TestDocumentReturnsItsFile(t *testing.T) {
 
 func TestDeltaKeepsRemovedTilesAndNames(t *testing.T) {
 	state := makeHistory(t)[0]
-	state.RemovedTiles = []RemovedTile{{Name: "tile", Revision: 3, Holders: []topology.NodeID{1, 2}}}
+	state.RemovedTiles = []RemovedTile{{Name: "tile", Revision: 3, Holders: []topology.NodeID{1, 2}, PairedHolders: []topology.NodeID{2}}}
 	state.RemovedNames = []RemovedNames{{Tile: topology.AllTiles, Revision: 3, Hashes: []uint64{4}}, {Tile: "tile", Revision: 3, Hashes: []uint64{5, 6}}}
 	actual, err := (*State)(nil).ApplyDelta(state.AppendDelta(nil, 0))
 	if err != nil || !reflect.DeepEqual(actual, state) {

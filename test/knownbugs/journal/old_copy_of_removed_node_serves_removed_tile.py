@@ -30,7 +30,14 @@ def main():
     cluster.nodes[1].send_signal(signal.SIGCONT)
     remaining_nodes = [create_node(1, (2, 3)), create_node(2, (1, 3)), *nodes[3:]]
     cluster.apply_topology(create_topology(remaining_nodes, tiles[:1], generation=2), "--delete-data")
-    cluster.apply_topology(create_topology(remaining_nodes, [tiles[0], tiles[1] | {"node": "n3"}], generation=3))
+    successor = create_topology(remaining_nodes, [tiles[0], tiles[1] | {"node": "n3"}], generation=3)
+    addition = cluster.apply_topology(successor, must_succeed=False)
+    if addition.returncode != 0:
+        assert '["n2"] may still serve' in addition.stdout, addition.stdout
+        print("the name waits for n2")
+        cluster.start_node(2)
+        cluster.apply_topology(successor)
+        cluster.kill_nodes(2)
     cluster.kill_nodes(0, 1, 3, 4, 5)
     if not IS_CONTROL:
         shutil.rmtree(data_directory)

@@ -46,7 +46,7 @@ func (l line) requireAdmission(tile int, producer string, isAdmitted bool) {
 	}
 }
 
-// Format 3 kept no list of the tiles that its generations removed, so any name that is added may be one of them.
+// Format 3 kept no permanent list of the tiles that its generations removed, so any name that is added may be one of them.
 func TestAddedTileRefusesProducersFromBeforeTheUpgrade(t *testing.T) {
 	l := loadFixture(t, filepath.Join(testdataDirectory, "format-3"))
 	l.StartAll()

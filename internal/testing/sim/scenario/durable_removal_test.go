@@ -42,14 +42,12 @@ func TestNodeThatExitsWithAStalledDiskRemainsAHolder(t *testing.T) {
 // The voters are d and f, of which f misses the removal. d returns on its disk, as a node that is added again does.
 func TestExitedHolderGivesARemovedTileNoQuorum(t *testing.T) {
 	s := startUnchecked(t, makeDepotFile(), 1)
-	// A restart of e would keep the name reserved.
 	s.GetNode("e").Pause()
 	s.RunFor(2 * settleTime)
 	s.GetNode("f").Crash()
 	s.applyFile(makeGroupFile(2, "abcef xyz", "other@a"))
 	s.GetNode("e").Resume()
 	s.RunFor(settleTime)
-	s.applyFile(makeGroupFile(3, "abcef xyz", "other@a", "depot@b"))
 	s.requireStoppedNodes("d")
 	s.isolate(s.listNodes("df")...)
 	s.GetNode("d").IsRemoved = false

@@ -217,7 +217,7 @@ func TestOwnerWithoutDatagramsForwardsToItsSuccessor(t *testing.T) {
 				if !stream.Receive() {
 					t.Fatalf("the watch ended with %v", stream.Err())
 				}
-				return len(stream.Msg().Events[0].Cells) > 0
+				return countCells(stream.Msg()) > 0
 			}
 		},
 	} {

@@ -59,7 +59,7 @@ func TestJSONResponsesStayBelowTheLimit(t *testing.T) {
 		checkPagedRead(t, client, new(sheafv1.ReadTileRequest), noteCount)
 		stream, err := client.Watch(t.Context(), &sheafv1.WatchRequest{Tile: "west"})
 		requireNoError(t, err)
-		for cellCount := 0; cellCount < noteCount; cellCount += len(stream.Msg().Events[0].Cells) {
+		for cellCount := 0; cellCount < noteCount; cellCount += countCells(stream.Msg()) {
 			if !stream.Receive() {
 				t.Fatalf("the watch ended after %d cells with %v", cellCount, stream.Err())
 			}

@@ -47,6 +47,14 @@ func receiveUntil(t testing.TB, stream *watchStream, isLast func(*sheafv1.WatchE
 	}
 }
 
+// countCells covers all events, because a response may hold several of one overlap.
+func countCells(response *sheafv1.WatchResponse) (cellCount int) {
+	for _, event := range response.Events {
+		cellCount += len(event.Cells)
+	}
+	return cellCount
+}
+
 func checkWatchEnd(t testing.TB, stream *watchStream, expectedText string) {
 	t.Helper()
 	for stream.Receive() {

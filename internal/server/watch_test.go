@@ -132,6 +132,9 @@ func TestSlowWatcherGetsCoalescedEventsAndDelaysNoWrite(t *testing.T) {
 	for fullCount := 0; fullCount < coalescedCount; writeCount++ {
 		west.commitWrites(t, newNoteWrite("k", fmt.Sprint(writeCount, padding)))
 		west.readAgreed(t)
+		if west.countWatches(t) == 0 {
+			t.Fatalf("the watch has ended after %d writes", writeCount)
+		}
 		if queuedBytes.Load() >= maxSinkBytes {
 			fullCount++
 		}

@@ -167,8 +167,8 @@ func TestWriteWithoutBackupsIsUnknownAndThenRefused(t *testing.T) {
 	}
 }
 
+// It is not parallel, because its confirmations keep thousands of goroutines runnable, which starves other tests.
 func TestWriteStreamAnswersInOrderAndSurvivesErrors(t *testing.T) {
-	t.Parallel()
 	west := startCluster(t).west
 	const requestCount, errorInterval = 20_000, 7
 	for name, options := range map[string][]connect.ClientOption{"grpc": {connect.WithGRPC()}, "json": {connect.WithProtoJSON()}} {

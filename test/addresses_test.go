@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
 func exchangeAddresses(file *topology.File) {
@@ -75,7 +78,9 @@ func TestPeerAddressThatLosesDatagramsIsRefused(t *testing.T) {
 
 // Started together, each node holds the address that the other needs. Started later, n3 finds its stored one taken.
 func TestStoppedNodesExchangeTheirAddresses(t *testing.T) {
-	f := startFixture(t, localcluster.Options{})
+	// Start refuses a node whose address is taken, so both processes wait for lockPath to be removed.
+	lockPath := filepath.Join(t.TempDir(), "lock")
+	f := startFixture(t, localcluster.Options{BinaryPath: writeWrapper(t, fmt.Sprintf("while [ -e %q ]; do sleep 0.01; done", lockPath))})
 	f.applyGeneration(func(file *topology.File) {
 		f.appendNode(file, "n3", "m3")
 		f.appendNode(file, "n4", "m4")
@@ -86,7 +91,12 @@ func TestStoppedNodesExchangeTheirAddresses(t *testing.T) {
 	checkNoError(t, f.selectNodes("n3", "n4").Stop())
 	f.applyGeneration(exchangeAddresses)
 	f.selectNodes("n0", "n1", "n2").Pause()
-	checkNoError(t, f.selectNodes("n3", "n4").Start(f.ctx))
+	checkNoError(t, os.WriteFile(lockPath, nil, 0o600))
+	startResult := make(chan error, 1)
+	go func() { startResult <- f.selectNodes("n3", "n4").Start(f.ctx) }()
+	clustertest.WaitUntil(t, "n3 and n4 have processes", func() bool { return f.Node("n3").IsRunning() && f.Node("n4").IsRunning() })
+	checkNoError(t, os.Remove(lockPath))
+	checkNoError(t, <-startResult)
 	f.selectNodes("n0", "n1", "n2").Resume()
 	f.waitUntilAtOwnAddresses()
 
@@ -94,6 +104,7 @@ func TestStoppedNodesExchangeTheirAddresses(t *testing.T) {
 	f.applyGeneration(exchangeAddresses)
 	checkNoError(t, f.selectNodes("n4").Start(f.ctx))
 	waitUntil(t, func() error { return getError(f.store.GetNodeStatus(f.ctx, f.topology.Nodes[1].ClientAddress)) })
+	waitUntil(t, func() error { return localcluster.CheckAddressFree(f.topology.Nodes[0].ClientAddress) })
 	checkNoError(t, f.selectNodes("n3").Start(f.ctx))
 	f.waitUntilAtOwnAddresses()
 }

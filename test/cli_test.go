@@ -2,6 +2,7 @@ package test
 
 import (
 	"bufio"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -95,11 +96,20 @@ func TestCLIStatusNamesMissingNodesAndGuardsStops(t *testing.T) {
 	f.runClientCommand("status", "--wait", "--can-stop", "m0").checkSuccess("machine m0 can stop")
 	f.runClientCommand("status", "--wait", "--can-stop", "m9").checkFailure(`machine "m9" is not in`)
 
+	// The controller revises a tile's route once it has been created. A node that has not stored that is read-only after a restart.
+	waitUntil(t, func() error {
+		response, err := f.getService("n1").LocateTile(f.ctx, &sheafv1.LocateTileRequest{Tile: "central"})
+		if err == nil && response.Route.GetRevision() <= 1 {
+			return fmt.Errorf("the route is {%v}, expected a revision above 1", response.Route)
+		}
+		return err
+	})
+	f.writeKeys("central", "west-tunnel", 1)
 	f.waitUntilOwner("central", "n1")
 	f.selectNodes("n0", "n1").Kill()
 	checkNoError(t, f.selectNodes("n1").Start(f.ctx))
 	f.waitForNodeStatus("n1", func(status *sheafv1.GetNodeStatusResponse) bool { return strings.Contains(status.Detail, "n0") })
-	checkContains(t, collapseSpaces(f.runClientCommand("status").checkSuccess()),
+	f.waitForOutput([]string{"status", "--address", f.Node("n2").ClientAddress()},
 		"settled no", "no answer from n0", "redundancy restored no", "overlaps agreed 0 of 2", "central-east unsettled", "n1 m1 1 recovering")
 	f.runClientCommand("status", "--can-stop", "m2").checkFailure("must not stop", "n0")
 	f.runClientCommand("status", "--wait", "--timeout", "100ms").checkFailure("--timeout of 100ms passed")

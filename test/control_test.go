@@ -78,6 +78,26 @@ func (f *fixture) runControlCommand(arguments ...string) commandResult {
 	return f.runCommand(append(arguments, "--topology", f.TopologyPath(), "--credentials", f.options.CredentialsDirectory)...)
 }
 
+// waitForOutput repeats a command, which must succeed each time, until its output has expectedParts after collapseSpaces.
+func (f *fixture) waitForOutput(arguments []string, expectedParts ...string) {
+	f.t.Helper()
+	waitUntil(f.t, func() error {
+		output := f.runCommand(arguments...).checkSuccess()
+		for _, part := range expectedParts {
+			if !strings.Contains(collapseSpaces(output), part) {
+				return fmt.Errorf("expected %q in:\n%s", part, output)
+			}
+		}
+		return nil
+	})
+}
+
+// waitForStatusText is waitForOutput for 'sheaf status', which omits a node that is late for its survey.
+func (f *fixture) waitForStatusText(expectedParts ...string) {
+	f.t.Helper()
+	f.waitForOutput([]string{"status", "--topology", f.TopologyPath()}, expectedParts...)
+}
+
 func (f *fixture) getReplicas(node, tile string) []string {
 	f.t.Helper()
 	tiles := must(f.getService(node).GetTopology(f.ctx, &sheafv1.GetTopologyRequest{}))(f.t).Tiles
@@ -233,7 +253,7 @@ func TestApplyAddsAndRemovesNodesUnderLoad(t *testing.T) {
 	f.waitUntilRedundant()
 	f.runCommand("get", "south", "line-a", "--topology", stalePath).checkSuccess("train-7")
 	f.runCommand("put", "west", "west-depot", "note", "k", "v", "--topology", stalePath).checkSuccess()
-	f.runCommand("status", "--topology", stalePath).checkSuccess("4 of 4", "generation 6")
+	f.waitForOutput([]string{"status", "--topology", stalePath}, "4 of 4", "generation 6")
 }
 
 func TestNodeThatWasCutOffDuringAnApplyCatchesUp(t *testing.T) {
@@ -374,7 +394,7 @@ func drainMachinesInTurn(t *testing.T, f *fixture) {
 		machine := f.Node(node).Machine()
 		f.runControlCommand("cluster", "drain", machine).checkSuccess("can stop")
 		checkEqual(t, uint32(0), must(f.store.GetNodeStatus(f.ctx, f.Node(node).ClientAddress()))(t).OwnedTileCount)
-		checkContains(t, collapseSpaces(f.runControlCommand("status").checkSuccess()), "drained machines "+machine)
+		f.waitForStatusText("drained machines " + machine)
 		f.selectNodes(node).Kill()
 		load.reportOutage("drain of " + machine)
 		f.restart(node)
@@ -412,7 +432,7 @@ func TestStatusSaysThatARepairLacksAMachine(t *testing.T) {
 	f.waitForClusterStatus(func(status *sheafv1.GetClusterStatusResponse) bool {
 		return slices.ContainsFunc(status.Controller.Activities, func(activity *sheafv1.ControllerActivity) bool { return activity.Kind == "blocked" })
 	})
-	f.runControlCommand("status").checkSuccess("ACTIVITY", `machine "m0" is silent, and no other machine is free`)
+	f.waitForStatusText("ACTIVITY", `machine "m0" is silent, and no other machine is free`)
 	f.runControlCommand("cluster", "drain", "m1", "--timeout", "1s").checkFailure("--timeout of 1s passed")
 }
 
@@ -424,7 +444,7 @@ func TestTilesDoNotNeedTheController(t *testing.T) {
 	stopAndCheck, load := f.startLoad(), f.startCounterLoad(f.store)
 	f.selectNodes(stateNodes...).Kill()
 	load.reportOutage("loss of the controller")
-	checkContains(t, collapseSpaces(f.runControlCommand("status").checkSuccess()), "controller none: it needs two of", "tiles with an owner 4 of 4")
+	f.waitForStatusText("controller none: it needs two of", "tiles with an owner 4 of 4")
 	f.runControlCommand("topology", "get").checkFailure("unavailable", "current generation is unknown")
 	f.runControlCommand("topology", "get", "--allow-stale").checkSuccess("south")
 

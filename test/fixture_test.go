@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -304,6 +305,18 @@ func writeTopologyFile(t testing.TB, file *topology.File) string {
 	checkNoError(t, file.Write(&content))
 	path := filepath.Join(t.TempDir(), "topology.json")
 	checkNoError(t, os.WriteFile(path, content.Bytes(), 0o600))
+	return path
+}
+
+// writeWrapper returns the path of a script that runs shellCommand and then the sheaf executable.
+func writeWrapper(t testing.TB, shellCommand string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "sheaf")
+	script := fmt.Sprintf("#!/bin/sh\n%s\nexec %q \"$@\"\n", shellCommand, clustertest.BuildBinary(t))
+	// A child that is forked meanwhile would keep the file open for writing, so that executing it fails with ETXTBSY.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	checkNoError(t, os.WriteFile(path, []byte(script), 0o700))
 	return path
 }
 

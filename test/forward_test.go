@@ -64,7 +64,7 @@ func TestStockClientNeedsOneAddress(t *testing.T) {
 				}
 				return nil
 			})
-			f.runClientCommand("status").checkSuccess("not on the preferred node", "west on n")
+			f.waitForOutput([]string{"status", "--address", f.Node("n2").ClientAddress()}, "not on the preferred node", "west on n")
 			f.runClientCommand("status", "--can-restart", "m1").checkFailure("must not restart", "n0")
 
 			f.selectNodes("n0").Kill()

@@ -271,16 +271,18 @@ func TestRemovingBackupUnderLoad(t *testing.T) {
 	f.applyGeneration(func(file *topology.File) { replaceNodeName(file, "n1", "n3") })
 	f.waitUntilRetired("n1")
 	f.waitUntilRedundant()
-	status := must(f.store.GetNodeStatus(f.ctx, f.Node("n0").ClientAddress()))(t)
-	if !slices.ContainsFunc(status.Backups, func(backup *sheafv1.BackupStatus) bool { return backup.Node == "n3" && backup.Counted }) {
-		t.Fatalf("backups are %v, expected n3 to count", status.Backups)
-	}
+	// A node reports only the backups of the tiles that it owns.
+	f.runControlCommand("cluster", "move-tile", "west", "n0").checkSuccess()
+	f.waitForNodeStatus("n0", func(status *sheafv1.GetNodeStatusResponse) bool {
+		return slices.ContainsFunc(status.Backups, func(backup *sheafv1.BackupStatus) bool { return backup.Node == "n3" && backup.Counted })
+	})
 	// The removed node stays removed, although its file has it.
 	result := f.runCommand("node", "--topology", withNode, "--name", "n1", "--data-dir", f.Node("n1").DataDirectory())
 	result.checkSuccess()
 	checkContains(t, result.stderr, "has been removed from the topology")
 
 	// With n2 excluded, only the new backup can restore n0.
+	f.waitUntilRedundant()
 	waitUntilExcluded := f.killBackup()
 	waitUntilExcluded()
 	f.wipeAndRestart("n0")

@@ -21,7 +21,7 @@ func TestInitCreatesTheClusterWithoutAMissingNode(t *testing.T) {
 	f.waitForNodeStatus("n1", func(status *sheafv1.GetNodeStatusResponse) bool {
 		return strings.Contains(status.Detail, "sheaf cluster init")
 	})
-	f.runCommand("status", "--topology", f.TopologyPath()).checkSuccess(`waiting for node "n2"`)
+	f.waitForStatusText(`waiting for node "n2"`)
 
 	arguments := []string{"cluster", "init", "--topology", f.TopologyPath()}
 	f.runCommand(arguments...).checkSuccess("2 of 3 nodes", `"n2"`)

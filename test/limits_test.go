@@ -6,8 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -15,7 +13,6 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
-	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
 // startJSONWatch sends a watch over HTTP/1.1, and returns its first message without the prefix.
@@ -32,10 +29,7 @@ func startJSONWatch(t *testing.T, address, request string) string {
 
 func TestWatchesLeaveDescriptorsForStorage(t *testing.T) {
 	const descriptorLimit = 256
-	wrapperPath := filepath.Join(t.TempDir(), "sheaf")
-	script := fmt.Sprintf("#!/bin/sh\nulimit -n %d\nexec %q \"$@\"\n", descriptorLimit, clustertest.BuildBinary(t))
-	checkNoError(t, os.WriteFile(wrapperPath, []byte(script), 0o700))
-	f := startFixture(t, localcluster.Options{BinaryPath: wrapperPath})
+	f := startFixture(t, localcluster.Options{BinaryPath: writeWrapper(t, fmt.Sprint("ulimit -n ", descriptorLimit))})
 	var lastMessage string
 	for range descriptorLimit + 50 {
 		lastMessage = startJSONWatch(t, f.Node("n0").ClientAddress(), `{"tile": "west", "overlaps": ["west-central"]}`)

@@ -126,8 +126,9 @@ func (f *releaseFixture) checkReleasedPrograms() {
 		// Its bench reaches a tile only at the node of the topology file, so a stall must not cause a failover.
 		checkNoError(f.t, f.Nodes().Stop())
 		checkNoError(f.t, f.Nodes().Start(f.ctx, "--failure-timeout=3s", "--disable-balancing"))
+		f.waitUntilRedundant()
 		for _, tile := range f.topology.Tiles {
-			f.waitUntilOwner(tile.Name, tile.Node)
+			f.runControlCommand("cluster", "move-tile", tile.Name, tile.Node).checkSuccess()
 		}
 	}
 	f.runReleasedBench()

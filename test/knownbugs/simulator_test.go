@@ -15,7 +15,6 @@ import (
 // simulationsByName holds the cases that only the simulator shows. Each returns a description of its failure, or "" if it passes.
 var simulationsByName = map[string]func(t *testing.T) string{
 	"heal_on_capped_links": simulateHealOnCappedLinks,
-	"wipe_after_creation":  newSeedReplay(8800015102),
 	"concurrent_handovers": newSeedReplay(9900075066),
 }
 

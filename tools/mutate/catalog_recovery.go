@@ -65,7 +65,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		"restarted-founder-is-no-witness", "A founder that restarts before it has the state counts as wiped", nodeDirectory + "node.go",
-		"n.foundedOrigin = uint64(entry.Tile)", "",
+		"n.foundedOrigins = append(n.foundedOrigins, uint64(entry.Tile))", "",
 		"TestFounderThatRestartsBeforeItHasTheStateIsAWitness",
 	},
 	{

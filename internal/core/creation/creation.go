@@ -98,8 +98,8 @@ type Creator struct {
 	timer                   timer.Timer
 	// prepared, unless nil, is the state that previousVotes permit.
 	prepared *clusterstate.State
-	// foundedOrigin is that of the latest state which was prepared while this process ran.
-	foundedOrigin uint64
+	// foundedOrigins holds that of each state which was prepared while this process ran. The query of an abandoned one may arrive last.
+	foundedOrigins []uint64
 	// reportedWaitReason is that of the creator's latest query.
 	reportedWaitReason string
 	// finishInit is nil unless Init is in progress.
@@ -139,7 +139,16 @@ func (c *Creator) Stop(installed *clusterstate.State) {
 }
 
 // IsFounder reports that the process is older than the cluster of state.
-func (c *Creator) IsFounder(state *clusterstate.State) bool { return c.foundedOrigin == state.Origin }
+func (c *Creator) IsFounder(state *clusterstate.State) bool {
+	return slices.Contains(c.foundedOrigins, state.Origin)
+}
+
+func (c *Creator) recordFounding(origin uint64, done func()) {
+	if !slices.Contains(c.foundedOrigins, origin) {
+		c.foundedOrigins = append(c.foundedOrigins, origin)
+	}
+	c.Host.RecordFounding(origin, done)
+}
 
 // Init creates the cluster on the nodes that answer. It fails if one of them comes later in the file, so that
 // nodes which reach each other never have two creators.
@@ -218,8 +227,7 @@ func (c *Creator) HandleQuery(message link.Message) error {
 	answer.Round = query.Round
 	sendAnswer := func() { c.Link.Send(message.Peer, wire.ClassCommit, answer.Append(nil)) }
 	if query.ReceiverNonce == c.Nonce && query.Origin != 0 {
-		c.foundedOrigin = query.Origin
-		c.Host.RecordFounding(query.Origin, sendAnswer)
+		c.recordFounding(query.Origin, sendAnswer)
 	} else {
 		sendAnswer()
 	}
@@ -290,9 +298,9 @@ func (c *Creator) prepare() {
 	}}
 	// No answer has an even round. It only shows whether Init or Stop has run meanwhile.
 	round := options.Origin + 1
-	c.prepared, c.round, c.foundedOrigin = nil, round, options.Origin
+	c.prepared, c.round = nil, round
 	// The others' answers wait for their own entries, which gives this one time to become durable.
-	c.Host.RecordFounding(options.Origin, func() {})
+	c.recordFounding(options.Origin, func() {})
 	c.Host.RunTask(func() func() {
 		var state *clusterstate.State
 		compiled, err := load()

@@ -41,9 +41,9 @@ type holderSearch struct {
 	refetchAt time.Duration
 }
 
-// MayFetchState reports whether a node without a cluster state may ask for that of peer. foundedOrigin is that of
-// the node's stored.EntryFounder, or 0.
-func (m *Migrator) MayFetchState(peer *link.Peer, foundedOrigin uint64) bool {
+// MayFetchState reports whether a node without a cluster state may ask for that of peer. foundedOrigins holds that of
+// each stored.EntryFounder of the node.
+func (m *Migrator) MayFetchState(peer *link.Peer, foundedOrigins []uint64) bool {
 	if !m.HasReplicas() || peer.Revision <= 1 {
 		return true
 	}
@@ -51,13 +51,13 @@ func (m *Migrator) MayFetchState(peer *link.Peer, foundedOrigin uint64) bool {
 		m.searchIndex = slices.Index(m.Topology.Nodes, m.Topology.Self)
 		m.searchTimer.SetAfter(holderSearchInterval)
 	}
-	return (foundedOrigin != 0 || len(m.listStateHolders()) >= 2) && m.Clock.Now >= m.refetchAt || m.hasHolderMajority()
+	return (len(foundedOrigins) > 0 || len(m.listStateHolders()) >= 2) && m.Clock.Now >= m.refetchAt || m.hasHolderMajority()
 }
 
 // MayTakeState reports whether a node without a cluster state may store one that it has fetched.
-func (m *Migrator) MayTakeState(state *clusterstate.State, foundedOrigin uint64) bool {
+func (m *Migrator) MayTakeState(state *clusterstate.State, foundedOrigins []uint64) bool {
 	isAwaited := slices.Contains(state.NewNodes, m.Topology.Self.ID) && len(m.listStateHolders()) >= 2
-	if !m.HasReplicas() || state.Revision <= 1 || state.Origin == foundedOrigin || isAwaited || m.hasHolderMajority() {
+	if !m.HasReplicas() || state.Revision <= 1 || slices.Contains(foundedOrigins, state.Origin) || isAwaited || m.hasHolderMajority() {
 		m.refetchAt = 0
 		return true
 	}

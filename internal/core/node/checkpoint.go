@@ -99,8 +99,10 @@ func (c *checkpointer) beginIfDue(blockSize int) (blocks iter.Seq[[]byte], shrin
 	}
 	c.isRunning, c.isRequested, c.isShrinkDue, c.writtenBytes, c.nextLogBytes = true, false, false, 0, int64(n.host.CountCapturedBytes())
 	sources := []iter.Seq[*stored.Entry]{captureState(n.state), n.host.Capture(), n.migrator.Capture()}
-	if n.state == nil && n.foundedOrigin != 0 {
-		sources = append(sources, slices.Values([]*stored.Entry{{Type: stored.EntryFounder, Tile: cell.TileID(n.foundedOrigin)}}))
+	if n.state == nil {
+		for _, origin := range n.foundedOrigins {
+			sources = append(sources, slices.Values([]*stored.Entry{{Type: stored.EntryFounder, Tile: cell.TileID(origin)}}))
+		}
 	}
 	return func(yield func([]byte) bool) {
 		var block []byte

@@ -53,8 +53,8 @@ type clusterState struct {
 	reporter *controller.Reporter
 	// creator is nil once the node has a state.
 	creator *creation.Creator
-	// foundedOrigin is that of the latest stored.EntryFounder.
-	foundedOrigin uint64
+	// foundedOrigins holds that of each stored.EntryFounder.
+	foundedOrigins []uint64
 	// lostMachines lists the declarations that wait for the first state.
 	lostMachines []string
 }

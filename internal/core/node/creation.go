@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/creation"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
@@ -31,7 +32,7 @@ func (n *Node) stopCreator() {
 	creator := n.creator
 	n.creator, n.startRevision = nil, n.state.Revision
 	n.startReplicas(creator.IsFounder(n.state))
-	if n.foundedOrigin == n.state.Origin {
+	if slices.Contains(n.foundedOrigins, n.state.Origin) {
 		// The process may have restarted since the creation, but its disk has forgotten nothing.
 		n.host.ConfirmDisk()
 	}
@@ -75,8 +76,8 @@ func (n *eventHandler) ConfirmEmpty() bool { return n.syncer.ConfirmEmpty() }
 
 // RecordFounding implements creation.Host.
 func (n *eventHandler) RecordFounding(origin uint64, done func()) {
-	if origin != n.foundedOrigin {
-		n.foundedOrigin = origin
+	if !slices.Contains(n.foundedOrigins, origin) {
+		n.foundedOrigins = append(n.foundedOrigins, origin)
 		n.disk.Append(&stored.Entry{Type: stored.EntryFounder, Tile: cell.TileID(origin)})
 	}
 	if n.disk.IsStalled() {

@@ -52,12 +52,12 @@ func (n *eventHandler) LoadOutline() (*topology.Local, error) {
 
 // MayFetchFirstState implements statesync.Handler.
 func (n *eventHandler) MayFetchFirstState(peer *link.Peer) bool {
-	return n.migrator.MayFetchState(peer, n.foundedOrigin)
+	return n.migrator.MayFetchState(peer, n.foundedOrigins)
 }
 
 // MayTakeFirstState implements statesync.Handler.
 func (n *eventHandler) MayTakeFirstState(state *clusterstate.State) bool {
-	return n.migrator.MayTakeState(state, n.foundedOrigin)
+	return n.migrator.MayTakeState(state, n.foundedOrigins)
 }
 
 // CheckRecords implements migration.Host.

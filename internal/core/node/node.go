@@ -155,7 +155,7 @@ func (n *Node) Replay(block []byte) error {
 			return nil
 		}
 		if entry.Type == stored.EntryFounder {
-			n.foundedOrigin = uint64(entry.Tile)
+			n.foundedOrigins = append(n.foundedOrigins, uint64(entry.Tile))
 			return nil
 		}
 		if entry.Type == stored.EntryFormat1 {

@@ -1,10 +1,12 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -138,6 +140,37 @@ func TestFounderThatRestartsBeforeItHasTheStateIsAWitness(t *testing.T) {
 	s.cutAllPower()
 	s.startAndSettle("abc")
 	s.requireRedundancy()
+}
+
+// The restart of a makes c abandon its first prepared state, whose query reaches b again after that of the second.
+func TestDelayedCreationQueryLeavesAFounderAWitness(t *testing.T) {
+	for _, restartsBeforeState := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restart %t", restartsBeforeState), func(t *testing.T) {
+			s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
+			a, b := s.GetNode("a"), s.GetNode("b")
+			hasOrigin := func(query *wire.CreationQuery) bool { return query.Origin != 0 }
+			abandonedQueries, droppedQueries := observe(s.scenario, nil, b, hasOrigin), intercept(s.scenario, nil, a, hasOrigin)
+			s.StartAll()
+			s.waitUntil("the first prepared state", abandonedQueries.hasMatched)
+			s.remove(abandonedQueries, droppedQueries)
+			a.Crash()
+			a.Start()
+			s.waitUntil("the first revision", func() bool { return s.State != nil })
+			s.Network.Block([]*sim.Node{b}, s.listNodes("ac"))
+			s.deliver(abandonedQueries)
+			s.RunFor(settleTime)
+			s.require(b.Local.Revision == 0, "b to lack the state")
+			if restartsBeforeState {
+				s.restartInTurn("b")
+			}
+			s.RunFor(5 * settleTime)
+			s.GetNode("c").Machine.Wipe()
+			a.Crash()
+			s.Network.Heal()
+			s.startAndSettle("ac")
+			s.requireRedundancy()
+		})
+	}
 }
 
 // Three of five machines lose their disks at once, which the fault model excludes.

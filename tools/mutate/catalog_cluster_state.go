@@ -83,7 +83,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"absent-founder-blocks-minimum-epoch", "A voter that missed the first epoch keeps the minimum epoch from being read", replicationDirectory + "min_epoch.go",
-		" && header.GetMember(id).Nonce != 0", "",
+		" && (len(wiped) == 1 || header.GetMember(id).Nonce != 0)", "",
 		"TestWipeAfterCreationByTwoFoundersLeavesAController",
 	},
 	{

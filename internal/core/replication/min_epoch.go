@@ -49,8 +49,6 @@ type minEpochCheck struct {
 	// An answer with IsDiskUnconfirmed counts if acceptsAnyDisk. newMachines holds the pending machines on which a new node has given one.
 	acceptsAnyDisk, acceptsNewMachines bool
 	newMachines                        map[string]bool
-	// wipedMachine is that of the only voter which may have been wiped, or "". The new machines do not wait for it.
-	wipedMachine string
 }
 
 // ConfirmDisk reports that a controller has confirmed the cluster state which the node has queued for its disk.
@@ -132,12 +130,10 @@ func (e *election) selectMachines(header *stored.Header) {
 	_, fullReadCount := clusterstate.CountMinEpochQuorums(len(e.pendingMachines))
 	delete(e.pendingMachines, e.getLostMachine(header))
 	machineCount, wiped := len(e.pendingMachines), e.listWiped(header)
-	if e.wipedMachine = ""; len(wiped) == 1 && local.NodesByID[wiped[0]] != nil {
-		e.wipedMachine = local.NodesByID[wiped[0]].Machine
-	}
 	for _, id := range wiped {
-		// A voter that was absent from the first epoch has no disk ID in header, and so only looks wiped.
-		if node := local.NodesByID[id]; node != nil && header.GetMember(id).Nonce != 0 {
+		// A voter that was absent from the first epoch has no disk ID in header, and so may only look wiped. It is a witness
+		// only beside another wiped voter, because the omission of one makes up for a witness that runs on an old copy.
+		if node := local.NodesByID[id]; node != nil && (len(wiped) == 1 || header.GetMember(id).Nonce != 0) {
 			delete(e.pendingMachines, node.Machine)
 		}
 	}
@@ -175,7 +171,7 @@ func (e *election) getLostMachine(header *stored.Header) string {
 func (e *election) countNewWitnesses() int {
 	h := e.log.host
 	isMissing := func(node *topology.Peer) bool {
-		return e.pendingMachines[node.Machine] && node.Machine != e.wipedMachine && !h.Application.IsNewNode(node.ID)
+		return e.pendingMachines[node.Machine] && !h.Application.IsNewNode(node.ID)
 	}
 	if !e.acceptsNewMachines || len(e.newMachines) == 0 || slices.ContainsFunc(h.Topology.Nodes, isMissing) {
 		return 0

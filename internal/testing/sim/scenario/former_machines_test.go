@@ -130,6 +130,25 @@ func TestImagesOfTheFirstEpochElectNobody(t *testing.T) {
 	}
 }
 
+// The voters of the cluster state are a, b and e. A controller confirms the second disk of b, which never receives the log.
+func TestWipedVoterThatMissedTheFirstEpochIsNoWitness(t *testing.T) {
+	s := newUnchecked(t, makeGroupFile(1, "abcde", "first@a"))
+	b := s.GetNode("b")
+	s.StartAll()
+	s.waitUntil("the first revision", func() bool { return s.State != nil })
+	b.Machine.Wipe()
+	s.waitUntil("the first controller", func() bool { return s.State.Controller != 0 })
+	images := s.takeImages()
+	appends := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool { return packet.To == b && packet.MessageType() == wire.TypeAppend }}
+	s.rules = append(s.rules, appends)
+	b.Start()
+	s.waitUntil("the confirmation of b", func() bool { return b.StateMachine().HasCurrentState() })
+	images[b] = b.Machine.TakeImage()
+	s.remove(appends)
+	s.restartFormerMachines("abcde", "abe", images)
+	s.requireNoFormerOwner("abcde", 1)
+}
+
 func TestFounderThatRestartsBeforeItHasTheStateIsAWitness(t *testing.T) {
 	s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
 	s.StartAll()

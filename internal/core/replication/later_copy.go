@@ -47,10 +47,11 @@ func (v *vote) isRolledBack(header *stored.Header) bool {
 	return member.IsVoter && number != 0 && member.Nonce != v.getStoredNonce() && (v.Fence.Number == number || v.precedesLatestBranch(header))
 }
 
-// listsNoLaterProcessOf reports that the header of v lists the process that last ran on the disk of other, or has excluded it.
+// listsNoLaterProcessOf reports that the header of v lists the process that last ran on the disk of other, has excluded
+// it, or precedes its header.
 func (v *vote) listsNoLaterProcessOf(other *vote) bool {
 	member := v.Log.Header.GetMember(other.Node)
-	return member.Node == 0 || member.Nonce == other.getStoredNonce()
+	return member.Node == 0 || member.Nonce == other.getStoredNonce() || v.Log.Header.Epoch.Number < other.Log.Header.Epoch.Number
 }
 
 // hasRestartedSince is false for the last copy of a rolling backup, even if the stops of the first two nodes overlapped.

@@ -65,6 +65,25 @@ func TestLaterLogDoesNotUndoTheRestoreOfAStoppedCluster(t *testing.T) {
 	}
 }
 
+// The copy of a lists an earlier process of b than the copy of b does.
+func TestLaterLogDoesNotUndoTheRestoreOfAReplicaThatMissedARestart(t *testing.T) {
+	for _, isTrusted := range []bool{false, true} {
+		s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+		s.writeValue(restoredPath, cell.NewText("restored"))
+		s.GetNode("a").Crash()
+		s.RunFor(2 * settleTime)
+		s.restartInTurn("b")
+		images := s.takeImages()
+		s.cutAllPower()
+		s.startAndSettle("abc")
+		s.requireRedundancy()
+		s.writeValue(restoredPath, cell.NewText("later"))
+		s.restoreExcept("c", images)
+		s.requireWaitForFork()
+		s.resolveLaterCopy("c", images, isTrusted)
+	}
+}
+
 // The cluster state is on x, y and z.
 func TestLaterReplicaOfTheClusterStateKeepsItsTopologyToItself(t *testing.T) {
 	for _, isTrusted := range []bool{false, true} {
@@ -138,4 +157,21 @@ func TestMissedRemovalSpreadsWithoutAController(t *testing.T) {
 	for _, n := range s.listNodes("abc") {
 		s.require(n.Local.RoutesByID[topology.NewTileID("first")] == nil, n.Name+" to have learned of the removal")
 	}
+}
+
+// a, b and c have the same disks as after a restore that has left c out.
+func TestOldCopyBesideAnExcludedReplicaIsNoRestore(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+	images := s.takeImages()
+	s.GetNode("a").Crash()
+	s.RunFor(2 * settleTime)
+	s.cutAllPower()
+	s.startAndSettle("bc")
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	s.cutAllPower()
+	b := s.GetNode("b")
+	b.Machine.RollBack(images[b])
+	s.StartAll()
+	s.requireRedundancy()
+	s.requireShownValue(restoredPath, "kept")
 }

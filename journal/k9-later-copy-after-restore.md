@@ -34,6 +34,6 @@ after each gap would need the controller, and would miss two equal epochs.
 **Cost.** Stored format 5 and peer protocol 4. After the first restart of a whole cluster, revisions are large numbers that take 3 or 4 more bytes in each
 datagram. Each such restart adds about 14 bytes to a header, up to 450. A node ignores a peer's messages for one round trip while it fetches a gap. A tile has epochs for four million such restarts.
 The skipped epochs [broke a margin](epoch-gap-exceeds-margin.md). A forked copy with a lower epoch is now refused instead of overwritten.
-An ordinary copy from before 32 such restarts rejoins, but makes a tile with two voters wait for its wipe if both start together.
+An ordinary copy from before 32 such restarts [needs a wipe](k146-owner-of-discarded-history.md).
 
 **Tests.** `TestLaterCopyDoesNotOverwriteARestoredCluster`, `TestCopyFromTheSameBackupRejoinsARestoredCluster`, `TestBackupAndRestore`, and those in `forked_log_test.go`.

@@ -11,7 +11,7 @@ with the later log. A replica can miss a restart only while it is no voter, so t
 
 **Rejected.** Undoing 58e094e1. One copy with 32 restarts in a discarded history would win again.
 
-That missed a [voter which has not received its log](k97-interrupted-return.md).
+That missed a [voter which has not received its log](k97-interrupted-return.md). An owner and a second replica [no longer count](k146-owner-of-discarded-history.md).
 
 **Cost.** None.
 

@@ -93,7 +93,8 @@ func TestCopyFromBeforeManyRestartsRejoins(t *testing.T) {
 		images = append(images, c.Machine.TakeImage())
 	}
 	s.writeValue(restoredPath, cell.NewText("kept"))
-	for _, index := range []int{0, 20} {
+	// The copy at index 8 has only the oldest of the 32 listed branches.
+	for _, index := range []int{8, 20} {
 		c.Machine.RollBack(images[index])
 		c.Start()
 		s.requireRedundancy()
@@ -103,6 +104,76 @@ func TestCopyFromBeforeManyRestartsRejoins(t *testing.T) {
 		s.StartAll()
 		s.requireRedundancy()
 		s.requireShownValue(restoredPath, "kept")
+	}
+}
+
+// The copy shares no branch with the other replicas, so their logs could be those of a discarded history.
+func TestCopyFromBeforeAllListedBranchesNeedsAWipe(t *testing.T) {
+	for _, restartsAll := range []bool{false, true} {
+		s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+		c := s.GetNode("c")
+		s.restartReplicas(1)
+		image := c.Machine.TakeImage()
+		s.restartReplicas(39)
+		s.writeValue(restoredPath, cell.NewText("kept"))
+		if c.Machine.RollBack(image); restartsAll {
+			s.restartReplicas(1)
+			s.requireWaitForFork()
+		} else {
+			s.startAndSettle("c")
+			s.requireRefusedHistory("c")
+			s.requireShownValue(restoredPath, "kept")
+		}
+		s.requireRecoveryAfterWipe("c", "kept")
+	}
+}
+
+func (s uncheckedScenario) restartReplicas(restartCount int) {
+	for range restartCount {
+		s.cutAllPower()
+		s.startAndSettle("abc")
+	}
+}
+
+// The backup has the voters a and b. c owns the tile later, and is cut off and keeps running during the restore.
+func TestOwnerOfADiscardedHistoryReplacesNoLog(t *testing.T) {
+	for name, fault := range map[string]func(uncheckedScenario){
+		"no fault":     func(uncheckedScenario) {},
+		"one restart":  func(s uncheckedScenario) { s.GetNode("a").Crash() },
+		"two restarts": func(s uncheckedScenario) { s.GetNode("a").Crash(); s.GetNode("b").Crash() },
+		"one wipe":     func(s uncheckedScenario) { s.GetNode("a").Machine.Wipe() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startUnchecked(t, makeGroupFile(1, "abc xyz", "first@c"), 1)
+			a, c := s.GetNode("a"), s.GetNode("c")
+			c.Crash()
+			s.RunFor(2 * settleTime)
+			images := s.takeImages()
+			s.restartReplicas(40)
+			s.waitUntil("c to own the tile", func() bool { return isOwner(c, "first") })
+			s.writeValue(restoredPath, cell.NewText("discarded"))
+			s.RunFor(settleTime)
+			s.Network.Isolate(c)
+			for _, n := range s.listNodes("abxyz") {
+				n.Machine.RollBack(images[n])
+			}
+			s.startAndSettle("ab")
+			owner := a
+			if !isOwner(a, "first") {
+				owner = s.GetNode("b")
+			}
+			s.writeValueAt(owner, restoredPath, cell.NewText("kept"))
+			s.RunFor(settleTime)
+			fault(s)
+			s.Network.Heal()
+			s.startAndSettle("ab")
+			s.RunFor(4 * settleTime)
+			if s.cutAllPower(); name == "one wipe" {
+				// The empty replica may have taken the log of c.
+				a.Machine.Wipe()
+			}
+			s.requireRecoveryAfterWipe("c", "kept")
+		})
 	}
 }
 

@@ -23,6 +23,9 @@ Exiting on a contradiction: a deliberate return to an earlier cluster would need
 **Not fixed.** Hosts without a record, as new ones or containers with a new network namespace, cannot tell such a quorum from a right cluster with one machine down, which must be served.
 Nor can hosts on which the other cluster ran last. If every node has the other cluster's directory, that cluster runs. So does an empty node join the cluster whose file and credentials it is given.
 
+**Failed attempt.** Treating a missing record as a contradiction, so that the node waits for every node. `foreign_directories_form_quorum.py` passed, because the two nodes served nothing.
+Their directories, files and hosts are equally those of a right cluster that has lost its third machine. That would stay down for good, with no record to delete, in new containers and after an upgrade from a release without records.
+
 **Cost.** An empty node needs a file with at least one present peer, as the manual always said. Two tests that relied on less were changed.
 A right node that restarts beside a running foreign cluster on a peer's address also gives way.
 A node writes one file outside its data directory, and warns if it cannot. After another cluster has run on the same hosts and addresses, the first start needs every node.

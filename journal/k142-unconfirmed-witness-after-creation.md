@@ -9,7 +9,7 @@ prepared state, whose query reached m1 last. m1 then counted as an empty replace
 
 **Fix.** A node keeps every such origin until it has a cluster state. The same mistake cost a founder its vote in the creation of a log, and its right to take the first state in an upgrade from format 1.
 
-**Rejected.** Accepting a voter whose disk ID the header lists. That relaxes a safety rule, and helps neither a founder that is no voter nor one that missed the first epoch.
+**Rejected.** Accepting a voter whose disk ID the header lists. That passed two searches of the [witness model](new-witnesses-wait-for-wiped-voter.md), but it relaxes a safety rule, and helps neither a founder that is no voter nor one that missed the first epoch.
 
 **Cost.** None. The disk already held one entry for each origin.
 

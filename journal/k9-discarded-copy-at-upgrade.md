@@ -17,6 +17,10 @@ The earlier attempt took two holders for proof of a commit, which a deposed owne
 since b's epoch, b and c went on, and b returns with an old copy. The headers, offsets and digests are the same, and P1 requires c to win. `test/knownbugs/control/discarded_copy_wins_at_upgrade.py` shows it.
 A replica stores the commit offset with its next record, so the last write before the stop is not compared either.
 
+**Failed attempt.** [Counting the excluded replica as a second old copy](k9-later-directory-at-restore.md) made that script pass. It stalls a tile after one disk fault, and does nothing if a starts last.
+
+**Model check.** The [model of forks](k9-later-copy-after-restore.md) includes this comparison, on whole prefixes, so its results without a restore cover it. It has neither trims nor restores without a branch, and so does not show what the comparison detects.
+
 **Cost.** While a restarted replica has neither a branch nor an owner, its queries and their answers in peer protocol 4 are up to about 15 bytes longer, and each answer costs digests of up to 96 KiB.
 
 **Test.** `TestDiscardedCopyDoesNotWinTheUpgrade`.

@@ -30,6 +30,14 @@ after each gap would need the controller, and would miss two equal epochs.
 
 - Later copies that hold a quorum start while no confirmed node is in reach. That is a second restore, and more than the one old disk of the fault model.
 - It is [present at the restore itself](mixed-restore.md).
+- It has excluded one replica, which is out of reach, and the other has no record from after the restore. Those two disks are also those of a current replica and an old copy, which must elect.
+
+**Model check.** A bounded model of three replicas found that last case. It has the rules for branches, but not the gaps in the cluster state, which only refuse more. Once every replica has a write of the restored history, it loses nothing:
+exhaustively for 2 elections after the restore (77,000 states), and in 200,000 random schedules of 12 elections and 6 restarts, for lists of 6 and of 2 branches. It loses a write without the branch check.
+Without a restore, 2 elections, 2 restarts and a disk fault cause no loss, refusal or stall (exhaustive, 3.1 million states). Random schedules found two stalls that keep all data:
+
+- A tile with two voters waits if one returns with a copy whose uncommitted epoch is above the root branch.
+- A later copy whose branch has no record counts as having known an owner while it stages the log, so a restarted replica with a lower epoch refuses its directory.
 
 **Cost.** Stored format 5 and peer protocol 4. After the first restart of a whole cluster, revisions are large numbers that take 3 or 4 more bytes in each
 datagram. Each such restart adds about 14 bytes to a header, up to 450. A node ignores a peer's messages for one round trip while it fetches a gap. A tile has epochs for four million such restarts.

@@ -25,6 +25,7 @@
 | Require a backup's replica to be a prefix too. | A backup stops with an uncommitted record, and misses the owner's restart. | `TestLogOfAClusterThatWasStartedFromACopyDiverges` |
 
 Keeping the adopted log's nonces after the conversion could detect case 1. That changes the stored format, does not help with directories that are converted already, and has not been tried.
+It could only keep the right node from deleting its copy. Two converted directories that have excluded the third replica are a quorum, and must serve before it starts, as in [K13](k13-foreign-cluster.md).
 
 **Cost.** Tiles wait if their owner starts on an old copy with records that never committed, such as a snapshot of the running node, until that directory is emptied.
 A node keeps all its frozen replicas while one of its own backups is down.

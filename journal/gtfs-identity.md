@@ -15,8 +15,8 @@ exchanged IDs joined stations 48 km apart. The first release wrote no IDs at all
 | Keep the first release's importer, to reproduce its names | Its names were numbered in order of ID, so they shift as soon as the feed grows. |
 | Match its tiles by name and location, and its lines by name and common tiles (chosen) | Needs no IDs, so it also survives their change. |
 
-The first release did not record which stations `--tiles` had merged. The import repeats the merges, accepts them if they yield the deployed tiles, and writes
-labels. With fewer than five merged stations that could be chance, so the operator [labels the tiles](k133-few-merged-stations.md).
+The first release did not record which stations `--tiles` had merged. With `--original-feed`, the import repeats the merges, accepts them if they yield the deployed tiles, and writes
+labels. With another feed that could be chance, so the operator [labels the tiles](k143-new-station-beside-merged-ones.md).
 
 The check for copies is in `topology diff` and not in `apply`. It is a heuristic, and `apply` must keep accepting what it accepted.
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,8 @@ func newTopologyImportCommand() *cobra.Command {
 				if options.Current, err = topology.LoadTopology(currentPath); err != nil {
 					return err
 				}
+			} else if options.IsOriginalFeed {
+				return errors.New("--original-feed requires --extend")
 			}
 			file, notes, err := gtfs.ImportPath(arguments[0], options)
 			if err != nil {
@@ -46,6 +49,7 @@ func newTopologyImportCommand() *cobra.Command {
 	flags.StringVar(&options.ClusterID, "cluster-id", "gtfs", "cluster_id of the topology")
 	addDeploymentFlags(command, &options.Deployment)
 	flags.StringVar(&currentPath, "extend", "", "topology `file`, as from 'sheaf topology get', to which the feed only adds; prints its next generation")
+	flags.BoolVar(&options.IsOriginalFeed, "original-feed", false, "the file of --extend was imported from this feed; adds the missing stop_ids labels of its merged tiles")
 	for _, name := range []string{"tiles", "cluster-id", "nodes", "machines", "hosts", "base-port"} {
 		command.MarkFlagsMutuallyExclusive("extend", name)
 	}

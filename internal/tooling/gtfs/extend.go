@@ -17,8 +17,12 @@ import (
 const maxListedMismatchCount = 50
 
 // followTopology names, merges and subdivides the tiles as current does, and returns the lines under their deployed names.
-func (t *tiling) followTopology(current *topology.Topology) ([]*line, error) {
-	if mismatches := t.followStations(current.File); len(mismatches) > 0 {
+func (t *tiling) followTopology(current *topology.Topology, isOriginalFeed bool) ([]*line, error) {
+	mismatches, err := t.followStations(current.File, isOriginalFeed)
+	if err != nil {
+		return nil, err
+	}
+	if len(mismatches) > 0 {
 		return nil, newMismatchError("stop IDs do not match the deployed stations", mismatches,
 			"Restore the IDs in the feed, or correct the stop_ids label, name label and location of these tiles")
 	}

@@ -49,6 +49,8 @@ type Options struct {
 	// Current, unless nil, is an earlier import of the network, possibly edited. The result then keeps all of its
 	// entries and only adds to them. TileCount, ClusterID and Deployment must be zero.
 	Current *topology.Topology
+	// IsOriginalFeed states that Current was imported from this feed, so that a station without a tile was merged into one.
+	IsOriginalFeed bool
 }
 
 // ImportPath imports the feed in the directory or zip archive at path.
@@ -120,7 +122,7 @@ func Import(files fs.FS, options Options) (file *topology.File, notes []string, 
 // arrangeTiles merges or subdivides the tiles as options require, and returns the lines through them.
 func (t *tiling) arrangeTiles(options Options) ([]*line, error) {
 	if options.Current != nil {
-		return t.followTopology(options.Current)
+		return t.followTopology(options.Current, options.IsOriginalFeed)
 	}
 	if tileCount := cmp.Or(options.TileCount, min(len(t.tiles), defaultMaxTileCount)); tileCount > len(t.tiles) {
 		t.subdivide(tileCount)

@@ -95,7 +95,7 @@ type stationMatcher struct {
 
 // followStations gives each station the name of its deployed tile, and merges the stations that share one. It returns
 // a description of each station whose ID contradicts its name and location, and then changes nothing.
-func (t *tiling) followStations(current *topology.File) (mismatches []string) {
+func (t *tiling) followStations(current *topology.File, isOriginalFeed bool) (mismatches []string, err error) {
 	m := &stationMatcher{plan: t, tilesByStation: map[*stop]*deployedTile{}, neighbours: map[*stop][]*stop{}}
 	m.tiles, m.tilesByName = listDeployedTiles(current)
 	for _, current := range t.links {
@@ -103,7 +103,9 @@ func (t *tiling) followStations(current *topology.File) (mismatches []string) {
 		m.neighbours[tail], m.neighbours[head] = append(m.neighbours[tail], head), append(m.neighbours[head], tail)
 	}
 	m.matchStopIDs()
-	mismatches = m.matchUnlabelledTiles()
+	if mismatches, err = m.matchUnlabelledTiles(isOriginalFeed); err != nil {
+		return nil, err
+	}
 	for _, planned := range t.tiles {
 		if mismatch := m.describeMismatch(planned); mismatch != "" {
 			mismatches = append(mismatches, fmt.Sprintf("stop %.80q (%.80s) %s", planned.stations[0].id, planned.stations[0].name, mismatch))
@@ -112,7 +114,7 @@ func (t *tiling) followStations(current *topology.File) (mismatches []string) {
 	if len(mismatches) == 0 {
 		m.renameTiles()
 	}
-	return mismatches
+	return mismatches, nil
 }
 
 func (m *stationMatcher) assignStation(station *stop, deployed *deployedTile) {

@@ -20,6 +20,14 @@ func loadUnlabelledRing(t *testing.T, tileCount int) *topology.File {
 	return file
 }
 
+func setStopIDs(file *topology.File, stopIDsByTile map[string]string) {
+	for index, spec := range file.Tiles {
+		if stopIDs := stopIDsByTile[spec.Name]; stopIDs != "" {
+			file.Tiles[index].Labels = map[string]string{stopIDLabel: stopIDs}
+		}
+	}
+}
+
 func requireNoChange(t *testing.T, current *topology.File, replacements ...string) {
 	t.Helper()
 	next, _ := importEdited(t, Options{Current: compileFile(t, current)}, replacements...)
@@ -41,6 +49,9 @@ func TestExtensionFindsTheTilesAndLinesOfAnImportWithoutIDs(t *testing.T) {
 		for _, replacements := range [][]string{nil, {"West,W", "Westend,W"}, changeStopID, exchangeStopIDs, changeRouteID, exchangeRouteIDs} {
 			requireNoChange(t, current, replacements...)
 		}
+		if tileCount == 8 { // Without subdivided tracks, the new halt could have been merged into either neighbour.
+			setStopIDs(current, map[string]string{"market-old": "M,M2", "terminus": "T"})
+		}
 		next := extendWithEdits(t, current, addLocalLine...)
 		var stations []string
 		for _, spec := range next.File.Tiles[tileCount:] {
@@ -58,7 +69,7 @@ func TestExtensionFindsTheTilesAndLinesOfAnImportWithoutIDs(t *testing.T) {
 
 func TestExtensionLabelsTheMergedTilesOfAnImportWithoutIDs(t *testing.T) {
 	current := loadUnlabelledRing(t, 3)
-	labelled, _ := importEdited(t, Options{Current: compileFile(t, current)})
+	labelled, _ := importEdited(t, Options{Current: compileFile(t, current), IsOriginalFeed: true})
 	changes := topology.Diff(compileFile(t, current), compileFile(t, labelled), false).Changes
 	if len(changes) == 0 || slices.ContainsFunc(changes, func(change string) bool { return !strings.Contains(change, "labels change") }) {
 		t.Fatalf("the changes are %q, expected only labels", changes)
@@ -133,7 +144,7 @@ func TestExtensionRepeatsMergesWithTheTrackLengthsOfFormat1(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	next, _, err := ImportPath("testdata/short-shape", Options{Current: current})
+	next, _, err := ImportPath("testdata/short-shape", Options{Current: current, IsOriginalFeed: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -157,18 +168,14 @@ func TestExtensionRequiresLabelsForAFewStationsThatMayBeMerged(t *testing.T) {
 		"with an added tile": {expectedErrors: []string{`"A,B"`, `"K,L"`}, addedTiles: []topology.TileSpec{{Name: "workshop", Node: "n0", PrivateStrips: []string{"tools"}}}},
 		"unlabelled":         {expectedErrors: []string{`stop "B" (B)`, `tile "a"`, `"A,B"`, `stop "L" (L)`, `tile "k"`, `"K,L"`}},
 		"labelled as merged": {stopIDsByTile: map[string]string{"a": "A,B", "k": "K,L"}, expectedTileCount: 10},
-		"labelled as new":    {stopIDsByTile: map[string]string{"a": "A", "k": "K"}, expectedTileCount: 12},
+		"labelled as new":    {stopIDsByTile: map[string]string{"a": "A", "c": "C", "k": "K"}, expectedTileCount: 12},
 	} {
 		t.Run(name, func(t *testing.T) {
 			current, err := topology.Load("testdata/unlabelled/short-shape-10.json")
 			if err != nil {
 				t.Fatal(err)
 			}
-			for index, spec := range current.Tiles {
-				if stopIDs := test.stopIDsByTile[spec.Name]; stopIDs != "" {
-					current.Tiles[index].Labels = map[string]string{stopIDLabel: stopIDs}
-				}
-			}
+			setStopIDs(current, test.stopIDsByTile)
 			current.Tiles = append(current.Tiles, test.addedTiles...)
 			next, _, err := ImportPath("testdata/short-shape", Options{Current: compileFile(t, current)})
 			for _, expected := range test.expectedErrors {

@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	// minMergedCount is the number of stations without a tile from which repeated merges are trusted. Fewer
-	// cannot be told from new stations on short tracks, so the operator must label their tiles.
+	// minMergedCount is the number of stations without a tile from which maxBypassedShare applies.
 	minMergedCount = 5
 	// maxBypassedShare is the share of the overlaps between unlabelled stations that new stations may plausibly split.
 	maxBypassedShare = 0.25
@@ -37,6 +36,15 @@ func (d *deployedTile) hasDepotStrip() bool {
 	return slices.Contains(d.PrivateStrips, depotStripPrefix+d.Name)
 }
 
+func (d *deployedTile) isBetweenStations() bool {
+	return strings.Contains(d.Name, ".") && d.hasDepotStrip()
+}
+
+// hasRepeatedMergeLabels reports that the tile has the labels that an extension adds after matchMergedStations.
+func (d *deployedTile) hasRepeatedMergeLabels() bool {
+	return d.hasStopIDs() && d.Labels[nameLabel] != "" && d.mayBeMerged() && isNamedWithoutID(*d.TileSpec)
+}
+
 func (d *deployedTile) isNamedAfter(station *stop) bool {
 	return d.Name == makeName(station.name, station.id) || isNumberedName(d.Name, cmp.Or(makeSlug(station.name), makeSlug(station.id), "station"))
 }
@@ -51,17 +59,15 @@ func (m *stationMatcher) listUnassignedStations() (stations []*stop) {
 }
 
 // matchUnlabelledTiles assigns the remaining stations to the tiles without stop IDs, and describes what prevents that.
-func (m *stationMatcher) matchUnlabelledTiles() (mismatches []string) {
+// It returns an error if it cannot tell new stations from merged ones.
+func (m *stationMatcher) matchUnlabelledTiles(isOriginalFeed bool) (mismatches []string, err error) {
 	tiles := slices.DeleteFunc(slices.Clone(m.tiles), func(deployed *deployedTile) bool { return !deployed.isUnlabelledStation() })
 	m.matchLocations(tiles)
 	stations := m.listUnassignedStations()
-	importedCount := len(slices.DeleteFunc(slices.Clone(tiles), func(deployed *deployedTile) bool { return len(deployed.stations) == 0 && !deployed.hasDepotStrip() }))
-	if len(tiles) > 0 && len(stations) >= minMergedCount && !m.matchMergedStations(cmp.Or(importedCount, len(tiles))) && m.measureBypassedShare(tiles) > maxBypassedShare {
+	possibleMerges := m.listPossibleMerges()
+	if len(possibleMerges) == 0 && len(stations) >= minMergedCount && m.measureBypassedShare(tiles) > maxBypassedShare {
 		return []string{fmt.Sprintf("%d stations, among them stop %.80q (%.80s), appear to have been merged into tiles that have no stop_ids label",
-			len(stations), stations[0].id, stations[0].name)}
-	}
-	if len(stations) < minMergedCount && importedCount > 0 && importedCount+len(stations) == len(m.plan.tiles) {
-		mismatches = m.listAmbiguousMerges(importedCount)
+			len(stations), stations[0].id, stations[0].name)}, nil
 	}
 	for _, deployed := range tiles {
 		if len(deployed.stations) > 0 {
@@ -73,7 +79,19 @@ func (m *stationMatcher) matchUnlabelledTiles() (mismatches []string) {
 				station.id, station.name, deployed.measureDistance(station), deployed.Name))
 		}
 	}
-	return mismatches
+	const labelAdvice = "give each listed tile a stop_ids label with the IDs of all of its stations"
+	switch {
+	case len(possibleMerges) == 0 || len(mismatches) > 0:
+		return mismatches, nil
+	case !isOriginalFeed:
+		return nil, newMismatchError("stations without a tile may be new, or merged by --tiles into tiles without stop_ids", possibleMerges,
+			"If the first import merged stations, extend the file with the feed of that import and --original-feed, which adds the labels. "+
+				"Otherwise, or without that feed, "+labelAdvice)
+	case !m.matchMergedStations():
+		return nil, newMismatchError("stations do not merge into the deployed tiles, although --original-feed is set", possibleMerges,
+			"Use the feed and the --route-types of the first import, or "+labelAdvice)
+	}
+	return nil, nil
 }
 
 // matchLocations gives each of tiles the nearest station of its name, or else the nearest that remains.
@@ -134,26 +152,68 @@ func (m *stationMatcher) repeatMerges(tileCount int) []tile {
 	return merged.tiles
 }
 
-// listAmbiguousMerges describes each merged tile of an import with tileCount tiles, if that yields exactly the deployed tiles.
-func (m *stationMatcher) listAmbiguousMerges(tileCount int) (mismatches []string) {
-	for _, planned := range m.repeatMerges(tileCount) {
-		deployed := m.tilesByStation[planned.stations[0]]
-		if deployed == nil || deployed.hasStopIDs() {
-			return nil
+// listPossibleMerges describes each station without a tile that the import may have merged into an unlabelled neighbour.
+// The topology is the same as if that station had opened later, so only the operator can decide.
+//
+// The import merged over the shortest tracks first. A track between two stations that it left single is thus at least
+// as long as every merged one.
+func (m *stationMatcher) listPossibleMerges() (mismatches []string) {
+	// An import either subdivides tracks or merges stations, and an extension labels all merged tiles at once.
+	if slices.ContainsFunc(m.tiles, func(deployed *deployedTile) bool {
+		return deployed.isBetweenStations() || deployed.hasRepeatedMergeLabels()
+	}) {
+		return nil
+	}
+	hasPossibleMerge := map[*deployedTile]bool{}
+	isSingle := func(deployed *deployedTile) bool {
+		return len(deployed.stations) == 1 && !hasPossibleMerge[deployed] && isNamedWithoutID(*deployed.TileSpec)
+	}
+	for _, current := range m.listTileTracks() {
+		deployed, other := m.tilesByStation[current.own], m.tilesByStation[current.opposite]
+		if other != nil && isSingle(deployed) && isSingle(other) && slices.Contains(deployed.neighbours, other) {
+			break
 		}
-		if len(planned.stations) > 1 {
-			mismatches = append(mismatches, fmt.Sprintf("stop %.80q (%.80s) may have been merged into tile %q; set the tile's stop_ids label to %q if so, or to %q if the station is new",
-				planned.stations[1].id, planned.stations[1].name, deployed.Name,
-				planned.buildLabels()[stopIDLabel], strings.Join(planned.stations[0].memberIDs, stopIDSeparator)))
+		if other == nil && !deployed.hasStopIDs() {
+			hasPossibleMerge[deployed] = true
+			mismatches = append(mismatches, fmt.Sprintf("stop %.80q (%.80s) may have been merged into tile %q; the tile's stop_ids label must include %q if so, and is %q if it has one station",
+				current.opposite.id, current.opposite.name, deployed.Name,
+				strings.Join(slices.Concat(current.own.memberIDs, current.opposite.memberIDs), stopIDSeparator), strings.Join(current.own.memberIDs, stopIDSeparator)))
 		}
 	}
 	return mismatches
 }
 
-// matchMergedStations repeats the merges of an import with tileCount tiles. If they yield the deployed tiles, it
-// assigns the merged stations to those and reports so.
-func (m *stationMatcher) matchMergedStations(tileCount int) bool {
-	mergedTiles := m.repeatMerges(tileCount)
+// tileTrack is a track from the station own, which has a tile.
+type tileTrack struct {
+	own, opposite *stop
+	length        float64
+}
+
+// listTileTracks returns the shortest tracks first. One to a station without a tile wins a tie within maxLocationError.
+func (m *stationMatcher) listTileTracks() (tracks []tileTrack) {
+	for _, current := range m.plan.links {
+		own, opposite, length := m.plan.tiles[current.Tail].stations[0], m.plan.tiles[current.Head].stations[0], current.format1Length
+		if m.tilesByStation[own] == nil {
+			own, opposite = opposite, own
+		}
+		if m.tilesByStation[opposite] == nil {
+			length -= maxLocationError
+		}
+		if m.tilesByStation[own] != nil {
+			tracks = append(tracks, tileTrack{own, opposite, length})
+		}
+	}
+	slices.SortStableFunc(tracks, func(a, b tileTrack) int { return cmp.Compare(a.length, b.length) })
+	return tracks
+}
+
+// matchMergedStations repeats the merges of the import. If they yield the deployed tiles, it assigns the merged stations
+// to those and reports so. With any other feed than that of the import, it may also assign new stations.
+func (m *stationMatcher) matchMergedStations() bool {
+	isAddedLater := func(deployed *deployedTile) bool {
+		return len(deployed.stations) == 0 && !isNamedWithoutID(*deployed.TileSpec)
+	}
+	mergedTiles := m.repeatMerges(len(slices.DeleteFunc(slices.Clone(m.tiles), isAddedLater)))
 	isAssigned := func(station *stop) bool { return m.tilesByStation[station] != nil }
 	if mergedTiles == nil || slices.ContainsFunc(mergedTiles, func(planned tile) bool { return !slices.ContainsFunc(planned.stations, isAssigned) }) {
 		return false
@@ -174,7 +234,7 @@ func (m *stationMatcher) measureBypassedShare(tiles []*deployedTile) float64 {
 	var count, bypassedCount float64
 	for _, deployed := range tiles {
 		for _, neighbour := range deployed.neighbours {
-			if len(deployed.stations) == 0 || len(neighbour.stations) == 0 {
+			if len(deployed.stations) == 0 || len(neighbour.stations) != 1 {
 				continue
 			}
 			if count++; !slices.Contains(m.neighbours[deployed.stations[0]], neighbour.stations[0]) {

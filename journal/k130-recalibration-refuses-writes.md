@@ -4,8 +4,13 @@
 
 **Symptom.** A tile with 1,000,000 keys writes batches to the strip that it shares with a small tile. After an `apply` changes that strip's offset, the small tile refuses writes to it for 1.2 to 2.5 s.
 
-**Cause,** from the code. The small tile reloads at once. With over 256 KiB of unlogged cells it leaves the strip open, so its new owner epoch must synchronize with the neighbour, which still has the old definition.
+**Cause.** The small tile reloads at once. With over 256 KiB of unlogged cells it leaves the strip open, so its new owner epoch must synchronize with the neighbour, which still has the old definition.
 
-**Not fixed.** No fix has been tried. The refusal keeps P4; sealing the strip before the reload would avoid it.
+**Fix.** A reload logs a further 256 KiB whenever the previous record has committed, for up to `handoverTimeout` (100 ms), and seals the strip after the last.
+A higher fixed limit would make the records miss the commit timeout on a slow link.
 
-**Test.** `test/knownbugs/journal/recalibration_refuses_writes.py` is expected to fail.
+**Cost.** The reload of a tile with over 256 KiB of unlogged cells takes up to 100 ms and one commit longer.
+
+**Limits.** If the backups cannot take the cells within 100 ms, the strip stays open as after a failover, and the refusal keeps P4.
+
+**Test.** `TestReloadSealsAStripWhoseUnloggedCellsNeedSeveralRecords`. With real processes, the finder's script showed refusals in 2 of 2 runs before the fix, and in 0 of 3 after it.

@@ -26,7 +26,7 @@ const (
 	// stepPauseFactor is the pause after such a record, in units of its commit time. It leaves the link time for
 	// the secondary's copy and for the clients' records.
 	stepPauseFactor = 2
-	// maxSealBytes bounds what a handover waits for. With more, the strips stay open.
+	// maxSealBytes bounds what a handover waits for. With more, the strips stay open, unless a reload has time for further records.
 	maxSealBytes = 256 << 10
 	// sealInterval is how often a tile that is written looks for strips to seal. One that is not waits for
 	// logInterval, and then spends a commit on that and on its learned cells.

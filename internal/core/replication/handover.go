@@ -147,6 +147,13 @@ func (h *Host) releaseHandoverSlot(l *Log) {
 
 func (o *Owner) continueHandover() {
 	deadline := o.log.handoverBeganAt + handoverTimeout
+	if o.pending.Len() == 0 && o.successor == nil && o.host.Clock.Now < deadline {
+		// A strip that stays open needs the neighbour, whose own reload may take seconds. Each step follows the commit of
+		// the previous one, so a slow link gets none.
+		o.phase = ownerServing
+		o.machine.PrepareHandover()
+		o.phase = ownerHandingOver
+	}
 	switch {
 	case o.pending.Len() == 0 && o.successor == nil:
 		o.resign(o.host.Topology.Self)

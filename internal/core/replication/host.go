@@ -34,7 +34,7 @@ type StateMachine interface {
 	PrepareSend(hasRecords bool)
 	// PrepareHeartbeat may call Append. The records then leave in place of a heartbeat.
 	PrepareHeartbeat()
-	// PrepareHandover may call Append for the last time.
+	// PrepareHandover may call Append for the last time. A reload calls it again whenever those records have committed within handoverTimeout.
 	PrepareHandover()
 	// Deactivate follows Activate. Every pending record and confirmation then fails.
 	Deactivate()

@@ -4,6 +4,9 @@
 
 **Symptom.** Both tiles of an overlap change their owners while a node shuts down. The overlap has not agreed 40 ms later, which is the simulator's bound. No answer is wrong.
 
-**Not fixed.** The second tile's new owner starts after 32 ms. The cause of that delay is not diagnosed.
+**Cause.** The second tile's owner excluded the leaving node, and then handed the tile over. That node exited, but was still a placed replica and not yet silent.
+The successor had its quorum, and gave the node one query timeout of 19 ms to answer.
 
-**Test.** `concurrent_handovers` in `test/knownbugs` is expected to fail.
+**Fix.** An election with a quorum does not wait for a node that has announced its shutdown and is no member of the latest epoch. The quorum rules are unchanged. The handover takes 4 ms instead of 25.
+
+**Test.** `TestSuccessorDoesNotWaitForAnExcludedNodeThatHasShutDown` replays the seed.

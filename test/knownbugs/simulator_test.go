@@ -16,7 +16,6 @@ import (
 var simulationsByName = map[string]func(t *testing.T) string{
 	"heal_on_capped_links": simulateHealOnCappedLinks,
 	"wipe_after_creation":  newSeedReplay(8800015102),
-	"concurrent_handovers": newSeedReplay(9900075066),
 }
 
 func newSeedReplay(seed uint64) func(*testing.T) string {

@@ -374,8 +374,13 @@ func repeatsMembers(header *stored.Header, members []stored.Member) bool {
 
 // awaitsSlowerAnswer gives every node that is not silent one timeout. Only those that answer are fenced,
 // and the fastest may fail next, or have a disk that has just stalled.
+// A node that is shutting down is not awaited once it is no member, since it has then been told that it may exit.
 func (e *election) awaitsSlowerAnswer() bool {
-	return e.attemptCount == 0 && slices.ContainsFunc(e.targets, func(c *contact) bool { return !c.isSilent() && e.findVote(c.node.ID) == nil })
+	_, header := e.findGreatest()
+	return e.attemptCount == 0 && slices.ContainsFunc(e.targets, func(c *contact) bool {
+		hasLeft := c.isLeaving() && header.Epoch.Number != 0 && header.GetMember(c.node.ID).Node == 0
+		return !c.isSilent() && !hasLeft && e.findVote(c.node.ID) == nil
+	})
 }
 
 // planSameMembers returns the members that the epoch of e would get if all of b's processes were fenced.

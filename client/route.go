@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -240,7 +241,7 @@ func (r *route) recordSuccess() {
 
 // reportFailure looks for a better target if err suggests that there is one.
 func (r *route) reportFailure(called *target, err error) {
-	if !suggestsStaleRoute(err) {
+	if !suggestsStaleRoute(err) || errors.Is(err, errSendDeadline) {
 		return
 	}
 	hintAddress, hintEpoch := getOwnerHint(err)

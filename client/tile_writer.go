@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -164,7 +165,7 @@ func (w *tileWriter) startAttempt(request *writeRequest) {
 		w.chooseConnection()
 	}
 	w.attemptCount++
-	request.target, request.connection = w.target, w.connection
+	request.target, request.connection, request.sendDeadline = w.target, w.connection, w.getSendDeadline(request)
 	w.route.beginAttempt()
 	w.connection.startWrite(request)
 }
@@ -211,7 +212,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 	}
 	if err != nil {
 		request.recordFailure(err, isRefused)
-		isFinished = !w.client.isRetriable(err) || w.client.config.DisableRetries && !isRefused
+		isFinished = !w.client.isRetriable(err) || w.client.config.DisableRetries && !isRefused || errors.Is(err, errSendDeadline)
 		if w.producers.recordExpiry(request, err) {
 			// A new ID would apply the request twice if an earlier attempt has committed.
 			isFinished = request.mayHaveCommitted

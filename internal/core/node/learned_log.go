@@ -98,6 +98,7 @@ func (t *ownedTile) isClosing() bool { return t.isHandingOver || t.node.isLeavin
 func (t *ownedTile) markUnlogged(c *section.Cell) {
 	if !c.IsUnlogged {
 		c.IsUnlogged, t.unlogged = true, append(t.unlogged, c)
+		t.strips[c.Strip.Index].unloggedCount++
 	}
 }
 
@@ -127,6 +128,7 @@ func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 	for n.record = append(n.record[:0], byte(stored.RecordCells)); count < len(t.unlogged) && len(n.record) < maxBytes; count++ {
 		c := section.GetPrefetched(t.unlogged, count)
 		c.IsUnlogged, n.record = false, section.AppendStoredCell(n.record, c, c.Register())
+		t.strips[c.Strip.Index].unloggedCount--
 	}
 	t.Append(n.record, &learnedRecord{t, t.unlogged[:count:count]})
 	t.unlogged, t.loggedAt, t.isDraining = t.unlogged[count:], n.clock.Now, t.isDraining && count < len(t.unlogged)
@@ -177,7 +179,7 @@ func (t *ownedTile) sealStrips() {
 		t.logLearnedCells(maxLogStepBytes, true)
 	}
 	for _, strip := range t.section.Strips {
-		if len(t.unlogged) == 0 && t.shouldSeal(strip) && t.CheckWritable() == nil {
+		if t.strips[strip.Index].unloggedCount == 0 && t.shouldSeal(strip) && t.CheckWritable() == nil {
 			t.sealStrip(strip)
 		}
 		if t.strips[strip.Index].state != stripSealed {

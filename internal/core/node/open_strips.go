@@ -36,6 +36,8 @@ type stripLogging struct {
 	isStale     bool
 	markerCount uint32
 	learnedAt   time.Duration
+	// unloggedCount counts the strip's cells in learnedLog.unlogged.
+	unloggedCount int
 }
 
 // isMarkedOpen reports that the log may mark strip as open towards the neighbour of overlap.

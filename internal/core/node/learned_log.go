@@ -54,6 +54,7 @@ type learnedLog struct {
 	// isDraining reports that more cells wait for the next step.
 	isDraining    bool
 	isHandingOver bool
+	handoverDelay handoverDelay
 	logTimer      timer.Timer
 	// probeTimer is armed while a wide strip is open.
 	probeTimer timer.Timer
@@ -175,7 +176,7 @@ func (t *ownedTile) sealStrips() {
 	t.appendAbortedCells()
 	if t.sealedAt = t.node.clock.Now; t.isClosing() || t.departure.isPending() {
 		t.logLearnedCells(maxSealBytes, true)
-	} else if !t.node.config.HasColdBackups || slices.ContainsFunc(t.section.Strips, t.shouldSeal) {
+	} else if !t.node.config.HasColdBackups || t.sealedAt < t.handoverDelay.expiresAt || slices.ContainsFunc(t.section.Strips, t.shouldSeal) {
 		t.logLearnedCells(maxLogStepBytes, true)
 	}
 	for _, strip := range t.section.Strips {

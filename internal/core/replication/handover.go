@@ -78,7 +78,10 @@ func (o *Owner) beginHandoverIfDue() bool {
 		o.reviewTimer.SetNoLaterThan(now + successor.getProbeInterval()/2)
 	}
 	isReturn = isReturn && successor.isReliable()
-	if !isReturn && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted || !o.prepareSuccessor(successor) || !h.acquireHandoverSlot(o.log) {
+	if !isReturn && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted {
+		return false
+	}
+	if !h.isLeaving && o.machine.DelayHandover() || !o.prepareSuccessor(successor) || !h.acquireHandoverSlot(o.log) {
 		return false
 	}
 	successor.markDue()

@@ -5,21 +5,10 @@ Tiles a, b and c share the strip "line", on disjoint replicas. The machines of c
 The strip does not open in every run, so repeat the script after exit status 0.
 --control: the owner of b crashes 2 s later.
 Usage: third_tile_unsettles_healthy_overlap.py SHEAF_BINARY [--control]"""
-import collections, select, socket, threading
+import threading
 import time
 from cluster import AGREED, Cluster, IS_CONTROL, call_method, create_overlap, create_topology, create_triples, describe_response, heal_network, partition_network, read_overlap, run_main, wait_until, write_values
-
-def proxy_datagrams(delay_s, isolated):
-    sockets, queue = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(9)], collections.deque()
-    for index, listener in enumerate(sockets): listener.bind(("127.0.0.1", 7000 + index))
-    while True:
-        for listener in select.select(sockets, [], [], max(queue[0][0] - time.monotonic(), 0) if queue else 1)[0]:
-            data, (_, port) = listener.recvfrom(65536)
-            source, target = port - 7100, sockets.index(listener)
-            if (source in isolated) == (target in isolated): queue.append((time.monotonic() + delay_s, source, target, data))
-        while queue and queue[0][0] <= time.monotonic():
-            _, source, target, data = queue.popleft()
-            sockets[source].sendto(data, ("127.0.0.1", 7100 + target))
+from datagram_proxy import proxy_datagrams
 
 def main():
     isolated = set()

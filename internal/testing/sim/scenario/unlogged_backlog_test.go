@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
@@ -72,5 +74,35 @@ func TestBusyStripDoesNotKeepAnotherStripOpen(t *testing.T) {
 	s.electFor("c", s.b1)
 	s.require(slices.Contains(s.commit(s.c, idleKey).Supersedes, shown.Version), "the write to supersede what its tile had returned")
 	s.remove(cut)
+	s.requireConvergence()
+}
+
+func (s line) beginMoveOfC() {
+	s.Control(controller.Command{MoveTile: s.GetTileID("c"), ToNode: s.b1.ID})
+}
+
+// The cut overlap stands for a transfer of the cells that outlasts maxDeferDuration.
+func TestMoveWaitsUntilTheHandoverCanSealTheStrips(t *testing.T) {
+	for _, hasColdBackups := range []bool{false, true} {
+		s := newLine(newScenario(t, makeLineFile("m-f"), 1, func(config *node.Config) { config.HasColdBackups = hasColdBackups }))
+		s.startAll()
+		shown := s.showUnloggedBatch()
+		cut := intercept[wire.Exchange](s.scenario, nil, nil)
+		s.beginMoveOfC()
+		s.awaitOwner(s.b1, "c")
+		s.requireSupersedes(shown)
+		s.remove(cut)
+		s.requireConvergence()
+	}
+}
+
+func TestMoveDoesNotWaitForABacklogThatStays(t *testing.T) {
+	s := startLine(t, "m-f", noLogRewrites)
+	s.showUnloggedBatch()
+	s.beginMoveOfC()
+	for deadline := s.Now() + 10*time.Second; !isOwner(s.b1, "c"); s.RunFor(100 * time.Millisecond) {
+		s.require(s.Now() < deadline, "the move to end while f keeps writing")
+		s.requireOutcome(s.checker.SubmitWrite(makeBorderBatch(1000), nil), promise.OutcomeAcknowledged)
+	}
 	s.requireConvergence()
 }

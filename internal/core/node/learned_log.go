@@ -26,7 +26,7 @@ const (
 	// stepPauseFactor is the pause after such a record, in units of its commit time. It leaves the link time for
 	// the secondary's copy and for the clients' records.
 	stepPauseFactor = 2
-	// maxSealBytes bounds what a handover waits for. With more, the strips stay open.
+	// maxSealBytes bounds what a handover waits for. With more, the strips stay open, unless a reload has time for further records.
 	maxSealBytes = 256 << 10
 	// sealInterval is how often a tile that is written looks for strips to seal. One that is not waits for
 	// logInterval, and then spends a commit on that and on its learned cells.
@@ -54,6 +54,7 @@ type learnedLog struct {
 	// isDraining reports that more cells wait for the next step.
 	isDraining    bool
 	isHandingOver bool
+	handoverDelay handoverDelay
 	logTimer      timer.Timer
 	// probeTimer is armed while a wide strip is open.
 	probeTimer timer.Timer
@@ -98,6 +99,7 @@ func (t *ownedTile) isClosing() bool { return t.isHandingOver || t.node.isLeavin
 func (t *ownedTile) markUnlogged(c *section.Cell) {
 	if !c.IsUnlogged {
 		c.IsUnlogged, t.unlogged = true, append(t.unlogged, c)
+		t.strips[c.Strip.Index].unloggedCount++
 	}
 }
 
@@ -127,6 +129,7 @@ func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 	for n.record = append(n.record[:0], byte(stored.RecordCells)); count < len(t.unlogged) && len(n.record) < maxBytes; count++ {
 		c := section.GetPrefetched(t.unlogged, count)
 		c.IsUnlogged, n.record = false, section.AppendStoredCell(n.record, c, c.Register())
+		t.strips[c.Strip.Index].unloggedCount--
 	}
 	t.Append(n.record, &learnedRecord{t, t.unlogged[:count:count]})
 	t.unlogged, t.loggedAt, t.isDraining = t.unlogged[count:], n.clock.Now, t.isDraining && count < len(t.unlogged)
@@ -173,11 +176,11 @@ func (t *ownedTile) sealStrips() {
 	t.appendAbortedCells()
 	if t.sealedAt = t.node.clock.Now; t.isClosing() || t.departure.isPending() {
 		t.logLearnedCells(maxSealBytes, true)
-	} else if !t.node.config.HasColdBackups || slices.ContainsFunc(t.section.Strips, t.shouldSeal) {
+	} else if !t.node.config.HasColdBackups || t.sealedAt < t.handoverDelay.expiresAt || slices.ContainsFunc(t.section.Strips, t.shouldSeal) {
 		t.logLearnedCells(maxLogStepBytes, true)
 	}
 	for _, strip := range t.section.Strips {
-		if len(t.unlogged) == 0 && t.shouldSeal(strip) && t.CheckWritable() == nil {
+		if t.strips[strip.Index].unloggedCount == 0 && t.shouldSeal(strip) && t.CheckWritable() == nil {
 			t.sealStrip(strip)
 		}
 		if t.strips[strip.Index].state != stripSealed {

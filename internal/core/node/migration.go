@@ -18,13 +18,19 @@ func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReaso
 	if id == topology.StateTile {
 		return replication.Seed{Records: codec.AppendBytes(nil, n.state.AppendDelta(nil, 0)), MinNumber: n.state.ControllerEpoch + 1}, ""
 	}
-	if route := n.local.RoutesByID[id]; route.IsNew || route.CreatedRevision != 0 {
+	switch route := n.local.RoutesByID[id]; {
+	case route.IsNew:
 		return seed, ""
+	case route.CreatedRevision != 0:
+		return n.getRecreationSeed()
 	}
 	tile := n.local.TilesByID[id]
 	migrated, waitReason := n.migrator.GetSeed(tile.ID)
-	if migrated.MinEpochNumber == 0 {
+	if waitReason != "" {
 		return seed, waitReason
+	}
+	if migrated.MinEpochNumber == 0 {
+		return n.getRecreationSeed()
 	}
 	seed = replication.Seed{Records: migrated.Log, MinNumber: migrated.MinEpochNumber, IsPermitted: true}
 	// Format 1 kept the learned cells of two-tile strips on the owner's disk alone, which may be old or lost.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -96,7 +97,25 @@ func TestNodeWithOlderDefinitionDoesNotOwn(t *testing.T) {
 	s.requireLive(s.a, addedKey, committed)
 }
 
-// The new log begins at the first owner epoch again, which the neighbour has seen, or has seen surpassed.
+func (s line) recreateTileC() {
+	s.t.Helper()
+	// This exceeds the fault model, so only the cells of the surviving tile are checked.
+	s.OnOwnerEpochBegin, s.OnDurable = nil, nil
+	for _, n := range []*sim.Node{s.c, s.b1, s.b2} {
+		n.Machine.Wipe()
+	}
+	s.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
+	s.StartAll()
+	s.require(!s.RunUntil(settleTime, func() bool { return isOwner(s.c, "c") }), "--bootstrap to create no empty tile")
+	s.requireDetail(s.c, "--recreate-lost-logs")
+	s.Options.Configure = func(config *node.Config) { config.RecreateLostLogs = true }
+	for _, n := range []*sim.Node{s.c, s.b1, s.b2} {
+		n.Stop()
+	}
+	s.StartAll()
+}
+
+// The controller misses the first recreation, so the second log begins at an owner epoch which the neighbour has seen, or has seen surpassed.
 func TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
 	for name, test := range map[string]struct {
 		restartCount int
@@ -110,41 +129,40 @@ func TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startLine(t, "m-f", noLogRewrites)
-			for range test.restartCount {
-				s.c.Crash()
-				s.startAll()
-			}
 			for range 10 {
 				s.commit(s.f, lineKey)
 			}
 			expected := s.commit(s.f, lineKey)
+			firstOwnerEpoch := s.State.GetOwnerEpochLimit()
+			reports := intercept(s.scenario, nil, nil, func(report *wire.Report) bool {
+				return slices.ContainsFunc(report.Tiles, func(tile wire.TileReport) bool { return tile.OwnerEpoch >= firstOwnerEpoch })
+			})
+			s.RunFor(settleTime)
+			s.recreateTileC()
+			s.RunFor(settleTime)
+			for range test.restartCount {
+				s.c.Crash()
+				s.c.Start()
+				s.RunFor(settleTime)
+			}
+			s.awaitOwner(s.c, "c")
 			s.RunFor(settleTime)
 			lostOwnerEpoch := s.c.GetOwnerEpoch("c")
-			// This exceeds the fault model, so only the cells of the surviving tile are checked.
-			s.OnOwnerEpochBegin, s.OnDurable = nil, nil
-			for _, n := range []*sim.Node{s.c, s.b1, s.b2} {
-				n.Machine.Wipe()
-			}
-			s.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
-			s.StartAll()
-			s.require(!s.RunUntil(settleTime, func() bool { return isOwner(s.c, "c") }), "--bootstrap to create no empty tile")
-			s.requireDetail(s.c, "--recreate-lost-logs")
-			s.Options.Configure = func(config *node.Config) { config.RecreateLostLogs = true }
-			for _, n := range []*sim.Node{s.c, s.b1, s.b2} {
-				n.Stop()
-			}
-			s.StartAll()
+			s.require((lostOwnerEpoch > firstOwnerEpoch) == (test.restartCount > 0), "only a restart to raise the owner epoch")
+			s.recreateTileC()
 			if test.dropsLocates {
 				locates := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
 					return packet.From == s.f && packet.MessageType() == wire.TypeLocate
 				}}
 				s.rules = append(s.rules, locates)
 				s.awaitOwner(s.c, "c")
-				s.require(s.c.GetOwnerEpoch("c") == 1, "the new log to begin at owner epoch 1")
+				s.require(s.c.GetOwnerEpoch("c") == firstOwnerEpoch, "the new log to begin at the first owner epoch of the lost one")
 				s.remove(locates)
 			}
 			s.waitUntil("c to rise above the lost owner epoch", func() bool { return s.c.GetOwnerEpoch("c") > lostOwnerEpoch })
 			s.awaitWrite(s.c, expected)
+			s.remove(reports)
+			s.waitUntil("the controller to raise the limit", func() bool { return s.State.GetOwnerEpochLimit() > firstOwnerEpoch })
 			s.requireAgreed(s.beginRead(s.c, time.Second), expected)
 		})
 	}

@@ -24,7 +24,7 @@ var purgeMutations = []mutation{
 	},
 	{
 		"join-without-cutoff", "A tile that joins a strip writes before it inherits a cutoff", purgeDirectory + "watermark.go",
-		"cutoff == 0 && !strip.GetMember().IsFounder", "cutoff == 0 && false",
+		"cutoff == 0 && !strip.IsFounder()", "cutoff == 0 && false",
 		"purge/TestWritesOfASlowClockSurviveTheWatermark",
 	},
 	{

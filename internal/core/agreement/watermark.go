@@ -46,6 +46,7 @@ type StripTree struct {
 	// isRejoin reports that the tree began without the cells, and that the tile has been a member before.
 	isRejoin bool
 	// lacksFounder reports that the tree began without the cells, and that no member is a topology.Member.IsFounder.
+	// A recreated tile assumes that, since every founder may have lost its log too.
 	lacksFounder bool
 }
 
@@ -72,8 +73,8 @@ type treeLink struct {
 
 // NewTree returns the tree of a strip, which must not have one. lacksCells reports that the tile is joining it.
 func (t *Tile) NewTree(strip *section.Strip, cutoff uint64, lacksCells bool) *StripTree {
-	tree := &StripTree{strip: strip, cutoff: cutoff, lacksCells: lacksCells, isRejoin: lacksCells && strip.HasFormerMembership()}
-	tree.lacksFounder = lacksCells && !slices.ContainsFunc(strip.Members, func(member topology.Member) bool { return member.IsFounder })
+	tree := &StripTree{strip: strip, cutoff: cutoff, lacksCells: lacksCells, isRejoin: lacksCells && strip.HasFormerCells()}
+	tree.lacksFounder = lacksCells && (strip.IsRecreated || !slices.ContainsFunc(strip.Members, func(member topology.Member) bool { return member.IsFounder }))
 	if tree.lacksFounder && len(strip.Members) == 1 {
 		tree.lacksCells, tree.inherited = false, minCutoff
 	} else if lacksCells {

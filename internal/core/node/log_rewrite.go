@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
+	"github.com/sarnhold-transit/sheafstore/internal/core/purge"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -239,6 +240,9 @@ func (s *logRewriter) appendCells(maxBytes int) {
 		}
 		if t.strips[cursor.strip].state != stripSealed {
 			t.restateMarkers(strip)
+		}
+		if strip.IsRecreated && t.purger.IsJoining(strip) {
+			s.logMarker(purge.MakeRecreationRecord(strip.LocalStrip))
 		}
 		if record, exists := t.purger.MakeRewriteRecord(strip); exists {
 			s.logMarker(record)

@@ -22,7 +22,7 @@ func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReaso
 	case route.IsNew:
 		return seed, ""
 	case route.CreatedRevision != 0:
-		return n.getRecreationSeed()
+		return n.getRecreationSeed(id)
 	}
 	tile := n.local.TilesByID[id]
 	migrated, waitReason := n.migrator.GetSeed(tile.ID)
@@ -30,7 +30,7 @@ func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReaso
 		return seed, waitReason
 	}
 	if migrated.MinEpochNumber == 0 {
-		return n.getRecreationSeed()
+		return n.getRecreationSeed(id)
 	}
 	seed = replication.Seed{Records: migrated.Log, MinNumber: migrated.MinEpochNumber, IsPermitted: true}
 	// Format 1 kept the learned cells of two-tile strips on the owner's disk alone, which may be old or lost.

@@ -1,12 +1,25 @@
 package node
 
-import "github.com/sarnhold-transit/sheafstore/internal/core/replication"
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/purge"
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
 
 // getRecreationSeed returns the seed of a tile whose log no replica has. The lost log issued versions only below the owner epoch
 // limit, so the new one begins there. A state that no controller has confirmed may have a lower limit than the lost owner held.
-func (n *eventHandler) getRecreationSeed() (seed replication.Seed, waitReason string) {
+func (n *eventHandler) getRecreationSeed(id cell.TileID) (seed replication.Seed, waitReason string) {
 	if n.config.RecreateLostLogs && !n.HasCurrentState() {
 		return seed, "the controller must confirm the cluster state before the log is created again; start two replicas of the cluster state"
 	}
-	return replication.Seed{MinNumber: n.state.GetOwnerEpochLimit()}, ""
+	seed.MinNumber = n.state.GetOwnerEpochLimit()
+	// Two recreated neighbours have equal digests although a third member may hold the strip's cells.
+	for _, strip := range n.local.TilesByID[id].Strips {
+		if len(strip.Overlaps) > 0 {
+			record := purge.MakeRecreationRecord(strip)
+			seed.Records = codec.AppendBytes(seed.Records, record.Append(nil))
+		}
+	}
+	return seed, ""
 }

@@ -7,7 +7,8 @@ import "github.com/sarnhold-transit/sheafstore/internal/model/topology"
 
 // isRejoining reports that the tile has been a member of strip before, and has not received its cells since.
 func (c *tileContent) isRejoining(strip *topology.LocalStrip) bool {
-	return c.purger.LacksCells(c.section.Strips[strip.Index]) && strip.HasFormerMembership()
+	cells := c.section.Strips[strip.Index]
+	return c.purger.LacksCells(cells) && cells.HasFormerCells()
 }
 
 // checkRejoined refuses a read of strips if the tile is rejoining one of them, unless consistency lets it miss the tile's writes.

@@ -7,6 +7,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // stripState is a strip's state of purging.
@@ -29,6 +30,7 @@ func (p *Purger) ApplyRecord(strip *section.Strip, record *stored.Record) {
 	s := &p.strips[strip.Index]
 	if s.minTimestamp = max(s.minTimestamp, record.Cutoff+1); record.Revision >= strip.GetMember().JoinRevision {
 		s.cutoff, s.hasJoined = max(s.cutoff, record.Cutoff), s.hasJoined || record.Type == stored.RecordWatermark
+		strip.IsRecreated = strip.IsRecreated || record.Type == stored.RecordJoin && record.Cutoff == 0
 		strip.RaiseWatermark(record.Watermark)
 	}
 }
@@ -37,6 +39,12 @@ func (p *Purger) ApplyRecord(strip *section.Strip, record *stored.Record) {
 func (p *Purger) MakeRewriteRecord(strip *section.Strip) (record stored.Record, exists bool) {
 	cutoff := p.strips[strip.Index].cutoff
 	return makeRecord(strip, cutoff, strip.Watermark, p.IsJoining(strip)), cutoff != 0
+}
+
+// MakeRecreationRecord returns the record that sets section.Strip.IsRecreated.
+func MakeRecreationRecord(strip *topology.LocalStrip) stored.Record {
+	member := strip.GetMember()
+	return stored.Record{Type: stored.RecordJoin, Strip: member.StoredID, Revision: member.JoinRevision}
 }
 
 func makeRecord(strip *section.Strip, cutoff, watermark uint64, isJoining bool) stored.Record {
@@ -52,9 +60,9 @@ func (p *Purger) GetMinTimestamp(strip *section.Strip) uint64 {
 	return p.strips[strip.Index].minTimestamp
 }
 
-// IsJoining reports that the tile was added to an existing strip, and that its log lacks a cutoff or the strip's cells.
+// IsJoining reports that the tile was added to an existing strip or recreated, and that its log lacks a cutoff or the strip's cells.
 func (p *Purger) IsJoining(strip *section.Strip) bool {
-	return !p.strips[strip.Index].hasJoined && !strip.GetMember().IsFounder
+	return !p.strips[strip.Index].hasJoined && !strip.IsFounder()
 }
 
 // LacksCells reports that the tile is joining the strip, and does not have its cells in memory either.
@@ -65,7 +73,7 @@ func (p *Purger) LacksCells(strip *section.Strip) bool {
 
 // NeedsCutoff reports that the other tiles of the strip may have watermarks above this tile's clock, so that it must not write.
 func (p *Purger) NeedsCutoff(strip *section.Strip) bool {
-	return p.strips[strip.Index].cutoff == 0 && !strip.GetMember().IsFounder
+	return p.strips[strip.Index].cutoff == 0 && !strip.IsFounder()
 }
 
 // MayBeDead reports that a watermark which is about to commit could decide that a write of the update is dead. The log

@@ -42,11 +42,19 @@ type Strip struct {
 
 	// NextSerial is that of the next cell.
 	NextSerial uint32
+	// IsRecreated reports that the tile has lost its log during its present membership, and so joins the strip again.
+	IsRecreated bool
 	// contendedUntil holds the node time until which a collector spreads each of some cells.
 	contendedUntil     map[*Cell]time.Duration
 	lastContendedUntil time.Duration
 	auditedDigest      cell.Digest
 }
+
+// IsFounder reports that the tile has needed neither a cutoff nor cells from the other members.
+func (s *Strip) IsFounder() bool { return s.GetMember().IsFounder && !s.IsRecreated }
+
+// HasFormerCells reports that the tile may have held cells of the strip before its latest join.
+func (s *Strip) HasFormerCells() bool { return s.IsRecreated || s.HasFormerMembership() }
 
 func (s *Strip) init(tile *Tile, definition *topology.LocalStrip) {
 	member := definition.GetMember()

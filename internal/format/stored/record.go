@@ -27,6 +27,7 @@ const (
 	// RecordForget removes the producers in Forgotten. Its Watermark is at least the issue time of every producer that the tile has forgotten.
 	RecordForget
 	// RecordJoin takes the place of RecordWatermark while the tile has joined Strip, and the log lacks the strip's earlier cells.
+	// With a Cutoff of 0 it states that the tile's earlier log is lost, so that even a founder of Strip joins it again.
 	RecordJoin
 	// RecordOpenTowards is RecordOpen for a wide strip: the owner may show cells that are only in the log of Neighbour.
 	RecordOpenTowards

@@ -2,11 +2,25 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
+
+// recreateLogs wipes the named nodes, and starts every stopped node with RecreateLostLogs and frequent log rewrites.
+func (s uncheckedScenario) recreateLogs(letters string) {
+	s.t.Helper()
+	for _, n := range s.listNodes(letters) {
+		n.Machine.Wipe()
+	}
+	s.Options.Configure = withoutBalancing(func(config *node.Config) { config.RecreateLostLogs, config.MinRewriteBytes = true, 512 })
+	s.StartAll()
+	s.RunFor(settleTime)
+	s.requireRedundancy()
+}
 
 // No process survives to remember the owner epoch of the coordinator west. Each restart skips 256 epochs.
 func TestVersionsRiseAfterRecreationInAStoppedCluster(t *testing.T) {
@@ -19,18 +33,13 @@ func TestVersionsRiseAfterRecreationInAStoppedCluster(t *testing.T) {
 					s.cutAllPower()
 					s.startAndSettle("abcdef")
 				}
-				s.Options.Configure = withoutBalancing(func(config *node.Config) { config.RecreateLostLogs = true })
 				for _, value := range []string{"first loss", "second loss"} {
 					s.writeValue("east/border/note/key", cell.NewText(value))
 					s.RunFor(settleTime)
 					lostVersion := s.readOverlap("east", "west-east").Version
 					s.require(lostVersion != 0, "agreement before the "+value)
 					s.cutAllPower()
-					for _, n := range s.listNodes("abc") {
-						n.Machine.Wipe()
-					}
-					s.startAndSettle("abcdef")
-					s.requireRedundancy()
+					s.recreateLogs("abc")
 					version := s.readOverlap("east", "west-east").Version
 					s.require(version > lostVersion, fmt.Sprintf("a version above %d after the %s, but it is %d", lostVersion, value, version))
 					s.requireShownValue("west/border/note/key", value)
@@ -38,4 +47,59 @@ func TestVersionsRiseAfterRecreationInAStoppedCluster(t *testing.T) {
 			})
 		}
 	}
+}
+
+// startWithAdjacentTiles returns the line t1 - t2 - t3 - t4, whose strip has a value and a watermark. t1 to t3 are on a.
+func startWithAdjacentTiles(t *testing.T, lastTile string) uncheckedScenario {
+	t.Helper()
+	s := startUnchecked(t, addOverlaps(makeGroupFile(1, "abc def", "t1@a", "t2@a", "t3@a", lastTile), "line", "t1-t2", "t2-t3", "t3-t4"), 1)
+	s.writeValue("t1/line/note/k", cell.NewText("old"))
+	s.writeValue("t1/line/note/raises_the_watermark", cell.Deleted)
+	s.RunFor(time.Minute)
+	return s
+}
+
+func TestRecreatedNeighboursAgreeOnlyWithTheSurvivingCells(t *testing.T) {
+	for name, interruptJoin := range map[string]func(uncheckedScenario){
+		"first owner": func(uncheckedScenario) {},
+		"restart":     func(s uncheckedScenario) { s.restartInTurn("abc") },
+		"log rewrite and restart": func(s uncheckedScenario) {
+			for range 50 {
+				for _, path := range []string{"t1/t1/note/k", "t2/t2/note/k", "t3/t3/note/k"} {
+					s.writeValue(path, cell.NewText(strings.Repeat("x", 100)))
+				}
+			}
+			s.RunFor(settleTime)
+			s.restartInTurn("abc")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startWithAdjacentTiles(t, "t4@d")
+			partition := s.cutGossip("d")
+			s.recreateLogs("abc")
+			interruptJoin(s)
+			s.require(s.countAnsweredReads(s.GetOwner("t1"), "t1/line/note/k", node.Consistency{}) == 0, "t1 to refuse reads without the cells of t4")
+			s.requireRefusedWrite("t1/line/note/k")
+			s.remove(partition)
+			s.RunFor(5 * settleTime)
+			s.require(s.readOverlap("t1", "t1-t2").Status == node.StatusAgreed, "agreement with the cells of t4")
+			s.requireShownValue("t1/line/note/k", "old")
+			s.writeValue("t1/line/note/k", cell.NewText("new"))
+			s.RunFor(settleTime)
+			s.requireShownValue("t4/line/note/k", "new")
+			s.cutGossip("d")
+			s.restartInTurn("abc")
+			s.requireLacksCells(false, "t1", "t2", "t3")
+		})
+	}
+}
+
+func TestStripRecoversIfEveryMemberIsRecreated(t *testing.T) {
+	s := startWithAdjacentTiles(t, "t4@b")
+	s.recreateLogs("abc")
+	s.requireShownValue("t4/line/note/k", "absent")
+	s.writeValue("t1/line/note/k", cell.NewText("new"))
+	s.RunFor(settleTime)
+	s.require(s.readOverlap("t4", "t3-t4").Status == node.StatusAgreed, "agreement")
+	s.requireShownValue("t4/line/note/k", "new")
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -150,7 +151,16 @@ func (l *Log) IsBlockedDespiteQuorum() bool {
 		return false
 	}
 	_, header := e.findGreatest()
-	return header.Epoch.Number != 0 && len(e.listMissing(&header)) == 0
+	isNew := header.Epoch.Number == 0 && (l.route == nil || l.route.IsNew)
+	return !isNew && len(e.listAwaited(&header)) == 0
+}
+
+// listAwaited is listMissing, except that the creation of a log awaits every placed node.
+func (e *election) listAwaited(header *stored.Header) []topology.NodeID {
+	if header.Epoch.Number != 0 {
+		return e.listMissing(header)
+	}
+	return slices.DeleteFunc(e.log.listPlacement(), func(node topology.NodeID) bool { return e.findVote(node) != nil })
 }
 
 // DescribeWait returns Status.Detail.
@@ -195,10 +205,7 @@ func (l *Log) DescribeWait() string {
 		return fmt.Sprintf("fetching the log from %s: %d of %d bytes", h.describeNodes([]topology.NodeID{e.source.Node}), e.plan.getEnd()-e.plan.Start, e.source.Log.End-e.plan.Start)
 	}
 	_, header := e.findGreatest()
-	missing := e.listMissing(&header)
-	if header.Epoch.Number == 0 {
-		missing = slices.DeleteFunc(l.listPlacement(), func(node topology.NodeID) bool { return e.findVote(node) != nil })
-	}
+	missing := e.listAwaited(&header)
 	if len(missing) > 0 && !e.isBelowMinEpoch(&header) {
 		advice := startAdvice
 		// The conversion of a format 1 log accepts no declaration.

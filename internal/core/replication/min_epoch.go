@@ -150,6 +150,10 @@ func (e *election) selectMachines(header *stored.Header) {
 	// Two wiped voters show that the set has been replaced, so the state that lists a node as new is old too.
 	e.acceptsNewMachines = machineCount-len(e.pendingMachines) < 2
 	e.acceptsAnyDisk = header.Epoch.Number == 0 || h.TrustLocalDisk
+	if h.TrustLocalDisk && !e.log.isEmpty() && len(wiped) >= 2 {
+		// Two wiped voters may leave fewer machines than a quorum.
+		e.missingMachineCount = min(e.missingMachineCount, len(e.pendingMachines))
+	}
 }
 
 // getLostMachine returns the machine that is declared lost and has been silent since, or "".

@@ -28,3 +28,26 @@ func TestStatusAdvisesRecreationOfTheClusterState(t *testing.T) {
 	s.requireRedundancy()
 	s.requireShownValue(restoredPath, "kept")
 }
+
+func TestTrustedDiskIsTheOnlyWitnessOfThreeMachines(t *testing.T) {
+	for _, order := range []string{"abc", "bca", "cab"} {
+		t.Run(order, func(t *testing.T) {
+			intact, wiped := order[:1], order[1:]
+			s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+			s.writeValue(restoredPath, cell.NewText("kept"))
+			s.RunFor(settleTime)
+			s.cutAllPower()
+			for _, n := range s.listNodes(wiped) {
+				n.Machine.Wipe()
+			}
+			s.startAndSettle(intact)
+			s.Options.Configure = withoutBalancing(func(config *node.Config) { config.TrustLocalDisk = true })
+			s.startAndSettle(wiped)
+			s.RunFor(2 * settleTime)
+			s.require(!s.hasOwner("first"), "TrustLocalDisk to have no effect on an empty disk")
+			s.restartInTurn(intact)
+			s.requireRedundancy()
+			s.requireShownValue(restoredPath, "kept")
+		})
+	}
+}

@@ -80,7 +80,7 @@ func (n *Node) refuseDirectory(description string) {
 		return
 	}
 	n.quarantineReason = description + ", which was running first; check --data-dir, and restart this node on its own directory, " +
-		"or on an empty one if no other machine is refused; several refused machines may hold all replicas of a tile, so keep their directories"
+		"or on an empty one if no other machine is refused; keep each refused directory, which may hold the only copy of some writes"
 	n.config.Logger.Error("refusing the data directory", "error", n.quarantineReason)
 	if len(n.tiles) > 0 {
 		n.Stop(errors.New(n.quarantineReason))
@@ -104,7 +104,7 @@ func (n *Node) lacksGapAndTopology(revision uint64) bool {
 }
 
 const missedRestoreDetail = "the data directory may be of another history, since it is later than the backup from which both other replicas of the " +
-	"cluster state were restored; restore this machine from that backup too or, to keep the later data, restart this node with --trust-local-disk"
+	"cluster state were restored; copy it elsewhere, since it may hold the only copy of some writes, and restore this machine from that backup too"
 
 // hasMissedRestore reports that this node has a replica of the cluster state, and that both others run on old copies, which is more
 // than the one disk fault. They may be unable to elect a controller without it.

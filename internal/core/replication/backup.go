@@ -222,7 +222,7 @@ func (l *Log) describe(query *wire.Query) *wire.Answer {
 		IsOwner: l.owner != nil, HasHadOwner: l.hasHadOwner, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase > phaseMinEpoch,
 		CanOwn: l.canOwn() && !h.Topology.IsDrained(h.Topology.Self) && l.isHealthyEnough(), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
 		MinRevision: l.getMinRevision(), Placement: l.listPlacement(), IsFounder: h.isFounder && l.route != nil && l.route.IsNew && l.route.CreatedRevision == 0,
-		Comparison: l.makeComparison(query.Committed),
+		Comparison: l.makeComparison(query.Committed), IsDiskTrusted: h.TrustLocalDisk,
 	}
 	if suspect := h.getContact(query.Suspect); suspect != nil {
 		suspect.suspect()

@@ -18,11 +18,11 @@ import (
 // describeLaterCopy returns a wait reason if both other voters are copies from one stop that greatest has outlived, and otherwise "".
 func (e *election) describeLaterCopy(greatest *vote) string {
 	h := e.log.host
-	if !e.isLaterCopy(greatest) || h.TrustLocalDisk && greatest.Process == h.self {
+	if !e.isLaterCopy(greatest) || greatest.IsDiskTrusted {
 		return ""
 	}
-	return fmt.Sprintf("%s may be of another history, since it is later than the backup from which both other replicas were restored; restore every machine "+
-		"from one backup again or, to keep the later data, restart that node with --trust-local-disk", h.describeNodes([]topology.NodeID{greatest.Node}))
+	return fmt.Sprintf("%s may be of another history, since it is later than the backup from which both other replicas were restored; copy its directory "+
+		"elsewhere, since it may hold the only copy of some writes, and restore every machine from one backup again", h.describeNodes([]topology.NodeID{greatest.Node}))
 }
 
 func (b *ballot) isLaterCopy(greatest *vote) bool {

@@ -102,10 +102,12 @@ type Answer struct {
 	IsFounder bool
 	// HasHadOwner means that the process has known an owner which served the tile.
 	HasHadOwner bool
-	Round       uint64
-	Fence       stored.Fence
-	MinEpoch    uint64
-	Log         LogState
+	// IsDiskTrusted means that the operator has declared the logs of the process current.
+	IsDiskTrusted bool
+	Round         uint64
+	Fence         stored.Fence
+	MinEpoch      uint64
+	Log           LogState
 	// LeaseWait is the time for which an earlier owner may still hold a lease that the sender knows of.
 	LeaseWait time.Duration
 	// DiskID identifies the sender's data directory.
@@ -122,7 +124,7 @@ type Answer struct {
 // Append appends the encoding of m.
 func (m *Answer) Append(buffer []byte) []byte {
 	hasComparison := m.Comparison.CommitEnd != 0
-	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent, m.IsFounder, m.HasHadOwner, hasComparison)
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent, m.IsFounder, m.HasHadOwner, hasComparison, m.IsDiskTrusted)
 	buffer = codec.AppendVarints(stored.AppendFence(codec.AppendFixed(buffer, m.Round), m.Fence), m.MinEpoch)
 	buffer = codec.AppendVarints(stored.AppendRetention(stored.AppendHeader(buffer, &m.Log.Header), m.Log.Retention), m.Log.End)
 	buffer = codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.DiskID)
@@ -141,7 +143,7 @@ func (m *Answer) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	*m = Answer{Tile: readTile(&d)}
 	var hasComparison bool
-	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent, &m.IsFounder, &m.HasHadOwner, &hasComparison)
+	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent, &m.IsFounder, &m.HasHadOwner, &hasComparison, &m.IsDiskTrusted)
 	m.Round, m.Fence, m.MinEpoch = d.ReadFixed(), stored.ReadFence(&d), d.ReadVarint()
 	m.Log = LogState{stored.ReadHeader(&d), stored.ReadRetention(&d), d.ReadVarint()}
 	m.LeaseWait, m.DiskID, m.Lost, m.MinRevision = readDuration(&d), d.ReadFixed(), readNode(&d), d.ReadVarint()

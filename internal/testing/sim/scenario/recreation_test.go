@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
-// recreateLogs wipes the named nodes, and starts every stopped node with RecreateLostLogs and frequent log rewrites.
-func (s uncheckedScenario) recreateLogs(letters string) {
+// beginRecreation wipes the named nodes, and starts every stopped node with RecreateLostLogs and frequent log rewrites.
+func (s uncheckedScenario) beginRecreation(letters string) {
 	s.t.Helper()
 	for _, n := range s.listNodes(letters) {
 		n.Machine.Wipe()
@@ -19,6 +20,11 @@ func (s uncheckedScenario) recreateLogs(letters string) {
 	s.Options.Configure = withoutBalancing(func(config *node.Config) { config.RecreateLostLogs, config.MinRewriteBytes = true, 512 })
 	s.StartAll()
 	s.RunFor(settleTime)
+}
+
+func (s uncheckedScenario) recreateLogs(letters string) {
+	s.t.Helper()
+	s.beginRecreation(letters)
 	s.requireRedundancy()
 }
 
@@ -102,4 +108,28 @@ func TestStripRecoversIfEveryMemberIsRecreated(t *testing.T) {
 	s.RunFor(settleTime)
 	s.require(s.readOverlap("t4", "t3-t4").Status == node.StatusAgreed, "agreement")
 	s.requireShownValue("t4/line/note/k", "new")
+}
+
+func TestRecreatedTileWaitsUntilAnotherLostMemberIsRemoved(t *testing.T) {
+	const groups = "abc def xyz"
+	s := startUnchecked(t, addOverlaps(makeGroupFile(1, groups, "t1@a", "t2@x", "t3@d"), "line", "t1-t2", "t2-t3"), 1)
+	s.writeValue("t1/line/note/k", cell.NewText("old"))
+	s.RunFor(settleTime)
+	s.isolate(s.listNodes("def")...)
+	s.beginRecreation("abc")
+	s.RunFor(2 * settleTime)
+	s.requireLacksCells(true, "t1")
+	s.applyAbandoning(addOverlaps(makeGroupFile(2, groups, "t1@a", "t2@x"), "line", "t1-t2"))
+	s.RunFor(2 * settleTime)
+	s.requireShownValue("t1/line/note/k", "old")
+}
+
+func TestRecreationWaitsForAConfirmedClusterState(t *testing.T) {
+	s := startWithAdjacentTiles(t, "t4@d")
+	reports := intercept[wire.Report](s.scenario, s.GetNode("a"), nil)
+	s.beginRecreation("abc")
+	s.RunFor(2 * settleTime)
+	s.requireDetail(s.GetNode("a"), "the controller must confirm the cluster state")
+	s.remove(reports)
+	s.awaitOwner(s.GetNode("a"), "t1")
 }

@@ -167,6 +167,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k104-witness-advice](k104-witness-advice.md) | K104: status hid the wait for witnesses, and the advice to declare a machine lost looped |
 | [k105-versions-beyond-margin](k105-versions-beyond-margin.md) | K105: restarts without a controller lowered a reused overlap's version |
 | [k106-abandoned-delete](k106-abandoned-delete.md) | K106: a deleted value returns after `--abandon-writes` |
+| [k107-tile-removed-without-a-record](k107-tile-removed-without-a-record.md) | K107: a retry committed again on the successor of a tile that 94a9312 had removed |
 | [k108-full-backup-stops-writes](k108-full-backup-stops-writes.md) | K108: a backup at its memory limit stops its tiles' writes |
 | [k109-rejoined-strip](k109-rejoined-strip.md) | K109: a tile that joined a strip again showed its older value over its newer write |
 | [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |
@@ -201,11 +202,19 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
 | [k140-floor-above-watermark](k140-floor-above-watermark.md) | K140: a tile did not pass on a delete that it held only as a floor |
 | [k141-removal-exhausts-memory](k141-removal-exhausts-memory.md) | K141: the removal of a machine hands its tile to a backup that cannot hold it |
-| [k142-unconfirmed-witness-after-creation](k142-unconfirmed-witness-after-creation.md) | K142: a disk loss soon after the cluster's creation leaves no controller |
+| [k142-unconfirmed-witness-after-creation](k142-unconfirmed-witness-after-creation.md) | K142: a disk loss soon after the cluster's creation left no controller |
 | [k143-new-station-beside-merged-ones](k143-new-station-beside-merged-ones.md) | K143: `--extend` mistakes a new station beside merged ones |
 | [k144-repair-reserves-removed-name](k144-repair-reserves-removed-name.md) | K144: a removal during a repair reserves the tile's name |
 | [k145-concurrent-handovers](k145-concurrent-handovers.md) | K145: two handovers at once delay their overlap's agreement |
+| [k146-owner-of-discarded-history](k146-owner-of-discarded-history.md) | K146: an owner that ran on through a restore replaced the restored logs |
+| [k148-trusted-disk-after-handovers](k148-trusted-disk-after-handovers.md) | K148: `--trust-local-disk` did not keep a later directory after a stop with SIGTERM |
+| [k149-recreated-log-lowers-versions](k149-recreated-log-lowers-versions.md) | K149: agreed versions fell after `--recreate-lost-logs` |
 | [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |
+| [k150-move-refuses-writes](k150-move-refuses-writes.md) | K150: a planned move refuses writes to a border with many unlogged cells |
+| [k152-busy-strip-keeps-others-open](k152-busy-strip-keeps-others-open.md) | K152: one busy strip kept a tile's other strips open |
+| [k153-trusted-disk-on-three-machines](k153-trusted-disk-on-three-machines.md) | K153: `--trust-local-disk` did not recover three machines from two lost disks |
+| [k154-status-hides-lost-cluster-state](k154-status-hides-lost-cluster-state.md) | K154: status did not say that all replicas of the cluster state were lost |
+| [k155-recreated-neighbours-agree](k155-recreated-neighbours-agree.md) | K155: recreated tiles agreed on an empty strip whose cells had survived |
 | [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |
 | [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
 | [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |

@@ -250,6 +250,9 @@ func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 	}
 }
 
+// CountDueCells is reconcile.Backlog.CountDueCells.
+func (e *Endpoint) CountDueCells() int { return e.backlog.CountDueCells() }
+
 // IsInBacklog reports whether some neighbour may lack the cell's state.
 func (t *Tile) IsInBacklog(c *section.Cell) bool {
 	return slices.ContainsFunc(c.Strip.Overlaps, func(overlap *topology.LocalOverlap) bool { return t.Endpoints[overlap.Index].backlog.Has(c) })

@@ -34,7 +34,7 @@ func (t purgeOwner) LogLearnedCells() { t.logLearnedCells(maxLogStepBytes, true)
 
 func (t purgeOwner) InspectBacklog(overlapIndex int) (cellCount int, isFailing bool) {
 	endpoint := t.endpoints.Endpoints[overlapIndex]
-	return endpoint.CountBacklogCells(), endpoint.HasFailedFor(0)
+	return endpoint.CountDueCells(), endpoint.HasFailedFor(0)
 }
 
 // IsInUse also keeps a cell whose floor may be in a record of learned cells that has not committed.

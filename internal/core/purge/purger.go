@@ -46,7 +46,7 @@ type Owner interface {
 	MayShowUnloggedCells(*section.Strip) bool
 	// LogLearnedCells appends some of the shown cells that the log lacks.
 	LogLearnedCells()
-	// InspectBacklog returns the number of cells that an overlap's neighbour has not acknowledged, and whether it fails to answer.
+	// InspectBacklog returns an overlap's reconcile.Backlog.CountDueCells, and whether its neighbour fails to answer.
 	InspectBacklog(overlapIndex int) (cellCount int, isFailing bool)
 	// IsInUse reports that a purged cell must not be removed yet.
 	IsInUse(*section.Cell) bool

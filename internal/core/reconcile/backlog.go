@@ -29,6 +29,8 @@ type Backlog struct {
 	ambiguousCount int
 	// eagerWideCount is the number of eager entries whose strips have more than two tiles.
 	eagerWideCount int
+	// lazyPurgedCount is the number of lazy entries whose cells are purged.
+	lazyPurgedCount int
 	// peakCount is the greatest recent length of entries. It decays in trimCapacity.
 	peakCount int32
 	blocks    []blockSummary
@@ -49,6 +51,8 @@ type entry struct {
 	isLazy bool
 	// isSent is set once a message has carried the cell's current state.
 	isSent bool
+	// isPurged reports that the cell's register was empty at the last Add.
+	isPurged bool
 }
 
 // NewBacklog returns an empty backlog.
@@ -58,6 +62,10 @@ func NewBacklog(strips []*section.Strip) Backlog {
 
 // CountCells returns the number of cells in the set.
 func (b *Backlog) CountCells() int { return len(b.entries) }
+
+// CountDueCells returns the number of cells that cause a message: the eager and the purged ones. The others may stay
+// in the set until the overlap's next probe, although a broadcast has delivered them.
+func (b *Backlog) CountDueCells() int { return b.eagerCount + b.lazyPurgedCount }
 
 // CountBytes returns the approximate encoded size of the set.
 func (b *Backlog) CountBytes() int { return b.byteCount }
@@ -102,6 +110,8 @@ func (b *Backlog) account(e *entry, sign int) {
 	b.byteCount += sign * int(e.size)
 	if !e.isLazy {
 		b.eagerCount += sign
+	} else if e.isPurged {
+		b.lazyPurgedCount += sign
 	}
 	if !e.isLazy && len(e.cell.Strip.Members) > 2 {
 		b.eagerWideCount += sign
@@ -128,6 +138,7 @@ func (b *Backlog) Add(c *section.Cell, baseline cell.Register, isLazy bool, now 
 		e.broadcastBaseline = c.Register()
 	}
 	e.size, e.energy, e.isLazy, e.isSent = int32(section.EstimateCellSize(c)), unknownEnergy, e.isLazy && isLazy, false
+	e.isPurged = c.Register().IsEmpty()
 	b.account(e, 1)
 	b.invalidate(int(position - 1))
 }

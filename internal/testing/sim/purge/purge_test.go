@@ -54,6 +54,11 @@ func getTileName(index int) string { return fmt.Sprint("t", index) }
 
 func startLine(t *testing.T, tileCount, nodeCount int, adjustments ...func(*node.Config)) line {
 	t.Helper()
+	return startTopology(t, compileLine(t, 1, tileCount, nodeCount), adjustments...)
+}
+
+func startTopology(t *testing.T, compiled *topology.Topology, adjustments ...func(*node.Config)) line {
+	t.Helper()
 	options := sim.NewOptions(1)
 	options.Configure = func(config *node.Config) {
 		config.PurgeDelay, config.DisableBalancing = purgeDelay, true
@@ -61,7 +66,7 @@ func startLine(t *testing.T, tileCount, nodeCount int, adjustments ...func(*node
 			adjust(config)
 		}
 	}
-	l := line{sim.NewCluster(compileLine(t, 1, tileCount, nodeCount), options), t}
+	l := line{sim.NewCluster(compiled, options), t}
 	t.Cleanup(func() {
 		if l.Err() != nil {
 			t.Error(l.Err())

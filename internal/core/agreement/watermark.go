@@ -24,7 +24,7 @@ import (
 // A watermark thus costs a few bytes on each edge, however many tiles the strip has. Nothing is acknowledged: a tile
 // that lacks a bound asks again.
 //
-// join.go, rejoin.go and departure.go describe how a tile joins and leaves a strip.
+// common_watermark.go describes the second pass, for which a purge waits. join.go, rejoin.go and departure.go describe how a tile joins and leaves a strip.
 
 // StripTree is a tile's part of a strip's spanning tree in one owner epoch, with the progress of watermarks, joins and departures along it.
 type StripTree struct {
@@ -58,6 +58,8 @@ type treeLink struct {
 	// stripIndex is the strip's position in the overlap.
 	stripIndex     uint64
 	received, sent uint64
+	// receivedCommon and sentCommon are values of wire.Bound.CommonWatermark.
+	receivedCommon, sentCommon uint64
 	// finalRevision is the highest wire.Bound.DepartureRevision of a view that the tile holds.
 	finalRevision uint64
 	// joinWatermark is that of the bound with which the link entered Endpoint.arrivingLinks.
@@ -113,7 +115,7 @@ func (tree *StripTree) GetInherited() uint64 { return tree.inherited }
 
 // IsPending reports whether the tile wants a bound, a cutoff or the final cells of a neighbour.
 func (tree *StripTree) IsPending() bool {
-	return tree.isJoining() || tree.GetWatermark() < tree.Target || !tree.HasFinalCells() || tree.needsSubtreeCells()
+	return tree.isJoining() || tree.GetWatermark() < tree.Target || tree.GetCommonWatermark() < tree.getCommonTarget() || !tree.HasFinalCells() || tree.needsSubtreeCells()
 }
 
 // SetCutoff passes on a cutoff that has committed, possibly with a watermark for which a join waits.
@@ -148,14 +150,18 @@ func (tree *StripTree) Poll() {
 
 func (tree *StripTree) sendBounds() {
 	for _, link := range tree.links {
-		if tree.getBound(link) > link.sent {
+		if tree.getBound(link) > link.sent || tree.computeCommonWatermark(link) > link.sentCommon {
 			link.send()
 		}
 	}
 }
 
 func (l *treeLink) isLacking() bool {
-	return l.tree.isJoining() || l.needsSubtreeCells() || !l.isJoinLink && (l.lacksFinalCells() || max(l.received, l.tree.strip.Watermark) < l.tree.Target)
+	return l.tree.isJoining() || l.needsSubtreeCells() || !l.isJoinLink && (l.lacksFinalCells() || l.lacksBound())
+}
+
+func (l *treeLink) lacksBound() bool {
+	return max(l.received, l.tree.strip.Watermark) < l.tree.Target || l.receivedCommon < l.tree.getCommonTarget()
 }
 
 func (l *treeLink) followWatermark() {
@@ -196,14 +202,14 @@ func (l *treeLink) attach() {
 func (e *Endpoint) takeBounds(floorBatches []floorBatch) (bounds []wire.Bound) {
 	for _, link := range e.dueLinks {
 		tree := link.tree
-		link.isDue, link.sent = false, tree.getBound(link)
+		link.isDue, link.sent, link.sentCommon = false, tree.getBound(link), tree.computeCommonWatermark(link)
 		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: tree.Target, Cutoff: max(tree.cutoff, minCutoff), IsRequest: link.isLacking(), HasCells: !tree.lacksCells}
 		bound.Watermark, bound.NeedsSubtreeCells, bound.HasSubtreeCells = tree.strip.Watermark, link.needsSubtreeCells(), link.hasSubtreeCellsToSend()
 		if tree.NeedsCutoff {
 			bound.Cutoff = 0
 		}
-		if link.isJoinLink {
-			bound.Timestamp = 0
+		if bound.CommonWatermark = link.sentCommon; link.isJoinLink {
+			bound.Timestamp, bound.CommonWatermark = 0, 0
 		} else if link.hasFinalCellsToSend() {
 			bound.DepartureRevision = tree.departure.revision
 		}
@@ -237,6 +243,10 @@ func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 		}
 		if isVerified && bound.Timestamp > link.received {
 			link.received = bound.Timestamp
+			tree.sendBounds()
+		}
+		if isVerified && bound.CommonWatermark > link.receivedCommon {
+			link.receivedCommon = bound.CommonWatermark
 			tree.sendBounds()
 		}
 		// The reply to a request does not itself ask for a reply, so two tiles that both wait do not loop.

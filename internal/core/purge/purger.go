@@ -6,6 +6,7 @@
 //	A, B     each commits RecordWatermark(cutoff 120), and from then on writes only above 120
 //	B -> A   Bound(120), with a view whose digest matches; A now holds every write up to 120
 //	A        logs the cells that it has learned so far, and then RecordWatermark(watermark 120)
+//	B -> A   Bound(CommonWatermark 120), once B has done the same; no further write can be concurrent with the delete
 //	A        commits a floor in place of the register, which spreads like a write
 //	A, B     each removes the cell once its own watermark covers the floor
 //
@@ -131,6 +132,7 @@ func (p *Purger) advance() {
 			if p.advanceTree(strip, s); isPollDue {
 				s.tree.Poll()
 			}
+			strip.RaisePurgeLimit(s.tree.GetCommonWatermark())
 			isBusy = isBusy || s.tree.IsPending() || s.tree.GetWatermark() > strip.Watermark
 		}
 		isBusy = isBusy || strip.HasGarbage() || s.hasLongRegister || p.IsJoining(strip)

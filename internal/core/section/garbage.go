@@ -16,7 +16,9 @@ const compactionDivisor = 8
 type garbage struct {
 	// Watermark is a timestamp at or below which the tile's log holds every write of the strip that is not dead.
 	Watermark uint64
-	// waiting holds the cells with a timestamp above the watermark. The first sweepCount have not been compared
+	// purgeLimit is the timestamp up to which deletes may be purged. It is at most Watermark.
+	purgeLimit uint64
+	// waiting holds the cells with a timestamp above getSweepLimit. The first sweepCount have not been compared
 	// with its present value. Of the covered cells, purgeable holds the deleted ones, and removable the empty ones, oldest first.
 	// A cell in removable that is deleted again enters another queue as well, so that its purge does not wait for the history.
 	waiting, purgeable, removable []*Cell
@@ -79,6 +81,14 @@ func (s *Strip) isResponsibleFor(origin cell.TileID) bool {
 	return member != nil && member.IsFormer()
 }
 
+// getSweepLimit returns the highest timestamp with which the cell may be removed, if it is empty, or else purged.
+func (c *Cell) getSweepLimit() uint64 {
+	if c.register.IsEmpty() {
+		return c.Strip.Watermark
+	}
+	return c.Strip.purgeLimit
+}
+
 // QueueIfGarbage makes Sweep look at a cell that is empty, or that this tile has deleted.
 func (c *Cell) QueueIfGarbage() {
 	s, summary := c.Strip, c.Register().Summarize()
@@ -88,7 +98,7 @@ func (c *Cell) QueueIfGarbage() {
 	switch {
 	case c.register.IsEmpty() && c.isQueuedForRemoval:
 		return
-	case summary.MaxTimestamp > s.Watermark:
+	case summary.MaxTimestamp > c.getSweepLimit():
 		c.isGarbage, s.waiting = true, append(s.waiting, c)
 	case c.register.IsEmpty():
 		c.isQueuedForRemoval, s.removable = true, append(s.removable, c)
@@ -108,7 +118,14 @@ func (s *Strip) RaiseWatermark(watermark uint64) {
 	}
 }
 
-// NeedsWatermark reports whether garbage waits for a higher watermark.
+// RaisePurgeLimit lets Sweep purge the deletes up to limit, which must not exceed Watermark.
+func (s *Strip) RaisePurgeLimit(limit uint64) {
+	if limit > s.purgeLimit {
+		s.purgeLimit, s.sweepCount = limit, len(s.waiting)
+	}
+}
+
+// NeedsWatermark reports whether garbage waits for a higher watermark or purge limit.
 func (s *Strip) NeedsWatermark() bool { return len(s.waiting) > 0 }
 
 // HasGarbage reports whether Sweep has cells to look at, now or later.
@@ -159,7 +176,7 @@ func (s *Strip) sweepCell(c *Cell, isInUse func(*Cell) bool, purge func(Update))
 	c.isGarbage = false
 	switch summary := c.register.Summarize(); {
 	case c.isRemoved: // Its entry in another queue came first.
-	case summary.MaxTimestamp > s.Watermark:
+	case summary.MaxTimestamp > c.getSweepLimit():
 		c.QueueIfGarbage()
 	case purge != nil && c.isDeletedHere(&summary):
 		purge(Update{c, cell.NewPurged(summary.MaxTimestamp)})

@@ -121,7 +121,7 @@ func (m *Exchange) Append(buffer []byte) []byte {
 	if m.Bounds != nil {
 		buffer = codec.AppendVarints(buffer, uint64(len(m.Bounds)))
 		for _, b := range m.Bounds {
-			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Cutoff, b.Watermark, b.DepartureRevision), b.IsRequest, b.HasCells, b.NeedsSubtreeCells, b.HasSubtreeCells)
+			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Cutoff, b.Watermark, b.CommonWatermark, b.DepartureRevision), b.IsRequest, b.HasCells, b.NeedsSubtreeCells, b.HasSubtreeCells)
 		}
 	}
 	return append(buffer, m.Cells...)
@@ -145,10 +145,10 @@ func (m *Exchange) Decode(body []byte) error {
 		m.Ranges = readRanges(&d)
 	}
 	if hasBounds {
-		m.Bounds = make([]Bound, d.ReadCount(7))
+		m.Bounds = make([]Bound, d.ReadCount(8))
 	}
 	for index := range m.Bounds {
-		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Cutoff: d.ReadVarint(), Watermark: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
+		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Cutoff: d.ReadVarint(), Watermark: d.ReadVarint(), CommonWatermark: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
 		d.ReadFlags(&m.Bounds[index].IsRequest, &m.Bounds[index].HasCells, &m.Bounds[index].NeedsSubtreeCells, &m.Bounds[index].HasSubtreeCells)
 	}
 	m.Cells = d.ReadRest()
@@ -157,7 +157,8 @@ func (m *Exchange) Decode(body []byte) error {
 
 // Bound is the sender's part of the watermark of one strip.
 //
-//	| Strip: v | Timestamp: v | Target: v | Cutoff: v | Watermark: v | DepartureRevision: v | IsRequest, HasCells, NeedsSubtreeCells, HasSubtreeCells: 1 |
+//	| Strip: v | Timestamp: v | Target: v | Cutoff: v | Watermark: v | CommonWatermark: v | DepartureRevision: v |
+//	| IsRequest, HasCells, NeedsSubtreeCells, HasSubtreeCells: 1 |
 type Bound struct {
 	// Strip is an index in the overlap's strips.
 	Strip uint64
@@ -169,6 +170,8 @@ type Bound struct {
 	Cutoff uint64
 	// Watermark is the sender's.
 	Watermark uint64
+	// CommonWatermark is the least watermark on the sender's side of the tree. The view includes one that each of those tiles took after committing it.
+	CommonWatermark uint64
 	// DepartureRevision, unless 0, names a departure in which the sender leaves the strip. The view then holds its
 	// last write, and those of the leaving tiles that adjoin it on its side of the tree.
 	DepartureRevision uint64

@@ -15,6 +15,6 @@ That covers the symptom, in which a joined tile has shown the key as absent. [K1
 
 **Cost.** A join of a strip that has a watermark agrees only after its cells are in the log, and one more exchange. A bound grows by up to 8 bytes, in peer protocol 4.
 
-**Tests.** `TestJoinedTileRejectsValueThatAbandonedTilesHavePurged` shows the part that is fixed. `abandoned_purge_revives_value.py`, in which no remaining tile has seen the delete, is expected to fail.
+**Tests.** `TestJoinedTileRejectsValueThatAbandonedTilesHavePurged` and `TestJoinEndsOnlyAfterAdoptedWatermarkHasCommitted` show the part that is fixed. `abandoned_purge_revives_value.py`, in which no remaining tile has seen the delete, is expected to fail.
 
 **Measured cost.** An independent model-run test of the change timed a first join of 1,000 tiles at 2% loss, on a busy host: 15 to 23 s until agreement if the strip has a watermark, against about 4 s before.

@@ -16,3 +16,4 @@ An independent model-run test of the fix found it on real processes: after 500,0
 **Cost.** The keys that a leaving tile has deleted, or would purge for a former member, stay in memory until its departure ends. Their number cannot grow meanwhile.
 
 **Tests.** `TestLeavingTileDoesNotPurgeAfterItsFinalBound` and `TestLeavingTileRemovesCellsThatOtherTilesPurge`.
+Since the fix of [K140](k140-floor-above-watermark.md), the neighbour also passes on the floor, so the first test checks the delete during the departure as well as the final result.

@@ -20,5 +20,5 @@ Nor can a floor serve as a watermark: its holder may lack live writes of other k
 **Cost.** 16 bytes of memory for each floor until the watermark covers it. A departure or rejoin takes one more round trip for each batch of such floors, which has about 1 to 16 KiB.
 A batch may exceed the gossip quota by one datagram. A link that has served a rejoin also sends later floors with its bounds, until the sender's owner changes.
 
-**Tests.** `TestLeavingTileSendsFloorsAboveItsWatermark`, `TestRejoiningTileReceivesFloorsAboveWatermarks` and `TestLeavingTileSendsFloorsAcrossRestartOfReceiver`.
+**Tests.** `TestLeavingTileSendsFloorsAboveItsWatermark`, `TestRejoiningTileReceivesFloorsAboveWatermarks`, `TestLeavingTileSendsFloorsAcrossRestartOfReceiver` and `TestLeavingTileRepeatsAcknowledgedFloorsToNewOwner`.
 Simulation seeds 81500964 and 81502519 found a panic in the first version, which counted the floors as cells of the backlog.

@@ -15,3 +15,4 @@ that watermark and the digests have matched again, since a dead write may have a
 `--abandon-writes` for an unreachable tile can still lose the purged deletes that only it records.
 
 **Tests.** `TestRemainingTileRejectsValueThatDepartedTilesHavePurged` and `TestDepartureWaitsUntilRemainingTileHoldsNoPurgedValue`.
+`TestDepartureIgnoresFinalBoundThatEchoesViewFromBeforeAdoption` shows why the digests must match again.

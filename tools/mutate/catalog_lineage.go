@@ -95,6 +95,26 @@ var lineageMutations = []mutation{
 		"TestRemainingTileRejectsValueThatDepartedTilesHavePurged",
 	},
 	{
+		"adopt-with-old-echo", "A watermark counts as adopted although the digests matched only before its commit", agreementDirectory + "watermark.go",
+		"l.endpoint.received.Echo < l.minEchoID", "false",
+		"TestDepartureIgnoresFinalBoundThatEchoesViewFromBeforeAdoption",
+	},
+	{
+		"join-before-watermark", "A join ends before the neighbour's watermark has committed", agreementDirectory + "join.go",
+		"link.adoptWatermark(link.joinWatermark)", "(link.adoptWatermark(link.joinWatermark) || true)",
+		"TestJoinEndsOnlyAfterAdoptedWatermarkHasCommitted",
+	},
+	{
+		"skip-floors-for-new-owner", "A new owner does not get the floors that its predecessor has acknowledged", agreementDirectory + "endpoint.go",
+		"link.nextFloorIndex = 0", "_ = link",
+		"TestLeavingTileRepeatsAcknowledgedFloorsToNewOwner",
+	},
+	{
+		"purge-while-leaving", "A leaving tile purges after its final bound", purgeDirectory + "sweep.go",
+		"tree != nil && tree.IsLeaving()", "tree != nil && false",
+		"TestLeavingTileDoesNotPurgeAfterItsFinalBound",
+	},
+	{
 		"part-without-seal", "A tile loses its neighbour while their strip is open", nodeDirectory + "departure.go",
 		"logging.state != stripSealed || ", "",
 		"TestWriteSupersedesShownValueAfterTileIsInserted",

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -136,6 +137,10 @@ func (s uncheckedScenario) observeWatermarks(sender *sim.Node) (getWatermark fun
 	return func() uint64 { return watermark }
 }
 
+func hasFinalBound(exchange *wire.Exchange) bool {
+	return slices.ContainsFunc(exchange.Bounds, func(bound wire.Bound) bool { return bound.DepartureRevision != 0 })
+}
+
 // t4 joins behind the partition, so the strip's tree gives it no watermark.
 func TestRemainingTileRejectsValueThatDepartedTilesHavePurged(t *testing.T) {
 	s, partition := startWithJoinBelowWatermark(t)
@@ -150,9 +155,7 @@ func TestRemainingTileRejectsValueThatDepartedTilesHavePurged(t *testing.T) {
 func TestDepartureWaitsUntilRemainingTileHoldsNoPurgedValue(t *testing.T) {
 	s, partition := startWithJoinBelowWatermark(t)
 	d, j := s.GetNode("d"), s.GetNode("j")
-	lastBounds := observe(s.scenario, d, j, func(m *wire.Exchange) bool {
-		return slices.ContainsFunc(m.Bounds, func(bound wire.Bound) bool { return bound.DepartureRevision != 0 })
-	})
+	lastBounds := observe(s.scenario, d, j, hasFinalBound)
 	removal := s.beginApply(makeFiveTileFile(3, "t4-t3"))
 	s.waitUntil("the last bound of t2", lastBounds.hasMatched)
 	leavingPartition := s.cutGossip("d")
@@ -160,6 +163,31 @@ func TestDepartureWaitsUntilRemainingTileHoldsNoPurgedValue(t *testing.T) {
 	s.RunFor(time.Minute)
 	s.require(!removal.IsDone, "the removal to wait until t4 has compared its cells with those of t2 again")
 	s.remove(leavingPartition)
+	s.awaitOperation(removal)
+	s.requirePurgedValueAbsent()
+}
+
+// Two final bounds of t2 are delayed until t4 has the value. Their digests match the earlier views of t4 that they echo.
+func TestDepartureIgnoresFinalBoundThatEchoesViewFromBeforeAdoption(t *testing.T) {
+	s, partition := startWithJoinBelowWatermark(t)
+	d, g, j := s.GetNode("d"), s.GetNode("g"), s.GetNode("j")
+	values := intercept(s.scenario, g, j, func(m *wire.Exchange) bool { return bytes.Contains(m.Cells, []byte("old")) })
+	s.remove(partition)
+	s.waitUntil("t3 to send the value", values.hasMatched)
+	partition = s.cutGossip("g")
+	finalBounds := intercept(s.scenario, d, j, hasFinalBound)
+	removal := s.beginApply(makeFiveTileFile(3, "t4-t3"))
+	s.waitUntil("two final bounds of t2", func() bool { return len(finalBounds.packets) == 2 })
+	leavingPartition := s.cutGossip("d")
+	s.remove(values, finalBounds)
+	for _, packet := range slices.Concat(values.packets[:1], finalBounds.packets) {
+		s.Network.Deliver(packet)
+		s.RunFor(20 * time.Millisecond)
+	}
+	s.RunFor(time.Minute)
+	s.requireShownValue("t4/line/note/k", "old")
+	s.require(!removal.IsDone, "the removal to wait while t4 holds the purged value")
+	s.remove(leavingPartition, partition)
 	s.awaitOperation(removal)
 	s.requirePurgedValueAbsent()
 }
@@ -198,6 +226,9 @@ func TestLeavingTileDoesNotPurgeAfterItsFinalBound(t *testing.T) {
 	s.RunFor(settleTime)
 	s.remove(firstPartition)
 	s.RunFor(2 * settleTime)
+	// The final result does not show a purge, because t2 also passes on the floor that would replace the delete.
+	s.requireShownValue("t1/line/note/k", "deleted")
+	s.requireShownValue("t2/line/note/k", "deleted")
 	s.remove(reports)
 	s.awaitOperation(removal)
 	s.RunFor(settleTime)
@@ -236,4 +267,23 @@ func TestJoinedTileRejectsValueThatAbandonedTilesHavePurged(t *testing.T) {
 	s.applyAbandoning(makeOverlapsFile(3, "t4-t3"))
 	s.remove(partition)
 	s.requirePurgedValueAbsent()
+}
+
+// A tile that joins through t4 adopts only the watermark of t4's first bound with HasCells.
+func TestJoinEndsOnlyAfterAdoptedWatermarkHasCommitted(t *testing.T) {
+	s, _ := startWithPurgedValue(t)
+	getPurgedWatermark := s.observeWatermarks(s.GetOwner("t2"))
+	var joinedWatermarks []uint64
+	observe(s.scenario, s.GetOwner("t4"), nil, func(exchange *wire.Exchange) bool {
+		for _, bound := range exchange.Bounds {
+			if bound.HasCells {
+				joinedWatermarks = append(joinedWatermarks, bound.Watermark)
+			}
+		}
+		return false
+	})
+	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
+	s.RunFor(settleTime)
+	s.require(getPurgedWatermark() > 1 && len(joinedWatermarks) > 0, "a watermark from t2, and the end of t4's join")
+	s.require(slices.Min(joinedWatermarks) >= getPurgedWatermark(), "every bound of t4 with HasCells to have the watermark of t2")
 }

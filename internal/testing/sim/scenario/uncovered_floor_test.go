@@ -1,7 +1,9 @@
 package scenario
 
 import (
+	"bytes"
 	"fmt"
+	"path"
 	"testing"
 	"time"
 
@@ -97,4 +99,24 @@ func TestLeavingTileSendsFloorsAcrossRestartOfReceiver(t *testing.T) {
 	s.remove(partition)
 	s.RunFor(time.Minute)
 	s.requireAbsentKeys("t3", keys)
+}
+
+// An acknowledgement does not imply a commit, so it holds only for the owner that sent it.
+func TestLeavingTileRepeatsAcknowledgedFloorsToNewOwner(t *testing.T) {
+	s, _, keys := startWithUncoveredFloors(t, 1)
+	sender, receiver := s.GetOwner("t2"), s.GetOwner("t4")
+	hasFloor := func(exchange *wire.Exchange) bool { return bytes.Contains(exchange.Cells, []byte(path.Base(keys[0]))) }
+	// Without reports the departure does not end.
+	intercept[wire.Report](s.scenario, receiver, nil)
+	floors := observe(s.scenario, sender, receiver, hasFinalBound, hasFloor)
+	s.beginApply(makeFiveTileFile(3, "t4-t3"))
+	s.waitUntil("a final bound with the floor", floors.hasMatched)
+	s.RunFor(settleTime)
+
+	receiver.Crash()
+	finalBounds := observe(s.scenario, sender, receiver, hasFinalBound)
+	receiver.Start()
+	s.electFor("t4", receiver)
+	s.waitUntil("a final bound for the new owner", finalBounds.hasMatched)
+	s.require(hasFloor(finalBounds.packets[0].DecodeMessage().(*wire.Exchange)), "the floor in the first final bound for the new owner")
 }

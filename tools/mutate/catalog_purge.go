@@ -13,6 +13,16 @@ var purgeMutations = []mutation{
 		"purge/TestNothingIsPurgedWhileATileOfTheStripIsCutOff",
 	},
 	{
+		"purge-at-own-watermark", "A delete is purged although another tile may lack it", agreementDirectory + "common_watermark.go",
+		"watermark = min(watermark, link.receivedCommon)", "continue",
+		"purge/TestDeleteIsNotPurgedBeforeEveryTileHoldsIt",
+	},
+	{
+		"common-watermark-not-polled", "A lost common watermark is not requested again", agreementDirectory + "watermark.go",
+		" || l.receivedCommon < l.tree.getCommonTarget()", "",
+		"purge/TestLostCommonWatermarkIsRequestedAgain",
+	},
+	{
 		"watermark-before-cells", "A watermark enters the log before the learned cells that it covers", purgeDirectory + "watermark.go",
 		"p.owner.MayShowUnloggedCells(strip) &&", "false &&",
 		"purge/TestWatermarkEntersTheLogAfterTheLearnedCellsThatItCovers",

@@ -59,6 +59,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.startLearnedLog()
 	t.markStaleStrips()
 	t.updateSuspensions()
+	t.purger.IgnoresCommonWatermark = n.config.IgnoresCommonWatermark
 	t.purger.Start(purgeOwner{t}, &n.clock, n.config.PurgeDelay)
 	n.clock.Init(&t.departure.timer, t.advanceDeparture)
 	t.followDeparture()

@@ -59,6 +59,9 @@ type Owner interface {
 
 // Purger holds the cutoffs of one tile. Between Start and Stop it also purges.
 type Purger struct {
+	// IgnoresCommonWatermark is that of node.Config.
+	IgnoresCommonWatermark bool
+
 	// strips is parallel to the tile's.
 	strips []stripState
 	tile   *section.Tile
@@ -132,7 +135,9 @@ func (p *Purger) advance() {
 			if p.advanceTree(strip, s); isPollDue {
 				s.tree.Poll()
 			}
-			strip.RaisePurgeLimit(s.tree.GetCommonWatermark())
+			if strip.RaisePurgeLimit(s.tree.GetCommonWatermark()); p.IgnoresCommonWatermark {
+				strip.RaisePurgeLimit(strip.Watermark)
+			}
 			isBusy = isBusy || s.tree.IsPending() || s.tree.GetWatermark() > strip.Watermark
 		}
 		isBusy = isBusy || strip.HasGarbage() || s.hasLongRegister || p.IsJoining(strip)

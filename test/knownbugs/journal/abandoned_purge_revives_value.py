@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-"""A deleted value comes back after the tiles that purged it are removed with --abandon-writes (P11).
+"""A deleted value comes back after the tiles that hold its delete are removed with --abandon-writes (P11).
 
-On the line a - b - c - d, a and b purge a key while c and d, which have its value, are cut off from them.
+On the line a - b - c - d, a and b delete a key while c and d, which have its value, are cut off from them.
 The machines of a and b are lost, and after their removal d and c agree on the value.
 
 --control: c returns before the loss.
 Usage: abandoned_purge_revives_value.py SHEAF_BINARY [--control]"""
-import time
 from cluster import AGREED, Cluster, IS_CONTROL, call_method, create_overlap, create_topology, create_triples, get_values, heal_network, is_acknowledged, partition_network, read_overlap, run_main, wait_until, write_values
 
 def create_line(names, generation):
@@ -26,12 +25,9 @@ def main():
     cluster.command_node = 9
     assert is_acknowledged(write_values(0, "a", "line", train=1))
     cluster.wait_until_settled()
-    partition_network(range(3), range(3, 12))
-    delete_key(0, "a", "train")
-    delete_key(3, "b", "other")  # This makes c send b a bound above both deletes.
-    time.sleep(6)
     partition_network(range(6), range(6, 12))
-    assert wait_until(lambda: not any({"cells", "code"} & call_method(slot, "ReadTile", tile=tile, local=True).keys() for slot, tile in ((0, "a"), (3, "b"))), 30), "the keys are not purged"
+    delete_key(0, "a", "train")
+    assert wait_until(lambda: any(cell.get("deleted") for cell in call_method(3, "ReadTile", tile="b", local=True).get("cells", [])), 30), "b has not received the delete"
     if IS_CONTROL:
         heal_network()
         cluster.wait_until_settled()

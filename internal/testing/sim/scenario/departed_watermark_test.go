@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -49,10 +50,16 @@ func (s uncheckedScenario) cutGossip(names string) *rule {
 	return r
 }
 
+// startWithEarlyPurges returns a cluster that may purge a delete which some tile lacks. Stored formats 2 and 3 can hold such a purge.
+func startWithEarlyPurges(t *testing.T, file *topology.File) uncheckedScenario {
+	t.Helper()
+	return startUncheckedWithConfig(t, file, 1, func(config *node.Config) { config.IgnoresCommonWatermark = true })
+}
+
 // startWithPurgedValue returns the line t1 - t2 - t3. t1 and t2 have forgotten a deleted key, whose value t3 holds behind partition.
 func startWithPurgedValue(t *testing.T) (s uncheckedScenario, partition *rule) {
 	t.Helper()
-	s = startUnchecked(t, makeOverlapsFile(1, "t1-t2", "t2-t3"), 1)
+	s = startWithEarlyPurges(t, makeOverlapsFile(1, "t1-t2", "t2-t3"))
 	s.writeValue("t1/line/note/k", cell.NewText("old"))
 	s.RunFor(settleTime)
 	partition = s.cutGossip("a")
@@ -84,7 +91,7 @@ func startWithJoinBelowWatermark(t *testing.T) (s uncheckedScenario, partition *
 // t3 holds the value behind lastPartition, and t2 has lost its bound in a restart.
 func startWithBlockedPurge(t *testing.T) (s uncheckedScenario, firstPartition, lastPartition *rule) {
 	t.Helper()
-	s = startUnchecked(t, makeFiveTileFile(1, "t5-t1", "t1-t2", "t2-t3"), 1)
+	s = startWithEarlyPurges(t, makeFiveTileFile(1, "t5-t1", "t1-t2", "t2-t3"))
 	firstPartition, lastPartition = s.blockPurge()
 	return s, firstPartition, lastPartition
 }

@@ -35,7 +35,7 @@ func TestNeighbourOfRejoiningTileDoesNotAgree(t *testing.T) {
 func TestRejoinedTileRejectsValueThatItHasDeleted(t *testing.T) {
 	for _, overlaps := range [][]string{{"t2-t5", "t5-t1", "t1-t3"}, {"t5-t2", "t2-t1", "t1-t3"}, {"t5-t1", "t1-t3"}} {
 		t.Run(fmt.Sprint(overlaps), func(t *testing.T) {
-			s := startUnchecked(t, makeFiveTileFile(1, "t1-t5", "t5-t2", "t2-t3"), 1)
+			s := startWithEarlyPurges(t, makeFiveTileFile(1, "t1-t5", "t5-t2", "t2-t3"))
 			s.writeValue("t1/line/note/k", cell.NewText("old"))
 			s.RunFor(settleTime)
 			intercept[wire.Broadcast](s.scenario, nil, nil)

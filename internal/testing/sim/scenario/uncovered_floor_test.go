@@ -19,7 +19,7 @@ func startWithUncoveredFloors(t *testing.T, keyCount int) (s uncheckedScenario, 
 	for index := range keyCount {
 		keys = append(keys, fmt.Sprintf("/line/note/%0100d", index))
 	}
-	s = startUnchecked(t, makeFiveTileFile(1, "t5-t1", "t1-t2", "t2-t3"), 1)
+	s = startWithEarlyPurges(t, makeFiveTileFile(1, "t5-t1", "t1-t2", "t2-t3"))
 	for _, key := range keys {
 		s.writeValue("t1"+key, cell.NewText("old"))
 	}

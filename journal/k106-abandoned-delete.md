@@ -13,6 +13,8 @@ without the delete, in which P1 requires it to keep the value. Only never comple
 **Partial fix.** Every bound carries its sender's watermark. A joining tile adopts that of the neighbour which gives it the cells, as the neighbour of a leaving tile does, before it first agrees.
 That covers the symptom, in which a joined tile has shown the key as absent. [K140](k140-floor-above-watermark.md) describes a tile that has the purge's floor but no watermark.
 
+Since the fix of [K158](k158-purge-loses-conflict.md), a key is purged only once every tile holds its delete. What remains is a delete that only abandoned tiles have received.
+
 **Cost.** A join of a strip that has a watermark agrees only after its cells are in the log, and one more exchange. A bound grows by up to 8 bytes, in peer protocol 4.
 
 **Tests.** `TestJoinedTileRejectsValueThatAbandonedTilesHavePurged` and `TestJoinEndsOnlyAfterAdoptedWatermarkHasCommitted` show the part that is fixed. `abandoned_purge_revives_value.py`, in which no remaining tile has seen the delete, is expected to fail.

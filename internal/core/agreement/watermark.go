@@ -24,7 +24,8 @@ import (
 // A watermark thus costs a few bytes on each edge, however many tiles the strip has. Nothing is acknowledged: a tile
 // that lacks a bound asks again.
 //
-// common_watermark.go describes the second pass, for which a purge waits. join.go, rejoin.go and departure.go describe how a tile joins and leaves a strip.
+// common_watermark.go describes the second pass, for which a purge waits.
+// join.go, rejoin.go and departure.go describe how a tile joins and leaves a strip.
 
 // StripTree is a tile's part of a strip's spanning tree in one owner epoch, with the progress of watermarks, joins and departures along it.
 type StripTree struct {

@@ -237,6 +237,9 @@ func (e *Endpoint) findReason(beganAt time.Duration) Reason {
 	switch {
 	case e.contact == contactMismatched:
 		return ReasonTopologyMismatch
+	case e.tile.isUnconfirmed():
+		// The tile may have another owner. Only this reason makes a watcher look for it.
+		return ReasonOwnerUnconfirmed
 	case isHeard && !peer.IsSilent() && (e.contact == contactRecovering || e.received.IsSuspended || e.neighbour.entry.Epoch == 0):
 		return ReasonNeighbourRecovering
 	case !e.neighbour.isReachable():

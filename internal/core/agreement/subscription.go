@@ -153,6 +153,10 @@ func (s *Subscription) handleDeadline() {
 		return
 	}
 	s.stopWaiting()
+	// Sending renews the lease, but nothing is sent to an unreachable neighbour. findReason needs the result.
+	if tile := s.endpoint.tile; !tile.isLeased() {
+		tile.renewLease()
+	}
 	s.report(s.endpoint.describeUnsettled(s.waitingSince))
 }
 

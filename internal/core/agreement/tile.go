@@ -53,6 +53,8 @@ type Tile struct {
 	// isRenewing is set while a confirmation runs for the lease. offering lists the endpoints that wait for it.
 	isRenewing, isRemoved bool
 	offering              []*Endpoint
+	// renewalFailedAt is the node time at which such a confirmation last failed, or 0.
+	renewalFailedAt time.Duration
 }
 
 // AddTile starts the exchanges of a tile that the node now serves.
@@ -192,6 +194,11 @@ func (t *Tile) CompareDigests(strip *topology.LocalStrip) {
 
 func (t *Tile) isLeased() bool { return t.owner.IsLeasedAt(t.engine.Clock.Now) }
 
+// isUnconfirmed reports that a renewal of the lease has failed, and that no backup has granted one since.
+func (t *Tile) isUnconfirmed() bool {
+	return t.renewalFailedAt != 0 && !t.isRemoved && !t.owner.IsLeasedAt(t.renewalFailedAt)
+}
+
 // renewLease starts one confirmation for all watches of the tile.
 func (t *Tile) renewLease() {
 	if t.isRenewing {
@@ -199,6 +206,9 @@ func (t *Tile) renewLease() {
 	}
 	t.isRenewing = true
 	t.owner.Confirm(func(isConfirmed bool) {
+		if !isConfirmed {
+			t.renewalFailedAt = t.engine.Clock.Now
+		}
 		endpoints := t.offering
 		t.isRenewing, t.offering = false, nil
 		for _, e := range endpoints {

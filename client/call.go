@@ -40,9 +40,11 @@ func callTile[R any](ctx context.Context, c *Client, request tileRequest, call t
 	}
 	return callWithRetries(ctx, c, route, func(called *target) (R, error) {
 		result, err := callTarget(ctx, route, called, timeout, session, call)
-		// A confirmed read sees every acknowledged write. If only that succeeds, the session is of a tile that was created anew or restored.
+		// A confirmed read sees every acknowledged write. If it succeeds after the node has rejected the session,
+		// that is of a tile that was created anew or restored.
 		if session != "" && connect.IsWireError(err) && getNotOwnerMetadata(err) == nil {
-			if result, err = callTarget(ctx, route, called, timeout, "", call); err == nil {
+			isRejected := isSessionRejection(err)
+			if result, err = callTarget(ctx, route, called, timeout, "", call); err == nil && isRejected {
 				route.forgetSession(session)
 			}
 		}

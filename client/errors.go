@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -97,6 +98,12 @@ func isMisrouted(err error) bool {
 func isTransient(err error) bool {
 	code := connect.CodeOf(err)
 	return code == connect.CodeResourceExhausted || code == connect.CodeAborted || suggestsStaleRoute(err)
+}
+
+// isSessionRejection reports whether the session of a read may have caused err. A session from before a restore
+// can be of a later tile than the cluster has, which a node reports as unavailable.
+func isSessionRejection(err error) bool {
+	return connect.CodeOf(err) == connect.CodeInvalidArgument || strings.Contains(err.Error(), "is from a later tile")
 }
 
 // normalizeError gives the code unavailable to the error of a broken connection, which Connect reports

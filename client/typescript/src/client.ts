@@ -1,6 +1,6 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { ConnectError } from "@connectrpc/connect";
-import { isWireError } from "./errors.js";
+import { isSessionRejection, isWireError } from "./errors.js";
 import {
   type GetTopologyResponse,
   type ReadOverlapRequest,
@@ -84,13 +84,14 @@ export class Client {
       try {
         return await getMethod(service)(session ? { ...request, session } : request, options);
       } catch (cause) {
-        if (!session || !isWireError(ConnectError.from(cause))) {
+        const error = ConnectError.from(cause);
+        if (!session || !isWireError(error)) {
           throw cause;
         }
-        // A confirmed read sees every acknowledged write. If only that succeeds, the session is of a tile that was created anew.
+        // A confirmed read sees every acknowledged write. If it succeeds, a rejected session is of a tile that was created anew or restored.
         const response = await getMethod(service)(request, options);
         const writer = this.#writersByTile.get(request.tile);
-        if (writer?.session === session) {
+        if (writer?.session === session && isSessionRejection(error)) {
           writer.session = "";
         }
         return response;

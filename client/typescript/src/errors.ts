@@ -11,6 +11,11 @@ export function isTransient(error: ConnectError): boolean {
   return error.code === Code.Unavailable || error.code === Code.DeadlineExceeded || error.code === Code.ResourceExhausted;
 }
 
+/** Reports whether a read's session may have caused the error. After a restore, a node may report it as unavailable. */
+export function isSessionRejection(error: ConnectError): boolean {
+  return error.code === Code.InvalidArgument || error.rawMessage.includes("is from a later tile");
+}
+
 /** Node.js says only "fetch failed", and nests the reason in the error's cause. */
 function findRootCause(error: Error): Error & { code?: unknown } {
   return error.cause instanceof Error ? findRootCause(error.cause) : error;

@@ -2,34 +2,17 @@
 
 import assert from "node:assert/strict";
 import { existsSync, readFileSync } from "node:fs";
-import { type ServerResponse, createServer } from "node:http";
-import type { AddressInfo } from "node:net";
-import { type TestContext, test } from "node:test";
+import type { ServerResponse } from "node:http";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type DescMessage, type MessageInitShape, create, toBinary } from "@bufbuild/protobuf";
 import { encodeEnvelope } from "@connectrpc/connect/protocol";
 import * as sheaf from "@sarnhold-transit/sheafstore";
 import { Client, Code, OverlapStatus } from "@sarnhold-transit/sheafstore";
+import { encodeMessage, startNode } from "./scripted_node.js";
 import { hangTimeoutMs, waitUntil } from "./wait.js";
 
 const overlap = { tile: "west", overlap: "west-central" };
 const cells = Array.from({ length: 1000 }, (_, index) => ({ key: `key-${index}` }));
-
-/** Returns the URL of a server that passes each call to respond, until the test ends. */
-async function startNode(t: TestContext, respond: (response: ServerResponse, method: string) => unknown): Promise<string> {
-  const server = createServer((request, response) => {
-    const method = request.url!.split("/").at(-1)!;
-    request.resume();
-    respond(response.setHeader("Content-Type", method === "Watch" ? "application/connect+proto" : "application/proto"), method);
-  });
-  await new Promise<void>((resolve) => server.listen(0, "127.0.0.1", resolve));
-  t.after(() => server.close().closeAllConnections());
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-}
-
-function encodeMessage<Schema extends DescMessage>(schema: Schema, message: MessageInitShape<Schema>): Uint8Array {
-  return toBinary(schema, create(schema, message));
-}
 
 function encodeAgreedEvent(event: { snapshot?: boolean; cells?: typeof cells } = {}): Uint8Array {
   return encodeEnvelope(0, encodeMessage(sheaf.WatchResponseSchema, { events: [{ overlap: overlap.overlap, status: OverlapStatus.AGREED, ...event }] }));

@@ -9,11 +9,12 @@ import {
   type ReadTileRequest,
   ReadTileRequestSchema,
   type ReadTileResponse,
+  UnsettledReason,
   type WatchEvent,
   WatchRequestSchema,
   type WriteResult,
 } from "./gen/sheaf/v1/sheaf_pb.js";
-import { type CallOptions, type ClientOptions, Router, copyRequest } from "./router.js";
+import { type CallOptions, type ClientOptions, Router, copyRequest, rerouteDelayMs } from "./router.js";
 import type { Service } from "./transport.js";
 import { Watch, defaultReadTimeoutMs } from "./watch.js";
 import { TileWriter, type WriteInit } from "./write.js";
@@ -74,7 +75,7 @@ export class Client {
     return this.#writersByTile.get(tile)?.session ?? "";
   }
 
-  #read<Request extends ReadOverlapRequest | ReadTileRequest, Response extends object>(
+  async #read<Request extends ReadOverlapRequest | ReadTileRequest, Response extends ReadOverlapResponse | ReadTileResponse>(
     request: Request,
     getMethod: (service: Service) => (request: Request, options: CallOptions) => Promise<Response>,
     signal: AbortSignal | undefined,
@@ -97,6 +98,21 @@ export class Client {
         return response;
       }
     };
-    return this.#router.callWithRetries(request.tile, attempt, { signal, serverTimeoutMs: request.timeoutMs || defaultReadTimeoutMs });
+    const serverTimeoutMs = request.timeoutMs || defaultReadTimeoutMs;
+    const response = await this.#router.callWithRetries(request.tile, attempt, { signal, serverTimeoutMs });
+    if (isUnconfirmed(response)) {
+      // A timeout that is too short for any confirmation fails the probe too, so it moves no call.
+      const probe = { ...request, session: "", allowStale: true, pageToken: "", timeoutMs: Math.min(serverTimeoutMs, rerouteDelayMs) };
+      this.#router.recordUnconfirmedRead(request.tile, async (service, options) => !isUnconfirmed(await getMethod(service)(probe, options)));
+    } else {
+      this.#router.recordConfirmedRead(request.tile);
+    }
+    return response;
   }
+}
+
+/** Reports whether the response shows that no confirmed owner has answered. Such an owner marks every cell of a private strip as settled. */
+function isUnconfirmed(response: ReadOverlapResponse | ReadTileResponse): boolean {
+  const state = "overlaps" in response ? response.overlaps[0] : response;
+  return state ? state.reason === UnsettledReason.OWNER_UNCONFIRMED : response.cells[0]?.settled === false;
 }

@@ -41,6 +41,9 @@ const locateTimeoutMs = 250;
 const maxLocateRoundTripMs = 1_000;
 /** The owner of a forwarded watch is probed at this interval, which doubles up to failurePenaltyMs while it does not answer. */
 const minProbeIntervalMs = 1_000;
+/** The time after which a watch or a read leaves a node that reaches no owner. A failover ends sooner. */
+export const rerouteDelayMs = 1_000;
+const readProbeTimeoutMs = 3_000;
 
 export class Router {
   readonly retryTimeoutMs: number;
@@ -53,6 +56,8 @@ export class Router {
   readonly #failoverTimesByUrl = new Map<string, number>();
   readonly #suspicionsByUrl = new Map<string, Suspicion>();
   readonly #probesByUrl = new Map<string, { dueTime: number; intervalMs: number; answerTime: number }>();
+  /** The tiles whose last read no confirmed owner has answered. */
+  readonly #unconfirmedByTile = new Map<string, { nextProbeTime: number; probeCount: number }>();
   #locateCount = 0;
 
   constructor(options: ClientOptions) {
@@ -166,6 +171,33 @@ export class Router {
   avoidUrl(tile: string, url: string): boolean {
     this.#failureTimesByUrl.set(url, performance.now());
     return this.chooseUrl(tile) !== url;
+  }
+
+  recordConfirmedRead(tile: string): void {
+    this.#unconfirmedByTile.delete(tile);
+  }
+
+  /**
+   * Runs probeSeed in the background at another seed, once in each rerouteDelayMs. The tile's calls move only if that
+   * returns true, because the node that answers unconfirmed may be the only one that the client reaches.
+   */
+  recordUnconfirmedRead(tile: string, probeSeed: (service: Service, options: CallOptions & { timeoutMs: number }) => Promise<boolean>): void {
+    const state = this.#unconfirmedByTile.get(tile) ?? { nextProbeTime: performance.now() + rerouteDelayMs, probeCount: 0 };
+    this.#unconfirmedByTile.set(tile, state);
+    const url = this.chooseUrl(tile);
+    const otherSeeds = this.#seeds.filter((seed) => seed !== url);
+    if (performance.now() < state.nextProbeTime || otherSeeds.length === 0) {
+      return;
+    }
+    state.nextProbeTime = performance.now() + rerouteDelayMs;
+    const seed = otherSeeds[state.probeCount++ % otherSeeds.length];
+    const preferSeed = (isConfirmed: boolean) => {
+      if (isConfirmed && this.#unconfirmedByTile.get(tile) === state) {
+        this.#failureTimesByUrl.delete(seed);
+        this.avoidUrl(tile, url);
+      }
+    };
+    probeSeed(createService(seed, this.#options), { timeoutMs: readProbeTimeoutMs }).then(preferSeed, () => {});
   }
 
   /** Returns the error of a failed attempt at url, and makes the next attempt prefer another node if that may help. */

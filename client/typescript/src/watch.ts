@@ -2,15 +2,13 @@ import { create } from "@bufbuild/protobuf";
 import { readClockMs } from "./clock.js";
 import { CertificateFailures, isTransient } from "./errors.js";
 import { type Cell, OverlapStatus, UnsettledReason, type WatchEvent, WatchEventSchema, type WatchRequest } from "./gen/sheaf/v1/sheaf_pb.js";
-import type { Router } from "./router.js";
+import { type Router, rerouteDelayMs } from "./router.js";
 import { checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
 
 const defaultHeartbeatIntervalMs = 250;
 export const defaultReadTimeoutMs = 100;
 /** The time after which a stream whose responses are all late is replaced. A backlog that drains ends sooner. */
 const maxLateDurationMs = 2_000;
-/** The time after which a watch leaves a node that reaches no owner. A failover ends sooner. */
-const rerouteDelayMs = 1_000;
 
 /** Returns the key of a cell in the map that applyEvent maintains. */
 export function formatCellKey({ strip, field, key }: Pick<Cell, "strip" | "field" | "key">): string {

@@ -18,5 +18,7 @@ and fetches the topology once a second. If it cannot connect to the owner it als
 retried until it moves on.
 
 **Still open.** A `ReadTile` of private strips that returns no cell does not show whether it was confirmed, and counts as confirmed.
+No fix was attempted: the response needs a new field, since the Go client's multiplexed calls have no headers.
+test/knownbugs/journal/empty_reads_stay_at_cut_off_node.py shows it.
 
 **Test.** `TestReadsLeaveAGatewayThatAnswersUnconfirmed` in client/read_routing_test.go, and client/typescript/test/read.ts.

@@ -82,6 +82,17 @@ func (m *Monitor) requestCheck() {
 	}
 }
 
+// requestClientPortCheck waits for only minSuspicionDuration after a short check that found nothing, since the port may
+// have failed just after it. A long one has measured loss or crossed slow links, and is not repeated early.
+func (m *Monitor) requestClientPortCheck() {
+	beganAt, endedAt := time.Duration(m.query.Check), m.nextCheckAt-checkInterval
+	if !m.HasFault && endedAt-beganAt <= maxRoundLag*roundInterval && !m.isChecking && m.Clock.Now >= endedAt+minSuspicionDuration {
+		m.beginCheck()
+	} else {
+		m.requestCheck()
+	}
+}
+
 func (m *Monitor) requestLinkCheck() {
 	if !m.isChecking && m.Clock.Now >= m.nextLinkCheckAt {
 		m.beginCheck()

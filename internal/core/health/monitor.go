@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	// checkInterval is the time from the end of one check to the next, unless the disk has just become slow.
+	// checkInterval is the time from the end of one check to the next, unless the disk has just become slow or
+	// calls wait for the node.
 	checkInterval = time.Second
 	// A verdict outlasts its fault by minCooldown. A fault that recurs within recurrenceWindow multiplies that by
 	// cooldownFactor, up to maxCooldown, so that a node which stalls again and again gets no tiles in between.

@@ -181,7 +181,7 @@ func (m *Monitor) NoteSuspicion() {
 		m.firstSuspicionAt = m.Clock.Now
 	}
 	if m.lastSuspicionAt = m.Clock.Now; m.isSuspected() {
-		m.requestCheck()
+		m.requestClientPortCheck()
 	}
 }
 

@@ -87,6 +87,20 @@ func TestUnhealthyNodeLosesItsTilesAndThenItsReplicasUntilItRecovers(t *testing.
 	}
 }
 
+func TestClientPortThatFailsJustAfterACheckIsFoundInTime(t *testing.T) {
+	t.Parallel()
+	r := startRing(t, makeRingFile(1, 5, 10), nil)
+	degraded := r.Nodes[1]
+	// These suspicions cause a check, which finds the port reachable.
+	r.startSuspecting(r.Nodes[0], "t1", func() bool { return r.GetOwner("t1") == degraded })
+	r.RunFor(300 * time.Millisecond)
+	r.requireNoVerdict(nil)
+	degraded.IsClientPortBlocked = true
+	startedAt := r.Now()
+	r.waitUntil("the tile to have another owner", func() bool { return r.GetOwner("t1") != degraded })
+	r.require(r.Now()-startedAt <= time.Second, "the tile to leave within 1s, but it took %v", r.Now()-startedAt)
+}
+
 func TestHandoverFromALossyOwnerStopsNoTileForASecond(t *testing.T) {
 	for _, offset := range []uint64{2, 7, 20} {
 		t.Run(strconv.FormatUint(offset, 10), func(t *testing.T) {

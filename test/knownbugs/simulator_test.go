@@ -9,23 +9,11 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/storm"
-	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/randomized"
 )
 
 // simulationsByName holds the cases that only the simulator shows. Each returns a description of its failure, or "" if it passes.
 var simulationsByName = map[string]func(t *testing.T) string{
 	"heal_on_capped_links": simulateHealOnCappedLinks,
-	"wipe_after_creation":  newSeedReplay(8800015102),
-	"concurrent_handovers": newSeedReplay(9900075066),
-}
-
-func newSeedReplay(seed uint64) func(*testing.T) string {
-	return func(*testing.T) string {
-		if _, err := randomized.Run(seed, nil); err != nil {
-			return err.Error()
-		}
-		return ""
-	}
 }
 
 func simulateHealOnCappedLinks(t *testing.T) string {

@@ -38,6 +38,9 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		return nil
 	case l.isReleased() || epoch.Compare(l.header.Epoch) < 0 || l.staged != nil && epoch.Compare(l.staged.header.Epoch) < 0:
 		return nil
+	case l.needsHeaderBeforeFence(&request):
+		from.send((&wire.AppendAck{Tile: l.tile, Epoch: epoch, NeedsHeader: true, Grant: from.makeGrant(request.RequestTime)}).Append(nil))
+		return nil
 	}
 	// A number has one winner, so a fence for another candidate with this number binds nothing any longer.
 	if fence := (stored.Fence{Number: epoch.Number, Candidate: from.getProcess()}); fence != l.fence {
@@ -219,7 +222,7 @@ func (l *Log) describe(query *wire.Query) *wire.Answer {
 		IsOwner: l.owner != nil, HasHadOwner: l.hasHadOwner, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase > phaseMinEpoch,
 		CanOwn: l.canOwn() && !h.Topology.IsDrained(h.Topology.Self) && l.isHealthyEnough(), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
 		MinRevision: l.getMinRevision(), Placement: l.listPlacement(), IsFounder: h.isFounder && l.route != nil && l.route.IsNew && l.route.CreatedRevision == 0,
-		Comparison: l.makeComparison(query.Committed),
+		Comparison: l.makeComparison(query.Committed), IsDiskTrusted: h.TrustLocalDisk,
 	}
 	if suspect := h.getContact(query.Suspect); suspect != nil {
 		suspect.suspect()

@@ -18,11 +18,11 @@ import (
 // describeLaterCopy returns a wait reason if both other voters are copies from one stop that greatest has outlived, and otherwise "".
 func (e *election) describeLaterCopy(greatest *vote) string {
 	h := e.log.host
-	if !e.isLaterCopy(greatest) || h.TrustLocalDisk && greatest.Process == h.self {
+	if !e.isLaterCopy(greatest) || greatest.IsDiskTrusted {
 		return ""
 	}
-	return fmt.Sprintf("%s may be of another history, since it is later than the backup from which both other replicas were restored; restore every machine "+
-		"from one backup again or, to keep the later data, restart that node with --trust-local-disk", h.describeNodes([]topology.NodeID{greatest.Node}))
+	return fmt.Sprintf("%s may be of another history, since it is later than the backup from which both other replicas were restored; copy its directory "+
+		"elsewhere, since it may hold the only copy of some writes, and restore every machine from one backup again", h.describeNodes([]topology.NodeID{greatest.Node}))
 }
 
 func (b *ballot) isLaterCopy(greatest *vote) bool {
@@ -47,10 +47,11 @@ func (v *vote) isRolledBack(header *stored.Header) bool {
 	return member.IsVoter && number != 0 && member.Nonce != v.getStoredNonce() && (v.Fence.Number == number || v.precedesLatestBranch(header))
 }
 
-// listsNoLaterProcessOf reports that the header of v lists the process that last ran on the disk of other, or has excluded it.
+// listsNoLaterProcessOf reports that the header of v lists the process that last ran on the disk of other, has excluded
+// it, or precedes its header.
 func (v *vote) listsNoLaterProcessOf(other *vote) bool {
 	member := v.Log.Header.GetMember(other.Node)
-	return member.Node == 0 || member.Nonce == other.getStoredNonce()
+	return member.Node == 0 || member.Nonce == other.getStoredNonce() || v.Log.Header.Epoch.Number < other.Log.Header.Epoch.Number
 }
 
 // hasRestartedSince is false for the last copy of a rolling backup, even if the stops of the first two nodes overlapped.

@@ -147,7 +147,6 @@ func (c *connection) takeFrames(buffer []byte) []byte {
 		case <-c.batchTimer.C:
 		case <-c.ctx.Done():
 		}
-		c.refuseExpiredWrites()
 		c.mutex.Lock()
 		if c.ctx.Err() == nil { // failWrites reports the unsent writes as refused.
 			buffer, c.unsent = c.takeWrites(append(buffer, c.unsent...)), c.unsent[:0]

@@ -64,19 +64,12 @@ type writeQueue struct {
 	roundTrip    time.Duration
 	sampledAt    time.Time
 	sampledCount uint64
-	// nextExpiryAt is the earliest time at which refuseExpiredWrites runs again. Only the sending goroutine uses it.
-	nextExpiryAt time.Time
 }
 
 // writeAttempt has no request once its outcome has been reported, and no size once it has been answered.
 type writeAttempt struct {
 	request *writeRequest
-	writer  *tileWriter
 	size    int
-	// bodySize is the part of the frame's payload before the sequence fields.
-	bodySize int
-	// sendDeadline is that of the request, or zero if the attempt waits for no earlier write.
-	sendDeadline time.Time
 }
 
 func appendWriteFrame(buffer []byte, request *writeRequest) []byte {
@@ -102,11 +95,7 @@ func (c *connection) startWrite(request *writeRequest) {
 	}
 	q := &c.writes
 	size, _ := q.unsent.Write(appendWriteFrame(q.unsent.AvailableBuffer(), request))
-	attempt := writeAttempt{request: request, writer: request.writer, size: size, bodySize: len(request.body)}
-	if q.attempts.len() > 0 {
-		attempt.sendDeadline = request.sendDeadline
-	}
-	if q.attempts.push(attempt); q.attempts.len() == 1 {
+	if q.attempts.push(writeAttempt{request, size}); q.attempts.len() == 1 {
 		c.recordWriteProgress()
 	}
 	if c.scheduleSend(maxBatchDelay); !q.isMonitored {
@@ -136,7 +125,7 @@ func (c *connection) takeWrites(buffer []byte) []byte {
 		q.batchDelay = 0
 		c.batchTimer.Stop()
 	}
-	for _, attempt := range q.listUnsent() {
+	for _, attempt := range q.attempts.list()[q.sentCount-q.firstIndex:] {
 		if q.inFlightBytes >= multiplex.WriteWindowBytes {
 			break
 		}
@@ -151,8 +140,6 @@ func (c *connection) takeWrites(buffer []byte) []byte {
 	}
 	return append(buffer, q.unsent.Next(size)...)
 }
-
-func (q *writeQueue) listUnsent() []writeAttempt { return q.attempts.list()[q.sentCount-q.firstIndex:] }
 
 // completeWrite reports the outcome of the connection's write with the given index. response is storage to decode data into.
 func (c *connection) completeWrite(index uint64, data []byte, response *sheafv1.WriteResponse) error {

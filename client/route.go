@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -241,7 +240,7 @@ func (r *route) recordSuccess() {
 
 // reportFailure looks for a better target if err suggests that there is one.
 func (r *route) reportFailure(called *target, err error) {
-	if !suggestsStaleRoute(err) || errors.Is(err, errSendDeadline) {
+	if !suggestsStaleRoute(err) {
 		return
 	}
 	hintAddress, hintEpoch := getOwnerHint(err)

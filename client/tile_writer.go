@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -165,7 +164,7 @@ func (w *tileWriter) startAttempt(request *writeRequest) {
 		w.chooseConnection()
 	}
 	w.attemptCount++
-	request.target, request.connection, request.sendDeadline = w.target, w.connection, w.getSendDeadline(request)
+	request.target, request.connection = w.target, w.connection
 	w.route.beginAttempt()
 	w.connection.startWrite(request)
 }
@@ -212,7 +211,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 	}
 	if err != nil {
 		request.recordFailure(err, isRefused)
-		isFinished = !w.client.isRetriable(err) || w.client.config.DisableRetries && !isRefused || errors.Is(err, errSendDeadline)
+		isFinished = !w.client.isRetriable(err) || w.client.config.DisableRetries && !isRefused
 		if w.producers.recordExpiry(request, err) {
 			// A new ID would apply the request twice if an earlier attempt has committed.
 			isFinished = request.mayHaveCommitted

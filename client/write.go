@@ -107,8 +107,6 @@ type writeRequest struct {
 	target *target
 	// connection carries the latest attempt.
 	connection *connection
-	// sendDeadline is that of the latest attempt; see getSendDeadline.
-	sendDeadline time.Time
 	// mayHaveCommitted is set while the outcome of an attempt is unknown. hasUnrefusedAttempt is set with it, unless
 	// the only reason is that a proxy may have repeated a refused attempt.
 	mayHaveCommitted, hasUnrefusedAttempt bool

@@ -11,14 +11,8 @@ a multiplexed connection has a window of 2 MiB. The TypeScript client checks the
 An independent model-run test of that change showed that later requests for the same keys still named the dropped ones in `after_sequences`, so the node refused them too.
 In a backlog through a proxy, commits fell from 233 to about 30 a second, and a fifth of the outcomes became unknown. It was reverted.
 
-**Fix.** At most every 100 ms, the sending goroutine refuses the unsent attempts that are 100 ms beyond their deadline, with no retry round. It then rewrites the queued frames, which name a removed request's predecessors in its place.
-A repeated sequence is never refused there, since only the node knows its outcome. Encoding at send time would need each tile's mutex in the sending goroutine.
+**Second failed attempt.** 0cffb8f6 also rewrote the queued frames, so that they named a removed request's predecessors. The longest call fell from 37.7 s to 12.0 s.
+An independent model-run test of that change showed that a backlogged tile starves if another shares its connection. Its requests join the connection's queue just before their deadline,
+and expire behind the other tile's younger ones. Its commits in 10 s fell from 743 to 0. That is worse than a late write, so it was reverted too.
 
-Two mistakes showed on the way. Producers of different tiles can have the same ID, so the rewrite also compares the tile. An inherited sequence can be older than the 128 results that a node keeps, which made up to 2% of the outcomes unknown; it has finished, and is omitted.
-
-**Results.** Through a proxy that delays each call by 1.9 s, the longest call fell from 37.7 s to 12.0 s. In six other backlogs, with proxies, dropped responses and a relay of 1 MB/s, every committed write was stored and in order, and no refused one was.
-Only dropped responses caused unknown outcomes.
-
-**Cost.** While a backlog is as old as `RetryTimeout`, the commit rate fell by up to 18%, on a busy host. Bytes that are already in the socket's buffer still arrive late.
-
-**Test.** `TestWritesThatExpireBehindABatchAreRefusedAndNoLongerNamed` and `TestFrameInheritsOnlyPredecessorsWithinTheWindow`.
+**Test.** `TestWriteBehindAnUnansweredBatchIsNotSentAfterRetryTimeout` is expected to fail, through `test/knownbugs/network/late_batch_is_sent.py`.

@@ -137,6 +137,8 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | File | Subject |
 |---|---|
 | [candidate-cannot-fetch](candidate-cannot-fetch.md) | A candidate that could not fetch kept its tile without an owner |
+| [client-port-after-a-check](client-port-after-a-check.md) | A blocked client port was found late after a health check |
+| [clock-jump-after-frozen-clock](clock-jump-after-frozen-clock.md) | The verifier's frozen clock jumped after the fault had ended |
 | [cloned-format-1-directory](cloned-format-1-directory.md) | A format 1 directory of a cloned cluster replaced the logs |
 | [converted-directory-in-upgrade](converted-directory-in-upgrade.md) | One converted directory took over an upgrade from format 1 |
 | [creation-beside-drained-machine](creation-beside-drained-machine.md) | A new tile waited for a failed machine while a drained one ran |
@@ -207,14 +209,18 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k144-repair-reserves-removed-name](k144-repair-reserves-removed-name.md) | K144: a removal during a repair reserves the tile's name |
 | [k145-concurrent-handovers](k145-concurrent-handovers.md) | K145: two handovers at once delay their overlap's agreement |
 | [k146-owner-of-discarded-history](k146-owner-of-discarded-history.md) | K146: an owner that ran on through a restore replaced the restored logs |
+| [k147-reads-at-cut-off-node](k147-reads-at-cut-off-node.md) | K147: reads stayed at a node that was cut off |
 | [k148-trusted-disk-after-handovers](k148-trusted-disk-after-handovers.md) | K148: `--trust-local-disk` did not keep a later directory after a stop with SIGTERM |
 | [k149-recreated-log-lowers-versions](k149-recreated-log-lowers-versions.md) | K149: agreed versions fell after `--recreate-lost-logs` |
 | [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |
 | [k150-move-refuses-writes](k150-move-refuses-writes.md) | K150: a planned move refuses writes to a border with many unlogged cells |
+| [k151-watch-at-deposed-owner](k151-watch-at-deposed-owner.md) | K151: a watch stayed at a deposed owner that was cut off |
 | [k152-busy-strip-keeps-others-open](k152-busy-strip-keeps-others-open.md) | K152: one busy strip kept a tile's other strips open |
 | [k153-trusted-disk-on-three-machines](k153-trusted-disk-on-three-machines.md) | K153: `--trust-local-disk` did not recover three machines from two lost disks |
 | [k154-status-hides-lost-cluster-state](k154-status-hides-lost-cluster-state.md) | K154: status did not say that all replicas of the cluster state were lost |
 | [k155-recreated-neighbours-agree](k155-recreated-neighbours-agree.md) | K155: recreated tiles agreed on an empty strip whose cells had survived |
+| [k156-busy-strip-never-purges](k156-busy-strip-never-purges.md) | K156: a busy wide strip with loops never purged |
+| [k157-forgotten-session](k157-forgotten-session.md) | K157: a read across the end of an outage made a client forget its session |
 | [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |
 | [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
 | [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
@@ -308,6 +314,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [mixed-restore](mixed-restore.md) | One directory that was not restored undid the restore |
 | [new-witnesses-wait-for-wiped-voter](new-witnesses-wait-for-wiped-voter.md) | Added machines waited for a wiped voter |
 | [not-owner-as-failed-precondition](not-owner-as-failed-precondition.md) | A Go write that missed the owner looked like a failed precondition |
+| [ordering-in-server-and-client-tests](ordering-in-server-and-client-tests.md) | Tests of the server and the client assumed an order of events |
 | [orphaned-replica](orphaned-replica.md) | A replica of a discarded history kept redundancy from being restored |
 | [parent-without-fsync](parent-without-fsync.md) | A parent directory without fsync kept a node from starting |
 | [raw-control-characters](raw-control-characters.md) | K18: topology commands printed control characters raw |

@@ -7,14 +7,17 @@
 **Cause.** A file without `stop_ids` labels does not record its merges, so the import repeats them on the present feed. A changed feed gives other merges.
 
 **Fix.** A file in which a station was merged can equal one from before that station opened, so the import no longer guesses. It repeats the merges only with `--original-feed`.
-Otherwise it refuses a station without a tile beside an unlabelled tile, and names the flag and the labels. It accepts the station if the file has subdivided tracks or the labels of repeated merges,
-or if a shorter track joins two stations that stayed single, since dc5f4d6 merged over the shortest tracks first. This replaces the check of [K133](k133-few-merged-stations.md).
+Otherwise it refuses a station without a tile beside an unlabelled tile, and names the flag and the labels. It accepts the station if the file has subdivided tracks or the labels of repeated merges.
+This replaces the check of [K133](k133-few-merged-stations.md).
 
-**Results.** dc5f4d6 imported the feeds of Barcelona's FGC and the New York subway without up to 6 random stations, and each file was extended with the whole feed.
-Of 79 files with merges, 34 got wrong tiles before. Now all are refused, and right after one extension with `--original-feed`. Of 41 files without merges, 40 are extended as before, and one is refused.
+**A gap in the fix.** The first version also accepted a station if a shorter track joined two stations that stayed single, since dc5f4d6 merged over the shortest tracks first. A merged station
+thus got its own tile if the newer feed lengthened its track. It also got one if the feed lacked its tile's own station. Lengths now exclude no station, and an unlabelled tile without a station may have absorbed any.
 
-**Cost.** A file with five or more merged stations needs the flag even with its original feed. A new station on the network's shortest track needs a label on each unlabelled neighbour.
+**Results of the first version.** dc5f4d6 imported the feeds of Barcelona's FGC and the New York subway without up to 6 random stations, and each file was extended with the whole feed.
+Of 79 files with merges, 34 got wrong tiles before. With it all were refused, and right after one extension with `--original-feed`. Of 41 files without merges, 40 were extended as before, and one was refused.
 
-**Limits.** The flag is trusted if the merges yield the deployed tiles. A merged station still counts as new if the newer feed lacks its tile's own station, or makes its track longer than one that was not merged.
+**Cost.** A file with five or more merged stations needs the flag even with its original feed. Even if dc5f4d6 merged nothing, a new station needs a label on each unlabelled neighbour, and on each unlabelled tile whose station has closed.
 
-**Test.** `TestNewStationGetsATileOnlyOnceMergedTilesHaveLabels` and `TestOriginalFeedIsRefusedIfItsMergesYieldOtherTiles`.
+**Limits.** The flag is trusted if the merges yield the deployed tiles.
+
+**Test.** `TestNewStationGetsATileOnlyOnceMergedTilesHaveLabels`, `TestMergedStationGetsNoTileAfterItsTrackHasChanged` and `TestOriginalFeedIsRefusedIfItsMergesYieldOtherTiles`.

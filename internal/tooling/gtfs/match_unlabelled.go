@@ -155,8 +155,7 @@ func (m *stationMatcher) repeatMerges(tileCount int) []tile {
 // listPossibleMerges describes each station without a tile that the import may have merged into an unlabelled neighbour.
 // The topology is the same as if that station had opened later, so only the operator can decide.
 //
-// The import merged over the shortest tracks first. A track between two stations that it left single is thus at least
-// as long as every merged one.
+// The import merged over the shortest tracks first, but lengths exclude no station, because a newer feed may change them.
 func (m *stationMatcher) listPossibleMerges() (mismatches []string) {
 	// An import either subdivides tracks or merges stations, and an extension labels all merged tiles at once.
 	if slices.ContainsFunc(m.tiles, func(deployed *deployedTile) bool {
@@ -164,47 +163,25 @@ func (m *stationMatcher) listPossibleMerges() (mismatches []string) {
 	}) {
 		return nil
 	}
-	hasPossibleMerge := map[*deployedTile]bool{}
-	isSingle := func(deployed *deployedTile) bool {
-		return len(deployed.stations) == 1 && !hasPossibleMerge[deployed] && isNamedWithoutID(*deployed.TileSpec)
-	}
-	for _, current := range m.listTileTracks() {
-		deployed, other := m.tilesByStation[current.own], m.tilesByStation[current.opposite]
-		if other != nil && isSingle(deployed) && isSingle(other) && slices.Contains(deployed.neighbours, other) {
-			break
+	stations := m.listUnassignedStations()
+	for _, station := range stations {
+		for _, neighbour := range m.neighbours[station] {
+			if deployed := m.tilesByStation[neighbour]; deployed != nil && !deployed.hasStopIDs() {
+				mismatches = append(mismatches, fmt.Sprintf("stop %.80q (%.80s) may have been merged into tile %q; the tile's stop_ids label must include %q if so, and is %q if it has one station",
+					station.id, station.name, deployed.Name,
+					strings.Join(slices.Concat(neighbour.memberIDs, station.memberIDs), stopIDSeparator), strings.Join(neighbour.memberIDs, stopIDSeparator)))
+			}
 		}
-		if other == nil && !deployed.hasStopIDs() {
-			hasPossibleMerge[deployed] = true
-			mismatches = append(mismatches, fmt.Sprintf("stop %.80q (%.80s) may have been merged into tile %q; the tile's stop_ids label must include %q if so, and is %q if it has one station",
-				current.opposite.id, current.opposite.name, deployed.Name,
-				strings.Join(slices.Concat(current.own.memberIDs, current.opposite.memberIDs), stopIDSeparator), strings.Join(current.own.memberIDs, stopIDSeparator)))
+	}
+	for _, deployed := range m.tiles {
+		// No track leads to a tile whose own station the feed lacks.
+		if len(stations) > 0 && len(deployed.stations) == 0 && deployed.isUnlabelledStation() && deployed.hasDepotStrip() {
+			nearest := slices.MinFunc(stations, func(a, b *stop) int { return cmp.Compare(deployed.measureDistance(a), deployed.measureDistance(b)) })
+			mismatches = append(mismatches, fmt.Sprintf("stop %.80q (%.80s) or another without a tile may have been merged into tile %q, whose own station the feed lacks; "+
+				"if so, the tile also needs a name label with the names of all of its stations, separated by %q", nearest.id, nearest.name, deployed.Name, nameSeparator))
 		}
 	}
 	return mismatches
-}
-
-// tileTrack is a track from the station own, which has a tile.
-type tileTrack struct {
-	own, opposite *stop
-	length        float64
-}
-
-// listTileTracks returns the shortest tracks first. One to a station without a tile wins a tie within maxLocationError.
-func (m *stationMatcher) listTileTracks() (tracks []tileTrack) {
-	for _, current := range m.plan.links {
-		own, opposite, length := m.plan.tiles[current.Tail].stations[0], m.plan.tiles[current.Head].stations[0], current.format1Length
-		if m.tilesByStation[own] == nil {
-			own, opposite = opposite, own
-		}
-		if m.tilesByStation[opposite] == nil {
-			length -= maxLocationError
-		}
-		if m.tilesByStation[own] != nil {
-			tracks = append(tracks, tileTrack{own, opposite, length})
-		}
-	}
-	slices.SortStableFunc(tracks, func(a, b tileTrack) int { return cmp.Compare(a.length, b.length) })
-	return tracks
 }
 
 // matchMergedStations repeats the merges of the import. If they yield the deployed tiles, it assigns the merged stations

@@ -63,3 +63,39 @@ func TestOriginalFeedIsRefusedIfItsMergesYieldOtherTiles(t *testing.T) {
 		t.Errorf("error %v, expected it to contain %q", err, expected)
 	}
 }
+
+// The release with stored format 1 merged B into tile a. The labels leave B as the only station without a tile.
+func TestMergedStationGetsNoTileAfterItsTrackHasChanged(t *testing.T) {
+	for name, test := range map[string]struct {
+		replacements  []string
+		stopIDsByTile map[string]string
+	}{
+		"longer track":              {[]string{"B,B,1.00899,10", "B,B,1.00899,10.005"}, map[string]string{"k": "K,L,M"}},
+		"without absorbing station": {[]string{"1,A,0\n", ""}, map[string]string{"c": "C", "k": "K,L,M"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			current, err := topology.Load("testdata/unlabelled/short-shape-10.json")
+			if err != nil {
+				t.Fatal(err)
+			}
+			changedFeed := addTerminus(t, 1.108)
+			for _, file := range changedFeed {
+				file.Data = []byte(strings.NewReplacer(test.replacements...).Replace(string(file.Data)))
+			}
+			setStopIDs(current, test.stopIDsByTile)
+			const expected = `may have been merged into tile "a"`
+			if _, _, err := Import(changedFeed, Options{Current: compileFile(t, current)}); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Fatalf("error %v, expected it to contain %q", err, expected)
+			}
+			setStopIDs(current, map[string]string{"a": "A,B"})
+			current.Tiles[0].Labels[nameLabel] = "A / B"
+			next, _, err := Import(changedFeed, Options{Current: compileFile(t, current)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if added := next.Tiles[len(current.Tiles):]; len(added) > 0 {
+				t.Errorf("the added tiles are %v, expected none", added)
+			}
+		})
+	}
+}

@@ -14,3 +14,4 @@ A higher fixed limit would make the records miss the commit timeout on a slow li
 **Limits.** If the backups cannot take the cells within 100 ms, the strip stays open as after a failover, and the refusal keeps P4.
 
 **Test.** `TestReloadSealsAStripWhoseUnloggedCellsNeedSeveralRecords`. With real processes, the finder's script showed refusals in 2 of 2 runs before the fix, and in 0 of 3 after it.
+The case `recalibration_after_large_writes` in `test/knownbugs` shows the limit with 10 MB on a simulated local network, and is expected to fail.

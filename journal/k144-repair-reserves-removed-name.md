@@ -13,3 +13,4 @@ under the conditions that [apply to an installed one](k129-old-copy-revives-remo
 and until it becomes a voter in a move.
 
 **Test.** `TestRemovalDuringARepairReservesNoName`.
+The case `removal_during_move` in `test/knownbugs` shows the limit, and is expected to fail.

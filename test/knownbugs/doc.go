@@ -4,5 +4,5 @@
 // of its own. It exits with status 1 while its bug exists, 0 if the product is right, and 2 if its set-up fails. With --control it
 // omits the trigger. Delete a script when its fix adds a regression test.
 //
-// A bug that only the simulator shows has simulator_test.go as its script, and a key of simulationsByName as its argument.
+// A simulated case has simulator_test.go as its script, and a key of simulationsByName as its argument.
 package knownbugs

@@ -11,9 +11,17 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/storm"
 )
 
-// simulationsByName holds the cases that only the simulator shows. Each returns a description of its failure, or "" if it passes.
+// simulationsByName holds the cases that use the simulator or a mock node. Each returns a description of its failure, or "" if it passes.
 var simulationsByName = map[string]func(t *testing.T) string{
-	"heal_on_capped_links": simulateHealOnCappedLinks,
+	"heal_on_capped_links":             simulateHealOnCappedLinks,
+	"removal_during_move":              withControl(simulateRemovalDuringMove),
+	"recalibration_after_large_writes": withControl(simulateRecalibration),
+	"copy_before_many_restarts":        withControl(simulateOldCopy),
+	"absent_witness":                   withControl(simulateAbsentWitness),
+	"interrupted_removal":              withControl(simulateInterruptedRemoval),
+	"restarts_without_controller":      withControl(simulateRestartsWithoutController),
+	"join_after_abandonment":           withControl(simulateJoinAfterAbandonment),
+	"large_write_to_silent_node":       simulateLargeWriteToSilentNode,
 }
 
 func simulateHealOnCappedLinks(t *testing.T) string {

@@ -1,0 +1,170 @@
+//go:build knownbugs
+
+package knownbugs
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// withControl returns a simulation that requires simulate to pass without its trigger, and then runs it with the trigger.
+func withControl(simulate func(t *testing.T, hasTrigger bool) string) func(*testing.T) string {
+	return func(t *testing.T) string {
+		if failure := simulate(t, false); failure != "" {
+			t.Fatalf("the simulation fails without its trigger: %s", failure)
+		}
+		return simulate(t, true)
+	}
+}
+
+// writeLargeCells commits cellCount cells of 49 kB that compress poorly.
+func (c simulatedCluster) writeLargeCells(tile, strip string, cellCount int) {
+	c.t.Helper()
+	for index := range cellCount {
+		c.commitWrite(textWrite{tile: tile, strip: strip, key: fmt.Sprint(index), text: fmt.Sprint(c.Random.Perm(10_000))})
+	}
+}
+
+// simulateRemovalDuringMove expects a name to be reusable once all replicas but f know of the removal. The trigger is the move to x.
+func simulateRemovalDuringMove(t *testing.T, hasTrigger bool) string {
+	const groups = "abc def xyz"
+	c := startCluster(t, groups, "other@a", "depot@d")
+	c.writeLargeCells("depot", "depot", 200)
+	if tile, target := c.GetTileID("depot"), c.GetNode("x"); hasTrigger {
+		move := c.Control(controller.Command{MoveTile: tile, ToNode: target.ID})
+		c.waitUntil("a replica on x", func() bool { return slices.Contains(target.StateMachine().InspectReplicas(), tile) })
+		move.Cancel()
+	}
+	c.crashNodes("f")
+	c.awaitOperation(c.beginApply(makeTopology(t, 2, groups, "other@a")))
+	c.RunFor(settleTime)
+	addition := c.beginApply(makeTopology(t, 3, groups, "other@a", "depot@b"))
+	if !c.RunUntil(5*time.Minute, func() bool { return addition.IsDone }) || addition.Err != nil {
+		return fmt.Sprintf("adding the name again returned %v, with the progress %+v", addition.Err, addition.Progress)
+	}
+	return ""
+}
+
+// simulateRecalibration expects writes to continue while a strip's map changes. The trigger is that east has just written 10 MB instead of 1.
+func simulateRecalibration(t *testing.T, hasTrigger bool) string {
+	entries := []string{"west@a", "east@d", "west-east"}
+	c := startCluster(t, "abc def", entries...)
+	if c.writeLargeCells("east", sharedStrip, 20); hasTrigger {
+		c.writeLargeCells("east", sharedStrip, 200)
+	}
+	if result := c.readOverlap("west", "west-east"); result.Status != node.StatusAgreed {
+		t.Fatalf("the overlap is unsettled before the change: %v", result.Reason)
+	}
+	file := makeFile(2, "abc def", entries...)
+	file.Overlaps[0].Strips[0].Maps = map[string][]topology.MapSpec{"position": {{}, {Offset: 1}}}
+	change := c.beginApply(compileFile(t, file))
+	defer c.awaitOperation(change)
+	// A client repeats the writes that a short reload refuses.
+	const maxPause = time.Second
+	for committedAt, deadline := c.Now(), c.Now()+10*time.Second; c.Now() < deadline; c.RunFor(10 * time.Millisecond) {
+		if failure := c.describeWriteFailure(textWrite{tile: "west", strip: sharedStrip, key: "k"}); failure == "" {
+			committedAt = c.Now()
+		} else if c.Now()-committedAt > maxPause {
+			return fmt.Sprintf("%v after the last commit, %s", c.Now()-committedAt, failure)
+		}
+	}
+	return ""
+}
+
+// simulateOldCopy expects a tile to be served although one machine returns with an old copy. The trigger is 40 restarts since the copy, instead of 3.
+func simulateOldCopy(t *testing.T, hasTrigger bool) string {
+	c := startCluster(t, "abc", "depot@a")
+	c.restartNodes("abc")
+	machine := c.GetNode("c").Machine
+	image := machine.TakeImage()
+	for range getRestartCount(hasTrigger) {
+		c.restartNodes("abc")
+	}
+	write := textWrite{tile: "depot", strip: "depot", key: "k"}
+	c.commitWrite(write)
+	machine.RollBack(image)
+	c.restartNodes("abc")
+	c.RunFor(5 * time.Minute)
+	return c.describeWriteFailure(write)
+}
+
+func getRestartCount(hasTrigger bool) int {
+	if hasTrigger {
+		return 40
+	}
+	return 3
+}
+
+// simulateAbsentWitness expects the repair of a replica on d while all replicas of the cluster state (a, b and e) run, and e has lost its disk.
+// The trigger is that the added machines first start after the power cut.
+func simulateAbsentWitness(t *testing.T, hasTrigger bool) string {
+	c := startCluster(t, "abcde", "depot@d")
+	c.awaitOperation(c.beginApply(makeTopology(t, 2, "abcde fghi", "depot@d")))
+	if !hasTrigger {
+		c.restartNodes("fghi")
+	}
+	c.crashNodes("d")
+	c.RunFor(2 * settleTime)
+	c.GetNode("e").Machine.Wipe()
+	c.restartNodes("abcefghi")
+	if c.RunFor(5 * time.Minute); slices.Contains(c.ListReplicas("depot"), c.GetNode("d")) {
+		_, detail := c.GetNode("b").StateMachine().State()
+		return "the replica on d is not replaced after 5 minutes: " + detail
+	}
+	return ""
+}
+
+// simulateInterruptedRemoval expects a tile to accept writes to its private strip without a controller. The trigger is a removal that the controller has begun.
+func simulateInterruptedRemoval(t *testing.T, hasTrigger bool) string {
+	c := startCluster(t, "abc def xyz", "other@a", "depot@d")
+	if hasTrigger {
+		removal := c.beginApply(makeTopology(t, 2, "abc def xyz", "other@a"))
+		c.waitUntil("the removal to begin", func() bool { return len(c.GetNode("d").Local.Departure.Leaving) > 0 })
+		removal.Cancel()
+	}
+	c.crashNodes("abcxyz")
+	c.RunFor(time.Minute)
+	return c.describeWriteFailure(textWrite{tile: "depot", strip: "depot", key: "k", producer: "@1800000000000:gateway"})
+}
+
+// simulateRestartsWithoutController expects agreement between two tiles whose replicas all run. The trigger is 40 restarts instead of 3.
+func simulateRestartsWithoutController(t *testing.T, hasTrigger bool) string {
+	c := startCluster(t, "abc def xyz", "west@a", "east@d", "west-east")
+	c.crashNodes("xyz")
+	for range getRestartCount(hasTrigger) {
+		c.restartNodes("abc")
+	}
+	if result := c.readOverlap("west", "west-east"); result.Status != node.StatusAgreed {
+		return "the overlap is unsettled after a read of 10 s"
+	}
+	return ""
+}
+
+// simulateJoinAfterAbandonment expects t2 to write once it has heard from t3. The tiles with the cells are abandoned, and the trigger is that t4 is down.
+func simulateJoinAfterAbandonment(t *testing.T, hasTrigger bool) string {
+	const groups = "abc def ghi jkl xyz"
+	tiles := []string{"t0@b", "t1@a", "t2@d", "t3@g", "t4@j"}
+	c := startCluster(t, groups, append(tiles, "t0-t1")...)
+	c.crashNodes("abc")
+	for index, overlaps := range [][]string{{"t0-t1", "t1-t2", "t2-t3", "t3-t4"}, {"t2-t3", "t3-t4"}} {
+		if hasTrigger && index == 1 {
+			c.crashNodes("jkl")
+		}
+		next := makeTopology(t, uint64(index+2), groups, slices.Concat(tiles, overlaps)...)
+		change, err := c.ApplyWith(next, clusterstate.Permissions{DeletesData: true, AbandonsWrites: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.awaitOperation(change)
+		c.RunFor(settleTime)
+	}
+	c.RunFor(stepTimeout)
+	return c.describeWriteFailure(textWrite{tile: "t2", strip: sharedStrip, key: "k"})
+}

@@ -222,6 +222,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k156-busy-strip-never-purges](k156-busy-strip-never-purges.md) | K156: a busy wide strip with loops never purged |
 | [k157-forgotten-session](k157-forgotten-session.md) | K157: a read across the end of an outage made a client forget its session |
 | [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |
+| [k160-k166-costs-of-fixes](k160-k166-costs-of-fixes.md) | K160 to K166: promises that other fixes have narrowed |
 | [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
 | [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
 | [k24-cut-response-through-nginx](k24-cut-response-through-nginx.md) | K24: a cut response through nginx counted as complete |

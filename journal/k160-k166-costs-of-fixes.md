@@ -48,7 +48,7 @@ Eight of nine machines run, but no controller is elected and nothing is repaired
 
 **Symptom.** 200 connections each send 2 MiB on four write streams, and accept no response. A node with a limit of 128 MiB reaches over 200 MiB, against about 130 MiB with one request on each stream.
 
-**Cause.** Connections and their receive buffers are outside `client_bytes`, as [K51](k51-uncounted-client-memory.md) records. That fix did not cause this.
+**Cause.** Connections and their receive buffers are outside `client_bytes`, as [K51](k51-uncounted-client-memory.md) records. That fix did not cause this. [Three attempts at a fix](k165-unread-stream-buffers.md) failed.
 
 **Test.** `limits/unread_streams_exceed_client_share.py`, on real processes.
 

@@ -221,8 +221,11 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k155-recreated-neighbours-agree](k155-recreated-neighbours-agree.md) | K155: recreated tiles agreed on an empty strip whose cells had survived |
 | [k156-busy-strip-never-purges](k156-busy-strip-never-purges.md) | K156: a busy wide strip with loops never purged |
 | [k157-forgotten-session](k157-forgotten-session.md) | K157: a read across the end of an outage made a client forget its session |
+| [k158-purge-loses-conflict](k158-purge-loses-conflict.md) | K158: a purge removed a delete that conflicted with a value |
+| [k159-cut-tree-link-stops-purges](k159-cut-tree-link-stops-purges.md) | K159: one cut link of a strip's spanning tree stops its purges |
 | [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |
 | [k160-k166-costs-of-fixes](k160-k166-costs-of-fixes.md) | K160 to K166: promises that other fixes have narrowed |
+| [k165-unread-stream-buffers](k165-unread-stream-buffers.md) | K165: HTTP/2 buffers exceed the clients' share of memory |
 | [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
 | [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
 | [k24-cut-response-through-nginx](k24-cut-response-through-nginx.md) | K24: a cut response through nginx counted as complete |

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/purge"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // getRecreationSeed returns the seed of a tile whose log no replica has. The lost log issued versions only below the owner epoch
@@ -14,12 +16,16 @@ func (n *eventHandler) getRecreationSeed(id cell.TileID) (seed replication.Seed,
 		return seed, "the controller must confirm the cluster state before the log is created again; start two replicas of the cluster state"
 	}
 	seed.MinNumber = n.state.GetOwnerEpochLimit()
+	tile := n.local.TilesByID[id]
+	records := producer.ListRecreationRecords(topology.ConvertToIssueTime(tile.ReuseTime, n.clock.Wall/1000))
 	// Two recreated neighbours have equal digests although a third member may hold the strip's cells.
-	for _, strip := range n.local.TilesByID[id].Strips {
+	for _, strip := range tile.Strips {
 		if len(strip.Overlaps) > 0 {
-			record := purge.MakeRecreationRecord(strip)
-			seed.Records = codec.AppendBytes(seed.Records, record.Append(nil))
+			records = append(records, purge.MakeRecreationRecord(strip))
 		}
+	}
+	for _, record := range records {
+		seed.Records = codec.AppendBytes(seed.Records, record.Append(nil))
 	}
 	return seed, ""
 }

@@ -80,11 +80,11 @@ func (t *Table) computeMaxValidIssueTime() uint64 {
 	return min(max(maxClockTime, t.watermark+maxIssueTimeStep), topology.ComputeIssueTimeLimit(t.reuseTime))
 }
 
-// computeAdvisedIssueTime returns the issue time that a refused client should exceed. A tile with a reused name may refuse
+// computeAdvisedIssueTime returns the issue time that a refused client should exceed. A tile with a reused name or a recreated log may refuse
 // correct clocks, and nothing else may distinguish the IDs of a program's processes. Its advice therefore follows wallClock, or the
 // highest issue time that the table has held while the watermark is ahead of that.
 func (t *Table) computeAdvisedIssueTime(wallClock uint64) uint64 {
-	if t.reuseTime == 0 {
+	if t.reuseTime == 0 && !t.isRecreated {
 		return t.watermark
 	}
 	if clockTime := topology.ConvertToIssueTime(t.reuseTime, wallClock/1000); clockTime > t.watermark {

@@ -28,6 +28,14 @@ type succession struct {
 	// retryWindowEnd is a node time, or 0 without a predecessor. It no longer counts once isWindowEndLogged.
 	retryWindowEnd    time.Duration
 	isWindowEndLogged bool
+	// isRecreated reports that the predecessor is the tile's own lost log.
+	isRecreated bool
+}
+
+// ListRecreationRecords returns the records with which a recreated log refuses the producers of the lost one: those with
+// issue times up to maxIssueTime, and during the retry window those without one.
+func ListRecreationRecords(maxIssueTime uint64) []stored.Record {
+	return []stored.Record{{Type: stored.RecordForget, Watermark: maxIssueTime}, {Type: stored.RecordProducersLost}}
 }
 
 // SucceedRemovedTile refuses the producers of a removed tile, whose issue times are at most maxIssueTime. It was removed
@@ -57,6 +65,9 @@ func (t *Table) IsWindowEndDue(now time.Duration) bool {
 func (t *Table) ListExpiryRecords() (records []stored.Record) {
 	if t.watermark > 0 {
 		records = append(records, stored.Record{Type: stored.RecordForget, Watermark: t.watermark})
+	}
+	if t.isRecreated {
+		records = append(records, stored.Record{Type: stored.RecordProducersLost})
 	}
 	if t.isWindowEndLogged {
 		records = append(records, stored.Record{Type: stored.RecordRetryWindowEnd})

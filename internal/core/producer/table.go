@@ -126,6 +126,9 @@ func (t *Table) LoadRecord(record *stored.Record, now time.Duration) {
 		t.addReceipt(p, receipt, record.Type == stored.RecordWrite)
 	}
 	t.isWindowEndLogged = t.isWindowEndLogged || record.Type == stored.RecordRetryWindowEnd
+	if record.Type == stored.RecordProducersLost {
+		t.isRecreated, t.retryWindowEnd = true, now+t.limits.Retention
+	}
 	if record.Type != stored.RecordForget {
 		return
 	}

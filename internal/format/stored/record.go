@@ -31,8 +31,11 @@ const (
 	RecordJoin
 	// RecordOpenTowards is RecordOpen for a wide strip: the owner may show cells that are only in the log of Neighbour.
 	RecordOpenTowards
-	// RecordRetryWindowEnd states that no producer without an issue time may still retry a request of a removed tile with this one's name.
+	// RecordRetryWindowEnd states that no producer without an issue time may still retry a request of a removed tile with this one's name,
+	// or of a lost log.
 	RecordRetryWindowEnd
+	// RecordProducersLost states that the log replaces a lost one, whose producers are unknown.
+	RecordProducersLost
 )
 
 // Receipt is the outcome of one committed request of a producer.
@@ -58,6 +61,7 @@ type Receipt struct {
 //	| RecordForget: 1   | Watermark: v | count: v | (Forgotten: bytes) ... |
 //	| RecordJoin: 1     | Strip: 8 | Revision: v | Cutoff: v | Watermark: v |
 //	| RecordRetryWindowEnd: 1 |
+//	| RecordProducersLost: 1 |
 type Record struct {
 	Type RecordType
 	// Time is the owner's wall clock when it logged the producer's latest request, in microseconds.
@@ -120,7 +124,7 @@ func (r *Record) Decode(frame []byte) error {
 		r.Strip = topology.StripID(d.ReadFixed())
 	case RecordWatermark, RecordJoin:
 		r.Strip, r.Revision, r.Cutoff, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
-	case RecordCells, RecordRetryWindowEnd:
+	case RecordCells, RecordRetryWindowEnd, RecordProducersLost:
 	default:
 		d.Fail()
 	}

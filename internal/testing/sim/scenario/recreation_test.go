@@ -133,3 +133,38 @@ func TestRecreationWaitsForAConfirmedClusterState(t *testing.T) {
 	s.remove(reports)
 	s.awaitOwner(s.GetNode("a"), "t1")
 }
+
+func TestRetryDoesNotCommitAgainOnRecreatedTile(t *testing.T) {
+	const path = "west/border/note/key"
+	s := startUnchecked(t, addOverlaps(makeGroupFile(1, "abc def", "west@a", "east@d"), "border", "west-east"), 1)
+	producers := []string{"@2:gateway", "undated"}
+	for index := range 2 {
+		requireRefusedRetries := func() {
+			for _, producer := range producers {
+				s.requireExpiredProducer(producer, path)
+			}
+			s.requireShownValue(path, "later")
+		}
+		for _, producer := range producers {
+			s.requireFirstSequenceCommit(producer, path)
+		}
+		s.RunFor(settleTime)
+		s.writeValue("east/border/note/key", cell.NewText("later"))
+		s.RunFor(settleTime)
+		s.recreateLogs("abc")
+		requireRefusedRetries()
+		advisedProducer := s.getAdvisedProducer(path)
+		s.requireFirstSequenceCommit(advisedProducer+"-private", "west/west/note/key")
+		// These writes cause a log rewrite.
+		for range 50 {
+			s.writeValue("west/west/note/key", cell.NewText(strings.Repeat("x", 100)))
+		}
+		s.RunFor(settleTime)
+		s.restartInTurn("abc")
+		requireRefusedRetries()
+		s.RunFor(11 * time.Minute)
+		s.restartInTurn("abc")
+		s.requireFirstSequenceCommit(fmt.Sprint("after window ", index), path)
+		producers = []string{s.getAdvisedProducer(path), fmt.Sprint("undated ", index)}
+	}
+}

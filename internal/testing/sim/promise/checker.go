@@ -317,3 +317,6 @@ func (c *Checker) formatRegister(register cell.Register) string {
 	}
 	return "{" + strings.Join(entries, ", ") + "}"
 }
+
+// ForgetLostLog drops the epochs of a tile whose replicas have all been wiped, since a recreated log may use their numbers again.
+func (c *Checker) ForgetLostLog(tileName string) { delete(c.tiles, topology.NewTileID(tileName)) }

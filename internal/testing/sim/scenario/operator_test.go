@@ -99,11 +99,10 @@ func TestNodeWithOlderDefinitionDoesNotOwn(t *testing.T) {
 
 func (s line) recreateTileC() {
 	s.t.Helper()
-	// This exceeds the fault model, so only the cells of the surviving tile are checked.
-	s.OnOwnerEpochBegin, s.OnDurable = nil, nil
 	for _, n := range []*sim.Node{s.c, s.b1, s.b2} {
 		n.Machine.Wipe()
 	}
+	s.checker.ForgetLostLog("c")
 	s.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
 	s.StartAll()
 	s.require(!s.RunUntil(settleTime, func() bool { return isOwner(s.c, "c") }), "--bootstrap to create no empty tile")

@@ -13,4 +13,4 @@ prepared state, whose query reached m1 last. m1 then counted as an empty replace
 
 **Cost.** None. The disk already held one entry for each origin.
 
-**Test.** `TestDelayedCreationQueryLeavesAFounderAWitness`.
+**Test.** `TestDelayedCreationQueryLeavesAFounderAWitness`. The seed is no regression test, because it now passes without the fix too.

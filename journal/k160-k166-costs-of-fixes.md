@@ -9,7 +9,10 @@ Each test is an expected failure in `test/knownbugs`. Those of K160 to K164 run 
 
 **Cause.** Since [K146](k146-owner-of-discarded-history.md), nothing shows that a full header descends from a branch that it has dropped.
 
-**Test.** `copy_before_many_restarts`.
+**Wrong advice.** An independent model-run test found that two machines accept no writes even if one keeps running, and that the status advised emptying the later copy "if the cluster was restored".
+After a restore of one machine, that copy is the current one. The status now begins with keeping both directories, and names the copy to replace in each case.
+
+**Tests.** `copy_before_many_restarts`. `TestCopyFromBeforeAllListedBranchesNeedsAWipe` checks the advice.
 
 ## K161: the cluster state waits for one absent machine
 

@@ -63,7 +63,7 @@ func (n *eventHandler) HandleFork(peer *topology.Peer, mustYield bool) {
 func (n *eventHandler) reportOtherHistory(node *topology.Peer) string {
 	if n.clock.Now >= n.nextConflictErrorAt {
 		n.nextConflictErrorAt = n.clock.Now + conflictErrorInterval
-		n.config.Logger.Error("refused a peer of another history; one of the two nodes runs on a copy that is later than those from which the cluster was restored",
+		n.config.Logger.Error("refused a peer of another history; one of the two nodes runs on an old copy, or on one that is later than those from which the whole cluster was restored",
 			"peer", node.Name)
 	}
 	return fmt.Sprintf("the data directory is of another history than that of node %q", node.Name)

@@ -119,6 +119,10 @@ func TestCopyFromBeforeAllListedBranchesNeedsAWipe(t *testing.T) {
 		if c.Machine.RollBack(image); restartsAll {
 			s.restartReplicas(1)
 			s.requireWaitForFork()
+			detail := s.describeWait(s.GetNode("a"), "first")
+			for _, advice := range []string{"keep both directories", "the old copy if one machine was restored"} {
+				s.require(strings.Contains(detail, advice), fmt.Sprintf("the advice %q, but the tile reports %q", advice, detail))
+			}
 		} else {
 			s.startAndSettle("c")
 			s.requireRefusedHistory("c")

@@ -22,9 +22,10 @@ func (s uncheckedScenario) beginRecreation(letters string) {
 	s.RunFor(settleTime)
 }
 
-func (s uncheckedScenario) recreateLogs(letters string) {
+// recreateLogs recreates the logs of the nodes a, b and c.
+func (s uncheckedScenario) recreateLogs() {
 	s.t.Helper()
-	s.beginRecreation(letters)
+	s.beginRecreation("abc")
 	s.requireRedundancy()
 }
 
@@ -45,7 +46,7 @@ func TestVersionsRiseAfterRecreationInAStoppedCluster(t *testing.T) {
 					lostVersion := s.readOverlap("east", "west-east").Version
 					s.require(lostVersion != 0, "agreement before the "+value)
 					s.cutAllPower()
-					s.recreateLogs("abc")
+					s.recreateLogs()
 					version := s.readOverlap("east", "west-east").Version
 					s.require(version > lostVersion, fmt.Sprintf("a version above %d after the %s, but it is %d", lostVersion, value, version))
 					s.requireShownValue("west/border/note/key", value)
@@ -82,7 +83,7 @@ func TestRecreatedNeighboursAgreeOnlyWithTheSurvivingCells(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startWithAdjacentTiles(t, "t4@d")
 			partition := s.cutGossip("d")
-			s.recreateLogs("abc")
+			s.recreateLogs()
 			interruptJoin(s)
 			s.require(s.countAnsweredReads(s.GetOwner("t1"), "t1/line/note/k", node.Consistency{}) == 0, "t1 to refuse reads without the cells of t4")
 			s.requireRefusedWrite("t1/line/note/k")
@@ -102,7 +103,7 @@ func TestRecreatedNeighboursAgreeOnlyWithTheSurvivingCells(t *testing.T) {
 
 func TestStripRecoversIfEveryMemberIsRecreated(t *testing.T) {
 	s := startWithAdjacentTiles(t, "t4@b")
-	s.recreateLogs("abc")
+	s.recreateLogs()
 	s.requireShownValue("t4/line/note/k", "absent")
 	s.writeValue("t1/line/note/k", cell.NewText("new"))
 	s.RunFor(settleTime)
@@ -151,7 +152,7 @@ func TestRetryDoesNotCommitAgainOnRecreatedTile(t *testing.T) {
 		s.RunFor(settleTime)
 		s.writeValue("east/border/note/key", cell.NewText("later"))
 		s.RunFor(settleTime)
-		s.recreateLogs("abc")
+		s.recreateLogs()
 		requireRefusedRetries()
 		advisedProducer := s.getAdvisedProducer(path)
 		s.requireFirstSequenceCommit(advisedProducer+"-private", "west/west/note/key")

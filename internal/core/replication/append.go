@@ -308,6 +308,9 @@ func (b *backup) sendAppend(size uint64, isCatchUp bool) {
 	}
 	if request.MinRevision = l.getMinRevision(); request.HasHeader {
 		request.MinRevision = max(request.MinRevision, l.header.Revision)
+		if request.IsUnconfirmed = b.needsConfirmedOwner(); request.IsUnconfirmed {
+			b.askAgainAfterConfirmation()
+		}
 	}
 	h.message = request.Append(h.message[:0])
 	if isCatchUp {

@@ -38,6 +38,8 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		return nil
 	case l.isReleased() || epoch.Compare(l.header.Epoch) < 0 || l.staged != nil && epoch.Compare(l.staged.header.Epoch) < 0:
 		return nil
+	case l.awaitsConfirmedOwner(&request):
+		return nil
 	case l.needsHeaderBeforeFence(&request):
 		from.send((&wire.AppendAck{Tile: l.tile, Epoch: epoch, NeedsHeader: true, Grant: from.makeGrant(request.RequestTime)}).Append(nil))
 		return nil

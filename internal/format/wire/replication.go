@@ -117,7 +117,9 @@ type Append struct {
 	MayLeave bool
 	// Preloads asks the receiver to load the log, because it is about to get the tile.
 	Preloads bool
-	Header   stored.Header
+	// IsUnconfirmed means that Header has a full list of branches and omits the receiver, and that no voter has confirmed the owner recently.
+	IsUnconfirmed bool
+	Header        stored.Header
 	// RequestTime is as in Probe.
 	RequestTime uint64
 	stored.Retention
@@ -128,7 +130,7 @@ type Append struct {
 
 // Append appends the encoding of m.
 func (m *Append) Append(buffer []byte) []byte {
-	buffer = codec.AppendFlags(appendTile(buffer, TypeAppend, m.Tile), m.HasHeader, m.IsCommitted, m.MayLeave, m.Preloads)
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAppend, m.Tile), m.HasHeader, m.IsCommitted, m.MayLeave, m.Preloads, m.IsUnconfirmed)
 	if m.HasHeader {
 		buffer = stored.AppendHeader(buffer, &m.Header)
 	} else {
@@ -142,7 +144,7 @@ func (m *Append) Append(buffer []byte) []byte {
 func (m *Append) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.Tile = readTile(&d)
-	d.ReadFlags(&m.HasHeader, &m.IsCommitted, &m.MayLeave, &m.Preloads)
+	d.ReadFlags(&m.HasHeader, &m.IsCommitted, &m.MayLeave, &m.Preloads, &m.IsUnconfirmed)
 	if m.HasHeader {
 		m.Header = stored.ReadHeader(&d)
 	} else {

@@ -139,8 +139,16 @@ func (s uncheckedScenario) restartReplicas(restartCount int) {
 	}
 }
 
-// The backup has the voters a and b. c owns the tile later, and is cut off and keeps running during the restore.
-func TestOwnerOfADiscardedHistoryReplacesNoLog(t *testing.T) {
+func TestOwnerOfADiscardedHistoryReplacesNoLog(t *testing.T) { checkOwnerOfDiscardedHistory(t, "") }
+
+func TestOwnerOfADiscardedHistoryReplacesNoExcludedLog(t *testing.T) {
+	for _, excluded := range []string{"a", "b"} {
+		t.Run(excluded, func(t *testing.T) { checkOwnerOfDiscardedHistory(t, excluded) })
+	}
+}
+
+// The backup has the voters a and b. c owns the tile later, excludes the nodes in excluded, and is cut off and keeps running during the restore.
+func checkOwnerOfDiscardedHistory(t *testing.T, excluded string) {
 	for name, fault := range map[string]func(uncheckedScenario){
 		"no fault":     func(uncheckedScenario) {},
 		"one restart":  func(s uncheckedScenario) { s.GetNode("a").Crash() },
@@ -155,6 +163,10 @@ func TestOwnerOfADiscardedHistoryReplacesNoLog(t *testing.T) {
 			images := s.takeImages()
 			s.restartReplicas(40)
 			s.waitUntil("c to own the tile", func() bool { return isOwner(c, "first") })
+			for _, n := range s.listNodes(excluded) {
+				n.Crash()
+				s.RunFor(2 * settleTime)
+			}
 			s.writeValue(restoredPath, cell.NewText("discarded"))
 			s.RunFor(settleTime)
 			s.Network.Isolate(c)
@@ -231,6 +243,23 @@ func TestMissedRestartsAreNoFork(t *testing.T) {
 			})
 		}
 	}
+}
+
+// No client makes the owner ask for the confirmation that c needs.
+func TestReplicaThatMissedAllListedBranchesRejoinsAnIdleOwner(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+	s.restartReplicas(1)
+	s.GetNode("c").Crash()
+	s.RunFor(2 * settleTime)
+	for range 40 {
+		s.cutAllPower()
+		s.startAndSettle("ab")
+	}
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	s.RunFor(20 * settleTime)
+	s.startAndSettle("c")
+	s.requireRedundancy()
+	s.requireShownValue(restoredPath, "kept")
 }
 
 // Two machines have no third replica to confirm the later log.

@@ -22,9 +22,10 @@ func (s uncheckedScenario) beginRecreation(letters string) {
 	s.RunFor(settleTime)
 }
 
-func (s uncheckedScenario) recreateLogs(letters string) {
+// recreateLogs recreates the logs of the nodes a, b and c.
+func (s uncheckedScenario) recreateLogs() {
 	s.t.Helper()
-	s.beginRecreation(letters)
+	s.beginRecreation("abc")
 	s.requireRedundancy()
 }
 
@@ -45,7 +46,7 @@ func TestVersionsRiseAfterRecreationInAStoppedCluster(t *testing.T) {
 					lostVersion := s.readOverlap("east", "west-east").Version
 					s.require(lostVersion != 0, "agreement before the "+value)
 					s.cutAllPower()
-					s.recreateLogs("abc")
+					s.recreateLogs()
 					version := s.readOverlap("east", "west-east").Version
 					s.require(version > lostVersion, fmt.Sprintf("a version above %d after the %s, but it is %d", lostVersion, value, version))
 					s.requireShownValue("west/border/note/key", value)
@@ -82,7 +83,7 @@ func TestRecreatedNeighboursAgreeOnlyWithTheSurvivingCells(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startWithAdjacentTiles(t, "t4@d")
 			partition := s.cutGossip("d")
-			s.recreateLogs("abc")
+			s.recreateLogs()
 			interruptJoin(s)
 			s.require(s.countAnsweredReads(s.GetOwner("t1"), "t1/line/note/k", node.Consistency{}) == 0, "t1 to refuse reads without the cells of t4")
 			s.requireRefusedWrite("t1/line/note/k")
@@ -102,7 +103,7 @@ func TestRecreatedNeighboursAgreeOnlyWithTheSurvivingCells(t *testing.T) {
 
 func TestStripRecoversIfEveryMemberIsRecreated(t *testing.T) {
 	s := startWithAdjacentTiles(t, "t4@b")
-	s.recreateLogs("abc")
+	s.recreateLogs()
 	s.requireShownValue("t4/line/note/k", "absent")
 	s.writeValue("t1/line/note/k", cell.NewText("new"))
 	s.RunFor(settleTime)
@@ -132,4 +133,39 @@ func TestRecreationWaitsForAConfirmedClusterState(t *testing.T) {
 	s.requireDetail(s.GetNode("a"), "the controller must confirm the cluster state")
 	s.remove(reports)
 	s.awaitOwner(s.GetNode("a"), "t1")
+}
+
+func TestRetryDoesNotCommitAgainOnRecreatedTile(t *testing.T) {
+	const path = "west/border/note/key"
+	s := startUnchecked(t, addOverlaps(makeGroupFile(1, "abc def", "west@a", "east@d"), "border", "west-east"), 1)
+	producers := []string{"@2:gateway", "undated"}
+	for index := range 2 {
+		requireRefusedRetries := func() {
+			for _, producer := range producers {
+				s.requireExpiredProducer(producer, path)
+			}
+			s.requireShownValue(path, "later")
+		}
+		for _, producer := range producers {
+			s.requireFirstSequenceCommit(producer, path)
+		}
+		s.RunFor(settleTime)
+		s.writeValue("east/border/note/key", cell.NewText("later"))
+		s.RunFor(settleTime)
+		s.recreateLogs()
+		requireRefusedRetries()
+		advisedProducer := s.getAdvisedProducer(path)
+		s.requireFirstSequenceCommit(advisedProducer+"-private", "west/west/note/key")
+		// These writes cause a log rewrite.
+		for range 50 {
+			s.writeValue("west/west/note/key", cell.NewText(strings.Repeat("x", 100)))
+		}
+		s.RunFor(settleTime)
+		s.restartInTurn("abc")
+		requireRefusedRetries()
+		s.RunFor(11 * time.Minute)
+		s.restartInTurn("abc")
+		s.requireFirstSequenceCommit(fmt.Sprint("after window ", index), path)
+		producers = []string{s.getAdvisedProducer(path), fmt.Sprint("undated ", index)}
+	}
 }

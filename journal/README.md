@@ -226,6 +226,8 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |
 | [k160-k166-costs-of-fixes](k160-k166-costs-of-fixes.md) | K160 to K166: promises that other fixes have narrowed |
 | [k165-unread-stream-buffers](k165-unread-stream-buffers.md) | K165: HTTP/2 buffers exceed the clients' share of memory |
+| [k167-owner-replaces-excluded-log](k167-owner-replaces-excluded-log.md) | K167: an owner that ran on through a restore replaced the log of a replica that it had excluded |
+| [k168-retry-on-recreated-tile](k168-retry-on-recreated-tile.md) | K168: a retry committed again after `--recreate-lost-logs` |
 | [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
 | [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
 | [k24-cut-response-through-nginx](k24-cut-response-through-nginx.md) | K24: a cut response through nginx counted as complete |

@@ -10,6 +10,6 @@
 
 **Failed attempt.** Repeating every check early, except those of loss, made a watch on links near its timeout miss an agreement.
 
-**Cost.** A node for which calls keep waiting tests its port about four times a second instead of once. After a longer check, such as one of loss or of the disk, the wait is still 1 s, so the outage can still exceed 1 s.
+**Cost.** A node for which calls keep waiting tests its port about four times a second instead of once. After a longer check, such as one of loss or of the disk, the wait is still 1 s, so the outage can still exceed 1 s: [K169](k169-client-port-after-long-check.md).
 
 **Test.** `TestClientPortThatFailsJustAfterACheckIsFoundInTime`.

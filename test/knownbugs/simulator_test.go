@@ -21,6 +21,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"interrupted_removal":              withControl(simulateInterruptedRemoval),
 	"restarts_without_controller":      withControl(simulateRestartsWithoutController),
 	"join_after_abandonment":           withControl(simulateJoinAfterAbandonment),
+	"client_port_after_disk_stall":     withControl(simulateBlockedClientPort),
 	"large_write_to_silent_node":       simulateLargeWriteToSilentNode,
 }
 

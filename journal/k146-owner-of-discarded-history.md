@@ -20,4 +20,4 @@ Restored nodes that start beside such an owner refuse their directories until it
 **Model check.** With lists of 2 branches, a bounded model loses a write if either half of the fix is missing. With both, an exhaustive search of two elections and one write after such a restore finds no loss.
 
 **Tests.** `TestOwnerOfADiscardedHistoryReplacesNoLog` and `TestCopyFromBeforeAllListedBranchesNeedsAWipe`. The latter replaces the oldest copy in `TestCopyFromBeforeManyRestartsRejoins`.
-The cost is listed as [K160](k160-k166-costs-of-fixes.md#k160-an-old-copy-stops-its-tiles).
+The cost is listed as [K160](k160-old-copy-stops-its-tiles.md).

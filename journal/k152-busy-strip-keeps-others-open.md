@@ -10,4 +10,6 @@
 
 **Limits.** The tile has one queue, so a strip's last cells wait behind the earlier ones of a busy strip.
 
+**Cost.** One counter in memory for each strip. No format or protocol changes.
+
 **Test.** `TestBusyStripDoesNotKeepAnotherStripOpen`.

@@ -4,7 +4,8 @@
 
 **Symptom.** 200 connections each send 2 MiB on four write streams, and accept no response. A node with a limit of 128 MiB reaches over 200 MiB (L6).
 
-**Cause.** In Go 1.26.8, net/http copies each DATA frame to its stream's buffer whether or not the handler reads (`processData` in `h2_bundle.go`).
+**Cause.** Connections and their receive buffers are outside `client_bytes`, as [K51](k51-uncounted-client-memory.md) records.
+In Go 1.26.8, net/http copies each DATA frame to its stream's buffer whether or not the handler reads (`processData` in `h2_bundle.go`).
 Only the windows bound that: 512 KiB for a stream and 2 MiB for a connection. They are settings of the whole server, and a handler can neither change them nor see the buffered size.
 These buffers took 74 of 140 MiB in a heap profile.
 

@@ -14,5 +14,7 @@ answered only by a node that saw its removal in the last minute while holding a 
 
 **Cost.** A node that is removed while all others restart may not be told, like one that was down.
 
+**Limit.** A node that was removed over a minute ago learns the generation and revisions from the refusal of its handshake. It gets no session, so it is still rejected.
+
 **Test.** `TestRecoveringNodeSendsNoStateToALongRemovedNode`, `TestUnlistedPeerThatClaimsALaterGenerationGetsNoAnswer` and
 `TestFirstStateEndsThePeersThatOnlyTheFileListed`.

@@ -9,6 +9,32 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
 )
 
+// removeDepotAndPairedVoter removes the tile together with d, while its only other voter, f, is down.
+func removeDepotAndPairedVoter(t *testing.T) uncheckedScenario {
+	t.Helper()
+	s := startUnchecked(t, makeDepotFile(), 1)
+	s.GetNode("e").Pause()
+	s.RunFor(2 * settleTime)
+	s.GetNode("f").Crash()
+	s.applyFile(makeGroupFile(2, "abcef xyz", "other@a"))
+	s.GetNode("e").Resume()
+	s.RunFor(settleTime)
+	s.requireStoppedNodes("d")
+	return s
+}
+
+// removeDepotWithVoterDown removes the tile while its voters are d and f, and f is down.
+func removeDepotWithVoterDown(t *testing.T) uncheckedScenario {
+	t.Helper()
+	s := startUnchecked(t, makeDepotFile(), 1)
+	s.GetNode("e").Crash()
+	s.RunFor(2 * settleTime)
+	s.GetNode("f").Crash()
+	s.startAndSettle("e")
+	s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+	return s
+}
+
 func TestNameIsReusedOnlyOnceHoldersHaveStoredTheRemoval(t *testing.T) {
 	s := startUnchecked(t, makeDepotFile(), 1)
 	for _, n := range s.listNodes("def") {
@@ -41,14 +67,7 @@ func TestNodeThatExitsWithAStalledDiskRemainsAHolder(t *testing.T) {
 
 // The voters are d and f, of which f misses the removal. d returns on its disk, as a node that is added again does.
 func TestExitedHolderGivesARemovedTileNoQuorum(t *testing.T) {
-	s := startUnchecked(t, makeDepotFile(), 1)
-	s.GetNode("e").Pause()
-	s.RunFor(2 * settleTime)
-	s.GetNode("f").Crash()
-	s.applyFile(makeGroupFile(2, "abcef xyz", "other@a"))
-	s.GetNode("e").Resume()
-	s.RunFor(settleTime)
-	s.requireStoppedNodes("d")
+	s := removeDepotAndPairedVoter(t)
 	s.isolate(s.listNodes("df")...)
 	s.GetNode("d").IsRemoved = false
 	s.startAndSettle("df")
@@ -62,12 +81,7 @@ func TestExitedHolderGivesARemovedTileNoQuorum(t *testing.T) {
 func TestNameIsReusedOnlyOnceBothOfTwoVotersHaveStoredTheRemoval(t *testing.T) {
 	for _, removesVoter := range []bool{false, true} {
 		t.Run(fmt.Sprint("removes the voter: ", removesVoter), func(t *testing.T) {
-			s := startUnchecked(t, makeDepotFile(), 1)
-			s.GetNode("e").Crash()
-			s.RunFor(2 * settleTime)
-			s.GetNode("f").Crash()
-			s.startAndSettle("e")
-			s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+			s := removeDepotWithVoterDown(t)
 			addition := s.beginApply(makeGroupFile(3, "abc def xyz", "other@a", "depot@b"))
 			for _, restarted := range []string{"", "d", s.GetController().Name} {
 				s.restartInTurn(restarted)

@@ -249,12 +249,7 @@ func TestMissedRestartsAreNoFork(t *testing.T) {
 func TestReplicaThatMissedAllListedBranchesRejoinsAnIdleOwner(t *testing.T) {
 	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
 	s.restartReplicas(1)
-	s.GetNode("c").Crash()
-	s.RunFor(2 * settleTime)
-	for range 40 {
-		s.cutAllPower()
-		s.startAndSettle("ab")
-	}
+	s.restartWithReplicaDown(40)
 	s.writeValue(restoredPath, cell.NewText("kept"))
 	s.RunFor(20 * settleTime)
 	s.startAndSettle("c")
@@ -291,12 +286,7 @@ func TestInterruptedReturnIsNoFork(t *testing.T) {
 					s.cutAllPower()
 					s.startAndSettle("abc")
 				}
-				s.GetNode("c").Crash()
-				s.RunFor(2 * settleTime)
-				for range 33 {
-					s.cutAllPower()
-					s.startAndSettle("ab")
-				}
+				s.restartWithReplicaDown(33)
 				s.writeValue(restoredPath, cell.NewText("kept"))
 				s.cutAllPower()
 				appends, fetches := intercept[wire.Append](s.scenario, nil, nil), intercept[wire.Fetch](s.scenario, nil, nil)
@@ -313,5 +303,15 @@ func TestInterruptedReturnIsNoFork(t *testing.T) {
 				s.requireShownValue(restoredPath, "kept")
 			})
 		}
+	}
+}
+
+// restartWithReplicaDown crashes c, and after its exclusion restarts a and b together restartCount times.
+func (s uncheckedScenario) restartWithReplicaDown(restartCount int) {
+	s.GetNode("c").Crash()
+	s.RunFor(2 * settleTime)
+	for range restartCount {
+		s.cutAllPower()
+		s.startAndSettle("ab")
 	}
 }

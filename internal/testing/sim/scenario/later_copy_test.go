@@ -42,6 +42,19 @@ func (s uncheckedScenario) resolveLaterCopy(name string, images map[*sim.Node]si
 	s.requireShownValue(restoredPath, map[bool]string{false: "restored", true: "later"}[isTrusted])
 }
 
+// checkRestoreWithLaterLog takes a backup, writes again and restores all but c. The tile must wait until resolveLaterCopy.
+func (s uncheckedScenario) checkRestoreWithLaterLog(isTrusted bool) {
+	s.t.Helper()
+	images := s.takeImages()
+	s.cutAllPower()
+	s.startAndSettle("abc")
+	s.requireRedundancy()
+	s.writeValue(restoredPath, cell.NewText("later"))
+	s.restoreExcept("c", images)
+	s.requireWaitForFork()
+	s.resolveLaterCopy("c", images, isTrusted)
+}
+
 func TestLaterLogDoesNotUndoTheRestoreOfAStoppedCluster(t *testing.T) {
 	for _, stoppedFirst := range []string{"", "a", "b"} {
 		for _, isTrusted := range []bool{false, true} {
@@ -52,14 +65,7 @@ func TestLaterLogDoesNotUndoTheRestoreOfAStoppedCluster(t *testing.T) {
 					n.Crash()
 				}
 				s.RunFor(2 * settleTime)
-				images := s.takeImages()
-				s.cutAllPower()
-				s.startAndSettle("abc")
-				s.requireRedundancy()
-				s.writeValue(restoredPath, cell.NewText("later"))
-				s.restoreExcept("c", images)
-				s.requireWaitForFork()
-				s.resolveLaterCopy("c", images, isTrusted)
+				s.checkRestoreWithLaterLog(isTrusted)
 			})
 		}
 	}
@@ -73,14 +79,7 @@ func TestLaterLogDoesNotUndoTheRestoreOfAReplicaThatMissedARestart(t *testing.T)
 		s.GetNode("a").Crash()
 		s.RunFor(2 * settleTime)
 		s.restartInTurn("b")
-		images := s.takeImages()
-		s.cutAllPower()
-		s.startAndSettle("abc")
-		s.requireRedundancy()
-		s.writeValue(restoredPath, cell.NewText("later"))
-		s.restoreExcept("c", images)
-		s.requireWaitForFork()
-		s.resolveLaterCopy("c", images, isTrusted)
+		s.checkRestoreWithLaterLog(isTrusted)
 	}
 }
 

@@ -9,12 +9,7 @@ import (
 
 // The voters are d and f. Only d stores the removal, and it never reports to the next controller.
 func TestDeadHolderThatHasStoredTheRemovalIsRemoved(t *testing.T) {
-	s := startUnchecked(t, makeDepotFile(), 1)
-	s.GetNode("e").Crash()
-	s.RunFor(2 * settleTime)
-	s.GetNode("f").Crash()
-	s.startAndSettle("e")
-	s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+	s := removeDepotWithVoterDown(t)
 	s.GetNode("d").Crash()
 	s.restartInTurn(s.GetController().Name)
 	s.applyFile(makeGroupFile(3, "abcde xyz", "other@a"))
@@ -28,14 +23,7 @@ func TestDeadHolderThatHasStoredTheRemovalIsRemoved(t *testing.T) {
 func TestNameStaysReservedForThePartnerOfAnExitedVoter(t *testing.T) {
 	for _, restartsController := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts the controller: ", restartsController), func(t *testing.T) {
-			s := startUnchecked(t, makeDepotFile(), 1)
-			s.GetNode("e").Pause()
-			s.RunFor(2 * settleTime)
-			s.GetNode("f").Crash()
-			s.applyFile(makeGroupFile(2, "abcef xyz", "other@a"))
-			s.GetNode("e").Resume()
-			s.RunFor(settleTime)
-			s.requireStoppedNodes("d")
+			s := removeDepotAndPairedVoter(t)
 			if restartsController {
 				s.restartInTurn(s.GetController().Name)
 			}

@@ -224,10 +224,16 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k158-purge-loses-conflict](k158-purge-loses-conflict.md) | K158: a purge removed a delete that conflicted with a value |
 | [k159-cut-tree-link-stops-purges](k159-cut-tree-link-stops-purges.md) | K159: one cut link of a strip's spanning tree stops its purges |
 | [k16-calls-without-token](k16-calls-without-token.md) | K16: calls without a token exhausted memory |
-| [k160-k166-costs-of-fixes](k160-k166-costs-of-fixes.md) | K160 to K166: promises that other fixes have narrowed |
+| [k160-old-copy-stops-its-tiles](k160-old-copy-stops-its-tiles.md) | K160: an old copy stops its tiles |
+| [k161-absent-witness](k161-absent-witness.md) | K161: the cluster state waits for one absent machine |
+| [k162-interrupted-removal](k162-interrupted-removal.md) | K162: an interrupted removal refuses new producers |
+| [k163-restarts-without-controller](k163-restarts-without-controller.md) | K163: agreement waits for a controller after many restarts |
+| [k164-join-after-abandonment](k164-join-after-abandonment.md) | K164: a join after an abandonment waits for a third tile |
 | [k165-unread-stream-buffers](k165-unread-stream-buffers.md) | K165: HTTP/2 buffers exceed the clients' share of memory |
+| [k166-large-write-to-silent-node](k166-large-write-to-silent-node.md) | K166: a large Go write outlasts `ResponseTimeout` |
 | [k167-owner-replaces-excluded-log](k167-owner-replaces-excluded-log.md) | K167: an owner that ran on through a restore replaced the log of a replica that it had excluded |
 | [k168-retry-on-recreated-tile](k168-retry-on-recreated-tile.md) | K168: a retry committed again after `--recreate-lost-logs` |
+| [k169-client-port-after-long-check](k169-client-port-after-long-check.md) | K169: a blocked client port is found late after a long health check |
 | [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
 | [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
 | [k24-cut-response-through-nginx](k24-cut-response-through-nginx.md) | K24: a cut response through nginx counted as complete |

@@ -16,7 +16,13 @@ func TestRequireAgreedNeedsAnOwnerForAnEmptyStrip(t *testing.T) {
 	f.write("west", newPositionWrite("west-tunnel", "train-7", 1))
 	f.waitUntilRedundant()
 	// n2 answers from its own replica if the owner is late.
-	clustertest.WaitUntil(t, "the owner answers the read", func() bool { return readDepot("--require-agreed").exitStatus == 0 })
+	clustertest.WaitUntil(t, "the owner answers the read", func() bool {
+		result := readDepot("--require-agreed")
+		if result.exitStatus != 0 {
+			result.checkFailure("not agreed")
+		}
+		return result.exitStatus == 0
+	})
 
 	f.selectNodes("n2").Kill()
 	f.write("west", newPositionWrite("west-depot", "train-8", 1))

@@ -109,6 +109,8 @@ func TestCLIStatusNamesMissingNodesAndGuardsStops(t *testing.T) {
 	f.selectNodes("n0", "n1").Kill()
 	checkNoError(t, f.selectNodes("n1").Start(f.ctx))
 	f.waitForNodeStatus("n1", func(status *sheafv1.GetNodeStatusResponse) bool { return strings.Contains(status.Detail, "n0") })
+	// These parts follow from the absence of n0 alone, so the first status must have them even if n1 answers late.
+	checkContains(t, collapseSpaces(f.runClientCommand("status").checkSuccess()), "settled no", "redundancy restored no")
 	f.waitForOutput([]string{"status", "--address", f.Node("n2").ClientAddress()},
 		"settled no", "no answer from n0", "redundancy restored no", "overlaps agreed 0 of 2", "central-east unsettled", "n1 m1 1 recovering")
 	f.runClientCommand("status", "--can-stop", "m2").checkFailure("must not stop", "n0")

@@ -11,8 +11,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
-// replaceEast removes the tile east and adds it again, through n0. It does not wait until the new tile is served.
-func (f *fixture) replaceEast() {
+// replaceEast removes the tile east through n0, calls afterRemoval, and adds the tile again. It does not wait until
+// the new tile is served.
+func (f *fixture) replaceEast(afterRemoval func()) {
 	f.t.Helper()
 	addition := must(topology.Load(f.TopologyPath()))(f.t)
 	removal := *addition
@@ -22,10 +23,7 @@ func (f *fixture) replaceEast() {
 		f.runCommand("topology", "apply", writeTopologyFile(f.t, file), "--delete-data", "--address", f.Node("n0").ClientAddress()).checkSuccess("is applied")
 	}
 	applyFile(&removal)
-	// In stored format 2, central keeps the cells of east-bridge unless it has had an owner without that strip.
-	waitUntil(f.t, func() error {
-		return getError(f.getService("n0").Write(f.ctx, &sheafv1.WriteRequest{Tile: "central", Writes: listPositionWrites("west-tunnel", 1)}))
-	})
+	afterRemoval()
 	applyFile(addition)
 }
 
@@ -35,7 +33,7 @@ func TestSessionOfATileIsNotAnsweredFromItsRemovedPredecessor(t *testing.T) {
 	f.writeKeys("east", "east-bridge", 100)
 	f.waitUntilRedundant()
 	f.Network().Isolate([]string{"n2"})
-	f.replaceEast()
+	f.replaceEast(func() {})
 	var response *sheafv1.WriteResponse
 	waitUntil(t, func() (err error) {
 		response, err = f.getService("n0").Write(f.ctx, &sheafv1.WriteRequest{Tile: "east", Writes: []*sheafv1.Write{client.Put("east-bridge", "note", "key", client.Text("new"))}})
@@ -53,7 +51,12 @@ func TestUpgradeDoesNotReviveARemovedTile(t *testing.T) {
 	f.writeKeys("east", "east-bridge", 10)
 	f.waitUntilRedundant()
 	checkNoError(t, f.selectNodes("n2").Stop())
-	f.replaceEast()
+	f.replaceEast(func() {
+		// In stored format 2, central keeps the cells of east-bridge unless it has had an owner without that strip.
+		waitUntil(t, func() error {
+			return getError(f.getService("n0").Write(f.ctx, &sheafv1.WriteRequest{Tile: "central", Writes: listPositionWrites("west-tunnel", 1)}))
+		})
+	})
 	checkNoError(t, f.Nodes().Stop())
 	f.installWorkingTree()
 	checkNoError(t, f.Nodes().Start(f.ctx))

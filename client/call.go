@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-
-	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
 
 // staleReadDelay is how long, beyond its own timeout, a read with AllowStale waits for the owner before it turns
@@ -108,32 +106,12 @@ func callTarget[R any](ctx context.Context, route *route, called *target, timeou
 	if err != nil && called.ctx.Err() != nil && !connect.IsWireError(err) {
 		err = newReplacedError(called)
 	}
-	switch {
-	case err != nil && ctx.Err() != nil:
+	if err != nil && ctx.Err() != nil {
 		route.endAttempt(called, "", context.Canceled) // The caller's deadline says nothing about the route.
-	case err == nil && isUnconfirmed(result):
-		// A node that is cut off from the cluster answers from its replica, although another address may reach the owner.
-		route.endAttempt(called, "", connect.NewWireError(connect.CodeUnavailable, errNoOwner))
-	default:
+	} else {
 		route.endAttempt(called, "", err)
 	}
 	return result, err
-}
-
-// isUnconfirmed reports whether the response of a read shows that no confirmed owner has answered.
-func isUnconfirmed(response any) bool {
-	const unconfirmed = sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED
-	switch response := response.(type) {
-	case *sheafv1.ReadOverlapResponse:
-		return response.GetReason() == unconfirmed
-	case *sheafv1.ReadTileResponse:
-		if len(response.GetOverlaps()) > 0 {
-			return response.Overlaps[0].GetReason() == unconfirmed
-		}
-		// A confirmed owner marks every cell of a private strip as settled.
-		return len(response.GetCells()) > 0 && !response.Cells[0].GetSettled()
-	}
-	return false
 }
 
 func (c *Client) getRetryTimeout() time.Duration {

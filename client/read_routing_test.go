@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -99,40 +98,6 @@ func (g *readGateway) ReadTile(_ context.Context, request *sheafv1.ReadTileReque
 		response.Overlaps = []*sheafv1.OverlapState{{Reason: g.getReason()}}
 	}
 	return response, nil
-}
-
-func TestReadsLeaveAGatewayThatAnswersUnconfirmed(t *testing.T) {
-	for name, readIsConfirmed := range map[string]func(context.Context, *client.Client) (bool, error){
-		"session": func(ctx context.Context, store *client.Client) (bool, error) {
-			response, err := store.ReadOverlap(ctx, &sheafv1.ReadOverlapRequest{Tile: tileName})
-			return response.GetReason() == 0, err
-		},
-		"AllowStale": func(ctx context.Context, store *client.Client) (bool, error) {
-			response, err := store.ReadOverlap(ctx, &sheafv1.ReadOverlapRequest{Tile: tileName, AllowStale: true})
-			return response.GetReason() == 0, err
-		},
-		"tile": func(ctx context.Context, store *client.Client) (bool, error) {
-			response, err := store.ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: tileName})
-			return err == nil && response.Cells[0].Settled, err
-		},
-		"private strip": func(ctx context.Context, store *client.Client) (bool, error) {
-			response, err := store.ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: tileName, Strips: []string{"private"}})
-			return err == nil && response.Cells[0].Settled, err
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			store, gateway := connectThroughReadGateways(t)
-			gateway.isIsolated.Store(true)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			for isConfirmed := false; !isConfirmed; time.Sleep(10 * time.Millisecond) {
-				var err error
-				if isConfirmed, err = readIsConfirmed(ctx, store); err != nil {
-					t.Fatalf("a read failed before any was confirmed: %v", err)
-				}
-			}
-		})
-	}
 }
 
 func TestReadForgetsOnlyARejectedSession(t *testing.T) {

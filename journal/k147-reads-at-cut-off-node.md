@@ -7,18 +7,27 @@ unsettled with `OWNER_UNCONFIRMED`, although its second seed had the new one.
 
 **Cause.** The fix of K61 counted errors and watch events. A replica's answer to such a read is a success.
 
-**Fix.** A response is unconfirmed if an overlap has that reason, or if it has no overlap and a cell is unsettled. The caller gets it as before.
+**Fix, in the TypeScript client only.** A response is unconfirmed if an overlap has that reason, or if it has no overlap and a cell is unsettled.
+The caller gets it as before. Leaving at once would make a client inside a cut-off district wait for each silent seed.
+After 1 s the client therefore repeats the read at another seed in the background, and moves once that is confirmed.
 
-- The Go client's route counts it like `unavailable`, and after 1 s prefers another address that answers.
-- The TypeScript client does not know which seeds answer. Leaving at once would make a client inside a cut-off district wait for each silent seed.
-  After 1 s it therefore repeats the read at another seed in the background, and moves once that is confirmed.
+**Cost.** While a tile's reads are unconfirmed, the TypeScript client sends one more read a second.
 
-**Cost.** While a tile's reads are unconfirmed, the TypeScript client sends one more read a second. The Go client asks the backups for the owner
-and fetches the topology once a second. If it cannot connect to the owner it also changes its gateway, perhaps to one that reaches no replica, where reads are
-retried until it moves on.
+**Failed attempt.** In 6bf690c8 the Go client's route counted an unconfirmed response like `unavailable`, and after 1 s took any other address that
+answered `GetTopology`. An independent model-run test of that change found two regressions, so it was reverted:
 
-**Still open.** A `ReadTile` of private strips that returns no cell does not show whether it was confirmed, and counts as confirmed.
-No fix was attempted: the response needs a new field, since the Go client's multiplexed calls have no headers.
-test/knownbugs/journal/empty_reads_stay_at_cut_off_node.py shows it.
+- A healthy owner answers unconfirmed if `TimeoutMs` is below its round trip to the backups. Such reads made the client change its proxy each second,
+  which gave its watch 20 `NODE_UNREACHABLE` events in 25 s without any fault.
+- The client kept leaving a tile's only running replica for nodes that reached none. Stale reads took up to 10 s instead of 57 ms, which breaks R2.
 
-**Test.** `TestReadsLeaveAGatewayThatAnswersUnconfirmed` in client/read_routing_test.go, and client/typescript/test/read.ts.
+A fix must leave a node only after another has given a confirmed answer. The Go route has no such probe.
+
+**Still open.**
+
+- The Go client stays at the cut-off node if it only sends such reads.
+- In the TypeScript client, a `ReadTile` of private strips that returns no cell counts as confirmed, since the response does not show whether it was.
+  No fix was attempted.
+
+test/knownbugs/journal/empty_reads_stay_at_cut_off_node.py shows the first with `--with-cell` and the second with `--typescript`.
+
+**Test.** client/typescript/test/read.ts.

@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
-"""A client that polls an empty private strip with AllowStale stays at a cut-off node, although its other seed serves the tile (GO9, P8).
+"""A client that polls a private strip with AllowStale stays at a cut-off node, although its other seed serves the tile (GO9, P8).
 
 The Go client reaches only two TCP proxies. The first leads to a backup, which is then cut off from its peers.
---control: the strip has a cell before the cut.
-Usage: empty_reads_stay_at_cut_off_node.py SHEAF_BINARY CHECKOUT [--control]"""
+--typescript: the TypeScript client, whose seeds are the same two nodes.
+--with-cell:  the strip has a cell before the cut. Only the Go client then stays.
+--control:    the backup is killed instead.
+Usage: empty_reads_stay_at_cut_off_node.py SHEAF_BINARY CHECKOUT [--typescript] [--with-cell] [--control]. TypeScript needs 'npm ci' in CHECKOUT/client/typescript."""
 import json, socket, subprocess, threading
-from cluster import ARGUMENTS, Cluster, IS_CONTROL, create_directory, create_topology, create_triples, is_acknowledged, partition_network, run_main, run_nft, start_process, wait_until, write_values
+from cluster import ARGUMENTS, Cluster, IS_CONTROL, create_directory, create_topology, create_triples, has_flag, is_acknowledged, partition_network, run_main, run_nft, start_process, wait_until, write_values
 
 GO_SOURCE = '''
 package main
@@ -36,6 +38,14 @@ func main() {
 	}
 }
 '''
+TYPESCRIPT_SOURCE = '''
+const { Client } = await import(process.argv[1]);
+const client = new Client({ seeds: ["http://127.0.0.1:8001", "http://127.0.0.1:8002"], followsOwner: false });
+for (;;) {
+  console.log(await client.readTilePages({ tile: "a", allowStale: true }).next().then(({ value }) => `${value.cells.length} cells`, String));
+  await new Promise((resolve) => setTimeout(resolve, 100));
+}
+'''
 CLIENT_GROUP = 65534
 
 
@@ -64,6 +74,8 @@ def start_proxy(port, target_port):
 
 def start_reader():
     checkout, directory = ARGUMENTS[1], create_directory()
+    if has_flag("typescript"):
+        return start_process(["node", "--input-type=module", "--eval", TYPESCRIPT_SOURCE, f"{checkout}/client/typescript/dist/index.js"], stdout=subprocess.PIPE, text=True)
     with open(f"{directory}/main.go", "w") as file: file.write(GO_SOURCE)
     with open(f"{directory}/overlay.json", "w") as file: json.dump({"Replace": {f"{checkout}/cmd/repro/main.go": f"{directory}/main.go"}}, file)
     subprocess.run(["go", "build", "-C", checkout, "-buildvcs=false", "-overlay", file.name, "-o", f"{directory}/reader", "./cmd/repro"], check=True)
@@ -73,12 +85,12 @@ def start_reader():
 
 
 def main():
-    Cluster(create_topology(create_triples(3), [{"name": "a", "node": "n0", "pinned": True, "private_strips": ["yard"]}])).bootstrap_nodes()
-    if IS_CONTROL: assert is_acknowledged(write_values(0, "a", "yard", first=1))
+    cluster = Cluster(create_topology(create_triples(3), [{"name": "a", "node": "n0", "pinned": True, "private_strips": ["yard"]}])).bootstrap_nodes()
+    if has_flag("with-cell"): assert is_acknowledged(write_values(0, "a", "yard", first=1))
     reader, lines = start_reader(), []
     threading.Thread(target=lambda: [lines.append(line.strip()) for line in reader.stdout], daemon=True).start()
-    assert wait_until(lambda: lines.count(f"{int(IS_CONTROL)} cells") > 30, 30), lines[-3:]
-    partition_network([1], [0, 2])
+    assert wait_until(lambda: lines.count(f"{int(has_flag('with-cell'))} cells") > 30, 30), lines[-3:]
+    cluster.kill_nodes(1) if IS_CONTROL else partition_network([1], [0, 2])
     assert wait_until(lambda: is_acknowledged(write_values(2, "a", "yard", first=1, second=2)), 10)
     is_current = wait_until(lambda: lines[-1] == "2 cells", 10)
     return not is_current, f"the strip has 2 cells, and the client reads: {lines[-1]}"

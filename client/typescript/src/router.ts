@@ -32,6 +32,17 @@ export interface AttemptOptions {
   onRedirect(): void;
 }
 
+/** The search for another seed during one period in which a node reaches no confirmed owner. */
+export class SeedSearch {
+  nextProbeTime = performance.now() + rerouteDelayMs;
+  probeCount = 0;
+  /** Set once a probe has succeeded and the tile's calls go to another URL. */
+  shouldMove = false;
+}
+
+/** Reports whether calls should move to the seed behind service. */
+type SeedProbe = (service: Service, options: CallOptions & { timeoutMs: number }) => Promise<boolean>;
+
 /** The time for which the other URLs are preferred to one that has failed. */
 const failurePenaltyMs = 30_000;
 /** Two nodes are asked for a tile's owner, since one may share the silent node's machine. */
@@ -43,7 +54,7 @@ const maxLocateRoundTripMs = 1_000;
 const minProbeIntervalMs = 1_000;
 /** The time after which a watch or a read leaves a node that reaches no owner. A failover ends sooner. */
 export const rerouteDelayMs = 1_000;
-const readProbeTimeoutMs = 3_000;
+const seedProbeTimeoutMs = 3_000;
 
 export class Router {
   readonly retryTimeoutMs: number;
@@ -57,7 +68,7 @@ export class Router {
   readonly #suspicionsByUrl = new Map<string, Suspicion>();
   readonly #probesByUrl = new Map<string, { dueTime: number; intervalMs: number; answerTime: number }>();
   /** The tiles whose last read no confirmed owner has answered. */
-  readonly #unconfirmedByTile = new Map<string, { nextProbeTime: number; probeCount: number }>();
+  readonly #unconfirmedByTile = new Map<string, SeedSearch>();
   #locateCount = 0;
 
   constructor(options: ClientOptions) {
@@ -177,27 +188,30 @@ export class Router {
     this.#unconfirmedByTile.delete(tile);
   }
 
+  recordUnconfirmedRead(tile: string, probeSeed: SeedProbe): void {
+    const search = this.#unconfirmedByTile.get(tile) ?? new SeedSearch();
+    this.#unconfirmedByTile.set(tile, search);
+    this.probeOtherSeed(tile, this.chooseUrl(tile), search, async (service, options) => (await probeSeed(service, options)) && this.#unconfirmedByTile.get(tile) === search);
+  }
+
   /**
    * Runs probeSeed in the background at another seed, once in each rerouteDelayMs. The tile's calls move only if that
    * returns true, because the node that answers unconfirmed may be the only one that the client reaches.
    */
-  recordUnconfirmedRead(tile: string, probeSeed: (service: Service, options: CallOptions & { timeoutMs: number }) => Promise<boolean>): void {
-    const state = this.#unconfirmedByTile.get(tile) ?? { nextProbeTime: performance.now() + rerouteDelayMs, probeCount: 0 };
-    this.#unconfirmedByTile.set(tile, state);
-    const url = this.chooseUrl(tile);
+  probeOtherSeed(tile: string, url: string, search: SeedSearch, probeSeed: SeedProbe): void {
     const otherSeeds = this.#seeds.filter((seed) => seed !== url);
-    if (performance.now() < state.nextProbeTime || otherSeeds.length === 0) {
+    if (performance.now() < search.nextProbeTime || otherSeeds.length === 0) {
       return;
     }
-    state.nextProbeTime = performance.now() + rerouteDelayMs;
-    const seed = otherSeeds[state.probeCount++ % otherSeeds.length];
+    search.nextProbeTime = performance.now() + rerouteDelayMs;
+    const seed = otherSeeds[search.probeCount++ % otherSeeds.length];
     const preferSeed = (isConfirmed: boolean) => {
-      if (isConfirmed && this.#unconfirmedByTile.get(tile) === state) {
+      if (isConfirmed) {
         this.#failureTimesByUrl.delete(seed);
-        this.avoidUrl(tile, url);
+        search.shouldMove = this.avoidUrl(tile, url);
       }
     };
-    probeSeed(createService(seed, this.#options), { timeoutMs: readProbeTimeoutMs }).then(preferSeed, () => {});
+    probeSeed(createService(seed, this.#options), { timeoutMs: seedProbeTimeoutMs }).then(preferSeed, () => {});
   }
 
   /** Returns the error of a failed attempt at url, and makes the next attempt prefer another node if that may help. */

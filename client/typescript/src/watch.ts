@@ -2,7 +2,8 @@ import { create } from "@bufbuild/protobuf";
 import { readClockMs } from "./clock.js";
 import { CertificateFailures, isTransient } from "./errors.js";
 import { type Cell, OverlapStatus, UnsettledReason, type WatchEvent, WatchEventSchema, type WatchRequest } from "./gen/sheaf/v1/sheaf_pb.js";
-import { type Router, rerouteDelayMs } from "./router.js";
+import { type CallOptions, type Router, SeedSearch, rerouteDelayMs } from "./router.js";
+import type { Service } from "./transport.js";
 import { checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
 
 const defaultHeartbeatIntervalMs = 250;
@@ -28,6 +29,20 @@ export function applyEvent(cells: Map<string, Cell>, event: WatchEvent): void {
       cells.delete(formatCellKey(cell));
     }
   }
+}
+
+function lacksOwner(events: WatchEvent[]): boolean {
+  return events.some(({ reason }) => reason === UnsettledReason.NODE_UNREACHABLE || reason === UnsettledReason.OWNER_UNCONFIRMED);
+}
+
+/** Reports whether a watch at service reaches a confirmed owner. Its stream stays open until the signal or the timeout of options ends it. */
+async function probeWatch(service: Service, request: WatchRequest, options: CallOptions): Promise<boolean> {
+  for await (const { events } of service.watch({ ...request, timeoutMs: Math.min(request.timeoutMs, rerouteDelayMs) }, options)) {
+    if (events.some((event) => !event.partial) && !lacksOwner(events)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 export class Watch {
@@ -82,22 +97,28 @@ export class Watch {
     }
   }
 
+  #createResumeRequest(): WatchRequest {
+    const { request } = this;
+    const resumeDigests = Object.fromEntries([...this.#overlaps].flatMap(([overlap, { digest }]) => (digest ? [[overlap, digest]] : [])));
+    const resumeWithChanges = request.resumeWithChanges || Object.keys(request.resumeDigests).length === 0;
+    return { ...request, resumeDigests, resumeWithChanges };
+  }
+
   /** Runs one stream until it fails. It returns if the stream must be replaced because its responses are late or another node should serve it. */
   async *#receiveEvents(url: string): AsyncGenerator<WatchEvent, void> {
     const { router, request, signal } = this;
-    const resumeDigests = Object.fromEntries([...this.#overlaps].flatMap(([overlap, { digest }]) => (digest ? [[overlap, digest]] : [])));
-    const resumeWithChanges = request.resumeWithChanges || Object.keys(request.resumeDigests).length === 0;
     const controller = new AbortController();
     const closeStream = () => controller.abort();
     // The caller may abort signal without ever resuming this generator.
     signal?.addEventListener("abort", closeStream);
     // The node started the stream no earlier than startTime, so a response left at or after startTime + elapsedMs.
     let startTime = readClockMs();
-    let [lateSince, ownerlessSince] = [Infinity, Infinity];
+    let lateSince = Infinity;
+    let search: SeedSearch | undefined;
     const openTime = performance.now();
     try {
       const service = router.createAttempt(request.tile, url, { intervalMs: this.#heartbeatIntervalMs, serverTimeoutMs: this.#maxAgeMs, onRedirect: closeStream });
-      const responses = service.watch({ ...request, resumeDigests, resumeWithChanges }, { signal: controller.signal })[Symbol.asyncIterator]();
+      const responses = service.watch(this.#createResumeRequest(), { signal: controller.signal })[Symbol.asyncIterator]();
       while (readClockMs() - lateSince < maxLateDurationMs) {
         const pending = responses.next();
         let result = yield* this.#waitForResponse(pending);
@@ -133,10 +154,15 @@ export class Watch {
           yield* this.#expireOverlaps(UnsettledReason.TIMEOUT);
         }
         // A node that is cut off from the cluster keeps sending events, although another may reach the owner.
-        const lacksOwner = events.some(({ reason }) => reason === UnsettledReason.NODE_UNREACHABLE || reason === UnsettledReason.OWNER_UNCONFIRMED);
-        ownerlessSince = lacksOwner ? Math.min(ownerlessSince, readClockMs()) : Infinity;
-        if (readClockMs() - ownerlessSince >= rerouteDelayMs && router.avoidUrl(request.tile, url)) {
+        search = lacksOwner(events) ? (search ?? new SeedSearch()) : undefined;
+        if (search?.shouldMove) {
           return;
+        }
+        if (search) {
+          router.probeOtherSeed(request.tile, url, search, async (seedService, options) => {
+            const isConfirmed = await probeWatch(seedService, this.#createResumeRequest(), { ...options, signal: controller.signal });
+            return isConfirmed && search !== undefined;
+          });
         }
         if (!events.some((event) => event.partial) && router.canReachOwner(request.tile, url, openTime)) {
           return;

@@ -13,6 +13,10 @@ After 1 s the client therefore repeats the read at another seed in the backgroun
 
 **Cost.** While a tile's reads are unconfirmed, the TypeScript client sends one more read a second.
 
+**Regression.** A confirmed probe first penalised the old URL for all tiles. An independent model-run test put a seed on each side of a partition, and
+stale reads of one tile then stalled the writes of another for up to 1.9 s, repeatedly. A probe now moves only its own tile, for 30 s or until that seed fails.
+An `unavailable` error still penalises the URL for all tiles.
+
 **Failed attempt.** In 6bf690c8 the Go client's route counted an unconfirmed response like `unavailable`, and after 1 s took any other address that
 answered `GetTopology`. An independent model-run test of that change found two regressions, so it was reverted:
 

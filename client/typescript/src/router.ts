@@ -69,6 +69,8 @@ export class Router {
   readonly #probesByUrl = new Map<string, { dueTime: number; intervalMs: number; answerTime: number }>();
   /** The tiles whose last read no confirmed owner has answered. */
   readonly #unconfirmedByTile = new Map<string, SeedSearch>();
+  /** The seed that replaces url for one tile, and the time of its confirmed probe. Other tiles may be served only at url. */
+  readonly #overridesByTile = new Map<string, { url: string; seed: string; probeTime: number }>();
   #locateCount = 0;
 
   constructor(options: ClientOptions) {
@@ -84,12 +86,14 @@ export class Router {
     this.#seeds = options.seeds.map((seed) => new URL(seed).href.replace(/\/$/, ""));
   }
 
-  /** Returns the first of the tile's owner and the seeds that has not failed lately, or else the one that failed earliest. */
+  /** Returns the first of the tile's owner and the seeds that has not failed lately, or else the one that failed earliest. A recent probe overrides it. */
   chooseUrl(tile: string): string {
     const penaltyStart = performance.now() - failurePenaltyMs;
     const getRank = (url: string) => Math.max(this.#failureTimesByUrl.get(url) ?? -Infinity, penaltyStart);
     const owner = this.#options.followsOwner !== false && this.#ownersByTile.get(tile)?.url;
-    return (owner ? [owner, ...this.#seeds] : this.#seeds).reduce((best, url) => (getRank(url) < getRank(best) ? url : best));
+    const bestUrl = (owner ? [owner, ...this.#seeds] : this.#seeds).reduce((best, url) => (getRank(url) < getRank(best) ? url : best));
+    const override = this.#overridesByTile.get(tile);
+    return override?.url === bestUrl && override.probeTime > getRank(override.seed) ? override.seed : bestUrl;
   }
 
   /** Reports whether a call that url has forwarded since startTime can move to the tile's owner. It probes that owner meanwhile. */
@@ -178,12 +182,6 @@ export class Router {
     }
   }
 
-  /** Records a failure of url, and reports whether the tile's calls now go to another. */
-  avoidUrl(tile: string, url: string): boolean {
-    this.#failureTimesByUrl.set(url, performance.now());
-    return this.chooseUrl(tile) !== url;
-  }
-
   recordConfirmedRead(tile: string): void {
     this.#unconfirmedByTile.delete(tile);
   }
@@ -207,8 +205,8 @@ export class Router {
     const seed = otherSeeds[search.probeCount++ % otherSeeds.length];
     const preferSeed = (isConfirmed: boolean) => {
       if (isConfirmed) {
-        this.#failureTimesByUrl.delete(seed);
-        search.shouldMove = this.avoidUrl(tile, url);
+        this.#overridesByTile.set(tile, { url, seed, probeTime: performance.now() });
+        search.shouldMove = this.chooseUrl(tile) !== url;
       }
     };
     probeSeed(createService(seed, this.#options), { timeoutMs: seedProbeTimeoutMs }).then(preferSeed, () => {});

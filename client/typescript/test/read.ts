@@ -40,6 +40,7 @@ test("reads of an overlap leave an unconfirmed node for one that reaches the own
   const seeds = await Promise.all(bodies.map((body) => startNode(t, (response, method) => response.end(method === "ReadOverlap" ? body : undefined))));
   const client = new Client({ seeds, ...timeouts });
   await waitUntil(async () => (await client.readOverlap({ ...overlap, allowStale: true })).status === OverlapStatus.AGREED);
+  assert.equal(client.getUrl("east"), seeds[0], "the calls of another tile moved too");
 });
 
 for (const overlaps of [[unconfirmed], []]) {

@@ -49,7 +49,7 @@ func newTopologyImportCommand() *cobra.Command {
 	flags.StringVar(&options.ClusterID, "cluster-id", "gtfs", "cluster_id of the topology")
 	addDeploymentFlags(command, &options.Deployment)
 	flags.StringVar(&currentPath, "extend", "", "topology `file`, as from 'sheaf topology get', to which the feed only adds; prints its next generation")
-	flags.BoolVar(&options.IsOriginalFeed, "original-feed", false, "the file of --extend was imported from this feed; adds the missing stop_ids labels of its merged tiles")
+	flags.BoolVar(&options.IsOriginalFeed, "original-feed", false, "the file of --extend was imported from this feed; adds the missing stop_ids labels of its tiles")
 	for _, name := range []string{"tiles", "cluster-id", "nodes", "machines", "hosts", "base-port"} {
 		command.MarkFlagsMutuallyExclusive("extend", name)
 	}

@@ -59,7 +59,7 @@ type extension struct {
 
 // extendTopology returns the next generation of current: all of its entries unchanged, and those of imported that
 // it lacks. Without any of those, it returns the same generation.
-func extendTopology(current *topology.Topology, imported *topology.File, mergedLabels map[string]map[string]string) (*topology.File, error) {
+func extendTopology(current *topology.Topology, imported *topology.File, knownLabels map[string]map[string]string) (*topology.File, error) {
 	compiled, err := topology.Compile(imported)
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func extendTopology(current *topology.Topology, imported *topology.File, mergedL
 	}
 	for index, spec := range next.Tiles {
 		// Without labels, the stations that were merged into a tile cannot be found in another feed.
-		if labels := mergedLabels[spec.Name]; labels != nil && spec.Labels[stopIDLabel] == "" {
+		if labels := knownLabels[spec.Name]; labels != nil && spec.Labels[stopIDLabel] == "" {
 			maps.Copy(labels, spec.Labels)
 			next.Tiles[index].Labels, hasAdditions = labels, true
 		}

@@ -114,7 +114,7 @@ func Import(files fs.FS, options Options) (file *topology.File, notes []string, 
 		return nil, nil, err
 	}
 	if options.Current != nil {
-		file, err = extendTopology(options.Current, file, plan.buildMergedLabels())
+		file, err = extendTopology(options.Current, file, plan.buildKnownLabels(options.IsOriginalFeed))
 	}
 	return file, source.notes, err
 }

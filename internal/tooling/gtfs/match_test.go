@@ -49,9 +49,8 @@ func TestExtensionFindsTheTilesAndLinesOfAnImportWithoutIDs(t *testing.T) {
 		for _, replacements := range [][]string{nil, {"West,W", "Westend,W"}, changeStopID, exchangeStopIDs, changeRouteID, exchangeRouteIDs} {
 			requireNoChange(t, current, replacements...)
 		}
-		if tileCount == 8 { // Without subdivided tracks, the new halt could have been merged into either neighbour.
-			setStopIDs(current, map[string]string{"market-old": "M,M2", "terminus": "T"})
-		}
+		// The new halt could have been merged into either neighbour.
+		setStopIDs(current, map[string]string{"market-old": "M,M2", "terminus": "T"})
 		next := extendWithEdits(t, current, addLocalLine...)
 		var stations []string
 		for _, spec := range next.File.Tiles[tileCount:] {
@@ -152,7 +151,7 @@ func TestExtensionRepeatsMergesWithTheTrackLengthsOfFormat1(t *testing.T) {
 	for _, spec := range next.Tiles {
 		actual[spec.Name] = spec.Labels[stopIDLabel]
 	}
-	if difference := cmp.Diff(map[string]string{"a": "A,B", "c": "C,D", "e": "E,F", "g": "G,H", "i": "", "j": "", "k": "K,L"}, actual); difference != "" {
+	if difference := cmp.Diff(map[string]string{"a": "A,B", "c": "C,D", "e": "E,F", "g": "G,H", "i": "I", "j": "J", "k": "K,L"}, actual); difference != "" {
 		t.Error(difference)
 	}
 }

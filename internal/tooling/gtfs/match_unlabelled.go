@@ -36,15 +36,6 @@ func (d *deployedTile) hasDepotStrip() bool {
 	return slices.Contains(d.PrivateStrips, depotStripPrefix+d.Name)
 }
 
-func (d *deployedTile) isBetweenStations() bool {
-	return strings.Contains(d.Name, ".") && d.hasDepotStrip()
-}
-
-// hasRepeatedMergeLabels reports that the tile has the labels that an extension adds after matchMergedStations.
-func (d *deployedTile) hasRepeatedMergeLabels() bool {
-	return d.hasStopIDs() && d.Labels[nameLabel] != "" && d.mayBeMerged() && isNamedWithoutID(*d.TileSpec)
-}
-
 func (d *deployedTile) isNamedAfter(station *stop) bool {
 	return d.Name == makeName(station.name, station.id) || isNumberedName(d.Name, cmp.Or(makeSlug(station.name), makeSlug(station.id), "station"))
 }
@@ -85,8 +76,8 @@ func (m *stationMatcher) matchUnlabelledTiles(isOriginalFeed bool) (mismatches [
 		return mismatches, nil
 	case !isOriginalFeed:
 		return nil, newMismatchError("stations without a tile may be new, or merged by --tiles into tiles without stop_ids", possibleMerges,
-			"If the first import merged stations, extend the file with the feed of that import and --original-feed, which adds the labels. "+
-				"Otherwise, or without that feed, "+labelAdvice)
+			"First extend the file with the feed of its first import and --original-feed, which adds the labels. "+
+				"Without that feed, "+labelAdvice)
 	case !m.matchMergedStations():
 		return nil, newMismatchError("stations do not merge into the deployed tiles, although --original-feed is set", possibleMerges,
 			"Use the feed and the --route-types of the first import, or "+labelAdvice)
@@ -156,13 +147,8 @@ func (m *stationMatcher) repeatMerges(tileCount int) []tile {
 // The topology is the same as if that station had opened later, so only the operator can decide.
 //
 // The import merged over the shortest tracks first, but lengths exclude no station, because a newer feed may change them.
+// The names and labels of other tiles exclude none either, because the operator may have edited them.
 func (m *stationMatcher) listPossibleMerges() (mismatches []string) {
-	// An import either subdivides tracks or merges stations, and an extension labels all merged tiles at once.
-	if slices.ContainsFunc(m.tiles, func(deployed *deployedTile) bool {
-		return deployed.isBetweenStations() || deployed.hasRepeatedMergeLabels()
-	}) {
-		return nil
-	}
 	stations := m.listUnassignedStations()
 	for _, station := range stations {
 		for _, neighbour := range m.neighbours[station] {
@@ -225,6 +211,9 @@ func (m *stationMatcher) measureBypassedShare(tiles []*deployedTile) float64 {
 // isNamedWithoutID reports whether spec is a station whose name holds none of its stop IDs.
 func isNamedWithoutID(spec topology.TileSpec) bool {
 	_, key := splitName(spec.Name)
-	return !strings.Contains(spec.Name, ".") && slices.Contains(spec.PrivateStrips, depotStripPrefix+spec.Name) &&
-		!slices.ContainsFunc(strings.Split(spec.Labels[stopIDLabel], stopIDSeparator), func(id string) bool { return makeKey(id) == key })
+	hasKey := slices.ContainsFunc(strings.Split(spec.Labels[stopIDLabel], stopIDSeparator), func(id string) bool { return makeKey(id) == key })
+	// An ID may equal the slug: makeName names the station "Central" with the ID "central" "central_central".
+	stationName, _, _ := strings.Cut(spec.Labels[nameLabel], nameSeparator)
+	isSlug := spec.Name != stationName && spec.Name == makeSlug(stationName)
+	return !strings.Contains(spec.Name, ".") && slices.Contains(spec.PrivateStrips, depotStripPrefix+spec.Name) && (!hasKey || isSlug)
 }

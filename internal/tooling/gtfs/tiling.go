@@ -41,11 +41,12 @@ func (t *tile) buildLabels() map[string]string {
 	}
 }
 
-// buildMergedLabels returns the labels of each tile with several stations.
-func (t *tiling) buildMergedLabels() map[string]map[string]string {
+// buildKnownLabels returns the labels of each tile whose stations are known. Only the original feed shows that a tile
+// has a single one.
+func (t *tiling) buildKnownLabels(isOriginalFeed bool) map[string]map[string]string {
 	labels := map[string]map[string]string{}
 	for _, current := range t.tiles {
-		if len(current.stations) > 1 {
+		if len(current.stations) > 1 || isOriginalFeed {
 			labels[current.name] = current.buildLabels()
 		}
 	}

@@ -22,6 +22,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"restarts_without_controller":      withControl(simulateRestartsWithoutController),
 	"join_after_abandonment":           withControl(simulateJoinAfterAbandonment),
 	"client_port_after_disk_stall":     withControl(simulateBlockedClientPort),
+	"client_port_with_node_down":       withControl(simulateBlockedPortWithNodeDown),
 	"large_write_to_silent_node":       simulateLargeWriteToSilentNode,
 }
 

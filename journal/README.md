@@ -235,6 +235,8 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k168-retry-on-recreated-tile](k168-retry-on-recreated-tile.md) | K168: a retry committed again after `--recreate-lost-logs` |
 | [k169-client-port-after-long-check](k169-client-port-after-long-check.md) | K169: a blocked client port is found late after a long health check |
 | [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
+| [k172-client-port-with-node-down](k172-client-port-with-node-down.md) | K172: a blocked client port gets no verdict while a machine is down |
+| [k173-failed-reads-stall-other-tile](k173-failed-reads-stall-other-tile.md) | K173: failed reads of one tile stall a TypeScript client's writes of another |
 | [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
 | [k24-cut-response-through-nginx](k24-cut-response-through-nginx.md) | K24: a cut response through nginx counted as complete |
 | [k25-browser-repeated-write](k25-browser-repeated-write.md) | K25: a committed write was reported as refused in a browser |

@@ -13,6 +13,7 @@ also holds every write that a tile made before it had the delete. The change onl
 
 **Cost.** A bound grows by up to 8 bytes, in peer protocol 4. No stored format changes. Simulated lines of 2 to 60 tiles with one delete each second, at up to 2% loss, sent 0.3 to 6% more gossip packets.
 Their slowest purge came at most 0.6 s later than before, and within 44 s.
+Lines of 200 to 1,000 tiles sent 23 to 55% more gossip packets. A purge can exceed 45 s after a bulk write ([K170](k170-bulk-write-delays-purges.md)) and on a long strip ([K171](k171-long-strip-delays-purges.md)).
 
 **Tests.** `TestDeleteIsNotPurgedBeforeEveryTileHoldsIt` and `TestLostCommonWatermarkIsRequestedAgain`.
 

@@ -22,6 +22,8 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"restarts_without_controller":      withControl(simulateRestartsWithoutController),
 	"join_after_abandonment":           withControl(simulateJoinAfterAbandonment),
 	"client_port_after_disk_stall":     withControl(simulateBlockedClientPort),
+	"purge_after_bulk_write":           withControl(simulatePurgeAfterBulkWrite),
+	"purge_on_long_strip":              withControl(simulatePurgeOnLongStrip),
 	"large_write_to_silent_node":       simulateLargeWriteToSilentNode,
 }
 

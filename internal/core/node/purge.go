@@ -27,6 +27,11 @@ func (t purgeOwner) CountLearnedCells() (shownCount, loggedCount uint64) {
 }
 
 func (t purgeOwner) MayShowUnloggedCells(strip *section.Strip) bool {
+	return t.strips[strip.Index].unloggedCount > 0 && t.mayShowUncommittedCells(strip)
+}
+
+// mayShowUncommittedCells also covers the learned cells of strip that have been appended and have not committed.
+func (t purgeOwner) mayShowUncommittedCells(strip *section.Strip) bool {
 	return !isWide(strip) || t.strips[strip.Index].state != stripSealed || len(t.openNeighbours[strip.Index]) > 0
 }
 
@@ -39,7 +44,7 @@ func (t purgeOwner) InspectBacklog(overlapIndex int) (cellCount int, isFailing b
 
 // IsInUse also keeps a cell whose floor may be in a record of learned cells that has not committed.
 func (t purgeOwner) IsInUse(c *section.Cell) bool {
-	return t.endpoints.IsInBacklog(c) || (t.pendingCount > 0 || t.shown.hasUncommittedCells()) && t.MayShowUnloggedCells(c.Strip)
+	return t.endpoints.IsInBacklog(c) || (t.pendingCount > 0 || t.shown.hasUncommittedCells()) && t.mayShowUncommittedCells(c.Strip)
 }
 
 func (t purgeOwner) PublishPurge(update section.Update) {

@@ -96,9 +96,9 @@ type Config struct {
 	// PurgeDelay is the least age of a delete before its key is purged, which takes up to twice as long. A longer delay
 	// shows deletes for longer, and keeps the timestamps of a tile whose clock is further behind. It costs their memory.
 	PurgeDelay time.Duration
-	// IgnoresCommonWatermark purges a delete that other tiles may lack, which can lose a conflict. Only tests set it, to
+	// While IgnoresCommonWatermark returns true, a tile purges a delete that other tiles may lack, which can lose a conflict. Only tests set it, to
 	// produce the states that releases with stored format 2 or 3 can leave.
-	IgnoresCommonWatermark bool
+	IgnoresCommonWatermark func() bool
 	// HistoryBytes limits the superseded cell states that serve atVersion and rounds in flight.
 	HistoryBytes int
 	// ScanCellCount is the number of cells that a read, a watch's snapshot or a search visits before the node does other

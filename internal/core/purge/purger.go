@@ -60,7 +60,7 @@ type Owner interface {
 // Purger holds the cutoffs of one tile. Between Start and Stop it also purges.
 type Purger struct {
 	// IgnoresCommonWatermark is that of node.Config.
-	IgnoresCommonWatermark bool
+	IgnoresCommonWatermark func() bool
 
 	// strips is parallel to the tile's.
 	strips []stripState
@@ -135,7 +135,7 @@ func (p *Purger) advance() {
 			if p.advanceTree(strip, s); isPollDue {
 				s.tree.Poll()
 			}
-			if strip.RaisePurgeLimit(s.tree.GetCommonWatermark()); p.IgnoresCommonWatermark {
+			if strip.RaisePurgeLimit(s.tree.GetCommonWatermark()); p.IgnoresCommonWatermark != nil && p.IgnoresCommonWatermark() {
 				strip.RaisePurgeLimit(strip.Watermark)
 			}
 			isBusy = isBusy || s.tree.IsPending() || s.tree.GetWatermark() > strip.Watermark

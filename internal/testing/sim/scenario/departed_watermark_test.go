@@ -51,9 +51,14 @@ func (s uncheckedScenario) cutGossip(names string) *rule {
 }
 
 // startWithEarlyPurges returns a cluster that may purge a delete which some tile lacks. Stored formats 2 and 3 can hold such a purge.
-func startWithEarlyPurges(t *testing.T, file *topology.File) uncheckedScenario {
+// The caller clears allowsEarlyPurges once it has that purge.
+func startWithEarlyPurges(t *testing.T, file *topology.File) (s uncheckedScenario) {
 	t.Helper()
-	return startUncheckedWithConfig(t, file, 1, func(config *node.Config) { config.IgnoresCommonWatermark = true })
+	s = startUncheckedWithConfig(t, file, 1, func(config *node.Config) {
+		config.IgnoresCommonWatermark = func() bool { return s.scenario != nil && s.allowsEarlyPurges }
+	})
+	s.allowsEarlyPurges = true
+	return s
 }
 
 // startWithPurgedValue returns the line t1 - t2 - t3. t1 and t2 have forgotten a deleted key, whose value t3 holds behind partition.
@@ -71,6 +76,7 @@ func startWithPurgedValue(t *testing.T) (s uncheckedScenario, partition *rule) {
 	s.RunFor(time.Minute)
 	s.requireShownValue("t2/line/note/k", "absent")
 	s.requireShownValue("t3/line/note/k", "old")
+	s.allowsEarlyPurges = false
 	return s, partition
 }
 
@@ -82,6 +88,7 @@ func startWithJoinBelowWatermark(t *testing.T) (s uncheckedScenario, partition *
 	s.remove(firstPartition)
 	s.RunFor(time.Minute)
 	s.requireShownValue("t2/line/note/k", "absent")
+	s.allowsEarlyPurges = false
 	s.applyFile(makeFiveTileFile(2, "t5-t1", "t1-t2", "t2-t4", "t4-t3"))
 	s.RunFor(settleTime)
 	return s, partition

@@ -29,6 +29,8 @@ type scenario struct {
 	t       testing.TB
 	checker *promise.Checker
 	rules   []*rule
+	// allowsEarlyPurges is the result of node.Config.IgnoresCommonWatermark after startWithEarlyPurges.
+	allowsEarlyPurges bool
 }
 
 func makeNode(name, machine string, backups ...string) topology.NodeSpec {

@@ -47,6 +47,7 @@ func TestRejoinedTileRejectsValueThatItHasDeleted(t *testing.T) {
 			partition, lastPartition := s.cutGossip("d"), s.cutGossip("g")
 			s.RunFor(time.Minute)
 			s.requireShownValue("t5/line/note/k", "absent")
+			s.allowsEarlyPurges = false
 			s.applyFile(makeFiveTileFile(2, "t5-t2", "t2-t3"))
 			s.RunFor(settleTime)
 			s.remove(partition)

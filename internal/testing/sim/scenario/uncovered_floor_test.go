@@ -26,6 +26,7 @@ func startWithUncoveredFloors(t *testing.T, keyCount int) (s uncheckedScenario, 
 	firstPartition, partition := s.blockPurge(keys...)
 	s.remove(firstPartition)
 	s.RunFor(time.Minute)
+	s.allowsEarlyPurges = false
 	abandonedPartition := s.cutGossip("a")
 	s.applyAbandoning(makeFiveTileFile(2, "t2-t4", "t4-t3"))
 	s.RunFor(settleTime)

@@ -23,6 +23,8 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"join_after_abandonment":           withControl(simulateJoinAfterAbandonment),
 	"client_port_after_disk_stall":     withControl(simulateBlockedClientPort),
 	"client_port_with_node_down":       withControl(simulateBlockedPortWithNodeDown),
+	"purge_after_bulk_write":           withControl(simulatePurgeAfterBulkWrite),
+	"purge_on_long_strip":              withControl(simulatePurgeOnLongStrip),
 	"large_write_to_silent_node":       simulateLargeWriteToSilentNode,
 }
 

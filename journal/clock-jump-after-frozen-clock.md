@@ -7,8 +7,12 @@
 **Cause.** `frozen-clock` stops the monotonic and wall clocks, but not `CLOCK_BOOTTIME`. A node reads that only when the other two seem to diverge, as after a preemption between their readings.
 It then added the frozen time at once, seconds after the fault. The jump in `elapsedMs` made queued events look fresh. No real suspend behaves so, and the fault model excludes it.
 
-**Fix.** The fault restarts the machine 300 ms after its clocks resume. The checker is unchanged.
+**Fix.** The fault stops `CLOCK_BOOTTIME` too. `clock.StopBootClock` replaces the function that reads it in the running process, so no jump occurs. The checker is unchanged.
 
-**Cost.** A run no longer observes a resumed process for longer than that. `slewed-clock` can cause a smaller jump in the same way.
+**Rejected.** Restarting the machine 300 ms after the fault passed, but no longer observed the resumed process.
+Forcing the jump with a step of the wall clock was not tried. At the end of the fault, the jump would expire the deposed owner's lease, which the fault must preserve. Later, it would need another interval without checks.
 
-**Test.** `TestTilesKeepPromisesAtOtherOwners`. With a build that forces the jump and blocks handlers more often, it failed 4 of 6 runs before the fix and none of 6 after it.
+**Cost.** A process that was frozen detects no real suspend. `slewed-clock` can still cause a smaller jump in the same way.
+
+**Test.** `TestStopBootClockPreventsJumpAfterFrozenClock` forces a reading of the boot clock. Without the fix, the clock jumps by the frozen 100 ms.
+`TestTilesKeepPromisesAtOtherOwners` passed 24 of 24 runs, and 20 of 20 with other seeds and `frozen-clock` alone.

@@ -16,8 +16,6 @@ const (
 	maxSlew = 1.0 / 12
 	// frozenRate is not 0, because the Go runtime divides by elapsed times.
 	frozenRate = 1.0 / 4096
-	// resumedDuration is how long a machine runs after its clocks have resumed. It is twice the longest lease.
-	resumedDuration = 300 * time.Millisecond
 	// maxWallClockStep is in either direction.
 	maxWallClockStep = time.Hour
 )
@@ -47,28 +45,28 @@ func adjustClocks(nodes localcluster.Group, adjustment clock.Adjustment) error {
 	return err
 }
 
-// freezeClock freezes the clocks of an owner's machine, and then restarts it. CLOCK_BOOTTIME has not stood still, so a
-// process that kept running would take the difference for a suspend at some later time, and its clock would jump.
+// stopBootClocks keeps nodes from adding the frozen time to their clocks at some time after the fault.
+func stopBootClocks(nodes localcluster.Group) error {
+	nodes.Pause()
+	defer nodes.Resume()
+	for _, node := range nodes {
+		if err := clock.StopBootClock(node.PID()); err != nil {
+			return fmt.Errorf("stop the boot clock of node %s: %w", node.Name(), errors.Join(err, node.CheckRunning()))
+		}
+	}
+	return nil
+}
+
+// freezeClock stops the clocks of an owner's machine while that is paused or cut off, as the suspension of a
+// virtual machine does. The deposed owner then finds that no time has passed.
 func (i *injector) freezeClock(ctx context.Context, current *injection) error {
 	defer i.pauseNetworkFaults(ctx, current)()
 	owner, _ := i.workload.FindOwner(i.chooseTile(current))
 	machine := i.findMachine(owner)
-	if err := i.injectStep(ctx, current, func(step *injection) error { return i.suspendMachine(ctx, step, machine) }); err != nil {
+	current.FrozenClocks = machine.Names()
+	if err := stopBootClocks(machine); err != nil {
 		return err
 	}
-	time.Sleep(resumedDuration)
-	return i.injectStep(ctx, current, func(step *injection) error {
-		if err := machine.CheckRunning(); err != nil {
-			return fmt.Errorf("a node exited by itself: %w", err)
-		}
-		return i.failNodes(ctx, step, localcluster.FaultKill, machine, func() error { return nil })
-	})
-}
-
-// suspendMachine stops the clocks of machine while that is paused or cut off, as the suspension of a
-// virtual machine does. The deposed owner then finds that no time has passed.
-func (i *injector) suspendMachine(ctx context.Context, current *injection, machine localcluster.Group) error {
-	current.FrozenClocks = machine.Names()
 	if err := adjustClocks(machine, clock.Adjustment{Rate: frozenRate}); err != nil {
 		return err
 	}

@@ -95,27 +95,20 @@ func TestDataDirectoryInUseOrForeignIsRefused(t *testing.T) {
 }
 
 func TestDiskUseStaysBoundedUnderOverwrites(t *testing.T) {
-	const writtenMebibytes, maxDirectoryBytes, documentedBytes = 128, 48 << 20, 90_000_000
-	f := startFixture(t, localcluster.Options{})
+	const writtenMebibytes, maxDirectoryBytes = 128, 48 << 20
+	f := startFixture(serialTest{t}, localcluster.Options{})
 	text := f.overwriteText(writtenMebibytes)
 	f.waitUntilRedundant()
 	for _, node := range f.Nodes() {
-		// A replica that has lagged may still be writing the checkpoint that frees its segments.
-		waitUntil(t, func() error {
-			var size int64
-			for _, entry := range must(os.ReadDir(node.DataDirectory()))(t) {
-				if info, err := entry.Info(); !errors.Is(err, fs.ErrNotExist) {
-					size += must(info, err)(t).Size()
-				}
+		var size int64
+		for _, entry := range must(os.ReadDir(node.DataDirectory()))(t) {
+			if info, err := entry.Info(); !errors.Is(err, fs.ErrNotExist) {
+				size += must(info, err)(t).Size()
 			}
-			if size > documentedBytes {
-				t.Fatalf("node %s uses %d bytes, expected at most %d at any time", node.Name(), size, documentedBytes)
-			}
-			if size > maxDirectoryBytes {
-				return fmt.Errorf("node %s uses %d bytes after %d MiB of overwrites, expected at most %d", node.Name(), size, writtenMebibytes, maxDirectoryBytes)
-			}
-			return nil
-		})
+		}
+		if size > maxDirectoryBytes {
+			t.Errorf("node %s uses %d bytes after %d MiB of overwrites, expected at most %d", node.Name(), size, writtenMebibytes, maxDirectoryBytes)
+		}
 	}
 	f.wipeAndRestart("n0")
 	if f.readLocalCells("west")["west-depot/note/15"].GetValue().GetText() != text {

@@ -146,6 +146,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [declaration-shrinks-witness-quorum](declaration-shrinks-witness-quorum.md) | `declare-lost` left too few witnesses of the cluster state |
 | [delayed-health-queries](delayed-health-queries.md) | Delayed health queries kept an idle cluster checking |
 | [disk-id-before-start](disk-id-before-start.md) | A checkpoint before the replicas' start stored disk ID 0 |
+| [disk-use-after-replica-lag](disk-use-after-replica-lag.md) | The test of bounded disk use failed on a busy host |
 | [dropped-planted-bugs](dropped-planted-bugs.md) | KT4: three planted bugs had left the catalog |
 | [empty-node-on-full-disk](empty-node-on-full-disk.md) | An empty node exited on a full disk |
 | [empty-stale-read](empty-stale-read.md) | K29: an empty stale read passed as agreed |

@@ -126,9 +126,14 @@ func (c simulatedCluster) awaitOperation(operation *sim.Operation) {
 // textWrite is a write of the field note. With a producer, it has sequence 1.
 type textWrite struct{ tile, strip, key, text, producer string }
 
-func (c simulatedCluster) tryWrite(write textWrite) (err error) {
+func (c simulatedCluster) tryWrite(write textWrite) error {
 	c.t.Helper()
-	owner, isDone := c.GetOwner(write.tile), false
+	return c.tryWriteAt(c.GetOwner(write.tile), write)
+}
+
+func (c simulatedCluster) tryWriteAt(owner *sim.Node, write textWrite) (err error) {
+	c.t.Helper()
+	isDone := false
 	tile := owner.Local.TilesByName[write.tile]
 	key := node.Key{Strip: tile.StripsByName[write.strip], Field: owner.Local.FieldsByName["note"], Name: write.key}
 	request := &node.WriteRequest{Tile: tile, Producer: write.producer, Writes: []node.Write{{Key: key, Value: cell.NewText(write.text)}}}

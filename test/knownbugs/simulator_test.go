@@ -17,6 +17,8 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"removal_during_move":              withControl(simulateRemovalDuringMove),
 	"recalibration_after_large_writes": withControl(simulateRecalibration),
 	"copy_before_many_restarts":        withControl(simulateOldCopy),
+	"refill_by_discarded_owner":        withControl(simulateRefillByDiscardedOwner),
+	"return_to_unconfirmed_owner":      withControl(simulateReturnToUnconfirmedOwner),
 	"absent_witness":                   withControl(simulateAbsentWitness),
 	"interrupted_removal":              withControl(simulateInterruptedRemoval),
 	"restarts_without_controller":      withControl(simulateRestartsWithoutController),

@@ -79,7 +79,8 @@ func (n *Node) refuseDirectory(description string) {
 	if n.quarantineReason != "" {
 		return
 	}
-	n.quarantineReason = description + ", which was running first; check --data-dir, and restart this node on its own directory, " +
+	n.quarantineReason = description + ", which was running first; if a node has run on through a restore of the whole cluster, stop that node first and start only that one on an empty directory; " +
+		"check --data-dir, and restart this node on its own directory, " +
 		"or on an empty one if no other machine is refused; keep each refused directory, which may hold the only copy of some writes"
 	n.config.Logger.Error("refusing the data directory", "error", n.quarantineReason)
 	if len(n.tiles) > 0 {

@@ -36,6 +36,7 @@ func (s uncheckedScenario) requireRefusedHistory(name string) {
 	_, detail := s.GetNode(name).StateMachine().State()
 	s.require(strings.Contains(detail, "another history"), fmt.Sprintf("%s to report another history, but it reports %q", name, detail))
 	s.require(strings.Contains(detail, "an empty one if no other machine is refused"), fmt.Sprintf("%s to advise at most one wipe, but it reports %q", name, detail))
+	s.require(strings.Contains(detail, "stop that node first"), fmt.Sprintf("%s to advise stopping a node that ran through a restore, but it reports %q", name, detail))
 }
 
 func (s uncheckedScenario) requireWaitForFork() {

@@ -242,6 +242,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k173-failed-reads-stall-other-tile](k173-failed-reads-stall-other-tile.md) | K173: failed reads of one tile stall a TypeScript client's writes of another |
 | [k174-discarded-owner-refills-voter](k174-discarded-owner-refills-voter.md) | K174: an owner that ran on through a restore refills an emptied voter |
 | [k175-running-replica-shown-unreachable](k175-running-replica-shown-unreachable.md) | K175: the status shows a running replica as unreachable |
+| [k176-long-heartbeat-keeps-cut-off-owner](k176-long-heartbeat-keeps-cut-off-owner.md) | K176: a TypeScript watch with a long heartbeat interval stays at a cut-off owner |
 | [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
 | [k24-cut-response-through-nginx](k24-cut-response-through-nginx.md) | K24: a cut response through nginx counted as complete |
 | [k25-browser-repeated-write](k25-browser-repeated-write.md) | K25: a committed write was reported as refused in a browser |

@@ -12,12 +12,15 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount = flag.Uint64("seed-count", 1500, "the number of seeds that TestSeeds runs, on GOMAXPROCS threads")
-	traceSeed = flag.Uint64("seed", 0, "the seed whose whole trace TestReplay prints")
+	firstSeed  = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount  = flag.Uint64("seed-count", 1500, "the number of seeds that TestSeeds runs, on GOMAXPROCS threads")
+	traceSeed  = flag.Uint64("seed", 0, "the seed whose whole trace TestReplay prints")
+	digestPath = flag.String("digest-file", "", "the file to which TestWriteTraceDigests writes a hash of each seed's trace")
 )
 
 const (
@@ -114,5 +117,30 @@ func TestRunsAreDeterministic(t *testing.T) {
 		if secondTrace, _ := recordTrace(seed); secondTrace != firstTrace {
 			t.Fatalf("seed %d: two runs give different traces", seed)
 		}
+	}
+}
+
+// Two commits that write equal files behave alike, which shows that a restructuring has changed nothing.
+func TestWriteTraceDigests(t *testing.T) {
+	if *digestPath == "" {
+		t.Skip("needs -digest-file")
+	}
+	lines := make([]string, *seedCount)
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := next.Add(1) - 1; index < *seedCount; index = next.Add(1) - 1 {
+				seed, hasher := *firstSeed+index, xxh3.New()
+				if _, err := Run(seed, hasher); err != nil {
+					t.Error(describeFailure(seed, err))
+				}
+				lines[index] = fmt.Sprintf("%d %016x\n", seed, hasher.Sum64())
+			}
+		})
+	}
+	workers.Wait()
+	if err := os.WriteFile(*digestPath, []byte(strings.Join(lines, "")), 0o644); err != nil {
+		t.Fatal(err)
 	}
 }

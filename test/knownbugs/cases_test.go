@@ -39,15 +39,15 @@ func readCases(t *testing.T) []bugCase {
 	return cases
 }
 
-func TestReadmeListsExactlyTheBugsWithCases(t *testing.T) {
+func TestManualListsExactlyTheBugsWithCases(t *testing.T) {
 	var listedIDs, testedIDs []string
-	for _, match := range regexp.MustCompile(`(?m)^\| (K\w+) \|`).FindAllStringSubmatch(readText(t, "../../README.md"), -1) {
+	for _, match := range regexp.MustCompile(`(?m)^\| (K\w+) \|`).FindAllStringSubmatch(readText(t, "../../docs/reference/known-issues.md"), -1) {
 		listedIDs = append(listedIDs, match[1])
 	}
 	for _, testCase := range readCases(t) {
 		testedIDs = append(testedIDs, testCase.bugID)
 		if !slices.Contains(listedIDs, testCase.bugID) {
-			t.Errorf("the README's known issues lack %s", testCase.bugID)
+			t.Errorf("known-issues.md lacks %s", testCase.bugID)
 		}
 	}
 	for _, bugID := range listedIDs {

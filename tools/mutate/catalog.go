@@ -4,6 +4,7 @@ import "slices"
 
 const (
 	replicationDirectory = "internal/core/replication/"
+	quorumDirectory      = "internal/core/quorum/"
 	agreementDirectory   = "internal/core/agreement/"
 	controllerDirectory  = "internal/core/controller/"
 	nodeDirectory        = "internal/core/node/"

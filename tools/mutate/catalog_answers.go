@@ -73,13 +73,13 @@ var answerMutations = []mutation{
 		"TestSuccessorWaitsUntilLeaseHasEnded",
 	},
 	{
-		"ignore-voters-lease", "A successor waits only for the lease that it granted itself", replicationDirectory + "adoption.go",
+		"ignore-voters-lease", "A successor waits only for the lease that it granted itself", quorumDirectory + "lease.go",
 		"if v.LeaseWait > 0 {", "if false {",
 		"TestSuccessorWaitsUntilLeaseHasEnded",
 	},
 	{
 		"ignore-lease-extension", "A successor does not wait for the extension of a lease", replicationDirectory + "grant.go",
-		"h.Clock.Now) * 4 / 5", "h.Clock.Now) * 4 / 5; c.grantedAt = h.Clock.Now",
+		"h.Clock.Now, h.FailureTimeout)", "h.Clock.Now, h.FailureTimeout); c.grantedAt = h.Clock.Now",
 		"TestSuccessorWaitsUntilExtendedLeaseHasEnded",
 	},
 	{

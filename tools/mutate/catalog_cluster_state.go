@@ -43,13 +43,13 @@ var clusterStateMutations = []mutation{
 		"TestReplicaOfBothAttemptsDropsItsFirstLog",
 	},
 	{
-		"found-with-two-voters", "The first epoch of two founders lacks the third voter", replicationDirectory + "creation.go",
+		"found-with-two-voters", "The first epoch of two founders lacks the third voter", quorumDirectory + "members.go",
 		"append(members, stored.Member{Process: stored.Process{Node: node}, IsVoter: true}), false", "members[:], false",
 		"TestUncommittedEpochOfTwoFoundersDoesNotOutliveTheirLog",
 	},
 	{
 		"create-from-stale-revision", "Replicas with an old revision create a new tile without reading its minimum epoch", replicationDirectory + "min_epoch.go",
-		"e.countFounders() < 2", "!e.log.route.IsNew",
+		"e.CountFounders() < 2", "!e.log.route.IsNew",
 		"TestImageOfTheFirstRevisionCreatesNoSecondLog",
 	},
 	{
@@ -92,8 +92,8 @@ var clusterStateMutations = []mutation{
 		"TestBackupTakesNoRecordOfAFieldThatItLacks",
 	},
 	{
-		"remove-voter-without-partner", "A voter is removed although a remaining one has not answered", replicationDirectory + "quorum.go",
-		"member.IsVoter && b.findVote(member.Node) == nil", "member.Node == change.added && b.findVote(member.Node) == nil",
+		"remove-voter-without-partner", "A voter is removed although a remaining one has not answered", quorumDirectory + "members.go",
+		"member.IsVoter && b.FindVote(member.Node) == nil", "member.Node == change.Added && b.FindVote(member.Node) == nil",
 		"TestVoterIsNotRemovedUnlessBothOthersAnswer",
 	},
 	{

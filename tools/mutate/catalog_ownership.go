@@ -24,12 +24,12 @@ var ownershipMutations = []mutation{
 		"TestAbortThatIsNotDurableIsNotReportedAsCommitTimeout",
 	},
 	{
-		"adopt-own-log", "A candidate that has a log serves it without catching up", replicationDirectory + "quorum.go",
-		"if order > 0 || order == 0", "if order > 0 && b.votes[0].Log.End == 0 || order == 0",
+		"adopt-own-log", "A candidate that has a log serves it without catching up", quorumDirectory + "ballot.go",
+		"if order > 0 || order == 0", "if order > 0 && b.Votes[0].Log.End == 0 || order == 0",
 		"TestLaggingCandidateAdoptsGreatestLog",
 	},
 	{
-		"adopt-longest-log", "A candidate prefers the longest log to the latest epoch", replicationDirectory + "quorum.go",
+		"adopt-longest-log", "A candidate prefers the longest log to the latest epoch", quorumDirectory + "ballot.go",
 		"cmp.Or(v.Log.Header.Epoch.Compare(greatest.Log.Header.Epoch), cmp.Compare(v.Log.End, greatest.Log.End))", "cmp.Or(cmp.Compare(v.Log.End, greatest.Log.End), v.Log.Header.Epoch.Compare(greatest.Log.Header.Epoch))",
 		"TestLaterEpochWinsOverLongerLog",
 	},
@@ -54,7 +54,7 @@ var ownershipMutations = []mutation{
 		"TestUnverifiedMajorityDoesNotElect",
 	},
 	{
-		"unverified-majority-elects", "Any two voters are a quorum", replicationDirectory + "quorum.go",
+		"unverified-majority-elects", "Any two voters are a quorum", quorumDirectory + "ballot.go",
 		"if v.Nonce != member.Nonce {", "if v.Nonce == 0 {",
 		"TestUnverifiedMajorityDoesNotElect",
 	},
@@ -64,7 +64,7 @@ var ownershipMutations = []mutation{
 		"TestUnverifiedVoterDoesNotCommit",
 	},
 	{
-		"verify-after-catch-up", "A returning voter is verified only once it holds the header", replicationDirectory + "quorum.go",
+		"verify-after-catch-up", "A returning voter is verified only once it holds the header", quorumDirectory + "ballot.go",
 		"if v.Nonce != member.Nonce {", "if v.Nonce != member.Nonce || v.Log.Header.GetMember(v.Node).Nonce != v.Nonce {",
 		"TestReturningVoterIsVerifiedBeforeCatchUp",
 	},
@@ -79,7 +79,7 @@ var ownershipMutations = []mutation{
 		"TestFenceRefusesEqualNumberOfOtherCandidate",
 	},
 	{
-		"non-voter-campaigns", "A candidate need not be a voter of the adopted log", replicationDirectory + "quorum.go",
+		"non-voter-campaigns", "A candidate need not be a voter of the adopted log", quorumDirectory + "members.go",
 		"if !next.GetMember(candidate).IsVoter {", "if false {",
 		"TestCandidateMustBeVoterOfGreatestLog",
 	},
@@ -94,17 +94,17 @@ var ownershipMutations = []mutation{
 		"TestAbortKeepsTheEpochNumber",
 	},
 	{
-		"inclusion-awaits-nobody", "A change to three voters commits on the owner and the new voter", replicationDirectory + "quorum.go",
-		"members[index].IsVoter = true, ", "members[index].IsVoter = change.removed != 0, ",
+		"inclusion-awaits-nobody", "A change to three voters commits on the owner and the new voter", quorumDirectory + "members.go",
+		"members[index].IsVoter = true, ", "members[index].IsVoter = change.Removed != 0, ",
 		"TestInclusionCommitsNothingUntilBothOldVotersHoldIt",
 	},
 	{
-		"drop-inherited-change", "A candidate takes an incomplete change of voters for complete", replicationDirectory + "quorum.go",
+		"drop-inherited-change", "A candidate takes an incomplete change of voters for complete", quorumDirectory + "members.go",
 		"IsVoter = false, next", "IsVoter = true, next",
 		"TestInclusionCommitsNothingUntilBothOldVotersHoldIt",
 	},
 	{
-		"trust-incomplete-change", "An incomplete change needs no quorum of the old voters", replicationDirectory + "quorum.go",
+		"trust-incomplete-change", "An incomplete change needs no quorum of the old voters", quorumDirectory + "ballot.go",
 		"previousCount >= 2", "previousCount >= 0",
 		"TestIncompleteExclusionNeedsQuorumOfOldVoters",
 	},
@@ -124,12 +124,12 @@ var ownershipMutations = []mutation{
 		"TestHeaderLeavesOnlyAfterOwnersFsync",
 	},
 	{
-		"ignore-minimum-epoch", "A candidate adopts a log below a reported minimum epoch", replicationDirectory + "quorum.go",
+		"ignore-minimum-epoch", "A candidate adopts a log below a reported minimum epoch", quorumDirectory + "ballot.go",
 		"v.MinEpoch > header.Epoch.Number", "false",
 		"TestOldDiskAndReleasedReplicaDoNotElect",
 	},
 	{
-		"ignore-disk-id", "A wiped replica that was released votes for an old header", replicationDirectory + "quorum.go",
+		"ignore-disk-id", "A wiped replica that was released votes for an old header", quorumDirectory + "ballot.go",
 		"v.DiskID != member.DiskID || ", "",
 		"TestOldDiskAndReleasedReplicaDoNotElect",
 	},
@@ -154,12 +154,12 @@ var ownershipMutations = []mutation{
 		"TestRedundancyNeedsVerifiedVoters",
 	},
 	{
-		"declaration-covers-any-process", "A declaration counts for processes that did not receive it", replicationDirectory + "quorum.go",
+		"declaration-covers-any-process", "A declaration counts for processes that did not receive it", quorumDirectory + "ballot.go",
 		"return v.Lost != lost &&", "return false &&",
 		"TestDeclarationCountsOnlyForProcessesThatReceivedIt",
 	},
 	{
-		"declaration-completes-exclusion", "A waiver completes a change to two voters", replicationDirectory + "quorum.go",
+		"declaration-completes-exclusion", "A waiver completes a change to two voters", quorumDirectory + "members.go",
 		".IsVoter || lacksPartner", ".IsVoter",
 		"TestDeclarationDoesNotCompleteExclusion",
 	},
@@ -170,21 +170,21 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"move-through-two-voters", "A move excludes the old voter before it adds the new one", replicationDirectory + "membership.go",
-		"voterChange{added: b.node.ID, removed: ", "voterChange{removed: ",
+		"quorum.VoterChange{Added: b.node.ID, Removed: ", "quorum.VoterChange{Removed: ",
 		"TestOneFailureAtAnyStepOfAMoveLeavesTheTileWritable",
 	},
 	{
-		"inherit-holders", "The holders of an earlier epoch count towards a change of voters", replicationDirectory + "quorum.go",
+		"inherit-holders", "The holders of an earlier epoch count towards a change of voters", quorumDirectory + "members.go",
 		"IsVoter = false, next", "IsVoter = next.Members[index].IsHolder, next",
 		"TestHoldersOfDifferentEpochsDoNotCompleteAChange",
 	},
 	{
-		"elect-without-next-voters", "An incomplete change needs no quorum of the new voters", replicationDirectory + "quorum.go",
+		"elect-without-next-voters", "An incomplete change needs no quorum of the new voters", quorumDirectory + "ballot.go",
 		"voterCount >= 2)", "voterCount >= 2 || header.IsChanging())",
 		"TestIncompleteReplacementNeedsAQuorumOfBothSets",
 	},
 	{
-		"declared-voter-holds-replacement", "A voter that was declared lost counts as a holder of a replacement", replicationDirectory + "quorum.go",
+		"declared-voter-holds-replacement", "A voter that was declared lost counts as a holder of a replacement", quorumDirectory + "members.go",
 		"len(next.Members) <= 3", "len(next.Members) <= 4",
 		"TestDeclaredVoterIsNoHolderOfAReplacement",
 	},
@@ -204,7 +204,7 @@ var ownershipMutations = []mutation{
 		"",
 	},
 	{
-		"empty-log-identifies-wipe", "Only a voter with an empty log counts as wiped", replicationDirectory + "quorum.go",
+		"empty-log-identifies-wipe", "Only a voter with an empty log counts as wiped", quorumDirectory + "ballot.go",
 		"v.DiskID != member.DiskID || v.DiskID == 0 && ", "",
 		"TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills",
 	},

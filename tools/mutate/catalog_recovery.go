@@ -20,7 +20,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		"elect-among-forked-logs", "An election adopts the greatest of two logs that have forked", replicationDirectory + "fork.go",
-		"range e.votes {", "range e.votes[:0] {",
+		"range e.Votes {", "range e.Votes[:0] {",
 		"TestForkedLogsThatStartTogetherElectNobody",
 	},
 	{

@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -166,7 +166,7 @@ func (c *Controller) describeDrain(machine string) (tileCount int, detail string
 			}
 		}
 		switch isOwned := report != nil && isThere(report.owner); {
-		case !isOwned && (!mayVoteThere || replication.CanCommitWithout(voters, c.Host.Topology().IsDrained)):
+		case !isOwned && (!mayVoteThere || quorum.CanCommitWithout(voters, c.Host.Topology().IsDrained)):
 		case placement.Tile == topology.StateTile:
 			detail = fmt.Sprintf("the cluster state still needs machine %q", machine)
 		case isOwned:

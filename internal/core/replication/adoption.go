@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -12,7 +13,7 @@ import (
 type adoption struct {
 	members []stored.Member
 	// source has the greatest log, and parent is that log's header.
-	source vote
+	source quorum.Vote
 	parent stored.Header
 	// plan collects what the own replica lacks.
 	plan splice
@@ -24,7 +25,7 @@ type adoption struct {
 
 func (e *election) beginAdoption(members []stored.Member) {
 	l := e.log
-	source, parent := e.findParent()
+	source, parent := findParent(&e.Ballot)
 	e.members, e.source, e.parent = members, *source, parent
 	if o := l.owner; o != nil {
 		assert(source.Process == l.host.self, "an owner that has seen no later epoch has the greatest log")
@@ -45,7 +46,7 @@ func (e *election) beginAdoption(members []stored.Member) {
 // prefetch asks, together with the fence, for what the answers of phaseQuery show the own replica to lack. The
 // backup that gets its records in batches nearly always lacks some, and would otherwise need another round trip.
 func (e *election) prefetch() {
-	source, parent := e.queried.findParent()
+	source, parent := findParent(&e.queried)
 	if plan := e.log.planSplice(&parent, source.Log.Retention); source.Process != e.log.host.self && plan.getEnd() < source.Log.End {
 		e.sendFetch(e.log.host.getContact(source.Node), plan.getEnd())
 	}
@@ -142,11 +143,7 @@ func (e *election) continueLoad(maxBytes int) int {
 	// The epoch ends the log before a record that is incomplete.
 	plan.truncate(e.loadedEnd)
 	l.endElection()
-	for _, v := range e.votes {
-		if v.LeaseWait > 0 {
-			l.leaseEnd = max(l.leaseEnd, v.receivedAt+v.LeaseWait)
-		}
-	}
+	l.leaseEnd = max(l.leaseEnd, e.GetLatestLeaseExpiry())
 	l.becomeOwner(e)
 	return byteCount
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -136,10 +137,9 @@ func (o *Owner) findBackup(node topology.NodeID) *backup {
 	return nil
 }
 
-// isVerified reports whether the replica's acknowledgements count. A roll-out that moves nodes can put two
-// voters on one machine for a while.
+// isVerified reports whether the replica's acknowledgements count.
 func (b *backup) isVerified() bool {
-	return b.member.IsVoter && b.member.Nonce == b.nonce && b.node.Machine != b.host.Topology.Self.Machine
+	return quorum.CountsAcknowledgement(b.host.Topology.Self, b.node, b.member, b.nonce)
 }
 
 // canCommit reports whether a new record may count on the replica.

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -29,13 +30,13 @@ func (o *Owner) findSilentVoter() topology.NodeID {
 }
 
 // resignIfCutOff takes an answer in the owner's election, and reports whether the owner has resigned.
-func (o *Owner) resignIfCutOff(v vote) bool {
+func (o *Owner) resignIfCutOff(v quorum.Vote) bool {
 	e, now, evidence := o.log.election, o.host.Clock.Now, &o.cutOff
 	witness, silent := o.findBackup(v.Node), o.findSilentVoter()
 	if e.phase != phaseQuery || witness == nil || !witness.member.IsVoter || !witness.isPlaced {
 		return false
 	}
-	if silent == 0 || silent == v.Node || v.FindsSuspectSilent || o.canCommit() || len(e.listMissing(&o.log.header)) == 0 {
+	if silent == 0 || silent == v.Node || v.FindsSuspectSilent || o.canCommit() || len(e.ListMissing(&o.log.header)) == 0 {
 		*evidence = cutOffEvidence{}
 		return false
 	}

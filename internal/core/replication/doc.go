@@ -32,7 +32,7 @@
 //	C -> A        AppendAck       this completes the change, as would those of B and D together
 //	A -> D        Append(header)  the completed header, without B
 //
-// quorum.go has the rules that decide whether the answers suffice, and which voters the epoch gets. min_epoch.go keeps
+// Package quorum has the rules that decide whether the answers suffice, and which voters the epoch gets. min_epoch.go keeps
 // a set of voters that has been replaced from electing.
 //
 // Invariants:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -45,14 +46,14 @@ const (
 type election struct {
 	log   *Log
 	phase electionPhase
-	ballot
+	quorum.Ballot
 	// round identifies the queries of this phase. number is 0 in phaseQuery.
 	round, number uint64
 	// revision is that of the node's cluster state when phaseQuery last began.
 	revision uint64
 	targets  []*contact
 	// queried holds the answers of phaseQuery. A fenced answer counts only from one of those processes.
-	queried ballot
+	queried quorum.Ballot
 	// attemptCount counts the timeouts of this phase, and missCount those of the election, for the backoff.
 	attemptCount, missCount int
 	retryTimer              timer.Timer
@@ -65,7 +66,7 @@ type election struct {
 	nextRepeatAt map[*contact]time.Duration
 	// quorumSeenAt is when the candidate began to wait for a better one, or 0.
 	quorumSeenAt time.Duration
-	change       voterChange
+	change       quorum.VoterChange
 	seed         Seed
 	// waitReason says what the election waits for, unless it is an answer.
 	waitReason string
@@ -96,7 +97,7 @@ func (h *Host) drawRound() uint64 { return h.Random.Uint64() | 2 }
 
 func (e *election) beginRound() {
 	e.phase, e.round, e.number, e.attemptCount = phaseQuery, e.log.host.drawRound(), 0, 0
-	e.ballot, e.targets, e.minEpochCheck, e.adoption = ballot{}, e.log.listReplicas(), minEpochCheck{}, adoption{}
+	e.Ballot, e.targets, e.minEpochCheck, e.adoption = quorum.Ballot{}, e.log.listReplicas(), minEpochCheck{}, adoption{}
 	e.revision = e.log.host.Topology.Revision
 	e.addOwnVote()
 	e.sendQueries()
@@ -105,13 +106,13 @@ func (e *election) beginRound() {
 // addOwnVote describes the replica as it is now, since an owner appends and aborts during its election.
 func (e *election) addOwnVote() {
 	l, h := e.log, e.log.host
-	e.setVote(vote{h.self, l.describe(&wire.Query{}), h.Clock.Now})
-	e.trustsCandidate = h.TrustLocalDisk && !l.hasHadOwner && !l.isEmpty() && h.Clock.Now-h.startedAt >= trustDelay
+	e.SetVote(quorum.Vote{Process: h.self, Answer: l.describe(&wire.Query{}), ReceivedAt: h.Clock.Now})
+	e.TrustsCandidate = h.TrustLocalDisk && !l.hasHadOwner && !l.isEmpty() && h.Clock.Now-h.startedAt >= trustDelay
 }
 
 func (e *election) sendQuery(c *contact) {
 	l := e.log
-	query := wire.Query{Tile: l.tile, IsOwner: l.owner != nil, Round: e.round, Number: e.number, Suspect: e.change.removed, Resignation: l.resignation, Committed: l.getComparableRange()}
+	query := wire.Query{Tile: l.tile, IsOwner: l.owner != nil, Round: e.round, Number: e.number, Suspect: e.change.Removed, Resignation: l.resignation, Committed: l.getComparableRange()}
 	if previous := l.host.getContact(l.fence.Candidate.Node); previous != nil && previous.isSilent() {
 		query.Suspect = previous.node.ID
 	}
@@ -127,10 +128,10 @@ func (e *election) sendQueries() {
 	h, previousSentAt := e.log.host, e.sentAt
 	if e.sentAt = h.Clock.Now; e.phase == phaseQuery && e.log.owner == nil {
 		// A node that has failed in its own election must not block this one with its last answer.
-		e.votes = slices.DeleteFunc(e.votes, func(v vote) bool { return v.HasLeader && v.Process != h.self && v.receivedAt < previousSentAt })
+		e.Votes = slices.DeleteFunc(e.Votes, func(v quorum.Vote) bool { return v.HasLeader && v.Process != h.self && v.ReceivedAt < previousSentAt })
 	}
 	for _, c := range e.targets {
-		if v := e.findVote(c.node.ID); v == nil || e.phase == phaseQuery && v.HasLeader {
+		if v := e.FindVote(c.node.ID); v == nil || e.phase == phaseQuery && v.HasLeader {
 			e.sendQuery(c)
 		}
 		if !c.isSilent() || timeout == 0 {
@@ -173,7 +174,7 @@ func (e *election) handleTimeout() {
 
 // dependsOn reports that the election has begun to fence, and waits for a message from c.
 func (e *election) dependsOn(c *contact) bool {
-	return e.phase == phaseFence && e.findVote(c.node.ID) == nil || e.phase == phaseFetch && e.source.Node == c.node.ID
+	return e.phase == phaseFence && e.FindVote(c.node.ID) == nil || e.phase == phaseFetch && e.source.Node == c.node.ID
 }
 
 // restart begins a new round after a random delay, which separates two candidates that have refused each other.
@@ -194,14 +195,14 @@ func (e *election) yieldOnSlowDisk(rival topology.NodeID) {
 // handleQuery asks a node again that has just shown that it runs and has no leader.
 func (e *election) handleQuery(from sender) {
 	// Only the nodes that answered in time are fenced. If one of them has a stalled disk, from can take its place.
-	if e.phase == phaseFence && e.attemptCount > 0 && e.queried.findVote(from.node.ID) == nil && !from.isSilent() && slices.Contains(e.log.listReplicas(), from.contact) {
+	if e.phase == phaseFence && e.attemptCount > 0 && e.queried.FindVote(from.node.ID) == nil && !from.isSilent() && slices.Contains(e.log.listReplicas(), from.contact) {
 		e.beginRound()
 		return
 	}
 	if e.phase != phaseQuery || e.round == 0 {
 		return
 	}
-	if v := e.findVote(from.node.ID); v == nil || v.HasLeader || v.Nonce != from.nonce || v.Lost != e.log.lost {
+	if v := e.FindVote(from.node.ID); v == nil || v.HasLeader || v.Nonce != from.nonce || v.Lost != e.log.lost {
 		// Two nodes that both lack an answer would otherwise query each other at the speed of the network.
 		if now := e.log.host.Clock.Now; now >= e.nextRepeatAt[from.contact] {
 			e.nextRepeatAt[from.contact] = now + time.Millisecond
@@ -243,8 +244,8 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 }
 
 func (e *election) handleAnswer(from sender, answer *wire.Answer) {
-	l, v := e.log, vote{from.getProcess(), answer, e.log.host.Clock.Now}
-	switch queried := e.queried.findVote(v.Node); {
+	l, v := e.log, quorum.Vote{Process: from.getProcess(), Answer: answer, ReceivedAt: e.log.host.Clock.Now}
+	switch queried := e.queried.FindVote(v.Node); {
 	case e.phase == phaseQuery && answer.IsOwner && l.owner == nil:
 		l.follow(from)
 		return
@@ -261,7 +262,7 @@ func (e *election) handleAnswer(from sender, answer *wire.Answer) {
 		}
 		return
 	}
-	e.setVote(v)
+	e.SetVote(v)
 	if l.owner == nil || !l.owner.resignIfCutOff(v) {
 		e.advance()
 	}
@@ -285,18 +286,18 @@ func (e *election) addTargets(answer *wire.Answer) {
 func (e *election) planEpoch() []stored.Member {
 	l := e.log
 	e.addOwnVote()
-	greatest, header := e.findGreatest()
+	greatest, header := e.FindGreatest()
 	e.resolveDeclarations(&header)
 	switch e.waitReason = e.describeFork(greatest); {
 	case e.waitReason != "":
 	case header.Epoch.Number == 0:
 		return e.planCreation()
-	case e.isBelowMinEpoch(&header):
+	case e.IsBelowMinEpoch(&header):
 		e.waitReason = belowMinEpochWaitReason
-	case len(e.listMissing(&header)) > 0:
-	case e.phase == phaseFence && len(e.listWiped(&header)) > 0 && e.checkedNumber != header.Epoch.Number:
+	case len(e.ListMissing(&header)) > 0:
+	case e.phase == phaseFence && len(e.ListWiped(&header)) > 0 && e.checkedNumber != header.Epoch.Number:
 	case l.owner != nil:
-		return e.planMembers(&header, e.approveChange(), l.listPartners(&header))
+		return e.PlanMembers(&header, e.approveChange(), l.listPartners(&header))
 	case l.loadError != nil:
 		e.waitReason = fmt.Sprintf("the topology would drop stored data: %v", l.loadError)
 	case !l.canOwn() || max(header.Revision, greatest.MinRevision) > l.host.Topology.Revision:
@@ -308,7 +309,7 @@ func (e *election) planEpoch() []stored.Member {
 		if e.phase == phaseQuery {
 			e.change = e.chooseLeavingVoter(&header, greatest)
 		}
-		return e.planMembers(&header, e.change, l.listPartners(&header))
+		return e.PlanMembers(&header, e.change, l.listPartners(&header))
 	}
 	return nil
 }
@@ -317,7 +318,7 @@ func (e *election) planEpoch() []stored.Member {
 // a move within that machine names the other node.
 func (e *election) resolveDeclarations(header *stored.Header) {
 	nodes := e.log.host.Topology.NodesByID
-	for _, v := range e.votes {
+	for _, v := range e.Votes {
 		for _, member := range header.Members {
 			lost, node := nodes[v.Lost], nodes[member.Node]
 			if lost != nil && node != nil && lost.Machine == node.Machine && header.GetMember(v.Lost).Node == 0 {
@@ -329,13 +330,13 @@ func (e *election) resolveDeclarations(header *stored.Header) {
 
 // approveChange drops the exclusion of a silent voter unless the remaining one finds it silent too. A voter that
 // reports its own disk needs no witness.
-func (e *election) approveChange() voterChange {
-	removed := e.log.owner.findBackup(e.change.removed)
+func (e *election) approveChange() quorum.VoterChange {
+	removed := e.log.owner.findBackup(e.change.Removed)
 	if e.phase != phaseQuery || removed == nil || removed.isLeaving() || !removed.isPlaced || removed.hasStalledDisk() ||
-		slices.ContainsFunc(e.votes, func(v vote) bool { return v.FindsSuspectSilent && e.log.header.GetMember(v.Node).IsVoter }) {
+		slices.ContainsFunc(e.Votes, func(v quorum.Vote) bool { return v.FindsSuspectSilent && e.log.header.GetMember(v.Node).IsVoter }) {
 		return e.change
 	}
-	return voterChange{}
+	return quorum.VoterChange{}
 }
 
 // advance ends the query or fence phase if enough replicas have answered.
@@ -347,7 +348,7 @@ func (e *election) advance() {
 	case members == nil:
 	case e.phase == phaseFence:
 		// A process that is left out now stays unverified, and costs another epoch.
-		if e.attemptCount > 0 || slices.Equal(members, e.queried.planSameMembers(e)) {
+		if e.attemptCount > 0 || slices.Equal(members, e.planSameMembers()) {
 			e.beginAdoption(members)
 		}
 	case e.awaitsSlowerAnswer():
@@ -359,7 +360,7 @@ func (e *election) advance() {
 			e.change = e.approveChange()
 			e.checkMinEpoch()
 		}
-	case !e.hasMemberWithLeader() && !e.defersToOthers():
+	case !e.HasMemberWithLeader() && !e.defersToOthers():
 		e.checkMinEpoch()
 	}
 }
@@ -376,20 +377,20 @@ func repeatsMembers(header *stored.Header, members []stored.Member) bool {
 // and the fastest may fail next, or have a disk that has just stalled.
 // A node that is shutting down is not awaited once it is no member, since it has then been told that it may exit.
 func (e *election) awaitsSlowerAnswer() bool {
-	_, header := e.findGreatest()
+	_, header := e.FindGreatest()
 	return e.attemptCount == 0 && slices.ContainsFunc(e.targets, func(c *contact) bool {
 		hasLeft := c.isLeaving() && header.Epoch.Number != 0 && header.GetMember(c.node.ID).Node == 0
-		return !c.isSilent() && !hasLeft && e.findVote(c.node.ID) == nil
+		return !c.isSilent() && !hasLeft && e.FindVote(c.node.ID) == nil
 	})
 }
 
-// planSameMembers returns the members that the epoch of e would get if all of b's processes were fenced.
-func (b *ballot) planSameMembers(e *election) []stored.Member {
-	_, header := e.findGreatest()
+// planSameMembers returns the members that the epoch would get if all processes that answered phaseQuery were fenced.
+func (e *election) planSameMembers() []stored.Member {
+	_, header := e.FindGreatest()
 	if header.Epoch.Number == 0 {
-		return b.planFirstMembers(e.log.listPlacement())
+		return e.queried.PlanFirstMembers(e.log.listPlacement())
 	}
-	return b.planMembers(&header, e.change, e.log.listPartners(&header))
+	return e.queried.PlanMembers(&header, e.change, e.log.listPartners(&header))
 }
 
 // defersToOthers gives each better candidate one failure timeout.
@@ -399,21 +400,21 @@ func (e *election) defersToOthers() bool {
 		e.quorumSeenAt = now + 1
 	}
 	var successor topology.NodeID
-	if _, header := e.findGreatest(); l.resignation.Number == header.Epoch.Number {
+	if _, header := e.FindGreatest(); l.resignation.Number == header.Epoch.Number {
 		successor = l.resignation.Successor
 	}
-	for _, v := range e.votes[1:] {
+	for _, v := range e.Votes[1:] {
 		// The node may have begun to leave, or have failed, since it answered.
 		c := l.host.getContact(v.Node)
 		v.CanOwn = v.CanOwn && c.leavingNonce != v.Nonce && !c.isSilent()
 	}
-	rank := e.rankCandidate(l.scoreCandidate, successor, l.route.Node.ID)
-	if c := l.host.getContact(successor); c != nil && e.findVote(successor) == nil && !c.isSilent() {
+	rank := rankCandidate(&e.Ballot, l.scoreCandidate, successor, l.route.Node.ID)
+	if c := l.host.getContact(successor); c != nil && e.FindVote(successor) == nil && !c.isSilent() {
 		c.suspect()
 		rank++
 	}
 	turnDuration := l.host.FailureTimeout
-	for _, v := range e.votes[1:] {
+	for _, v := range e.Votes[1:] {
 		turnDuration = max(turnDuration, minTurnTimeoutCount*l.host.getContact(v.Node).roundTrip.GetTimeout(0))
 	}
 	deadline := e.quorumSeenAt + time.Duration(rank)*turnDuration
@@ -426,15 +427,15 @@ func (e *election) defersToOthers() bool {
 
 func (e *election) beginFencing() {
 	l, h := e.log, e.log.host
-	e.number = max(e.getNextNumber(), l.minNumber, e.seed.MinNumber)
+	e.number = max(e.GetNextNumber(), l.minNumber, e.seed.MinNumber)
 	if e.number > stored.MaxEpochNumber {
 		h.Application.Fail(fmt.Errorf("tile %q has used all of its %d epochs; one more would lower the versions of its overlaps", l.getName(), stored.MaxEpochNumber))
 		return
 	}
-	e.phase, e.queried, e.ballot, e.attemptCount, e.quorumSeenAt = phasePersistFence, e.ballot, ballot{}, 0, 0
+	e.phase, e.queried, e.Ballot, e.attemptCount, e.quorumSeenAt = phasePersistFence, e.Ballot, quorum.Ballot{}, 0, 0
 	// The answer to a delayed query of phaseQuery can name the fence before that is durable (invariant 4).
 	e.round = h.drawRound()
-	e.targets = slices.DeleteFunc(e.targets, func(c *contact) bool { return e.queried.findVote(c.node.ID) == nil })
+	e.targets = slices.DeleteFunc(e.targets, func(c *contact) bool { return e.queried.FindVote(c.node.ID) == nil })
 	e.retryTimer.Stop()
 	l.raiseFence(stored.Fence{Number: e.number, Candidate: h.self})
 	e.addOwnVote()

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -19,9 +20,8 @@ func (c *contact) makeGrant(requestTime uint64) wire.Grant {
 	// An owner behind such a path can neither count on this node nor return a tile to it.
 	grant.IsUnhealthy = grant.IsUnhealthy || c.dropsLargeDatagrams()
 	if grant.IsDiskSuspected = h.Health.IsDiskSuspected(); c.missCount < leaseMissLimit {
-		// A successor waits for the whole failure timeout, which leaves slack for a slew of 10% on each clock.
 		c.grantedAt = max(c.grantedAt, h.Clock.Now+c.leaseExtension)
-		grant.Lease = (c.grantedAt + h.FailureTimeout - h.Clock.Now) * 4 / 5
+		grant.Lease = quorum.ComputeLease(c.grantedAt, h.Clock.Now, h.FailureTimeout)
 	}
 	return grant
 }

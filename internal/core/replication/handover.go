@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -249,20 +250,20 @@ func (o *Owner) updateMayLeave() {
 
 // chooseLeavingVoter lets a successor's first epoch exclude a predecessor that is shutting down. A second epoch for
 // that would stop the commits again just as the tile's clients and neighbours arrive.
-func (e *election) chooseLeavingVoter(header *stored.Header, greatest *vote) (change voterChange) {
+func (e *election) chooseLeavingVoter(header *stored.Header, greatest *quorum.Vote) (change quorum.VoterChange) {
 	partnerCount := 0
-	for _, v := range e.votes[1:] {
+	for _, v := range e.Votes[1:] {
 		switch c, member := e.log.host.getContact(v.Node), header.GetMember(v.Node); {
 		case c == nil || !member.IsVoter || member.Process != v.Process:
 		case c.leavingNonce == v.Nonce:
-			change.removed = v.Node
+			change.Removed = v.Node
 		case v.CanOwn && v.Log.Header.Epoch == header.Epoch && v.Log.End+minCatchUpBytes >= greatest.Log.End &&
 			c.node.Machine != e.log.host.Topology.Self.Machine:
 			partnerCount++
 		}
 	}
 	if partnerCount == 0 {
-		return voterChange{}
+		return quorum.VoterChange{}
 	}
 	return change
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -135,7 +136,7 @@ func (l *Log) raiseFence(fence stored.Fence) {
 	if previous := l.host.getContact(l.fence.Candidate.Node); previous != nil && previous.node.ID != fence.Candidate.Node {
 		previous.ownChangeCount++
 		if l.mayHaveGranted && l.resignation.Number != l.fence.Number {
-			l.leaseEnd = max(l.leaseEnd, previous.grantedAt+l.host.FailureTimeout)
+			l.leaseEnd = max(l.leaseEnd, quorum.ComputeLeaseExpiry(previous.grantedAt, l.host.FailureTimeout))
 		}
 	}
 	l.mayHaveGranted = l.mayHaveGranted && l.fence.Candidate.Node == fence.Candidate.Node

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -81,7 +82,7 @@ func (b *backup) isUnheard() bool {
 }
 
 // chooseChange returns the next change of voters, and whether the tile needs a new epoch with or without one.
-func (o *Owner) chooseChange() (change voterChange, isDue bool) {
+func (o *Owner) chooseChange() (change quorum.VoterChange, isDue bool) {
 	l := o.log
 	isDue = o.needsEpoch() || l.lost != 0 && !o.canCommit()
 	for _, b := range o.backups {
@@ -101,23 +102,23 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 			continue
 		}
 		if l.header.CountVoters() == 2 {
-			return voterChange{added: b.node.ID}, true
+			return quorum.VoterChange{Added: b.node.ID}, true
 		}
 		if o.sharesMachineWithLastVoter() {
-			return voterChange{removed: l.lost, added: b.node.ID}, true
+			return quorum.VoterChange{Removed: l.lost, Added: b.node.ID}, true
 		}
 		// A voter that moves is replaced in one epoch, once its replacement has the log.
 		isReplaceable := func(other *backup) bool {
 			return !other.isPlaced && o.hasPartnerBesides(other) && (colocated == 0 || colocated == other.node.ID)
 		}
 		if index := slices.IndexFunc(o.backups, isReplaceable); index >= 0 && b.isCurrent() {
-			return voterChange{added: b.node.ID, removed: o.backups[index].node.ID}, true
+			return quorum.VoterChange{Added: b.node.ID, Removed: o.backups[index].node.ID}, true
 		}
 	}
 	// A voter that the topology no longer has gets no backup, and so is removed once the others suffice.
 	for _, member := range l.header.Members {
 		if l.header.CountVoters() == 3 && member.Node != o.host.self.Node && o.shouldExclude(member.Node) {
-			return voterChange{removed: member.Node}, true
+			return quorum.VoterChange{Removed: member.Node}, true
 		}
 	}
 	return change, isDue

@@ -101,10 +101,10 @@ func (o *Owner) proposeMinEpoch() uint64 {
 
 // checkMinEpoch ends phaseQuery, and goes on to the fence at once if the quorum needs no wiped voter.
 func (e *election) checkMinEpoch() {
-	_, header := e.findGreatest()
+	_, header := e.FindGreatest()
 	// Replicas that are all empty may be the replaced ones of an old placement.
-	isRecreation := header.Epoch.Number == 0 && e.countFounders() < 2 && !e.log.awaitsController() && !e.seed.IsPermitted
-	if len(e.listWiped(&header)) == 0 && !isRecreation {
+	isRecreation := header.Epoch.Number == 0 && e.CountFounders() < 2 && !e.log.awaitsController() && !e.seed.IsPermitted
+	if len(e.ListWiped(&header)) == 0 && !isRecreation {
 		e.beginFencing()
 		return
 	}
@@ -126,10 +126,10 @@ func (e *election) selectMachines(header *stored.Header) {
 	}
 	// A set of two voters has changed without a verified one only if that was declared lost, and has kept running. Three
 	// machines, which have no spare for its replica, accept that risk, since they would otherwise wait for the excluded one.
-	isPairIntact := len(e.pendingMachines) == 3 && len(header.Members) == 2 && !e.haveAllRestarted(header)
+	isPairIntact := len(e.pendingMachines) == 3 && len(header.Members) == 2 && !e.HaveAllRestarted(header)
 	_, fullReadCount := clusterstate.CountMinEpochQuorums(len(e.pendingMachines))
 	delete(e.pendingMachines, e.getLostMachine(header))
-	machineCount, wiped := len(e.pendingMachines), e.listWiped(header)
+	machineCount, wiped := len(e.pendingMachines), e.ListWiped(header)
 	for _, id := range wiped {
 		// A voter that was absent from the first epoch has no disk ID in header, and so may only look wiped. It is a witness
 		// only beside another wiped voter, because the omission of one makes up for a witness that runs on an old copy.
@@ -159,7 +159,7 @@ func (e *election) selectMachines(header *stored.Header) {
 // getLostMachine returns the machine that is declared lost and has been silent since, or "".
 func (e *election) getLostMachine(header *stored.Header) string {
 	h := e.log.host
-	if lost := h.Topology.NodesByID[cmp.Or(e.getWaived(header), e.log.lost)]; lost != nil {
+	if lost := h.Topology.NodesByID[cmp.Or(e.GetWaived(header), e.log.lost)]; lost != nil {
 		return lost.Machine
 	}
 	if slices.ContainsFunc(h.Topology.Nodes, func(node *topology.Peer) bool {
@@ -228,7 +228,7 @@ func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinE
 	if e.phase != phaseMinEpoch || minEpoch.Round != e.round {
 		return
 	}
-	_, header := e.findGreatest()
+	_, header := e.FindGreatest()
 	if cmp.Or(header.Epoch.Number, e.log.getMinEpoch()) < minEpoch.Number {
 		e.waitReason, e.round, e.attemptCount = belowMinEpochWaitReason, 0, roundAttemptCount
 		return

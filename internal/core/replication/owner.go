@@ -120,7 +120,7 @@ func (l *Log) becomeOwner(e *election) {
 	o.installEpoch(header, e.plan)
 	for _, b := range o.backups {
 		// The first append then carries what the replica lacks, which saves a round trip.
-		if v := e.findVote(b.node.ID); v != nil {
+		if v := e.FindVote(b.node.ID); v != nil {
 			b.assumePosition(v.Nonce, getCommonLength(&header, &v.Log.Header, v.Log.End))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -37,7 +38,7 @@ func (l *Log) makeComparison(other wire.LogRange) wire.Comparison {
 }
 
 // compareRecords compares the committed bytes of the replica with those of v. Both results are false if they have none in common.
-func (l *Log) compareRecords(v *vote) (areEqual, areDifferent bool) {
+func (l *Log) compareRecords(v *quorum.Vote) (areEqual, areDifferent bool) {
 	digest := l.makeComparison(wire.LogRange{Start: v.Log.Start, End: v.Comparison.CommitEnd}).Digest
 	isComparable := digest != 0 && v.Comparison.Digest != 0
 	return isComparable && digest == v.Comparison.Digest, isComparable && digest != v.Comparison.Digest
@@ -56,7 +57,7 @@ func getInheritedLength(log *wire.LogState, epoch stored.Epoch) uint64 {
 
 // contradictsRecords reports that greatest lacks committed records of v. If a second voter has the records of greatest, v is merely
 // one wrong disk, and either of those two wins the election.
-func (e *election) contradictsRecords(v, greatest *vote) bool {
+func (e *election) contradictsRecords(v, greatest *quorum.Vote) bool {
 	l, header := e.log, &greatest.Log.Header
 	if v.Node == greatest.Node || !header.GetMember(v.Node).IsVoter || greatest.HasHadOwner || len(header.Branches) > 0 {
 		return false
@@ -64,7 +65,7 @@ func (e *election) contradictsRecords(v, greatest *vote) bool {
 	peer, commitEnd := greatest, l.getComparableRange().End
 	if v.Process != l.host.self {
 		peer, commitEnd = v, v.Comparison.CommitEnd
-		if greatest.Process != l.host.self || slices.ContainsFunc(e.votes[1:], func(witness vote) bool { return e.confirmsRecords(&witness, greatest) }) {
+		if greatest.Process != l.host.self || slices.ContainsFunc(e.Votes[1:], func(witness quorum.Vote) bool { return e.confirmsRecords(&witness, greatest) }) {
 			return false
 		}
 	}
@@ -73,7 +74,7 @@ func (e *election) contradictsRecords(v, greatest *vote) bool {
 }
 
 // confirmsRecords reports that witness is a voter whose committed records are those of own, the candidate's vote.
-func (e *election) confirmsRecords(witness, own *vote) bool {
+func (e *election) confirmsRecords(witness, own *quorum.Vote) bool {
 	areEqual, _ := e.log.compareRecords(witness)
 	return areEqual && own.Log.Header.GetMember(witness.Node).IsVoter && witness.Comparison.CommitEnd <= getInheritedLength(&own.Log, witness.Log.Header.Epoch)
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
@@ -27,10 +28,10 @@ func getRootBranch(header *stored.Header) stored.Branch {
 	return root
 }
 
-// findParent is findGreatest, with the root branch in the header if the next epoch is the log's first branch.
-func (b *ballot) findParent() (source *vote, parent stored.Header) {
-	source, parent = b.findGreatest()
-	if len(parent.Branches) == 0 && b.haveAllRestarted(&parent) {
+// findParent is FindGreatest, with the root branch in the header if the next epoch is the log's first branch.
+func findParent(b *quorum.Ballot) (source *quorum.Vote, parent stored.Header) {
+	source, parent = b.FindGreatest()
+	if len(parent.Branches) == 0 && b.HaveAllRestarted(&parent) {
 		parent.Branches = []stored.Branch{getRootBranch(&source.Log.Header)}
 	}
 	return source, parent
@@ -47,12 +48,12 @@ func sharesBranch(header, other *stored.Header) bool {
 
 // contradictsRoot reports that v is a voter without branches whose epoch would have been adopted in place of the root branch of
 // greatest. If a serving owner or a second replica confirms the branches of greatest, v is merely one wrong disk.
-func (b *ballot) contradictsRoot(v, greatest *vote) bool {
+func contradictsRoot(b *quorum.Ballot, v, greatest *quorum.Vote) bool {
 	header, other := &greatest.Log.Header, &v.Log.Header
 	if len(other.Branches) > 0 || other.Epoch.Number == 0 || !header.GetMember(v.Node).IsVoter {
 		return false
 	}
-	if slices.ContainsFunc(b.votes, func(witness vote) bool {
+	if slices.ContainsFunc(b.Votes, func(witness quorum.Vote) bool {
 		return len(witness.Log.Header.Branches) > 0 && (witness.HasHadOwner || witness.Node != greatest.Node)
 	}) {
 		return false

@@ -3,6 +3,7 @@ package replication
 import (
 	"testing"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -10,34 +11,34 @@ import (
 // makeUnbranchedLog returns a log whose epochs 1, 2 and so on have the given lengths, and whose last one was won with nonce.
 func makeUnbranchedLog(nonce uint64, lengths ...uint64) (log wire.LogState) {
 	for index, length := range lengths {
-		header := parseHeader(uint64(index+1), "A B C")
+		header := makeTestHeader(uint64(index + 1))
 		header.Members[0].Nonce, header.BaseLength, header.Ancestors = nonce, log.End, listAncestors(&log.Header, log.End)
 		log = wire.LogState{Header: header, End: length}
 	}
 	return log
 }
 
-func makeRestartedBallot(logs ...wire.LogState) *ballot {
-	b := makeBallot(stored.Header{}, "A' B' C'", 0)
+func makeRestartedBallot(logs ...wire.LogState) *quorum.Ballot {
+	b := makeBallot(stored.Header{}, "ABC", 2)
 	for index, log := range logs {
-		b.votes[index].Log, b.votes[index].Fence.Number = log, log.Header.Epoch.Number
+		b.Votes[index].Log, b.Votes[index].Fence.Number = log, log.Header.Epoch.Number
 	}
 	return b
 }
 
 // addFirstBranch returns log after a restart of all its voters.
 func addFirstBranch(log wire.LogState) wire.LogState {
-	e := &election{log: &Log{host: new(Host)}, ballot: *makeRestartedBallot(log, log, log)}
-	_, e.parent = e.findParent()
-	e.number = e.getNextNumber()
-	header := parseHeader(e.number, "A B C")
+	e := &election{log: &Log{host: new(Host)}, Ballot: *makeRestartedBallot(log, log, log)}
+	_, e.parent = findParent(&e.Ballot)
+	e.number = e.GetNextNumber()
+	header := makeTestHeader(e.number)
 	header.BaseLength, header.Ancestors, header.Branches = log.End, listAncestors(&e.parent, log.End), e.listBranches(log.End)
 	return wire.LogState{Header: header, End: log.End + 2}
 }
 
 func TestOnlyTheRootEpochKeepsItsPrefix(t *testing.T) {
 	adopted := makeUnbranchedLog(10, 100, 200, 300)
-	_, parent := makeRestartedBallot(adopted).findParent()
+	_, parent := findParent(makeRestartedBallot(adopted))
 	for _, header := range []stored.Header{parent, addFirstBranch(adopted).Header} {
 		for name, test := range map[string]struct {
 			log      wire.LogState
@@ -69,7 +70,7 @@ func TestUnbranchedVotersContradictAForkedLog(t *testing.T) {
 		"the last copy of a rolling backup":      {makeUnbranchedLog(30, 100, 200, 400), present, false},
 	} {
 		b := makeRestartedBallot(test.greatest, present, test.third)
-		if actual := b.contradictsRoot(&b.votes[1], &b.votes[0]); actual != test.expected {
+		if actual := contradictsRoot(b, &b.Votes[1], &b.Votes[0]); actual != test.expected {
 			t.Errorf("%s: contradictsRoot is %t, expected %t", name, actual, test.expected)
 		}
 	}

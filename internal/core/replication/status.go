@@ -150,17 +150,17 @@ func (l *Log) IsBlockedDespiteQuorum() bool {
 	if e == nil || l.owner != nil || e.waitReason == "" || l.HasOwner() {
 		return false
 	}
-	_, header := e.findGreatest()
+	_, header := e.FindGreatest()
 	isNew := header.Epoch.Number == 0 && (l.route == nil || l.route.IsNew)
 	return !isNew && len(e.listAwaited(&header)) == 0
 }
 
-// listAwaited is listMissing, except that the creation of a log awaits every placed node.
+// listAwaited is ListMissing, except that the creation of a log awaits every placed node.
 func (e *election) listAwaited(header *stored.Header) []topology.NodeID {
 	if header.Epoch.Number != 0 {
-		return e.listMissing(header)
+		return e.ListMissing(header)
 	}
-	return slices.DeleteFunc(e.log.listPlacement(), func(node topology.NodeID) bool { return e.findVote(node) != nil })
+	return slices.DeleteFunc(e.log.listPlacement(), func(node topology.NodeID) bool { return e.FindVote(node) != nil })
 }
 
 // DescribeWait returns Status.Detail.
@@ -197,16 +197,16 @@ func (l *Log) DescribeWait() string {
 		machines := slices.Sorted(maps.Keys(e.pendingMachines))
 		detail := fmt.Sprintf("%s (%d more, such as %q)", e.waitReason, e.missingMachineCount, machines[:min(len(machines), maxNamedMachineCount)])
 		// A second declaration would only replace the first.
-		if _, header := e.findGreatest(); e.missingMachineCount >= len(machines) && e.getLostMachine(&header) == "" {
+		if _, header := e.FindGreatest(); e.missingMachineCount >= len(machines) && e.getLostMachine(&header) == "" {
 			detail += declarationAdvice
 		}
 		return detail
 	case e.phase == phaseFetch:
 		return fmt.Sprintf("fetching the log from %s: %d of %d bytes", h.describeNodes([]topology.NodeID{e.source.Node}), e.plan.getEnd()-e.plan.Start, e.source.Log.End-e.plan.Start)
 	}
-	_, header := e.findGreatest()
+	_, header := e.FindGreatest()
 	missing := e.listAwaited(&header)
-	if len(missing) > 0 && !e.isBelowMinEpoch(&header) {
+	if len(missing) > 0 && !e.IsBelowMinEpoch(&header) {
 		advice := startAdvice
 		// The conversion of a format 1 log accepts no declaration.
 		if header.Epoch.Number != 0 || l.route != nil && l.route.IsNew {

@@ -5,15 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
-
-// CanCommitWithout reports whether a log stays writable once the nodes that isStopped selects have stopped. voters
-// lists those that are verified, current and healthy. Every advice to stop a machine uses this rule.
-func CanCommitWithout(voters []*topology.Peer, isStopped func(*topology.Peer) bool) bool {
-	return topology.CountMachines(slices.DeleteFunc(slices.Clone(voters), isStopped)) >= 2
-}
 
 // maxDiskEvidenceAge is the age up to which a durable write shows that the disk works. It also bounds the rate of test writes.
 const maxDiskEvidenceAge = time.Second
@@ -96,7 +91,7 @@ func (h *Host) ListRequiredMachines(check Check) map[string]string {
 			voters, replicas = l.listReachableVoters(check)
 		}
 		for _, replica := range replicas {
-			if reasons[replica.Machine] == "" && !CanCommitWithout(voters, func(node *topology.Peer) bool { return node.Machine == replica.Machine }) {
+			if reasons[replica.Machine] == "" && !quorum.CanCommitWithout(voters, func(node *topology.Peer) bool { return node.Machine == replica.Machine }) {
 				reasons[replica.Machine] = fmt.Sprintf("tile %q lacks healthy, current voters on two other machines that reach each other", l.getName())
 			}
 		}
@@ -104,7 +99,7 @@ func (h *Host) ListRequiredMachines(check Check) map[string]string {
 	return reasons
 }
 
-// listUsableVoters returns the argument of CanCommitWithout as the owner sees it, and all replicas.
+// listUsableVoters returns the argument of quorum.CanCommitWithout as the owner sees it, and all replicas.
 func (o *Owner) listUsableVoters(check Check) (voters, replicas []*topology.Peer) {
 	h := o.host
 	if replicas = append(replicas, h.Topology.Self); !h.Health.IsUnhealthy() && h.isDiskShownWorking(check) {
@@ -118,7 +113,7 @@ func (o *Owner) listUsableVoters(check Check) (voters, replicas []*topology.Peer
 	return voters, replicas
 }
 
-// listReachableVoters returns the argument of CanCommitWithout as a backup sees it, and the voters on other machines. The
+// listReachableVoters returns the argument of quorum.CanCommitWithout as a backup sees it, and the voters on other machines. The
 // backup's links and disk say nothing about a stop of its own machine.
 func (l *Log) listReachableVoters(check Check) (voters, replicas []*topology.Peer) {
 	self := l.host.Topology.Self

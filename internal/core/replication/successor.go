@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -57,7 +58,7 @@ func designateBackups(routes []topology.Route, node *topology.Peer, designated m
 	}
 }
 
-// isFirstCandidate predicts the result of ballot.rankCandidate after the failure of the leader.
+// isFirstCandidate predicts the result of rankCandidate after the failure of the leader.
 func (l *Log) isFirstCandidate() bool {
 	if l.leader.contact == nil || l.tile == topology.StateTile || !l.canOwn() {
 		return false
@@ -66,4 +67,25 @@ func (l *Log) isFirstCandidate() bool {
 		return l.scoreCandidate(node.ID, node == l.route.Node, !l.host.Topology.IsDrained(node), node != l.leader.node)
 	}
 	return !slices.ContainsFunc(l.route.Replicas, func(node *topology.Peer) bool { return getScore(node) > getScore(l.host.Topology.Self) })
+}
+
+// maxCandidateLag is the part of the greatest log that a candidate may lack and still be as good as any. It
+// is about one fetch.
+const maxCandidateLag = 128 << 10
+
+// rankCandidate returns the number of answering voters that are better candidates. The order avoids concurrent elections:
+// a nearly complete log, the named successor, the preferred node, and then that of scoreCandidate.
+func rankCandidate(b *quorum.Ballot, scoreCandidate func(topology.NodeID, ...bool) uint64, successor, preferred topology.NodeID) (rank int) {
+	greatest, header := b.FindGreatest()
+	getScore := func(v *quorum.Vote) uint64 {
+		isNear := getCommonLength(&header, &v.Log.Header, v.Log.End)+maxCandidateLag >= greatest.Log.End
+		return scoreCandidate(v.Node, v.Node == preferred, v.Node == successor, isNear)
+	}
+	isEligible := func(v *quorum.Vote) bool { return v.CanOwn && header.GetMember(v.Node).IsVoter }
+	for index := range b.Votes {
+		if v := &b.Votes[index]; isEligible(v) && (!isEligible(&b.Votes[0]) || getScore(v) > getScore(&b.Votes[0])) {
+			rank++
+		}
+	}
+	return rank
 }

@@ -1,4 +1,4 @@
-package replication
+package quorum
 
 import (
 	"slices"
@@ -8,7 +8,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -47,11 +46,11 @@ func formatMembers(members []stored.Member) string {
 var placement = []topology.NodeID{'A', 'B', 'C'}
 
 // makeBallot gives each voter the log of header. A prime marks a process that has restarted since.
-func makeBallot(header stored.Header, voters string, lost topology.NodeID) *ballot {
-	b := new(ballot)
+func makeBallot(header stored.Header, voters string, lost topology.NodeID) *Ballot {
+	b := new(Ballot)
 	for field := range strings.FieldsSeq(voters) {
 		answer := &wire.Answer{Log: wire.LogState{Header: header}, DiskID: 1, Lost: lost, Placement: placement, CanOwn: true}
-		b.setVote(vote{Process: stored.Process{Node: topology.NodeID(field[0]), Nonce: uint64(len(field))}, Answer: answer})
+		b.SetVote(Vote{Process: stored.Process{Node: topology.NodeID(field[0]), Nonce: uint64(len(field))}, Answer: answer})
 	}
 	return b
 }
@@ -60,7 +59,7 @@ func TestQuorumAndNextVoters(t *testing.T) {
 	for _, test := range []struct {
 		name, header, voters string
 		lost                 topology.NodeID
-		change               voterChange
+		change               VoterChange
 		// expected is empty if no epoch may start.
 		expected string
 	}{
@@ -68,16 +67,16 @@ func TestQuorumAndNextVoters(t *testing.T) {
 		{name: "majority with a restarted voter", header: "A B C", voters: "B C'"},
 		{name: "all voters after a power cut", header: "A B C", voters: "A' B' C'", expected: "A B C"},
 		{name: "one of two voters", header: "A B", voters: "B C"},
-		{name: "exclusion awaits the other common voter", header: "A B C", voters: "A B", change: voterChange{removed: 'C'}, expected: "A! B c"},
-		{name: "inclusion awaits the other common voter", header: "A B", voters: "A B C'", change: voterChange{added: 'C'}, expected: "A! B +C"},
-		{name: "no inclusion of a node that did not answer", header: "A B", voters: "A B", change: voterChange{added: 'C'}, expected: "A B"},
-		{name: "no exclusion from two voters", header: "A B", voters: "A B", change: voterChange{removed: 'B'}, expected: "A B"},
+		{name: "exclusion awaits the other common voter", header: "A B C", voters: "A B", change: VoterChange{Removed: 'C'}, expected: "A! B c"},
+		{name: "inclusion awaits the other common voter", header: "A B", voters: "A B C'", change: VoterChange{Added: 'C'}, expected: "A! B +C"},
+		{name: "no inclusion of a node that did not answer", header: "A B", voters: "A B", change: VoterChange{Added: 'C'}, expected: "A B"},
+		{name: "no exclusion from two voters", header: "A B", voters: "A B", change: VoterChange{Removed: 'B'}, expected: "A B"},
 		{name: "incomplete exclusion needs the previous set", header: "A! B c", voters: "A' B'"},
 		{name: "incomplete inclusion needs the previous set", header: "A! B +C", voters: "A C"},
-		{name: "incomplete change is inherited", header: "A! B c", voters: "A B", change: voterChange{added: 'C'}, expected: "A! B c"},
+		{name: "incomplete change is inherited", header: "A! B c", voters: "A B", change: VoterChange{Added: 'C'}, expected: "A! B c"},
 		{name: "holders start again with each epoch", header: "A! B c", voters: "B A", expected: "A B! c"},
-		{name: "replacement", header: "A B C", voters: "A C D'", change: voterChange{'D', 'B'}, expected: "A! b C +D"},
-		{name: "no replacement unless every next voter has answered", header: "A B C", voters: "A B D'", change: voterChange{'D', 'B'}, expected: "A B C"},
+		{name: "replacement", header: "A B C", voters: "A C D'", change: VoterChange{'D', 'B'}, expected: "A! b C +D"},
+		{name: "no replacement unless every next voter has answered", header: "A B C", voters: "A B D'", change: VoterChange{'D', 'B'}, expected: "A B C"},
 		{name: "incomplete replacement without its owner", header: "A! b C +D", voters: "D B C", expected: "A b C +D!"},
 		{name: "incomplete replacement needs the previous set", header: "A! b C +D", voters: "C D"},
 		{name: "incomplete replacement needs the next set", header: "A! b C +D", voters: "C B"},
@@ -88,12 +87,12 @@ func TestQuorumAndNextVoters(t *testing.T) {
 		{name: "declaration adds the third replica", header: "A B", voters: "A' C'", lost: 'B', expected: "A B C"},
 		{name: "declaration without a third replica", header: "A B", voters: "A", lost: 'B'},
 		{name: "declaration undoes an incomplete exclusion", header: "A! B c", voters: "A' C'", lost: 'B', expected: "A B C"},
-		{name: "declaration excludes no other voter", header: "A B C", voters: "A B", lost: 'C', change: voterChange{removed: 'B'}, expected: "A B C"},
+		{name: "declaration excludes no other voter", header: "A B C", voters: "A B", lost: 'C', change: VoterChange{Removed: 'B'}, expected: "A B C"},
 	} {
 		header := parseHeader(5, test.header)
 		b, actual := makeBallot(header, test.voters, test.lost), ""
-		if len(b.listMissing(&header)) == 0 {
-			actual = formatMembers(b.planMembers(&header, test.change, placement))
+		if len(b.ListMissing(&header)) == 0 {
+			actual = formatMembers(b.PlanMembers(&header, test.change, placement))
 		}
 		if actual != test.expected {
 			t.Errorf("%s: members are %q, expected %q", test.name, actual, test.expected)
@@ -104,15 +103,15 @@ func TestQuorumAndNextVoters(t *testing.T) {
 func TestDeclarationNeedsEveryAnsweringProcess(t *testing.T) {
 	header := parseHeader(5, "A B C")
 	b := makeBallot(header, "A' B'", 'C')
-	b.findVote('B').Lost = 0
-	if missing := b.listMissing(&header); !slices.Equal(missing, []topology.NodeID{'C'}) {
+	b.FindVote('B').Lost = 0
+	if missing := b.ListMissing(&header); !slices.Equal(missing, []topology.NodeID{'C'}) {
 		t.Errorf("missing nodes are %c, expected C", missing)
 	}
 }
 
 func TestEpochListsTheNoncesThatAnswered(t *testing.T) {
 	header := parseHeader(5, "A B C")
-	next := stored.Header{Members: makeBallot(header, "A B' C", 0).planMembers(&header, voterChange{}, placement)}
+	next := stored.Header{Members: makeBallot(header, "A B' C", 0).PlanMembers(&header, VoterChange{}, placement)}
 	if a, b := next.GetMember('A').Nonce, next.GetMember('B').Nonce; a != 1 || b != 2 {
 		t.Errorf("nonces of A and B are %d and %d, expected 1 and 2", a, b)
 	}
@@ -120,9 +119,9 @@ func TestEpochListsTheNoncesThatAnswered(t *testing.T) {
 
 func TestGreatestLogIsByEpochThenLength(t *testing.T) {
 	b := makeBallot(parseHeader(5, "A! B c"), "A B C", 0)
-	b.votes[0].Log.End, b.votes[1].Log.End, b.votes[2].Log.End = 20, 10, 900
-	b.votes[1].Log.Header, b.votes[2].Log.Header = parseHeader(5, "A B"), parseHeader(4, "A B C")
-	if greatest, header := b.findGreatest(); greatest.Node != 'A' || formatMembers(header.Members) != "A B" {
+	b.Votes[0].Log.End, b.Votes[1].Log.End, b.Votes[2].Log.End = 20, 10, 900
+	b.Votes[1].Log.Header, b.Votes[2].Log.Header = parseHeader(5, "A B"), parseHeader(4, "A B C")
+	if greatest, header := b.FindGreatest(); greatest.Node != 'A' || formatMembers(header.Members) != "A B" {
 		t.Errorf("adopts the log of %c with members %q, expected that of A with the proof of B", greatest.Node, formatMembers(header.Members))
 	}
 }
@@ -130,7 +129,7 @@ func TestGreatestLogIsByEpochThenLength(t *testing.T) {
 func TestFormerReplicaCannotReviveAnOldLog(t *testing.T) {
 	header := parseHeader(5, "A X")
 	b := makeBallot(header, "A' X'", 0)
-	former := b.findVote('X')
+	former := b.FindVote('X')
 	for _, test := range []struct {
 		name                        string
 		listedDiskID, diskID        uint64
@@ -147,12 +146,12 @@ func TestFormerReplicaCannotReviveAnOldLog(t *testing.T) {
 		if test.isEmpty {
 			former.Log = wire.LogState{}
 		}
-		if wiped := b.listWiped(&header); (len(wiped) > 0) != test.needsMinEpochCheck {
+		if wiped := b.ListWiped(&header); (len(wiped) > 0) != test.needsMinEpochCheck {
 			t.Errorf("%s: the wiped voters are %c, expected a minimum epoch check: %t", test.name, wiped, test.needsMinEpochCheck)
 		}
 	}
-	if former.MinEpoch = 6000; !b.isBelowMinEpoch(&header) || b.getNextNumber() != 6001 {
-		t.Errorf("with minimum epoch 6000 the log is below it: %t, and the next number is %d; expected true and 6001", b.isBelowMinEpoch(&header), b.getNextNumber())
+	if former.MinEpoch = 6000; !b.IsBelowMinEpoch(&header) || b.GetNextNumber() != 6001 {
+		t.Errorf("with minimum epoch 6000 the log is below it: %t, and the next number is %d; expected true and 6001", b.IsBelowMinEpoch(&header), b.GetNextNumber())
 	}
 }
 
@@ -164,48 +163,9 @@ func TestIncompleteChangeOfFormat2StaysIncomplete(t *testing.T) {
 	}
 	decoder := codec.Decoder{Input: append(encoding, 0)}
 	header := stored.ReadHeader(&decoder)
-	missing := makeBallot(header, "A' B'", 0).listMissing(&header)
-	next := formatMembers(makeBallot(header, "A' B' C'", 0).planMembers(&header, voterChange{}, placement))
+	missing := makeBallot(header, "A' B'", 0).ListMissing(&header)
+	next := formatMembers(makeBallot(header, "A' B' C'", 0).PlanMembers(&header, VoterChange{}, placement))
 	if decoder.Err != nil || !slices.Equal(missing, []topology.NodeID{'C'}) || next != "A! B c" {
 		t.Errorf("error %v, missing nodes %c and next members %q, expected no error, C and %q", decoder.Err, missing, next, "A! B c")
-	}
-}
-
-func TestCandidatesAgreeOnTheirOrder(t *testing.T) {
-	header := parseHeader(5, "A B C")
-	getScorer := func(tile cell.TileID) func(topology.NodeID, ...bool) uint64 {
-		host := &Host{designatedBackups: map[cell.TileID]topology.NodeID{tile: topology.NodeID("BCD"[tile%3])}}
-		return (&Log{host: host, tile: tile, route: &topology.Route{ID: tile}}).scoreCandidate
-	}
-	for tile := range cell.TileID(64) {
-		if first, second := makeBallot(header, "B C", 0).rankCandidate(getScorer(tile), 0, 'A'), makeBallot(header, "C B", 0).rankCandidate(getScorer(tile), 0, 'A'); first+second != 1 {
-			t.Fatalf("tile %d: ranks are %d and %d, expected 0 and 1 in either order", tile, first, second)
-		}
-	}
-	b := makeBallot(header, "A B C", 0)
-	if preferred, superseded := b.rankCandidate(getScorer(1), 0, 'A'), b.rankCandidate(getScorer(1), 'B', 'A'); preferred != 0 || superseded != 1 {
-		t.Errorf("the preferred node has rank %d, and %d beside a successor; expected 0 and 1", preferred, superseded)
-	}
-	if b.votes[1].Log.End, b.votes[2].Log.End = 1<<20, 1<<20; b.rankCandidate(getScorer(1), 0, 'A') != 2 {
-		t.Error("a preferred node that lags by 1 MiB does not rank last")
-	}
-}
-
-func TestTilesOfANodeAreDividedEvenlyAmongItsBackups(t *testing.T) {
-	for _, seconds := range []string{"C", "CD", "CDE"} {
-		owner, routes := &topology.Peer{ID: 'A'}, make([]topology.Route, 48)
-		for index := range routes {
-			routes[index] = topology.Route{ID: cell.TileID(index), Node: owner, Replicas: []*topology.Peer{owner, {ID: 'B'}, {ID: topology.NodeID(seconds[index%len(seconds)])}}}
-		}
-		designated, counts := map[cell.TileID]topology.NodeID{}, map[topology.NodeID]int{}
-		designateBackups(routes, owner, designated)
-		for _, node := range designated {
-			counts[node]++
-		}
-		for _, node := range "B" + seconds {
-			if actual, expected := counts[topology.NodeID(node)], len(routes)/(len(seconds)+1); actual != expected {
-				t.Errorf("second backups %s: node %c takes %d tiles, expected %d", seconds, node, actual, expected)
-			}
-		}
 	}
 }

@@ -54,7 +54,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"admit-other-cluster", "A node exchanges datagrams with a node of another cluster", "internal/model/topology/admission.go",
-		"!l.IsForeign(version.Origin) && ", "",
+		"!l.IsForeign(shown.Origin) && ", "",
 		"TestDirectoryOfAnotherClusterIsRefused",
 	},
 	{

@@ -22,6 +22,8 @@ type Command struct {
 	MoveTile       cell.TileID
 	ToNode         topology.NodeID
 	Drain, Undrain string
+	// FinalizesUpgrade raises the cluster version to version.Highest.
+	FinalizesUpgrade bool
 }
 
 // Progress describes a command and the controller.
@@ -116,6 +118,8 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 		return nil, "waiting for the controller's node to install the cluster state", nil
 	case command.Change != nil:
 		return c.examineChange(command.Change)
+	case command.FinalizesUpgrade:
+		return c.examineFinalization(), "", nil
 	case command.ToNode != 0:
 		return c.examineMove(local.RoutesByID[command.MoveTile], local.NodesByID[command.ToNode])
 	}

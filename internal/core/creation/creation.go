@@ -17,6 +17,7 @@
 package creation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,6 +28,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -109,6 +111,7 @@ type Creator struct {
 // Start returns a creator, which begins to ask if its node is the last of the file.
 func Start(options Options) *Creator {
 	c := &Creator{Options: options, hasOtherFile: map[topology.NodeID]bool{}}
+	c.Answer.MaxVersion = cmp.Or(c.Topology.ClusterVersion, version.Highest)
 	if c.FileError != nil {
 		c.Clock.Init(&c.timer, c.failIfEmpty)
 		c.timer.SetAfter(searchTimeout)
@@ -269,6 +272,18 @@ func mergeVotes(votes map[topology.NodeID]vote) (merged wire.CreationAnswer) {
 	return merged
 }
 
+// chooseVersion returns the highest cluster version that every founder supports. A cluster with data is being upgraded.
+func chooseVersion(votes map[topology.NodeID]vote) version.Cluster {
+	chosen := version.Highest
+	for _, v := range votes {
+		if v.HasOldData {
+			return version.Lowest
+		}
+		chosen = min(chosen, v.MaxVersion)
+	}
+	return chosen
+}
+
 func (c *Creator) isPermitted() bool {
 	merged := mergeVotes(c.previousVotes)
 	return merged.Bootstraps || merged.HasOldData || c.finishInit != nil
@@ -296,6 +311,7 @@ func (c *Creator) prepare() {
 		_, hasVoted := votes[node]
 		return !hasVoted
 	}}
+	options.ClusterVersion = chooseVersion(votes)
 	// No answer has an even round. It only shows whether Init or Stop has run meanwhile.
 	round := options.Origin + 1
 	c.prepared, c.round = nil, round

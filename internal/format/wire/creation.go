@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/sarnhold-transit/sheafstore/internal/format/codec"
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+)
 
 // CreationQuery asks whether the receiver has no cluster state.
 //
@@ -28,17 +31,19 @@ func (m *CreationQuery) Decode(body []byte) error {
 
 // CreationAnswer states that the sender has no cluster state.
 //
-//	| type: 1 | Round: 8 | FileDigest: 8 | flags: 1 |
+//	| type: 1 | Round: 8 | FileDigest: 8 | flags: 1 | MaxVersion: 1, unless version.Lowest |
 type CreationAnswer struct {
 	Round, FileDigest uint64
 	// Bootstraps repeats --bootstrap. HasOldData reports logs that an earlier release wrote without a cluster state.
 	Bootstraps, HasOldData bool
+	// MaxVersion is the highest cluster version that the sender supports.
+	MaxVersion version.Cluster
 }
 
 // Append appends the encoding of m.
 func (m *CreationAnswer) Append(buffer []byte) []byte {
 	buffer = codec.AppendFixed(codec.AppendFixed(append(buffer, byte(TypeCreationAnswer)), m.Round), m.FileDigest)
-	return codec.AppendFlags(buffer, m.Bootstraps, m.HasOldData)
+	return appendMaxVersion(codec.AppendFlags(buffer, m.Bootstraps, m.HasOldData), m.MaxVersion)
 }
 
 // Decode reads a message without its type byte.
@@ -46,5 +51,21 @@ func (m *CreationAnswer) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.Round, m.FileDigest = d.ReadFixed(), d.ReadFixed()
 	d.ReadFlags(&m.Bootstraps, &m.HasOldData)
+	m.MaxVersion = readMaxVersion(&d)
 	return d.Err
+}
+
+// appendMaxVersion appends the last field of a message. The previous release omits it, and ignores it.
+func appendMaxVersion(buffer []byte, maxVersion version.Cluster) []byte {
+	if maxVersion <= version.Lowest {
+		return buffer
+	}
+	return append(buffer, byte(maxVersion))
+}
+
+func readMaxVersion(d *codec.Decoder) version.Cluster {
+	if !d.HasMore() {
+		return version.Lowest
+	}
+	return max(version.Cluster(d.ReadUint8()), version.Lowest)
 }

@@ -1,15 +1,19 @@
 package clusterstate
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // CreationOptions holds what the first revision depends on beside the file.
 type CreationOptions struct {
 	Origin uint64
+	// ClusterVersion is version.Highest if it is 0.
+	ClusterVersion version.Cluster
 	// HasOldData reports that an earlier release has created the tiles. They then stay where the file places them.
 	HasOldData bool
 	// IsAbsent, unless nil, selects the nodes that get no new replica.
@@ -39,7 +43,10 @@ func Create(first *topology.Topology, options CreationOptions) (*State, error) {
 			newNodes = append(newNodes, node.ID)
 		}
 	}
-	return &State{Revision: 1, Origin: options.Origin, Document: change.Document, Placements: change.Placements, NewNodes: newNodes}, nil
+	return &State{
+		Revision: 1, Origin: options.Origin, ClusterVersion: cmp.Or(options.ClusterVersion, version.Highest),
+		Document: change.Document, Placements: change.Placements, NewNodes: newNodes,
+	}, nil
 }
 
 // replaceAbsent takes the replacements from the nodes at startIndex and after, as far as other machines have any.

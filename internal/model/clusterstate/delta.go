@@ -6,15 +6,16 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // A delta takes a state from any revision at or above From to Revision. The same encoding is a record of the
-// cluster state's log, an entry on each node's disk, and a peer message. It is part of stored format 5.
+// cluster state's log, an entry on each node's disk, and a peer message. It is part of stored format 6.
 //
 //	| deltaType: 1 | From: v | Revision: v | Header | has document: 1 | Document, if flagged | count: v | Placements |
-//	| RemovedTiles and RemovedNames, unless both are empty |
+//	| RemovedTiles and RemovedNames | ClusterVersion+: 1 | Sections+ |
 //
 //	Header:    | Origin: 8 | Controller: 8 | ControllerEpoch: v | count: v | Drained: bytes ... | count: v | Retiring: 8 ... |
 //	           | QuorumMinEpoch*: v | Departure* | history, see appendHistory |
@@ -22,11 +23,15 @@ import (
 //	Placement: | Tile: 8 | Revision: v | DefinitionRevision: v | CreatedRevision: v | Definition: 8 |
 //	           | Goal: 8 | Added: 8 | IsNew: 1 | count: v | Replicas: 8 ... |
 //	           | MinEpoch*: v | RemovalRevision*: v | AttemptRevision*: v | SkipsReturnDelay*, has former replicas: 1 |
-//	           | count: v | FormerReplicas: 8 ... |, if flagged
+//	           | count: v | FormerReplicas: 8 ... |, if flagged; then | Sections+ |
+//	Sections:  see section.
 //
 // With a document it lists every placement, and otherwise those that changed after From.
 const (
-	deltaType = 4
+	deltaType = 5
+	// format5DeltaType is written until the finalization. It lacks the fields that are marked with + above, and the removals
+	// if there are none.
+	format5DeltaType = 4
 	// The types of earlier stored formats are only decoded: their records remain in the cluster state's log.
 	// Formats 2 and 3 lack the history, and format 2 also the fields that are marked with * above.
 	format4DeltaType = 3
@@ -37,7 +42,7 @@ const (
 // deltaDecoder reads a delta of any type.
 type deltaDecoder struct {
 	codec.Decoder
-	isFormat2, hasHistory, isFormat5 bool
+	isFormat2, hasHistory, isFormat5, hasSections bool
 }
 
 // ErrGap reports a delta that begins after the state's revision.
@@ -63,7 +68,11 @@ func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
 	if s.FindGap(from) != nil {
 		from = 0
 	}
-	buffer = appendHeader(codec.AppendVarints(append(buffer, deltaType), from, s.Revision), s)
+	encodedType, hasSections := byte(format5DeltaType), s.ClusterVersion.Supports(version.Finalization)
+	if hasSections {
+		encodedType = deltaType
+	}
+	buffer = appendHeader(codec.AppendVarints(append(buffer, encodedType), from, s.Revision), s)
 	document, placements := s.Document, s.Placements
 	hasDocument := document.Revision > from
 	if buffer = codec.AppendFlags(buffer, hasDocument); hasDocument {
@@ -79,8 +88,13 @@ func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
 	buffer = codec.AppendVarints(buffer, uint64(len(placements)))
 	for index := range placements {
 		buffer = appendPlacement(buffer, &placements[index])
+		buffer = placementSections.appendSections(buffer, &placements[index], hasSections)
 	}
-	return appendRemovals(buffer, s.RemovedTiles, s.RemovedNames)
+	buffer = appendRemovals(buffer, s.RemovedTiles, s.RemovedNames, !hasSections)
+	if hasSections {
+		buffer = append(buffer, byte(s.ClusterVersion))
+	}
+	return stateSections.appendSections(buffer, s, hasSections)
 }
 
 // ApplyDelta returns the state after delta, which is s itself if s is as new. s may be nil. It does not retain delta.
@@ -92,8 +106,10 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 	case format3DeltaType:
 	case format4DeltaType:
 		d.hasHistory = true
-	case deltaType:
+	case format5DeltaType:
 		d.hasHistory, d.isFormat5 = true, true
+	case deltaType:
+		d.hasHistory, d.isFormat5, d.hasSections = true, true, true
 	default:
 		d.Fail()
 	}
@@ -127,7 +143,9 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 			d.Fail()
 		}
 	}
-	if next.RemovedTiles, next.RemovedNames = readRemovals(&d); d.Err != nil {
+	next.RemovedTiles, next.RemovedNames = readRemovals(&d)
+	readExtensions(&d, next)
+	if d.Err != nil {
 		return s, d.Err
 	}
 	if !d.hasHistory && next.Document.Revision > 1 {
@@ -138,6 +156,19 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 		next.Document = s.Document
 	}
 	return next, nil
+}
+
+// readExtensions reads what follows the removals.
+func readExtensions(d *deltaDecoder, s *State) {
+	if !d.hasSections {
+		s.ClusterVersion = version.Lowest
+		return
+	}
+	s.ClusterVersion = version.Cluster(d.ReadUint8())
+	if !s.ClusterVersion.Supports(version.Finalization) || s.ClusterVersion > version.Highest {
+		d.Fail()
+	}
+	stateSections.readSections(&d.Decoder, s)
 }
 
 func appendHeader(buffer []byte, s *State) []byte {
@@ -196,6 +227,9 @@ func readPlacement(d *deltaDecoder) Placement {
 		if d.ReadFlags(&p.SkipsReturnDelay, &hasFormerReplicas); hasFormerReplicas {
 			p.FormerReplicas = readNodes(d)
 		}
+	}
+	if d.hasSections {
+		placementSections.readSections(&d.Decoder, &p)
 	}
 	return p
 }

@@ -44,14 +44,14 @@ func HashName(description string) uint64 { return xxh3.HashString(description) }
 // removedNamesPrefix begins no tile's name.
 const removedNamesPrefix = "\x00"
 
-// appendRemovals appends the last part of a delta, which is absent if it has no entry:
+// appendRemovals appends a part of a delta, which is absent if it has no entry and isLast:
 //
 //	| count: v | (Name: bytes, Revision: v, count: v, Holders: 8 ..., count: v, PairedHolders: 8 ...) ... |
 //	| (removedNamesPrefix and Tile: bytes, Revision: v, count: v, Hashes: 8 ...) ... |
 //
 // Stored formats before 5 lack PairedHolders.
-func appendRemovals(buffer []byte, tiles []RemovedTile, names []RemovedNames) []byte {
-	if count := len(tiles) + len(names); count > 0 {
+func appendRemovals(buffer []byte, tiles []RemovedTile, names []RemovedNames, isLast bool) []byte {
+	if count := len(tiles) + len(names); count > 0 || !isLast {
 		buffer = codec.AppendVarints(buffer, uint64(count))
 	}
 	for _, tile := range tiles {

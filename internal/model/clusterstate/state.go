@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -15,8 +16,10 @@ import (
 type State struct {
 	Revision uint64
 	// Origin is the cluster's random ID.
-	Origin   uint64
-	Document *Document
+	Origin uint64
+	// ClusterVersion gates the features that the previous release lacks.
+	ClusterVersion version.Cluster
+	Document       *Document
 	// Placements is in order of Tile, so that of topology.StateTile is first.
 	Placements []Placement
 	// Controller and ControllerEpoch name the owner of the cluster state that wrote this revision.
@@ -103,6 +106,7 @@ func (s *State) BeginRevision() *State {
 func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
 	local := *outline
 	local.Origin, local.Revision, local.DrainedMachines, local.StripLineages = s.Origin, s.Revision, s.Drained, nil
+	local.ClusterVersion = s.ClusterVersion
 	local.OverlapCount, local.FieldsRevision = int(s.Document.OverlapCount), s.Document.FieldsRevision
 	local.Departure, local.DepartureRevision = s.Departure, s.DepartureRevision
 	if outline != previous {

@@ -6,18 +6,18 @@ import "time"
 // removal only from the others, in the answer to a report that it sends every 10 s.
 const RemovalGracePeriod = time.Minute
 
-// ClusterVersion is what a node tells its peers about its cluster state. It is zero while the node has none.
-type ClusterVersion struct {
+// OriginGeneration is what a node tells its peers about its cluster state. It is zero while the node has none.
+type OriginGeneration struct {
 	// Origin is the cluster's random ID. Unlike File.ClusterID, it tells apart two clusters from one file.
 	Origin, Generation uint64
 }
 
-// GetClusterVersion returns the node's own version.
-func (l *Local) GetClusterVersion() ClusterVersion {
+// GetOriginGeneration returns the node's own.
+func (l *Local) GetOriginGeneration() OriginGeneration {
 	if l.Origin == 0 {
-		return ClusterVersion{}
+		return OriginGeneration{}
 	}
-	return ClusterVersion{l.Origin, l.Generation}
+	return OriginGeneration{l.Origin, l.Generation}
 }
 
 // IsForeign reports that origin is that of another cluster. A node without a state belongs to none yet.
@@ -27,6 +27,6 @@ func (l *Local) IsForeign(origin uint64) bool {
 
 // AdmitsPeer reports whether the node exchanges datagrams with peer. A peer that it does not know may have been
 // added by a later generation, and may be the only source of that. A node without a state trusts only its file.
-func (l *Local) AdmitsPeer(peer NodeID, version ClusterVersion) bool {
-	return !l.IsForeign(version.Origin) && (l.NodesByID[peer] != nil || l.Origin != 0 && version.Generation > l.Generation)
+func (l *Local) AdmitsPeer(peer NodeID, shown OriginGeneration) bool {
+	return !l.IsForeign(shown.Origin) && (l.NodesByID[peer] != nil || l.Origin != 0 && shown.Generation > l.Generation)
 }

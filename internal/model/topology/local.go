@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 )
@@ -25,6 +26,8 @@ type Local struct {
 	Generation uint64
 	// Origin and Revision are those of the cluster state, or 0 if Local comes from a file.
 	Origin, Revision uint64
+	// ClusterVersion is that of the cluster state. If Local comes from a file it is 0, or limits that of a new cluster.
+	ClusterVersion version.Cluster
 	// FieldsRevision is the revision that last added a field.
 	FieldsRevision uint64
 	// Departure prepares the next generation. DepartureRevision is the revision that began it, or 0 if there is none.

@@ -18,7 +18,7 @@ import (
 // Invariant: no session connects two nodes with different origins. A handshake between them is refused, and a node
 // that gets its origin ends the sessions whose peer has not shown the same. Datagrams therefore need not carry it.
 type introduction struct {
-	topology.ClusterVersion
+	topology.OriginGeneration
 	name string
 	// isConfirmed and hasController are the sender's ConflictHandler.HasCurrentState and HasController.
 	isConfirmed, hasController bool
@@ -28,8 +28,8 @@ type introduction struct {
 }
 
 func (e *endpoint) introduceSelf() []byte {
-	version := e.topology.GetClusterVersion()
-	payload := codec.AppendVarints(codec.AppendFixed(nil, version.Origin), version.Generation)
+	own := e.topology.GetOriginGeneration()
+	payload := codec.AppendVarints(codec.AppendFixed(nil, own.Origin), own.Generation)
 	var isConfirmed, hasController bool
 	state := new(clusterstate.State)
 	if e.conflicts != nil {
@@ -42,7 +42,7 @@ func (e *endpoint) introduceSelf() []byte {
 // decodeIntroduction returns no certificate if payload is malformed.
 func decodeIntroduction(payload []byte) introduction {
 	d := codec.Decoder{Input: payload}
-	decoded := introduction{ClusterVersion: topology.ClusterVersion{Origin: d.ReadFixed(), Generation: d.ReadVarint()}, name: string(d.ReadBytes())}
+	decoded := introduction{OriginGeneration: topology.OriginGeneration{Origin: d.ReadFixed(), Generation: d.ReadVarint()}, name: string(d.ReadBytes())}
 	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController)
 	decoded.history.Revision, decoded.history.Gaps, decoded.certificate = d.ReadVarint(), clusterstate.ReadGaps(&d), d.ReadRest()
 	if d.Err != nil {
@@ -53,7 +53,7 @@ func decodeIntroduction(payload []byte) introduction {
 
 // addLaterPeer admits a node that only a later generation has, for long enough to fetch that. It may return nil.
 func (e *endpoint) addLaterPeer(id topology.NodeID, sender *introduction, publicKey []byte) *peer {
-	if topology.NewNodeID(sender.name) != id || !e.topology.AdmitsPeer(id, sender.ClusterVersion) || !e.identity.VerifyCertificate(sender.name, publicKey, sender.certificate) {
+	if topology.NewNodeID(sender.name) != id || !e.topology.AdmitsPeer(id, sender.OriginGeneration) || !e.identity.VerifyCertificate(sender.name, publicKey, sender.certificate) {
 		return nil
 	}
 	p := e.addPeer(&topology.Peer{ID: id, Name: sender.name})

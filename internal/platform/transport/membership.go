@@ -16,12 +16,12 @@ func (e *endpoint) setTopology(local *topology.Local) {
 			}
 		}
 	}
-	hasNewVersion := e.topology.GetClusterVersion() != local.GetClusterVersion()
+	hasNewGeneration := e.topology.GetOriginGeneration() != local.GetOriginGeneration()
 	hasNewOrigin := e.topology.Origin != local.Origin
 	e.topology = local
 	e.updatePeer(e.self, local.Self)
 	for id, p := range e.peers {
-		if hasNewVersion {
+		if hasNewGeneration {
 			p.initiation = nil
 		}
 		if hasNewOrigin {

@@ -110,7 +110,7 @@ func TestUnknownPeerIsAdmittedOnlyWithALaterGeneration(t *testing.T) {
 	n := newTestNetwork(t)
 	n.endpoints[1].topology.Self.ID = topology.NewNodeID("n1")
 	n.setVersion(0, 7, 2)
-	for _, version := range []topology.ClusterVersion{{}, {Origin: 7, Generation: 2}, {Origin: 9, Generation: 3}} {
+	for _, version := range []topology.OriginGeneration{{}, {Origin: 7, Generation: 2}, {Origin: 9, Generation: 3}} {
 		n.setVersion(1, version.Origin, version.Generation)
 		n.expectDisconnected()
 	}

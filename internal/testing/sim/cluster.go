@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -49,6 +50,8 @@ type Options struct {
 	// DiscardsDiskWrites keeps the latency of the disks and stores nothing, so that every start finds
 	// an empty disk. It saves the memory of a large experiment in which no node restarts.
 	DiscardsDiskWrites bool
+	// ClusterVersion, unless 0, is the version at which the cluster is created. See Cluster.FinalizeUpgrade.
+	ClusterVersion version.Cluster
 	// Configure, unless nil, adjusts the configuration of a node before each start.
 	Configure func(*node.Config)
 	// Trace, unless nil, receives one line for each event.

@@ -83,6 +83,12 @@ func (c *Cluster) attemptCommand(o *Operation, command controller.Command) {
 	}
 }
 
+// FinalizeUpgrade starts 'sheaf cluster finalize-upgrade'.
+func (c *Cluster) FinalizeUpgrade() *Operation {
+	c.Tracef("operator", "finalizes the upgrade")
+	return c.Control(controller.Command{FinalizesUpgrade: true})
+}
+
 // Apply starts to apply next, which becomes Topology as soon as a node has installed it. Call AddNodes for its new nodes.
 func (c *Cluster) Apply(next *topology.Topology, allowsDataLoss bool) (*Operation, error) {
 	return c.ApplyWith(next, clusterstate.Permissions{DeletesData: allowsDataLoss})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
@@ -198,6 +199,9 @@ func (n *Node) makeConfig() (config node.Config, err error) {
 	c, file := n.cluster, n.Machine.Topology
 	if n.Local, err = file.Localize(n.Name); err != nil {
 		return config, err
+	}
+	if c.Options.ClusterVersion == version.Lowest {
+		n.Local.ClusterVersion = version.Lowest
 	}
 	config = node.NewConfig(n.Local)
 	config.LoadTopology = func() (*topology.Topology, error) { return file, nil }

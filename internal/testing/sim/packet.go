@@ -13,15 +13,15 @@ type Packet struct {
 	From, To *Node
 	Class    wire.Class
 	Payload  []byte
-	// Version is what the sender has shown in the handshake.
-	Version topology.ClusterVersion
+	// OriginGeneration is what the sender has shown in the handshake.
+	OriginGeneration topology.OriginGeneration
 }
 
 // Split returns one packet for each message of p.
 func (p *Packet) Split() (packets []*Packet) {
 	header, frames, _ := wire.DecodeHeader(p.Payload)
 	_ = codec.VisitFrames(frames, func(frame []byte) error {
-		packets = append(packets, &Packet{p.From, p.To, p.Class, codec.AppendBytes(header.Append(nil), frame), p.Version})
+		packets = append(packets, &Packet{p.From, p.To, p.Class, codec.AppendBytes(header.Append(nil), frame), p.OriginGeneration})
 		return nil
 	})
 	return packets

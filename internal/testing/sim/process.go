@@ -71,7 +71,7 @@ func (p *process) submit(input func(*node.Node)) {
 // admits applies the transport's rule.
 func (p *process) admits(packet *Packet) bool {
 	local := p.node.Local
-	return local.AdmitsPeer(packet.From.ID, packet.Version) || p.removedNodes[packet.From.ID] && !local.IsForeign(packet.Version.Origin)
+	return local.AdmitsPeer(packet.From.ID, packet.OriginGeneration) || p.removedNodes[packet.From.ID] && !local.IsForeign(packet.OriginGeneration.Origin)
 }
 
 func (p *process) receive(packet *Packet) {

@@ -191,7 +191,7 @@ func TestDelayedStateOfAWipedCreatorIsIgnored(t *testing.T) {
 	c.Machine.Wipe()
 	s.RunFor(settleTime)
 	s.startAndSettle("c")
-	s.require(c.Local.Origin != 0 && c.Local.Origin != deltas[0].Version.Origin, "c to have created another state")
+	s.require(c.Local.Origin != 0 && c.Local.Origin != deltas[0].OriginGeneration.Origin, "c to have created another state")
 	s.Network.Intercept = nil
 	s.Network.Deliver(deltas[0])
 	s.RunFor(settleTime)

@@ -1,0 +1,39 @@
+package version
+
+// Feature is an encoding or a behaviour that an earlier release cannot read, would drop or would misinterpret.
+type Feature struct {
+	// Name completes "cluster version N is required for ...".
+	Name string
+	// Since is the first version that supports it.
+	Since Cluster
+}
+
+// The gated features.
+var (
+	// Finalization is the version itself in the cluster state, with the delta's sections, peer protocol 5 and stored format 6.
+	Finalization = Feature{"finalization", 6}
+
+	// OrderedAgreement makes an agreed version include a tile's writes to a strip only in their commit order.
+	OrderedAgreement = Feature{"ordered agreement", 6}
+
+	// Snapshots is 'sheaf snapshot save'.
+	Snapshots = Feature{"snapshots", 6}
+
+	// SnapshotRestore is 'sheaf snapshot restore'.
+	SnapshotRestore = Feature{"the restore of a snapshot", 6}
+	// ClusterReplacement is its --replace, which fences the nodes of another cluster.
+	ClusterReplacement = Feature{"the replacement of a cluster", 6}
+
+	// UnboundedForkHistory lists more than 32 gaps or epochs, which the previous release truncates.
+	UnboundedForkHistory = Feature{"an unbounded fork history", 6}
+
+	// AcceptedLoss records that the operator has given up acknowledged writes.
+	AcceptedLoss = Feature{"accepting a loss", 6}
+	// LostMachineFences keeps the replicas of a machine that was declared lost from serving when it returns.
+	LostMachineFences = Feature{"fences of lost machines", 6}
+	// IssuedProducerIDs lets a tile issue the range of its producers' IDs.
+	IssuedProducerIDs = Feature{"issued producer IDs", 6}
+
+	// Sites is the node property "site".
+	Sites = Feature{"sites", 6}
+)

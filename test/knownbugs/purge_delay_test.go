@@ -51,7 +51,7 @@ func (c simulatedCluster) describeLatePurges(tile string) string {
 		key := c.resolveSharedKey(tile, fmt.Sprint("deleted-", index))
 		c.commitBatch(tile, node.Write{Key: key, Value: cell.Deleted})
 		c.Schedule(maxListedDuration, func() {
-			if !c.GetOwner(tile).StateMachine().InspectCell(key).IsEmpty() {
+			if !c.GetOwner(tile).StateMachine().InspectTiles().InspectCell(key).IsEmpty() {
 				lateCount++
 			}
 		})

@@ -63,7 +63,7 @@ func simulateRefillByDiscardedOwner(t *testing.T, hasTrigger bool) string {
 		return "the tile has no owner"
 	}
 	key := node.Key{Strip: owner.Local.TilesByName["depot"].StripsByName["depot"], Field: owner.Local.FieldsByName["note"], Name: "kept"}
-	if register := owner.StateMachine().InspectCell(key); register.Summarize().LiveCount == 0 {
+	if register := owner.StateMachine().InspectTiles().InspectCell(key); register.Summarize().LiveCount == 0 {
 		return fmt.Sprintf("the owner %s lacks the write that the restored tile acknowledged", owner.Name)
 	}
 	return ""

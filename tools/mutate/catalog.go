@@ -7,6 +7,7 @@ const (
 	quorumDirectory      = "internal/core/quorum/"
 	agreementDirectory   = "internal/core/agreement/"
 	controllerDirectory  = "internal/core/controller/"
+	tileDirectory        = "internal/core/tile/"
 	nodeDirectory        = "internal/core/node/"
 	sectionDirectory     = "internal/core/section/"
 	purgeDirectory       = "internal/core/purge/"

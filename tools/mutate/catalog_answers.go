@@ -18,17 +18,17 @@ var answerMutations = []mutation{
 		"TestDeposedOwnerGivesNoDefinitiveAnswer",
 	},
 	{
-		"unconfirmed-read", "A read does not confirm its own tile's owner", nodeDirectory + "pending_read.go",
+		"unconfirmed-read", "A read does not confirm its own tile's owner", tileDirectory + "pending_read.go",
 		"t.Confirm(r.decide)", "r.decide(true)",
 		"TestDeposedOwnerGivesNoDefinitiveAnswer",
 	},
 	{
-		"unconfirmed-refusal", "A deposed owner fails a precondition", nodeDirectory + "write.go",
+		"unconfirmed-refusal", "A deposed owner fails a precondition", tileDirectory + "write.go",
 		"t.refuseWriteIfConfirmed(request, err)", "request.Done(\"\", err)",
 		"TestDeposedOwnerGivesNoDefinitiveAnswer",
 	},
 	{
-		"ignore-session", "A read accepts a state that lacks the writes of its session", nodeDirectory + "pending_read.go",
+		"ignore-session", "A read accepts a state that lacks the writes of its session", tileDirectory + "pending_read.go",
 		" && c.MinPosition <= position", "",
 		"TestDeposedOwnerGivesNoDefinitiveAnswer",
 	},

@@ -59,11 +59,11 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"state-not-stored", "A node installs a revision without storing it", nodeDirectory + "cluster_state.go",
-		"n.disk.Append(&stored.Entry{Type: stored.EntryClusterState, Data: state.AppendDelta(nil, n.state.GetRevision())})", "",
+		"n.disk.Append(&stored.Entry{Type: stored.EntryClusterState, Data: delta})", "",
 		"TestFileThatWouldDropDataDropsNone",
 	},
 	{
-		"keep-old-definition", "An owner keeps serving a tile that a generation has redefined", nodeDirectory + "cluster_state.go",
+		"keep-old-definition", "An owner keeps serving a tile that a generation has redefined", tileDirectory + "host.go",
 		"t.Reload()", "", "",
 	},
 	{

@@ -65,7 +65,7 @@ var lineageMutations = []mutation{
 		"TestValuesOfFormerMemberMoveWithItsNearestMember",
 	},
 	{
-		"revive-former-write", "A write's record omits what an unlogged predecessor has superseded", nodeDirectory + "write.go",
+		"revive-former-write", "A write's record omits what an unlogged predecessor has superseded", tileDirectory + "write.go",
 		"c.IsUnlogged && c.Strip.CountOrigins() > 2", "false",
 		"TestWriteOfFormerMemberStaysSupersededAfterFailover",
 	},
@@ -75,7 +75,7 @@ var lineageMutations = []mutation{
 		"TestDeleteOfFormerMemberIsPurged",
 	},
 	{
-		"leave-before-final-cells", "A departure does not wait for the cells of the leaving tiles", nodeDirectory + "departure.go",
+		"leave-before-final-cells", "A departure does not wait for the cells of the leaving tiles", tileDirectory + "departure.go",
 		" || !t.purger.FindTree(strip.Index).HasFinalCells()", "",
 		"TestRemovedTilesLeaveTheirWrites",
 	},
@@ -115,22 +115,22 @@ var lineageMutations = []mutation{
 		"TestLeavingTileDoesNotPurgeAfterItsFinalBound",
 	},
 	{
-		"part-without-seal", "A tile loses its neighbour while their strip is open", nodeDirectory + "departure.go",
+		"part-without-seal", "A tile loses its neighbour while their strip is open", tileDirectory + "departure.go",
 		"logging.state != stripSealed || ", "",
 		"TestWriteSupersedesShownValueAfterTileIsInserted",
 	},
 	{
-		"write-while-leaving", "A leaving tile accepts writes", nodeDirectory + "write.go",
-		"case t.strips[write.Strip.Index].isLeaving || t.node.endedStrips[write.Strip]:", "case false:",
+		"write-while-leaving", "A leaving tile accepts writes", tileDirectory + "write_checks.go",
+		"case t.strips[write.Strip.Index].isLeaving || t.host.Installed.HasEnded(write.Strip):", "case false:",
 		"TestLeavingTileRefusesWritesUntilItHasTheNewDefinition",
 	},
 	{
-		"new-fields-in-old-owner-epoch", "A tile uses a new merge rule with its old definition", nodeDirectory + "content.go",
+		"new-fields-in-old-owner-epoch", "A tile uses a new merge rule with its old definition", tileDirectory + "content.go",
 		"if c.hasCurrentDefinition() {", "if true {",
 		"TestAgreedVersionHasOneValueWhileMergeRuleChanges",
 	},
 	{
-		"wait-for-added-neighbour", "A new owner waits for a neighbour towards which its strip was never open", nodeDirectory + "open_strips.go",
+		"wait-for-added-neighbour", "A new owner waits for a neighbour towards which its strip was never open", tileDirectory + "open_strips.go",
 		"getJoinRevision(overlap) == getJoinRevision(first)", "first != nil",
 		"TestAddedTileDoesNotBlockBorderAfterFailover",
 	},

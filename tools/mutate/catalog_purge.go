@@ -28,8 +28,8 @@ var purgeMutations = []mutation{
 		"purge/TestWatermarkEntersTheLogAfterTheLearnedCellsThatItCovers",
 	},
 	{
-		"write-below-cutoff", "A write's timestamp ignores the cutoff", nodeDirectory + "write.go",
-		"max(n.clock.Wall, t.purger.GetMinTimestamp(c.Strip))", "n.clock.Wall",
+		"write-below-cutoff", "A write's timestamp ignores the cutoff", tileDirectory + "write.go",
+		"max(h.Clock.Wall, t.purger.GetMinTimestamp(c.Strip))", "h.Clock.Wall",
 		"purge/TestWritesOfASlowClockSurviveTheWatermark",
 	},
 	{
@@ -38,7 +38,7 @@ var purgeMutations = []mutation{
 		"purge/TestWritesOfASlowClockSurviveTheWatermark",
 	},
 	{
-		"log-rewrite-omits-cutoff", "A log rewrite omits the cutoff and the watermark", nodeDirectory + "log_rewrite.go",
+		"log-rewrite-omits-cutoff", "A log rewrite omits the cutoff and the watermark", tileDirectory + "log_rewrite.go",
 		"; exists {", "; exists && false {",
 		"purge/TestRewriteKeepsTheCutoff",
 	},

@@ -24,7 +24,7 @@ var recoveryMutations = []mutation{
 		"TestForkedLogsThatStartTogetherElectNobody",
 	},
 	{
-		"branch-without-record", "A branch without a write cannot show that it has committed", nodeDirectory + "tile.go",
+		"branch-without-record", "A branch without a write cannot show that it has committed", tileDirectory + "tile.go",
 		"owner.IsBranchEmpty() && ", "false && ",
 		"TestForkedLogYieldsToTheServingOne",
 	},

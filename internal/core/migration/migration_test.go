@@ -152,7 +152,7 @@ func (u *upgrade) finishAndCheck(description string) {
 		for index := 0; record.Response != nil && index < len(record.Request.Writes); index++ {
 			write := record.Request.Writes[index]
 			key := node.Key{Strip: owner.Local.TilesByName[record.Request.Tile].StripsByName[write.Strip], Field: owner.Local.FieldsByName[write.Field], Name: write.Key}
-			siblings := key.Strip.AppendSiblings(nil, key.Field, owner.StateMachine().InspectCell(key))
+			siblings := key.Strip.AppendSiblings(nil, key.Field, owner.StateMachine().InspectTiles().InspectCell(key))
 			if len(siblings) != 1 || siblings[0].Timestamp != record.Response.Results[index].Version.Timestamp {
 				u.t.Fatalf("%s: key %s holds %v, expected the write of %s", description, write.Key, siblings, line)
 			}

@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // Config holds the settings of a node. Start from NewConfig.
 type Config struct {
+	tile.Settings
+
 	// Topology is from the node's file. It creates a cluster, and otherwise only names the peers to ask for the state.
 	Topology *topology.Local
 	// TopologyDigest is the file's topology.File.ComputeDigest.
@@ -54,10 +57,6 @@ type Config struct {
 	// IgnoresSuspicions leaves failure detection to the heartbeats. It is the baseline of
 	// journal/failure-detection.md, needs a HeartbeatInterval below FailureTimeout, and gains nothing.
 	IgnoresSuspicions bool
-	// HasColdBackups logs the cells that a tile learns only when their strip is sealed. It saves log bytes and
-	// makes a new owner fetch those cells from its neighbours, which is why it is off (journal/learned-cells.md).
-	// Turn it on if links to the backups are scarcer than the time of a failover.
-	HasColdBackups bool
 	// SlowRoundTrip is the round trip from which a tile shows a neighbour's cells of a wide strip before it has committed
 	// them. A shorter time speeds up more rounds, and makes more new owners wait for neighbours (journal/open-wide-strips.md).
 	SlowRoundTrip time.Duration
@@ -78,41 +77,19 @@ type Config struct {
 	// ProbeInterval is the longest time between two digest comparisons of an overlap.
 	// A shorter interval finds lost state sooner and costs an idle node more CPU.
 	ProbeInterval time.Duration
-	// DisableShortcuts leaves a wide strip to its overlaps alone. It is the baseline for mixing
-	// measurements (journal/mixing.md): it saves the broadcast and costs one hop per tile. Turn it on
-	// only if tiles that share no overlap cannot reach each other.
-	DisableShortcuts bool
 	// SendToBothBackups sends each record to both backups at once instead of hedging to the second.
 	// It removes the hedge delay from the tail and doubles commit packets and backup fsyncs, which is
 	// why it is off (journal/hedging.md). Turn it on for lossy links between idle machines.
 	SendToBothBackups bool
 
-	// ProducerRetention is how long a tile remembers an idle producer at least, and so the retry window of a
-	// producer ID without an issue time. MaxProducerCount limits a tile's producers with an issue time, and a quarter of those
-	// without. ReceiptBytes is the size of a tile's receipts from which it drops old ones. Each costs memory and log.
-	ProducerRetention time.Duration
-	MaxProducerCount  int
-	ReceiptBytes      int
-	// PurgeDelay is the least age of a delete before its key is purged, which takes up to twice as long. A longer delay
-	// shows deletes for longer, and keeps the timestamps of a tile whose clock is further behind. It costs their memory.
-	PurgeDelay time.Duration
-	// While IgnoresCommonWatermark returns true, a tile purges a delete that other tiles may lack, which can lose a conflict. Only tests set it, to
-	// produce the states that releases with stored format 2 or 3 can leave.
-	IgnoresCommonWatermark func() bool
 	// HistoryBytes limits the superseded cell states that serve atVersion and rounds in flight.
 	HistoryBytes int
 	// ScanCellCount is the number of cells that a read, a watch's snapshot or a search visits before the node does other
 	// work. A larger value ends them a little sooner, and delays the commits and probes behind them.
 	ScanCellCount int
-	// LargeCellCount is the size from which a new owner records a tile's changes for resumed watches, and from which the
-	// snapshots of an overlap are paced. A smaller value saves snapshots, and slows the loading of small tiles.
-	LargeCellCount int
 	// MinPreloadBytes is the length of a log above which a planned change loads it while the previous owner epoch still
 	// serves. A smaller value shortens the outage, and makes the change take longer.
 	MinPreloadBytes uint64
-	// MinRewriteBytes is the length of a tile's log below which its owner does not rewrite it. A larger value
-	// saves traffic and costs memory on the owner and both backups.
-	MinRewriteBytes int
 	// MinCheckpointBytes is the amount written to disk below which the node writes no checkpoint.
 	// A larger value saves disk writes and lengthens a restart.
 	MinCheckpointBytes int
@@ -129,6 +106,7 @@ const (
 func NewConfig(local *topology.Local) Config {
 	scale := int64(min(1+local.PreferredTileCount/4, 16))
 	return Config{
+		Settings:                tile.NewSettings(),
 		Topology:                local,
 		Logger:                  slog.New(slog.DiscardHandler),
 		GossipBytesPerSecond:    scale * baseBytesPerSecond,
@@ -139,22 +117,16 @@ func NewConfig(local *topology.Local) Config {
 		HeartbeatInterval:       400 * time.Millisecond,
 		SlowRoundTrip:           20 * time.Millisecond,
 		ProbeInterval:           10 * time.Second,
-		ProducerRetention:       10 * time.Minute,
-		MaxProducerCount:        1 << 14,
-		ReceiptBytes:            1 << 20,
-		PurgeDelay:              20 * time.Second,
 		HistoryBytes:            68 << 20,
 		ScanCellCount:           20_000,
-		LargeCellCount:          2000,
 		MinPreloadBytes:         16 << 10,
-		MinRewriteBytes:         128 << 10,
 		MinCheckpointBytes:      8 << 20,
 	}
 }
 
 // setBudgets gives the link the budgets for the node's present tiles.
 func (n *Node) setBudgets() {
-	config, defaults := &n.config, NewConfig(n.local)
+	config, defaults := &n.config, NewConfig(n.installed.Local)
 	if config.GossipPolicy == gossip.PolicyUnbudgeted {
 		return
 	}

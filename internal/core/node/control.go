@@ -7,6 +7,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -35,9 +36,9 @@ func (n *Node) newController() *ownedState {
 	return s
 }
 
-func (s *ownedState) Topology() *topology.Local { return s.node.local }
+func (s *ownedState) Topology() *topology.Local { return s.node.installed.Local }
 
-func (s *ownedState) ClusterState() *clusterstate.State { return s.node.state }
+func (s *ownedState) ClusterState() *clusterstate.State { return s.node.installed.State }
 
 func (s *ownedState) HasCurrentState() bool { return s.node.HasCurrentState() }
 
@@ -53,7 +54,7 @@ func (s *ownedState) Activate(owner *replication.Owner) {
 	s.owner, n.controller = owner, s
 	s.Controller.Activate(owner)
 	if n.claimOwnerEpoch(topology.StateTile, owner.OwnerEpoch()) {
-		n.directory.Observe(topology.StateTile, n.local.Self.ID, owner.OwnerEpoch())
+		n.directory.Observe(topology.StateTile, n.installed.Local.Self.ID, owner.OwnerEpoch())
 	}
 }
 
@@ -69,13 +70,16 @@ func (s *ownedState) PrepareHandover() {}
 // PrepareHeartbeat implements replication.StateMachine.
 func (s *ownedState) PrepareHeartbeat() {}
 
+// DelayHandover implements replication.StateMachine.
+func (s *ownedState) DelayHandover() bool { return false }
+
 // Control submits a command.
 func (n *Node) Control(request *ControlRequest) {
 	if n.controller == nil {
-		err := newRefusal(CodeUnavailable, "node %q is not the controller", n.local.Self.Name)
+		err := tile.NewRefusal(CodeUnavailable, "node %q is not the controller", n.installed.Local.Self.Name)
 		if err.IsNotOwner = true; n.creator != nil {
 			err.Message += ": " + n.creator.DescribeWait()
-		} else if n.local.IsPlaced(topology.StateTile) && n.host.GetLog(topology.StateTile).DescribeWait() != "" {
+		} else if n.installed.Local.IsPlaced(topology.StateTile) && n.host.GetLog(topology.StateTile).DescribeWait() != "" {
 			err.Message += ": " + n.host.GetLog(topology.StateTile).DescribeWait()
 		}
 		request.Done(controller.Progress{}, err)
@@ -84,11 +88,11 @@ func (n *Node) Control(request *ControlRequest) {
 	n.controller.Execute(request.Command, func(progress controller.Progress, err error) {
 		switch {
 		case errors.Is(err, controller.ErrUnknownName):
-			err = newRefusal(CodeNotFound, "%v", err)
+			err = tile.NewRefusal(CodeNotFound, "%v", err)
 		case errors.Is(err, controller.ErrImpossible):
-			err = newRefusal(CodeFailedPrecondition, "%v", err)
+			err = tile.NewRefusal(CodeFailedPrecondition, "%v", err)
 		case err != nil:
-			err = &Error{Code: CodeUnavailable, Message: fmt.Sprintf("node %q: %v", n.local.Self.Name, err)}
+			err = &Error{Code: CodeUnavailable, Message: fmt.Sprintf("node %q: %v", n.installed.Local.Self.Name, err)}
 		}
 		request.Done(progress, err)
 	})
@@ -123,23 +127,10 @@ func (n *reportSource) ListOwnedTiles() []wire.TileReport {
 	if n.controller != nil {
 		reports = append(reports, n.controller.owner.Describe())
 	}
-	for t := range (*Node)(n).listOwnedTiles() {
-		report := t.Describe()
-		report.MaxIssueTime = t.producers.GetMaxIssueTime()
-		if report.DepartureRevision = t.departure.getCompletedRevision(); !t.hasCurrentDefinition() {
-			report.Revision = 0
-		}
-		// A request and its response, and an append or a probe and its answer.
-		report.Load = 4 * t.requestCount
-		for _, endpoint := range t.endpoints.Endpoints {
-			report.Load += endpoint.MessageCount
-		}
-		reports = append(reports, report)
-	}
-	return reports
+	return n.tiles.AppendReports(reports)
 }
 
-func (n *reportSource) SearchState() { n.syncer.Search(n.local) }
+func (n *reportSource) SearchState() { n.syncer.Search(n.installed.Local) }
 
 func (n *reportSource) AfterDurable(done func()) { n.disk.AfterDurable(done) }
 

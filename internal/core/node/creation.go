@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/creation"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -19,24 +20,24 @@ func (n *Node) startEmpty() error {
 		return fmt.Errorf("the topology would drop stored data: %w", err)
 	}
 	n.creator = creation.Start(creation.Options{
-		Host: (*eventHandler)(n), Link: n.link, Clock: &n.clock, Random: n.random, Nonce: n.host.Nonce, Topology: n.local, LoadTopology: config.LoadTopology,
+		Host: (*eventHandler)(n), Link: n.link, Clock: &n.clock, Random: n.random, Nonce: n.host.Nonce, Topology: n.installed.Local, LoadTopology: config.LoadTopology,
 		FileError: n.migrator.CheckFile(),
 		Answer:    wire.CreationAnswer{FileDigest: config.TopologyDigest, Bootstraps: config.Bootstrap, HasOldData: n.migrator.HasReplicas() || len(n.host.ListStoredTiles()) > 0},
 	})
-	n.syncer.Search(n.local)
+	n.syncer.Search(n.installed.Local)
 	return nil
 }
 
 // stopCreator starts the replicas of a node that has just installed its first state.
 func (n *Node) stopCreator() {
 	creator := n.creator
-	n.creator, n.startRevision = nil, n.state.Revision
-	n.startReplicas(creator.IsFounder(n.state))
-	if slices.Contains(n.foundedOrigins, n.state.Origin) {
+	n.creator, n.startRevision = nil, n.installed.State.Revision
+	n.startReplicas(creator.IsFounder(n.installed.State))
+	if slices.Contains(n.foundedOrigins, n.installed.State.Origin) {
 		// The process may have restarted since the creation, but its disk has forgotten nothing.
 		n.host.ConfirmDisk()
 	}
-	creator.Stop(n.state)
+	creator.Stop(n.installed.State)
 	for _, machine := range n.lostMachines {
 		n.host.DeclareLost(machine)
 	}
@@ -60,7 +61,7 @@ func (n *Node) handleMessageWhileEmpty(message link.Message) error {
 func (n *Node) InitCluster(done func(error)) {
 	finish := func(err error) {
 		if err != nil {
-			err = newRefusal(CodeFailedPrecondition, "%v", err)
+			err = tile.NewRefusal(CodeFailedPrecondition, "%v", err)
 		}
 		done(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
@@ -61,18 +62,9 @@ type Summary struct {
 	Revision, Generation uint64
 	Traffic              [wire.ClassCount]Traffic
 
-	CellCount, LogBytes, HistoryBytes, PendingWriteBytes, WatchCount uint64
-	// BacklogCellCount is the number of cells that neighbours have not acknowledged.
-	BacklogCellCount uint64
-	// Energy is the sum of the known squared residuals of the overlaps that the node coordinates.
-	Energy float64
-	// UnknownResidualCount is the number of those overlaps whose residual is unknown.
-	UnknownResidualCount uint64
-
+	tile.Statistics
 	replication.Counters
-	OwnedTileCount                                                           uint64
-	CommittedWriteCount, RefusedRequestCount, DiskWriteCount, PurgedKeyCount uint64
-	AgreedReadCount, UnsettledReadCount                                      uint64
+	LogBytes, HistoryBytes, PendingWriteBytes, DiskWriteCount uint64
 	// MaxBroadcastHopCount is the most hops that a received broadcast had travelled.
 	MaxBroadcastHopCount uint64
 }

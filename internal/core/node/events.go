@@ -95,7 +95,7 @@ func (n *eventHandler) HandleReturn(peer *link.Peer) { n.engine.HandleReturn(pee
 
 func (n *eventHandler) HandleRevision(peer *link.Peer) { n.syncer.HandleRevision(peer) }
 
-func (n *eventHandler) OfferState(state *clusterstate.State) { (*Node)(n).offerState(state) }
+func (n *eventHandler) OfferState(state *clusterstate.State) { n.installed.Offer(state) }
 
 func (n *eventHandler) HasCurrentState() bool { return n.reporter.HasCurrentState }
 
@@ -103,7 +103,7 @@ func (n *eventHandler) ConfirmState(done func()) { n.reporter.ConfirmState(done)
 
 func (n *eventHandler) HandleOwnerChange(entry *directory.Entry) {
 	tile := entry.Route.ID
-	if n.local.IsPlaced(tile) {
+	if n.installed.Local.IsPlaced(tile) {
 		n.host.GetLog(tile).HandleOwnerEpoch(entry.Epoch)
 	}
 	if tile == topology.StateTile {
@@ -114,7 +114,7 @@ func (n *eventHandler) HandleOwnerChange(entry *directory.Entry) {
 }
 
 func (n *eventHandler) HandleSuspicion(tile cell.TileID) {
-	if n.tiles[tile] != nil {
+	if n.tiles.Owns(tile) {
 		n.health.NoteSuspicion()
 	}
 	if !n.config.IgnoresSuspicions {
@@ -123,14 +123,14 @@ func (n *eventHandler) HandleSuspicion(tile cell.TileID) {
 }
 
 func (n *eventHandler) CanLoad(tile cell.TileID) bool {
-	return tile == topology.StateTile || (*Node)(n).hasDefinition(tile)
+	return tile == topology.StateTile || n.installed.HasDefinition(tile)
 }
 
 func (n *eventHandler) NewStateMachine(tile cell.TileID) replication.StateMachine {
 	if tile == topology.StateTile {
 		return (*Node)(n).newController()
 	}
-	return (*Node)(n).newOwnedTile(n.local.TilesByID[tile])
+	return n.tiles.NewStateMachine(n.installed.Local.TilesByID[tile])
 }
 
 func (n *eventHandler) ReportSuspicion(tile cell.TileID) {
@@ -138,8 +138,8 @@ func (n *eventHandler) ReportSuspicion(tile cell.TileID) {
 }
 
 func (n *eventHandler) ReportDelayedElection(tile cell.TileID) {
-	if definition := n.local.TilesByID[tile]; definition != nil {
-		(*Node)(n).recoverBroadcasts(definition)
+	if definition := n.installed.Local.TilesByID[tile]; definition != nil {
+		n.tiles.RecoverBroadcasts(definition)
 	}
 }
 
@@ -154,7 +154,17 @@ func (n *eventHandler) ReadMinEpoch(tile cell.TileID, done func(minEpoch uint64)
 }
 
 func (n *eventHandler) IsNewNode(node topology.NodeID) bool {
-	return slices.Contains(n.state.NewNodes, node)
+	return slices.Contains(n.installed.State.NewNodes, node)
 }
 
 func (n *eventHandler) Fail(err error) { (*Node)(n).Stop(err) }
+
+func (n *eventHandler) IsStopped() bool { return n.err != nil }
+
+func (n *eventHandler) ClaimOwnerEpoch(tile cell.TileID, ownerEpoch uint64) bool {
+	return (*Node)(n).claimOwnerEpoch(tile, ownerEpoch)
+}
+
+func (n *eventHandler) HandleDeactivation(tile cell.TileID) { (*Node)(n).reportOwner(tile) }
+
+func (n *eventHandler) HandleDepartureCompletion() { n.reporter.CheckSoon() }

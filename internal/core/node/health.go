@@ -25,10 +25,10 @@ func (n *Node) NoteFullDisk() { n.health.NoteFullDisk() }
 
 func (n *Node) newHealthMonitor() *health.Monitor {
 	return health.New(health.Options{
-		Self: n.local.Self.ID, Clock: &n.clock, Link: n.link, Disk: n.disk, Logger: n.config.Logger,
+		Self: n.installed.Local.Self.ID, Clock: &n.clock, Link: n.link, Disk: n.disk, Logger: n.config.Logger,
 		ListPartners: func(count int) []topology.NodeID { return n.host.ListPartners(count) },
 		DialClientPort: func(id topology.NodeID, done func(isReached bool)) {
-			if peer := n.local.NodesByID[id]; peer != nil && peer.ClientAddress != "" && n.config.DialClientPort != nil {
+			if peer := n.installed.Local.NodesByID[id]; peer != nil && peer.ClientAddress != "" && n.config.DialClientPort != nil {
 				n.config.DialClientPort(peer, done)
 			} else {
 				done(true)

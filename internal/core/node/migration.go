@@ -16,15 +16,15 @@ import (
 // GetSeed implements replication.Application.
 func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReason string) {
 	if id == topology.StateTile {
-		return replication.Seed{Records: codec.AppendBytes(nil, n.state.AppendDelta(nil, 0)), MinNumber: n.state.ControllerEpoch + 1}, ""
+		return replication.Seed{Records: codec.AppendBytes(nil, n.installed.State.AppendDelta(nil, 0)), MinNumber: n.installed.State.ControllerEpoch + 1}, ""
 	}
-	switch route := n.local.RoutesByID[id]; {
+	switch route := n.installed.Local.RoutesByID[id]; {
 	case route.IsNew:
 		return seed, ""
 	case route.CreatedRevision != 0:
 		return n.getRecreationSeed(id)
 	}
-	tile := n.local.TilesByID[id]
+	tile := n.installed.Local.TilesByID[id]
 	migrated, waitReason := n.migrator.GetSeed(tile.ID)
 	if waitReason != "" {
 		return seed, waitReason
@@ -46,14 +46,14 @@ func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReaso
 func (n *eventHandler) ListRedundantTiles() map[cell.TileID]bool {
 	isRedundant := map[cell.TileID]bool{}
 	for _, status := range n.host.ListStatuses(n.host.BeginCheck(time.Second)) {
-		isRedundant[status.Tile] = status.IsRedundant && (status.IsOwned || n.local.RoutesByID[status.Tile].Node != n.local.Self)
+		isRedundant[status.Tile] = status.IsRedundant && (status.IsOwned || n.installed.Local.RoutesByID[status.Tile].Node != n.installed.Local.Self)
 	}
 	return isRedundant
 }
 
 // LoadOutline implements migration.Host.
 func (n *eventHandler) LoadOutline() (*topology.Local, error) {
-	return n.state.Document.LocalizeOutline(n.local.Self.Name)
+	return n.installed.State.Document.LocalizeOutline(n.installed.Local.Self.Name)
 }
 
 // MayFetchFirstState implements statesync.Handler.

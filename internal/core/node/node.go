@@ -6,19 +6,15 @@
 // The time must have been read after each datagram arrived, since leases and request times count from it.
 // After a pause it should deliver queued datagrams before Flush, which runs the timers.
 // A Node is not safe for concurrent use.
-//
-// The node stores only the logs of its replicas. It builds a tile's cells from the log when it becomes the
-// tile's owner, and drops them when it stops being that.
 package node
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/admission"
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/definitions"
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
@@ -28,11 +24,11 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/statesync"
+	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -42,10 +38,10 @@ const maxLoopbackPasses = 4
 // Node is one node's state machine.
 type Node struct {
 	config Config
-	// local is the present topology.
-	local  *topology.Local
-	random *rand.Rand
-	clock  timer.Clock
+	// installed holds the present cluster state and topology.
+	installed *definitions.Installer
+	random    *rand.Rand
+	clock     timer.Clock
 	// err is set once the node has stopped.
 	err error
 
@@ -59,52 +55,31 @@ type Node struct {
 	engine      *agreement.Engine
 	broadcaster *gossip.Broadcaster
 
-	// tiles holds the tiles that the node serves, and controller is nil unless it serves the cluster state.
-	tiles      map[cell.TileID]*ownedTile
+	tiles *tile.Host
+	// controller is nil unless the node serves the cluster state.
 	controller *ownedState
 	clusterState
 	quarantine
-	// replicaViews holds the cells of tiles that were recently read from their replicas.
-	replicaViews []*replicaView
 
-	pendingWrites admission.Queue
-	prefetcher    section.Prefetcher
-	checkpointer  checkpointer
-	auditor       auditor
-	surveys       []*survey
-	pages         pageQueue
-	listings      []*listing
-	snapshotPacer snapshotPacer
-	// sharedCells holds the long results of listCells and listChanges, until dropSharedCells.
-	sharedCells       map[overlapContent][]Cell
-	isLeaving         bool
-	isMemoryExhausted bool
-	compactionTimer   timer.Timer
-	tasks             []Task
-	// checkOffset shifts the watches' checks. It is random, so that nodes do not check together.
-	checkOffset time.Duration
-	// phaseOverlapCounts holds the number of watched overlaps in each phase.
-	phaseOverlapCounts []int
+	checkpointer    checkpointer
+	surveys         []*survey
+	compactionTimer timer.Timer
+	tasks           []Task
 	// unconnected lists the nodes that connectPeers has yet to greet.
 	unconnected  []topology.NodeID
 	connectTimer timer.Timer
 
-	// counters holds the fields of Summary that count events.
-	counters      Summary
 	nextWarningAt time.Duration
-	// The rest are scratch buffers.
-	record, compressed, key, out []byte
-	changedUpdates               []section.Update
 }
 
 // New returns a node with no state.
 func New(config Config) *Node {
 	local := config.Topology
-	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed)), sharedCells: map[overlapContent][]Cell{}, local: local, tiles: map[cell.TileID]*ownedTile{}}
+	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed))}
+	n.installed = definitions.NewInstaller(local, (*eventHandler)(n), &n.clock, config.Logger)
 	n.store = section.NewStore(local, &n.clock)
 	n.store.HistoryLimit, n.store.ScanCellCount = config.HistoryBytes, config.ScanCellCount
 	nonce := n.random.Uint64() | 1
-	n.checkOffset = time.Duration(nonce % uint64(agreement.MaxCheckInterval))
 	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
 	n.link.SlowRoundTrip = config.SlowRoundTrip
 	n.setBudgets()
@@ -122,13 +97,16 @@ func New(config Config) *Node {
 		FailureTimeout: config.FailureTimeout,
 		Scheduler:      gossip.NewScheduler(config.GossipPolicy, &n.link.Budgets[wire.ClassGossip], &n.clock),
 	})
-	n.broadcaster = gossip.NewBroadcaster(n.directory, n.link, &n.clock, (*relay)(n), n.random.Uint64())
+	n.tiles = tile.NewHost(tile.Options{
+		Settings: config.Settings, Node: (*eventHandler)(n), Clock: &n.clock, Random: n.random, Installed: n.installed, Store: n.store, Link: n.link,
+		Logs: n.host, Directory: n.directory, Engine: n.engine, HeartbeatInterval: config.HeartbeatInterval,
+		CheckOffset: time.Duration(nonce % uint64(agreement.MaxCheckInterval)),
+	})
+	n.broadcaster = n.tiles.Broadcaster
 	n.syncer = statesync.New(n.link, &n.clock, (*eventHandler)(n), nonce)
 	n.reporter = controller.NewReporter(n.link, &n.clock, n.directory, (*reportSource)(n), n.random)
-	n.setTiles(nil)
-	n.snapshotPacer.queues = map[snapshotQueueKey][]waitingSnapshot{}
-	n.clock.Init(&n.snapshotPacer.timer, n.admitNextSnapshot)
-	n.checkpointer.node, n.auditor.node = n, n
+	n.setTiles()
+	n.checkpointer.node = n
 	return n
 }
 
@@ -147,9 +125,7 @@ func (n *Node) Replay(block []byte) error {
 			return err
 		}
 		if entry.Type == stored.EntryClusterState {
-			var err error
-			n.state, err = n.state.ApplyDelta(entry.Data)
-			return err
+			return n.installed.Replay(entry.Data)
 		}
 		if entry.Type == stored.EntryEmpty {
 			return nil
@@ -169,15 +145,19 @@ func (n *Node) Replay(block []byte) error {
 func (n *Node) Start() error {
 	n.migrator.Start()
 	n.checkpointer.start()
-	n.auditor.start()
+	n.tiles.Start()
 	n.clock.Init(&n.compactionTimer, n.compactState)
 	n.compactionTimer.SetAfter(compactionInterval)
 	n.reporter.CheckSoon()
-	if n.state == nil {
+	if n.installed.State == nil {
 		return n.startEmpty()
 	}
-	if err := n.loadState(); err != nil {
+	n.startRevision = n.installed.State.Revision
+	if err := n.installed.Load(); err != nil {
 		return err
+	}
+	if n.err != nil {
+		return n.err
 	}
 	n.startReplicas(false)
 	return nil
@@ -210,7 +190,7 @@ func (n *Node) flush(defersDatagrams bool) Output {
 	if n.err == nil {
 		n.advance()
 	}
-	n.dropSharedCells()
+	n.tiles.DropSharedCells()
 	if n.err != nil {
 		return Output{Deadline: timer.Never, Err: n.err}
 	}
@@ -228,7 +208,7 @@ func (n *Node) flush(defersDatagrams bool) Output {
 		output.Checkpoint, output.ShrinksSegments = n.checkpointer.beginIfDue(len(output.DiskWrite))
 		output.RequiredFreeBytes = n.host.TakeRequiredFreeBytes()
 	}
-	if n.link.HasLoopback() || len(n.pages.reads)+len(n.listings) > 0 || n.engine.HasWork() || n.host.IsLoading() {
+	if n.link.HasLoopback() || n.tiles.HasWork() || n.engine.HasWork() || n.host.IsLoading() {
 		output.Deadline = n.clock.Now
 	}
 	return output
@@ -246,8 +226,7 @@ func (n *Node) advance() {
 		}
 		n.engine.Flush()
 	}
-	n.pages.advance(maxFlushPageCells)
-	n.advanceListings()
+	n.tiles.Advance()
 	n.advanceSurveys()
 	n.host.Flush()
 	n.link.SendFragments()
@@ -260,19 +239,13 @@ func (n *Node) Stop(cause error) {
 	}
 	n.err = cause
 	n.host.Stop(cause)
-	for _, view := range n.replicaViews {
-		view.finishReads(n.newNotOwnerError(view.section.LocalTile))
-	}
-	n.pages.advance(math.MaxInt)
-	for len(n.listings) > 0 {
-		n.advanceListings()
-	}
+	n.tiles.Stop()
 	n.advanceSurveys()
 }
 
 // Receive handles an authenticated datagram. It does not retain payload.
 func (n *Node) Receive(peer topology.NodeID, payload []byte) {
-	if n.err != nil || n.quarantineReason != "" || peer == n.local.Self.ID {
+	if n.err != nil || n.quarantineReason != "" || peer == n.installed.Local.Self.ID {
 		return
 	}
 	if err := n.link.Receive(peer, payload); err != nil {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -25,25 +24,14 @@ func (n *Node) GetOwner(route *topology.Route) Ownership {
 		return Ownership{}
 	}
 	owner := entry.Ownership
-	if owner.Node == n.local.Self && n.tiles[route.ID] == nil && (route.ID != topology.StateTile || n.controller == nil) {
+	if owner.Node == n.installed.Local.Self && !n.tiles.Owns(route.ID) && (route.ID != topology.StateTile || n.controller == nil) {
 		owner.Node = nil
 	}
 	return owner
 }
 
-// IsServing reports whether the node believes that it owns tile, which may be nil. A deposed owner may believe so too.
-func (n *Node) IsServing(tile *topology.LocalTile) bool { return tile != nil && n.getTile(tile) != nil }
-
-// getTile returns nil unless the node serves the tile with this definition.
-func (n *Node) getTile(definition *topology.LocalTile) *ownedTile {
-	if t := n.tiles[definition.ID]; t != nil && t.section.LocalTile == definition {
-		return t
-	}
-	return nil
-}
-
 func (n *Node) reportOwner(tile cell.TileID) {
-	if route := n.local.RoutesByID[tile]; route != nil && n.config.OnOwnerChange != nil {
+	if route := n.installed.Local.RoutesByID[tile]; route != nil && n.config.OnOwnerChange != nil {
 		n.config.OnOwnerChange(route, n.GetOwner(route))
 	}
 }
@@ -70,10 +58,7 @@ func (n *Node) BeginLeave() {
 	if n.err != nil {
 		return
 	}
-	n.isLeaving = true
-	for t := range n.listOwnedTiles() {
-		t.sealStrips()
-	}
+	n.tiles.BeginLeave()
 	n.host.BeginLeave()
 }
 
@@ -93,24 +78,14 @@ func (n *Node) DeclareLost(machine string) (tileCount int) {
 	return n.host.DeclareLost(machine)
 }
 
-func (n *Node) listOwnedTiles() iter.Seq[*ownedTile] {
-	return func(yield func(*ownedTile) bool) {
-		for _, tile := range n.local.Tiles {
-			if t := n.tiles[tile.ID]; t != nil && !yield(t) {
-				return
-			}
-		}
-	}
-}
-
 // connectPeers sends one datagram to each node that a failover or a broadcast may need, which makes the
 // transport open a session. Otherwise each would wait for several handshakes. Nothing is repeated: a node
 // that is down connects in the other direction when it starts.
 func (n *Node) connectPeers() {
-	local := n.local
+	local := n.installed.Local
 	var nodes []topology.NodeID
 	for _, tile := range local.Tiles {
-		if !n.hasDefinition(tile.ID) {
+		if !n.installed.HasDefinition(tile.ID) {
 			continue
 		}
 		for _, overlap := range tile.Overlaps {

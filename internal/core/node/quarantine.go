@@ -45,7 +45,7 @@ func (n *Node) HandleForeignPeer(name string, isPeerConfirmed bool) {
 
 // HandleConflict implements statesync.Handler.
 func (n *eventHandler) HandleConflict(peer *link.Peer, isPeerConfirmed bool) {
-	if node := n.local.NodesByID[peer.ID]; node != nil {
+	if node := n.installed.Local.NodesByID[peer.ID]; node != nil {
 		(*Node)(n).handleConflict(isPeerConfirmed, n.reportOtherHistory(node))
 	}
 }
@@ -83,7 +83,7 @@ func (n *Node) refuseDirectory(description string) {
 		"check --data-dir, and restart this node on its own directory, " +
 		"or on an empty one if no other machine is refused; keep each refused directory, which may hold the only copy of some writes"
 	n.config.Logger.Error("refusing the data directory", "error", n.quarantineReason)
-	if len(n.tiles) > 0 {
+	if n.tiles.OwnsAny() {
 		n.Stop(errors.New(n.quarantineReason))
 	}
 }
@@ -101,7 +101,7 @@ func (n *eventHandler) withholdsState(revision uint64) bool {
 }
 
 func (n *Node) lacksGapAndTopology(revision uint64) bool {
-	return revision != 0 && revision <= n.state.GetLatestGap().From && revision < n.state.Document.Revision
+	return revision != 0 && revision <= n.installed.State.GetLatestGap().From && revision < n.installed.State.Document.Revision
 }
 
 const missedRestoreDetail = "the data directory may be of another history, since it is later than the backup from which both other replicas of the " +
@@ -110,21 +110,21 @@ const missedRestoreDetail = "the data directory may be of another history, since
 // hasMissedRestore reports that this node has a replica of the cluster state, and that both others run on old copies, which is more
 // than the one disk fault. They may be unable to elect a controller without it.
 func (n *Node) hasMissedRestore() bool {
-	if n.state == nil || n.HasCurrentState() || n.config.TrustLocalDisk || !n.local.IsPlaced(topology.StateTile) {
+	if n.installed.State == nil || n.HasCurrentState() || n.config.TrustLocalDisk || !n.installed.Local.IsPlaced(topology.StateTile) {
 		return false
 	}
 	copyCount := 0
-	for _, replica := range n.local.StateRoute.Replicas {
+	for _, replica := range n.installed.Local.StateRoute.Replicas {
 		peer := n.link.GetPeer(replica.ID)
-		hadStoredGap := !slices.ContainsFunc(n.state.NodesBeforeGap, func(entry clusterstate.NodeBeforeGap) bool { return entry.Node == replica.ID })
-		if replica != n.local.Self && hadStoredGap && n.lacksGapAndTopology(peer.Revision) && n.clock.Now-peer.LastHeardAt < restoreDelay {
+		hadStoredGap := !slices.ContainsFunc(n.installed.State.NodesBeforeGap, func(entry clusterstate.NodeBeforeGap) bool { return entry.Node == replica.ID })
+		if replica != n.installed.Local.Self && hadStoredGap && n.lacksGapAndTopology(peer.Revision) && n.clock.Now-peer.LastHeardAt < restoreDelay {
 			copyCount++
 		}
 	}
 	return copyCount >= 2
 }
 
-// isDirectoryDisputed reports that the replicas may hold cells which are not the cluster's.
-func (n *Node) isDirectoryDisputed() bool {
+// IsDirectoryDisputed implements tile.Node. It reports that the replicas may hold cells which are not the cluster's.
+func (n *eventHandler) IsDirectoryDisputed() bool {
 	return n.quarantineReason != "" || n.hasConflict && !n.HasCurrentState()
 }

@@ -15,8 +15,8 @@ func (n *eventHandler) getRecreationSeed(id cell.TileID) (seed replication.Seed,
 	if n.config.RecreateLostLogs && !n.HasCurrentState() {
 		return seed, "the controller must confirm the cluster state before the log is created again; start two replicas of the cluster state"
 	}
-	seed.MinNumber = n.state.GetOwnerEpochLimit()
-	tile := n.local.TilesByID[id]
+	seed.MinNumber = n.installed.State.GetOwnerEpochLimit()
+	tile := n.installed.Local.TilesByID[id]
 	records := producer.ListRecreationRecords(topology.ConvertToIssueTime(tile.ReuseTime, n.clock.Wall/1000))
 	// Two recreated neighbours have equal digests although a third member may hold the strip's cells.
 	for _, strip := range tile.Strips {

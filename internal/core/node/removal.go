@@ -15,12 +15,16 @@ const (
 	removalPongInterval = 10 * time.Millisecond
 )
 
-// confirmRemoval ends the node's service and fetches the state again, since a later generation may have added the node
-// while it compiled document. It exits if that state still has document.
-func (n *Node) confirmRemoval(document *clusterstate.Document, cause error) {
-	n.offered, n.removalCause, n.removalRevision = nil, cause, document.Revision
-	n.removalGeneration = max(n.removalGeneration, document.Generation)
+// HandleRemoval implements definitions.Node. It ends the node's service and fetches the state again, since a later generation may
+// have added the node meanwhile.
+func (n *eventHandler) HandleRemoval(generation uint64) {
+	n.removalGeneration = max(n.removalGeneration, generation)
 	n.syncer.RefetchState()
+}
+
+// StopAsRemoved implements definitions.Node.
+func (n *eventHandler) StopAsRemoved(state *clusterstate.State, cause error) {
+	(*Node)(n).stopAsRemoved(state, cause)
 }
 
 // stopAsRemoved ends all service, and then shows the controller the revision of state, which lacks the node. Without
@@ -29,10 +33,10 @@ func (n *Node) confirmRemoval(document *clusterstate.Document, cause error) {
 func (n *Node) stopAsRemoved(state *clusterstate.State, cause error) {
 	n.quarantineReason = cause.Error()
 	var finalReport []byte
-	if n.host.Stop(cause); n.state != nil && state.HoldsRemovedTile(n.local.Self.ID) {
+	if n.host.Stop(cause); n.installed.State != nil && state.HoldsRemovedTile(n.installed.Local.Self.ID) {
 		n.host.RenewDiskID()
 		n.host.RecordAllPairedVoters()
-		finalReport = n.reporter.MakeFinalReport(state, n.local.Self.ID)
+		finalReport = n.reporter.MakeFinalReport(state, n.installed.Local.Self.ID)
 	}
 	n.disk.AfterDurable(func() { n.link.Revision = state.Revision })
 	pongTimer, remainingCount := new(timer.Timer), removalPongCount
@@ -57,15 +61,15 @@ func (n *Node) stopAsRemoved(state *clusterstate.State, cause error) {
 // cluster states, so it neither commits nor confirms a read. It does not exit, because a later generation may have added it again.
 // history has the revision and the gaps of the notice's sender.
 func (n *Node) HandleRemovalNotice(generation uint64, history *clusterstate.State) {
-	isOtherHistory := n.state.HasOtherHistoryThan(history)
-	if generation > max(n.local.Generation, n.removalGeneration) || isOtherHistory && !n.hasRemovalNotice() {
+	isOtherHistory := n.installed.State.HasOtherHistoryThan(history)
+	if generation > max(n.installed.Local.Generation, n.removalGeneration) || isOtherHistory && !n.hasRemovalNotice() {
 		n.removalGeneration, n.noticeHistory, n.isNoticeOfOtherHistory = generation, history, isOtherHistory
 		n.config.Logger.Error("the node serves no tile any longer", "error", n.describeRemoval())
 	}
 }
 
 func (n *Node) hasRemovalNotice() bool {
-	return n.removalGeneration > n.local.Generation || n.isNoticeOfOtherHistory
+	return n.removalGeneration > n.installed.Local.Generation || n.isNoticeOfOtherHistory
 }
 
 // isAdmittedAfterNotice reports whether a message can end a removal notice.
@@ -78,7 +82,7 @@ func (n *Node) HasController() bool { return n.reporter.HasController() }
 
 // dropRefutedNotice ends a notice of another history once the controller of the node's own has confirmed it.
 func (n *Node) dropRefutedNotice() {
-	if n.removalCause == nil && n.HasController() && n.state.HasOtherHistoryThan(n.noticeHistory) {
+	if !n.installed.HasSeenRemoval() && n.HasController() && n.installed.State.HasOtherHistoryThan(n.noticeHistory) {
 		n.removalGeneration, n.noticeHistory, n.isNoticeOfOtherHistory = 0, nil, false
 		n.config.Logger.Info("the node serves again, because the notice of its removal was of another history")
 	}

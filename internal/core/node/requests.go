@@ -1,221 +1,125 @@
 package node
 
 import (
-	"time"
+	"fmt"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
-	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
-	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
-	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// Requests hold resolved names and validated values, so that this work stays outside the event
-// loop. The node calls a request's Done exactly once, from inside one of its own methods. Done must
-// not block or call the node. Results are immutable, and any goroutine may read them.
+// A driver submits the requests of clients through this package alone.
 
-// Key names one cell of a tile.
-type Key struct {
-	Strip *topology.LocalStrip
-	Field *topology.Field
-	Name  string
-}
-
-// Write is one write of a WriteRequest.
-type Write struct {
-	Key
-	Value cell.Value
-	// HasPrecondition requires the cell's siblings, pending writes included, to be exactly Precondition.
-	// Each origin there is the topology.NewTileID of a name.
-	HasPrecondition bool
-	Precondition    []cell.Version
-}
-
-// WriteRequest is an atomic group of writes to one tile. Every precondition is checked first, and
-// the writes then apply in order.
-type WriteRequest struct {
-	Tile   *topology.LocalTile
-	Writes []Write
-	// Producer is "" for a request without retry protection.
-	Producer string
-	Sequence uint64
-	// AfterSequences refuses the request unless each of these sequences of Producer is committed or pending.
-	AfterSequences []uint64
-	// Refusal, unless nil, says why the present topology does not admit Writes, whose keys may then have only names.
-	// It answers the request unless Sequence has an outcome already.
-	Refusal *Error
-	// Position is set before Done reports a commit. A replica that knows its log to be committed up to there has the request.
-	Position uint64
-	// Done receives an *Error unless the request committed.
-	Done func(WriteResults, error)
-}
-
-// WriteResults holds the results of a committed request.
-type WriteResults = stored.Results
-
-// Cell is the content of one key. Register is empty for a requested key that was never written.
-// Key.Strip.AppendSiblings turns it into values.
-type Cell struct {
-	Key
-	Register cell.Register
-	// IsSettled is set only by ReadTile.
-	IsSettled bool
-}
-
-// Status is the outcome of reading an overlap. The numbers equal those of sheaf.v1.OverlapStatus.
-type Status uint8
-
-// The statuses.
-const (
-	StatusAgreed Status = iota + 1
-	StatusUnsettled
-	StatusHistorical
+type (
+	// Key is documented in package tile.
+	Key = tile.Key
+	// Write is documented in package tile.
+	Write = tile.Write
+	// WriteRequest is documented in package tile.
+	WriteRequest = tile.WriteRequest
+	// WriteResults is documented in package tile.
+	WriteResults = tile.WriteResults
+	// Cell is documented in package tile.
+	Cell = tile.Cell
+	// Status is documented in package tile.
+	Status = tile.Status
+	// OverlapState is documented in package tile.
+	OverlapState = tile.OverlapState
+	// OverlapResult is documented in package tile.
+	OverlapResult = tile.OverlapResult
+	// Consistency is documented in package tile.
+	Consistency = tile.Consistency
+	// ReadOverlapRequest is documented in package tile.
+	ReadOverlapRequest = tile.ReadOverlapRequest
+	// ReadTileRequest is documented in package tile.
+	ReadTileRequest = tile.ReadTileRequest
+	// Page is documented in package tile.
+	Page = tile.Page
+	// TileResult is documented in package tile.
+	TileResult = tile.ReadTileResult
+	// Watch is documented in package tile.
+	Watch = tile.Watch
+	// WatchEvent is documented in package tile.
+	WatchEvent = tile.WatchEvent
+	// WatchSink is documented in package tile.
+	WatchSink = tile.WatchSink
+	// WatchRequest is documented in package tile.
+	WatchRequest = tile.WatchRequest
+	// Code is documented in package tile.
+	Code = tile.Code
+	// Error is documented in package tile.
+	Error = tile.Error
 )
 
-// OverlapState is the status of one overlap.
-type OverlapState struct {
-	Overlap *topology.LocalOverlap
-	Status  Status
-	Version uint64
-	Reason  agreement.Reason
-	// Residual estimates the norm of the coboundary, if HasResidual is set.
-	HasResidual bool
-	Residual    float64
-	ResidualAge time.Duration
-	// MessageCount is the number of messages sent and received on the overlap since the node started.
-	MessageCount uint64
+// Package tile documents these constants.
+const (
+	StatusAgreed           = tile.StatusAgreed
+	StatusUnsettled        = tile.StatusUnsettled
+	StatusHistorical       = tile.StatusHistorical
+	MaxPrefetchCount       = tile.MaxPrefetchCount
+	CodeInvalidArgument    = tile.CodeInvalidArgument
+	CodeNotFound           = tile.CodeNotFound
+	CodeAlreadyExists      = tile.CodeAlreadyExists
+	CodeResourceExhausted  = tile.CodeResourceExhausted
+	CodeFailedPrecondition = tile.CodeFailedPrecondition
+	CodeAborted            = tile.CodeAborted
+	CodeOutOfRange         = tile.CodeOutOfRange
+	CodeUnavailable        = tile.CodeUnavailable
+)
+
+// PrefetchWrites loads the cells of requests into the processor's cache.
+func (n *Node) PrefetchWrites(requests []*WriteRequest) { n.tiles.PrefetchWrites(requests) }
+
+// Write submits a write request.
+func (n *Node) Write(request *WriteRequest) { n.tiles.Write(request) }
+
+// ReadOverlap submits a read of one overlap.
+func (n *Node) ReadOverlap(request *ReadOverlapRequest) { n.tiles.ReadOverlap(request) }
+
+// ReadTile submits a read of one tile.
+func (n *Node) ReadTile(request *ReadTileRequest) { n.tiles.ReadTile(request) }
+
+// StartWatch starts a watch, or returns an *Error.
+func (n *Node) StartWatch(request *WatchRequest) (*Watch, error) { return n.tiles.StartWatch(request) }
+
+// ResumeWatch reports that the watch's sink is no longer full.
+func (n *Node) ResumeWatch(watch *Watch) { n.tiles.ResumeWatch(watch) }
+
+// RepeatWatchStatus reports that an agreed event of the overlap was sent as unsettled.
+func (n *Node) RepeatWatchStatus(watch *Watch, overlap *topology.LocalOverlap, isUrgent bool) {
+	n.tiles.RepeatWatchStatus(watch, overlap, isUrgent)
 }
 
-// OverlapResult is the status of one overlap with cells, in no particular order.
-type OverlapResult struct {
-	OverlapState
-	Cells []Cell
-	// buffer is nil unless it backs Cells.
-	buffer *cellBuffer
+// ReportLargeEventSent reports that a large event has left the watch's sink.
+func (n *Node) ReportLargeEventSent(watch *Watch) { n.tiles.ReportLargeEventSent(watch) }
+
+// StopWatch ends a watch.
+func (n *Node) StopWatch(watch *Watch) { n.tiles.StopWatch(watch) }
+
+// IsServing reports whether the node believes that it owns the tile of definition, which may be nil.
+func (n *Node) IsServing(definition *topology.LocalTile) bool { return n.tiles.IsServing(definition) }
+
+// InspectTiles returns the node's tiles, for the simulator's checks and measurements.
+func (n *Node) InspectTiles() *tile.Host { return n.tiles }
+
+// InspectReplicas returns the tiles of which the node holds a log, for the simulator's checks.
+func (n *Node) InspectReplicas() []cell.TileID { return n.host.ListStoredTiles() }
+
+// NewNotOwnerError implements tile.Node. It refuses a request for a tile that the node does not serve.
+func (n *eventHandler) NewNotOwnerError(definition *topology.LocalTile) *Error {
+	name := n.installed.Local.Self.Name
+	err := tile.NewRefusal(CodeUnavailable, "node %q does not own tile %q", name, definition.Name)
+	err.IsNotOwner = true
+	if n.err != nil {
+		err.Message = fmt.Sprintf("node %q has stopped: %v", name, n.err)
+	} else if n.quarantineReason != "" {
+		err.Message += ": " + n.quarantineReason
+	} else if n.creator != nil {
+		err.Message += ": " + (*Node)(n).describeMissingState()
+	} else if detail := n.host.GetLog(definition.ID).DescribeWait(); detail != "" {
+		err.Message += ": " + detail
+	} else if n.health.IsUnhealthy() {
+		err.Message += ", and is unhealthy: " + n.health.Detail
+	}
+	return err
 }
-
-// Consistency says what a read accepts if the node cannot confirm that it owns the tile. Such an answer is
-// unsettled. With the zero value the read fails instead.
-type Consistency struct {
-	// MinPosition, unless 0, accepts a state that includes the write with this WriteRequest.Position.
-	MinPosition uint64
-	// AllowsStale accepts any state that MinPosition does not rule out.
-	AllowsStale bool
-	// IsReplicaRead lets a node that is not the owner answer from its replica.
-	IsReplicaRead bool
-}
-
-// ReadOverlapRequest reads one overlap.
-type ReadOverlapRequest struct {
-	Consistency
-	Overlap *topology.LocalOverlap
-	Timeout time.Duration
-	// AtVersion, unless 0, selects a recently agreed version.
-	AtVersion uint64
-	Done      func(OverlapResult, error)
-}
-
-// ReadTileRequest reads the cells of Strips and Keys, or of the whole tile if both are empty.
-type ReadTileRequest struct {
-	Consistency
-	Tile    *topology.LocalTile
-	Strips  []*topology.LocalStrip
-	Keys    []Key
-	Timeout time.Duration
-	IsLocal bool
-	// Page is the zero value or a previous TileResult.NextPage of the same request.
-	Page Page
-	Done func(TileResult, error)
-}
-
-// Page is a position in the cells of a tile. It is valid until the tile's owner changes.
-type Page struct {
-	Incarnation           uint64
-	StripIndex, CellIndex uint32
-}
-
-// TileResult is one page of a tile, in no particular order.
-type TileResult struct {
-	Cells    []Cell
-	Overlaps []OverlapState
-	// NextPage is the zero value on the last page.
-	NextPage Page
-	// buffer is nil unless it backs Cells.
-	buffer *cellBuffer
-}
-
-// WatchEvent reports one overlap. Cells holds what changed since its previous event.
-type WatchEvent struct {
-	OverlapResult
-	IsSnapshot bool
-	// Digest identifies the cells that the watcher has after this event.
-	Digest uint64
-	// Expiry is the node time after which an agreed event must be sent as unsettled with
-	// ReasonTimeout, because its read began more than the watch's timeout ago.
-	Expiry time.Duration
-}
-
-// WatchSink receives the events of a watch. Its methods must not block or call the node.
-type WatchSink interface {
-	// IsFull makes the node hold back events and coalesce them, until ResumeWatch or the next heartbeat.
-	IsFull() bool
-	// Deliver queues one event.
-	Deliver(WatchEvent)
-	// End reports that the node no longer owns the tile. No event follows.
-	End(error)
-}
-
-// WatchRequest watches overlaps of one tile.
-type WatchRequest struct {
-	Tile              *topology.LocalTile
-	Overlaps          []*topology.LocalOverlap
-	Timeout           time.Duration
-	HeartbeatInterval time.Duration
-	// ResumeDigests is empty or parallel to Overlaps. A first event with that WatchEvent.Digest has no cells.
-	ResumeDigests []uint64
-	// ResumesWithChanges lets a first event with another digest list the changes since, instead of a snapshot.
-	ResumesWithChanges bool
-	Sink               WatchSink
-}
-
-// SurveyRequest checks the node's backups afresh and, if ReadsOverlaps is set, reads every overlap
-// of the tiles that it owns, without cells. It is the node's part of a cluster wave.
-type SurveyRequest struct {
-	Timeout       time.Duration
-	ReadsOverlaps bool
-	// MaxAge, unless 0, reuses backup acknowledgements up to this old.
-	MaxAge time.Duration
-	Done   func(Survey)
-}
-
-// Survey is the result of a SurveyRequest.
-type Survey struct {
-	Summary
-	// Tiles describes each tile of which the topology places a replica on the node.
-	Tiles []TileState
-	// Backups sums the TileState.Replicas of each node.
-	Backups []BackupState
-	// RequiredMachines is the result of replication.Host.ListRequiredMachines.
-	RequiredMachines map[string]string
-	// IsRedundant reports that every tile is redundant, that no replica waits for its release or has a fault, and that the
-	// controller has confirmed the node's cluster state since it started.
-	IsRedundant bool
-	// Overlaps holds every side that the node owns.
-	Overlaps []OverlapState
-}
-
-// TileState describes one tile as one of its replicas sees it; replication.Status documents the fields.
-type TileState struct {
-	Route                            *topology.Route
-	Owner                            Ownership
-	IsOwned, IsWritable, IsRedundant bool
-	Detail                           string
-	Replicas                         []BackupState
-}
-
-// Ownership names the owner of a tile. Node is nil if the tile is known to have none, or has just left this node.
-type Ownership = directory.Ownership
-
-// BackupState describes a backup of tiles that the node owns.
-type BackupState = replication.BackupState

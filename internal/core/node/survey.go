@@ -4,20 +4,62 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
+// SurveyRequest checks the node's backups afresh and, if ReadsOverlaps is set, reads every overlap
+// of the tiles that it owns, without cells. It is the node's part of a cluster wave.
+type SurveyRequest struct {
+	Timeout       time.Duration
+	ReadsOverlaps bool
+	// MaxAge, unless 0, reuses backup acknowledgements up to this old.
+	MaxAge time.Duration
+	Done   func(Survey)
+}
+
+// Survey is the result of a SurveyRequest.
+type Survey struct {
+	Summary
+	// Tiles describes each tile of which the topology places a replica on the node.
+	Tiles []TileState
+	// Backups sums the TileState.Replicas of each node.
+	Backups []BackupState
+	// RequiredMachines is the result of replication.Host.ListRequiredMachines.
+	RequiredMachines map[string]string
+	// IsRedundant reports that every tile is redundant, that no replica waits for its release or has a fault, and that the
+	// controller has confirmed the node's cluster state since it started.
+	IsRedundant bool
+	// Overlaps holds every side that the node owns.
+	Overlaps []OverlapState
+}
+
+// TileState describes one tile as one of its replicas sees it; replication.Status documents the fields.
+type TileState struct {
+	Route                            *topology.Route
+	Owner                            Ownership
+	IsOwned, IsWritable, IsRedundant bool
+	Detail                           string
+	Replicas                         []BackupState
+}
+
+// Ownership names the owner of a tile. Node is nil if the tile is known to have none, or has just left this node.
+type Ownership = directory.Ownership
+
+// BackupState describes a backup of tiles that the node owns.
+type BackupState = replication.BackupState
+
 // survey is a SurveyRequest that waits for its rounds and for the backups.
 type survey struct {
-	request      *SurveyRequest
-	check        replication.Check
-	overlaps     []OverlapState
-	pendingCount int
-	deadline     timer.Timer
+	request  *SurveyRequest
+	check    replication.Check
+	overlaps tile.OverlapSurvey
+	deadline timer.Timer
 }
 
 // Survey submits a survey.
@@ -29,40 +71,23 @@ func (n *Node) Survey(request *SurveyRequest) {
 	if n.err != nil {
 		n.advanceSurveys()
 	} else if request.ReadsOverlaps {
-		for t := range n.listOwnedTiles() {
-			s.readOverlaps(t)
-		}
+		n.tiles.SurveyOverlaps(&s.overlaps, request.Timeout)
 	}
-}
-
-func (s *survey) readOverlaps(t *ownedTile) {
-	r, outcomes := new(pendingRead), make([]agreement.Outcome, len(t.endpoints.Endpoints))
-	s.pendingCount++
-	r.begin(t, Consistency{AllowsStale: true}, s.request.Timeout, func() {
-		for index := 0; t.isActive && index < len(outcomes); index++ {
-			s.overlaps = append(s.overlaps, r.describeRound(t.endpoints.Endpoints[index], &outcomes[index]))
-		}
-		s.pendingCount--
-	})
-	for index, endpoint := range t.endpoints.Endpoints {
-		r.readEndpoint(endpoint, s.request.Timeout, &outcomes[index])
-	}
-	r.completeOne()
 }
 
 func (n *Node) advanceSurveys() {
 	n.surveys = slices.DeleteFunc(n.surveys, func(s *survey) bool {
-		if n.err == nil && (s.pendingCount > 0 || s.deadline.IsArmed() && n.host.IsChecking(s.check)) {
+		if n.err == nil && (s.overlaps.PendingCount > 0 || s.deadline.IsArmed() && n.host.IsChecking(s.check)) {
 			return false
 		}
 		s.deadline.Stop()
-		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps, IsRedundant: n.err == nil && n.reporter.HasCurrentState}
-		result.IsRedundant = result.IsRedundant && (n.state == nil || n.state.QuorumMinEpoch == n.local.StateRoute.MinEpoch)
+		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps.Overlaps, IsRedundant: n.err == nil && n.reporter.HasCurrentState}
+		result.IsRedundant = result.IsRedundant && (n.installed.State == nil || n.installed.State.QuorumMinEpoch == n.installed.Local.StateRoute.MinEpoch)
 		result.IsRedundant = result.IsRedundant && n.migrator.DescribeRefusal() == ""
 		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
 		for _, status := range n.host.ListStatuses(s.check) {
-			result.IsRedundant = result.IsRedundant && status.IsRedundant && !n.health.HasFault && !n.local.LacksReplica(status.Tile)
-			if route := n.local.RoutesByID[status.Tile]; status.Tile != topology.StateTile && n.local.IsPlaced(status.Tile) {
+			result.IsRedundant = result.IsRedundant && status.IsRedundant && !n.health.HasFault && !n.installed.Local.LacksReplica(status.Tile)
+			if route := n.installed.Local.RoutesByID[status.Tile]; status.Tile != topology.StateTile && n.installed.Local.IsPlaced(status.Tile) {
 				result.addTile(route, n.GetOwner(route), &status)
 			}
 		}
@@ -114,7 +139,7 @@ func (n *Node) State() (State, string) {
 		return StateRecovering, n.describeMissingState()
 	}
 	state, detail := n.describeTiles()
-	if !n.local.IsPlaced(topology.StateTile) {
+	if !n.installed.Local.IsPlaced(topology.StateTile) {
 		return state, detail
 	}
 	// Nothing else in a status shows why there is no controller although its replicas run.
@@ -126,10 +151,10 @@ func (n *Node) State() (State, string) {
 
 // describeTiles is State for a node that has a cluster state.
 func (n *Node) describeTiles() (State, string) {
-	local, state, detail := n.local, StateReady, n.migrator.DescribeRefusal()
-	for _, route := range n.placed {
+	local, state, detail := n.installed.Local, StateReady, n.migrator.DescribeRefusal()
+	for _, route := range n.installed.Placed {
 		log := n.host.GetLog(route.ID)
-		if route.Node != local.Self && n.tiles[route.ID] == nil {
+		if route.Node != local.Self && !n.tiles.Owns(route.ID) {
 			continue
 		}
 		if !log.HasHadOwner() && route.Revision <= n.startRevision {
@@ -144,35 +169,16 @@ func (n *Node) describeTiles() (State, string) {
 
 // Summarize returns the node's state and counters.
 func (n *Node) Summarize() Summary {
-	summary := n.counters
+	summary := Summary{Statistics: n.tiles.Summarize()}
 	summary.State, summary.Detail = n.State()
 	summary.Health = n.Health()
 	summary.Incarnation, summary.HistoryBytes = n.host.GetHighestEpoch(), uint64(n.store.HistoryBytes)
-	summary.Revision, summary.Generation = n.local.Revision, n.local.Generation
+	summary.Revision, summary.Generation = n.installed.Local.Revision, n.installed.Local.Generation
 	summary.LogBytes, summary.PendingWriteBytes = n.host.CountBytes(), n.host.CountPendingBytes()
 	summary.Counters, summary.DiskWriteCount = n.host.Counters, n.disk.WriteCount
 	summary.MaxBroadcastHopCount = uint64(n.broadcaster.MaxHopCount)
 	for class, budget := range n.link.Budgets {
 		summary.Traffic[class] = Traffic{budget.SentBytes, budget.SentPackets, uint64(budget.Bytes.Rate), uint64(budget.Packets.Rate)}
 	}
-	for t := range n.listOwnedTiles() {
-		summary.OwnedTileCount++
-		summary.CellCount += uint64(t.section.CellCount)
-		for _, endpoint := range t.endpoints.Endpoints {
-			summary.addEndpoint(endpoint)
-		}
-	}
 	return summary
-}
-
-func (s *Summary) addEndpoint(endpoint *agreement.Endpoint) {
-	s.BacklogCellCount += uint64(endpoint.CountBacklogCells())
-	if !endpoint.Overlap.IsCoordinator {
-		return
-	}
-	estimate := endpoint.EstimateResidual()
-	s.Energy += estimate.Residual * estimate.Residual
-	if !estimate.IsKnown {
-		s.UnknownResidualCount++
-	}
 }

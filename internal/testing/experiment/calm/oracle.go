@@ -94,9 +94,9 @@ func (r *replica) checkHeld(shown *node.Cell, beganAt time.Duration) error {
 		return nil
 	}
 	strip := tile.Strips[r.strip.Index]
-	held := owner.StateMachine().InspectCell(node.Key{Strip: strip, Field: shown.Field, Name: shown.Name})
+	held := owner.StateMachine().InspectTiles().InspectCell(node.Key{Strip: strip, Field: shown.Field, Name: shown.Name})
 	isHeld := held == shown.Register || cell.Join(held, shown.Register) == held
-	if !isHeld && r.gateway.OwnerChangedAt >= beganAt && owner.StateMachine().InspectIsStale(strip) {
+	if !isHeld && r.gateway.OwnerChangedAt >= beganAt && owner.StateMachine().InspectTiles().InspectIsStale(strip) {
 		isHeld = findLatestTimestamp(held, tile.ID) >= findLatestTimestamp(shown.Register, tile.ID)
 	}
 	if !isHeld {

@@ -21,10 +21,10 @@ func ComputeTrueEnergy(cluster *sim.Cluster) (energy float64) {
 			neighbour := cluster.GetOwner(overlap.Neighbour)
 			for _, strip := range overlap.Strips {
 				clear(unmatched)
-				for _, c := range neighbour.StateMachine().InspectStrip(neighbour.Local.TilesByName[overlap.Neighbour].StripsByName[strip.Name]) {
+				for _, c := range neighbour.StateMachine().InspectTiles().InspectStrip(neighbour.Local.TilesByName[overlap.Neighbour].StripsByName[strip.Name]) {
 					unmatched[cellKey{c.Field.Name, c.Name}] = c.Register
 				}
-				for _, c := range owner.StateMachine().InspectStrip(strip) {
+				for _, c := range owner.StateMachine().InspectTiles().InspectStrip(strip) {
 					key := cellKey{c.Field.Name, c.Name}
 					energy += reconcile.ComputeEnergy(strip, c.Field, c.Register, unmatched[key])
 					delete(unmatched, key)

@@ -162,7 +162,7 @@ func (c *simulatedCluster) observe(tracker *tracker) error {
 
 func (c *simulatedCluster) readCell(tile int, name string) (state cellState, _ error) {
 	key := c.resolveKey(tile, name)
-	for index, sibling := range key.Strip.AppendSiblings(nil, key.Field, c.getOwner(tile).StateMachine().InspectCell(key)) {
+	for index, sibling := range key.Strip.AppendSiblings(nil, key.Field, c.getOwner(tile).StateMachine().InspectTiles().InspectCell(key)) {
 		if state.origins = append(state.origins, sibling.Origin); index == 0 {
 			state.position = sibling.Value.Integer()
 		}

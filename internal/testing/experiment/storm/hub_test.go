@@ -117,7 +117,7 @@ func TestNothingStarvesBesideAnAbsurdValue(t *testing.T) {
 	}
 	for _, leaf := range s.leaves {
 		actual := 0
-		for _, c := range leaf.Node.StateMachine().InspectStrip(leaf.Tile.Strips[0]) {
+		for _, c := range leaf.Node.StateMachine().InspectTiles().InspectStrip(leaf.Tile.Strips[0]) {
 			if c.Field.Name == generate.FieldNote {
 				actual++
 			}

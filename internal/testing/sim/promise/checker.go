@@ -235,7 +235,7 @@ func (c *Checker) inspectAt(n *sim.Node, tileName string, strips ...string) (Cel
 		if strip == nil {
 			return nil, false
 		}
-		c.addCells(cells, owner.StateMachine().InspectStrip(strip))
+		c.addCells(cells, owner.StateMachine().InspectTiles().InspectStrip(strip))
 	}
 	return cells, true
 }

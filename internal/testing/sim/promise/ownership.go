@@ -111,7 +111,7 @@ func (c *Checker) checkNewOwnerEpoch(n *sim.Node, tile *topology.LocalTile, numb
 func (c *Checker) listStaleStrips(n *sim.Node, tileName string) (names []string) {
 	owner, tile := c.getTile(n, tileName)
 	for index := 0; tile != nil && index < len(tile.Strips); index++ {
-		if owner.StateMachine().InspectIsStale(tile.Strips[index]) {
+		if owner.StateMachine().InspectTiles().InspectIsStale(tile.Strips[index]) {
 			names = append(names, tile.Strips[index].Name)
 		}
 	}
@@ -163,7 +163,7 @@ func (c *Checker) findJoiningStrip(tileName, stripName string) *topology.LocalSt
 		return nil
 	}
 	owner, tile := c.getTile(nil, tileName)
-	if tile == nil || tile.StripsByName[stripName] == nil || !owner.StateMachine().InspectLacksCells(tile.StripsByName[stripName]) {
+	if tile == nil || tile.StripsByName[stripName] == nil || !owner.StateMachine().InspectTiles().InspectLacksCells(tile.StripsByName[stripName]) {
 		return nil
 	}
 	return tile.StripsByName[stripName]
@@ -179,7 +179,7 @@ func (c *Checker) AwaitsAbsentNeighbour(overlap *topology.LocalOverlap, isAbsent
 		owner, tile := c.getTile(nil, name)
 		for _, strip := range c.listStaleStrips(owner, name) {
 			isAwaited := func(other *topology.LocalOverlap) bool {
-				return isAbsent(other.Neighbour) && owner.StateMachine().InspectAwaitsNeighbour(tile.StripsByName[strip], other)
+				return isAbsent(other.Neighbour) && owner.StateMachine().InspectTiles().InspectAwaitsNeighbour(tile.StripsByName[strip], other)
 			}
 			if slices.Contains(listStripNames(overlap.Strips), strip) && slices.ContainsFunc(tile.StripsByName[strip].Overlaps, isAwaited) {
 				return true

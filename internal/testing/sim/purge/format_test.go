@@ -33,7 +33,7 @@ func (l line) describeCells(tileCount int) map[string]string {
 	for tile := range tileCount {
 		n := l.GetOwner(getTileName(tile))
 		for _, strip := range n.Local.TilesByName[getTileName(tile)].Strips {
-			for _, c := range n.StateMachine().InspectStrip(strip) {
+			for _, c := range n.StateMachine().InspectTiles().InspectStrip(strip) {
 				for _, sibling := range strip.AppendSiblings(nil, c.Field, c.Register) {
 					cells[fmt.Sprint(strip.Tile.Name, "/", strip.Name, "/", c.Name)] += fmt.Sprintf("%d@%s kind %d value %d;", sibling.Timestamp, sibling.Origin, sibling.Value.Kind, sibling.Value.Integer())
 				}

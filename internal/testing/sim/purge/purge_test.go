@@ -118,7 +118,7 @@ func (l line) write(tile int, strip string, value cell.Value, names ...string) u
 
 func (l line) inspect(tile int, strip, name string) cell.Register {
 	n, key := l.getKey(tile, strip, name)
-	return n.StateMachine().InspectCell(key)
+	return n.StateMachine().InspectTiles().InspectCell(key)
 }
 
 func (l line) countCells() (count uint64) {

@@ -25,7 +25,7 @@ func (l line) writeManyKeys(tile int, strip string, value cell.Value) {
 // trackCells returns a weak pointer into each cell of a strip. A short name shares its cell's allocation.
 func (l line) trackCells(tile int, strip string) (pointers []weak.Pointer[byte]) {
 	n, key := l.getKey(tile, strip, "")
-	for _, c := range n.StateMachine().InspectStrip(key.Strip) {
+	for _, c := range n.StateMachine().InspectTiles().InspectStrip(key.Strip) {
 		pointers = append(pointers, weak.Make(unsafe.StringData(c.Name)))
 	}
 	l.require(len(pointers) == 2000, "2000 cells, but tile %d has %d", tile, len(pointers))

@@ -22,7 +22,7 @@ func (s uncheckedScenario) requireLacksCells(expected bool, tiles ...string) {
 	s.t.Helper()
 	for _, tile := range tiles {
 		owner := s.GetOwner(tile)
-		actual := owner.StateMachine().InspectLacksCells(resolveKey(owner, tile+"/line/note/k").Strip)
+		actual := owner.StateMachine().InspectTiles().InspectLacksCells(resolveKey(owner, tile+"/line/note/k").Strip)
 		s.require(actual == expected, fmt.Sprintf("InspectLacksCells of %s to be %v", tile, expected))
 	}
 }

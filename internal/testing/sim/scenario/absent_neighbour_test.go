@@ -41,7 +41,7 @@ func TestPurgesThatWaitForANeighbourDelayNoOtherStrip(t *testing.T) {
 	west := s.GetNode("a")
 	// The first purge shows that west has its watermark. No purge is acknowledged.
 	first := resolveKey(west, "west/border/note/0")
-	s.require(s.RunUntil(time.Minute, func() bool { return west.StateMachine().InspectCell(first).IsEmpty() }), "a purge")
+	s.require(s.RunUntil(time.Minute, func() bool { return west.StateMachine().InspectTiles().InspectCell(first).IsEmpty() }), "a purge")
 	s.isolate(s.listNodes("def")...)
 	intercept[wire.Exchange](s.scenario, nil, west)
 	s.RunFor(10 * time.Second)

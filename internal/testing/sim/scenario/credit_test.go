@@ -43,7 +43,7 @@ func TestHighestResidualConvergesFirstBetweenTwoNodes(t *testing.T) {
 	s.Network.Heal()
 	hasConverged := func(index int) bool {
 		receiver := s.GetNode("d")
-		cells := receiver.StateMachine().InspectStrip(resolveKey(receiver, fmt.Sprintf("leaf%d/strip%[1]d/peak/k", index)).Strip)
+		cells := receiver.StateMachine().InspectTiles().InspectStrip(resolveKey(receiver, fmt.Sprintf("leaf%d/strip%[1]d/peak/k", index)).Strip)
 		return !slices.ContainsFunc(cells, func(c node.Cell) bool { return formatShownValue(c) == "0" })
 	}
 	start, durations := s.Now(), make([]time.Duration, overlapCount)

@@ -214,8 +214,8 @@ func TestTileThatJoinsAgainLoadsNoOldCell(t *testing.T) {
 	s.RunFor(5 * settleTime)
 	owner := s.GetOwner("t3")
 	key := resolveKey(owner, "t3/line/note/k")
-	s.require(owner.StateMachine().InspectLacksCells(key.Strip), "t3 to have an owner that is joining the strip")
-	s.require(owner.StateMachine().InspectCell(key) == "", "t3 to hold no cell of its earlier membership")
+	s.require(owner.StateMachine().InspectTiles().InspectLacksCells(key.Strip), "t3 to have an owner that is joining the strip")
+	s.require(owner.StateMachine().InspectTiles().InspectCell(key) == "", "t3 to hold no cell of its earlier membership")
 }
 
 // The log of t1 has the write of t3 and its own, but not the write of t2 between them.

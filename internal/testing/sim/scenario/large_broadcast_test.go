@@ -46,7 +46,7 @@ func (s uncheckedScenario) measureMixingTime(batch textBatch) time.Duration {
 		key := resolveKey(owner, path)
 		for keyIndex := range batch.keyCount {
 			key.Name = fmt.Sprint(batch.firstKey + keyIndex)
-			s.waitUntil("the write to reach every tile", func() bool { return owner.StateMachine().InspectCell(key) != "" })
+			s.waitUntil("the write to reach every tile", func() bool { return owner.StateMachine().InspectTiles().InspectCell(key) != "" })
 		}
 	}
 	return s.Now() - committedAt

@@ -59,7 +59,7 @@ func TestDeletedTextIsFreedWithoutFurtherWrites(t *testing.T) {
 	s.StartAll()
 	s.awaitOwner(s.c, "c")
 	key := node.Key{Strip: s.c.Local.TilesByName["c"].StripsByName["c"], Field: s.c.Local.FieldsByName["note"], Name: "0"}
-	s.require(len(s.c.StateMachine().InspectCell(key)) > textBytes, "the remaining key to survive a power loss")
+	s.require(len(s.c.StateMachine().InspectTiles().InspectCell(key)) > textBytes, "the remaining key to survive a power loss")
 }
 
 func TestSlowBackupDoesNotKeepTheLog(t *testing.T) {

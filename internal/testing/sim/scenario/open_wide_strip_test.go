@@ -170,7 +170,7 @@ func TestAbortedCellsAreLoggedAgainInSteps(t *testing.T) {
 	}
 	countCells := func(n *sim.Node) (count int) {
 		for index := range keyCount {
-			if n.StateMachine().InspectCell(resolveKey(n, fmt.Sprint(n.Name, "/", lineKey.Strip, "/note/", index))) != "" {
+			if n.StateMachine().InspectTiles().InspectCell(resolveKey(n, fmt.Sprint(n.Name, "/", lineKey.Strip, "/note/", index))) != "" {
 				count++
 			}
 		}

@@ -32,7 +32,7 @@ func TestTileReadShowsAllOrNoneOfItsOwnRequest(t *testing.T) {
 	request.Writes = append(request.Writes, &promise.Write{Key: borderKey})
 	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
 	s.waitUntil("the broadcast to arrive", func() bool {
-		return len(f.StateMachine().InspectStrip(f.Local.TilesByName["f"].StripsByName["line"])) == 1
+		return len(f.StateMachine().InspectTiles().InspectStrip(f.Local.TilesByName["f"].StripsByName["line"])) == 1
 	})
 	s.Network.Deliver(rounds.packets[0])
 	s.waitUntil("the read to end", func() bool { return result != nil })

@@ -108,14 +108,14 @@ func TestRewriteResumesAfterAbort(t *testing.T) {
 	}
 	s.require(s.c.StateMachine().Summarize().AbortCount > 1, "aborts during the log rewrite")
 
-	expected := s.c.StateMachine().InspectStrip(s.c.Local.TilesByName["c"].StripsByName["c"])
+	expected := s.c.StateMachine().InspectTiles().InspectStrip(s.c.Local.TilesByName["c"].StripsByName["c"])
 	s.Network.Heal()
 	s.RunFor(settleTime)
 	s.c.Machine.Wipe()
 	s.c.Start()
 	s.waitUntil("a new owner", func() bool { return isOwner(s.GetOwner("c"), "c") })
 	owner := s.GetOwner("c")
-	actual := owner.StateMachine().InspectStrip(owner.Local.TilesByName["c"].StripsByName["c"])
+	actual := owner.StateMachine().InspectTiles().InspectStrip(owner.Local.TilesByName["c"].StripsByName["c"])
 	s.require(len(actual) == len(expected), fmt.Sprintf("%d cells after a wipe, but there are %d", len(expected), len(actual)))
 }
 

@@ -1,0 +1,154 @@
+// Package definitions compiles and installs a node's copy of the cluster state.
+//
+// A revision that only moves tiles is installed at once. A new topology first has its outline compiled in a
+// task. The definitions of tiles that are new here or have changed come from a second, slower task; until
+// then the node keeps serving a tile with its old definition, and cannot take one over.
+package definitions
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// Node is what an Installer needs from the node that runs it.
+type Node interface {
+	// RunTask runs task outside the event loop, and then its result inside, unless the node has stopped.
+	RunTask(task func() (finish func()))
+	// StoreDelta queues a delta of the cluster state for the disk.
+	StoreDelta(delta []byte)
+	// HandleTopology follows each change of Installer.Local, and HandleState then each change of Installer.State.
+	HandleTopology(previous *topology.Local)
+	HandleState(previous *topology.Local)
+	// PrepareDefinition reports whether the node can switch to definition now. If not, it is asked again.
+	PrepareDefinition(definition *topology.LocalTile) bool
+	// HandleRemoval reports that generation lacks the node. If a state with that document is offered again, StopAsRemoved follows.
+	HandleRemoval(generation uint64)
+	StopAsRemoved(state *clusterstate.State, cause error)
+	IsStopped() bool
+	// Fail stops the node.
+	Fail(err error)
+}
+
+// Installer holds a node's cluster state and topology.
+type Installer struct {
+	// Local is the present topology. Until a state is installed, it is that of the node's file.
+	Local *topology.Local
+	// State is the installed one, and offered a later one that waits for its outline. Each may be nil.
+	State, offered *clusterstate.State
+	// Placed lists the routes of the tiles that Local places on the node.
+	Placed []*topology.Route
+
+	node           Node
+	clock          *timer.Clock
+	logger         *slog.Logger
+	fileGeneration uint64
+	// endedStrips holds the strips of outdated definitions that the installed generation has taken from their tiles.
+	endedStrips map[*topology.LocalStrip]bool
+	// removalCause, unless nil, is the clusterstate.ErrRemoved that compiling the document of removalRevision gave.
+	removalCause    error
+	removalRevision uint64
+	// isDefining is set while definitions are compiled.
+	isDefining bool
+}
+
+// NewInstaller returns an Installer with no state. file is the topology of the node's file.
+func NewInstaller(file *topology.Local, node Node, clock *timer.Clock, logger *slog.Logger) *Installer {
+	i := &Installer{Local: file, node: node, clock: clock, logger: logger, fileGeneration: file.Generation}
+	i.listPlacedTiles()
+	return i
+}
+
+// Replay applies a stored delta, before Load.
+func (i *Installer) Replay(delta []byte) (err error) {
+	i.State, err = i.State.ApplyDelta(delta)
+	return err
+}
+
+// Load installs the replayed state, with all definitions, before the node starts.
+func (i *Installer) Load() error {
+	outline, err := i.State.Document.LocalizeOutline(i.Local.Self.Name)
+	if err != nil {
+		return err
+	}
+	tiles, err := definePlacedTiles(i.State, outline.Self.ID)
+	if err != nil {
+		return err
+	}
+	i.installState(i.State, outline, tiles)
+	return nil
+}
+
+// HasOffer reports that a later state than State waits for its outline.
+func (i *Installer) HasOffer() bool { return i.offered != nil }
+
+// HasSeenRemoval reports that an offered state has lacked the node.
+func (i *Installer) HasSeenRemoval() bool { return i.removalCause != nil }
+
+// Offer stores and installs a committed state.
+func (i *Installer) Offer(state *clusterstate.State) {
+	wasWaiting := i.offered != nil
+	i.offered = state
+	switch {
+	case wasWaiting:
+	case i.State != nil && i.State.Document.Revision == state.Document.Revision:
+		i.storeOffered(i.Local, nil)
+	case i.removalCause != nil && i.removalRevision == state.Document.Revision:
+		i.node.StopAsRemoved(state, i.removalCause)
+	default:
+		i.compileOutline(state)
+	}
+}
+
+func (i *Installer) compileOutline(state *clusterstate.State) {
+	name, isFirst := i.Local.Self.Name, i.State == nil
+	i.node.RunTask(func() func() {
+		var tiles []*topology.LocalTile
+		outline, err := state.Document.LocalizeOutline(name)
+		if err == nil && isFirst {
+			// The replicas start with the first state, so its definitions replace those of the file in the same step.
+			tiles, err = definePlacedTiles(state, outline.Self.ID)
+		}
+		return func() {
+			switch latest := i.offered; {
+			case latest.Document.Revision != state.Document.Revision:
+				i.offered = nil
+				i.Offer(latest)
+			case errors.Is(err, clusterstate.ErrRemoved) && state.Document.Generation < i.fileGeneration:
+				// The node was started before the generation that adds it was applied.
+				i.offered = nil
+			case errors.Is(err, clusterstate.ErrRemoved):
+				i.offered, i.removalCause, i.removalRevision = nil, err, state.Document.Revision
+				i.node.HandleRemoval(state.Document.Generation)
+			case err != nil:
+				i.node.Fail(err)
+			default:
+				i.storeOffered(outline, tiles)
+			}
+		}
+	})
+}
+
+// storeOffered queues the state for the disk before anything that depends on it.
+func (i *Installer) storeOffered(outline *topology.Local, defined []*topology.LocalTile) {
+	state := i.offered
+	i.node.StoreDelta(state.AppendDelta(nil, i.State.GetRevision()))
+	i.offered = nil
+	i.installState(state, outline, defined)
+}
+
+func (i *Installer) installState(state *clusterstate.State, outline *topology.Local, defined []*topology.LocalTile) {
+	previous, local := i.Local, state.Localize(outline, i.Local)
+	if local.Generation != previous.Generation {
+		i.logger.Info("using the cluster's topology", "generation", local.Generation, "revision", local.Revision, "previous_generation", previous.Generation)
+	}
+	i.State = state
+	if outline != previous && previous.Revision != 0 {
+		i.endedStrips = findEndedStrips(previous.Tiles, outline, local)
+	}
+	i.setTopology(local, defined)
+	i.node.HandleState(previous)
+}

@@ -1,0 +1,98 @@
+package definitions
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// HasDefinition reports that Local has the definition of tile which the installed state prescribes.
+func (i *Installer) HasDefinition(tile cell.TileID) bool {
+	definition := i.Local.TilesByID[tile]
+	return definition != nil && definition.Definition == i.Local.RoutesByID[tile].Definition
+}
+
+// HasEnded reports that strip belongs to an outdated definition, and that the installed generation has taken it from its tile.
+func (i *Installer) HasEnded(strip *topology.LocalStrip) bool { return i.endedStrips[strip] }
+
+// setTopology completes local with the definitions that the node has, and with those of defined that are current.
+func (i *Installer) setTopology(local *topology.Local, defined []*topology.LocalTile) {
+	previous, byID := i.Local, maps.Clone(i.Local.TilesByID)
+	if previous.Revision == 0 {
+		// These come from the node's file. A hash distinguishes only the definitions of one cluster's generations.
+		clear(byID)
+	}
+	for _, tile := range defined {
+		if route := local.RoutesByID[tile.ID]; route != nil && route.Definition == tile.Definition {
+			byID[tile.ID] = tile
+		}
+	}
+	maps.DeleteFunc(byID, func(tile cell.TileID, _ *topology.LocalTile) bool { return !local.IsPlaced(tile) })
+	maps.DeleteFunc(i.endedStrips, func(strip *topology.LocalStrip, _ bool) bool { return byID[strip.Tile.ID] != strip.Tile })
+	local.SetTiles(slices.Collect(maps.Values(byID)))
+	i.Local = local
+	i.listPlacedTiles()
+	i.node.HandleTopology(previous)
+	i.compileMissingDefinitions()
+}
+
+func (i *Installer) listPlacedTiles() {
+	i.Placed = i.Placed[:0]
+	for index := range i.Local.Routes {
+		if route := &i.Local.Routes[index]; slices.Contains(route.Replicas, i.Local.Self) {
+			i.Placed = append(i.Placed, route)
+		}
+	}
+}
+
+// compileMissingDefinitions does nothing if the node lacks no definition, or is already compiling some.
+func (i *Installer) compileMissingDefinitions() {
+	missing := map[cell.TileID]bool{}
+	for _, route := range i.Placed {
+		if !i.HasDefinition(route.ID) {
+			missing[route.ID] = true
+		}
+	}
+	if len(missing) == 0 || i.isDefining {
+		return
+	}
+	i.isDefining = true
+	document := i.State.Document
+	i.node.RunTask(func() func() {
+		tiles, err := defineTiles(document, missing)
+		return func() {
+			if err != nil {
+				i.node.Fail(err)
+			}
+			i.installDefinitions(tiles)
+		}
+	})
+}
+
+// installDefinitions holds back each definition until the node has prepared for it.
+func (i *Installer) installDefinitions(tiles []*topology.LocalTile) {
+	if i.node.IsStopped() {
+		return
+	}
+	var ready, held []*topology.LocalTile
+	for _, tile := range tiles {
+		if i.node.PrepareDefinition(tile) {
+			ready = append(ready, tile)
+		} else {
+			held = append(held, tile)
+		}
+	}
+	i.isDefining = held != nil
+	if i.isDefining {
+		pollTimer := new(timer.Timer)
+		i.clock.Init(pollTimer, func() { i.installDefinitions(held) })
+		pollTimer.SetAfter(replication.PreloadPollInterval)
+	}
+	if ready != nil || held == nil {
+		i.setTopology(new(*i.Local), ready)
+	}
+}

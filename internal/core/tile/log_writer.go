@@ -1,0 +1,37 @@
+package tile
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+)
+
+// logWriter compresses the records of one owner epoch.
+type logWriter struct {
+	// compressedEnd was the end of the log after the last record that compressor has seen.
+	compressedEnd uint64
+	compressor    stored.Compressor
+}
+
+// Append adds a record to the tile's log, and does not retain it. It hides replication.Owner.Append.
+func (t *ownedTile) Append(record []byte, pending replication.Pending) {
+	h := t.host
+	if t.getLogEnd() != t.compressedEnd {
+		// An abort has removed records to which the next could refer.
+		t.compressor.Reset()
+	}
+	h.compressed = t.compressor.Append(h.compressed[:0], record)
+	t.Owner.Append(h.compressed, pending)
+	t.compressedEnd = t.getLogEnd()
+}
+
+func (t *ownedTile) getLogEnd() uint64 { return t.CommitEnd() + t.CountPendingBytes() }
+
+// finishFunc is a function as a replication.Pending.
+type finishFunc func(error)
+
+func (f finishFunc) Finish(err error) { f(err) }
+
+// ignoredOutcome is a replication.Pending that does nothing.
+type ignoredOutcome struct{}
+
+func (ignoredOutcome) Finish(error) {}

@@ -1,0 +1,95 @@
+package tile
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// Statistics describes the tiles of a Host. The counts of requests and purges are those since it was created.
+type Statistics struct {
+	OwnedTileCount, CellCount, WatchCount uint64
+	// BacklogCellCount is the number of cells that neighbours have not acknowledged.
+	BacklogCellCount uint64
+	// Energy is the sum of the known squared residuals of the overlaps that the tiles coordinate.
+	Energy float64
+	// UnknownResidualCount is the number of those overlaps whose residual is unknown.
+	UnknownResidualCount uint64
+
+	CommittedWriteCount, RefusedRequestCount, PurgedKeyCount uint64
+	AgreedReadCount, UnsettledReadCount                      uint64
+}
+
+// Summarize returns the present statistics.
+func (h *Host) Summarize() Statistics {
+	statistics := h.counters
+	for t := range h.listOwnedTiles() {
+		statistics.OwnedTileCount++
+		statistics.CellCount += uint64(t.section.CellCount)
+		for _, endpoint := range t.endpoints.Endpoints {
+			statistics.addEndpoint(endpoint)
+		}
+	}
+	return statistics
+}
+
+func (s *Statistics) addEndpoint(endpoint *agreement.Endpoint) {
+	s.BacklogCellCount += uint64(endpoint.CountBacklogCells())
+	if !endpoint.Overlap.IsCoordinator {
+		return
+	}
+	estimate := endpoint.EstimateResidual()
+	s.Energy += estimate.Residual * estimate.Residual
+	if !estimate.IsKnown {
+		s.UnknownResidualCount++
+	}
+}
+
+// AppendReports appends what the controller needs to know of each owned tile.
+func (h *Host) AppendReports(reports []wire.TileReport) []wire.TileReport {
+	for t := range h.listOwnedTiles() {
+		report := t.Describe()
+		report.MaxIssueTime = t.producers.GetMaxIssueTime()
+		report.DepartureRevision = t.departure.getCompletedRevision()
+		if !t.hasCurrentDefinition() {
+			report.Revision = 0
+		}
+		// A request and its response, and an append or a probe and its answer.
+		report.Load = 4 * t.requestCount
+		for _, endpoint := range t.endpoints.Endpoints {
+			report.Load += endpoint.MessageCount
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// OverlapSurvey is a read of every overlap of the owned tiles, without cells.
+type OverlapSurvey struct {
+	// Overlaps is complete once PendingCount, the number of tiles that are still being read, is 0.
+	Overlaps     []OverlapState
+	PendingCount int
+}
+
+// SurveyOverlaps begins the reads of survey.
+func (h *Host) SurveyOverlaps(survey *OverlapSurvey, timeout time.Duration) {
+	for t := range h.listOwnedTiles() {
+		survey.readOverlaps(t, timeout)
+	}
+}
+
+func (s *OverlapSurvey) readOverlaps(t *ownedTile, timeout time.Duration) {
+	r, outcomes := new(pendingRead), make([]agreement.Outcome, len(t.endpoints.Endpoints))
+	s.PendingCount++
+	r.begin(t, Consistency{AllowsStale: true}, timeout, func() {
+		for index := 0; t.isActive && index < len(outcomes); index++ {
+			s.Overlaps = append(s.Overlaps, r.describeRound(t.endpoints.Endpoints[index], &outcomes[index]))
+		}
+		s.PendingCount--
+	})
+	for index, endpoint := range t.endpoints.Endpoints {
+		r.readEndpoint(endpoint, timeout, &outcomes[index])
+	}
+	r.completeOne()
+}

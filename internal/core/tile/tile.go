@@ -1,0 +1,155 @@
+package tile
+
+import (
+	"errors"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// ownedTile is a tile during one owner epoch at this node. It implements replication.StateMachine and agreement.Owner.
+type ownedTile struct {
+	tileContent
+	// Owner and endpoints are nil until Activate.
+	*replication.Owner
+	endpoints *agreement.Tile
+	isActive  bool
+	// exceedsEpochLimit suspends the overlaps that the tile coordinates, until a controller has recorded its owner epoch.
+	exceedsEpochLimit bool
+
+	learnedLog
+	staleStrips
+	shown     shownCells
+	deferred  deferredBroadcasts
+	departure departure
+	// pendingCells holds the cells of wide strips that wait for their commit.
+	pendingCells map[*section.Cell]pendingCell
+	logRewriter  logRewriter
+	watches      []*Watch
+	resignTimer  timer.Timer
+	// resumptionTimer ends the time in which watches resume with their changes.
+	resumptionTimer timer.Timer
+	// requestCount counts the requests of clients.
+	requestCount uint64
+	logWriter
+}
+
+func (h *Host) newOwnedTile(definition *topology.LocalTile) *ownedTile {
+	t := &ownedTile{tileContent: h.newContent(definition)}
+	t.section.RecordChanges(h.LargeCellCount)
+	return t
+}
+
+// Activate implements replication.StateMachine.
+func (t *ownedTile) Activate(owner *replication.Owner) {
+	h, tile := t.host, t.section.LocalTile
+	t.Owner, t.isActive, h.tiles[tile.ID] = owner, true, t
+	h.Clock.Init(&t.resignTimer, t.Resign)
+	h.Clock.Init(&t.resumptionTimer, t.section.ForgetChanges)
+	t.resumptionTimer.SetAfter(resumptionDuration)
+	t.shown.barriers = make([]uint64, len(tile.Overlaps))
+	t.endpoints = h.Engine.AddTile(t.section, t)
+	h.Clock.Init(&t.deferred.timer, t.commitDeferredBroadcasts)
+	h.RecoverBroadcasts(tile)
+	t.logRewriter.start(t)
+	t.startLearnedLog()
+	t.markStaleStrips()
+	t.updateSuspensions()
+	t.purger.IgnoresCommonWatermark = h.IgnoresCommonWatermark
+	t.purger.Start(purgeOwner{t}, h.Clock, h.PurgeDelay)
+	h.Clock.Init(&t.departure.timer, t.advanceDeparture)
+	t.followDeparture()
+	if !h.Node.ClaimOwnerEpoch(tile.ID, owner.OwnerEpoch()) {
+		return
+	}
+	if owner.IsBranchEmpty() && owner.CheckWritable() == nil {
+		t.Append([]byte{byte(stored.RecordCells)}, ignoredOutcome{})
+	}
+	if h.Directory.Announce(tile, owner.OwnerEpoch()); t.isOutdated() {
+		owner.Reload()
+	}
+}
+
+// PrepareSend implements replication.StateMachine.
+func (t *ownedTile) PrepareSend(hasRecords bool) {
+	if hasRecords {
+		t.commitDeferredBroadcasts()
+		t.addLearnedCells()
+	}
+	t.logRewriter.advance()
+}
+
+// PrepareHandover implements replication.StateMachine.
+func (t *ownedTile) PrepareHandover() {
+	t.isHandingOver = true
+	t.commitDeferredBroadcasts()
+	t.sealStrips()
+}
+
+// Deactivate implements replication.StateMachine.
+func (t *ownedTile) Deactivate() {
+	h, tile := t.host, t.section.LocalTile
+	t.isActive = false
+	delete(h.tiles, tile.ID)
+	h.Node.HandleDeactivation(tile.ID)
+	err := h.Node.NewNotOwnerError(tile)
+	for len(t.watches) > 0 {
+		watch := t.watches[len(t.watches)-1]
+		h.StopWatch(watch)
+		watch.request.Sink.End(err)
+	}
+	for _, request := range t.deferredWrites {
+		request.Done("", err)
+	}
+	t.deferredWrites = nil
+	t.endpoints.Remove()
+	t.resignTimer.Stop()
+	t.resumptionTimer.Stop()
+	t.logTimer.Stop()
+	t.probeTimer.Stop()
+	t.logRewriter.stop()
+	t.deferTimer.Stop()
+	t.deferred.timer.Stop()
+	t.purger.Stop()
+	t.departure.timer.Stop()
+}
+
+// HandleExhaustion implements agreement.Owner.
+func (t *ownedTile) HandleExhaustion() { t.resignTimer.SetAfter(0) }
+
+// refuseIfConfirmed passes done a refusal that is true only of the tile's present owner: at a successor, the
+// precondition may hold or the version exist.
+func (t *ownedTile) refuseIfConfirmed(refusal *Error, done func(error)) {
+	// A tile without a backup refuses writes at once (P5).
+	if err := t.CheckWritable(); errors.Is(err, replication.ErrNoBackup) || isDiskError(err) {
+		done(t.newUnconfirmedError())
+		return
+	}
+	t.Confirm(func(isConfirmed bool) {
+		if !isConfirmed {
+			refusal = t.newUnconfirmedError()
+		}
+		done(refusal)
+	})
+}
+
+// newUnconfirmedError refuses an answer that only the tile's present owner may give.
+func (t *ownedTile) newUnconfirmedError() *Error {
+	if !t.isActive {
+		return t.host.Node.NewNotOwnerError(t.section.LocalTile)
+	}
+	cause := "no backup answers"
+	if err := t.CheckWritable(); isDiskError(err) {
+		cause = err.Error()
+	}
+	return NewRefusal(CodeUnavailable, "node %q cannot confirm that it still owns tile %q, because %s; a read with session or allowStale is answered unsettled",
+		t.host.Installed.Local.Self.Name, t.section.Name, cause)
+}
+
+func isDiskError(err error) bool {
+	return errors.Is(err, replication.ErrDiskStalled) || errors.Is(err, replication.ErrAborting)
+}

@@ -1,0 +1,177 @@
+package tile
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/admission"
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// MaxPrefetchCount is the number of writes whose cells stay in a core's own cache until they are used.
+const MaxPrefetchCount = 256
+
+// pendingWrite is a request that is in the log and has not committed.
+type pendingWrite struct {
+	tile    *ownedTile
+	request *WriteRequest
+	updates []section.Update
+	// outcome is in the tile's producers only if the request has one.
+	outcome producer.Pending
+	// firstUpdate backs updates for a request of one write.
+	firstUpdate [1]section.Update
+	queueEntry  admission.Entry
+}
+
+// PrefetchWrites loads the cells of requests into the processor's cache, which makes the calls of
+// Write that follow faster. It has no other effect.
+func (h *Host) PrefetchWrites(requests []*WriteRequest) {
+	for _, request := range requests {
+		t := h.getTile(request.Tile)
+		for index := 0; t != nil && request.Refusal == nil && index < min(len(request.Writes), MaxPrefetchCount); index++ {
+			write := &request.Writes[index]
+			h.key = section.AppendKey(h.key[:0], write.Field, write.Name)
+			h.prefetcher.AddKey(t.section.Strips[write.Strip.Index], h.key)
+		}
+	}
+	h.prefetcher.LoadCells()
+}
+
+// Write submits a write request.
+func (h *Host) Write(request *WriteRequest) {
+	switch t := h.getTile(request.Tile); {
+	case t == nil:
+		request.Done("", h.Node.NewNotOwnerError(request.Tile))
+	case request.Refusal == nil:
+		t.admitWrite(request)
+	case !t.answerRetry(request):
+		t.refuseWriteIfConfirmed(request, request.Refusal)
+	}
+}
+
+func (t *ownedTile) write(request *WriteRequest) {
+	t.requestCount++
+	t.commitDeferredBroadcasts()
+	if t.answerRetry(request) {
+		return
+	}
+	err := t.checkAcceptable(request)
+	if err == nil {
+		t.appendWrite(request)
+		return
+	}
+	if t.host.counters.RefusedRequestCount++; err.Code != CodeFailedPrecondition {
+		request.Done("", err)
+		return
+	}
+	t.refuseWriteIfConfirmed(request, err)
+}
+
+func (t *ownedTile) refuseWriteIfConfirmed(request *WriteRequest, refusal *Error) {
+	t.refuseIfConfirmed(refusal, func(err error) { request.Done("", err) })
+}
+
+// getAcceptedRegister returns what a new write to c supersedes: its committed and pending writes, and the broadcasts
+// that it would show if they had not been deferred. Their records precede that of the write.
+func (t *ownedTile) getAcceptedRegister(c *section.Cell) cell.Register {
+	switch {
+	case c == nil:
+		return ""
+	case t.deferred.pendingCount > 0:
+		return cell.Join(cell.Join(c.Pending, t.pendingCells[c].register), c.Register())
+	case c.PendingCount == 0:
+		return c.Register()
+	}
+	return cell.Join(c.Pending, c.Register())
+}
+
+func (t *ownedTile) appendWrite(request *WriteRequest) {
+	h, w := t.host, &pendingWrite{tile: t, request: request}
+	w.updates = slices.Grow(w.firstUpdate[:0], len(request.Writes))
+	h.out = stored.BeginResults(h.out[:0], request.Tile.ID)
+	for index := range request.Writes {
+		write := &request.Writes[index]
+		c := t.findCell(write.Key)
+		if c == nil {
+			c = t.section.Strips[write.Strip.Index].CreateCell(t.findField(write.Key), h.key)
+		}
+		previous := t.getAcceptedRegister(c)
+		delta, version := previous.Write(c.Strip.Origin, max(h.Clock.Wall, t.purger.GetMinTimestamp(c.Strip)), write.Value)
+		if c.IsUnlogged && c.Strip.CountOrigins() > 2 {
+			// The log may list a third origin's write as live, which only the unlogged write has superseded.
+			delta = cell.Join(c.Register(), delta)
+		}
+		delta = t.purger.AddFloor(c.Strip, previous, delta)
+		c.Pending = cell.Join(c.Pending, delta)
+		c.PendingCount++
+		w.updates, h.out = append(w.updates, section.Update{Cell: c, Register: delta}), stored.AppendResult(h.out, version.Timestamp, previous)
+	}
+	w.outcome.Results = WriteResults(h.out)
+
+	record := stored.Record{Type: stored.RecordWrite, Time: h.Clock.Wall, Producer: request.Producer}
+	if request.Producer != "" {
+		w.outcome.Sequence, w.outcome.Digest = request.Sequence, computeRequestDigest(request)
+		record.Receipts = []stored.Receipt{w.outcome.Receipt}
+		t.producers.Begin(request.Producer, &w.outcome, h.Clock.Now, h.Clock.Wall)
+	}
+	h.record = record.Append(h.record[:0])
+	for _, update := range w.updates {
+		h.record = section.AppendStoredCell(h.record, update.Cell, update.Register)
+	}
+	h.pendingWrites.Push(&w.queueEntry, len(h.record), h.Clock.Now)
+	t.Append(h.record, w)
+	if t.producers.IsOverLimit() {
+		t.forgetProducers()
+	}
+}
+
+// Finish makes a committed request visible, and answers it and its retries.
+func (w *pendingWrite) Finish(err error) {
+	t, h := w.tile, w.tile.host
+	h.pendingWrites.Remove(&w.queueEntry)
+	for _, update := range w.updates {
+		if update.Cell.PendingCount--; update.Cell.PendingCount == 0 {
+			update.Cell.Pending = ""
+		}
+		if err != nil {
+			update.Cell.QueueIfGarbage()
+		}
+	}
+	if w.request.Producer != "" {
+		t.producers.Finish(&w.outcome, err == nil)
+	}
+	if err != nil {
+		failure := &Error{Code: CodeUnavailable, Message: fmt.Sprintf("node %q: the outcome is unknown: %v", h.Installed.Local.Self.Name, err)}
+		w.notifyWaiters(failure)
+		w.request.Done("", failure)
+		return
+	}
+	for update := range section.PrefetchUpdates(w.updates) {
+		t.publish(update)
+	}
+	h.counters.CommittedWriteCount += uint64(len(w.updates))
+	w.request.Position = t.CommitEnd()
+	w.request.Done(w.outcome.Results, nil)
+	w.notifyWaiters(nil)
+}
+
+func (w *pendingWrite) notifyWaiters(failure error) {
+	for _, notify := range w.outcome.Waiters {
+		notify(failure)
+	}
+}
+
+// publish joins a committed change of this tile, and sends it to the other tiles of its strip.
+func (t *ownedTile) publish(update section.Update) {
+	update.Resolve()
+	if !isWide(update.Cell.Strip) || t.host.DisableShortcuts {
+		t.endpoints.Join(update, agreement.DeliveryByOverlap)
+		return
+	}
+	t.endpoints.Join(update, agreement.DeliveryByOwnBroadcast)
+	t.host.Broadcaster.Add(update)
+}

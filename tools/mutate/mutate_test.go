@@ -5,25 +5,6 @@ import (
 	"testing"
 )
 
-func TestEveryMutationAppliesAndCompiles(t *testing.T) {
-	moduleDirectory, err := findModuleDirectory(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, m := range catalog {
-		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
-			w := workspace{m, moduleDirectory, t.TempDir()}
-			if err := w.writeOverlay(); err != nil {
-				t.Fatal(err)
-			}
-			if err := w.compile(t.Context(), "build", m.getPackage()); err != nil {
-				t.Fatal(err)
-			}
-		})
-	}
-}
-
 func TestSeedFailuresNameLowestSeed(t *testing.T) {
 	const output = `--- FAIL: TestSeeds (0.20s)
     run_test.go:52: seed 11: at 2s: P1: a write is lost

@@ -52,28 +52,38 @@ func findModuleDirectory(ctx context.Context) (string, error) {
 
 func (w *workspace) getOutputPath(name string) string { return filepath.Join(w.outputDirectory, name) }
 
-// writeOverlay writes the mutated file and the argument of go's -overlay flag.
-func (w *workspace) writeOverlay() error {
-	if err := os.MkdirAll(w.outputDirectory, 0o755); err != nil {
-		return err
-	}
-	replacements := map[string]string{}
-	for index, e := range w.listEdits() {
-		sourcePath, mutatedPath := filepath.Join(w.moduleDirectory, e.path), w.getOutputPath(fmt.Sprintf("mutated-%d.go.txt", index))
-		if replacements[sourcePath] != "" {
-			return fmt.Errorf("%s edits %s twice, expected once", w.name, e.path)
+// applyEdits returns the content of each mutated file, by its absolute path.
+func (m mutation) applyEdits(moduleDirectory string) (map[string]string, error) {
+	sources := map[string]string{}
+	for _, e := range m.listEdits() {
+		sourcePath := filepath.Join(moduleDirectory, e.path)
+		if sources[sourcePath] != "" {
+			return nil, fmt.Errorf("%s edits %s twice, expected once", m.name, e.path)
 		}
 		source, err := os.ReadFile(sourcePath)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if count := strings.Count(string(source), e.original); count != 1 {
-			return fmt.Errorf("%s contains %q %d times, expected once; update the catalog in tools/mutate", e.path, e.original, count)
+			return nil, fmt.Errorf("%s contains %q %d times, expected once; update the catalog in tools/mutate", e.path, e.original, count)
 		}
-		if err := os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), e.original, e.replacement, 1)), 0o644); err != nil {
+		sources[sourcePath] = strings.Replace(string(source), e.original, e.replacement, 1)
+	}
+	return sources, nil
+}
+
+// writeOverlay writes the mutated files and the argument of go's -overlay flag.
+func (w *workspace) writeOverlay() error {
+	sources, err := w.applyEdits(w.moduleDirectory)
+	if err = errors.Join(err, os.MkdirAll(w.outputDirectory, 0o755)); err != nil {
+		return err
+	}
+	replacements := map[string]string{}
+	for sourcePath, source := range sources {
+		replacements[sourcePath] = w.getOutputPath(fmt.Sprintf("mutated-%d-%s.txt", len(replacements), filepath.Base(sourcePath)))
+		if err := os.WriteFile(replacements[sourcePath], []byte(source), 0o644); err != nil {
 			return err
 		}
-		replacements[sourcePath] = mutatedPath
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	return errors.Join(err, os.WriteFile(w.getOutputPath("overlay.json"), overlay, 0o644))

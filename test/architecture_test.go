@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
 const modulePrefix = "github.com/sarnhold-transit/sheafstore/"
@@ -35,6 +37,7 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 		t.Fatalf("docs/internals/architecture.md does not list %s", importPath)
 		return ""
 	}
+	clustertest.DownloadModules(t)
 	listing := runProgram(t, "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../...").checkSuccess(modulePrefix)
 	for line := range strings.Lines(listing) {
 		importer, imports, _ := strings.Cut(line, " ")
@@ -51,6 +54,7 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 }
 
 func TestProductLinksNeitherSimulatorNorExperiments(t *testing.T) {
+	clustertest.DownloadModules(t)
 	dependencies := runProgram(t, "go", "list", "-deps", "../cmd/sheaf").checkSuccess(modulePrefix)
 	for _, name := range []string{"internal/testing/sim", "internal/testing/experiment"} {
 		if strings.Contains(dependencies, modulePrefix+name) {

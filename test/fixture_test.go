@@ -61,7 +61,8 @@ func newFixture(t testing.TB, options localcluster.Options) *fixture {
 	}
 	f := &fixture{t: t, ctx: t.Context(), ports: &localcluster.PortAllocator{}}
 	t.Cleanup(f.ports.Release)
-	options.BinaryPath, options.DataDirectory = cmp.Or(options.BinaryPath, clustertest.BuildBinary(t)), t.TempDir()
+	options.BinaryPath = cmp.Or(options.BinaryPath, clustertest.BuildBinary(t))
+	options.DataDirectory = cmp.Or(options.DataDirectory, t.TempDir())
 	options.TopologyPath = clustertest.WriteTopology(t, f.ports, must(os.ReadFile(cmp.Or(options.TopologyPath, exampleTopologyPath)))(t))
 	f.options, f.topology = options, must(topology.Load(options.TopologyPath))(t)
 	if options.CredentialsDirectory != "" {

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/isolation"
 )
 
 const (
@@ -57,26 +58,43 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		}
 	}
 	path := filepath.Join(moduleDirectory, "bin", "test", "sheaf")
+	return path, runWithBuildLock(path, func(ctx context.Context) error {
+		return runBuildCommand(ctx, "go", "-C", moduleDirectory, "build", "-buildvcs=false", "-o", path, "./cmd/sheaf")
+	})
+})
+
+// runWithBuildLock runs build while no other goroutine or process builds the executable at path.
+func runWithBuildLock(path string, build func(context.Context) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return "", err
+		return err
 	}
-	lock, err := os.Open(filepath.Dir(path))
+	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDONLY, 0o644)
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer lock.Close()
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return "", fmt.Errorf("lock %s: %w", lock.Name(), err)
+		return fmt.Errorf("lock %s: %w", lock.Name(), err)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), buildTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", path, "./cmd/sheaf")
-	command.Dir = moduleDirectory
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build ./cmd/sheaf: %w\n%s", err, output)
+	return build(ctx)
+}
+
+// runBuildCommand runs a command that may download modules.
+func runBuildCommand(ctx context.Context, name string, arguments ...string) error {
+	command := exec.CommandContext(ctx, name, arguments...)
+	if output, err := isolation.RunInHostNetwork(command); err != nil {
+		return fmt.Errorf("%s: %w\n%s", command, err, output)
 	}
-	return path, nil
-})
+	return nil
+}
+
+// DownloadModules lets a test run the go command in its own network namespace.
+func DownloadModules(t testing.TB) {
+	t.Helper()
+	RequireNoError(t, runBuildCommand(t.Context(), "go", "mod", "download"))
+}
 
 // BuildBinary returns the path of a sheaf executable built from the working tree.
 func BuildBinary(t testing.TB) string {

@@ -9,7 +9,7 @@
 //	nodes/NAME/            tls.key, tls.crt, peer.key, peer.crt  node NAME
 //	{read,write}.token     bearer tokens                         clients
 //
-// The package imports no other package of the project, because the public client depends on it.
+// Of the project the package imports only atomicfile, because the public client depends on it.
 package credentials
 
 import (
@@ -19,11 +19,13 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/atomicfile"
 )
 
 const (
@@ -125,18 +127,10 @@ func writeFile(path string, content []byte) error {
 	if err := createDurableDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
-	if err != nil {
+	return atomicfile.Replace(path, func(output io.Writer) error {
+		_, err := output.Write(content)
 		return err
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return syncParent(path)
+	})
 }
 
 // createDurableDirectory durably creates path and its missing parents.
@@ -150,19 +144,7 @@ func createDurableDirectory(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncParent(path)
-}
-
-// syncParent makes the directory entry of path durable, unless its directory is unreadable or does not support fsync.
-func syncParent(path string) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) {
-		return nil
-	}
-	return err
+	return atomicfile.SyncParent(path)
 }
 
 func isMissing(path string) bool {

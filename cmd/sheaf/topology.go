@@ -15,14 +15,19 @@ var topologyCommandConstructors []func() *cobra.Command
 func init() { commandConstructors = append(commandConstructors, newTopologyCommand) }
 
 func newTopologyCommand() *cobra.Command {
+	return newCommandGroup("topology", "Create, check and change topology files", topologyCommandConstructors)
+}
+
+// newCommandGroup returns a command that only holds subcommands.
+func newCommandGroup(name, description string, constructors []func() *cobra.Command) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "topology",
-		Short: "Create, check and change topology files",
+		Use:   name,
+		Short: description,
 		// Without these two, cobra answers a mistyped subcommand with the help text and exit status 0.
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	for _, newCommand := range topologyCommandConstructors {
+	for _, newCommand := range constructors {
 		command.AddCommand(newCommand())
 	}
 	return command

@@ -42,8 +42,11 @@ func (s *Store) Damage() error {
 // deleted, replaced, truncated or overwritten by an older copy. It reads only headers. Any goroutine may call it before Close.
 func (s *Store) CheckFiles() error {
 	return s.runCheck(func(r *reader, lastRecordSize uint64) error {
-		stored, expected := s.newReader(&content{}), r.manifest
+		stored, expected, isMarked := s.newReader(&content{}), r.manifest, s.isMarked.Load()
 		err := stored.readManifest()
+		if err == nil && isMarked && !stored.isMarked {
+			return newDamage(manifestName, "the file was replaced by one from before the finalization")
+		}
 		// Another goroutine may have installed a later manifest.
 		if err == nil && (stored.salt != r.salt || stored.manifest.checkpointNumber < expected.checkpointNumber || stored.manifest.lastSegment < expected.lastSegment) {
 			return newDamage(manifestName, "the file was replaced")

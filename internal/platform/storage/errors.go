@@ -12,7 +12,7 @@ var (
 	// or WriteCheckpoint that is not IsRetryable, the store is unusable and the node must stop.
 	ErrDiskFull = errors.New("the disk is full")
 	// ErrNoDescriptor means that WriteCheckpoint could not open a file, changed nothing and may be
-	// retried. Append opens no file: without a spare segment it extends the current one.
+	// retried. Append opens a file only for the finalization: without a spare segment it extends the current one.
 	ErrNoDescriptor = errors.New("no file descriptor is available")
 	// errNewFileDeleted means that another process deleted a file before the manifest named it. The call changed nothing.
 	errNewFileDeleted = errors.New("a new file was deleted")

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 )
 
 // Options holds the settings of a store. The zero value suits a real disk.
@@ -21,6 +23,9 @@ type Options struct {
 	MinSegmentBytes uint64
 	// IsSynchronous makes Append allocate the next segment itself, so the store has no goroutine.
 	IsSynchronous bool
+	// Finalization, unless nil, is the node's latch. Open sets it for a directory of stored format 6, and once it is set
+	// the store gives the directory that format before it writes a block.
+	Finalization *version.Latch
 }
 
 // Recovery reports what Open found.
@@ -64,6 +69,7 @@ func OpenDirectory(directory Directory, identity Identity, options Options, repl
 		return nil, Recovery{}, err
 	}
 	options.MinSegmentBytes = cmp.Or(options.MinSegmentBytes, defaultMinSegmentBytes)
+	options.Finalization = cmp.Or(options.Finalization, version.NewLatch())
 	s := &Store{directory: directory, lock: lock, identity: identity, options: options}
 	s.headerSize = uint64(len(s.makeHeader(0, 0).encode()))
 	recovery, err := s.load(replay)
@@ -101,9 +107,13 @@ func (s *Store) load(replay func([]byte) error) (recovery Recovery, err error) {
 			return recovery, err
 		}
 	}
-	if version := found.version; version != formatVersion {
+	if found.isMarked {
+		s.isMarked.Store(true)
+		s.options.Finalization.Set()
+	}
+	if previousVersion := found.version; previousVersion != formatVersion {
 		if found, err = s.convertFormat(found); err != nil {
-			return recovery, fmt.Errorf("convert from format %d: %w", version, err)
+			return recovery, fmt.Errorf("convert from format %d: %w", previousVersion, err)
 		}
 		recovery.IsConverted = true
 	}

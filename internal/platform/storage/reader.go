@@ -4,7 +4,9 @@ import "fmt"
 
 // content describes a data directory that was verified in full.
 type content struct {
+	// version is that of the checkpoint and the segments. isMarked reports a manifest of finalizedFormatVersion.
 	version  uint32
+	isMarked bool
 	salt     uint64
 	manifest manifest
 	segments []segmentContent
@@ -91,7 +93,8 @@ func (r *reader) readNumberedFile(prefix string, number uint64, read func(*fileR
 func (r *reader) readManifest() error {
 	return r.readFile(manifestName, func(f *fileReader) error {
 		record, err := f.readRecord(f.firstOffset, 1)
-		if r.version, r.salt = f.header.version, f.header.salt; err == nil {
+		r.version, r.isMarked, r.salt = min(f.header.version, formatVersion), f.header.version == finalizedFormatVersion, f.header.salt
+		if err == nil {
 			r.manifest, err = decodeManifest(record, r.salt)
 		}
 		return err

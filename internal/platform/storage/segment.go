@@ -185,8 +185,10 @@ func (s *Store) replaceManifest(next manifest) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
+	header := s.makeHeader(0, 0)
+	header.version = s.getManifestVersion()
 	err := s.createFile(temporaryManifestName, func(file File) error {
-		_, err := file.WriteAt(next.encode(s.makeHeader(0, 0)), 0)
+		_, err := file.WriteAt(next.encode(header), 0)
 		return err
 	})
 	if err != nil {
@@ -200,6 +202,7 @@ func (s *Store) replaceManifest(next manifest) error {
 		return s.recordFailure(err)
 	}
 	s.manifest = next
+	s.isMarked.Store(header.version == finalizedFormatVersion)
 	s.durable.setManifest(next)
 	return nil
 }

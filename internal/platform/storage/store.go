@@ -47,6 +47,8 @@ type Store struct {
 	durable       durableState
 	// isGrowthSuspended lasts from SuspendGrowth to the next checkpoint.
 	isGrowthSuspended atomic.Bool
+	// isMarked reports that the durable manifest has finalizedFormatVersion.
+	isMarked atomic.Bool
 
 	// These fields belong to the appending goroutine.
 	current segment
@@ -70,7 +72,7 @@ type Store struct {
 	bulkRing      *ring
 	bulkRingMutex sync.Mutex
 
-	// manifestMutex is held across disk operations, so Append never takes it.
+	// manifestMutex is held across disk operations, so Append takes it only for the finalization.
 	manifestMutex sync.Mutex
 	manifest      manifest
 	// segmentSizes holds the preallocated sizes of the manifest's segments.
@@ -86,6 +88,11 @@ func (s *Store) Append(block []byte) error { return s.AppendWithCopy(block, 0) }
 func (s *Store) AppendWithCopy(block []byte, copiedBytes uint64) error {
 	if err := s.getFailure(); err != nil {
 		return err
+	}
+	if len(block) > 0 {
+		if err := s.markIfFinalized(); err != nil {
+			return s.recordFailure(err)
+		}
 	}
 	// A block that fits no segment, or finds no spare, grows its file and pays for the metadata.
 	recordSize := uint64(recordHeaderSize + len(block))

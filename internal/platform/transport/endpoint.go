@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
@@ -41,8 +42,10 @@ type endpoint struct {
 	topology *topology.Local
 	identity *credentials.PeerIdentity
 	logger   *slog.Logger
-	// protocolVersion is the constant of that name, except in tests.
-	protocolVersion uint32
+	// protocolVersion is the constant of that name, and supportsFinalization is true, except in tests.
+	protocolVersion      uint32
+	supportsFinalization bool
+	finalization         *version.Latch
 	// startLookup resolves a peer's host name in the background; completeLookup takes the result.
 	startLookup func(peer topology.NodeID, hostPort string)
 	// getBufferUsage returns the fraction of the socket's send buffer that is in use.
@@ -111,12 +114,16 @@ func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logg
 		reconnectLimiter: rate.NewLimiter(reconnectsPerSecond, reconnectsPerSecond),
 		refusalLimiter:   rate.NewLimiter(responsesPerSecond, responseBurst),
 		warningLimiter:   rate.Sometimes{Interval: 10 * time.Second},
+
+		supportsFinalization: true,
+		finalization:         version.NewLatch(),
 	}
 }
 
 // getPeer returns nil unless id names another node of the topology, or one that it has just lost.
 func (e *endpoint) getPeer(id topology.NodeID) *peer {
 	if known := e.peers[id]; known != nil && !e.removeIfExpired(known) {
+		e.endOutdatedSessions(known)
 		return known
 	}
 	node := e.topology.NodesByID[id]
@@ -184,7 +191,7 @@ func (e *endpoint) admitPacket(p *peer) bool {
 }
 
 func (e *endpoint) pushData(s *session, class wire.Class, payload []byte) {
-	e.outbox.push(s.address, class, s.appendPacket(e.outbox.buffer, e.topology.Self.ID, payload))
+	e.outbox.push(s.address, class, s.appendPacket(e.outbox.buffer, e.getDataKind(), e.topology.Self.ID, payload))
 }
 
 func (e *endpoint) enqueue(p *peer, datagram wire.Datagram) {
@@ -240,7 +247,7 @@ func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topolog
 	}
 	h := parseHeader(packet)
 	switch p := e.getPeer(h.sender); {
-	case p != nil && h.kind == kindData:
+	case p != nil && (h.kind == kindData || h.kind == kindFinalizedData):
 		if payload = e.receiveData(p, h, packet, source); e.isIsolated {
 			payload = nil
 		}
@@ -275,6 +282,7 @@ func (e *endpoint) receiveData(p *peer, h header, packet []byte, source netip.Ad
 		return nil
 	}
 	s.hasReceived, p.unansweredCount = true, 0
+	e.observeDataKind(h.kind)
 	if !isConfirmed {
 		// Earlier unconfirmed sessions belong to abandoned handshakes, and must not replace this one.
 		p.unconfirmedSessions = slices.Delete(p.unconfirmedSessions, 0, slices.Index(p.unconfirmedSessions, s)+1)

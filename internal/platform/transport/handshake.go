@@ -34,8 +34,7 @@ import (
 // node of version 0 logs such an initiation as a rejected handshake, and does not answer it.
 
 const (
-	// protocolVersion covers the transport and every message above it. Increase it when nodes of the
-	// previous release would misread a message; that upgrade then needs a stop of the whole cluster.
+	// protocolVersion covers the transport and every message above it, until the finalization; see finalizedProtocolVersion.
 	protocolVersion = 4
 	// versionErrorInterval is the least time between two log records about one peer's protocol version or cluster.
 	versionErrorInterval = time.Minute
@@ -145,7 +144,7 @@ func (e *endpoint) transmitInitiation(p *peer) time.Time {
 }
 
 func (e *endpoint) newInitiation(p *peer) *initiation {
-	request := header{kind: kindInitiation, sessionIndex: rand.Uint32() & sessionIndexMask, counter: e.protocolVersion, sender: e.topology.Self.ID}
+	request := header{kind: kindInitiation, sessionIndex: rand.Uint32() & sessionIndexMask, counter: e.getInitiationProtocol(), sender: e.topology.Self.ID}
 	state := e.newHandshakeState(request, p.ID)
 	packet, _, _, err := state.WriteMessage(request.append(nil), e.introduceSelf())
 	if err != nil {
@@ -194,13 +193,16 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 		e.rejectHandshake(p, source, err)
 		return
 	}
-	if h.counter != e.protocolVersion {
+	if h.counter != e.protocolVersion && h.counter != finalizedProtocolVersion {
 		e.rejectVersion(p, h.counter, source)
 		return
 	}
 	if e.topology.IsForeign(sender.Origin) {
 		e.rejectForeignPeer(p, sender.Origin, source)
 		e.sendRefusal(p, h, state, &sender, source)
+		return
+	}
+	if e.refuseOutdatedPeer(p, &sender, source) {
 		return
 	}
 	if !e.mayJoinThrough(p, &sender, source) {
@@ -235,6 +237,7 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 	}
 	s := newSession(h.sessionIndex, toInitiator, fromInitiator, e.now)
 	s.initiatorKey, s.response, s.peerOrigin = initiatorKey, response, sender.Origin
+	s.peerSupportsFinalization = sender.supportsFinalization
 	p.unconfirmedSessions, p.introduction = appendSession(p.unconfirmedSessions, s), &sender
 	e.outbox.pushHandshake(source, response)
 }
@@ -257,7 +260,12 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 		e.rejectHandshake(p, source, err)
 		return
 	}
+	if e.refuseOutdatedPeer(p, &sender, source) {
+		e.replaceInitiation(p)
+		return
+	}
 	s := newSession(i.index, toResponder, fromResponder, e.now)
+	s.peerSupportsFinalization = sender.supportsFinalization
 	s.peerOrigin, p.introduction = sender.Origin, &sender
 	// source itself may be another interface of the peer, which no route need reach.
 	e.adoptSession(p, s, p.addresses.selectAddress(getFamily(source)))

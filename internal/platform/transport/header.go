@@ -33,6 +33,8 @@ const (
 	kindData
 	// kindRefusal answers an initiation from another cluster, and creates no session.
 	kindRefusal
+	// kindFinalizedData is kindData from a node whose version.Latch is set.
+	kindFinalizedData
 )
 
 const (

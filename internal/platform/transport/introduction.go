@@ -13,7 +13,8 @@ import (
 
 // introduction is the payload of a handshake message.
 //
-//	| Origin: 8 | Generation: v | name: bytes | isConfirmed, hasController: 1 | Revision: v | clusterstate.AppendGaps | certificate ...
+//	| Origin: 8 | Generation: v | name: bytes | isConfirmed, hasController, supportsFinalization: 1 |
+//	| Revision: v | clusterstate.AppendGaps | certificate ...
 //
 // Invariant: no session connects two nodes with different origins. A handshake between them is refused, and a node
 // that gets its origin ends the sessions whose peer has not shown the same. Datagrams therefore need not carry it.
@@ -22,6 +23,8 @@ type introduction struct {
 	name string
 	// isConfirmed and hasController are the sender's ConflictHandler.HasCurrentState and HasController.
 	isConfirmed, hasController bool
+	// supportsFinalization is false for the previous release.
+	supportsFinalization bool
 	// history has only the revision and the gaps of its cluster state.
 	history     clusterstate.State
 	certificate []byte
@@ -35,7 +38,7 @@ func (e *endpoint) introduceSelf() []byte {
 	if e.conflicts != nil {
 		isConfirmed, hasController, state = e.conflicts.HasCurrentState(), e.conflicts.HasController(), cmp.Or(e.conflicts.ClusterState(), state)
 	}
-	payload = codec.AppendFlags(codec.AppendBytes(payload, e.topology.Self.Name), isConfirmed, hasController)
+	payload = codec.AppendFlags(codec.AppendBytes(payload, e.topology.Self.Name), isConfirmed, hasController, e.supportsFinalization)
 	return append(clusterstate.AppendGaps(codec.AppendVarints(payload, state.Revision), state.Gaps), e.identity.Certificate...)
 }
 
@@ -43,7 +46,7 @@ func (e *endpoint) introduceSelf() []byte {
 func decodeIntroduction(payload []byte) introduction {
 	d := codec.Decoder{Input: payload}
 	decoded := introduction{OriginGeneration: topology.OriginGeneration{Origin: d.ReadFixed(), Generation: d.ReadVarint()}, name: string(d.ReadBytes())}
-	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController)
+	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController, &decoded.supportsFinalization)
 	decoded.history.Revision, decoded.history.Gaps, decoded.certificate = d.ReadVarint(), clusterstate.ReadGaps(&d), d.ReadRest()
 	if d.Err != nil {
 		return introduction{}

@@ -29,6 +29,8 @@ type session struct {
 	createdAt time.Time
 	// peerOrigin is the one that the peer has shown in the handshake.
 	peerOrigin uint64
+	// peerSupportsFinalization is from the same introduction.
+	peerSupportsFinalization bool
 	// hasReceived is true once the peer has proved that it uses the session.
 	hasReceived bool
 
@@ -63,8 +65,8 @@ func newCipher(state *noise.CipherState) cipher.AEAD {
 }
 
 // appendPacket appends a data packet that carries payload.
-func (s *session) appendPacket(buffer []byte, sender topology.NodeID, payload []byte) []byte {
-	buffer = header{kind: kindData, sessionIndex: s.index, counter: s.sentCount, sender: sender}.append(buffer)
+func (s *session) appendPacket(buffer []byte, kind packetKind, sender topology.NodeID, payload []byte) []byte {
+	buffer = header{kind: kind, sessionIndex: s.index, counter: s.sentCount, sender: sender}.append(buffer)
 	binary.BigEndian.PutUint32(s.nonce[8:], s.sentCount)
 	s.sentCount++
 	return s.sendCipher.Seal(buffer, s.nonce[:], payload, buffer[len(buffer)-headerSize:])

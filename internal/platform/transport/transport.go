@@ -9,6 +9,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
@@ -40,6 +42,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// Conflicts, unless nil, is called on the goroutine that owns the Transport. Only Receive calls its Handle methods.
 	Conflicts ConflictHandler
+	// Finalization, unless nil, is the node's latch. Receive sets it.
+	Finalization *version.Latch
 }
 
 // Transport is a node's socket and its sessions with other nodes.
@@ -89,6 +93,7 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 			"actual_bytes", t.socket.receiveBufferBytes, "requested_bytes", socketBufferBytes)
 	}
 	t.sockets, t.endpoint.fileNodes, t.endpoint.conflicts = []*socket{t.socket}, config.FileNodes, config.Conflicts
+	t.endpoint.finalization = cmp.Or(config.Finalization, t.endpoint.finalization)
 	t.endpoint.getBufferUsage = func() float64 { return t.socket.getBufferUsage() } // t.socket may change.
 	t.endpoint.lookUpAddress(t.endpoint.self)
 	return t, nil

@@ -63,7 +63,7 @@ func readLimitedFile(path string) ([]byte, error) {
 }
 
 // Parse decodes a topology file in UTF-8, or in UTF-16 with a byte order mark. Unknown and repeated
-// properties and wrong types give a *ValidationError. Parse does not validate the content.
+// properties, wrong types and null give a *ValidationError. Parse does not validate the content.
 func Parse(data []byte) (*File, error) {
 	// Decoding copies the text, so it is skipped when there can be no byte order mark.
 	if !bytes.HasPrefix(data, []byte("{")) {
@@ -73,22 +73,27 @@ func Parse(data []byte) (*File, error) {
 		}
 	}
 	file := &File{}
-	if err := json.Unmarshal(data, file, json.RejectUnknownMembers(true)); err != nil {
-		return nil, listParseErrors(data, err)
+	err := json.Unmarshal(data, file, json.RejectUnknownMembers(true), acceptWholeNumbers)
+	// json.Unmarshal takes null for the zero value of any type, so only the slower shapeChecker finds one.
+	if err == nil && !bytes.Contains(data, []byte("null")) {
+		return file, nil
+	}
+	if failure := listParseErrors(data, err); len(failure.Problems) > 0 {
+		return nil, failure
 	}
 	return file, nil
 }
 
-// listParseErrors reads the document again to list every error, since json.Unmarshal stops at the first.
+// listParseErrors reads the document again to list every error, since json.Unmarshal stops at first, which may be nil.
 func listParseErrors(data []byte, first error) *ValidationError {
 	checker := &shapeChecker{data: data, decoder: jsontext.NewDecoder(bytes.NewReader(data)), line: 1}
 	if err := checker.checkValue(reflect.TypeFor[File](), ""); err != nil {
 		checker.addSyntaxError(err)
-	} else if len(checker.problems) == 0 {
+	} else if len(checker.problems) == 0 && first != nil {
 		checker.addSyntaxError(first)
 	}
 	result := &ValidationError{Problems: checker.problems}
-	if file := (&File{}); json.Unmarshal(data, file) == nil {
+	if file := (&File{}); json.Unmarshal(data, file, acceptWholeNumbers) == nil {
 		result.knownProperties = file
 	}
 	return result
@@ -143,14 +148,14 @@ func (c *shapeChecker) checkValue(target reflect.Type, path string) error {
 		return c.checkElements('}', func(int) error { return c.checkProperty(target, path) })
 	}
 	value, err := c.decoder.ReadValue()
-	if err == nil && json.Unmarshal(value, reflect.New(target).Interface()) != nil {
+	if err == nil && (value.Kind() == 'n' || json.Unmarshal(value, reflect.New(target).Interface(), acceptWholeNumbers) != nil) {
 		c.add(c.decoder.InputOffset()-int64(len(value)), path, "value is %.40s, expected %s",
 			bytes.Join(bytes.Fields(value), []byte(" ")), jsonTypeNames[target.Kind()])
 	}
 	return err
 }
 
-const integerSyntax = " with no quotes, point or exponent"
+const integerSyntax = " with no quotes"
 
 var jsonTypeNames = map[reflect.Kind]string{
 	reflect.Struct: "an object", reflect.Map: "an object", reflect.Slice: "an array",

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/go-cmp/cmp"
 	"golang.org/x/text/encoding/unicode"
 )
@@ -18,9 +20,11 @@ func TestParseAcceptsFilesAsEditorsSaveThem(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, data := range map[string][]byte{
-		"BOM":    append([]byte("\ufeff"), original...),
-		"CRLF":   bytes.ReplaceAll(original, []byte("\n"), []byte("\r\n")),
-		"UTF-16": utf16,
+		"BOM":                      append([]byte("\ufeff"), original...),
+		"CRLF":                     bytes.ReplaceAll(original, []byte("\n"), []byte("\r\n")),
+		"UTF-16":                   utf16,
+		"integers with a point":    editExample(t, `"offset": 52000`, `"offset": 52000.0`, `"generation": 1`, `"generation": 1.0`, `"scale": -1`, `"scale": -1.0`),
+		"integer with an exponent": editExample(t, `"offset": 52000`, `"offset": 5.2e4`),
 	} {
 		actual, err := Parse(data)
 		if difference := cmp.Diff(parseExample(t), actual); difference != "" {
@@ -33,6 +37,11 @@ func TestParseLocatesErrors(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
 		{`"offset": 52000`, `"ofset": 52000`, `line 23, overlaps[0].strips[0].maps["position"][1]: unknown property "ofset", expected one of scale, offset, fixed`},
 		{`"offset": 52000`, `"offset": 0.5`, `line 23, overlaps[0].strips[0].maps["position"][1].offset: value is 0.5, expected a 64-bit integer`},
+		{`"offset": 52000`, `"offset": 9007199254740993.0`, `.offset: value is 9007199254740993.0, expected a 64-bit integer`},
+		{`"offset": 52000`, `"offset": 1e999999999`, `.offset: value is 1e999999999, expected a 64-bit integer`},
+		{`"offset": 52000`, `"offset": "52000"`, `.offset: value is "52000", expected a 64-bit integer with no quotes`},
+		{`"offset": 52000`, `"offset": null`, `line 23, overlaps[0].strips[0].maps["position"][1].offset: value is null, expected a 64-bit integer`},
+		{`"generation": 1`, `"generation": -1.0`, `line 4, generation: value is -1.0, expected a positive`},
 		{`"generation": 1`, `"Generation": 1`, `line 4: unknown property "Generation"`},
 		{`"generation": 1`, `"generation": -1`, `line 4, generation: value is -1, expected a positive`},
 		{`"generation": 1`, `"generation": 1, "generation": 2`, `line 4: invalid JSON: property "generation" appears twice`},
@@ -98,4 +107,28 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("writing changed the file: %+v", difference)
 		}
 	})
+}
+
+func TestParseRefusesNullInPlaceOfAnyValue(t *testing.T) {
+	original := editExample(t, `"west-depot"]`, `"null"], "pinned": true, "labels": {"note": "null"}`)
+	if _, err := Parse(original); err != nil {
+		t.Fatalf("a file with the text \"null\" is refused: %v", err)
+	}
+	valueCount := 0
+	for offset := range original {
+		if offset > 0 && !bytes.ContainsAny(original[offset-1:offset], "[ ") || original[offset] == ' ' || original[offset] == '\n' {
+			continue
+		}
+		value, err := jsontext.NewDecoder(bytes.NewReader(original[offset:])).ReadValue()
+		edited := slices.Concat(original[:offset], []byte("null"), original[offset+len(value):])
+		if err != nil || !jsontext.Value(edited).IsValid() {
+			continue // The offset is that of a property's name or of a closing bracket.
+		}
+		valueCount++
+		_, err = Parse(edited)
+		assertErrorContains(t, err, "value is null, expected")
+	}
+	if valueCount < 90 {
+		t.Errorf("%d values were replaced, expected at least 90", valueCount)
+	}
 }

@@ -15,7 +15,7 @@ type Problem struct {
 // ValidationError lists every problem found in a file.
 type ValidationError struct {
 	Problems []Problem
-	// knownProperties is the rest of the file if its only parse errors are unknown properties.
+	// knownProperties is the rest of the file if its only parse errors are unknown properties and nulls.
 	knownProperties *File
 }
 

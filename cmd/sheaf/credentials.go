@@ -13,7 +13,7 @@ func init() { commandConstructors = append(commandConstructors, newCredentialsCo
 
 func newCredentialsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "credentials", Short: "Manage keys, certificates and tokens"}
-	command.AddCommand(newCredentialsCreateCommand())
+	command.AddCommand(newCredentialsCreateCommand(), newCredentialsExportCommand())
 	return command
 }
 
@@ -39,7 +39,7 @@ func newCredentialsCreateCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), `Issued certificates for %d of %d nodes in %s. Pass the directory, or a subset, as --credentials:
-  a node needs     ca.crt, cluster.key, read.sha256, write.sha256 and nodes/NAME/
+  a machine needs  what 'sheaf credentials export --machine NAME' writes
   a client needs   ca.crt, and read.token or write.token
   keep offline     authority.key, which only this command uses
 `, len(issuedNames), len(subjects), outputDirectory)

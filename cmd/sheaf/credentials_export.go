@@ -1,0 +1,66 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+)
+
+var exportedTokens = map[string]credentials.Access{"none": credentials.AccessNone, "read": credentials.AccessRead, "write": credentials.AccessWrite}
+
+type exportFlags struct{ topologyPath, machine, outputDirectory, token string }
+
+func newCredentialsExportCommand() *cobra.Command {
+	var flags exportFlags
+	command := &cobra.Command{
+		Use:   "export --credentials DIR --topology FILE --machine NAME --output-dir DIR",
+		Short: "Copy exactly the files that one machine needs",
+		Long: "Copy exactly the files that one machine needs: never the authority's key, another machine's keys, or a token unless --token names it.\n" +
+			"Run it again to update the output directory.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			nodeCount, err := flags.exportFiles()
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "%s holds the credentials of machine %q (nodes: %d, token: %s)\n",
+					escapeText(flags.outputDirectory), flags.machine, nodeCount, flags.token)
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&flags.topologyPath, "topology", "", "topology `file`")
+	command.Flags().StringVar(&flags.machine, "machine", "", "the machine's `name` in the topology")
+	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "`directory` to create or update")
+	command.Flags().StringVar(&flags.token, "token", "none", "the token to include: none, read, or write for a machine that applies its file on SIGHUP")
+	for _, name := range []string{"topology", "machine", "output-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func (f *exportFlags) exportFiles() (nodeCount int, _ error) {
+	access, isKnown := exportedTokens[f.token]
+	if !isKnown {
+		return 0, fmt.Errorf("--token is %q, expected none, read or write", f.token)
+	}
+	if credentialsDirectory == "" {
+		return 0, errors.New("--credentials is empty, expected the directory that 'sheaf credentials create' wrote")
+	}
+	compiled, err := topology.LoadTopology(f.topologyPath)
+	if err != nil {
+		return 0, err
+	}
+	var nodeNames []string
+	for _, node := range compiled.File.Nodes {
+		if node.Machine == f.machine {
+			nodeNames = append(nodeNames, node.Name)
+		}
+	}
+	if len(nodeNames) == 0 {
+		return 0, fmt.Errorf("%s has no node on machine %q", f.topologyPath, f.machine)
+	}
+	return len(nodeNames), credentials.Export(credentialsDirectory, f.outputDirectory, compiled.File.ClusterID, nodeNames, access)
+}

@@ -141,8 +141,9 @@ var clusterStateMutations = []mutation{
 		"TestOnlyPartnerCanBeReplaced",
 	},
 	{
-		"replicas-share-machine", "The controller puts two replicas of a tile on one machine", controllerDirectory + "plan.go",
-		"slices.Contains(excludedMachines, node.machine) {", "slices.Contains(excluded, node.ID) {", "",
+		"replicas-share-machine", "The controller puts two replicas of a tile on one machine", controllerDirectory + "choose.go",
+		"isCandidate), p.listNodes(excluded),",
+		"func(node *nodeModel) bool { for _, id := range excluded { if id == node.ID { return false } }; return isCandidate(node) }), p.listNodes(nil),", "",
 	},
 	{
 		"never-repair", "The controller never replaces a silent replica", controllerDirectory + "steps.go",

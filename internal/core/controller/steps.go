@@ -176,8 +176,7 @@ func (p *plan) findOutgoingVoter(tile tileModel, failed topology.NodeID) *nodeMo
 	}
 	for _, voter := range tile.report.Voters {
 		node := p.nodesByID[voter.Node]
-		if voter.IsReady && voter.Node != failed && node != nil && node.isEligible &&
-			!slices.ContainsFunc(others, func(id topology.NodeID) bool { return p.nodesByID[id].machine == node.machine }) {
+		if voter.IsReady && voter.Node != failed && node != nil && node.isEligible && p.canPlace(node, others) {
 			return node
 		}
 	}

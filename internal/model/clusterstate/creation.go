@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -53,10 +54,16 @@ func Create(first *topology.Topology, options CreationOptions) (*State, error) {
 func (p *Placement) replaceAbsent(first *topology.Topology, startIndex int, isAbsent func(topology.NodeID) bool) {
 	count := len(p.Replicas)
 	p.Replicas = slices.DeleteFunc(p.Replicas, isAbsent)
-	for offset := 0; offset < len(first.Nodes) && len(p.Replicas) < count; offset++ {
-		node := first.Nodes[(startIndex+offset)%len(first.Nodes)]
-		if !isAbsent(node.ID) && !slices.ContainsFunc(p.Replicas, func(id topology.NodeID) bool { return first.NodesByID[id].Machine == node.Machine }) {
-			p.Replicas = append(p.Replicas, node.ID)
+	candidates := placement.Select(first.Nodes, startIndex, func(node *topology.Peer) bool { return !isAbsent(node.ID) })
+	for len(p.Replicas) < count {
+		var replicas []*topology.Peer
+		for _, id := range p.Replicas {
+			replicas = append(replicas, first.NodesByID[id])
 		}
+		node, isFound := placement.Choose(candidates, replicas, nil)
+		if !isFound {
+			return
+		}
+		p.Replicas = append(p.Replicas, node.ID)
 	}
 }

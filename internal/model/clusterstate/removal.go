@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -15,12 +16,12 @@ const ThirdMachineAdvice = "a replica moves only while the tile has two others, 
 func (c *Change) CheckRemoval(state *State, local *topology.Local) error {
 	isRemoved := func(node topology.NodeID) bool { return !c.Nodes[node] }
 	for _, next := range c.Placements {
-		placement, route := state.Find(next.Tile), local.RoutesByID[next.Tile]
-		if placement == nil || route == nil || len(placement.Replicas) > topology.BackupCount || !slices.ContainsFunc(placement.Replicas, isRemoved) {
+		current, route := state.Find(next.Tile), local.RoutesByID[next.Tile]
+		if current == nil || route == nil || len(current.Replicas) > topology.BackupCount || !slices.ContainsFunc(current.Replicas, isRemoved) {
 			continue
 		}
 		if !slices.ContainsFunc(local.Nodes, func(node *topology.Peer) bool {
-			return !isRemoved(node.ID) && !slices.ContainsFunc(route.Replicas, func(replica *topology.Peer) bool { return replica.Machine == node.Machine })
+			return !isRemoved(node.ID) && placement.CanPlace(node, route.Replicas)
 		}) {
 			return fmt.Errorf("tile %q has a replica on a removed node, and %s", route.Tile, ThirdMachineAdvice)
 		}

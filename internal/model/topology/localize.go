@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 )
 
 // LoadLocal reads and validates the topology file at path, and returns the named node's part.
@@ -91,9 +92,7 @@ func (l *Local) IsDrained(node *Peer) bool { return slices.Contains(l.DrainedMac
 // LacksReplica reports that tile has fewer than three replicas, although the cluster has another machine, which may be drained.
 func (l *Local) LacksReplica(tile cell.TileID) bool {
 	replicas := l.RoutesByID[tile].Replicas
-	return len(replicas) <= BackupCount && slices.ContainsFunc(l.Nodes, func(node *Peer) bool {
-		return !slices.ContainsFunc(replicas, func(replica *Peer) bool { return replica.Machine == node.Machine })
-	})
+	return len(replicas) <= BackupCount && slices.ContainsFunc(l.Nodes, func(node *Peer) bool { return placement.CanPlace(node, replicas) })
 }
 
 // DefineTiles returns the definitions of the selected tiles. fieldVersion must change whenever an existing

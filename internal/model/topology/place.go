@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 )
 
@@ -18,11 +19,14 @@ var backupSteps = [...]int{1, -1, 2, -2}
 const minSpreadTileCount = 17
 
 type machine struct {
+	domain placement.Domain
 	// nodes is in name order.
 	nodes []*NodeSpec
 	// backupCount is the number of logs of other machines that this one holds.
 	backupCount int
 }
+
+func (m *machine) Domain() placement.Domain { return m.domain }
 
 // Place fills in the missing backups of every node of file, on nearby machines and evenly spread,
 // and then validates the file. It keeps the backups that are already listed.
@@ -99,21 +103,32 @@ func fillBackups(file *File, isSpread map[string]bool) {
 					continue
 				}
 				node := host.nodes[rank]
-				var best *machine
-				for attempt := range backupSteps {
-					step := backupSteps[(rank^slot^attempt)%len(backupSteps)]
-					candidate := machines[(position+step+2*len(machines))%len(machines)]
-					isUsed := candidate == host ||
-						slices.ContainsFunc(node.Backups, func(name string) bool { return machinesByNode[name] == candidate })
-					if !isUsed && (best == nil || candidate.backupCount < best.backupCount) {
-						best = candidate
+				holders := []*machine{host}
+				for _, name := range node.Backups {
+					if holder := machinesByNode[name]; holder != nil {
+						holders = append(holders, holder)
 					}
 				}
+				best, _ := placement.Choose(listNearby(machines, position, rank^slot), holders, (*machine).getBackupCost)
 				backup := slices.MinFunc(best.nodes, func(a, b *NodeSpec) int {
 					return cmp.Compare(backupCounts[a.Name], backupCounts[b.Name])
 				})
 				node.Backups = append(slices.Clip(node.Backups), backup.Name)
 				countBackup(backup.Name)
+			}
+		}
+	}
+}
+
+func (m *machine) getBackupCost() float64 { return float64(m.backupCount) }
+
+// listNearby yields the machines of ring that are one of backupSteps from position, in an order that depends on variant.
+func listNearby(ring []*machine, position, variant int) iter.Seq[*machine] {
+	return func(yield func(*machine) bool) {
+		for attempt := range backupSteps {
+			step := backupSteps[(variant^attempt)%len(backupSteps)]
+			if !yield(ring[(position+step+2*len(ring))%len(ring)]) {
+				return
 			}
 		}
 	}
@@ -165,7 +180,7 @@ func orderMachines(file *File) []*machine {
 	}
 	machines := make([]*machine, len(order))
 	for position, index := range order {
-		machines[position] = &machine{nodes: nodesByMachine[names[index]]}
+		machines[position] = &machine{domain: placement.Domain{Machine: names[index]}, nodes: nodesByMachine[names[index]]}
 	}
 	return machines
 }

@@ -25,6 +25,8 @@ type tileContent struct {
 	// openNeighbours holds, by strip index, the neighbours towards which the log may mark a wide strip as open.
 	openNeighbours map[int][]cell.TileID
 	decompressor   stored.Decompressor
+	// observeRecord is nil except in a Replay.
+	observeRecord func(*stored.Record, []section.Update)
 }
 
 func (h *Host) newContent(tile *topology.LocalTile) tileContent {
@@ -91,6 +93,9 @@ func (c *tileContent) loadPart(records []byte, maxBytes int) (rest []byte, err e
 		}
 		if err != nil {
 			return nil, err
+		}
+		if c.observeRecord != nil {
+			c.observeRecord(&record, updates)
 		}
 		for _, update := range updates {
 			c.host.Store.Load(update)

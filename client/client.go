@@ -15,6 +15,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
@@ -67,6 +68,9 @@ type Config struct {
 	// Codec replaces the binary protobuf codec of every call except writes, for example to skip fields.
 	// Its Unmarshal must not retain the input.
 	Codec connect.Codec
+	// DialContext, unless nil, opens the connections in place of a net.Dialer. The client then sets no socket option, so
+	// the function must itself time out, and detect an idle connection to a dead machine.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client is a connection to a cluster. Any goroutine may call its methods. It connects to a node
@@ -83,6 +87,8 @@ type Client struct {
 	clock *bootclock.Clock
 
 	tileWriters sync.Map // tile name to *tileWriter
+	// callPool lets each multiplexedCall reuse the buffers of an earlier one.
+	callPool sync.Pool
 
 	readsMutex sync.Mutex
 	reads      map[readKey]*readGroup

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,11 +11,12 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 // connectToFrameServer returns a client of a node that sends an empty response to each frame that the filter of its connection accepts.
 func connectToFrameServer(t *testing.T, config client.Config, newFilter func() func(multiplex.Kind) bool) *client.Client {
-	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	address := startHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != multiplex.Path {
 			http.NotFound(writer, request)
 			return
@@ -37,43 +36,40 @@ func connectToFrameServer(t *testing.T, config client.Config, newFilter func() f
 			}
 		}
 	}))
-	t.Cleanup(node.Close)
-	config.Routes = map[string]string{tileName: strings.TrimPrefix(node.URL, "http://")}
-	store, err := client.Connect(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(store.Close)
+	config.Routes = map[string]string{tileName: address}
+	store := connectInMemory(t, config)
 	return store
 }
 
 func TestSilentMultiplexedConnectionIsReplaced(t *testing.T) {
-	t.Parallel()
-	var connectionCount atomic.Int32
-	store := connectToFrameServer(t, client.Config{ResponseTimeout: 100 * time.Millisecond, RetryTimeout: time.Minute}, func() func(multiplex.Kind) bool {
-		// The first connection answers nothing, like one to a machine that has lost power.
-		isSilent := connectionCount.Add(1) == 1
-		return func(multiplex.Kind) bool { return !isSilent }
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		var connectionCount atomic.Int32
+		store := connectToFrameServer(t, client.Config{ResponseTimeout: 100 * time.Millisecond, RetryTimeout: time.Minute}, func() func(multiplex.Kind) bool {
+			// The first connection answers nothing, like one to a machine that has lost power.
+			isSilent := connectionCount.Add(1) == 1
+			return func(multiplex.Kind) bool { return !isSilent }
+		})
+		if _, err := store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: tileName}); err != nil || connectionCount.Load() < 2 {
+			t.Errorf("the read returned %v after %d connections, expected success on a second one", err, connectionCount.Load())
+		}
 	})
-	if _, err := store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: tileName}); err != nil || connectionCount.Load() < 2 {
-		t.Errorf("the read returned %v after %d connections, expected success on a second one", err, connectionCount.Load())
-	}
 }
 
 func TestUnansweredWriteFailsWithoutEndingAConnectionThatHasOtherInput(t *testing.T) {
-	t.Parallel()
-	var connectionCount atomic.Int32
-	store := connectToFrameServer(t, client.Config{DisableRetries: true}, func() func(multiplex.Kind) bool {
-		connectionCount.Add(1)
-		return func(kind multiplex.Kind) bool { return kind != multiplex.KindWrite }
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		var connectionCount atomic.Int32
+		store := connectToFrameServer(t, client.Config{DisableRetries: true}, func() func(multiplex.Kind) bool {
+			connectionCount.Add(1)
+			return func(kind multiplex.Kind) bool { return kind != multiplex.KindWrite }
+		})
+		outcome := make(chan error, 1)
+		store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite("k", 1)}, func(_ []*sheafv1.WriteResult, err error) { outcome <- err })
+		for isLast := false; !isLast; time.Sleep(10 * time.Millisecond) {
+			isLast = len(outcome) > 0
+			checkReadSucceeds(t, store, &sheafv1.ReadOverlapRequest{})
+		}
+		if err := <-outcome; !errors.Is(err, client.ErrUnknownOutcome) || connectionCount.Load() != 1 {
+			t.Errorf("the write ended with %v after %d connections, expected an unknown outcome and 1", err, connectionCount.Load())
+		}
 	})
-	outcome := make(chan error, 1)
-	store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite("k", 1)}, func(_ []*sheafv1.WriteResult, err error) { outcome <- err })
-	for isLast := false; !isLast; time.Sleep(10 * time.Millisecond) {
-		isLast = len(outcome) > 0
-		checkReadSucceeds(t, store, &sheafv1.ReadOverlapRequest{})
-	}
-	if err := <-outcome; !errors.Is(err, client.ErrUnknownOutcome) || connectionCount.Load() != 1 {
-		t.Errorf("the write ended with %v after %d connections, expected an unknown outcome and 1", err, connectionCount.Load())
-	}
 }

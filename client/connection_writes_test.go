@@ -2,6 +2,7 @@ package client
 
 import (
 	"io"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,7 +95,7 @@ func TestLargeWriteHasTimeForItsUpload(t *testing.T) {
 		defer c.fail(ErrClosed)
 		go c.sendFrames(io.Discard)
 		go c.monitorSilence()
-		if _, err := c.startCall(multiplex.KindWatchOwners, nil); err != nil {
+		if _, err := c.startCall(new(sync.Pool), multiplex.KindWatchOwners, nil); err != nil {
 			t.Fatal(err)
 		}
 		c.startWrite(&writeRequest{body: make([]byte, size)})

@@ -9,9 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,6 +21,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 const (
@@ -52,7 +52,7 @@ const (
 
 // fakeCluster is the state that the replicas of one tile share.
 type fakeCluster struct {
-	mutex       sync.Mutex
+	mutex       wait.Lock
 	topology    *sheafv1.GetTopologyResponse
 	chooseFault func(*sheafv1.WriteRequest) fault
 	serveWatch  func(context.Context, *connect.ServerStream[sheafv1.WatchResponse]) error
@@ -122,21 +122,13 @@ func startFakeCluster(t *testing.T, nodeCount int) (nodes []*fakeNode) {
 	return nodes
 }
 
-var fakeHostCount atomic.Uint32
-
-// startNode gives the node a loopback host of its own. Clients keep dialing a closed node, whose port on a shared host
-// the kernel may assign to a listener of another test or process.
 func (c *fakeCluster) startNode(t *testing.T, name string) *fakeNode {
-	index := fakeHostCount.Add(1)
-	return c.startNodeAt(t, name, fmt.Sprintf("127.%d.%d.%d:0", 128+os.Getpid()%127, byte(index>>8), byte(index)))
+	return c.startNodeAt(t, name, "127.0.0.1:0")
 }
 
 func (c *fakeCluster) startNodeAt(t *testing.T, name, address string) *fakeNode {
 	t.Helper()
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	listener := memnet.Listen(t, address)
 	node := &fakeNode{fakeCluster: c, name: name, address: listener.Addr().String()}
 	_, handler := sheafv1connect.NewSheafServiceHandler(node)
 	node.server = &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -178,12 +170,28 @@ func (c *fakeCluster) startNodeAt(t *testing.T, name, address string) *fakeNode 
 func (n *fakeNode) connect(t *testing.T, config client.Config) *client.Client {
 	t.Helper()
 	config.Seeds = append(config.Seeds, n.address)
+	return connectInMemory(t, config)
+}
+
+func connectInMemory(t *testing.T, config client.Config) *client.Client {
+	t.Helper()
+	config.DialContext = memnet.Dial
 	store, err := client.Connect(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(store.Close)
 	return store
+}
+
+// startHTTPServer returns the address of a server for HTTP/1.1 and HTTP/2.
+func startHTTPServer(t *testing.T, handler http.Handler) string {
+	listener, server := memnet.Listen(t, "127.0.0.1:0"), &http.Server{Handler: handler, Protocols: new(http.Protocols)}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Close() })
+	return listener.Addr().String()
 }
 
 func (n *fakeNode) update(change func()) {
@@ -372,6 +380,8 @@ func (n *fakeNode) serveMultiplexedWrites(writer http.ResponseWriter) {
 		if frame, err = frames.ReadFrame(); frame.Kind != multiplex.KindWrite || proto.Unmarshal(frame.Payload, &request) != nil {
 			continue
 		}
+		// If requests took no time, an injected disconnection would precede every delayed response of a long queue.
+		time.Sleep(20 * time.Microsecond)
 		response, injected := &sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED}, faultNone
 		if owner, _ := n.getOwner(); owner.Node != n.name {
 			response.Error = newNotOwnerError(owner)

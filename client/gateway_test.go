@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"net"
 	"testing"
 	"time"
 
@@ -10,11 +9,11 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 // connectThroughIsolatedGateway returns a client that reaches only its two seeds, of which the first reaches no owner.
 func connectThroughIsolatedGateway(t *testing.T) *client.Client {
-	t.Parallel()
 	node := startFakeNode(t)
 	node.update(func() {
 		node.serveWatch = func(ctx context.Context, stream *connect.ServerStream[sheafv1.WatchResponse]) error {
@@ -30,48 +29,50 @@ func connectThroughIsolatedGateway(t *testing.T) *client.Client {
 }
 
 func TestWriteLeavesAnIsolatedGateway(t *testing.T) {
-	checkWriteSucceeds(t, connectThroughIsolatedGateway(t), 1)
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		checkWriteSucceeds(t, connectThroughIsolatedGateway(t), 1)
+	})
 }
 
 func TestWatchLeavesAnIsolatedGateway(t *testing.T) {
-	watchUntil(t, connectThroughIsolatedGateway(t), &sheafv1.WatchRequest{HeartbeatIntervalMs: 60_000}, func(event *sheafv1.WatchEvent) bool { return event.Status == agreed })
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		watchUntil(t, connectThroughIsolatedGateway(t), &sheafv1.WatchRequest{HeartbeatIntervalMs: 60_000}, func(event *sheafv1.WatchEvent) bool { return event.Status == agreed })
+	})
 }
 
 func TestCallLeavesAnOwnerThatNeverAnswers(t *testing.T) {
-	nodes := startReadableCluster(t)
-	store := nodes[2].connect(t, withoutTimeouts)
-	_ = nodes[0].server.Close()
-	// Like a packet filter, it neither answers nor refuses.
-	listener, err := net.Listen("tcp", nodes[0].address)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if _, err := store.Write(ctx, tileName, newWrite("k", 1)); err != nil {
-		t.Error(err)
-	}
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		nodes := startReadableCluster(t)
+		store := nodes[2].connect(t, withoutTimeouts)
+		_ = nodes[0].server.Close()
+		// Like a packet filter, it neither answers nor refuses.
+		listener := memnet.Listen(t, nodes[0].address)
+		defer listener.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, err := store.Write(ctx, tileName, newWrite("k", 1)); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestStaleReadLeavesReplicasThatNeverAnswer(t *testing.T) {
-	nodes := startReadableCluster(t)
-	gateway := nodes[0].startNode(t, "gateway")
-	gateway.update(func() {
-		gateway.topology.Nodes = append(gateway.topology.Nodes, &sheafv1.NodeRoute{Name: gateway.name, ClientAddress: gateway.address})
-	})
-	store := gateway.connect(t, withoutTimeouts)
-	for _, node := range nodes {
-		_ = node.server.Close()
-		listener, err := net.Listen("tcp", node.address)
-		if err != nil {
-			t.Fatal(err)
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		nodes := startReadableCluster(t)
+		gateway := nodes[0].startNode(t, "gateway")
+		gateway.update(func() {
+			gateway.topology.Nodes = append(gateway.topology.Nodes, &sheafv1.NodeRoute{Name: gateway.name, ClientAddress: gateway.address})
+		})
+		store := gateway.connect(t, withoutTimeouts)
+		for _, node := range nodes {
+			_ = node.server.Close()
+			listener := memnet.Listen(t, node.address)
+			defer listener.Close()
 		}
-		defer listener.Close()
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if _, err := store.ReadOverlap(ctx, &sheafv1.ReadOverlapRequest{Tile: tileName, Overlap: "a", AllowStale: true}); err != nil {
-		t.Error(err)
-	}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, err := store.ReadOverlap(ctx, &sheafv1.ReadOverlapRequest{Tile: tileName, Overlap: "a", AllowStale: true}); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -26,9 +26,11 @@ const (
 // multiplexedCall is a read or a watch on a connection. One goroutine uses it.
 type multiplexedCall struct {
 	connection *connection
-	id         uint64
-	isWatch    bool
-	hasFrames  wait.Signal
+	// pool takes the call when it has ended.
+	pool      *sync.Pool
+	id        uint64
+	isWatch   bool
+	hasFrames wait.Signal
 	// The connection's mutex guards received, isPaused and isBehindFragment.
 	received []byte
 	isPaused bool
@@ -37,9 +39,6 @@ type multiplexedCall struct {
 	// taken is an earlier content of received, and unconsumed is its end.
 	taken, unconsumed []byte
 }
-
-// callPool lets reads reuse the buffers of earlier ones.
-var callPool = sync.Pool{New: func() any { return &multiplexedCall{hasFrames: wait.NewSignal()} }}
 
 // startCall sends request on a multiplexed connection. It returns neither a call nor an error if the
 // request needs an ordinary call.
@@ -56,13 +55,13 @@ func (c *Client) startCall(ctx context.Context, destination endpoint, kind multi
 		if err := connection.waitUntilOpen(ctx); err != nil || connection.isDeclined.Load() {
 			return nil, err
 		}
-		if call, err := connection.startCall(kind, payload); !errors.Is(err, errConnectionRetired) {
+		if call, err := connection.startCall(&c.callPool, kind, payload); !errors.Is(err, errConnectionRetired) {
 			return call, err
 		}
 	}
 }
 
-func (c *connection) startCall(kind multiplex.Kind, payload []byte) (*multiplexedCall, error) {
+func (c *connection) startCall(pool *sync.Pool, kind multiplex.Kind, payload []byte) (*multiplexedCall, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := context.Cause(c.ctx); err != nil {
@@ -73,7 +72,10 @@ func (c *connection) startCall(kind multiplex.Kind, payload []byte) (*multiplexe
 	}
 	c.isAwaitingInput = true
 	c.lastCallID++
-	call := callPool.Get().(*multiplexedCall)
+	call, isPooled := pool.Get().(*multiplexedCall)
+	if !isPooled {
+		call = &multiplexedCall{pool: pool, hasFrames: wait.NewSignal()}
+	}
 	call.connection, call.id, call.isWatch = c, c.lastCallID, kind == multiplex.KindWatch || kind == multiplex.KindWatchOwners
 	c.calls[call.id] = call
 	c.queueFrame(multiplex.Frame{Kind: kind, CallID: call.id, Payload: payload})
@@ -178,8 +180,8 @@ func (c *multiplexedCall) close() {
 		connection.queueFrame(multiplex.Frame{Kind: multiplex.KindCancelWatch, CallID: c.id})
 	}
 	connection.mutex.Unlock()
-	*c = multiplexedCall{hasFrames: c.hasFrames, received: recycleBuffer(c.taken)}
-	callPool.Put(c)
+	*c = multiplexedCall{pool: c.pool, hasFrames: c.hasFrames, received: recycleBuffer(c.taken)}
+	c.pool.Put(c)
 }
 
 // readNode makes one attempt of a read, on a multiplexed connection or else with ordinaryCall.

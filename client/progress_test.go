@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"net"
 	"net/http"
-	"net/http/httptest"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +14,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 func TestSteadyResponseOutlastsResponseTimeout(t *testing.T) {
@@ -31,66 +29,56 @@ func TestSteadyResponseOutlastsResponseTimeout(t *testing.T) {
 	}
 	for _, name := range []string{"multiplexed", "behind another response", "ordinary"} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			// A failed write to the client shows in the result of its read.
-			node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				switch controller := http.NewResponseController(writer); {
-				case request.URL.Path == sheafv1connect.SheafServiceReadTileProcedure:
-					writer.Header().Set("Content-Type", "application/proto")
-					sendParts(func() { _, _ = writer.Write(part); _ = controller.Flush() })
-				case request.URL.Path == multiplex.Path && name != "ordinary":
-					connection, buffers, _ := controller.Hijack()
-					defer connection.Close()
-					_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", multiplex.Protocol)
-					call, _ := multiplex.NewReader(buffers, multiplex.MaxRequestBytes).ReadFrame()
-					sendFrame := func(kind multiplex.Kind, payload []byte) {
-						_, _ = connection.Write(multiplex.AppendFrame(nil, multiplex.Frame{Kind: kind, CallID: call.CallID, Payload: payload}))
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				// A failed write to the client shows in the result of its read.
+				address := startHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					switch controller := http.NewResponseController(writer); {
+					case request.URL.Path == sheafv1connect.SheafServiceReadTileProcedure:
+						writer.Header().Set("Content-Type", "application/proto")
+						sendParts(func() { _, _ = writer.Write(part); _ = controller.Flush() })
+					case request.URL.Path == multiplex.Path && name != "ordinary":
+						connection, buffers, _ := controller.Hijack()
+						defer connection.Close()
+						_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", multiplex.Protocol)
+						call, _ := multiplex.NewReader(buffers, multiplex.MaxRequestBytes).ReadFrame()
+						sendFrame := func(kind multiplex.Kind, payload []byte) {
+							_, _ = connection.Write(multiplex.AppendFrame(nil, multiplex.Frame{Kind: kind, CallID: call.CallID, Payload: payload}))
+						}
+						if name == "multiplexed" {
+							sendParts(func() { sendFrame(multiplex.KindFragment, part) })
+						} else {
+							sendParts(func() {
+								_, _ = connection.Write(multiplex.AppendFrame(nil, multiplex.Frame{Kind: multiplex.KindFragment, CallID: call.CallID + 100, Payload: part}))
+							})
+							sendFrame(multiplex.KindFragment, bytes.Repeat(part, cellCount))
+						}
+						sendFrame(multiplex.KindResponse, nil)
+					default:
+						http.NotFound(writer, request)
 					}
-					if name == "multiplexed" {
-						sendParts(func() { sendFrame(multiplex.KindFragment, part) })
-					} else {
-						sendParts(func() {
-							_, _ = connection.Write(multiplex.AppendFrame(nil, multiplex.Frame{Kind: multiplex.KindFragment, CallID: call.CallID + 100, Payload: part}))
-						})
-						sendFrame(multiplex.KindFragment, bytes.Repeat(part, cellCount))
-					}
-					sendFrame(multiplex.KindResponse, nil)
-				default:
-					http.NotFound(writer, request)
+				}))
+				store := connectInMemory(t, client.Config{
+					Routes: map[string]string{tileName: address}, ResponseTimeout: responseTimeout, DisableRetries: true,
+				})
+				if response, err := store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: tileName}); len(response.GetCells()) != cellCount {
+					t.Errorf("the read has %d cells and the error %v, expected %d cells", len(response.GetCells()), err, cellCount)
 				}
-			}))
-			defer node.Close()
-			store, err := client.Connect(t.Context(), client.Config{
-				Routes: map[string]string{tileName: strings.TrimPrefix(node.URL, "http://")}, ResponseTimeout: responseTimeout, DisableRetries: true,
 			})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer store.Close()
-			if response, err := store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: tileName}); len(response.GetCells()) != cellCount {
-				t.Errorf("the read has %d cells and the error %v, expected %d cells", len(response.GetCells()), err, cellCount)
-			}
 		})
 	}
 }
 
 func TestCallOfAFrozenNodeIsNotRepeatedOverHTTP1(t *testing.T) {
-	t.Parallel()
-	// The kernel accepts the connections of this listener, as it does for a frozen process.
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	address := listener.Addr().String()
-	store, err := client.Connect(t.Context(), client.Config{Routes: map[string]string{tileName: address}, ResponseTimeout: 200 * time.Millisecond})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer store.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if _, err := store.Service(address).GetTopologyFile(ctx, &sheafv1.GetTopologyFileRequest{}); err == nil || ctx.Err() != nil {
-		t.Errorf("the call ended with %v, expected a failure after the unanswered ping", err)
-	}
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		// A dial of this listener succeeds, as it does for a frozen process.
+		listener := memnet.Listen(t, "127.0.0.1:0")
+		defer listener.Close()
+		address := listener.Addr().String()
+		store := connectInMemory(t, client.Config{Routes: map[string]string{tileName: address}, ResponseTimeout: 200 * time.Millisecond})
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, err := store.Service(address).GetTopologyFile(ctx, &sheafv1.GetTopologyFileRequest{}); err == nil || ctx.Err() != nil {
+			t.Errorf("the call ended with %v, expected a failure after the unanswered ping", err)
+		}
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 const gatewaySession = "0001"
@@ -34,29 +34,20 @@ type readGateway struct {
 
 // connectThroughReadGateways returns a client that has written, and the one of its two seeds that it calls.
 func connectThroughReadGateways(t *testing.T) (*client.Client, *readGateway) {
-	t.Parallel()
 	node := startFakeNode(t)
 	_ = node.server.Close()
 	config, gatewaysByAddress := withoutTimeouts, map[string]*readGateway{}
 	for range 2 {
 		gateway := &readGateway{topology: node.topology}
 		_, handler := sheafv1connect.NewSheafServiceHandler(gateway)
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		gateway.address = startHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			_ = http.NewResponseController(writer).EnableFullDuplex()
 			request.ProtoMajor = 2
 			handler.ServeHTTP(writer, request)
 		}))
-		server.Config.Protocols = node.server.Protocols
-		server.Start()
-		t.Cleanup(func() { _ = server.Config.Close() })
-		gateway.address = server.Listener.Addr().String()
 		config.Seeds, gatewaysByAddress[gateway.address] = append(config.Seeds, gateway.address), gateway
 	}
-	store, err := client.Connect(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(store.Close)
+	store := connectInMemory(t, config)
 	checkWriteSucceeds(t, store, 1)
 	address, err := store.GetAddress(t.Context(), tileName)
 	if err != nil {
@@ -111,17 +102,19 @@ func TestReadForgetsOnlyARejectedSession(t *testing.T) {
 		"restored cluster": {connect.CodeUnavailable, `session "0001" is from a later tile "west" than this node's topology has; retry`, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store, gateway := connectThroughReadGateways(t)
-			gateway.mutex.Lock()
-			gateway.nextReadError = connect.NewError(test.code, errors.New(test.message))
-			gateway.mutex.Unlock()
-			checkReadSucceeds(t, store, &sheafv1.ReadOverlapRequest{})
-			checkReadSucceeds(t, store, &sheafv1.ReadOverlapRequest{})
-			gateway.mutex.Lock()
-			defer gateway.mutex.Unlock()
-			if expected := []string{gatewaySession, "", test.expectedSession}; !slices.Equal(gateway.sessions, expected) {
-				t.Errorf("the reads had the sessions %q, expected %q", gateway.sessions, expected)
-			}
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				store, gateway := connectThroughReadGateways(t)
+				gateway.mutex.Lock()
+				gateway.nextReadError = connect.NewError(test.code, errors.New(test.message))
+				gateway.mutex.Unlock()
+				checkReadSucceeds(t, store, &sheafv1.ReadOverlapRequest{})
+				checkReadSucceeds(t, store, &sheafv1.ReadOverlapRequest{})
+				gateway.mutex.Lock()
+				defer gateway.mutex.Unlock()
+				if expected := []string{gatewaySession, "", test.expectedSession}; !slices.Equal(gateway.sessions, expected) {
+					t.Errorf("the reads had the sessions %q, expected %q", gateway.sessions, expected)
+				}
+			})
 		})
 	}
 }

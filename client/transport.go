@@ -73,6 +73,9 @@ func newTransport(config Config) (*transport, error) {
 		ResponseHeaderTimeout: config.ResponseTimeout,
 		DisableKeepAlives:     true,
 	}
+	if config.DialContext != nil {
+		t.pool.DialContext, t.upgrader.DialContext = config.DialContext, config.DialContext
+	}
 	if config.ClusterID != "" {
 		t.clusterID.Store(new(url.PathEscape(config.ClusterID)))
 	}

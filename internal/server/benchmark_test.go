@@ -32,7 +32,7 @@ func startCPUTimer(b *testing.B) (report func(operationCount int, unit string)) 
 func BenchmarkWriteStream(b *testing.B) {
 	for _, test := range []struct{ writesPerRequest, requestsPerFrame int }{{1, 1}, {1, 32}, {64, 1}} {
 		b.Run(fmt.Sprintf("writes=%d/requests=%d", test.writesPerRequest, test.requestsPerFrame), func(b *testing.B) {
-			west := startCluster(b).west
+			west := startClusterWithOptions(b, clusterOptions{usesRealTime: true}).west
 			var frame []byte
 			for requestIndex := range test.requestsPerFrame {
 				request := newWestRequest()
@@ -82,7 +82,7 @@ func skipCommittedResponse(b *testing.B, responses *bufio.Reader) {
 }
 
 func BenchmarkUnary(b *testing.B) {
-	west := startCluster(b).west
+	west := startClusterWithOptions(b, clusterOptions{usesRealTime: true}).west
 	for index := range 25 {
 		west.commitWrites(b, newPositionWrite(fmt.Sprint("train-", index), 1))
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 // sendMessage sends a gRPC message on the last call, in frames within the default size.
@@ -52,46 +53,50 @@ func (n *testNode) checkEviction(t *testing.T, memory *quota.Memory) {
 }
 
 func TestUnreadWriteStreamIsCountedAndEvicted(t *testing.T) {
-	t.Parallel()
-	west := startCluster(t).west
-	connection := west.dialRawConnection(t)
-	requireNoError(t, connection.startCall("POST", sheafv1connect.SheafServiceWriteStreamProcedure, "Content-Type", "application/grpc"))
-	connection.sendMessage(t, newWestRequest(newNoteWrite("k", strings.Repeat("t", 20<<10))), false)
-	west.checkEviction(t, west.server.limits.responseBytes)
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startCluster(t).west
+		connection := west.dialRawConnection(t)
+		requireNoError(t, connection.startCall("POST", sheafv1connect.SheafServiceWriteStreamProcedure, "Content-Type", "application/grpc"))
+		connection.sendMessage(t, newWestRequest(newNoteWrite("k", strings.Repeat("t", 20<<10))), false)
+		west.checkEviction(t, west.server.limits.responseBytes)
+	})
 }
 
 func TestUnfinishedSmallRequestIsCountedAndEvicted(t *testing.T) {
-	t.Parallel()
-	west := startCluster(t).west
-	for _, path := range []string{sheafv1connect.SheafServiceWriteProcedure, sheafv1connect.SheafServiceWriteStreamProcedure} {
-		connection := west.dialRawConnection(t)
-		requireNoError(t, connection.startCall("POST", path, "Content-Type", "application/grpc"))
-		requireNoError(t, connection.framer.WriteData(connection.streamID, false, append(envelope.AppendPrefix(nil, 0, 1<<20), make([]byte, 12<<10)...)))
-		requireNoError(t, connection.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20}))
-		west.checkEviction(t, west.server.limits.receivingBytes)
-	}
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startCluster(t).west
+		for _, path := range []string{sheafv1connect.SheafServiceWriteProcedure, sheafv1connect.SheafServiceWriteStreamProcedure} {
+			connection := west.dialRawConnection(t)
+			requireNoError(t, connection.startCall("POST", path, "Content-Type", "application/grpc"))
+			requireNoError(t, connection.framer.WriteData(connection.streamID, false, append(envelope.AppendPrefix(nil, 0, 1<<20), make([]byte, 12<<10)...)))
+			requireNoError(t, connection.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20}))
+			west.checkEviction(t, west.server.limits.receivingBytes)
+		}
+	})
 }
 
 func TestStalledForwardedWatchIsCountedAndEvicted(t *testing.T) {
-	t.Parallel()
-	spare := startClusterWithOptions(t, clusterOptions{hasSpare: true}).spare
-	connection := spare.dialRawConnection(t)
-	requireNoError(t, connection.startCall("POST", sheafv1connect.SheafServiceWatchProcedure, "Content-Type", "application/grpc"))
-	connection.sendMessage(t, &sheafv1.WatchRequest{Tile: "west"}, true)
-	spare.checkEviction(t, spare.server.limits.watchEventBytes)
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		spare := startClusterWithOptions(t, clusterOptions{hasSpare: true}).spare
+		connection := spare.dialRawConnection(t)
+		requireNoError(t, connection.startCall("POST", sheafv1connect.SheafServiceWatchProcedure, "Content-Type", "application/grpc"))
+		connection.sendMessage(t, &sheafv1.WatchRequest{Tile: "west"}, true)
+		spare.checkEviction(t, spare.server.limits.watchEventBytes)
+	})
 }
 
 func TestOpenWatchCountsAsACallAndNotAsInput(t *testing.T) {
-	t.Parallel()
-	west := startCluster(t).west
-	const nameBytes = 100 << 10
-	west.watchWest(t, &sheafv1.WatchRequest{TimeoutMs: testTimeoutMs, ResumeDigests: map[string]uint64{strings.Repeat("x", nameBytes): 1}})
-	limits := &west.server.limits
-	if receiving, calls := limits.receivingBytes.Usage.Load(), limits.callBytes.Usage.Load(); receiving != 0 || calls < nameBytes {
-		t.Errorf("receiving_bytes is %d and call_bytes %d, expected 0 and at least %d", receiving, calls, nameBytes)
-	}
-	limits.callBytes.Usage.Add(limits.callBytes.Capacity)
-	west.callJSON(t, "GetTopology", "{}").checkRefusal(t, connect.CodeResourceExhausted, "call_bytes")
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startCluster(t).west
+		const nameBytes = 100 << 10
+		west.watchWest(t, &sheafv1.WatchRequest{TimeoutMs: testTimeoutMs, ResumeDigests: map[string]uint64{strings.Repeat("x", nameBytes): 1}})
+		limits := &west.server.limits
+		if receiving, calls := limits.receivingBytes.Usage.Load(), limits.callBytes.Usage.Load(); receiving != 0 || calls < nameBytes {
+			t.Errorf("receiving_bytes is %d and call_bytes %d, expected 0 and at least %d", receiving, calls, nameBytes)
+		}
+		limits.callBytes.Usage.Add(limits.callBytes.Capacity)
+		west.callJSON(t, "GetTopology", "{}").checkRefusal(t, connect.CodeResourceExhausted, "call_bytes")
+	})
 }
 
 func TestOnlyResponseStaysWithinTheMemoryLimit(t *testing.T) {
@@ -190,15 +195,16 @@ func TestUnfinishedStreamMessageHasADeadline(t *testing.T) {
 }
 
 func TestLargeRequestDoesNotWaitForDecodingBeyondItsDeadline(t *testing.T) {
-	t.Parallel()
-	west := startCluster(t).west
-	for range cap(west.server.decodingSlots) {
-		west.server.decodingSlots <- struct{}{}
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), transferTimeout)
-	defer cancel()
-	_, err := west.client.Write(ctx, newWestRequest(newNoteWrite("k", strings.Repeat("t", largeMessageBytes))))
-	checkGRPCRefusal(t, err, connect.CodeResourceExhausted, "decoding")
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startCluster(t).west
+		for range cap(west.server.decodingSlots) {
+			west.server.decodingSlots <- struct{}{}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), transferTimeout)
+		defer cancel()
+		_, err := west.client.Write(ctx, newWestRequest(newNoteWrite("k", strings.Repeat("t", largeMessageBytes))))
+		checkGRPCRefusal(t, err, connect.CodeResourceExhausted, "decoding")
+	})
 }
 
 func TestIdleMultiplexedConnectionKeepsNoLargeBuffer(t *testing.T) {

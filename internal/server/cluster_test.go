@@ -14,9 +14,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -29,10 +31,15 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
-// testTimeoutMs is the timeout of reads that must be agreed, even on a busy machine.
-const testTimeoutMs = 20_000
+const (
+	// testTimeoutMs is the timeout of reads that must be agreed.
+	testTimeoutMs = 20_000
+	// diskWriteDuration lets the fake clock advance under a client that writes without a pause.
+	diskWriteDuration = 2 * time.Millisecond
+)
 
 // testNode is a real node and its server. Its network is in memory and its disk discards the blocks.
 type testNode struct {
@@ -48,9 +55,8 @@ type testNode struct {
 	httpClient *http.Client
 	grpcClient *http.Client
 
-	// clock is nil for a node outside a cluster, whose time counts from startTime.
-	clock     *testClock
-	startTime time.Time
+	startTime    time.Time
+	usesRealTime bool
 	// Each reading moves the server's clock ahead of the node's by serverClockStep, as if it were slow.
 	serverClockStep, serverClockOffset atomic.Int64
 	hasWork                            wait.Signal
@@ -60,10 +66,7 @@ type testNode struct {
 	stalledGeneration atomic.Uint64
 	mutex             sync.Mutex
 	submitted         []func(*node.Node)
-	// dueTime is the time since which the event loop has had work, or else that of its next timer.
-	dueTime  time.Duration
-	isPaused atomic.Bool
-	// maxIterationCPUTime shows a stall that the product causes, which testClock omits like one that the host causes.
+	// maxIterationCPUTime shows a stall that the product causes, which takes no time on the fake clock.
 	maxIterationCPUTime time.Duration
 
 	isMemoryExhausted atomic.Bool
@@ -74,17 +77,11 @@ func (n *testNode) Now() time.Duration {
 	return n.getNodeTime() + time.Duration(n.serverClockOffset.Add(n.serverClockStep.Load()))
 }
 
-func (n *testNode) getNodeTime() time.Duration {
-	if n.clock == nil {
-		return time.Since(n.startTime)
-	}
-	return n.clock.readTime()
-}
+func (n *testNode) getNodeTime() time.Duration { return time.Since(n.startTime) }
 
 func (n *testNode) Submit(function func(*node.Node)) {
-	now := n.getNodeTime()
 	n.mutex.Lock()
-	n.submitted, n.dueTime = append(n.submitted, function), min(n.dueTime, now)
+	n.submitted = append(n.submitted, function)
 	n.mutex.Unlock()
 	n.hasWork.Notify()
 }
@@ -116,7 +113,7 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 			}
 		}
 		if len(output.DiskWrite) > 0 {
-			n.Submit((*node.Node).CompleteDiskWrite)
+			n.completeDiskWrite()
 		}
 		for _, task := range output.Tasks {
 			go func() {
@@ -130,14 +127,10 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 		if output.Checkpoint != nil {
 			n.Submit(func(*node.Node) { machine.CompleteCheckpoint(0) })
 		}
-		now := n.getNodeTime()
 		n.mutex.Lock()
-		n.dueTime, n.maxIterationCPUTime = now, max(n.maxIterationCPUTime, readThreadUserTime()-startCPUTime)
-		if len(n.submitted) == 0 {
-			n.dueTime = max(now, output.Deadline)
-		}
+		n.maxIterationCPUTime = max(n.maxIterationCPUTime, readThreadUserTime()-startCPUTime)
 		n.mutex.Unlock()
-		timer.Reset(max(output.Deadline-now, 0))
+		timer.Reset(max(output.Deadline-n.getNodeTime(), time.Microsecond))
 		select {
 		case <-n.hasWork:
 		case <-timer.C:
@@ -146,14 +139,18 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 	}
 }
 
+func (n *testNode) completeDiskWrite() {
+	if n.usesRealTime {
+		n.Submit((*node.Node).CompleteDiskWrite)
+	} else {
+		time.AfterFunc(diskWriteDuration, func() { n.Submit((*node.Node).CompleteDiskWrite) })
+	}
+}
+
 // pauseEventLoop blocks the event loop until the returned function is called.
 func (n *testNode) pauseEventLoop(t testing.TB) (resume func()) {
 	ctx, resume := context.WithCancel(t.Context())
-	n.Submit(func(*node.Node) {
-		n.isPaused.Store(true)
-		<-ctx.Done()
-		n.isPaused.Store(false)
-	})
+	n.Submit(func(*node.Node) { <-ctx.Done() })
 	return resume
 }
 
@@ -165,11 +162,15 @@ func (n *testNode) checkIterationCPUTime(t testing.TB) {
 	}
 }
 
-// isOverdue reports whether the event loop, though not paused, has not finished work that was due before cutoff.
-func (n *testNode) isOverdue(cutoff time.Duration) bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.dueTime < cutoff && !n.isPaused.Load()
+// readThreadUserTime counts the timer ticks that found the calling thread in user mode. getrusage would also count
+// the time for which a hypervisor stops the thread's core, as for a page fault of the host.
+func readThreadUserTime() time.Duration {
+	const threadVirtualClockID = -3 // MAKE_THREAD_CPUCLOCK(0, CPUCLOCK_VIRT) in Linux
+	var userTime unix.Timespec
+	if err := unix.ClockGettime(threadVirtualClockID, &userTime); err != nil {
+		panic(err)
+	}
+	return time.Duration(userTime.Nano())
 }
 
 // testCluster runs the example topology. Each node is named after its tile.
@@ -191,8 +192,11 @@ func requireNoError(t testing.TB, err error) {
 type clusterOptions struct {
 	credentialsDirectory string
 	hasSpare             bool
-	// failsOver gives the nodes their default failure timeout. Otherwise it is so long that no tile moves on a busy machine.
+	// failsOver gives the nodes their default failure timeout. Otherwise it is so long that no tile moves.
 	failsOver bool
+	// usesRealTime gives the servers real sockets, for a benchmark or a test of the kernel's part. Every other test
+	// starts its cluster within memnet.RunOnFakeClock.
+	usesRealTime bool
 }
 
 func startCluster(t testing.TB) *testCluster { return startClusterWithOptions(t, clusterOptions{}) }
@@ -202,6 +206,9 @@ func startClusterWithCredentials(t testing.TB, credentialsDirectory string) *tes
 }
 
 func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster {
+	if !options.usesRealTime {
+		synctest.Wait() // It panics unless the test is within memnet.RunOnFakeClock.
+	}
 	file, err := topology.Load("../../examples/topology.json")
 	requireNoError(t, err)
 	if options.hasSpare {
@@ -211,8 +218,12 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	listeners := make([]net.Listener, len(file.Nodes))
 	var subjects []credentials.Subject
 	for index := range file.Nodes {
-		listeners[index], err = net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		if options.usesRealTime {
+			listeners[index], err = net.Listen("tcp", "127.0.0.1:0")
+			requireNoError(t, err)
+		} else {
+			listeners[index] = memnet.Listen(t, "127.0.0.1:0")
+		}
 		file.Nodes[index].ClientAddress = listeners[index].Addr().String()
 		subjects = append(subjects, credentials.Subject{Name: file.Nodes[index].Name, ClientAddress: file.Nodes[index].ClientAddress})
 	}
@@ -225,17 +236,15 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 
 	loopContext, stopLoops := context.WithCancel(context.Background())
 	t.Cleanup(stopLoops)
-	clock := &testClock{lastTickTime: time.Now()}
 	var nodes []*testNode
 	peers := make(map[topology.NodeID]*testNode)
 	for _, spec := range file.Nodes {
-		member := &testNode{clock: clock, hasWork: wait.NewSignal()}
+		member := &testNode{startTime: time.Now(), usesRealTime: options.usesRealTime, hasWork: wait.NewSignal()}
 		member.local, err = compiled.Localize(spec.Name)
 		requireNoError(t, err)
 		member.owners = owners.NewTable(member.local)
 		nodes, peers[member.local.Self.ID] = append(nodes, member), member
 	}
-	go clock.runTicker(loopContext, nodes)
 	for index, member := range nodes {
 		config := node.NewConfig(member.local)
 		config.Bootstrap, config.TopologyDigest, config.OnOwnerChange = true, file.ComputeDigest(), member.owners.Update
@@ -283,6 +292,9 @@ func (n *testNode) waitUntilOwner(t testing.TB, tile string) {
 func (n *testNode) startServer(t testing.TB, listener net.Listener, credentialsDirectory string) {
 	config := Config{Backend: n, Owners: n.owners, FailureTimeout: testTimeoutMs * time.Millisecond / forward.OwnerTimeoutFactor, SoftwareVersion: "test"}
 	http1, http2 := &http.Transport{}, &http.Transport{Protocols: new(http.Protocols)}
+	if !n.usesRealTime {
+		config.Dial, http1.DialContext, http2.DialContext = memnet.Dial, memnet.Dial, memnet.Dial
+	}
 	if credentialsDirectory == "" {
 		n.url = "http://" + listener.Addr().String()
 		http2.Protocols.SetUnencryptedHTTP2(true)
@@ -302,6 +314,7 @@ func (n *testNode) startServer(t testing.TB, listener net.Listener, credentialsD
 	served := make(chan error, 1)
 	go func() { served <- n.server.Serve(listener) }()
 	t.Cleanup(func() {
+		n.server.endLifetime(errShuttingDown)
 		_ = n.server.httpServer.Close()
 		requireNoError(t, <-served)
 	})

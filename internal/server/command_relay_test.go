@@ -14,56 +14,56 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 func TestCommandEndsOnlyIfItsRelayIsSilent(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	controller := cluster.east
-	controller.waitForClusterState(t)
-	// The kernel accepts the connections of this listener, as it does for a frozen process.
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	defer listener.Close()
-	// Each probe of this address fails at once, as behind a router that rejects the packets.
-	rejecting, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	defer rejecting.Close()
-	go func() {
-		for connection, err := rejecting.Accept(); err == nil; connection, err = rejecting.Accept() {
-			_ = connection.Close()
-		}
-	}()
-	requireNoError(t, controller.applyChange(t.Context(), func(file *topology.File) {
-		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "frozen", Machine: "m3", PeerAddress: "127.0.0.1:7003", ClientAddress: listener.Addr().String()},
-			topology.NodeSpec{Name: "rejecting", Machine: "m4", PeerAddress: "127.0.0.1:7004", ClientAddress: rejecting.Addr().String()})
-	}))
-	// A move to that node waits for ever.
-	request := &sheafv1.MoveTileRequest{Tile: "west", Node: "frozen"}
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		controller := cluster.east
+		controller.waitForClusterState(t)
+		// A dial of this listener succeeds, as it does for a frozen process.
+		listener := memnet.Listen(t, "127.0.0.1:0")
+		defer listener.Close()
+		// Each probe of this address fails at once, as behind a router that rejects the packets.
+		rejecting := memnet.Listen(t, "127.0.0.1:0")
+		defer rejecting.Close()
+		go func() {
+			for connection, err := rejecting.Accept(); err == nil; connection, err = rejecting.Accept() {
+				_ = connection.Close()
+			}
+		}()
+		requireNoError(t, controller.applyChange(t.Context(), func(file *topology.File) {
+			file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "frozen", Machine: "m3", PeerAddress: "127.0.0.1:7003", ClientAddress: listener.Addr().String()},
+				topology.NodeSpec{Name: "rejecting", Machine: "m4", PeerAddress: "127.0.0.1:7004", ClientAddress: rejecting.Addr().String()})
+		}))
+		// A move to that node waits for ever.
+		request := &sheafv1.MoveTileRequest{Tile: "west", Node: "frozen"}
 
-	for _, relay := range []string{"frozen", "rejecting"} {
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		for _, relay := range []string{"frozen", "rejecting"} {
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			ctx, info := connect.NewClientContext(ctx)
+			info.RequestHeader().Set(sheafv1.ForwardHeader, sheafv1.ForwardNever)
+			info.RequestHeader().Set(relayHeader, relay)
+			if err := drainStream(controller.client.MoveTile(ctx, request)); connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "relays the command") {
+				t.Errorf("the command of relay %q ended with %v, expected unavailable because of the relay", relay, err)
+			}
+		}
+
+		// A deadline would also reach the nodes, which may act on it first.
+		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		ctx, info := connect.NewClientContext(ctx)
-		info.RequestHeader().Set(sheafv1.ForwardHeader, sheafv1.ForwardNever)
-		info.RequestHeader().Set(relayHeader, relay)
-		if err := drainStream(controller.client.MoveTile(ctx, request)); connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "relays the command") {
-			t.Errorf("the command of relay %q ended with %v, expected unavailable because of the relay", relay, err)
+		defer time.AfterFunc(2*relayProbeTimeout, cancel).Stop()
+		if err := drainStream(cluster.west.client.MoveTile(ctx, request)); connect.CodeOf(err) != connect.CodeCanceled {
+			t.Errorf("the command of a running relay ended with %v, expected it to last until its cancellation", err)
 		}
-	}
-
-	// A deadline would also reach the nodes, which may act on it first.
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	defer time.AfterFunc(2*relayProbeTimeout, cancel).Stop()
-	if err := drainStream(cluster.west.client.MoveTile(ctx, request)); connect.CodeOf(err) != connect.CodeCanceled {
-		t.Errorf("the command of a running relay ended with %v, expected it to last until its cancellation", err)
-	}
+	})
 }
 
 func TestCommandEndsIfItsCallerIsCutOff(t *testing.T) {
 	t.Parallel()
-	controller := startCluster(t).east
+	controller := startClusterWithOptions(t, clusterOptions{usesRealTime: true}).east
 	controller.waitForClusterState(t)
 	requireNoError(t, controller.applyChange(t.Context(), func(file *topology.File) {
 		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "absent", Machine: "m3", PeerAddress: "127.0.0.1:7003", ClientAddress: "127.0.0.1:1"})

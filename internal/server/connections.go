@@ -93,7 +93,7 @@ func (s *Server) dialNode(ctx context.Context, network, address string) (net.Con
 		return nil, err
 	}
 	release := sync.OnceFunc(func() { s.limits.dialedConnections.Release(1) })
-	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	connection, err := s.dial(ctx, network, address)
 	if err != nil {
 		release()
 		return nil, err

@@ -6,16 +6,18 @@ import (
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 func TestRequestWithoutWritesFencesLowerSequences(t *testing.T) {
-	t.Parallel()
-	west := startCluster(t).west
-	for range 2 {
-		_, err := west.client.Write(t.Context(), parseJSON(t, new(sheafv1.WriteRequest), `{"tile": "west", "producerId": "p", "sequence": "2"}`))
-		requireNoError(t, err)
-	}
-	west.callJSON(t, "Write", `{"tile": "west", "producerId": "p", "sequence": "1", "writes": [`+validWrite+`]}`).checkRefusal(t, connect.CodeAborted, "never will")
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startCluster(t).west
+		for range 2 {
+			_, err := west.client.Write(t.Context(), parseJSON(t, new(sheafv1.WriteRequest), `{"tile": "west", "producerId": "p", "sequence": "2"}`))
+			requireNoError(t, err)
+		}
+		west.callJSON(t, "Write", `{"tile": "west", "producerId": "p", "sequence": "1", "writes": [`+validWrite+`]}`).checkRefusal(t, connect.CodeAborted, "never will")
+	})
 }
 
 func checkForeignClientIsRefused(t *testing.T, header, value string) {
@@ -28,22 +30,25 @@ func checkForeignClientIsRefused(t *testing.T, header, value string) {
 }
 
 func TestClientOfAnotherClusterIsRefused(t *testing.T) {
-	t.Parallel()
-	checkForeignClientIsRefused(t, sheafv1.ClusterIDHeader, "other")
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		checkForeignClientIsRefused(t, sheafv1.ClusterIDHeader, "other")
+	})
 }
 
 func TestClientOfAnotherOriginIsRefused(t *testing.T) {
-	t.Parallel()
-	checkForeignClientIsRefused(t, sheafv1.ClusterOriginHeader, "1")
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		checkForeignClientIsRefused(t, sheafv1.ClusterOriginHeader, "1")
+	})
 }
 
 func TestRequestWithoutWritesAndAWriteExcludeEachOtherAtOneSequence(t *testing.T) {
-	t.Parallel()
-	west := startCluster(t).west
-	for producer, writes := range map[string][2]string{"p": {"", validWrite}, "q": {validWrite, ""}} {
-		prefix := `{"tile": "west", "producerId": "` + producer + `", "sequence": "1", "writes": [`
-		_, err := west.client.Write(t.Context(), parseJSON(t, new(sheafv1.WriteRequest), prefix+writes[0]+`]}`))
-		requireNoError(t, err)
-		west.callJSON(t, "Write", prefix+writes[1]+`]}`).checkRefusal(t, connect.CodeAlreadyExists, "sequence")
-	}
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startCluster(t).west
+		for producer, writes := range map[string][2]string{"p": {"", validWrite}, "q": {validWrite, ""}} {
+			prefix := `{"tile": "west", "producerId": "` + producer + `", "sequence": "1", "writes": [`
+			_, err := west.client.Write(t.Context(), parseJSON(t, new(sheafv1.WriteRequest), prefix+writes[0]+`]}`))
+			requireNoError(t, err)
+			west.callJSON(t, "Write", prefix+writes[1]+`]}`).checkRefusal(t, connect.CodeAlreadyExists, "sequence")
+		}
+	})
 }

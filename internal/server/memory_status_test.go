@@ -5,23 +5,25 @@ import (
 	"testing"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 func TestStatusListsANodeAtItsMemoryLimitAndRequiresTheOtherMachines(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	cluster.west.waitForClusterState(t)
-	listNodes := func() []*sheafv1.GetNodeStatusResponse {
-		status, err := cluster.central.client.GetClusterStatus(t.Context(), &sheafv1.GetClusterStatusRequest{})
-		requireNoError(t, err)
-		return status.Nodes
-	}
-	cluster.west.isMemoryExhausted.Store(true)
-	waitUntil(t, "the status lists only the exhausted node, which needs both other machines and has no writable tile", func() bool {
-		nodes := listNodes()
-		return len(nodes) == 1 && nodes[0].Detail == memoryLimitDetail && len(nodes[0].RequiredMachines) == 2 &&
-			nodes[0].RequiredMachines[nodes[0].Machine] == "" && len(nodes[0].Tiles) > 0 && !slices.ContainsFunc(nodes[0].Tiles, (*sheafv1.TileStatus).GetWritable)
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		cluster.west.waitForClusterState(t)
+		listNodes := func() []*sheafv1.GetNodeStatusResponse {
+			status, err := cluster.central.client.GetClusterStatus(t.Context(), &sheafv1.GetClusterStatusRequest{})
+			requireNoError(t, err)
+			return status.Nodes
+		}
+		cluster.west.isMemoryExhausted.Store(true)
+		waitUntil(t, "the status lists only the exhausted node, which needs both other machines and has no writable tile", func() bool {
+			nodes := listNodes()
+			return len(nodes) == 1 && nodes[0].Detail == memoryLimitDetail && len(nodes[0].RequiredMachines) == 2 &&
+				nodes[0].RequiredMachines[nodes[0].Machine] == "" && len(nodes[0].Tiles) > 0 && !slices.ContainsFunc(nodes[0].Tiles, (*sheafv1.TileStatus).GetWritable)
+		})
+		cluster.west.isMemoryExhausted.Store(false)
+		waitUntil(t, "the status lists no node", func() bool { return len(listNodes()) == 0 })
 	})
-	cluster.west.isMemoryExhausted.Store(false)
-	waitUntil(t, "the status lists no node", func() bool { return len(listNodes()) == 0 })
 }

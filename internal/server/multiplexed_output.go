@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
@@ -86,7 +87,7 @@ var largeBufferPool = sync.Pool{New: func() any { return new(codec.Message) }}
 const maxPooledLargeBytes = 2 << 20
 
 // sendLarge sends the only frame that appendFrame appends.
-func (m *multiplexer) sendLarge(mutex *sync.Mutex, appendFrame func(*frameBuffer)) {
+func (m *multiplexer) sendLarge(mutex *wait.Lock, appendFrame func(*frameBuffer)) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	output := frameBuffer{Message: largeBufferPool.Get().(*codec.Message), write: m.connection.writeLargeFrame}

@@ -46,7 +46,7 @@ type multiplexer struct {
 	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
 	ownerWatches map[uint64]context.CancelFunc
 	// Each of these admits one large response at a time to encoding and sending.
-	largeReadMutex, largeEventMutex sync.Mutex
+	largeReadMutex, largeEventMutex wait.Lock
 
 	mutex   sync.Mutex
 	replies []reply

@@ -14,6 +14,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 // startLargeOverlap returns a node whose overlap takes several MiB, and whose limits on responses admit it once.
@@ -46,89 +47,93 @@ func TestWatchersThatStopReadingGiveWay(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			west := startLargeOverlap(t)
-			memory := west.server.limits.watchEventBytes
-			for memory.Usage.Load() <= memory.Capacity {
-				usage := memory.Usage.Load()
-				startStalledWatch(t, west)
-				waitUntil(t, "the snapshot is queued", func() bool { return memory.Usage.Load() > usage })
-			}
-			west.watchWest(t, &sheafv1.WatchRequest{TimeoutMs: testTimeoutMs})
-			if memory.RefusalCount.Load() == 0 {
-				t.Error("the last watch had its snapshot although no other was evicted")
-			}
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				west := startLargeOverlap(t)
+				memory := west.server.limits.watchEventBytes
+				for memory.Usage.Load() <= memory.Capacity {
+					usage := memory.Usage.Load()
+					startStalledWatch(t, west)
+					waitUntil(t, "the snapshot is queued", func() bool { return memory.Usage.Load() > usage })
+				}
+				west.watchWest(t, &sheafv1.WatchRequest{TimeoutMs: testTimeoutMs})
+				if memory.RefusalCount.Load() == 0 {
+					t.Error("the last watch had its snapshot although no other was evicted")
+				}
+			})
 		})
 	}
 }
 
 func TestReadersThatStopReadingGiveWay(t *testing.T) {
-	t.Parallel()
-	west := startLargeOverlap(t)
-	memory, request := west.server.limits.responseBytes, &sheafv1.ReadOverlapRequest{Tile: "west", Overlap: "west-central"}
-	usage := memory.Usage.Load()
-	west.upgradeConnection(t).sendFrame(t, multiplex.KindReadOverlap, 1, request)
-	waitUntil(t, "the response waits", func() bool { return memory.Usage.Load() > usage })
-	startTime := time.Now()
-	waitUntil(t, "another client's read succeeds", func() bool {
-		_, err := west.client.ReadOverlap(t.Context(), request)
-		return err == nil
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startLargeOverlap(t)
+		memory, request := west.server.limits.responseBytes, &sheafv1.ReadOverlapRequest{Tile: "west", Overlap: "west-central"}
+		usage := memory.Usage.Load()
+		west.upgradeConnection(t).sendFrame(t, multiplex.KindReadOverlap, 1, request)
+		waitUntil(t, "the response waits", func() bool { return memory.Usage.Load() > usage })
+		startTime := time.Now()
+		waitUntil(t, "another client's read succeeds", func() bool {
+			_, err := west.client.ReadOverlap(t.Context(), request)
+			return err == nil
+		})
+		if memory.RefusalCount.Load() < 2 || time.Since(startTime) >= transferTimeout {
+			t.Errorf("%d refusals and evictions, expected that the read was refused and then evicted the stalled one", memory.RefusalCount.Load())
+		}
 	})
-	if memory.RefusalCount.Load() < 2 || time.Since(startTime) >= transferTimeout {
-		t.Errorf("%d refusals and evictions, expected that the read was refused and then evicted the stalled one", memory.RefusalCount.Load())
-	}
 }
 
 func TestCompressedRequestsCountAtTheirExpandedSize(t *testing.T) {
-	t.Parallel()
-	west := startCluster(t).west
-	limit := west.server.limits.receivingBytes
-	small, large := newWestRequest(newNoteWrite("k", "t")), newWestRequest()
-	for index := range 6 {
-		large.Writes = append(large.Writes, newNoteWrite(fmt.Sprint(index), strings.Repeat("t", 64<<10)))
-	}
-	for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()} {
-		client := sheafv1connect.NewSheafServiceClient(west.grpcClient, west.url, protocol, connect.WithSendGzip())
-		stream, err := client.WriteStream(t.Context())
-		requireNoError(t, err)
-		for _, request := range []*sheafv1.WriteRequest{large, small} {
-			_, err := client.Write(t.Context(), request)
-			requireNoError(t, errors.Join(err, stream.Send(request)))
-			if response, err := stream.Receive(); err != nil || len(response.Results) != len(request.Writes) {
-				t.Fatalf("response %.100v and error %v, expected %d results", response, err, len(request.Writes))
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startCluster(t).west
+		limit := west.server.limits.receivingBytes
+		small, large := newWestRequest(newNoteWrite("k", "t")), newWestRequest()
+		for index := range 6 {
+			large.Writes = append(large.Writes, newNoteWrite(fmt.Sprint(index), strings.Repeat("t", 64<<10)))
+		}
+		for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()} {
+			client := sheafv1connect.NewSheafServiceClient(west.grpcClient, west.url, protocol, connect.WithSendGzip())
+			stream, err := client.WriteStream(t.Context())
+			requireNoError(t, err)
+			for _, request := range []*sheafv1.WriteRequest{large, small} {
+				_, err := client.Write(t.Context(), request)
+				requireNoError(t, errors.Join(err, stream.Send(request)))
+				if response, err := stream.Receive(); err != nil || len(response.Results) != len(request.Writes) {
+					t.Fatalf("response %.100v and error %v, expected %d results", response, err, len(request.Writes))
+				}
 			}
-		}
 
-		requireNoError(t, limit.Reserve(maxReceivingBytes-200<<10))
-		_, err = client.Write(t.Context(), large)
-		checkGRPCRefusal(t, err, connect.CodeResourceExhausted, limit.Name)
-		requireNoError(t, stream.Send(large))
-		if _, err := stream.Receive(); connect.CodeOf(err) != connect.CodeResourceExhausted {
-			t.Errorf("the stream ended with %v, expected resource_exhausted", err)
+			requireNoError(t, limit.Reserve(maxReceivingBytes-200<<10))
+			_, err = client.Write(t.Context(), large)
+			checkGRPCRefusal(t, err, connect.CodeResourceExhausted, limit.Name)
+			requireNoError(t, stream.Send(large))
+			if _, err := stream.Receive(); connect.CodeOf(err) != connect.CodeResourceExhausted {
+				t.Errorf("the stream ended with %v, expected resource_exhausted", err)
+			}
+			requireNoError(t, stream.CloseRequest())
+			limit.Release(maxReceivingBytes - 200<<10)
+			west.waitUntilIdle(t)
 		}
-		requireNoError(t, stream.CloseRequest())
-		limit.Release(maxReceivingBytes - 200<<10)
-		west.waitUntilIdle(t)
-	}
-	west.callJSON(t, "Write", formatRequest(validWrite), "Content-Encoding", "gzip").checkRefusal(t, connect.CodeInvalidArgument, "decompress")
+		west.callJSON(t, "Write", formatRequest(validWrite), "Content-Encoding", "gzip").checkRefusal(t, connect.CodeInvalidArgument, "decompress")
+	})
 }
 
 func TestForwardedSnapshotWaitsForMemory(t *testing.T) {
-	t.Parallel()
-	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
-	cluster.west.commitWrites(t, newNoteWrite("large", strings.Repeat("t", 64<<10)))
-	memory, isEvicted := cluster.spare.server.limits.watchEventBytes, make(chan struct{})
-	stalled := memory.NewAccount(func() uint64 { return 0 }, func() { close(isEvicted) })
-	stalled.Add(maxWatchEventBytes + 1)
-	go func() {
-		<-isEvicted
-		stalled.Close()
-	}()
-	cluster.spare.watchWest(t, &sheafv1.WatchRequest{TimeoutMs: testTimeoutMs})
-	if memory.RefusalCount.Load() != 1 {
-		t.Errorf("the snapshot arrived after %d evictions, expected 1", memory.RefusalCount.Load())
-	}
-	waitUntil(t, "the memory is released", func() bool { return memory.Usage.Load() == 0 })
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
+		cluster.west.commitWrites(t, newNoteWrite("large", strings.Repeat("t", 64<<10)))
+		memory, isEvicted := cluster.spare.server.limits.watchEventBytes, make(chan struct{})
+		stalled := memory.NewAccount(func() uint64 { return 0 }, func() { close(isEvicted) })
+		stalled.Add(maxWatchEventBytes + 1)
+		go func() {
+			<-isEvicted
+			stalled.Close()
+		}()
+		cluster.spare.watchWest(t, &sheafv1.WatchRequest{TimeoutMs: testTimeoutMs})
+		if memory.RefusalCount.Load() != 1 {
+			t.Errorf("the snapshot arrived after %d evictions, expected 1", memory.RefusalCount.Load())
+		}
+		waitUntil(t, "the memory is released", func() bool { return memory.Usage.Load() == 0 })
+	})
 }
 
 func TestLimitsOnBytesShareAThirdOfTheMemoryLimit(t *testing.T) {

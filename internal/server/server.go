@@ -69,6 +69,8 @@ type Config struct {
 	CheckStorage func(context.Context) error
 	// GetIsolationReason, unless nil, returns why the node exchanges no datagrams with its peers, or "".
 	GetIsolationReason func() string
+	// Dial, unless nil, replaces TCP for the connections to other nodes.
+	Dial peer.DialFunction
 	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.
 	FailureTimeout time.Duration
 	// MemoryLimit is the number of bytes that the whole process may use, or 0. The limits on requests and responses follow it.
@@ -96,6 +98,7 @@ type Server struct {
 	checkStorage       func(context.Context) error
 	getIsolationReason func() string
 	failureTimeout     time.Duration
+	dial               peer.DialFunction
 
 	httpServer        *http.Server
 	errorWriter       *connect.ErrorWriter
@@ -134,11 +137,15 @@ func New(config Config) *Server {
 		checkStorage:       config.CheckStorage,
 		getIsolationReason: config.GetIsolationReason,
 		failureTimeout:     config.FailureTimeout,
+		dial:               config.Dial,
 		errorWriter:        connect.NewErrorWriter(),
 		limits:             newLimits(getDescriptorLimit(), config.MemoryLimit),
 
 		documentSemaphore: semaphore.NewWeighted(1),
 		decodingSlots:     make(chan struct{}, codec.MaxConversionCount),
+	}
+	if s.dial == nil {
+		s.dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
 	s.metrics = newMetrics(s, config.Collectors)

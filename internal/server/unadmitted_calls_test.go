@@ -14,6 +14,8 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 const healthCheckPath = "/grpc.health.v1.Health/Check"
@@ -27,7 +29,7 @@ type rawConnection struct {
 
 func (n *testNode) dialRawConnection(t *testing.T) *rawConnection {
 	scheme, address, _ := strings.Cut(n.url, "://")
-	socket, err := net.Dial("tcp", address)
+	socket, err := memnet.Dial(t.Context(), "tcp", address)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	requireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
@@ -72,41 +74,43 @@ func (c *rawConnection) waitForFrame(t *testing.T, frameType http2.FrameType) ht
 }
 
 func TestCallsWithoutTokenAreBounded(t *testing.T) {
-	t.Parallel()
-	cluster := startClusterWithCredentials(t, t.TempDir())
-	west, token := cluster.west, cluster.readAuthorization(t, "write.token")
-	for _, request := range [][2]string{{"POST", healthCheckPath}, {"POST", "/sheaf.v1.SheafService/Write"}, {"GET", "/readyz"}, {"GET", "/main.js"}} {
-		connection := west.dialRawConnection(t)
-		go func() {
-			for range 2 * maxUnadmittedCallCount / anonymousCallDivisor {
-				_ = connection.startCall(request[0], request[1], "Content-Type", "application/proto") // The node closes the connection.
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startClusterWithCredentials(t, t.TempDir())
+		west, token := cluster.west, cluster.readAuthorization(t, "write.token")
+		for _, request := range [][2]string{{"POST", healthCheckPath}, {"POST", "/sheaf.v1.SheafService/Write"}, {"GET", "/readyz"}, {"GET", "/main.js"}} {
+			connection := west.dialRawConnection(t)
+			go func() {
+				for range 2 * maxUnadmittedCallCount / anonymousCallDivisor {
+					_ = connection.startCall(request[0], request[1], "Content-Type", "application/proto") // The node closes the connection.
+				}
+			}()
+			if frame := connection.waitForFrame(t, http2.FrameRSTStream); frame != nil {
+				t.Errorf("%v: got %v, expected the end of the connection", request, frame)
 			}
-		}()
-		if frame := connection.waitForFrame(t, http2.FrameRSTStream); frame != nil {
-			t.Errorf("%v: got %v, expected the end of the connection", request, frame)
+			west.waitUntilReady(t)
+			if result := west.callJSON(t, "Write", formatRequest(validWrite), token...); result.status != http.StatusOK {
+				t.Errorf("%v: a write with a token gave %+v, expected status 200", request, result)
+			}
 		}
-		west.waitUntilReady(t)
-		if result := west.callJSON(t, "Write", formatRequest(validWrite), token...); result.status != http.StatusOK {
-			t.Errorf("%v: a write with a token gave %+v, expected status 200", request, result)
-		}
-	}
-	west.sendHTTP(t, healthCheckPath, "{}"+strings.Repeat(" ", maxHealthRequestBytes)).checkError(t, connect.CodeInvalidArgument, "health check")
+		west.sendHTTP(t, healthCheckPath, "{}"+strings.Repeat(" ", maxHealthRequestBytes)).checkError(t, connect.CodeInvalidArgument, "health check")
+	})
 }
 
 func TestCallsWithoutTokenDoNotCloseASharedConnection(t *testing.T) {
-	t.Parallel()
-	cluster := startClusterWithCredentials(t, t.TempDir())
-	connection, token := cluster.west.dialRawConnection(t), cluster.readAuthorization(t, "read.token")
-	requireNoError(t, connection.startCall("GET", "/readyz", token...))
-	connection.waitForFrame(t, http2.FrameHeaders)
-	for range maxSharedAnonymousCount {
-		requireNoError(t, connection.startCall("POST", healthCheckPath, "Content-Type", "application/proto"))
-	}
-	if connection.waitForFrame(t, http2.FrameRSTStream) == nil {
-		t.Fatal("the connection has ended, expected the reset of one call")
-	}
-	requireNoError(t, connection.startCall("GET", "/readyz", token...))
-	if connection.waitForFrame(t, http2.FrameHeaders) == nil {
-		t.Error("the connection has ended, expected the response to a call with a token")
-	}
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startClusterWithCredentials(t, t.TempDir())
+		connection, token := cluster.west.dialRawConnection(t), cluster.readAuthorization(t, "read.token")
+		requireNoError(t, connection.startCall("GET", "/readyz", token...))
+		connection.waitForFrame(t, http2.FrameHeaders)
+		for range maxSharedAnonymousCount {
+			requireNoError(t, connection.startCall("POST", healthCheckPath, "Content-Type", "application/proto"))
+		}
+		if connection.waitForFrame(t, http2.FrameRSTStream) == nil {
+			t.Fatal("the connection has ended, expected the reset of one call")
+		}
+		requireNoError(t, connection.startCall("GET", "/readyz", token...))
+		if connection.waitForFrame(t, http2.FrameHeaders) == nil {
+			t.Error("the connection has ended, expected the response to a call with a token")
+		}
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 // pipeResponseWriter lets a handler hijack one end of a net.Pipe, whose writes block until they are read.
@@ -57,25 +58,27 @@ func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
 }
 
 func TestUpgradesRequireTokens(t *testing.T) {
-	t.Parallel()
-	cluster := startClusterWithCredentials(t, t.TempDir())
-	cluster.west.sendHTTP(t, multiplex.Path, "", "Connection", "Upgrade", "Upgrade", multiplex.Protocol).checkRefusal(t, connect.CodeUnauthenticated, "Authorization")
-	reader := cluster.west.upgradeConnection(t, cluster.readAuthorization(t, "read.token")...)
-	reader.sendBytes(t, encodeRequest(t, newPositionWrite("train", 1)))
-	if response := reader.receiveResponse(t); response.Outcome != sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED || response.Error.GetCode() != "permission_denied" || !strings.Contains(response.Error.GetMessage(), "write token") {
-		t.Errorf("a write with the read token gave %v, expected a refusal with permission_denied", response)
-	}
-	var tile sheafv1.ReadTileResponse
-	reader.sendFrame(t, multiplex.KindReadTile, 1, &sheafv1.ReadTileRequest{Tile: "west", TimeoutMs: testTimeoutMs})
-	if reader.receiveFrame(t, multiplex.KindResponse, 1, &tile); len(tile.Cells) > 0 {
-		t.Errorf("the tile holds %v, expected nothing", tile.Cells)
-	}
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startClusterWithCredentials(t, t.TempDir())
+		cluster.west.sendHTTP(t, multiplex.Path, "", "Connection", "Upgrade", "Upgrade", multiplex.Protocol).checkRefusal(t, connect.CodeUnauthenticated, "Authorization")
+		reader := cluster.west.upgradeConnection(t, cluster.readAuthorization(t, "read.token")...)
+		reader.sendBytes(t, encodeRequest(t, newPositionWrite("train", 1)))
+		if response := reader.receiveResponse(t); response.Outcome != sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED || response.Error.GetCode() != "permission_denied" || !strings.Contains(response.Error.GetMessage(), "write token") {
+			t.Errorf("a write with the read token gave %v, expected a refusal with permission_denied", response)
+		}
+		var tile sheafv1.ReadTileResponse
+		reader.sendFrame(t, multiplex.KindReadTile, 1, &sheafv1.ReadTileRequest{Tile: "west", TimeoutMs: testTimeoutMs})
+		if reader.receiveFrame(t, multiplex.KindResponse, 1, &tile); len(tile.Cells) > 0 {
+			t.Errorf("the tile holds %v, expected nothing", tile.Cells)
+		}
+	})
 }
 
 // Earlier Go clients send their writes as gRPC after this status.
 func TestUpgradeToAWriteStreamIsDeclined(t *testing.T) {
-	t.Parallel()
-	if result := startCluster(t).west.sendHTTP(t, "/write-stream", "", "Connection", "Upgrade", "Upgrade", "sheaf-write-stream/1"); result.status != http.StatusNotFound {
-		t.Errorf("the upgrade gave %+v, expected status 404", result)
-	}
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		if result := startCluster(t).west.sendHTTP(t, "/write-stream", "", "Connection", "Upgrade", "Upgrade", "sheaf-write-stream/1"); result.status != http.StatusNotFound {
+			t.Errorf("the upgrade gave %+v, expected status 404", result)
+		}
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 // recordingStream records the last message of a stream, and the write deadline under which it was sent.
@@ -43,16 +44,17 @@ func TestResponseWithoutEventsIsAMessageWithAWriteDeadline(t *testing.T) {
 }
 
 func TestStalledWatchWithFewEventsIsEvictedUnderContention(t *testing.T) {
-	t.Parallel()
-	west := startCluster(t).west
-	request, err := codec.ResolveWatch(west.owners.Topology(), &sheafv1.WatchRequest{Tile: "west"})
-	requireNoError(t, err)
-	var isEvicted atomic.Bool
-	account := quota.NewMemory("test", 1).NewAccount(func() uint64 { return 0 }, func() { isEvicted.Store(true) })
-	defer account.Close()
-	sink := &watchSink{backend: west, hasOutput: wait.NewSignal(), onEnd: func(error) {}, memory: account}
-	request.Sink = sink
-	_, err = callNode(t.Context(), west.server, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })
-	requireNoError(t, err)
-	waitUntil(t, "the watch is evicted", isEvicted.Load)
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startCluster(t).west
+		request, err := codec.ResolveWatch(west.owners.Topology(), &sheafv1.WatchRequest{Tile: "west"})
+		requireNoError(t, err)
+		var isEvicted atomic.Bool
+		account := quota.NewMemory("test", 1).NewAccount(func() uint64 { return 0 }, func() { isEvicted.Store(true) })
+		defer account.Close()
+		sink := &watchSink{backend: west, hasOutput: wait.NewSignal(), onEnd: func(error) {}, memory: account}
+		request.Sink = sink
+		_, err = callNode(t.Context(), west.server, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })
+		requireNoError(t, err)
+		waitUntil(t, "the watch is evicted", isEvicted.Load)
+	})
 }

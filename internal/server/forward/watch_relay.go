@@ -19,6 +19,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
@@ -58,7 +59,7 @@ type watchRelay struct {
 	endOpening func()
 
 	// mutex guards the Watch and the following fields.
-	mutex sync.Mutex
+	mutex wait.Lock
 	// heardAt is the node time of the last response. The next is due responseInterval later.
 	heardAt, responseInterval time.Duration
 }

@@ -32,6 +32,15 @@ func (line polyline) computeLength() float64 {
 	return length
 }
 
+// computeOffset returns the distance from target to the nearest point of the line.
+func (line polyline) computeOffset(target point) float64 {
+	offset := math.Inf(1)
+	for index := 1; index < len(line); index++ {
+		offset = min(offset, shape{{point: line[index-1]}, {point: line[index]}}.project(target, 0, 0).offset)
+	}
+	return offset
+}
+
 // findPoint returns the point at the given distance from the start.
 func (line polyline) findPoint(distance float64) point {
 	for index := 1; index < len(line); index++ {

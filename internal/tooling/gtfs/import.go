@@ -99,7 +99,9 @@ func Import(files fs.FS, options Options) (file *topology.File, notes []string, 
 	if len(tracks) == 0 {
 		return nil, nil, errors.New(strings.Join(append([]string{"no imported trip visits two different stations"}, source.notes...), "; "))
 	}
-	plan := newTiling(foldExpressTracks(tracks))
+	tracks, expressNotes := foldExpressTracks(tracks)
+	plan := newTiling(tracks)
+	plan.notes = expressNotes
 	lines, err := plan.arrangeTiles(options)
 	if err != nil {
 		return nil, nil, err
@@ -116,7 +118,7 @@ func Import(files fs.FS, options Options) (file *topology.File, notes []string, 
 	if options.Current != nil {
 		file, err = extendTopology(options.Current, file, plan.buildKnownLabels(options.IsOriginalFeed))
 	}
-	return file, source.notes, err
+	return file, slices.Concat(source.notes, plan.notes), err
 }
 
 // arrangeTiles merges or subdivides the tiles as options require, and returns the lines through them.

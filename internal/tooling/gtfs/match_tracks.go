@@ -116,7 +116,14 @@ func (m *trackMatcher) removeExpressLinks() (pieces []*track) {
 		if _, existsReversed := m.findInnerNames(whole); exists || existsReversed || from == nil || to == nil {
 			return false
 		}
-		chain := findChain(tracksByStop, from, to, maxExpressDetour*whole.length)
+		if whole.source != nil && whole.source.isSeparate {
+			return false
+		}
+		express := &track{ends: [2]*stop{from, to}, path: whole.path, length: whole.length, isStraightLine: whole.source == nil || whole.source.isStraightLine}
+		chain, note := findLocalChain(tracksByStop, express)
+		if note != "" {
+			m.plan.notes = append(m.plan.notes, note)
+		}
 		for _, piece := range chain {
 			if piece.routes == nil {
 				piece.routes, pieces = map[*route]bool{}, append(pieces, piece)

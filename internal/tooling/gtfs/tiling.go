@@ -14,6 +14,8 @@ import (
 type tiling struct {
 	tiles []tile
 	links []link
+	// notes lists the guesses about which trips share a track.
+	notes []string
 }
 
 type tile struct {
@@ -61,6 +63,8 @@ type link struct {
 	routes map[*route]bool
 	// format1Length is that of the track, until tiles are merged or added.
 	format1Length float64
+	// source is the track of the feed, or nil once tiles are merged or added.
+	source *track
 }
 
 // newTiling returns one tile for each station and one link for each track.
@@ -77,7 +81,7 @@ func newTiling(tracks []*track) *tiling {
 	}
 	for _, current := range tracks {
 		edge := sheaf.Edge{Tail: indexes[current.ends[0]], Head: indexes[current.ends[1]]}
-		result.links = append(result.links, link{edge, current.path, current.length, current.routes, current.format1Length})
+		result.links = append(result.links, link{edge, current.path, current.length, current.routes, current.format1Length, current})
 	}
 	return result
 }
@@ -180,5 +184,6 @@ func (t *tiling) mergeTiles(absorbers map[int]int) {
 			merged.links = append(merged.links, link{Edge: edge, path: path, length: max(current.length, path.computeLength()), routes: current.routes})
 		}
 	}
+	merged.notes = t.notes
 	*t = merged
 }

@@ -9,10 +9,6 @@ import (
 	"sync"
 )
 
-// maxExpressDetour is how much longer than an express run a chain of shorter tracks may be, and still
-// count as the same track. Without shapes the run is a straight line, while the chain follows the curves.
-const maxExpressDetour = 1.2
-
 // maxPlausibleLength is the length of track, in metres, from which a station's location is more likely
 // wrong than right: latitude and longitude are swapped, or one is 0 or has lost its sign.
 const maxPlausibleLength = 200_000
@@ -26,6 +22,12 @@ type track struct {
 	routes map[*route]bool
 	// hasMeasures is set if a trip gives shape_dist_traveled at both ends, and isMeasured if path follows it.
 	hasMeasures, isMeasured bool
+	// isStraightLine is set if no shape gives path.
+	isStraightLine bool
+	// isSeparate is set if the feed shows that the track does not follow the shorter ones beside it.
+	isSeparate bool
+	// travelledDistance is the first positive difference of shape_dist_traveled between the ends, in the feed's unit, or 0.
+	travelledDistance float64
 	// triedShapes holds the IDs of the shapes that have been searched for both ends.
 	triedShapes map[string]bool
 	// format1Length is the length by which the release with stored format 1 chose the stations to merge.
@@ -39,6 +41,9 @@ func (t *track) addPath(shapeID string, tripShape shape, getAlignedShape func() 
 		return
 	}
 	t.hasMeasures = t.hasMeasures || !math.IsNaN(from.measure+to.measure)
+	if t.travelledDistance == 0 && to.measure > from.measure {
+		t.travelledDistance = to.measure - from.measure
+	}
 	path := tripShape.cutByMeasure(from, to)
 	if t.isMeasured = path != nil; !t.isMeasured && !t.triedShapes[shapeID] {
 		t.triedShapes[shapeID] = true
@@ -106,6 +111,7 @@ func (f *feed) measureTracks(tracks []*track) {
 	for _, current := range tracks {
 		if current.path == nil {
 			current.path = polyline{*current.ends[0].location, *current.ends[1].location}
+			current.isStraightLine = true
 			straightCount++
 		}
 		if current.hasMeasures && !current.isMeasured {
@@ -123,49 +129,4 @@ func (f *feed) measureTracks(tracks []*track) {
 	}
 	f.addNote(straightCount, "station pairs joined by a straight line because no shape passes both")
 	f.addNote(unmeasuredCount, "station pairs whose shape_dist_traveled is ignored because that of shapes.txt is missing or does not match")
-}
-
-// foldExpressTracks removes each track that only skips the stations of shorter ones, and moves its
-// routes onto those: an express train passes through the tiles of the stations that it skips.
-// tracks must be sorted by length.
-func foldExpressTracks(tracks []*track) []*track {
-	tracksByStation := map[*stop][]*track{}
-	var kept []*track
-	for _, current := range tracks {
-		chain := findChain(tracksByStation, current.ends[0], current.ends[1], maxExpressDetour*current.length)
-		for _, local := range chain {
-			maps.Copy(local.routes, current.routes)
-		}
-		if chain == nil {
-			kept = append(kept, current)
-			for _, station := range current.ends {
-				tracksByStation[station] = append(tracksByStation[station], current)
-			}
-		}
-	}
-	return kept
-}
-
-// findChain returns the tracks of the shortest path between two stations, or nil if it is longer than
-// maxLength. It is Dijkstra's algorithm; maxLength keeps the frontier small enough for a plain slice.
-func findChain(tracksByStation map[*stop][]*track, from, to *stop, maxLength float64) []*track {
-	distances, arrivals := map[*stop]float64{from: 0}, map[*stop]*track{}
-	for frontier := []*stop{from}; len(frontier) > 0; {
-		station := slices.MinFunc(frontier, func(a, b *stop) int { return cmp.Compare(distances[a], distances[b]) })
-		frontier = slices.DeleteFunc(frontier, func(other *stop) bool { return other == station })
-		if station == to {
-			var chain []*track
-			for ; station != from; station = arrivals[station].getOpposite(station) {
-				chain = append(chain, arrivals[station])
-			}
-			return chain
-		}
-		for _, next := range tracksByStation[station] {
-			neighbour, distance := next.getOpposite(station), distances[station]+next.length
-			if known, isReached := distances[neighbour]; distance <= maxLength && (!isReached || distance < known) {
-				distances[neighbour], arrivals[neighbour], frontier = distance, next, append(frontier, neighbour)
-			}
-		}
-	}
-	return nil
 }

@@ -56,6 +56,9 @@ func (f finishFunc) Finish(err error) { f(err) }
 
 // Execute takes the command's next step, and calls done once that has committed and the controller is confirmed.
 func (c *Controller) Execute(command Command, done func(Progress, error)) {
+	if command.FinalizesUpgrade {
+		c.stepFinalization()
+	}
 	if c.canPropose() {
 		if next, _, err := c.examine(command); next != nil && err == nil {
 			c.propose(next)
@@ -119,7 +122,7 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 	case command.Change != nil:
 		return c.examineChange(command.Change)
 	case command.FinalizesUpgrade:
-		return c.examineFinalization(), "", nil
+		return c.examineFinalization()
 	case command.ToNode != 0:
 		return c.examineMove(local.RoutesByID[command.MoveTile], local.NodesByID[command.ToNode])
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -67,6 +68,7 @@ type Options struct {
 	DisableBalancing bool
 	// TrustsInstalledState waives checkRestore.
 	TrustsInstalledState bool
+	Finalization         *version.Latch
 }
 
 // Controller manages the cluster state during one owner epoch.
@@ -98,6 +100,8 @@ type Controller struct {
 	searchIndex      int
 	// drainRevisions holds, for each drained machine, the first revision of this owner epoch that lists it.
 	drainRevisions map[string]uint64
+
+	finalizationProbe finalizationProbe
 }
 
 // nodeRecord is the latest report of a node.
@@ -226,6 +230,7 @@ func (c *Controller) canPropose() bool {
 
 func (c *Controller) propose(next *clusterstate.State) {
 	next.Controller, next.ControllerEpoch = c.Host.Topology().Self.ID, c.owner.OwnerEpoch()
+	c.latchIfFinal(next)
 	from := c.state.Revision
 	c.proposed, c.rewriteStart = next, c.owner.CommitEnd()
 	if c.isRewrite = c.rewriteStart-c.owner.GetRetention().Start > rewriteGrowthFactor*c.stateBytes; c.isRewrite {
@@ -276,6 +281,11 @@ func (c *Controller) plan() {
 		c.proposeGap()
 	}
 	if !c.canPropose() {
+		c.planSoon()
+		return
+	}
+	if next := c.resumeFinalization(); next != nil {
+		c.propose(next)
 		c.planSoon()
 		return
 	}

@@ -1,16 +1,175 @@
 package controller
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// examineFinalization returns the revision that raises the cluster version, or nil if that is the highest.
-func (c *Controller) examineFinalization() (next *clusterstate.State) {
-	if c.state.ClusterVersion == version.Highest {
-		return nil
+// The finalization cuts off every node that runs the previous release; see version.Latch. That is as safe as any partition,
+// so the checks here only keep the command from causing an outage. While the command is repeated, the controller pings
+// all nodes, and sorts them by what it has heard since the first ping:
+//
+//	answers, and this process has reported version.Highest    upgraded
+//	answers, and this process has reported a lower version    the command is refused
+//	answers, and this process has not reported                the command waits
+//	silent for finalizationProbeTimeout                       absent, with any release
+//
+// The command also waits while two replicas of one log are absent. With the previous release they could go on serving
+// that tile, and would never learn of a later revision. A node that is downgraded after its answer is cut off.
+
+const (
+	// finalizationProbeTimeout exceeds the pauses of a healthy process. A probe that no command prolongs for as long ends.
+	finalizationProbeTimeout = 2 * time.Second
+	// finalizationPingInterval gives each node ten pings.
+	finalizationPingInterval = finalizationProbeTimeout / 10
+	// maxListedNodeCount bounds the names in a message.
+	maxListedNodeCount = 10
+)
+
+// finalizationProbe is the present round of pings. It is zero if there has been none.
+type finalizationProbe struct {
+	beganAt, pingedAt time.Duration
+	// revision, unless 0, is the finalization that this controller proposed at proposedAt.
+	revision   uint64
+	proposedAt time.Duration
+}
+
+// stepFinalization precedes examineFinalization in each step of the command.
+func (c *Controller) stepFinalization() {
+	now, probe := c.Clock.Now, &c.finalizationProbe
+	if probe.pingedAt == 0 || now-probe.pingedAt > finalizationProbeTimeout {
+		probe.beganAt = now
+	} else if now-probe.pingedAt < finalizationPingInterval {
+		return
 	}
-	next = c.state.BeginRevision()
+	probe.pingedAt = now
+	for _, node := range c.Host.Topology().Nodes {
+		c.Link.Send(c.Link.GetPeer(node.ID), wire.ClassCommit, []byte{byte(wire.TypePing)})
+	}
+}
+
+// examineFinalization is examine for Command.FinalizesUpgrade.
+func (c *Controller) examineFinalization() (next *clusterstate.State, detail string, err error) {
+	if c.state.ClusterVersion == version.Highest {
+		return nil, c.describeLaggingNodes(), nil
+	}
+	if !c.Finalization.IsSet() {
+		if detail, err = c.checkReleases(); detail != "" || err != nil {
+			return nil, detail, err
+		}
+	}
+	return c.makeFinalRevision(), "", nil
+}
+
+func (c *Controller) makeFinalRevision() *clusterstate.State {
+	next := c.state.BeginRevision()
 	next.ClusterVersion = version.Highest
 	return next
+}
+
+// latchIfFinal precedes the first encoding of next.
+func (c *Controller) latchIfFinal(next *clusterstate.State) {
+	if next.ClusterVersion > c.state.ClusterVersion {
+		c.Finalization.Set()
+		c.finalizationProbe.revision, c.finalizationProbe.proposedAt = next.Revision, c.Clock.Now
+	}
+}
+
+// resumeFinalization returns the revision that an earlier attempt has failed to commit, or nil.
+func (c *Controller) resumeFinalization() *clusterstate.State {
+	if !c.Finalization.IsSet() || c.state.ClusterVersion == version.Highest {
+		return nil
+	}
+	return c.makeFinalRevision()
+}
+
+func (c *Controller) checkReleases() (detail string, err error) {
+	now, local, beganAt := c.Clock.Now, c.Host.Topology(), c.finalizationProbe.beganAt
+	var outdated, unreported, silent []*topology.Peer
+	for _, node := range local.Nodes {
+		peer, record := c.Link.GetPeer(node.ID), c.nodes[node.ID]
+		switch {
+		case node == local.Self:
+		case peer.LastHeardAt <= max(beganAt, now-finalizationProbeTimeout):
+			silent = append(silent, node)
+		case record == nil || record.nonce != peer.Nonce():
+			unreported = append(unreported, node)
+		case record.MaxVersion < version.Highest:
+			outdated = append(outdated, node)
+		}
+	}
+	switch {
+	case len(outdated) > 0:
+		return "", fmt.Errorf("%w: the previous release still runs on %s; upgrade or stop each, and repeat the command",
+			ErrImpossible, describeNodes(outdated))
+	case len(unreported) > 0:
+		return fmt.Sprintf("waiting for a report from %s", describeNodes(unreported)), nil
+	case len(silent) > 0 && now-beganAt < finalizationProbeTimeout:
+		return fmt.Sprintf("waiting for an answer from %s", describeNodes(silent)), nil
+	}
+	return c.describeAbsentQuorum(silent), nil
+}
+
+// describeAbsentQuorum returns "" unless two of absent, on different machines, may be voters of one log.
+func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
+	absentByID := map[topology.NodeID]*topology.Peer{}
+	for _, node := range absent {
+		absentByID[node.ID] = node
+	}
+	for _, placement := range c.state.Placements {
+		var holders []*topology.Peer
+		for _, id := range placement.Replicas {
+			if node := absentByID[id]; node != nil {
+				holders = append(holders, node)
+			}
+		}
+		for _, id := range placement.FormerReplicas {
+			if node := absentByID[id]; node != nil && placement.RemovalRevision != 0 && !slices.Contains(holders, node) {
+				holders = append(holders, node)
+			}
+		}
+		if topology.CountMachines(holders) > 1 {
+			return fmt.Sprintf("%s do not answer, and could serve tile %q with the previous release; start them, or replace those that are lost",
+				describeNodes(holders), c.Host.Topology().RoutesByID[placement.Tile].Tile)
+		}
+	}
+	return ""
+}
+
+// describeLaggingNodes returns "" once each node that has answered the probe has installed the committed state, or has
+// had finalizationProbeTimeout for that. A new feature then works at whichever node the operator calls next.
+func (c *Controller) describeLaggingNodes() string {
+	probe := c.finalizationProbe
+	if probe.revision == 0 || c.Clock.Now-probe.proposedAt > finalizationProbeTimeout {
+		return ""
+	}
+	var lagging []*topology.Peer
+	for _, node := range c.Host.Topology().Nodes {
+		peer := c.Link.GetPeer(node.ID)
+		if node != c.Host.Topology().Self && peer.LastHeardAt > probe.beganAt && peer.Revision < probe.revision {
+			lagging = append(lagging, node)
+		}
+	}
+	if len(lagging) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("waiting for %s to install the cluster version", describeNodes(lagging))
+}
+
+func describeNodes(nodes []*topology.Peer) string {
+	var descriptions []string
+	for _, node := range nodes[:min(len(nodes), maxListedNodeCount)] {
+		descriptions = append(descriptions, fmt.Sprintf("node %q of machine %q", node.Name, node.Machine))
+	}
+	if len(nodes) > maxListedNodeCount {
+		descriptions = append(descriptions, fmt.Sprintf("%d more", len(nodes)-maxListedNodeCount))
+	}
+	return strings.Join(descriptions, ", ")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -62,6 +63,7 @@ func newFleet(tb testing.TB, machineCount, nodeCount, tileCount int, utilization
 	f := &fleet{tb: tb, random: rand.New(rand.NewPCG(1, 0)), loads: map[cell.TileID]float64{}, noise: 0.05, silentSince: map[string]time.Duration{}}
 	clock := new(timer.Clock)
 	f.Controller = New(Options{Host: f, Clock: clock, Link: link.New(1, clock, nil, 1), Logger: slog.New(slog.DiscardHandler), RepairDelay: fleetRepairDelay})
+	f.Finalization = version.NewLatch()
 	compiled, err := topology.Compile(file)
 	f.check(err)
 	state, err := clusterstate.Create(compiled, clusterstate.CreationOptions{Origin: 1})

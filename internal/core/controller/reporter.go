@@ -9,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -65,6 +66,8 @@ type Reporter struct {
 	HasCurrentState bool
 	// IsOwnerMemoryExhausted is the value of wire.Report.IsOwnerMemoryExhausted.
 	IsOwnerMemoryExhausted bool
+	// MaxVersion is the value of wire.Report.MaxVersion.
+	MaxVersion version.Cluster
 	// stateMinEpoch and durableRevision are the values of wire.Report.StateMinEpoch and DurableRevision.
 	stateMinEpoch, durableRevision uint64
 	health                         wire.Health
@@ -240,6 +243,7 @@ func (r *Reporter) makeReport() wire.Report {
 		Load: uint64(r.backupUsage.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed),
 		BusyShare: uint64(r.busyShare.value), StateMinEpoch: r.stateMinEpoch, Health: r.health, Tiles: r.source.ListOwnedTiles(),
 		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.IsOwnerMemoryExhausted, DurableRevision: r.durableRevision, PairedVoters: r.pairedVoters,
+		MaxVersion: r.MaxVersion,
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]

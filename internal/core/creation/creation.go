@@ -17,7 +17,6 @@
 package creation
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -111,7 +110,6 @@ type Creator struct {
 // Start returns a creator, which begins to ask if its node is the last of the file.
 func Start(options Options) *Creator {
 	c := &Creator{Options: options, hasOtherFile: map[topology.NodeID]bool{}}
-	c.Answer.MaxVersion = cmp.Or(c.Topology.ClusterVersion, version.Highest)
 	if c.FileError != nil {
 		c.Clock.Init(&c.timer, c.failIfEmpty)
 		c.timer.SetAfter(searchTimeout)

@@ -93,6 +93,9 @@ func (p *Peer) RecordReply(sentAt time.Duration) {
 	p.RoundTrip.AddSample(now - sentAt)
 }
 
+// Nonce returns that of the process that sent the peer's last datagram.
+func (p *Peer) Nonce() uint64 { return p.nonce }
+
 func (p *Peer) ping() {
 	p.link.Send(p, wire.ClassCommit, []byte{byte(wire.TypePing)})
 	p.pingTimer.SetAfter(p.RoundTrip.GetTimeout(p.pingCount))

@@ -9,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/statesync"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -59,6 +60,9 @@ func (n *eventHandler) StoreDelta(delta []byte) {
 func (n *eventHandler) HandleTopology(previous *topology.Local) {
 	local := n.installed.Local
 	n.store.Local = local
+	if local.ClusterVersion.Supports(version.Finalization) {
+		n.config.Finalization.Set()
+	}
 	if n.config.OnTopologyChange != nil {
 		n.config.OnTopologyChange(local)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -25,6 +26,11 @@ type Config struct {
 	Seed [32]byte
 	// Bootstrap permits the creation of a cluster once every node of the file is empty and has the same file.
 	Bootstrap bool
+	// Finalization is the process's latch, which the driver shares with its transport and its store. New creates one if it is nil.
+	Finalization *version.Latch
+	// InitialClusterVersion limits the version of a cluster that the node helps to create, and MaxClusterVersion is the one
+	// that it reports to support. Only tests lower them, to imitate the previous release.
+	InitialClusterVersion, MaxClusterVersion version.Cluster
 	// RecreateLostLogs permits the node to create a log again of which no replica has a record. The tile then
 	// lacks its acknowledged writes, except those that its neighbours hold.
 	RecreateLostLogs bool
@@ -109,6 +115,8 @@ func NewConfig(local *topology.Local) Config {
 		Settings:                tile.NewSettings(),
 		Topology:                local,
 		Logger:                  slog.New(slog.DiscardHandler),
+		InitialClusterVersion:   version.Highest,
+		MaxClusterVersion:       version.Highest,
 		GossipBytesPerSecond:    scale * baseBytesPerSecond,
 		GossipPacketsPerSecond:  scale * 10_000,
 		AgreementBytesPerSecond: scale * baseBytesPerSecond,

@@ -30,7 +30,7 @@ type ownedState struct {
 func (n *Node) newController() *ownedState {
 	s := &ownedState{node: n}
 	s.Controller = controller.New(controller.Options{
-		Host: s, Link: n.link, Clock: &n.clock, Logger: n.config.Logger, Random: n.random,
+		Host: s, Link: n.link, Clock: &n.clock, Logger: n.config.Logger, Random: n.random, Finalization: n.config.Finalization,
 		RepairDelay: n.config.RepairDelay, DisableBalancing: n.config.DisableBalancing, TrustsInstalledState: n.config.TrustLocalDisk || n.config.RecreateLostLogs,
 	})
 	return s

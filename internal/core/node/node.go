@@ -9,6 +9,7 @@
 package node
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -28,6 +29,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -75,6 +77,7 @@ type Node struct {
 // New returns a node with no state.
 func New(config Config) *Node {
 	local := config.Topology
+	config.Finalization = cmp.Or(config.Finalization, version.NewLatch())
 	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed))}
 	n.installed = definitions.NewInstaller(local, (*eventHandler)(n), &n.clock, config.Logger)
 	n.store = section.NewStore(local, &n.clock)
@@ -105,6 +108,7 @@ func New(config Config) *Node {
 	n.broadcaster = n.tiles.Broadcaster
 	n.syncer = statesync.New(n.link, &n.clock, (*eventHandler)(n), nonce)
 	n.reporter = controller.NewReporter(n.link, &n.clock, n.directory, (*reportSource)(n), n.random)
+	n.reporter.MaxVersion = config.MaxClusterVersion
 	n.setTiles()
 	n.checkpointer.node = n
 	return n

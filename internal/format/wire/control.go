@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -54,6 +55,7 @@ func (m *StateConflict) Decode(body []byte) error {
 //
 //	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateMinEpoch: v | Health: v | count: v | Tiles |
 //	| HasCurrentState, IsOwnerMemoryExhausted: 1 | DurableRevision: v | count: v | PairedVoters: 8 ... |
+//	| MaxVersion: 1, unless version.Lowest |
 type Report struct {
 	// Sequence rises with each report of a process.
 	Sequence uint64
@@ -73,6 +75,8 @@ type Report struct {
 	DurableRevision uint64
 	// PairedVoters lists each holder of a removed tile that may have been its only voter besides the sender.
 	PairedVoters []topology.NodeID
+	// MaxVersion is the highest cluster version that the sender supports.
+	MaxVersion version.Cluster
 }
 
 // TileReport describes a tile as its owner sees it.
@@ -119,7 +123,7 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 	for _, node := range m.PairedVoters {
 		buffer = codec.AppendFixed(buffer, node)
 	}
-	return buffer
+	return appendMaxVersion(buffer, m.MaxVersion)
 }
 
 // Decode reads a message without its type byte.
@@ -143,5 +147,6 @@ func (m *Report) Decode(body []byte) error {
 	for range d.ReadCount(8) {
 		m.PairedVoters = append(m.PairedVoters, readNode(&d))
 	}
+	m.MaxVersion = readMaxVersion(&d)
 	return d.Err
 }

@@ -26,7 +26,7 @@ type Local struct {
 	Generation uint64
 	// Origin and Revision are those of the cluster state, or 0 if Local comes from a file.
 	Origin, Revision uint64
-	// ClusterVersion is that of the cluster state. If Local comes from a file it is 0, or limits that of a new cluster.
+	// ClusterVersion is that of the cluster state, or 0 if Local comes from a file.
 	ClusterVersion version.Cluster
 	// FieldsRevision is the revision that last added a field.
 	FieldsRevision uint64

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/bootclock"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
@@ -90,6 +91,7 @@ type daemon struct {
 // Run runs a node until ctx ends or the cluster removes the node, which are not errors, or until the node
 // cannot continue. It adjusts the Go runtime's settings, so a process should run only one node.
 func Run(ctx context.Context, config Config) error {
+	config.Node.Finalization = version.NewLatch()
 	d := &daemon{
 		config: config, logger: config.Node.Logger, loop: newEventLoop(bootclock.System{}), owners: owners.NewTable(config.File.Local),
 		topologyChanges: make(chan struct{}, 1), serveErrors: make(chan error, 1),
@@ -271,7 +273,10 @@ func (d *daemon) openTransport(local *topology.Local, identity *credentials.Peer
 	if address := d.config.PeerListenAddress; address != "" && d.config.CredentialsDirectory == "" && !topology.IsLoopbackAddress(address) {
 		return fmt.Errorf("--peer-listen-address is %q, expected a loopback address unless --credentials is given", address)
 	}
-	d.peerPorts = d.newPeerPorts(transport.Config{Topology: local, FileNodes: d.listFileNodes(), Identity: identity, Logger: d.logger, Conflicts: d.loop.node})
+	d.peerPorts = d.newPeerPorts(transport.Config{
+		Topology: local, FileNodes: d.listFileNodes(), Identity: identity, Logger: d.logger, Conflicts: d.loop.node,
+		Finalization: d.config.Node.Finalization,
+	})
 	return d.peerPorts.start(local, d.config.File.Local)
 }
 

@@ -90,9 +90,10 @@ func (d *diskWrite) countCopiedBytes() (byteCount uint64) {
 // openStore waits, until ctx ends, while the disk has no space for the store's first files. Such a failure replays nothing.
 func openStore(ctx context.Context, config Config, replay func([]byte) error) (*storage.Store, storage.Recovery, error) {
 	identity := storage.Identity{ClusterID: config.Node.Topology.ClusterID, NodeName: config.Node.Topology.Self.Name}
+	options := storage.Options{ConvertFormat1: migration.Convert, Finalization: config.Node.Finalization}
 	var damage error
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		store, recovery, err := storage.Open(config.DataDirectory, identity, storage.Options{ConvertFormat1: migration.Convert}, replay)
+		store, recovery, err := storage.Open(config.DataDirectory, identity, options, replay)
 		damage = cmp.Or(damage, recovery.Damage)
 		if recovery.Damage = damage; !errors.Is(err, storage.ErrDiskFull) {
 			return store, recovery, err
@@ -122,7 +123,7 @@ func openDiskWriter(ctx context.Context, config Config, replay func([]byte) erro
 			"data_directory", config.DataDirectory, "file_prefix", recovery.SetAsidePrefix, "error", recovery.Damage)
 	}
 	if recovery.IsConverted {
-		logger.Info("converted the data directory to format 5; earlier releases refuse it from now on", "data_directory", config.DataDirectory)
+		logger.Info("converted the data directory to format 5; releases with an earlier format refuse it from now on", "data_directory", config.DataDirectory)
 	}
 	if recovery.TornBytes > 0 {
 		logger.Info("dropped an incomplete block from the end of the log", "byte_count", recovery.TornBytes)

@@ -109,6 +109,8 @@ type Cluster struct {
 	Topology, TopologyFile *topology.Topology
 	// State is the highest revision that any node has installed, or nil.
 	State *clusterstate.State
+	// HasBegunFinalization reports that FinalizeUpgrade has been called.
+	HasBegunFinalization bool
 	// ForeignOrigin, unless 0, is that of another cluster, whose states are neither recorded nor checked.
 	ForeignOrigin uint64
 	// lostOrigins lists those of the first revisions that a rollback has revived. They count as foreign too.

@@ -86,6 +86,7 @@ func (c *Cluster) attemptCommand(o *Operation, command controller.Command) {
 // FinalizeUpgrade starts 'sheaf cluster finalize-upgrade'.
 func (c *Cluster) FinalizeUpgrade() *Operation {
 	c.Tracef("operator", "finalizes the upgrade")
+	c.HasBegunFinalization = true
 	return c.Control(controller.Command{FinalizesUpgrade: true})
 }
 

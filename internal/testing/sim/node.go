@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -49,6 +50,8 @@ type Node struct {
 	Local *topology.Local
 	// IsRemoved reports that a process has stopped because the cluster's topology no longer has the node.
 	IsRemoved bool
+	// HasPreviousRelease makes the next process report, refuse and be refused as that release does. Its code is the present one.
+	HasPreviousRelease bool
 	// CPUTime is what the node has reported under Options.DatagramCost.
 	CPUTime time.Duration
 	// Config is the configuration of the latest start.
@@ -68,6 +71,8 @@ type Node struct {
 
 	cluster *Cluster
 	process *process
+	// latch is that of the latest start.
+	latch *version.Latch
 	// wasAlwaysMember reports that each generation since the latest start has listed the node.
 	wasAlwaysMember bool
 }
@@ -163,14 +168,18 @@ func (n *Node) Start() {
 	p.machine.SetPressure(c.Options.BusyShare)
 	if !c.Options.DiscardsDiskWrites {
 		identity := storage.Identity{ClusterID: n.Local.ClusterID, NodeName: n.Name}
-		options := storage.Options{MinSegmentBytes: segmentBytes, IsSynchronous: true, ConvertFormat1: migration.Convert}
+		options := storage.Options{MinSegmentBytes: segmentBytes, IsSynchronous: true, Finalization: config.Finalization, ConvertFormat1: migration.Convert}
 		replay := func(block []byte) error {
 			if c.OnReplay != nil {
 				c.OnReplay(n, block)
 			}
 			return p.machine.Replay(block)
 		}
-		if p.store, n.Recovery, err = storage.OpenDirectory(n.Disk, identity, options, replay); err != nil {
+		p.store, n.Recovery, err = storage.OpenDirectory(n.Disk, identity, options, replay)
+		if err == nil && n.HasPreviousRelease && config.Finalization.IsSet() {
+			err = storage.ErrUnsupportedFormat
+		}
+		if err != nil {
 			n.Disk.EndProcess()
 			n.handleStop(err)
 			return
@@ -200,10 +209,12 @@ func (n *Node) makeConfig() (config node.Config, err error) {
 	if n.Local, err = file.Localize(n.Name); err != nil {
 		return config, err
 	}
-	if c.Options.ClusterVersion == version.Lowest {
-		n.Local.ClusterVersion = version.Lowest
-	}
 	config = node.NewConfig(n.Local)
+	n.latch = version.NewLatch()
+	config.Finalization, config.InitialClusterVersion = n.latch, cmp.Or(c.Options.ClusterVersion, version.Highest)
+	if n.HasPreviousRelease {
+		config.InitialClusterVersion, config.MaxClusterVersion = version.Lowest, version.Lowest
+	}
 	config.LoadTopology = func() (*topology.Topology, error) { return file, nil }
 	if c.digests[file] == 0 {
 		c.digests[file] = file.File.ComputeDigest()

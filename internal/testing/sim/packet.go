@@ -15,13 +15,17 @@ type Packet struct {
 	Payload  []byte
 	// OriginGeneration is what the sender has shown in the handshake.
 	OriginGeneration topology.OriginGeneration
+	// IsFinalized is the transport's mark of a latched sender, and IsOfPreviousRelease is from the handshake too.
+	IsFinalized, IsOfPreviousRelease bool
 }
 
 // Split returns one packet for each message of p.
 func (p *Packet) Split() (packets []*Packet) {
 	header, frames, _ := wire.DecodeHeader(p.Payload)
 	_ = codec.VisitFrames(frames, func(frame []byte) error {
-		packets = append(packets, &Packet{p.From, p.To, p.Class, codec.AppendBytes(header.Append(nil), frame), p.OriginGeneration})
+		part := *p
+		part.Payload = codec.AppendBytes(header.Append(nil), frame)
+		packets = append(packets, &part)
 		return nil
 	})
 	return packets
@@ -38,9 +42,12 @@ func (p *Packet) MessageType() wire.MessageType { return wire.MessageType(p.getF
 
 // DecodeMessage returns the packet's first message as a pointer to its struct in package wire, or
 // nil if it has no body.
-func (p *Packet) DecodeMessage() any {
+func (p *Packet) DecodeMessage() any { return DecodeMessage(p.getFirstMessage()) }
+
+// DecodeMessage is Packet.DecodeMessage for one frame.
+func DecodeMessage(frame []byte) any {
 	var message interface{ Decode([]byte) error }
-	switch p.MessageType() {
+	switch wire.MessageType(frame[0]) {
 	case wire.TypeFragment:
 		message = new(wire.Fragment)
 	case wire.TypeFragmentAck:
@@ -77,6 +84,10 @@ func (p *Packet) DecodeMessage() any {
 		message = new(wire.Mismatch)
 	case wire.TypeCreationQuery:
 		message = new(wire.CreationQuery)
+	case wire.TypeCreationAnswer:
+		message = new(wire.CreationAnswer)
+	case wire.TypeStateConflict:
+		message = new(wire.StateConflict)
 	case wire.TypeStateRequest:
 		message = new(wire.StateRequest)
 	case wire.TypeReport, wire.TypeReportAck:
@@ -84,7 +95,7 @@ func (p *Packet) DecodeMessage() any {
 	case wire.TypeBroadcast, wire.TypeBroadcastAck:
 		message = new(wire.Broadcast)
 	}
-	if message == nil || message.Decode(p.getFirstMessage()[1:]) != nil {
+	if message == nil || message.Decode(frame[1:]) != nil {
 		return nil
 	}
 	return message

@@ -71,6 +71,9 @@ func (p *process) submit(input func(*node.Node)) {
 // admits applies the transport's rule.
 func (p *process) admits(packet *Packet) bool {
 	local := p.node.Local
+	if p.node.isCutOffByFinalization(packet) {
+		return false
+	}
 	return local.AdmitsPeer(packet.From.ID, packet.OriginGeneration) || p.removedNodes[packet.From.ID] && !local.IsForeign(packet.OriginGeneration.Origin)
 }
 
@@ -86,6 +89,7 @@ func (p *process) receive(packet *Packet) {
 			p.cluster.Tracef(p.node.Name, "receives from %s: %s", packet.From, packet)
 		}
 		p.node.Received[packet.Class].add(packet)
+		p.node.observeMark(packet)
 		if p.cluster.OnReceive != nil {
 			p.cluster.OnReceive(packet)
 		}

@@ -26,8 +26,10 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/compatibility"
 )
 
 // Cells holds registers by key. An absent key is the empty register.
@@ -90,6 +92,8 @@ type Checker struct {
 	// stagingAreas holds the data of each replica's stored.EntryStage entries.
 	stagingAreas map[replicaID][]byte
 	stateHistory
+	// checkedDocument is the latest argument of compatibility.CheckDocument.
+	checkedDocument *clusterstate.Document
 	// originsByTile lists the origins of all memberships that tiles with a name have had.
 	originsByTile map[string][]cell.TileID
 }
@@ -102,6 +106,7 @@ type nodeRecord struct {
 	// silentSince holds, for each node that is out of reach, the later of the start of that and its last reply.
 	silentSince map[*sim.Node]time.Duration
 	budgets
+	messages compatibility.MessageChecker
 }
 
 // call is a request that the state machine has yet to complete.
@@ -129,7 +134,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 	c.originsByTile = map[string][]cell.TileID{}
 	c.recordGeneration()
 	cluster.Hooks = sim.Hooks{
-		OnSend:               c.checkBudget,
+		OnSend:               c.checkDatagram,
 		OnReceive:            c.recordReceipt,
 		OnDurable:            c.recordDurableValues,
 		OnReplay:             c.followReplay,

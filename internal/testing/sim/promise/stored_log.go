@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -56,18 +57,31 @@ func (l *storedLog) readRecords(visit func(*stored.Record)) error {
 	}
 }
 
-// followLog requires that a tile's log can still be read after entry, and notes its purges.
-func (c *Checker) followLog(n *sim.Node, entry *stored.Entry) {
-	if entry.Tile == topology.StateTile || entry.Type != stored.EntryInstall && entry.Type != stored.EntryAppend && entry.Type != stored.EntryTrim {
-		return
-	}
-	id := replicaID{n, entry.Tile}
+func changesLog(entry *stored.Entry) bool {
+	return entry.Type == stored.EntryInstall || entry.Type == stored.EntryAppend || entry.Type == stored.EntryTrim
+}
+
+func (c *Checker) getStoredLog(n *sim.Node, tile cell.TileID) *storedLog {
+	id := replicaID{n, tile}
 	if c.storedLogs[id] == nil {
 		c.storedLogs[id] = new(storedLog)
 	}
-	err := c.storedLogs[id].apply(entry)
+	return c.storedLogs[id]
+}
+
+// followLog requires that a tile's log can still be read after entry, and notes its purges.
+func (c *Checker) followLog(n *sim.Node, entry *stored.Entry) {
+	c.checkEntryCompatibility(n, entry)
+	if entry.Tile == topology.StateTile || !changesLog(entry) {
+		return
+	}
+	log := c.getStoredLog(n, entry.Tile)
+	err := log.apply(entry)
 	if err == nil {
-		err = c.storedLogs[id].readRecords(c.recordPurges)
+		err = log.readRecords(func(record *stored.Record) {
+			c.checkRecordCompatibility(n, record)
+			c.recordPurges(record)
+		})
 	}
 	if err != nil {
 		c.cluster.Failf("P1: the replica of %s on %s cannot be read: %w", c.cluster.DescribeTile(entry.Tile), n, err)

@@ -23,6 +23,7 @@ type Result struct {
 	// ControllerOutageCount counts the machines of the cluster state that were down during a timed fault.
 	OperationCount, RepairCount, RemovedNodeCount, DeletionCount, BalancedCount, ControllerOutageCount int
 	ForeignDiskCount, PurgeCheckCount, RevivalCount, MoveFaultCount                                    int
+	FinalizationCount                                                                                  int
 	PacketCount                                                                                        uint64
 	SimulatedTime                                                                                      time.Duration
 }
@@ -32,6 +33,7 @@ type run struct {
 	workload
 	messageFaults
 	generations
+	upgrade
 	random  *rand.Rand
 	cluster *sim.Cluster
 	checker *promise.Checker
@@ -99,16 +101,18 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	r.addFile(first, compiled)
 	r.adoptGeneration()
 	r.startActivePhase()
+	r.scheduleFinalization()
 	runFaults()
 	r.cluster.RunFor(r.duration)
 	r.isActive = false
 	r.checkProgress()
+	r.awaitFinalization()
 	return r.summarize(), r.cluster.Err()
 }
 
 func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	options := sim.NewOptions(seed)
-	options.Trace = trace
+	options.Trace, options.ClusterVersion = trace, r.drawClusterVersion(seed)
 	options.Network.Latency = sim.Latency{Min: 100 * time.Microsecond, Max: pick(r.random, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)}
 	options.DiskLatency = sim.Latency{Min: 50 * time.Microsecond, Max: pick(r.random, 100*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)}
 	options.CheckpointLatency.Max = pick(r.random, 5*time.Millisecond, 500*time.Millisecond)

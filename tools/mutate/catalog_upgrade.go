@@ -1,0 +1,40 @@
+package main
+
+// upgradeMutations break the rules of the finalization.
+var upgradeMutations = []mutation{
+	{
+		"finalize-with-outdated-node", "The finalization ignores a node that runs the previous release", controllerDirectory + "finalization.go",
+		"record.MaxVersion < version.Highest", "record.MaxVersion < version.Lowest",
+		"TestFinalizationIsRefusedWhileAnOutdatedNodeAnswers",
+	},
+	{
+		"finalize-on-earlier-report", "The finalization trusts the report of a node's earlier process", controllerDirectory + "finalization.go",
+		" || record.nonce != peer.Nonce()", "",
+		"TestFinalizationIsRefusedWhileAnOutdatedNodeAnswers",
+	},
+	{
+		"finalize-without-quorum", "The finalization ignores two absent replicas of one tile", controllerDirectory + "finalization.go",
+		"topology.CountMachines(holders) > 1", "topology.CountMachines(holders) > 3",
+		"TestFinalizationWaitsForOneOfTwoAbsentReplicas",
+	},
+	{
+		"propose-before-latch", "The controller replicates the finalization before it is latched", controllerDirectory + "finalization.go",
+		"c.Finalization.Set()", "",
+		"TestBackupIsMarkedBeforeItHasInstalledTheFinalization",
+	},
+	{
+		"never-mark-directory", "A latched store keeps stored format 5", "internal/platform/storage/finalization.go",
+		"return finalizedFormatVersion", "return formatVersion",
+		"TestBackupIsMarkedBeforeItHasInstalledTheFinalization",
+	},
+	{
+		"abandon-finalization", "A latched controller does not propose the finalization again", controllerDirectory + "controller.go",
+		"c.resumeFinalization(); next != nil", "c.resumeFinalization(); false",
+		"TestInterruptedFinalizationCompletesByItself",
+	},
+	{
+		"emit-sections-early", "A delta has sections before the finalization", "internal/model/clusterstate/delta.go",
+		"s.ClusterVersion.Supports(version.Finalization)\n\tif hasSections", "true\n\tif hasSections",
+		"TestFinalizationReachesEveryNodeAndSurvivesRestarts",
+	},
+}

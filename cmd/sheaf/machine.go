@@ -51,7 +51,7 @@ func addNodeFlags(command *cobra.Command) (listArguments func() []string) {
 }
 
 func newMachineCommand() *cobra.Command {
-	options := supervisor.MachineOptions{Options: supervisor.Options{Output: os.Stderr}}
+	options := supervisor.MachineOptions{Options: supervisor.Options{BinaryPath: supervisor.RunningExecutable, Output: os.Stderr}}
 	command := &cobra.Command{
 		Use:   "machine --topology FILE --name MACHINE --data-dir DIR [--bootstrap]",
 		Short: "Run and supervise the nodes of one machine",
@@ -60,6 +60,7 @@ func newMachineCommand() *cobra.Command {
 			"The nodes are those that FILE lists and those that have data in DIR. A restart does not apply a changed FILE.\n" +
 			"SIGHUP starts the nodes that FILE adds to this machine, and submits FILE as 'sheaf topology apply' does, which\n" +
 			"needs the write token. A node that is removed exits and is not restarted. SIGTERM and SIGINT stop the nodes.\n" +
+			"'sheaf machine reload' does what SIGHUP does, and waits for the result.\n" +
 			"The exit status is 78 if the machine has no node, as after its removal.",
 		Example: "  sheaf machine --topology city.json --name m0 --data-dir /var/lib/sheaf --credentials /etc/sheaf/credentials",
 		Args:    cobra.NoArgs,
@@ -73,7 +74,9 @@ func newMachineCommand() *cobra.Command {
 	for _, name := range []string{"topology", "name", "data-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
+	addControlSocketFlag(flags, &options.ControlSocketPath)
 	listNodeArguments := addNodeFlags(command)
+	command.AddCommand(newReloadCommand())
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		reloads := make(chan os.Signal, 1)
@@ -86,9 +89,6 @@ func newMachineCommand() *cobra.Command {
 		defer logOutput.Flush()
 		logger, err := cli.NewLogger(logOutput, flags.Lookup("log-format").Value.String(), flags.Lookup("log-level").Value.String())
 		if err != nil {
-			return err
-		}
-		if options.BinaryPath, err = os.Executable(); err != nil {
 			return err
 		}
 		options.CredentialsDirectory, options.NodeFlags = credentialsDirectory, listNodeArguments()

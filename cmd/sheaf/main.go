@@ -5,6 +5,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sarnhold-transit/sheafstore/cmd/internal/cli"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 )
 
 // commandConstructors lists the subcommands. Each command's file adds its constructor in init.
@@ -22,4 +23,7 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
-func main() { cli.ExecuteCommand(newRootCommand()) }
+func main() {
+	supervisor.RestoreProcessName()
+	cli.ExecuteCommand(newRootCommand())
+}

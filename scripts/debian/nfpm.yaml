@@ -28,8 +28,7 @@ contents:
   - {src: dist/staging/docs, dst: /usr/share/doc/sheafstore/docs, type: tree}
   - {src: dist/staging/examples, dst: /usr/share/doc/sheafstore/examples, type: tree}
   - {src: dist/staging/deploy, dst: /usr/share/doc/sheafstore/deploy, type: tree}
-# procps has /bin/kill, which the unit runs for a reload.
-depends: [passwd, procps]
+depends: [passwd]
 scripts:
   postinstall: scripts/debian/postinst
   preremove: scripts/debian/prerm

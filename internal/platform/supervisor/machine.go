@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,8 @@ type MachineOptions struct {
 	TopologyPath string
 	// Reloads receives a value whenever the file is to be applied.
 	Reloads <-chan os.Signal
+	// ControlSocketPath, unless empty, is where RequestReload does the same and gets the result.
+	ControlSocketPath string
 	// Apply does what 'sheaf topology apply' does with content, at any of the nodes with the given client addresses.
 	// If the cluster rejects the file itself, the error matches ErrRefused.
 	Apply  func(ctx context.Context, clientAddresses []string, content []byte, isDryRun bool) error
@@ -33,6 +36,12 @@ var ErrRefused = errors.New("the cluster refuses the file")
 
 // ErrNoNode means that a machine is not, or no longer, part of the cluster.
 var ErrNoNode = errors.New("the topology has no node")
+
+// The results of a reload that is cancelled.
+var (
+	errStopping   = errors.New("the machine is stopping, so the file may not have been applied")
+	errSuperseded = errors.New("a later reload has replaced this one")
+)
 
 // machine supervises the nodes of one machine.
 type machine struct {
@@ -60,6 +69,14 @@ func RunMachine(ctx context.Context, options MachineOptions) error {
 		return err
 	}
 	defer lock.Close()
+	requests := make(chan net.Conn)
+	if m.ControlSocketPath != "" {
+		closeSocket, err := listenForReloads(ctx, m.ControlSocketPath, requests)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = closeSocket() }() // The next start replaces a socket that remains.
+	}
 	m.topologyCopy.setAccepted(content)
 	m.OpenTopology, m.onNodesDigest, m.usesNotifiedAddresses = m.topologyCopy.openFile, m.topologyCopy.setClusterDigest, true
 	m.supervisor.offerNewFile = m.topologyCopy.offerCandidate
@@ -77,25 +94,39 @@ func RunMachine(ctx context.Context, options MachineOptions) error {
 	var reload sync.WaitGroup
 	cancelReload := func() {}
 	for {
+		var caller net.Conn
 		select {
 		case <-ctx.Done():
 		case <-m.Reloads:
+		case caller = <-requests:
 		}
 		cancelReload()
 		reload.Wait()
 		if ctx.Err() != nil {
+			answerReload(caller, errStopping)
 			m.Logger.Info("stopping nodes")
 			m.supervisor.Release(m.nodes.Nodes())
 			return m.nodes.Nodes().Stop()
 		}
 		reloadCtx, cancel := context.WithCancel(ctx)
 		cancelReload = cancel
-		reload.Go(func() {
-			if err := m.applyTopology(ctx, reloadCtx); err != nil && reloadCtx.Err() == nil {
-				m.Logger.Error("reload failed", "error", err)
-			}
-		})
+		reload.Go(func() { answerReload(caller, m.runReload(ctx, reloadCtx)) })
 	}
+}
+
+// runReload logs a failure of applyTopology, unless the reload was cancelled.
+func (m *machine) runReload(ctx, reloadCtx context.Context) error {
+	err := m.applyTopology(ctx, reloadCtx)
+	switch {
+	case err == nil:
+	case ctx.Err() != nil:
+		return errStopping
+	case reloadCtx.Err() != nil:
+		return errSuperseded
+	default:
+		m.Logger.Error("reload failed", "error", err)
+	}
+	return err
 }
 
 // readTopology returns the operator's file, which is valid.

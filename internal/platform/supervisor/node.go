@@ -174,6 +174,9 @@ func (n *Node) start(ctx context.Context, extraFlags []string) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	command := exec.Command(options.BinaryPath, "node", "--topology", inheritedTopologyPath, "--name", n.name, "--data-dir", n.DataDirectory())
+	if options.BinaryPath == RunningExecutable {
+		command.Args[0] = os.Args[0]
+	}
 	if n.needsBootstrap {
 		command.Args = append(command.Args, "--bootstrap")
 	}

@@ -131,6 +131,7 @@ func decodeWriteError(response *sheafv1.WriteResponse) error {
 		code = connect.CodeUnknown
 	}
 	err := connect.NewWireError(code, errors.New(response.Error.GetMessage()))
+	response.Error.SetExpiryHeaders(err.Meta())
 	if address := response.Error.GetOwnerAddress(); address != "" || response.Error.GetNotOwner() {
 		err.Meta().Set(sheafv1.NotOwnerHeader, "true")
 		err.Meta().Set(sheafv1.OwnerHeader, address)

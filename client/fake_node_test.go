@@ -438,8 +438,9 @@ func (n *fakeNode) applyWrite(request *sheafv1.WriteRequest) *sheafv1.WriteRespo
 	switch {
 	case request.ProducerId == "":
 	case len(commits) == 0 && issueTime <= n.watermark:
-		return newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeOutOfRange,
-			fmt.Sprintf("requests sent at least %d ms ago have expired; use a new ID with a stamp above %d", n.expiryAgeMs, n.watermark))
+		refusal := newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeOutOfRange, "the producer has expired")
+		refusal.Error.MinProducerStamp, refusal.Error.ExpiryAgeMs = n.watermark+1, uint64(n.expiryAgeMs)
+		return refusal
 	case len(commits) == 0 || sequence > commits[len(commits)-1]:
 		if slices.ContainsFunc(request.AfterSequences, func(required uint64) bool { return !slices.Contains(commits, required) }) {
 			return newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, "an earlier sequence has not committed")

@@ -4,11 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
-
-	"connectrpc.com/connect"
 )
 
 const (
@@ -29,10 +25,6 @@ const (
 	// maxProducerIdleTime is half of the time after which a tile forgets a producer. An ID that was idle for longer is
 	// replaced, since a retry with a forgotten one could not tell that the first attempt was refused too.
 	maxProducerIdleTime = 5 * time.Minute
-	// expiryMessagePrefix precedes the tile's watermark at the end of the refusal of a forgotten ID.
-	expiryMessagePrefix = "use a new ID with a stamp above "
-	// expiryAgePrefix precedes, in that refusal, the least age in milliseconds of a request that the tile may have forgotten.
-	expiryAgePrefix = "requests sent at least "
 	// maxRetainedPins is the size beyond which an idle pool frees its pins, since a map never shrinks.
 	maxRetainedPins = 256
 )
@@ -217,33 +209,13 @@ func (p *producerPool) issueID(producer *producer) {
 	producer.id, producer.isExpired, producer.idleSince, p.minIssueTime = fmt.Sprintf("@%d:%s", issueTime, p.idPrefix), false, now, issueTime+1
 }
 
-// parseWatermark returns the tile's watermark if err is the refusal of a forgotten producer.
-func parseWatermark(err error) (watermark uint64, isExpiry bool) {
-	if connect.CodeOf(err) != connect.CodeOutOfRange {
-		return 0, false
-	}
-	_, text, _ := strings.Cut(err.Error(), expiryMessagePrefix)
-	watermark, parseError := strconv.ParseUint(text, 10, 63)
-	return watermark, parseError == nil
-}
-
-// mayPredateExpiry reports that a request sent since callTime may have committed before the expiry that err reports.
-func mayPredateExpiry(err error, callTime time.Time) bool {
-	_, text, _ := strings.Cut(err.Error(), expiryAgePrefix)
-	digits, _, _ := strings.Cut(text, " ")
-	ageMs, parseError := strconv.ParseInt(digits, 10, 64)
-	elapsed := time.Since(callTime)
-	// The margin allows for clocks with different rates.
-	return parseError == nil && (elapsed+elapsed/16).Milliseconds() >= ageMs
-}
-
 // recordExpiry reports whether err says that the tile has forgotten the request's producer.
 func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
-	watermark, isExpiry := parseWatermark(err)
+	refusal, isExpiry := parseExpiry(err)
 	if !isExpiry {
 		return false
 	}
-	request.producer.isExpired, p.minIssueTime = true, max(p.minIssueTime, watermark+1)
+	request.producer.isExpired, p.minIssueTime = true, max(p.minIssueTime, refusal.minIssueTime)
 	request.producer.fencedSequence = request.producer.nextSequence - 1
 	return true
 }

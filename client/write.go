@@ -134,11 +134,11 @@ func (r *writeRequest) recordFailure(err error, isRefused bool) {
 	code := connect.CodeOf(err)
 	r.lastError, r.hasUnrefusedAttempt = err, !isRefused || r.hasUnrefusedAttempt && code != connect.CodeAborted
 	r.wasProxied = r.wasProxied || r.isProxied()
-	_, isExpiry := parseWatermark(err)
+	refusal, isExpiry := parseExpiry(err)
 	switch {
 	case r.hasUnrefusedAttempt:
 		r.mayHaveCommitted = true
-	case !connect.IsWireError(err) || isExpiry && !mayPredateExpiry(err, r.callTime):
+	case !connect.IsWireError(err) || isExpiry && !refusal.mayCover(r.callTime):
 	case slices.Contains(nodeDependentCodes, code) || code != connect.CodeAborted && isTransient(err):
 		r.mayHaveCommitted = r.mayHaveCommitted || r.isProxied()
 	default:

@@ -324,6 +324,9 @@ func toConnectError(err error) *connect.Error {
 	}
 	code, _ := codec.ClassifyError(err)
 	converted := connect.NewError(code, err)
+	if code == connect.CodeOutOfRange {
+		codec.ConvertError(err).SetExpiryHeaders(converted.Meta())
+	}
 	if refusal, isNotOwner := errors.AsType[*codec.NotOwnerError](err); isNotOwner {
 		converted.Meta().Set(sheafv1.NotOwnerHeader, "true")
 		owners.SetHeaders(converted.Meta(), refusal.Owner)

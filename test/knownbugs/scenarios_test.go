@@ -121,19 +121,6 @@ func simulateAbsentWitness(t *testing.T, hasTrigger bool) string {
 	return ""
 }
 
-// simulateInterruptedRemoval expects a tile to accept writes to its private strip without a controller. The trigger is a removal that the controller has begun.
-func simulateInterruptedRemoval(t *testing.T, hasTrigger bool) string {
-	c := startCluster(t, "abc def xyz", "other@a", "depot@d")
-	if hasTrigger {
-		removal := c.beginApply(makeTopology(t, 2, "abc def xyz", "other@a"))
-		c.waitUntil("the removal to begin", func() bool { return len(c.GetNode("d").Local.Departure.Leaving) > 0 })
-		removal.Cancel()
-	}
-	c.crashNodes("abcxyz")
-	c.RunFor(time.Minute)
-	return c.describeWriteFailure(textWrite{tile: "depot", strip: "depot", key: "k", producer: "@1800000000000:gateway"})
-}
-
 // simulateRestartsWithoutController expects agreement between two tiles whose replicas all run. The trigger is 40 restarts instead of 3.
 func simulateRestartsWithoutController(t *testing.T, hasTrigger bool) string {
 	c := startCluster(t, "abc def xyz", "west@a", "east@d", "west-east")

@@ -20,7 +20,6 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"refill_by_discarded_owner":        withControl(simulateRefillByDiscardedOwner),
 	"return_to_unconfirmed_owner":      withControl(simulateReturnToUnconfirmedOwner),
 	"absent_witness":                   withControl(simulateAbsentWitness),
-	"interrupted_removal":              withControl(simulateInterruptedRemoval),
 	"restarts_without_controller":      withControl(simulateRestartsWithoutController),
 	"join_after_abandonment":           withControl(simulateJoinAfterAbandonment),
 	"client_port_after_disk_stall":     withControl(simulateBlockedClientPort),

@@ -135,23 +135,23 @@ var lineageMutations = []mutation{
 		"TestAddedTileDoesNotBlockBorderAfterFailover",
 	},
 	{
-		"removal-drops-issue-time", "The removal of a tile does not record its producers' highest issue time", controllerDirectory + "removed_tile.go",
-		"next.RetireProducers(name, report.MaxIssueTime)", "next.RetireProducers(name, 0)",
-		"TestRetryFromClockThatIsAheadDoesNotCommitOnSuccessor",
-	},
-	{
-		"removal-ignores-missing-report", "A tile that is removed without a final report counts as having had no producers", controllerDirectory + "removed_tile.go",
-		"next.RetireProducers(name, clusterstate.UnknownIssueTime)", "next.RetireProducers(name, 0)",
+		"removal-keeps-issue-times", "A successor has the range of issue times of the removed tile", topologyDirectory + "issue_time.go",
+		"floors[id] = ComputeIssueTimeLimit(floors[id])", "floors[id] = ComputeIssueTimeLimit(0)",
 		"TestSuccessorOfAbandonedTileRefusesItsUnreportedProducers",
 	},
 	{
-		"admit-producer-while-closing", "A tile that is being removed admits a higher issue time than it has reported", producerDirectory + "expiry.go",
-		"case t.IsClosing && ", "case false && ",
-		"TestTileAdmitsNoHigherIssueTimeWhileItIsRemoved",
+		"recreation-repeats-issue-times", "Two recreations of a log get one range of issue times", controllerDirectory + "recreation.go",
+		"max(placement.Recreation.IssueTimeFloor, request.ReuseTime)", "request.ReuseTime",
+		"TestEachLogOfANameRefusesTheProducersOfAllEarlierOnes",
 	},
 	{
-		"remove-before-issue-time", "A tile whose writes remain is removed without its highest issue time", topologyDirectory + "succession.go",
-		"; isFormerMember[name] {", "; isFormerMember[name] && false {",
-		"TestRemovalOfFormerMemberWaitsForItsProducers",
+		"removal-forgets-recreation", "A successor has the range of issue times of a recreated log", controllerDirectory + "removed_tile.go",
+		"next.RetireRecreation(name, &placement)", "",
+		"TestEachLogOfANameRefusesTheProducersOfAllEarlierOnes",
+	},
+	{
+		"recreation-reuses-permission", "A lost log is created again without a new range of issue times", nodeDirectory + "recreation.go",
+		"case placement.Recreation.Token != token:", "case placement.Recreation.Token == 0:",
+		"TestEachLogOfANameRefusesTheProducersOfAllEarlierOnes",
 	},
 }

@@ -15,6 +15,9 @@ const (
 	EpochHeader = "Sheaf-Epoch"
 	// NotOwnerHeader is "true" on an error that has WriteError's not_owner.
 	NotOwnerHeader = "Sheaf-Not-Owner"
+	// MinProducerStampHeader and ExpiryAgeHeader hold WriteError's min_producer_stamp and expiry_age_ms in decimal.
+	MinProducerStampHeader = "Sheaf-Min-Producer-Stamp"
+	ExpiryAgeHeader        = "Sheaf-Expiry-Age-Ms"
 	// ClusterIDHeader holds the node's percent-encoded cluster_id in a response. A node refuses a request in which it has another value.
 	ClusterIDHeader = "Sheaf-Cluster-Id"
 	// ClusterOriginHeader holds the cluster's random ID, which tells apart two clusters with one cluster_id. A node

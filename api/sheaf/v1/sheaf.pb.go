@@ -679,7 +679,13 @@ type WriteError struct {
 	OwnerEpoch   uint64 `protobuf:"varint,4,opt,name=owner_epoch,json=ownerEpoch,proto3" json:"owner_epoch,omitempty"`
 	// The called node does not own the tile now, and this attempt had no effect. Other calls return it as
 	// the metadata "Sheaf-Not-Owner: true".
-	NotOwner      bool `protobuf:"varint,5,opt,name=not_owner,json=notOwner,proto3" json:"not_owner,omitempty"`
+	NotOwner bool `protobuf:"varint,5,opt,name=not_owner,json=notOwner,proto3" json:"not_owner,omitempty"`
+	// Set if the tile refuses the producer's ID for good: the lowest stamp that a new ID "@STAMP:NAME" should have.
+	// Other calls return it as the metadata Sheaf-Min-Producer-Stamp.
+	MinProducerStamp uint64 `protobuf:"varint,28,opt,name=min_producer_stamp,json=minProducerStamp,proto3" json:"min_producer_stamp,omitempty"`
+	// With min_producer_stamp: only a request that was sent at least this long ago may have committed under the refused ID.
+	// Other calls return it as the metadata Sheaf-Expiry-Age-Ms.
+	ExpiryAgeMs   uint64 `protobuf:"varint,29,opt,name=expiry_age_ms,json=expiryAgeMs,proto3" json:"expiry_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +753,20 @@ func (x *WriteError) GetNotOwner() bool {
 		return x.NotOwner
 	}
 	return false
+}
+
+func (x *WriteError) GetMinProducerStamp() uint64 {
+	if x != nil {
+		return x.MinProducerStamp
+	}
+	return 0
+}
+
+func (x *WriteError) GetExpiryAgeMs() uint64 {
+	if x != nil {
+		return x.ExpiryAgeMs
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -4713,7 +4733,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x11.sheaf.v1.VersionR\aversion\x121\n" +
 	"\n" +
 	"supersedes\x18\x02 \x03(\v2\x11.sheaf.v1.VersionR\n" +
-	"supersedes\"\x9d\x01\n" +
+	"supersedes\"\xef\x01\n" +
 	"\n" +
 	"WriteError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -4721,7 +4741,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\rowner_address\x18\x03 \x01(\tR\fownerAddress\x12\x1f\n" +
 	"\vowner_epoch\x18\x04 \x01(\x04R\n" +
 	"ownerEpoch\x12\x1b\n" +
-	"\tnot_owner\x18\x05 \x01(\bR\bnotOwner\"\xb8\x01\n" +
+	"\tnot_owner\x18\x05 \x01(\bR\bnotOwner\x12,\n" +
+	"\x12min_producer_stamp\x18\x1c \x01(\x04R\x10minProducerStamp\x12\"\n" +
+	"\rexpiry_age_ms\x18\x1d \x01(\x04R\vexpiryAgeMs\"\xb8\x01\n" +
 	"\rWriteResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.sheaf.v1.WriteResultR\aresults\x120\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x16.sheaf.v1.WriteOutcomeR\aoutcome\x12*\n" +

@@ -53,17 +53,32 @@ export function createPrecondition(cell: Cell | undefined): WriteInit["precondit
 /** The refusals that the tile's confirmed owner sends only if the sequence has not committed these writes. */
 const conclusiveCodes = [Code.FailedPrecondition, Code.Aborted, Code.AlreadyExists];
 
-/** Returns the tile's watermark if error is the refusal of a forgotten producer. */
-function parseWatermark({ code, rawMessage }: ConnectError): number | undefined {
-  const watermark = /use a new ID with a stamp above (\d+)$/.exec(rawMessage)?.[1];
-  return code === Code.OutOfRange && watermark !== undefined ? Number(watermark) : undefined;
+/** A tile's final refusal of a producer ID. The tile has forgotten the ID, or an earlier tile with its name may have known it. */
+interface Expiry {
+  /** The lowest that a new ID should have. */
+  minIssueTime: bigint;
+  /** The least age of a request that may have committed under the refused ID. */
+  ageMs: number;
 }
 
-/** Reports whether error is the refusal of a forgotten producer, none of whose requests of the last elapsedMs can have committed. */
+function parseExpiry({ code, metadata, rawMessage }: ConnectError): Expiry | undefined {
+  if (code !== Code.OutOfRange) {
+    return undefined;
+  }
+  const minIssueTime = metadata.get("Sheaf-Min-Producer-Stamp") ?? "";
+  if (/^\d+$/.test(minIssueTime)) {
+    return { minIssueTime: BigInt(minIssueTime), ageMs: Number(metadata.get("Sheaf-Expiry-Age-Ms")) };
+  }
+  // A node of cluster version 5 has both numbers only in its message.
+  const watermark = /use a new ID with a stamp above (\d+)$/.exec(rawMessage)?.[1];
+  const ageMs = Number(/requests sent at least (\d+) ms ago/.exec(rawMessage)?.[1] ?? Infinity);
+  return watermark === undefined ? undefined : { minIssueTime: BigInt(watermark) + 1n, ageMs };
+}
+
+/** Reports whether error is the final refusal of a producer, none of whose requests of the last elapsedMs can have committed. */
 function isConclusiveExpiry(error: ConnectError, elapsedMs: number): boolean {
-  const ageMs = Number(/requests sent at least (\d+) ms ago/.exec(error.rawMessage)?.[1] ?? Infinity);
   // The margin allows for clocks with different rates.
-  return parseWatermark(error) !== undefined && elapsedMs + elapsedMs / 16 < ageMs;
+  return elapsedMs + elapsedMs / 16 < (parseExpiry(error)?.ageMs ?? 0);
 }
 
 /**
@@ -141,7 +156,7 @@ export class TileWriter {
   /** The session of the last committed request, or "". */
   session = "";
   readonly #producerName = Array.from(crypto.getRandomValues(new Uint32Array(3)), (word) => word.toString(36)).join("-");
-  #producerIssueTime = Date.now();
+  #producerIssueTime = BigInt(Date.now());
   #sequence = 0n;
   /** The wall time of the last commit, or undefined if a request has been sent since. */
   #idleSince: number | undefined;
@@ -169,7 +184,7 @@ export class TileWriter {
         throw new ConnectError(`earlier writes to tile "${this.tile}" took more than retryTimeoutMs (${retryTimeoutMs})`, Code.DeadlineExceeded);
       }
       if (this.#idleSince !== undefined && Date.now() - this.#idleSince > maxProducerIdleMs) {
-        this.#replaceProducer(0);
+        this.#replaceProducer(0n);
       }
       return await this.#sendRequest(request, attempts, deadline, signal);
     } catch (cause) {
@@ -188,11 +203,11 @@ export class TileWriter {
       this.#idleSince = Date.now();
       return response.results;
     } catch (cause) {
-      const watermark = parseWatermark(ConnectError.from(cause));
-      if (watermark === undefined) {
+      const expiry = parseExpiry(ConnectError.from(cause));
+      if (expiry === undefined) {
         throw cause;
       }
-      this.#replaceProducer(watermark);
+      this.#replaceProducer(expiry.minIssueTime);
       // A new ID would apply the request twice if an earlier attempt has committed.
       if (attempts.mayHaveCommitted || performance.now() >= deadline) {
         throw cause;
@@ -201,7 +216,8 @@ export class TileWriter {
     }
   }
 
-  #replaceProducer(watermark: number): void {
-    this.#producerIssueTime = Math.max(Date.now(), watermark + 1, this.#producerIssueTime + 1);
+  #replaceProducer(minIssueTime: bigint): void {
+    const lowerBounds = [BigInt(Date.now()), minIssueTime, this.#producerIssueTime + 1n];
+    this.#producerIssueTime = lowerBounds.reduce((highest, bound) => (bound > highest ? bound : highest));
   }
 }

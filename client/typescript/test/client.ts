@@ -169,6 +169,25 @@ test("a request gets a new producer only if it is newer than the expiry", async 
   await client.write("west", createPosition("reused", 3n));
 });
 
+test("the stamp of a new producer comes from the refusal's metadata, also above 2^53", async () => {
+  const minStamp = 2n ** 60n + 1n;
+  const producerIds: string[] = [];
+  const createRefusedClient = (ageMs: number) => {
+    const headers = { "Sheaf-Outcome": "refused", "Sheaf-Min-Producer-Stamp": `${minStamp}`, "Sheaf-Expiry-Age-Ms": `${ageMs}` };
+    return createClient({
+      fetch: interceptWrites(async ({ producerId }) => {
+        producerIds.push(producerId);
+        const refusal = Response.json({ code: "out_of_range", message: "expired" }, { status: 400, headers });
+        return producerId.startsWith(`@${minStamp}:`) ? Response.json({ code: "invalid_argument", message: "admitted" }, { status: 400 }) : refusal;
+      }),
+    });
+  };
+  await assert.rejects(createRefusedClient(3_600_000).write("west", createPosition("issued", 1n)), /admitted/);
+  assert.equal(producerIds.length, 2);
+  await assert.rejects(createRefusedClient(0).write("west", createPosition("issued", 1n)), { outcome: "unknown", code: Code.OutOfRange });
+  assert.equal(producerIds.length, 3);
+});
+
 test("a watch sends overlap names that are members of Object.prototype", async () => {
   for (const name of ["constructor", "__proto__"]) {
     await assert.rejects(createClient().watch({ tile: "west", overlaps: [name] }).next(), { code: Code.NotFound, message: new RegExp(name) });

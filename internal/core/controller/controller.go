@@ -102,6 +102,8 @@ type Controller struct {
 	drainRevisions map[string]uint64
 
 	finalizationProbe finalizationProbe
+	// recreationRequests wait for the next plan.
+	recreationRequests map[cell.TileID]wire.RecreationRequest
 }
 
 // nodeRecord is the latest report of a node.
@@ -133,6 +135,7 @@ type tileRecord struct {
 func New(options Options) *Controller {
 	c := &Controller{Options: options, nodes: map[topology.NodeID]*nodeRecord{}, tiles: map[cell.TileID]*tileRecord{}}
 	c.creationsBeganAt = map[cell.TileID]time.Duration{}
+	c.recreationRequests = map[cell.TileID]wire.RecreationRequest{}
 	c.balancer = balancer{histories: map[string]*machineHistory{}, movedAt: map[cell.TileID]time.Duration{}, leftAt: map[residence]time.Duration{}}
 	c.Clock.Init(&c.planTimer, c.plan)
 	return c
@@ -307,6 +310,7 @@ func (c *Controller) planRevision() *clusterstate.State {
 	if !c.DisableBalancing {
 		c.balancer.balance(p)
 	}
+	p.grantRecreations()
 	p.recordConfirmedNodes()
 	p.recordMaxOwnerEpoch()
 	p.forgetFencedNames()

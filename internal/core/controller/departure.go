@@ -48,11 +48,7 @@ func (c *Controller) listIncompleteTiles(memberships []topology.Membership) (nam
 // describeDeparture returns "" once the change may be applied.
 func (c *Controller) describeDeparture(change *clusterstate.Change) string {
 	sealing, leaving := c.listIncompleteTiles(change.Departure.Sealing), c.listIncompleteTiles(change.Departure.Leaving)
-	switch elapsed := c.Clock.Now - max(c.departureBeganAt, c.startedAt); {
-	case len(sealing) == 0 && len(leaving) > 0 && elapsed < firstReportDelay:
-		// No write of a removed tile that is not sealing remains, so one that is out of reach is removed without its report.
-		return fmt.Sprintf("waiting for the tiles %q to report their producers", leaving)
-	case len(sealing) == 0 || change.AbandonsWrites && elapsed >= abandonDelay:
+	if len(sealing) == 0 || change.AbandonsWrites && c.Clock.Now-max(c.departureBeganAt, c.startedAt) >= abandonDelay {
 		return ""
 	}
 	const advice = "; if one is lost for good, --abandon-writes goes on without the writes that only it holds"

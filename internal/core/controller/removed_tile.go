@@ -25,8 +25,7 @@ import (
 // A removed node shows the revision and its paired voters as it exits, but may never learn of it. At most one holder may
 // therefore leave the topology, unless the operator abandons its writes.
 
-// recordRemovedTiles lists in next the tiles that change removes, and the earlier ones that may still be served. It also
-// keeps the highest issue time of each one's producers, up to which a successor refuses them.
+// recordRemovedTiles lists in next the tiles that change removes, and the earlier ones that may still be served.
 func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *clusterstate.Change) {
 	next.RemovedTiles = slices.DeleteFunc(c.listUnfencedTiles(), func(tile clusterstate.RemovedTile) bool { return change.TileNames[tile.Name] })
 	for _, placement := range c.state.Placements {
@@ -35,11 +34,7 @@ func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *cluste
 		}
 		name := c.Host.Topology().RoutesByID[placement.Tile].Tile
 		next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{Name: name, Revision: next.Revision, Holders: c.listHolders(&placement)})
-		if report := c.findDepartureReport(placement.Tile); report != nil {
-			next.RetireProducers(name, report.MaxIssueTime)
-		} else if mayHaveServed := !placement.IsNew || placement.AttemptRevision == 0; mayHaveServed {
-			next.RetireProducers(name, clusterstate.UnknownIssueTime)
-		}
+		next.RetireRecreation(name, &placement)
 	}
 	for index := 0; change.AbandonsWrites && index < len(next.RemovedTiles); index++ {
 		tile := &next.RemovedTiles[index]

@@ -66,6 +66,8 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	case wire.TypeReportAck:
 		defer (*Node)(n).dropRefutedNotice()
 		return n.reporter.HandleAck(message)
+	case wire.TypeRecreationRequest:
+		return (*Node)(n).handleRecreationRequest(message)
 	case wire.TypeOwner, wire.TypeLocate:
 		return n.directory.HandleMessage(message)
 	case wire.TypeHealthQuery:

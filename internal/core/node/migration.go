@@ -19,9 +19,9 @@ func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReaso
 		return replication.Seed{Records: codec.AppendBytes(nil, n.installed.State.AppendDelta(nil, 0)), MinNumber: n.installed.State.ControllerEpoch + 1}, ""
 	}
 	switch route := n.installed.Local.RoutesByID[id]; {
-	case route.IsNew:
+	case route.IsNew && !n.mayHaveLostFirstLog(route):
 		return seed, ""
-	case route.CreatedRevision != 0:
+	case route.IsNew || route.CreatedRevision != 0:
 		return n.getRecreationSeed(id)
 	}
 	tile := n.installed.Local.TilesByID[id]

@@ -45,7 +45,7 @@ const (
 	AdmissionGranted Admission = iota
 	// AdmissionExpired is final. Every later owner has the same watermark, so it needs no confirmation.
 	AdmissionExpired
-	// AdmissionExpiring lasts until a RecordForget has committed or failed, or until the removal of the tile is complete or cancelled.
+	// AdmissionExpiring lasts until a RecordForget has committed or failed.
 	AdmissionExpiring
 	AdmissionInvalid
 	AdmissionFull
@@ -59,15 +59,15 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration, wallClo
 	}
 	switch issueTime := parseIssueTime(name); {
 	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && t.isInRetryWindow(now)):
-		// Clients parse both numbers of this message.
-		return AdmissionExpired, fmt.Sprintf("producer %q has expired, and the outcomes of its requests sent at least %d ms ago are no longer known; use a new ID with a stamp above %d",
-			name, (now - t.lastUnknownRequestTime).Milliseconds(), t.computeAdvisedIssueTime(wallClock))
+		expiry := t.DescribeExpiry(now, wallClock)
+		// The clients of cluster version 5 parse both numbers of this message.
+		return AdmissionExpired, fmt.Sprintf(
+			"producer %q has expired, and the outcomes of its requests sent at least %d ms ago are no longer known; use a new ID with a stamp above %d",
+			name, expiry.AgeMs, expiry.MinIssueTime-1)
 	case p != nil || issueTime != 0 && t.forgetting != nil && issueTime <= t.forgetting.watermark:
 		return AdmissionExpiring, fmt.Sprintf("producer %q is about to expire; retry", name)
 	case issueTime > t.computeMaxValidIssueTime():
 		return AdmissionInvalid, fmt.Sprintf("producer %q has the stamp %d, expected milliseconds since 1970", name, issueTime)
-	case t.IsClosing && issueTime > t.GetMaxIssueTime():
-		return AdmissionExpiring, fmt.Sprintf("tile %q admits no new producer, because a running 'sheaf topology apply' removes it", tileName)
 	case t.getList(issueTime).Len() >= maxCountFactor*t.limits.MaxCount:
 		return AdmissionFull, fmt.Sprintf("tile %q remembers %d producers, which is its limit; reuse an ID, or use IDs of the form @MILLISECONDS:NAME, which it can forget early",
 			tileName, t.getList(issueTime).Len())
@@ -75,19 +75,33 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration, wallClo
 	return AdmissionGranted, ""
 }
 
+// Expiry is what a client needs after AdmissionExpired. The zero value stands for any other outcome.
+type Expiry struct {
+	// MinIssueTime is the lowest that the client's next ID should have.
+	MinIssueTime uint64
+	// AgeMs is the least age of a request that may have committed under an ID which the table does not know.
+	AgeMs uint64
+}
+
+// DescribeExpiry returns the Expiry for a producer that CheckAdmission has refused with AdmissionExpired.
+func (t *Table) DescribeExpiry(now time.Duration, wallClock uint64) Expiry {
+	age := max(now-t.lastUnknownRequestTime, 0)
+	return Expiry{MinIssueTime: t.computeAdvisedIssueTime(wallClock) + 1, AgeMs: uint64(age.Milliseconds())}
+}
+
 func (t *Table) computeMaxValidIssueTime() uint64 {
-	maxClockTime := max(topology.MaxClockIssueTime, topology.ConvertToIssueTime(t.reuseTime, math.MaxUint64)+maxIssueTimeStep)
-	return min(max(maxClockTime, t.watermark+maxIssueTimeStep), topology.ComputeIssueTimeLimit(t.reuseTime))
+	maxClockTime := max(topology.MaxClockIssueTime, topology.ConvertToIssueTime(t.floor, math.MaxUint64)+maxIssueTimeStep)
+	return min(max(maxClockTime, t.watermark+maxIssueTimeStep), topology.ComputeIssueTimeLimit(t.floor))
 }
 
 // computeAdvisedIssueTime returns the issue time that a refused client should exceed. A tile with a reused name or a recreated log may refuse
 // correct clocks, and nothing else may distinguish the IDs of a program's processes. Its advice therefore follows wallClock, or the
 // highest issue time that the table has held while the watermark is ahead of that.
 func (t *Table) computeAdvisedIssueTime(wallClock uint64) uint64 {
-	if t.reuseTime == 0 && !t.isRecreated {
+	if t.floor == 0 {
 		return t.watermark
 	}
-	if clockTime := topology.ConvertToIssueTime(t.reuseTime, wallClock/1000); clockTime > t.watermark {
+	if clockTime := topology.ConvertToIssueTime(t.floor, wallClock/1000); clockTime > t.watermark {
 		return clockTime
 	}
 	return max(t.watermark, min(t.maxIssueTime, t.computeMaxValidIssueTime()-maxIssueTimeStep/2))
@@ -128,7 +142,7 @@ func (t *Table) BeginForgetting(now time.Duration, wallClock uint64) *stored.Rec
 			break
 		}
 		// Forgetting an issue time in the future would make the tile refuse the IDs of clients with a correct clock.
-		if p.issueTime > max(topology.ConvertToIssueTime(t.reuseTime, wallClock/1000), f.watermark) && (!isOverLimit || keptCount <= maxCount/16) {
+		if p.issueTime > max(topology.ConvertToIssueTime(t.floor, wallClock/1000), f.watermark) && (!isOverLimit || keptCount <= maxCount/16) {
 			t.markUsed(p.name, now)
 			keptCount++
 		} else {

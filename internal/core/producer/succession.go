@@ -4,27 +4,20 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// succession keeps a tile with the name of a removed one from committing that tile's requests again. It treats the removed
-// tile's producers as forgotten, and so depends on no wall clock either:
+// succession keeps a log from committing the requests of an earlier log under its tile's name again: that of a removed tile, or a
+// lost one. The earlier log's producers are unknown, so all that it can have admitted count as forgotten:
 //
-//	controller                 commits a departure
-//	removed tile               sets IsClosing, commits a record    no owner admits a higher issue time
-//	removed tile -> controller Report(MaxIssueTime)
-//	controller                 commits the removal with it         the successor's watermark begins there
-//
-// Without that report, the watermark begins at the removed tile's topology.ComputeIssueTimeLimit. That is above every
-// clock, so a client gets its issue time from the successor's refusal, which adds the owner's clock to that limit.
-//
-// The successor refuses unknown IDs without an issue time during the retry window, which is Limits.Retention of monotonic time.
+//   - The watermark begins at the floor of a range of issue times that no earlier log had; see topology.ComputeIssueTimeLimit. That
+//     is above every clock, so a client takes its issue time from the refusal, which adds the owner's clock to the floor.
+//   - An ID without an issue time may be retried for Limits.Retention. Unknown ones are refused for that long, in monotonic time.
 type succession struct {
-	// IsClosing is set while the tile is being removed.
-	IsClosing bool
+	// floor is the first watermark, or 0 without a predecessor.
+	floor uint64
 	// maxIssueTime is the highest of any producer that the table has held.
 	maxIssueTime uint64
-	// reuseTime is the first watermark, or 0 without a predecessor.
-	reuseTime uint64
 	// retryWindowEnd is a node time, or 0 without a predecessor. It no longer counts once isWindowEndLogged.
 	retryWindowEnd    time.Duration
 	isWindowEndLogged bool
@@ -33,23 +26,23 @@ type succession struct {
 }
 
 // ListRecreationRecords returns the records with which a recreated log refuses the producers of the lost one: those with
-// issue times up to maxIssueTime, and during the retry window those without one.
-func ListRecreationRecords(maxIssueTime uint64) []stored.Record {
-	return []stored.Record{{Type: stored.RecordForget, Watermark: maxIssueTime}, {Type: stored.RecordProducersLost}}
+// issue times up to floor, and during the retry window those without one.
+func ListRecreationRecords(floor uint64) []stored.Record {
+	return []stored.Record{{Type: stored.RecordForget, Watermark: floor}, {Type: stored.RecordProducersLost}}
 }
 
-// SucceedRemovedTile refuses the producers of a removed tile, whose issue times are at most maxIssueTime. It was removed
+// SucceedRemovedTile refuses the producers of earlier logs, whose issue times are at most floor. The last of those logs ended
 // before the node time removedBefore.
-func (t *Table) SucceedRemovedTile(maxIssueTime uint64, removedBefore time.Duration) {
-	t.watermark, t.reuseTime, t.retryWindowEnd = max(t.watermark, maxIssueTime), maxIssueTime, removedBefore+t.limits.Retention
+func (t *Table) SucceedRemovedTile(floor uint64, removedBefore time.Duration) {
+	t.watermark, t.floor, t.retryWindowEnd = max(t.watermark, floor), floor, removedBefore+t.limits.Retention
 	t.lastUnknownRequestTime = removedBefore
 }
 
 // SkipRetryWindow follows SucceedRemovedTile for a name that may never have been used. The table then admits IDs without an issue time.
 func (t *Table) SkipRetryWindow() { t.retryWindowEnd = 0 }
 
-// GetMaxIssueTime returns an upper bound of the issue times of all producers that have committed, also on removed tiles with this name.
-func (t *Table) GetMaxIssueTime() uint64 { return max(t.maxIssueTime, t.watermark) }
+// GetMaxIssueTime returns the highest issue time that the table ever admits. A controller of cluster version 5 asks for it.
+func (t *Table) GetMaxIssueTime() uint64 { return topology.ComputeIssueTimeLimit(t.floor) }
 
 func (s *succession) isInRetryWindow(now time.Duration) bool {
 	return !s.isWindowEndLogged && now < s.retryWindowEnd

@@ -127,7 +127,8 @@ func (t *Table) LoadRecord(record *stored.Record, now time.Duration) {
 	}
 	t.isWindowEndLogged = t.isWindowEndLogged || record.Type == stored.RecordRetryWindowEnd
 	if record.Type == stored.RecordProducersLost {
-		t.isRecreated, t.retryWindowEnd = true, now+t.limits.Retention
+		// The record follows a RecordForget, whose watermark is in the log's range.
+		t.isRecreated, t.floor, t.retryWindowEnd = true, max(t.floor, t.watermark), now+t.limits.Retention
 	}
 	if record.Type != stored.RecordForget {
 		return

@@ -67,7 +67,7 @@ func (t *ownedTile) followDeparture() {
 	}
 	d.revision, d.phase = local.DepartureRevision, departureNone
 	wholeTile := topology.Membership{Tile: t.section.ID, Strip: topology.WholeTile}
-	if t.producers.IsClosing = wholeTile.IsIn(local.Departure.Leaving); t.producers.IsClosing {
+	if wholeTile.IsIn(local.Departure.Leaving) {
 		d.beginFencing()
 	}
 	for index, strip := range t.section.Strips {

@@ -2,6 +2,8 @@ package tile
 
 import (
 	"fmt"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 )
 
 // Code classifies a failed request. The numbers equal those of gRPC.
@@ -27,6 +29,8 @@ type Error struct {
 	Message   string
 	// IsNotOwner marks a refusal by a node that does not own the tile now.
 	IsNotOwner bool
+	// Expiry is set if the tile refuses the request's producer for good.
+	Expiry producer.Expiry
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -66,8 +66,14 @@ var admissionCodes = [...]Code{
 
 // checkProducer refuses a new request that its producer may not make.
 func (t *ownedTile) checkProducer(request *WriteRequest) *Error {
-	if admission, message := t.producers.CheckAdmission(request.Tile.Name, request.Producer, t.host.Clock.Now, t.host.Clock.Wall); admission != producer.AdmissionGranted {
-		return NewRefusal(admissionCodes[admission], "%s", message)
+	now, wallClock := t.host.Clock.Now, t.host.Clock.Wall
+	admission, message := t.producers.CheckAdmission(request.Tile.Name, request.Producer, now, wallClock)
+	if admission != producer.AdmissionGranted {
+		refusal := NewRefusal(admissionCodes[admission], "%s", message)
+		if admission == producer.AdmissionExpired {
+			refusal.Expiry = t.producers.DescribeExpiry(now, wallClock)
+		}
+		return refusal
 	}
 	for _, sequence := range request.AfterSequences {
 		p := t.producers.Find(request.Producer)

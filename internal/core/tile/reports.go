@@ -50,8 +50,10 @@ func (s *Statistics) addEndpoint(endpoint *agreement.Endpoint) {
 func (h *Host) AppendReports(reports []wire.TileReport) []wire.TileReport {
 	for t := range h.listOwnedTiles() {
 		report := t.Describe()
-		report.MaxIssueTime = t.producers.GetMaxIssueTime()
 		report.DepartureRevision = t.departure.getCompletedRevision()
+		if report.DepartureRevision != 0 {
+			report.MaxIssueTime = t.producers.GetMaxIssueTime()
+		}
 		if !t.hasCurrentDefinition() {
 			report.Revision = 0
 		}

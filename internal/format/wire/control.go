@@ -97,7 +97,7 @@ type TileReport struct {
 	MinEpoch uint64
 	// DepartureRevision, unless 0, names the departure in which the tile has completed its part.
 	DepartureRevision uint64
-	// MaxIssueTime is at least the issue time of every producer that has committed on the tile.
+	// MaxIssueTime accompanies DepartureRevision for a controller of cluster version 5. No producer of the tile has a higher one.
 	MaxIssueTime uint64
 	// Voters includes the owner, and the previous voters during a change.
 	Voters []VoterReport

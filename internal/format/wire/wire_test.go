@@ -61,6 +61,7 @@ func listEncodings() []encoding {
 		newEncoding(AppendAck{7, false, true, true, false, true, true, true, epoch, 404, grant}, encodeBody),
 		newEncoding(StateRequest{7, 9}, encodeBody),
 		newEncoding(StateConflict{7, true}, encodeBody),
+		newEncoding(RecreationRequest{3, 5, 7}, encodeBody),
 		newEncoding(CreationQuery{7, 8, 9, string(data)}, encodeBody),
 		newEncoding(CreationAnswer{7, 9, true, false, 6}, encodeBody),
 		newEncoding(Report{1, 2, 3, 4, 5, 650_000, HealthFullDisk, []TileReport{{7, 3, 2, 900, 5, time.Second, 8, 9, 10, 11, []VoterReport{{6, true}}}}, true, true, 12, []topology.NodeID{13}, 6}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),

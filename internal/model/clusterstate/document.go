@@ -28,13 +28,13 @@ type Document struct {
 	Outline, Overlaps, Lineage []byte
 	// Reversals holds sorted hashes of the changes that would restore the previous generation.
 	Reversals []uint64
-	// MaxIssueTimes holds, by the hash of its name, the final report of each tile that the document removes, or UnknownIssueTime.
-	// The reports are later than Lineage, whose ReuseTimes they raise.
+	// MaxIssueTimes raises the ReuseTimes of Lineage, which is earlier. It holds, by the hash of its name, a bound of the issue times
+	// of a tile that the document removes, or unknownIssueTime.
 	MaxIssueTimes map[cell.TileID]uint64
 }
 
-// UnknownIssueTime stands for the final report of a tile that was removed while out of reach.
-const UnknownIssueTime = math.MaxUint64
+// unknownIssueTime stands for the limit of the tile's range. Only a controller of cluster version 5 stores it.
+const unknownIssueTime = math.MaxUint64
 
 func compressOutput(write func(io.Writer) error) ([]byte, error) {
 	var buffer bytes.Buffer
@@ -90,7 +90,7 @@ func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) 
 	}
 	for tile, reuseTime := range lineage.ReuseTimes {
 		maxIssueTime := d.MaxIssueTimes[tile]
-		if maxIssueTime == UnknownIssueTime {
+		if maxIssueTime == unknownIssueTime {
 			maxIssueTime = topology.ComputeIssueTimeLimit(reuseTime)
 		}
 		lineage.ReuseTimes[tile] = max(reuseTime, maxIssueTime)
@@ -100,14 +100,6 @@ func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) 
 		return nil, err
 	}
 	return compiled.WithLineage(lineage)
-}
-
-// RetireProducers follows ApplyChange. It records the highest issue time among the producers of a tile that the change removes.
-func (s *State) RetireProducers(tileName string, maxIssueTime uint64) {
-	if s.Document.MaxIssueTimes == nil {
-		s.Document.MaxIssueTimes = map[cell.TileID]uint64{}
-	}
-	s.Document.MaxIssueTimes[topology.NewTileID(tileName)] = maxIssueTime
 }
 
 // ReadFile returns the whole file.

@@ -59,6 +59,7 @@ type Placement struct {
 	// Goal, unless 0, is the node to which the tile is moving. Added, unless 0, is a replica that is being built.
 	Goal, Added topology.NodeID
 	IsNew       bool
+	Recreation  Recreation
 }
 
 // RecordReplicaRemoval notes that the placement's present revision removes node from Replicas.

@@ -1,29 +1,61 @@
 package topology
 
+import (
+	"maps"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// A producer's ID begins with its issue time, and each log admits only the issue times of one range. The first tile with a name has
+// the range that holds all clocks. Each later log under that name has a higher range, so it refuses every producer that an earlier
+// one can have admitted, without knowing them:
+//
+//	0 ... clocks ... MaxClockIssueTime ... | range 1: the second log | range 2: the third log | ...
+//
+// A range is named by its floor, which is the limit of the one before. The tile's refusal gives a client an issue time above it.
+
 const (
 	// MaxClockIssueTime is the highest issue time that a producer can take from its clock. It is in the year 33658.
 	MaxClockIssueTime = 1e15
-	// issueTimeRange is the number of higher issue times that one tile can admit. The ranges of 900 tiles with
-	// one name stay below 2^53, the limit of the TypeScript client.
+	// issueTimeRange is the number of issue times in each later range. The first 900 ranges stay below 2^53, the limit of a
+	// JavaScript number.
 	issueTimeRange = 1 << 43
 )
 
-// ComputeIssueTimeLimit returns the highest issue time that a tile with the LocalTile.ReuseTime reuseTime ever admits.
-// It replaces the final report of a tile that was removed without one.
-func ComputeIssueTimeLimit(reuseTime uint64) uint64 {
-	return max(computeIssueTimeOffset(reuseTime), MaxClockIssueTime) + issueTimeRange
+// ComputeIssueTimeLimit returns the highest issue time that a log which admits those above floor ever admits.
+func ComputeIssueTimeLimit(floor uint64) uint64 {
+	return max(computeIssueTimeOffset(floor), MaxClockIssueTime) + issueTimeRange
 }
 
-// ConvertToIssueTime returns the issue time that stands for unixMilliseconds on a tile with the LocalTile.ReuseTime reuseTime.
-// It stops in the year 2109, so that a wrong clock leaves half of the tile's range unused.
-func ConvertToIssueTime(reuseTime, unixMilliseconds uint64) uint64 {
-	return computeIssueTimeOffset(reuseTime) + min(unixMilliseconds, issueTimeRange/2)
+// ConvertToIssueTime returns the issue time that stands for unixMilliseconds in the range of floor.
+// It stops in the year 2109, so that a wrong clock leaves half of the range unused.
+func ConvertToIssueTime(floor, unixMilliseconds uint64) uint64 {
+	return computeIssueTimeOffset(floor) + min(unixMilliseconds, issueTimeRange/2)
 }
 
-// computeIssueTimeOffset returns the limit of the latest predecessor that was removed without a final report, or 0.
-func computeIssueTimeOffset(reuseTime uint64) uint64 {
-	if reuseTime < MaxClockIssueTime+issueTimeRange {
+// computeIssueTimeOffset returns the start of the range that holds floor. Stored format 5 has floors inside a range.
+func computeIssueTimeOffset(floor uint64) uint64 {
+	if floor < MaxClockIssueTime+issueTimeRange {
 		return 0
 	}
-	return reuseTime - (reuseTime-MaxClockIssueTime)%issueTimeRange
+	return floor - (floor-MaxClockIssueTime)%issueTimeRange
+}
+
+// deriveReuseTimes returns the Lineage.ReuseTimes of next. If hasUnknownRemovals, any name may have been used.
+func (t *Topology) deriveReuseTimes(next *Topology, hasUnknownRemovals bool) map[cell.TileID]uint64 {
+	floors := map[cell.TileID]uint64{}
+	maps.Copy(floors, t.Lineage.ReuseTimes)
+	for name := range t.RoutesByTile {
+		if id := NewTileID(name); next.RoutesByTile[name] == nil {
+			floors[id] = ComputeIssueTimeLimit(floors[id])
+		}
+	}
+	for name := range next.RoutesByTile {
+		id := NewTileID(name)
+		if floor, wasRemoved := floors[id]; t.RoutesByTile[name] == nil && (wasRemoved || hasUnknownRemovals) {
+			// An earlier release has left no entry, or one inside the range of the clocks.
+			floors[id] = max(floor, ComputeIssueTimeLimit(0))
+		}
+	}
+	return floors
 }

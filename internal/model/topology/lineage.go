@@ -24,7 +24,7 @@ type Lineage struct {
 	Strips map[StripID]StripLineage `json:"strips,omitempty"`
 	// OwnerEpochOffsets holds each LocalOverlap.OwnerEpochOffset, which tells an overlap from its predecessors.
 	OwnerEpochOffsets map[OverlapID]uint64 `json:"tenure_offsets,omitempty"`
-	// ReuseTimes has an entry for each tile that has ever been removed. It holds the LocalTile.ReuseTime of its latest successor.
+	// ReuseTimes has an entry for each tile that has or may have been removed. It holds the LocalTile.ReuseTime of its latest successor.
 	ReuseTimes map[cell.TileID]uint64 `json:"reuse_times,omitempty"`
 	// RemovedOrigins holds the latest ones, the oldest first.
 	RemovedOrigins []RemovedOrigin `json:"removed_origins,omitempty"`

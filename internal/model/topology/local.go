@@ -153,10 +153,10 @@ type LocalTile struct {
 	Name string
 	// IdentityRevision is that of the tile's Route.
 	IdentityRevision uint64
-	// ReuseTime is 0 unless the tile has the name of a removed one. It is an upper bound of the issue times of all predecessors'
-	// producers, and at least the Unix time of the reuse in milliseconds.
+	// ReuseTime is 0 unless the tile may have the name of a removed one. It is an upper bound of the issue times of all
+	// predecessors' producers.
 	ReuseTime uint64
-	// IsReuseUncertain reports that the name may only be among the UnknownRemovals. ReuseTime is then their Time.
+	// IsReuseUncertain reports that cluster version 5 has added the tile after UnknownRemovals. ReuseTime is then their Time.
 	IsReuseUncertain bool
 	// Definition is a hash of the tile's strips and overlaps.
 	Definition     uint64

@@ -19,8 +19,8 @@ type Succession struct {
 	Time uint64
 }
 
-// WholeTile is the strip of a Membership that stands for a tile which is removed. Such a tile admits no producer with a
-// higher issue time than it has seen, and reports that one. It is always Leaving, and also Sealing if a strip keeps its writes.
+// WholeTile is the strip of a Membership with which a controller of cluster version 5 asks a tile that it removes for the
+// highest issue time of its producers. No Departure of DeriveSuccessor has it.
 const WholeTile StripID = 0
 
 // Departure lists, in order, the memberships that must prepare a generation before it is applied.
@@ -59,9 +59,10 @@ func inheritEntry[Key comparable](next, previous map[Key]uint64, key Key, wasInU
 func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topology, Departure, error) {
 	lineage := Lineage{
 		Tiles: map[cell.TileID]uint64{}, Fields: map[FieldID]uint64{}, Strips: map[StripID]StripLineage{}, OwnerEpochOffsets: map[OverlapID]uint64{},
-		Format2Revision: t.Lineage.Format2Revision, HasFormat2Removals: t.Lineage.HasFormat2Removals, ReuseTimes: t.deriveReuseTimes(next, succession),
+		Format2Revision: t.Lineage.Format2Revision, HasFormat2Removals: t.Lineage.HasFormat2Removals,
 		Format3Names: t.Lineage.deriveFormat3Names(), ChangeHistory: t.deriveChangeHistory(next.File), UnknownRemovals: t.Lineage.deriveUnknownRemovals(succession),
 	}
+	lineage.ReuseTimes = t.deriveReuseTimes(next, lineage.UnknownRemovals != nil)
 	for name := range next.RoutesByTile {
 		inheritEntry(lineage.Tiles, t.Lineage.Tiles, NewTileID(name), t.RoutesByTile[name] != nil, succession.Revision)
 	}
@@ -81,7 +82,6 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 			lineage.Strips[id] = StripLineage{Revision: succession.Revision}
 		}
 	}
-	t.addRemovedTiles(&departure, next, lineage)
 	slices.SortFunc(departure.Leaving, Membership.Compare)
 	slices.SortFunc(departure.Sealing, Membership.Compare)
 	successor, err := next.WithLineage(lineage)
@@ -89,49 +89,6 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 		successor.Lineage.RemovedOrigins = t.deriveRemovedOrigins(successor)
 	}
 	return successor, departure, err
-}
-
-func (t *Topology) addRemovedTiles(departure *Departure, next *Topology, lineage Lineage) {
-	isFormerMember := lineage.indexFormerMembers()
-	for name, route := range t.RoutesByTile {
-		if next.RoutesByTile[name] != nil {
-			continue
-		}
-		if departure.Leaving = append(departure.Leaving, Membership{route.ID, WholeTile}); isFormerMember[name] {
-			departure.Sealing = append(departure.Sealing, Membership{route.ID, WholeTile})
-		}
-	}
-}
-
-// indexFormerMembers returns the set of the names of all strips' former members.
-func (l *Lineage) indexFormerMembers() map[string]bool {
-	names := map[string]bool{}
-	for _, strip := range l.Strips {
-		for _, former := range strip.FormerMembers {
-			names[former.Name] = true
-		}
-	}
-	return names
-}
-
-func (t *Topology) deriveReuseTimes(next *Topology, succession Succession) map[cell.TileID]uint64 {
-	times := map[cell.TileID]uint64{}
-	// Stored format 3 kept neither such entries nor final reports, but a strip that holds a removed tile's writes names it.
-	for name := range t.Lineage.indexFormerMembers() {
-		if t.RoutesByTile[name] == nil {
-			times[NewTileID(name)] = ComputeIssueTimeLimit(0)
-		}
-	}
-	maps.Copy(times, t.Lineage.ReuseTimes)
-	for _, name := range listNames(t.RoutesByTile, next.RoutesByTile) {
-		id := NewTileID(name)
-		if time, wasRemoved := times[id]; next.RoutesByTile[name] == nil {
-			times[id] = time
-		} else if wasRemoved && t.RoutesByTile[name] == nil {
-			times[id] = max(time, succession.Time)
-		}
-	}
-	return times
 }
 
 // listNeighbours returns the names of each member's neighbours on the named strip, by the member's name.

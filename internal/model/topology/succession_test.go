@@ -1,14 +1,25 @@
 package topology
 
-import "testing"
+import (
+	"maps"
+	"testing"
 
-// Stored format 3 has the former member, but no entry in ReuseTimes.
-func TestFormerMemberShowsThatATileNameIsReused(t *testing.T) {
-	previous := &Topology{RoutesByTile: map[string]*Route{"present": {}}}
-	previous.Lineage.Strips = map[StripID]StripLineage{1: {FormerMembers: []FormerMember{{Name: "removed"}, {Name: "present"}}}}
-	next := &Topology{RoutesByTile: map[string]*Route{"present": {}, "removed": {}, "new": {}}}
-	times := previous.deriveReuseTimes(next, Succession{Time: 7})
-	if len(times) != 1 || times[NewTileID("removed")] != ComputeIssueTimeLimit(0) {
-		t.Errorf("the reuse times are %v, expected only %d for the removed tile", times, ComputeIssueTimeLimit(0))
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+func TestEachTileThatMayHaveHadAPredecessorGetsAHigherRange(t *testing.T) {
+	first, second := ComputeIssueTimeLimit(0), ComputeIssueTimeLimit(ComputeIssueTimeLimit(0))
+	previous := &Topology{RoutesByTile: map[string]*Route{"present": {}, "removed": {}, "removed again": {}}}
+	previous.Lineage.ReuseTimes = map[cell.TileID]uint64{NewTileID("removed again"): first, NewTileID("reported"): 7, NewTileID("reused"): second}
+	next := &Topology{RoutesByTile: map[string]*Route{"present": {}, "reported": {}, "reused": {}, "new": {}}}
+	expected := map[cell.TileID]uint64{
+		NewTileID("removed"): first, NewTileID("removed again"): second, NewTileID("reported"): first, NewTileID("reused"): second,
+	}
+	if actual := previous.deriveReuseTimes(next, false); !maps.Equal(actual, expected) {
+		t.Errorf("the floors are %v, expected %v", actual, expected)
+	}
+	expected[NewTileID("new")] = first
+	if actual := previous.deriveReuseTimes(next, true); !maps.Equal(actual, expected) {
+		t.Errorf("after unknown removals the floors are %v, expected %v", actual, expected)
 	}
 }

@@ -55,6 +55,9 @@ func ConvertError(err error) *sheafv1.WriteError {
 	if failure, isConnectError := errors.AsType[*connect.Error](err); isConnectError {
 		message.Message = failure.Message()
 	}
+	if failure, isNodeError := errors.AsType[*node.Error](err); isNodeError {
+		message.MinProducerStamp, message.ExpiryAgeMs = failure.Expiry.MinIssueTime, failure.Expiry.AgeMs
+	}
 	if refusal, isNotOwner := errors.AsType[*NotOwnerError](err); isNotOwner {
 		if message.NotOwner = true; refusal.Owner.Node != nil {
 			message.OwnerAddress, message.OwnerEpoch = refusal.Owner.Node.ClientAddress, refusal.Owner.Epoch

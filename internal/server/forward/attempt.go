@@ -11,6 +11,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
@@ -142,7 +143,9 @@ func (a *remoteAttempt) convertError(ctx context.Context, err error) error {
 		}, errors.Is(err, errSilent)}
 	}
 	metadata := failure.Meta()
+	minProducerStamp, expiryAgeMs := sheafv1.ParseExpiryHeaders(metadata)
 	return a.convertFailure(&sheafv1.WriteError{
+		MinProducerStamp: minProducerStamp, ExpiryAgeMs: expiryAgeMs,
 		Code: failure.Code().String(), Message: failure.Message(), NotOwner: metadata.Get(sheafv1.NotOwnerHeader) != "",
 		OwnerAddress: metadata.Get(sheafv1.OwnerHeader), OwnerEpoch: owners.ParseEpochHeader(metadata),
 	}, metadata.Get(sheafv1.OutcomeHeader) == sheafv1.OutcomeRefused)
@@ -153,7 +156,10 @@ func (a *remoteAttempt) convertFailure(failure *sheafv1.WriteError, isRefused bo
 	a.caller.Owners.LearnAddress(a.caller.Tile, failure.OwnerAddress, failure.OwnerEpoch)
 	code := connect.CodeUnknown
 	_ = code.UnmarshalText([]byte(failure.Code)) // An unknown name leaves CodeUnknown.
-	return &node.Error{Code: node.Code(code), IsRefused: isRefused || failure.NotOwner, IsNotOwner: failure.NotOwner, Message: failure.Message}
+	return &node.Error{
+		Code: node.Code(code), IsRefused: isRefused || failure.NotOwner, IsNotOwner: failure.NotOwner, Message: failure.Message,
+		Expiry: producer.Expiry{MinIssueTime: failure.MinProducerStamp, AgeMs: failure.ExpiryAgeMs},
+	}
 }
 
 // confirmOwner records that the target has answered as the owner of epoch, and returns that ownership.

@@ -52,15 +52,17 @@ func TestAddedTileRefusesProducersFromBeforeTheUpgrade(t *testing.T) {
 	l.StartAll()
 	l.RunFor(5 * time.Second)
 	l.addPrivateTile(4)
-	laterProducer := fmt.Sprintf("@%d:gateway", simulationStartTime+l.Now().Milliseconds())
 	l.restartAll()
 	l.addPrivateTile(5)
-	earlierProducer := fmt.Sprintf("@%d:gateway", simulationStartTime)
+	earlierProducers := []string{fmt.Sprintf("@%d:gateway", simulationStartTime), fmt.Sprintf("@%d:ahead", 2*simulationStartTime), "gateway"}
 	for _, tile := range []int{4, 5} {
-		l.requireAdmission(tile, earlierProducer, false)
-		l.requireAdmission(tile, laterProducer, true)
-		l.requireAdmission(tile, "gateway", true)
+		for _, producer := range earlierProducers {
+			l.requireAdmission(tile, producer, false)
+		}
+		l.requireAdmission(tile, fmt.Sprintf("@%d:gateway", topology.ComputeIssueTimeLimit(0)+1), true)
 	}
+	l.RunFor(11 * time.Minute)
+	l.requireAdmission(5, "gateway", true)
 	l.require(l.GetOwner("t3").Local.TilesByName["t3"].ReuseTime == 0, "no reuse time for the tile that format 3 has added")
 }
 

@@ -65,9 +65,8 @@ func (r *run) apply(next *topology.Topology) *operation {
 	}
 	remaining := slices.DeleteFunc(slices.Clone(next.Nodes), func(peer *topology.Peer) bool { return r.cluster.Topology.NodesByID[peer.ID] == nil })
 	o.leavesTwoMachines = topology.CountMachines(remaining) < 3
-	leaving := slices.DeleteFunc(departure.Leaving, func(membership topology.Membership) bool { return membership.Strip == topology.WholeTile })
-	if r.isActive && len(leaving) > 0 {
-		r.injectDepartureFaults(pick(r.random, leaving...))
+	if r.isActive && len(departure.Leaving) > 0 {
+		r.injectDepartureFaults(pick(r.random, departure.Leaving...))
 	}
 	return r.addOperation(o)
 }

@@ -7,14 +7,17 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-// beginRecreation wipes the named nodes, and starts every stopped node with RecreateLostLogs and frequent log rewrites.
-func (s uncheckedScenario) beginRecreation(letters string) {
+// beginRecreation wipes a, b and c, and starts every stopped node with RecreateLostLogs and frequent log rewrites.
+func (s uncheckedScenario) beginRecreation() {
 	s.t.Helper()
-	for _, n := range s.listNodes(letters) {
+	for _, n := range s.listNodes("abc") {
 		n.Machine.Wipe()
 	}
 	s.Options.Configure = withoutBalancing(func(config *node.Config) { config.RecreateLostLogs, config.MinRewriteBytes = true, 512 })
@@ -25,7 +28,7 @@ func (s uncheckedScenario) beginRecreation(letters string) {
 // recreateLogs recreates the logs of the nodes a, b and c.
 func (s uncheckedScenario) recreateLogs() {
 	s.t.Helper()
-	s.beginRecreation("abc")
+	s.beginRecreation()
 	s.requireRedundancy()
 }
 
@@ -117,7 +120,7 @@ func TestRecreatedTileWaitsUntilAnotherLostMemberIsRemoved(t *testing.T) {
 	s.writeValue("t1/line/note/k", cell.NewText("old"))
 	s.RunFor(settleTime)
 	s.isolate(s.listNodes("def")...)
-	s.beginRecreation("abc")
+	s.beginRecreation()
 	s.RunFor(2 * settleTime)
 	s.requireLacksCells(true, "t1")
 	s.applyAbandoning(addOverlaps(makeGroupFile(2, groups, "t1@a", "t2@x"), "line", "t1-t2"))
@@ -128,7 +131,7 @@ func TestRecreatedTileWaitsUntilAnotherLostMemberIsRemoved(t *testing.T) {
 func TestRecreationWaitsForAConfirmedClusterState(t *testing.T) {
 	s := startWithAdjacentTiles(t, "t4@d")
 	reports := intercept[wire.Report](s.scenario, s.GetNode("a"), nil)
-	s.beginRecreation("abc")
+	s.beginRecreation()
 	s.RunFor(2 * settleTime)
 	s.requireDetail(s.GetNode("a"), "the controller must confirm the cluster state")
 	s.remove(reports)
@@ -138,7 +141,7 @@ func TestRecreationWaitsForAConfirmedClusterState(t *testing.T) {
 func TestRetryDoesNotCommitAgainOnRecreatedTile(t *testing.T) {
 	const path = "west/border/note/key"
 	s := startUnchecked(t, addOverlaps(makeGroupFile(1, "abc def", "west@a", "east@d"), "border", "west-east"), 1)
-	producers := []string{"@2:gateway", "undated"}
+	producers := []string{"@2:gateway", futureProducer, "undated"}
 	for index := range 2 {
 		requireRefusedRetries := func() {
 			for _, producer := range producers {
@@ -168,4 +171,57 @@ func TestRetryDoesNotCommitAgainOnRecreatedTile(t *testing.T) {
 		s.requireFirstSequenceCommit(fmt.Sprint("after window ", index), path)
 		producers = []string{s.getAdvisedProducer(path), fmt.Sprint("undated ", index)}
 	}
+}
+
+// Each log gets a producer at the top of what a wrong clock can give, and the nodes' clocks then go back.
+func TestEachLogOfANameRefusesTheProducersOfAllEarlierOnes(t *testing.T) {
+	const path = "west/west/note/key"
+	makeFileWith := func(generation uint64, tiles ...string) *topology.File {
+		return makeGroupFile(generation, "abc def", append(tiles, "east@d")...)
+	}
+	s := startUnchecked(t, makeFileWith(1, "west@a"), 1)
+	producers := []string{futureProducer}
+	replaceTile := func() {
+		s.applyFile(makeFileWith(s.State.Document.Generation + 1))
+		s.applyFile(makeFileWith(s.State.Document.Generation+1, "west@a"))
+	}
+	setWallClocks := func(offset time.Duration) {
+		for _, machine := range s.Machines {
+			machine.SetWallClock(offset, false)
+		}
+	}
+	for _, replaceLog := range []func(){s.recreateLogs, s.recreateLogs, replaceTile, s.recreateLogs, replaceTile, replaceTile} {
+		s.requireFirstSequenceCommit(producers[len(producers)-1], path)
+		replaceLog()
+		for _, producer := range producers {
+			s.requireExpiredProducer(producer, path)
+		}
+		setWallClocks(100 * 365 * 24 * time.Hour)
+		producers = append(producers, s.getAdvisedProducer(path))
+		setWallClocks(0)
+	}
+}
+
+func TestRecreationWaitsForTheFinalization(t *testing.T) {
+	s := uncheckedScenario{newScenario(t, makeGroupFile(1, "abc def", "west@a"), 1, nil)}
+	s.Hooks, s.Options.Trace, s.Options.ClusterVersion = sim.Hooks{}, nil, version.Lowest
+	s.startAndSettle("abcdef")
+	s.beginRecreation()
+	s.RunFor(2 * settleTime)
+	s.requireDetail(s.GetNode("a"), "sheaf cluster finalize-upgrade")
+	s.finalizeUpgrade()
+	s.awaitOwner(s.GetNode("a"), "west")
+}
+
+func TestRetryDoesNotCommitAgainIfTheLogIsLostBeforeTheControllerKnowsOfIt(t *testing.T) {
+	const path = "west/west/note/key"
+	s := uncheckedScenario{newScenario(t, makeGroupFile(1, "abc def", "west@a"), 1, nil)}
+	s.Hooks, s.Options.Trace = sim.Hooks{}, nil
+	reports := intercept[wire.Report](s.scenario, s.GetNode("a"), nil)
+	s.startAndSettle("abcdef")
+	s.requireFirstSequenceCommit(futureProducer, path)
+	s.require(s.State.Find(s.GetTileID("west")).IsNew, "the tile to count as new")
+	s.remove(reports)
+	s.recreateLogs()
+	s.requireExpiredProducer(futureProducer, path)
 }

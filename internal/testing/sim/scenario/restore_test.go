@@ -163,6 +163,16 @@ func restoreAllButOne(t *testing.T, restartsAfterBackup bool) uncheckedScenario 
 	s.applyFile(makeGroupFile(2, "abc def xyz", "other@x"))
 	images[s.GetNode("d")] = s.GetNode("d").Machine.TakeImage()
 	s.restoreImages(images)
+	if !restartsAfterBackup {
+		// Each replica of the cluster state installs the later topology before it can be elected.
+		s.startAndSettle("abcdef")
+		for _, n := range s.listNodes("xyz") {
+			n.Start()
+			s.waitUntil(n.Name+" to install generation 2", func() bool { return n.Local.Revision != 0 && n.Local.Generation == 2 })
+			s.RunFor(settleTime)
+			n.Crash()
+		}
+	}
 	s.startAndSettle("abcdefxy")
 	s.startAndSettle("z")
 	s.RunFor(5 * settleTime)

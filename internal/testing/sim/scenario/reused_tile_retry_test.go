@@ -1,26 +1,23 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 const (
-	// futureIssueTime is in the year 2255.
-	futureIssueTime = 9_000_000_000_000
+	// futureProducer has an issue time in the year 2255.
+	futureProducer  = "@9000000000000:gateway"
 	eastPrivatePath = "east/east/note/k"
 )
-
-func makeFutureProducer(offset uint64) string {
-	return fmt.Sprintf("@%d:gateway", futureIssueTime+offset)
-}
 
 // makeWestFile has the strip line on west and north, and tiles beside them.
 func makeWestFile(generation uint64, tiles ...string) *topology.File {
@@ -48,56 +45,71 @@ func TestRetryFromClockThatIsAheadDoesNotCommitOnSuccessor(t *testing.T) {
 	for path, first := range map[string]*topology.File{"east/line/note/k": makeEastFile(1), eastPrivatePath: makeWestFile(1, "east@d")} {
 		t.Run(path, func(t *testing.T) {
 			s := startUnchecked(t, first, 1)
-			// The commit precedes the departure by less than the interval of the reports.
-			s.requireFirstSequenceCommit(makeFutureProducer(0), path)
+			s.requireFirstSequenceCommit(futureProducer, path)
 			for generation := uint64(2); generation < 6; generation += 2 {
 				s.applyFile(makeWestFile(generation))
 				s.cutAllPower()
 				s.startAndSettle("abcdefxyz")
 				s.applyFile(makeEastFile(generation + 1))
 				s.writeValue(path, cell.NewText("later"))
-				s.requireExpiredProducer(makeFutureProducer(0), path)
+				s.requireExpiredProducer(futureProducer, path)
 				s.requireShownValue(path, "later")
 			}
-			s.requireFirstSequenceCommit(makeFutureProducer(1), path)
+			s.requireFirstSequenceCommit(s.getAdvisedProducer(path), path)
 		})
 	}
 }
 
-func TestTileAdmitsNoHigherIssueTimeWhileItIsRemoved(t *testing.T) {
+// The controller fails during the removal, which therefore lasts.
+func TestTileAdmitsNewProducersWhileItIsRemovedAndItsSuccessorRefusesThem(t *testing.T) {
 	s := startUnchecked(t, makeEastFile(1), 1)
-	s.requireFirstSequenceCommit(makeFutureProducer(1), eastPrivatePath)
 	s.isolate(s.listNodes("abc")...)
 	removal := s.beginApply(makeWestFile(2))
 	s.RunFor(settleTime)
-	s.requireFirstSequenceCommit(makeFutureProducer(0), eastPrivatePath)
-	_, err := s.writeFirstSequence(makeFutureProducer(2), eastPrivatePath, "first")
-	s.requireRefusalCode(err, node.CodeUnavailable)
-	removal.Cancel()
-	s.RunFor(10 * time.Second)
-	s.requireFirstSequenceCommit(makeFutureProducer(2), eastPrivatePath)
+	s.Network.Isolate(s.listNodes("xyz")...)
+	s.RunFor(time.Minute)
+	s.requireRefusedWrite("east/line/note/k")
+	s.requireFirstSequenceCommit(futureProducer, eastPrivatePath)
+	s.Network.Heal()
+	s.awaitOperation(removal)
+	s.RunFor(settleTime)
+	s.applyFile(makeEastFile(3))
+	s.requireExpiredProducer(futureProducer, eastPrivatePath)
 }
 
 // The strip keeps the writes of east, which has left it in an earlier generation.
-func TestRemovalOfFormerMemberWaitsForItsProducers(t *testing.T) {
+func TestSuccessorOfFormerMemberRefusesProducersThatNoControllerHasSeen(t *testing.T) {
 	s := startUnchecked(t, makeEastFile(1), 1)
 	s.applyFile(makeWestFile(2, "east@d"))
 	s.isolate(s.listNodes("def")...)
-	removal := s.beginApply(makeWestFile(3))
-	s.RunFor(time.Minute)
-	s.requireWait(removal, "--abandon-writes")
+	s.requireFirstSequenceCommit(futureProducer, eastPrivatePath)
+	s.applyFile(makeWestFile(3))
 	s.Network.Heal()
-	s.awaitOperation(removal)
+	s.applyFile(makeEastFile(4))
+	s.requireExpiredProducer(futureProducer, eastPrivatePath)
+}
+
+// A controller of cluster version 5 takes the successor's floor from this report.
+func TestDepartureReportCoversEveryProducerThatTheTileCanAdmit(t *testing.T) {
+	s := startUnchecked(t, makeEastFile(1), 1)
+	reports := observe(s.scenario, s.GetNode("d"), nil, func(report *wire.Report) bool {
+		return len(report.Tiles) == 1 && report.Tiles[0].DepartureRevision != 0
+	})
+	s.isolate(s.listNodes("abc")...)
+	s.beginApply(makeWestFile(2))
+	s.waitUntil("the report of the departure", reports.hasMatched)
+	actual := reports.packets[0].DecodeMessage().(*wire.Report).Tiles[0].MaxIssueTime
+	s.require(actual == topology.ComputeIssueTimeLimit(0), fmt.Sprint("the limit of the tile's range, but the report has ", actual))
 }
 
 func TestSuccessorOfAbandonedTileRefusesItsReportedProducers(t *testing.T) {
 	s := startUnchecked(t, makeEastFile(1), 1)
-	s.requireFirstSequenceCommit(makeFutureProducer(0), eastPrivatePath)
+	s.requireFirstSequenceCommit(futureProducer, eastPrivatePath)
 	s.RunFor(2 * time.Second)
 	s.isolate(s.listNodes("def")...)
 	s.applyAbandoning(makeGroupFile(2, "abc xyz", "west@a"))
 	s.applyFile(makeGroupFile(3, "abc xyz", "west@a", "east@b"))
-	s.requireExpiredProducer(makeFutureProducer(0), eastPrivatePath)
+	s.requireExpiredProducer(futureProducer, eastPrivatePath)
 }
 
 // getAdvisedProducer returns the ID that a client makes after the tile of path has refused its first one.
@@ -105,16 +117,17 @@ func (s uncheckedScenario) getAdvisedProducer(path string) string {
 	s.t.Helper()
 	_, err := s.writeFirstSequence("@1:gateway", path, "first")
 	s.requireRefusalCode(err, node.CodeOutOfRange)
-	_, text, _ := strings.Cut(err.Error(), "a stamp above ")
-	watermark, err := strconv.ParseUint(text, 10, 53)
-	s.require(err == nil, "a watermark that JavaScript can represent")
-	return fmt.Sprintf("@%d:gateway", watermark+1)
+	refusal, _ := errors.AsType[*node.Error](err)
+	issueTime := refusal.Expiry.MinIssueTime
+	s.require(issueTime < 1<<53, "an issue time that a JavaScript number can represent")
+	s.require(strings.HasSuffix(err.Error(), fmt.Sprint("a stamp above ", issueTime-1)), "the message to agree, but it is: "+err.Error())
+	return fmt.Sprintf("@%d:gateway", issueTime)
 }
 
 // From the second removal on, the producer has the stamp that the removed tile had advised.
 func TestSuccessorOfAbandonedTileRefusesItsUnreportedProducers(t *testing.T) {
 	groups := []string{"def", "ghi", "abc", "xyz"}
-	s, producer := startUnchecked(t, makeGroupFile(1, strings.Join(groups, " "), "west@a", "east@d"), 1), makeFutureProducer(0)
+	s, producer := startUnchecked(t, makeGroupFile(1, strings.Join(groups, " "), "west@a", "east@d"), 1), futureProducer
 	for index := range uint64(2) {
 		s.isolate(s.listNodes(groups[index])...)
 		s.requireFirstSequenceCommit(producer, eastPrivatePath)

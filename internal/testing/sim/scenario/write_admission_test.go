@@ -3,7 +3,6 @@ package scenario
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -93,8 +92,7 @@ func TestRetryDoesNotCommitAgainOnTileThatIsAddedAgain(t *testing.T) {
 	}
 	s.requireShownValue(path, "later")
 
-	_, stamp, _ := strings.Cut(err.Error(), "a stamp above ")
-	_, datedErr := s.writeFirstSequence("@"+stamp+"0:new", path, "v")
+	_, datedErr := s.writeFirstSequence(s.getAdvisedProducer(path), path, "v")
 	_, newTileErr := s.writeFirstSequence(producers[0], "t4/line/note/k", "v")
 	s.RunFor(10 * time.Minute)
 	_, undatedErr := s.writeFirstSequence("new", path, "v")

@@ -76,6 +76,8 @@ func (s *Server) newHandler() http.Handler {
 	path = sheafv1connect.ForwardServiceTryAddressesProcedure
 	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleTryAddresses, options))
 
+	s.addRestoreRoutes(handle, options)
+
 	smallRequests := connect.WithReadMaxBytes(largeMessageBytes)
 	reflector := grpcreflect.NewStaticReflector(sheafv1connect.SheafServiceName, grpchealth.HealthV1ServiceName)
 	path, handler := grpcreflect.NewHandlerV1(reflector, smallRequests)
@@ -85,7 +87,7 @@ func (s *Server) newHandler() http.Handler {
 	path, handler = grpchealth.NewHandler(healthChecker{s}, connect.WithReadMaxBytes(maxHealthRequestBytes))
 	mux.Handle(path, s.bufferHealthRequest(handler))
 
-	for _, service := range []string{sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName} {
+	for _, service := range []string{sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName, sheafv1connect.RestoreServiceName} {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)
 	}
 	mux.Handle("GET "+multiplex.Path, s.requirePermission(permissionRead, http.HandlerFunc(s.handleUpgrade)))

@@ -17,7 +17,8 @@ import (
 // Command is an operator's order. At most one kind is set, and the zero value only asks for the progress. A
 // command is idempotent, and must be repeated until it is complete.
 type Command struct {
-	Change *clusterstate.Change
+	Change  *clusterstate.Change
+	Restore *RestoreStep
 	// MoveTile counts if ToNode is set.
 	MoveTile       cell.TileID
 	ToNode         topology.NodeID
@@ -82,7 +83,7 @@ func (c *Controller) Execute(command Command, done func(Progress, error)) {
 
 func (c *Controller) describe(command Command) (Progress, error) {
 	state := c.state
-	progress := Progress{Revision: state.Revision, Generation: state.Document.Generation, Activities: c.activities, DrainedMachines: state.Drained, MoveCount: c.moveCount}
+	progress := Progress{Revision: state.Revision, Generation: state.Document.Generation, Activities: append(c.listRestoreActivities(), c.activities...), DrainedMachines: state.Drained, MoveCount: c.moveCount}
 	progress.PendingDrains, progress.UnhealthyNodes = map[string]int{}, map[string]string{}
 	for _, node := range c.Host.Topology().Nodes {
 		if record := c.nodes[node.ID]; record != nil && record.Health != wire.Healthy && c.Clock.Now-record.receivedAt <= maxReportAge {
@@ -119,6 +120,10 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 		return next, "", nil
 	case local.Revision != c.state.Revision:
 		return nil, "waiting for the controller's node to install the cluster state", nil
+	case command.Restore != nil:
+		return c.examineRestore(command.Restore)
+	case command.Change != nil && c.state.IsRestoring():
+		return nil, "", fmt.Errorf("%w: %s", ErrImpossible, c.state.Restore.Describe())
 	case command.Change != nil:
 		return c.examineChange(command.Change)
 	case command.FinalizesUpgrade:

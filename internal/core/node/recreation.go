@@ -8,6 +8,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/purge"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -53,6 +54,9 @@ func (n *eventHandler) getRecreationSeed(id cell.TileID) (seed replication.Seed,
 		if len(strip.Overlaps) > 0 {
 			records = append(records, purge.MakeRecreationRecord(strip))
 		}
+	}
+	if state.IsRestoredTile(tile) && !state.IsRestoring() {
+		records = append(records, restore.MakeRecreationRecord())
 	}
 	for _, record := range records {
 		seed.Records = codec.AppendBytes(seed.Records, record.Append(nil))

@@ -116,6 +116,8 @@ func (n *eventHandler) NewNotOwnerError(definition *topology.LocalTile) *Error {
 		err.Message += ": " + n.quarantineReason
 	} else if n.creator != nil {
 		err.Message += ": " + (*Node)(n).describeMissingState()
+	} else if state := n.installed.State; state.IsRestoring() {
+		err.Message += ": " + state.Restore.Describe()
 	} else if detail := n.host.GetLog(definition.ID).DescribeWait(); detail != "" {
 		err.Message += ": " + detail
 	} else if n.health.IsUnhealthy() {

@@ -83,9 +83,10 @@ func (n *Node) advanceSurveys() {
 		s.deadline.Stop()
 		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps.Overlaps, IsRedundant: n.err == nil && n.reporter.HasCurrentState}
 		result.IsRedundant = result.IsRedundant && (n.installed.State == nil || n.installed.State.QuorumMinEpoch == n.installed.Local.StateRoute.MinEpoch)
-		result.IsRedundant = result.IsRedundant && n.migrator.DescribeRefusal() == ""
+		result.IsRedundant = result.IsRedundant && n.migrator.DescribeRefusal() == "" && !n.installed.State.IsRestoring()
 		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
 		for _, status := range n.host.ListStatuses(s.check) {
+			status.IsWritable = status.IsWritable && !n.installed.State.IsRestoring()
 			result.IsRedundant = result.IsRedundant && status.IsRedundant && !n.health.HasFault && !n.installed.Local.LacksReplica(status.Tile)
 			if route := n.installed.Local.RoutesByID[status.Tile]; status.Tile != topology.StateTile && n.installed.Local.IsPlaced(status.Tile) {
 				result.addTile(route, n.GetOwner(route), &status)
@@ -137,6 +138,9 @@ func (n *Node) State() (State, string) {
 	}
 	if n.creator != nil {
 		return StateRecovering, n.describeMissingState()
+	}
+	if n.installed.State.IsRestoring() {
+		return StateRecovering, n.installed.State.Restore.Describe()
 	}
 	state, detail := n.describeTiles()
 	if !n.installed.Local.IsPlaced(topology.StateTile) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/purge"
+	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -20,6 +21,8 @@ type tileContent struct {
 	section   *section.Tile
 	producers *producer.Table
 	purger    *purge.Purger
+	// restoreSummary covers the loaded records, and the writes that have committed since.
+	restoreSummary restore.Summary
 	// strips is parallel to the section's strips.
 	strips []stripLogging
 	// openNeighbours holds, by strip index, the neighbours towards which the log may mark a wide strip as open.

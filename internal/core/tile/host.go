@@ -18,6 +18,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -67,6 +68,8 @@ type Host struct {
 	IsMemoryExhausted bool
 
 	tiles map[cell.TileID]*ownedTile
+	// closedTiles takes the place of tiles during a restore.
+	closedTiles map[cell.TileID]*restore.ClosedTile
 	// replicaViews holds the cells of tiles that were recently read from their replicas.
 	replicaViews []*replicaView
 	// definitionTimes holds the node time since which the node has had a definition of each tile with a reused name.
@@ -94,6 +97,7 @@ type Host struct {
 // NewHost returns a host with no tiles.
 func NewHost(options Options) *Host {
 	h := &Host{Options: options, tiles: map[cell.TileID]*ownedTile{}, sharedCells: map[overlapContent][]Cell{}}
+	h.closedTiles = map[cell.TileID]*restore.ClosedTile{}
 	h.Broadcaster = gossip.NewBroadcaster(h.Directory, h.Link, h.Clock, (*relay)(h), h.Random.Uint64())
 	h.snapshotPacer.queues = map[snapshotQueueKey][]waitingSnapshot{}
 	h.Clock.Init(&h.snapshotPacer.timer, h.admitNextSnapshot)
@@ -106,6 +110,9 @@ func (h *Host) Start() { h.auditor.start() }
 
 // NewStateMachine returns an empty tile, for an owner epoch that loads its log.
 func (h *Host) NewStateMachine(definition *topology.LocalTile) replication.StateMachine {
+	if h.Installed.State.IsRestoring() {
+		return restore.NewClosedTile(definition.ID, (*closedTileHost)(h))
+	}
 	return h.newOwnedTile(definition)
 }
 
@@ -120,7 +127,7 @@ func (h *Host) IsServing(tile *topology.LocalTile) bool { return tile != nil && 
 
 // getTile returns nil unless the node serves the tile with this definition.
 func (h *Host) getTile(definition *topology.LocalTile) *ownedTile {
-	if t := h.tiles[definition.ID]; t != nil && t.section.LocalTile == definition {
+	if t := h.tiles[definition.ID]; t != nil && t.section.LocalTile == definition && !h.Installed.State.IsRestoring() {
 		return t
 	}
 	return nil
@@ -140,10 +147,11 @@ func (h *Host) listOwnedTiles() iter.Seq[*ownedTile] {
 func (h *Host) FollowTopology() {
 	for t := range h.listOwnedTiles() {
 		t.followDeparture()
-		if t.isOutdated() {
+		if t.needsReload() {
 			t.Reload()
 		}
 	}
+	h.openClosedTiles()
 }
 
 // Advance takes one step of the reads that build long results.

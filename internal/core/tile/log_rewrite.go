@@ -154,6 +154,9 @@ func (s *logRewriter) takeStep() {
 	budget := int(min(max(earnedBytes, minRewriteStep), maxRewriteStep))
 	s.beforeStep = s.rewriteProgress
 	if s.size == 0 {
+		if record, isRestored := t.restoreSummary.MakeRewriteRecord(); isRestored {
+			s.logMarker(record)
+		}
 		for _, record := range t.producers.ListExpiryRecords() {
 			t.host.record = record.Append(t.host.record[:0])
 			s.logRecord()

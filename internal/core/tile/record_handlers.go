@@ -22,6 +22,7 @@ var recordHandlers = [math.MaxUint8 + 1]func(*tileContent, *stored.Record){
 }
 
 func (c *tileContent) loadRecord(record *stored.Record) {
+	c.restoreSummary.ApplyRecord(record)
 	if handler := recordHandlers[record.Type]; handler != nil {
 		handler(c, record)
 	}

@@ -35,6 +35,10 @@ func (h *Host) readReplica(tile *topology.LocalTile, consistency Consistency, co
 		done(nil, h.Node.NewNotOwnerError(tile))
 		return
 	}
+	if h.Installed.State.IsRestoring() {
+		done(nil, h.Node.NewNotOwnerError(tile))
+		return
+	}
 	index := slices.IndexFunc(h.replicaViews, func(v *replicaView) bool {
 		return v.section.LocalTile == tile && (v.id == contentID || v.commitEnd == commitEnd || len(v.unloaded) > 0)
 	})
@@ -73,6 +77,9 @@ func (v *replicaView) advance() {
 		v.host.dropReplicaViews(func(other *replicaView) bool { return other == v })
 	case len(v.unloaded) > 0:
 		v.timer.SetAfter(time.Microsecond)
+	case v.lacksSnapshot():
+		v.finishReads(v.host.Node.NewNotOwnerError(v.section.LocalTile))
+		v.host.dropReplicaViews(func(other *replicaView) bool { return other == v })
 	default:
 		if v.finishReads(nil); !v.isDropped {
 			v.timer.SetAfter(replicaViewLifetime)

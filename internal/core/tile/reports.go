@@ -64,7 +64,7 @@ func (h *Host) AppendReports(reports []wire.TileReport) []wire.TileReport {
 		}
 		reports = append(reports, report)
 	}
-	return reports
+	return h.appendClosedReports(reports)
 }
 
 // OverlapSurvey is a read of every overlap of the owned tiles, without cells.

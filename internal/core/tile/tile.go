@@ -69,10 +69,14 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	if owner.IsBranchEmpty() && owner.CheckWritable() == nil {
 		t.Append([]byte{byte(stored.RecordCells)}, ignoredOutcome{})
 	}
-	if h.Directory.Announce(tile, owner.OwnerEpoch()); t.isOutdated() {
+	h.Directory.Announce(tile, owner.OwnerEpoch())
+	if t.needsReload() {
 		owner.Reload()
 	}
 }
+
+// needsReload reports that the tile must give way to another state machine.
+func (t *ownedTile) needsReload() bool { return t.isOutdated() || t.host.Installed.State.IsRestoring() }
 
 // PrepareSend implements replication.StateMachine.
 func (t *ownedTile) PrepareSend(hasRecords bool) {

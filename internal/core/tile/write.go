@@ -153,6 +153,7 @@ func (w *pendingWrite) Finish(err error) {
 	for update := range section.PrefetchUpdates(w.updates) {
 		t.publish(update)
 	}
+	t.restoreSummary.RecordWrite()
 	h.counters.CommittedWriteCount += uint64(len(w.updates))
 	w.request.Position = t.CommitEnd()
 	w.request.Done(w.outcome.Results, nil)

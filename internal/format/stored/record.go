@@ -74,6 +74,7 @@ type Record struct {
 	Neighbour                   cell.TileID
 	Revision, Cutoff, Watermark uint64
 	Forgotten                   []string
+	Restore                     RestoreProgress
 	// Cells is a sequence of section.AppendCell encodings.
 	Cells []byte
 }
@@ -93,6 +94,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		for _, name := range r.Forgotten {
 			buffer = codec.AppendBytes(buffer, name)
 		}
+	case RecordRestore:
+		buffer = appendRestoreProgress(buffer, r.Restore)
 	case RecordOpenTowards:
 		buffer = codec.AppendFixed(codec.AppendFixed(buffer, r.Strip), r.Neighbour)
 	case RecordOpen, RecordSeal:
@@ -118,6 +121,8 @@ func (r *Record) Decode(frame []byte) error {
 		for range d.ReadCount(1) {
 			r.Forgotten = append(r.Forgotten, string(d.ReadBytes()))
 		}
+	case RecordRestore:
+		r.Restore = readRestoreProgress(&d)
 	case RecordOpenTowards:
 		r.Strip, r.Neighbour = topology.StripID(d.ReadFixed()), cell.TileID(d.ReadFixed())
 	case RecordOpen, RecordSeal:

@@ -118,7 +118,7 @@ func findRemovedOffsets(previous, next *topology.Topology) map[cell.TileID]uint6
 	}
 	for _, overlap := range previous.File.Overlaps {
 		if coordinator := previous.RoutesByTile[overlap.Tiles[0]].ID; !remains[overlap.Name] {
-			offsets[coordinator] = max(offsets[coordinator], previous.Lineage.OwnerEpochOffsets[topology.NewOverlapID(overlap.Name)])
+			offsets[coordinator] = max(offsets[coordinator], previous.Lineage.GetOwnerEpochOffset(overlap.Name))
 		}
 	}
 	return offsets

@@ -62,7 +62,19 @@ func decompressFile(data []byte) (*topology.File, error) {
 	return topology.Parse(data)
 }
 
-func compressLineage(lineage topology.Lineage) ([]byte, error) {
+// DecompressLineage decodes a Document.Lineage.
+func DecompressLineage(data []byte) (lineage topology.Lineage, err error) {
+	if data, err = decompressData(data); err != nil {
+		return lineage, err
+	}
+	if err := json.Unmarshal(data, &lineage); err != nil {
+		return lineage, fmt.Errorf("decode the stored topology's lineage: %w", err)
+	}
+	return lineage, nil
+}
+
+// CompressLineage encodes a Document.Lineage.
+func CompressLineage(lineage topology.Lineage) ([]byte, error) {
 	return compressOutput(func(output io.Writer) error { return json.MarshalWrite(output, lineage, json.Deterministic(true)) })
 }
 
@@ -74,19 +86,15 @@ func newDocument(compiled *topology.Topology) (*Document, error) {
 	var outlineErr, overlapsErr, lineageErr error
 	document.Outline, outlineErr = compressOutput(outline.Write)
 	document.Overlaps, overlapsErr = compressOutput((&topology.File{FormatVersion: file.FormatVersion, Overlaps: file.Overlaps}).Write)
-	document.Lineage, lineageErr = compressLineage(compiled.Lineage)
+	document.Lineage, lineageErr = CompressLineage(compiled.Lineage)
 	return document, errors.Join(outlineErr, overlapsErr, lineageErr)
 }
 
 // compileFile returns the topology of the document's file, or of its outline, with the document's lineage.
 func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) {
-	var lineage topology.Lineage
-	data, err := decompressData(d.Lineage)
+	lineage, err := DecompressLineage(d.Lineage)
 	if err != nil {
 		return nil, err
-	}
-	if err := json.Unmarshal(data, &lineage); err != nil {
-		return nil, fmt.Errorf("decode the stored topology's lineage: %w", err)
 	}
 	for tile, reuseTime := range lineage.ReuseTimes {
 		maxIssueTime := d.MaxIssueTimes[tile]

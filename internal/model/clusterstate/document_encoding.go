@@ -76,7 +76,7 @@ func readFormat2Lineage(d *deltaDecoder, revision uint64, hasRemovals bool) []by
 		}
 		lineage.Strips[join.Strip].Joins[join.Tile] = d.ReadVarint()
 	}
-	encoded, err := compressLineage(lineage)
+	encoded, err := CompressLineage(lineage)
 	if err != nil {
 		d.Fail()
 	}

@@ -24,6 +24,10 @@ type Lineage struct {
 	Strips map[StripID]StripLineage `json:"strips,omitempty"`
 	// OwnerEpochOffsets holds each LocalOverlap.OwnerEpochOffset, which tells an overlap from its predecessors.
 	OwnerEpochOffsets map[OverlapID]uint64 `json:"tenure_offsets,omitempty"`
+	// MinOwnerEpochOffset is that of an overlap without an entry, and RevisionOffset is added to each Succession.Revision.
+	// Both are 0 unless a snapshot was restored; see restore.go.
+	MinOwnerEpochOffset uint64 `json:"min_owner_epoch_offset,omitzero"`
+	RevisionOffset      uint64 `json:"revision_offset,omitzero"`
 	// ReuseTimes has an entry for each tile that has or may have been removed. It holds the LocalTile.ReuseTime of its latest successor.
 	ReuseTimes map[cell.TileID]uint64 `json:"reuse_times,omitempty"`
 	// RemovedOrigins holds the latest ones, the oldest first.

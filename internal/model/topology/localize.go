@@ -136,7 +136,7 @@ func (t *LocalTile) addStrip(strip *Strip) *LocalStrip {
 
 func (t *Topology) addOverlap(tile *LocalTile, spec *OverlapSpec, side int) *LocalOverlap {
 	strips := t.listSharedStrips(spec)
-	neighbour, ownerEpochOffset := t.RoutesByTile[spec.Tiles[1-side]], t.Lineage.OwnerEpochOffsets[NewOverlapID(spec.Name)]
+	neighbour, ownerEpochOffset := t.RoutesByTile[spec.Tiles[1-side]], t.Lineage.GetOwnerEpochOffset(spec.Name)
 	overlap := &LocalOverlap{
 		ID:               deriveID(NewOverlapID(spec.Name), ownerEpochOffset),
 		OwnerEpochOffset: ownerEpochOffset,

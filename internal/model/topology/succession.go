@@ -57,7 +57,9 @@ func inheritEntry[Key comparable](next, previous map[Key]uint64, key Key, wasInU
 
 // DeriveSuccessor returns next with the lineage that it has after t. A strip remains if one of its members does.
 func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topology, Departure, error) {
+	succession.Revision += t.Lineage.RevisionOffset
 	lineage := Lineage{
+		MinOwnerEpochOffset: t.Lineage.MinOwnerEpochOffset, RevisionOffset: t.Lineage.RevisionOffset,
 		Tiles: map[cell.TileID]uint64{}, Fields: map[FieldID]uint64{}, Strips: map[StripID]StripLineage{}, OwnerEpochOffsets: map[OverlapID]uint64{},
 		Format2Revision: t.Lineage.Format2Revision, HasFormat2Removals: t.Lineage.HasFormat2Removals,
 		Format3Names: t.Lineage.deriveFormat3Names(), ChangeHistory: t.deriveChangeHistory(next.File), UnknownRemovals: t.Lineage.deriveUnknownRemovals(succession),

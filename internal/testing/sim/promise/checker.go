@@ -12,6 +12,7 @@
 //	P9 ownership.go         an owner epoch has one owner, inherits the log, and ends the answers of earlier ones
 //	P11 purge.go            a deleted key is purged, and its writes stay dead
 //	P11 identity.go         a strip or a field that is added under a used name begins empty
+//	P14 restore.go          a restore loses no write, and its tiles show all of the snapshot or nothing
 //	   cluster_state.go     a revision has one content, places tiles safely, and redefines only what changed
 //
 // A violation ends the simulation through Cluster.Failf. The checks compare the entries of registers
@@ -67,7 +68,7 @@ type Statistics struct {
 	// TakeoverCount counts the owner epochs at another node than the previous one. DeposedCallCount counts the
 	// requests to a node that still served a tile after that.
 	TakeoverCount, DeposedCallCount, ReplicaReadCount, ResumedWatchCount int
-	RevisionCount                                                        int
+	RevisionCount, RestoreCount                                          int
 }
 
 // Checker submits requests to a cluster and checks what comes back.
@@ -94,6 +95,7 @@ type Checker struct {
 	stateHistory
 	// checkedDocument is the latest argument of compatibility.CheckDocument.
 	checkedDocument *clusterstate.Document
+	restoreHistory
 	// originsByTile lists the origins of all memberships that tiles with a name have had.
 	originsByTile map[string][]cell.TileID
 }
@@ -132,7 +134,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 	}
 	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, stripsByStoredID: map[topology.StripID]*topology.Strip{}, watermarks: map[topology.StripID]uint64{}}
 	c.originsByTile = map[string][]cell.TileID{}
-	c.recordGeneration()
+	c.recordGeneration(false)
 	cluster.Hooks = sim.Hooks{
 		OnSend:               c.checkDatagram,
 		OnReceive:            c.recordReceipt,

@@ -50,7 +50,11 @@ func (c *Checker) checkRevision(n *sim.Node, state *clusterstate.State) {
 	if state.Revision <= previous.GetRevision() {
 		return
 	}
-	if previous != nil && state.Document.Revision != previous.Document.Revision && state.Document.Generation <= previous.Document.Generation {
+	if replacesTiles(previous, state) {
+		if !state.Document.HasContentOf(previous.Document) {
+			c.cluster.Failf("cluster state: the restore in revision %d changes the topology file", state.Revision)
+		}
+	} else if previous != nil && state.Document.Revision != previous.Document.Revision && state.Document.Generation <= previous.Document.Generation {
 		c.cluster.Failf("cluster state: revision %d replaces generation %d with %d", state.Revision, previous.Document.Generation, state.Document.Generation)
 	}
 	c.latestState = state
@@ -59,11 +63,12 @@ func (c *Checker) checkRevision(n *sim.Node, state *clusterstate.State) {
 		c.checkPlacement(&state.Placements[index], previous)
 	}
 	if c.latestTopology != c.cluster.Topology {
-		if previous != nil {
+		if previous != nil && !replacesTiles(previous, state) {
 			c.checkUntouchedDefinitions(previous, state)
 		}
-		c.recordGeneration()
+		c.recordGeneration(replacesTiles(previous, state))
 	}
+	c.followRestore(previous, state)
 }
 
 // checkPlacement requires replicas on distinct machines, two of which the previous revision also had.
@@ -145,10 +150,11 @@ func (c *Checker) checkUntouchedDefinitions(previous, state *clusterstate.State)
 	}
 }
 
-func (c *Checker) recordGeneration() {
+// recordGeneration requires a new ID for every tile if hasNewTiles is set.
+func (c *Checker) recordGeneration(hasNewTiles bool) {
 	previous, tiles := c.latestTopology, c.cluster.Topology.DefineTiles(isAnyTile, 0)
 	c.latestTopology, c.latestTiles = c.cluster.Topology, map[string]*topology.LocalTile{}
-	c.recordIdentities(previous, tiles)
+	c.recordIdentities(previous, tiles, hasNewTiles)
 	var fields []string
 	for _, field := range c.latestTopology.Fields {
 		fields = append(fields, c.fields.qualify(field.Name, field.ID))

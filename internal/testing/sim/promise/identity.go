@@ -50,14 +50,14 @@ func (t *identityTable[ID]) qualify(name string, id ID) string {
 }
 
 // recordIdentities requires that a strip keeps its ID while one of its tiles does, and a tile or a field while its name does.
-func (c *Checker) recordIdentities(previous *topology.Topology, tiles []*topology.LocalTile) {
+func (c *Checker) recordIdentities(previous *topology.Topology, tiles []*topology.LocalTile, hasNewTiles bool) {
 	for _, field := range c.latestTopology.Fields {
 		if !c.fields.record(field.Name, field.ID, previous == nil || previous.FieldsByName[field.Name] == nil) {
 			c.cluster.Failf("P11: field %s has the ID of a removed field, or has lost its own", field.Name)
 		}
 	}
 	for _, tile := range tiles {
-		if !c.tileNames.record(tile.Name, tile.ID, previous == nil || previous.RoutesByTile[tile.Name] == nil) {
+		if !c.tileNames.record(tile.Name, tile.ID, hasNewTiles || previous == nil || previous.RoutesByTile[tile.Name] == nil) {
 			c.cluster.Failf("P11: tile %s has the ID of a removed tile, or has lost its own", tile.Name)
 		}
 		for _, strip := range tile.Strips {

@@ -87,6 +87,7 @@ func (c *Checker) checkNewOwnerEpoch(n *sim.Node, tile *topology.LocalTile, numb
 	cells, _ := c.inspectAt(n, tile.Name, listStripNames(tile.Strips)...)
 	staleStrips, lastHeld := c.listStaleStrips(n, tile.Name), history.lastHeld
 	history.lastHeld = nil
+	c.checkRestoredCells(tile, c.listKeys(tile.Strips), cells)
 	for _, key := range c.listKeys(tile.Strips) {
 		if write := key.findLastAcknowledged(key.getOrigin(tile, tile.ID), c.cluster.Now()); write != nil && !write.isIncludedIn(cells[key.Key]) {
 			c.cluster.Failf("P1: %s takes over %s with %s = %s, which lacks its acknowledged %v", n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), write)
@@ -206,6 +207,7 @@ func (c *Checker) recordHeldCells(n *sim.Node) {
 // checkNotDeposed requires that an answer which only the owner may give comes from an owner epoch that no other had
 // replaced when its read began. It shows a missing confirmation even if the successor has written nothing.
 func (c *Checker) checkNotDeposed(tile *topology.LocalTile, number uint64, start time.Duration, answer string) {
+	c.checkNotReplacedBefore(tile, start, answer)
 	if latest := c.getTileHistory(tile.ID).findOwnerEpochBefore(start); number < latest.number {
 		c.cluster.Failf("P9: owner epoch %d of %s gives %s for a read that began at %v, but %s has served owner epoch %d since %v",
 			number, tile.Name, answer, start, latest.owner, latest.number, latest.beganAt)

@@ -11,6 +11,7 @@ import (
 // checkReadYourWrites requires that cells, which a read of keys returned, include every write that
 // the tile acknowledged before the read began. A session limits that to the writes up to its own.
 func (c *Checker) checkReadYourWrites(tile *topology.LocalTile, target Target, start time.Duration, keys []*keyHistory, cells Cells) {
+	c.checkRestoredCells(tile, keys, cells)
 	if target.AllowsStale && target.Session == nil {
 		return
 	}

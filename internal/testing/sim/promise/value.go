@@ -43,12 +43,17 @@ func (c *Checker) findWriteBySerial(encoded []byte) *Write {
 	return nil
 }
 
-func (c *Checker) findWriteByValue(value cell.Value) *Write {
+// readSerial returns the serial number of a value from makeValue.
+func readSerial(value cell.Value) int {
 	var encoded [8]byte
 	binary.LittleEndian.PutUint64(encoded[:], uint64(value.Integer()))
 	copy(encoded[:], value.Text())
-	if write := c.findWriteBySerial(encoded[:]); write != nil && write.value == value && !write.IsDelete {
-		return write
+	return int(binary.LittleEndian.Uint32(encoded[:]) % (1 << (8 * serialSize)))
+}
+
+func (c *Checker) findWriteByValue(value cell.Value) *Write {
+	if serial := readSerial(value); serial < len(c.writes) && c.writes[serial].value == value && !c.writes[serial].IsDelete {
+		return c.writes[serial]
 	}
 	return nil
 }

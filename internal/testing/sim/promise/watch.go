@@ -139,6 +139,7 @@ func (w *Watch) Deliver(event node.WatchEvent) {
 	}
 	c.addCells(view.cells, event.Cells)
 	c.checkReturnedCells(overlap.Tile, c.addCells(Cells{}, event.Cells))
+	c.checkRestoredCells(overlap.Tile, c.listKeys(overlap.Strips), view.cells)
 	start := max(view.lastEventTime, now-watchTimeout)
 	if !w.owner.HasRunSince(now - watchTimeout) {
 		start = max(view.lastEventTime, now-maxSlewedTimeout)

@@ -242,6 +242,7 @@ func (c *Checker) recordAcknowledgement(request *Request, results node.WriteResu
 			version.Origin = write.origin
 		}
 		c.checkResult(write, version, supersedes)
+		c.checkAboveRestoredCutoff(write, version)
 		write.setVersion(version)
 		write.Supersedes = slices.Clone(supersedes)
 		if !isDuplicate {
@@ -260,4 +261,5 @@ func (c *Checker) recordAcknowledgement(request *Request, results node.WriteResu
 	}
 	request.acknowledgedAt = c.cluster.Now()
 	c.checkSynced(request)
+	c.checkNotReplaced(request)
 }

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/restorer"
+)
+
+func init() {
+	snapshotCommandConstructors = append(snapshotCommandConstructors, newSnapshotRestoreCommand)
+}
+
+const (
+	// restoreWorkerCount tiles are loaded at once. Each holds one part of the snapshot in memory.
+	restoreWorkerCount = 32
+	// restoreProgressInterval spaces the progress within one stage.
+	restoreProgressInterval = 250 * time.Millisecond
+)
+
+func newSnapshotRestoreCommand() *cobra.Command {
+	var source *restorer.Source
+	command := newControlCommand(&cobra.Command{
+		Use:   "restore FILE",
+		Short: "Load a snapshot into a newly created cluster, and wait until it is served",
+		Long: "Load a snapshot into a running, newly created cluster that has no writes, and wait until every tile is served.\n" +
+			"The cluster may have any machines, and needs the snapshot's fields, tiles and overlaps; see 'sheaf snapshot topology'.\n" +
+			"It serves nothing until the restore is complete. If the command is interrupted, repeat it.",
+		Example: "  sheaf snapshot restore city.snapshot --topology new.json",
+		Args:    checkArgumentCount(1),
+	}, nil, func(run *controlRun) (string, error) { return restoreSnapshot(run, source) })
+	connectAndRestore := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		file, err := openSnapshot(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if source, err = restorer.NewSource(file.Reader, file.state, file.topology); err != nil {
+			return fmt.Errorf("%s: %w", arguments[0], err)
+		}
+		return connectAndRestore(command, arguments)
+	}
+	return command
+}
+
+func restoreSnapshot(run *controlRun, source *restorer.Source) (summary string, err error) {
+	var printedStage restorer.Stage
+	var printedAt time.Time
+	options := restorer.Options{Attempt: rand.Uint64() | 1, Random: rand.Uint64(), WorkerCount: restoreWorkerCount}
+	options.OnProgress = func(progress restorer.Progress) {
+		if progress.Stage != printedStage || time.Since(printedAt) >= restoreProgressInterval {
+			printedStage, printedAt = progress.Stage, time.Now()
+			run.handleProgress(&sheafv1.CommandProgress{Detail: describeRestoreProgress(progress)})
+		}
+	}
+	result, err := restorer.Restore(run.ctx, restorer.NewRemoteCluster(run.store), source, options)
+	if err != nil {
+		return "", err
+	}
+	counts, verb := source.Reader.Counts, "restored"
+	if result.WasRestored {
+		verb = "an earlier command has restored"
+	}
+	summary = fmt.Sprintf("%s %d keys of cluster %s into %d tiles; this cluster's identity is %s", verb,
+		counts.CellCount-counts.DeletedCellCount, topology.FormatIdentity(source.State.Origin), result.TileCount, topology.FormatIdentity(result.Origin))
+	if run.printsJSON {
+		run.handleProgress(&sheafv1.CommandProgress{Complete: true, Detail: summary})
+	}
+	return summary, nil
+}
+
+func describeRestoreProgress(progress restorer.Progress) string {
+	detail := fmt.Sprintf("%v tiles", progress.Stage)
+	if progress.TileCount > 0 {
+		detail += fmt.Sprintf(": %d of %d", progress.CompletedCount, progress.TileCount)
+	}
+	if progress.Detail != "" {
+		detail += "; " + progress.Detail
+	}
+	return detail
+}

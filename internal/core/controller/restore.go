@@ -1,0 +1,106 @@
+package controller
+
+import (
+	"fmt"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// kindRestore is the Activity.Kind of an incomplete restore.
+const kindRestore = "restore"
+
+// RestoreStep takes the restore of a snapshot to its next phase. Package restore shows the sequence, and says what the caller
+// must have established before each step.
+//
+// Each step is a compare-and-swap on clusterstate.Restore.Attempt. Of two commands that run at once, the one that takes the
+// restore over last therefore completes it, and no delayed request of the other has an effect.
+type RestoreStep struct {
+	// Next is the state that the step commits. Its phase RestoreNone ends a restore that has found a write.
+	Next clusterstate.Restore
+	// PreviousAttempt and BaseRevision are the Restore.Attempt and the Document.Revision that the command has found.
+	PreviousAttempt, BaseRevision uint64
+	// Change replaces the tiles. The step to RestoreLoading needs it unless that has committed.
+	Change *clusterstate.Change
+}
+
+// ErrRestoreSuperseded refuses a step of a restore that another has taken over.
+var ErrRestoreSuperseded = fmt.Errorf("%w: another 'sheaf snapshot restore' runs on this cluster, and has taken over", ErrImpossible)
+
+// IsCommitted reports that state has completed the step.
+func (s *RestoreStep) IsCommitted(state *clusterstate.State) bool {
+	return state.Restore.Attempt == s.Next.Attempt && state.Restore.Phase == s.Next.Phase
+}
+
+// PrepareChange sets Change for the step to RestoreLoading, outside the event loop. It leaves a step that cannot follow state
+// to the controller, which then finds it committed or refuses it.
+func (s *RestoreStep) PrepareChange(state *clusterstate.State, lineage topology.Lineage) (err error) {
+	if s.BaseRevision == state.Document.Revision && s.mayFollow(&state.Restore) {
+		s.Change, s.Next.TileRevision, err = clusterstate.PrepareRestore(state, lineage)
+	}
+	return err
+}
+
+// mayFollow reports whether the step may change current.
+func (s *RestoreStep) mayFollow(current *clusterstate.Restore) bool {
+	isOwn := current.Attempt == s.Next.Attempt
+	takesOver := !isOwn && current.Attempt == s.PreviousAttempt
+	switch s.Next.Phase {
+	case clusterstate.RestoreClosing:
+		return takesOver && current.Phase <= clusterstate.RestoreClosing
+	case clusterstate.RestoreLoading:
+		// The tiles of an incomplete restore have never served, so their successors need no check for writes.
+		return isOwn && current.Phase == clusterstate.RestoreClosing || takesOver && current.Phase == clusterstate.RestoreLoading
+	case clusterstate.RestoreComplete:
+		return isOwn && current.Phase == clusterstate.RestoreLoading
+	default:
+		return (isOwn || takesOver) && current.Phase == clusterstate.RestoreClosing
+	}
+}
+
+func (c *Controller) examineRestore(step *RestoreStep) (next *clusterstate.State, detail string, err error) {
+	state := c.state
+	if err := state.ClusterVersion.Require(version.SnapshotRestore); err != nil {
+		return nil, "", fmt.Errorf("%w: %w", ErrImpossible, err)
+	}
+	switch phase := step.Next.Phase; {
+	case step.IsCommitted(state):
+		return nil, "", nil
+	case !step.mayFollow(&state.Restore):
+		return nil, "", ErrRestoreSuperseded
+	case phase == clusterstate.RestoreClosing && state.IsPreparingChange():
+		return nil, "waiting for a running 'sheaf topology apply'", nil
+	case phase == clusterstate.RestoreLoading && step.Change == nil,
+		(phase == clusterstate.RestoreClosing || phase == clusterstate.RestoreLoading) && step.BaseRevision != state.Document.Revision:
+		return nil, "", fmt.Errorf("%w: the cluster's topology has changed since the restore began; repeat the command", ErrImpossible)
+	}
+	next = state.BeginRevision()
+	next.Restore = step.Next
+	switch step.Next.Phase {
+	case clusterstate.RestoreClosing:
+		fenceTiles(next)
+	case clusterstate.RestoreLoading:
+		next.ApplyChange(step.Change)
+	case clusterstate.RestoreComplete:
+		next.Restore.TileRevision = state.Restore.TileRevision
+	}
+	return next, "", nil
+}
+
+// fenceTiles keeps a node that lacks the revision next from owning a tile, once that tile has committed a record with it.
+func fenceTiles(next *clusterstate.State) {
+	for index := range next.Placements {
+		if placement := &next.Placements[index]; placement.Tile != topology.StateTile {
+			placement.Revision, placement.DefinitionRevision = next.Revision, next.Revision
+		}
+	}
+}
+
+// listRestoreActivities returns the activity of an incomplete restore.
+func (c *Controller) listRestoreActivities() []Activity {
+	if !c.state.IsRestoring() {
+		return nil
+	}
+	return []Activity{{Kind: kindRestore, Detail: c.state.Restore.Describe(), TileCount: len(c.state.Placements) - 1}}
+}

@@ -1,0 +1,60 @@
+package main
+
+const (
+	restoreDirectory  = "internal/core/restore/"
+	restorerDirectory = "internal/tooling/restorer/"
+)
+
+// restoreMutations break the rules by which a snapshot is restored.
+var restoreMutations = []mutation{
+	{
+		"restore-checks-writes-once", "A restore does not look for writes again once the tiles are closed", restorerDirectory + "restorer.go",
+		"return requireNoWrites(tile, status)", "return nil",
+		"scenario/TestWriteThatRacesWithARestoreIsKeptOrRefused",
+	},
+	{
+		"restore-overlooks-purged-writes", "A tile whose writes are all purged counts as never written", restoreDirectory + "summary.go",
+		"s.hasData || hasWatermark ||", "s.hasData || hasWatermark && false ||",
+		"scenario/TestRestoreRefusesAClusterWithAWriteAndChangesNothing",
+	},
+	{
+		"closing-without-fence", "A node that has missed the closing of the tiles may own one", controllerDirectory + "restore.go",
+		"		fenceTiles(next)\n", "",
+		"scenario/TestNodeThatMissedTheClosingTakesNoTile",
+	},
+	{
+		"replica-read-during-restore", "A replica answers a stale read while a restore is incomplete", tileDirectory + "replica_view.go",
+		"if h.Installed.State.IsRestoring() {", "if false {",
+		"scenario/TestInterruptedRestoreServesNothingAndCanBeRepeated",
+	},
+	{
+		"replica-read-of-part", "A replica answers with the part of a snapshot that it holds", tileDirectory + "replica_view.go",
+		"case v.lacksSnapshot():", "case false:",
+		"scenario/TestReplicaWithPartOfTheSnapshotAnswersNoStaleRead",
+	},
+	{
+		"superseded-restore-completes", "A restore that another has taken over opens the tiles", controllerDirectory + "restore.go",
+		"return isOwn && current.Phase == clusterstate.RestoreLoading\n", "return current.Phase == clusterstate.RestoreLoading\n",
+		"scenario/TestOneOfTwoConcurrentRestoresCompletes",
+	},
+	{
+		"log-rewrite-omits-restore", "A log rewrite drops the record of a restore", tileDirectory + "log_rewrite.go",
+		"t.restoreSummary.MakeRewriteRecord(); isRestored {", "t.restoreSummary.MakeRewriteRecord(); isRestored && false {",
+		"scenario/TestCompletedRestoreIsNotRepeated",
+	},
+	{
+		"restore-drops-former-members", "A restored cluster lacks the tiles that have left a strip", "internal/model/topology/restore.go",
+		"if len(strip.FormerMembers) > 0 {", "if false {",
+		"scenario/TestRestoreKeepsEveryCellOnOtherAndFewerMachines",
+	},
+	{
+		"restore-reuses-versions", "A restored cluster's versions begin below those of the saved one", "internal/model/clusterstate/restore.go",
+		"max(ownOffset, sourceOffset+skip)", "max(ownOffset, sourceOffset*0)",
+		"scenario/TestRestoreKeepsEveryCellOnOtherAndFewerMachines",
+	},
+	{
+		"apply-during-restore", "A topology is applied while a restore is incomplete", controllerDirectory + "command.go",
+		"command.Change != nil && c.state.IsRestoring():", "false:",
+		"scenario/TestTopologyCannotChangeDuringARestore",
+	},
+}

@@ -32,6 +32,9 @@ const (
 	simulatorDirectory = "./internal/testing/sim/"
 )
 
+// unoptimizedFlags halve the time of a build, which far exceeds that of one scenario.
+var unoptimizedFlags = []string{"-gcflags=./...=-N -l -dwarf=false"}
+
 // checker runs one kind of check on a mutant. Its finding is "" if the check passed. A check that
 // fails without a verdict, for example in its build, returns an error and so counts as no detection.
 type checker struct {
@@ -61,9 +64,9 @@ func (w *workspace) runLogged(command *exec.Cmd, name string) (output string, ha
 }
 
 // runTests returns the output of a package's tests if they fail, and "" if they pass or do not exist.
-func (w *workspace) runTests(ctx context.Context, name, packagePath string, arguments ...string) (string, error) {
+func (w *workspace) runTests(ctx context.Context, name, packagePath string, buildFlags []string, arguments ...string) (string, error) {
 	binaryPath := w.getOutputPath(name + ".test")
-	if err := w.compile(ctx, "test", "-c", "-vet=off", "-o", binaryPath, packagePath); err != nil {
+	if err := w.compile(ctx, "test", slices.Concat(buildFlags, []string{"-c", "-vet=off", "-ldflags=-w", "-o", binaryPath, packagePath})...); err != nil {
 		return "", err
 	}
 	if _, err := os.Stat(binaryPath); errors.Is(err, os.ErrNotExist) {
@@ -86,7 +89,7 @@ func (w *workspace) newVerdictError(name string) error {
 }
 
 func runSimulator(ctx context.Context, w *workspace, s *settings) (string, error) {
-	output, err := w.runTests(ctx, "simulator", "./internal/testing/sim/randomized", "-test.run=^TestSeeds$", "-seed-count="+strconv.Itoa(s.seedCount))
+	output, err := w.runTests(ctx, "simulator", "./internal/testing/sim/randomized", nil, "-test.run=^TestSeeds$", "-seed-count="+strconv.Itoa(s.seedCount))
 	if output == "" {
 		return "", err
 	}
@@ -107,13 +110,37 @@ func describeSeedFailures(output string) string {
 }
 
 // runScenarios runs the mutation's own scenario, or all of them if it has none.
-func runScenarios(ctx context.Context, w *workspace, _ *settings) (string, error) {
-	packageName, testName := path.Split(w.scenario)
-	output, err := w.runTests(ctx, "scenarios", simulatorDirectory+cmp.Or(packageName, "scenario"), "-test.run=^"+cmp.Or(testName, ".*")+"$")
-	if output == "" && err == nil && w.scenario != "" {
-		err = fmt.Errorf("%s passes without the rule that it tests", w.scenario)
+func runScenarios(ctx context.Context, w *workspace, s *settings) (string, error) {
+	switch {
+	case w.scenario != "":
+		finding, err := w.runNamedScenarios(ctx, []string{w.scenario})
+		if finding == "" && err == nil {
+			err = fmt.Errorf("%s passes without the rule that it tests", w.scenario)
+		}
+		return finding, err
+	case w.mutation == control && s.controlScenarios != nil:
+		return w.runNamedScenarios(ctx, s.controlScenarios)
 	}
+	output, err := w.runTests(ctx, "scenarios", simulatorDirectory+"scenario", nil)
 	return describeTestFailures(output), err
+}
+
+// runNamedScenarios takes values of mutation.scenario.
+func (w *workspace) runNamedScenarios(ctx context.Context, scenarios []string) (string, error) {
+	testsByPackage := map[string][]string{}
+	for _, scenario := range scenarios {
+		packageName, testName := path.Split(scenario)
+		packageName = path.Clean(cmp.Or(packageName, "scenario"))
+		testsByPackage[packageName] = append(testsByPackage[packageName], testName)
+	}
+	for _, packageName := range slices.Sorted(maps.Keys(testsByPackage)) {
+		selection := "-test.run=^(" + strings.Join(testsByPackage[packageName], "|") + ")$"
+		output, err := w.runTests(ctx, "scenarios", simulatorDirectory+packageName, unoptimizedFlags, selection)
+		if output != "" || err != nil {
+			return describeTestFailures(output), err
+		}
+	}
+	return "", nil
 }
 
 // runPackageTests runs the tests of the mutated package. They are the only check of the transport,
@@ -122,7 +149,7 @@ func runPackageTests(ctx context.Context, w *workspace, _ *settings) (string, er
 	if w.path == "" {
 		return "", nil
 	}
-	output, err := w.runTests(ctx, "package", w.getPackage())
+	output, err := w.runTests(ctx, "package", w.getPackage(), nil)
 	return describeTestFailures(output), err
 }
 

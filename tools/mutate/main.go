@@ -32,6 +32,8 @@ type settings struct {
 	verifyDuration           time.Duration
 	// checkerPath is the unchanged sheaf binary.
 	checkerPath string
+	// controlScenarios, unless nil, holds the only scenarios that the mutants run, and so that the control must pass.
+	controlScenarios []string
 }
 
 // row holds the findings of the checks on one mutant.
@@ -89,6 +91,9 @@ func runMutations(ctx context.Context, s *settings, checkNames, mutationNames []
 	if len(mutationNames) == 0 && slices.Equal(checkNames, []string{"scenarios"}) {
 		mutations = slices.DeleteFunc(mutations, func(m mutation) bool { return m != control && m.scenario == "" })
 		log.Printf("%d of %d mutations name a scenario; the others need the other checks", len(mutations)-1, len(catalog))
+		for _, m := range mutations[1:] {
+			s.controlScenarios = append(s.controlScenarios, m.scenario)
+		}
 	}
 	moduleDirectory, err := findModuleDirectory(ctx)
 	if err != nil {

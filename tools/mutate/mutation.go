@@ -92,7 +92,8 @@ func (w *workspace) writeOverlay() error {
 // compile runs go build or go test -c with the overlay.
 func (w *workspace) compile(ctx context.Context, subcommand string, arguments ...string) error {
 	command := exec.CommandContext(ctx, "go", append([]string{subcommand, "-overlay", w.getOutputPath("overlay.json")}, arguments...)...)
-	command.Dir = w.moduleDirectory
+	// A compiler that collects its garbage less often needs half of the CPU time.
+	command.Dir, command.Env = w.moduleDirectory, append(os.Environ(), "GOGC=800")
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w\n%s", command, err, output)
 	}

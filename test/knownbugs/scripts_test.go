@@ -9,6 +9,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/isolation"
 )
 
 const (
@@ -21,6 +24,8 @@ const (
 
 var commitsByPlaceholder = map[string]string{"FORMAT_1_BINARY": "dc5f4d6", "FORMAT_2_BINARY": "c8d0076", "FORMAT_3_BINARY": "94a9312"}
 
+func TestMain(m *testing.M) { isolation.RunPackage(m) }
+
 func runCommand(t *testing.T, name string, arguments ...string) {
 	t.Helper()
 	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
@@ -28,17 +33,10 @@ func runCommand(t *testing.T, name string, arguments ...string) {
 	}
 }
 
-func buildBinary(t *testing.T, sourceDirectory string) string {
-	binary := filepath.Join(t.TempDir(), "sheaf")
-	runCommand(t, "go", "build", "-C", sourceDirectory, "-o", binary, "./cmd/sheaf")
-	return binary
-}
-
-func extractCommit(t *testing.T, checkout, commit string) string {
-	archive, directory := filepath.Join(t.TempDir(), "source.tar"), t.TempDir()
-	runCommand(t, "git", "-C", checkout, "archive", "--output", archive, commit)
-	runCommand(t, "tar", "-xf", archive, "-C", directory)
-	return directory
+// buildRelease fails where clustertest.BuildRelease would skip the test.
+func buildRelease(t *testing.T, commit string) string {
+	runCommand(t, "git", "cat-file", "-e", commit+"^{commit}")
+	return clustertest.BuildRelease(t, commit)
 }
 
 // runScript uses a PID namespace, so that a timeout also ends the script's nodes.
@@ -55,20 +53,15 @@ func runScript(t *testing.T, arguments []string) (exitStatus int, output string)
 }
 
 func TestExpectedFailures(t *testing.T) {
+	t.Parallel()
 	// Without privileges unshare exits with status 1, which would read as a bug.
 	runCommand(t, "unshare", "--pid", "--mount-proc", "--kill-child", "python3", "--version")
 	checkout, err := filepath.Abs("../..")
 	if err != nil {
 		t.Fatal(err)
 	}
-	binary := buildBinary(t, checkout)
-	replacements := []string{"CHECKOUT", checkout}
-	for placeholder, commit := range commitsByPlaceholder {
-		if strings.Contains(readText(t, "cases.txt"), placeholder) {
-			replacements = append(replacements, placeholder, buildBinary(t, extractCommit(t, checkout, commit)))
-		}
-	}
-	placeholders := strings.NewReplacer(replacements...)
+	binary := clustertest.BuildBinary(t)
+	clustertest.DownloadModules(t)
 	for _, testCase := range readCases(t) {
 		if testCase.script == simulatorFile {
 			continue
@@ -77,7 +70,12 @@ func TestExpectedFailures(t *testing.T) {
 			t.Parallel()
 			arguments := []string{filepath.Join(checkout, "test/knownbugs", testCase.script), binary}
 			for _, argument := range testCase.arguments {
-				arguments = append(arguments, placeholders.Replace(argument))
+				if commit, isRelease := commitsByPlaceholder[argument]; isRelease {
+					argument = buildRelease(t, commit)
+				} else if argument == "CHECKOUT" {
+					argument = checkout
+				}
+				arguments = append(arguments, argument)
 			}
 			for range maxSetupAttempts {
 				exitStatus, output := runScript(t, arguments)

@@ -1,0 +1,12 @@
+package storm
+
+import (
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+func TestMain(m *testing.M) {
+	sim.LowerProcessPriority()
+	m.Run()
+}

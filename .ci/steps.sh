@@ -39,7 +39,7 @@ execute_step() {
     # Bash ignores errexit in a function whose status a condition tests, so the status is read afterwards.
     set +e
     TIMEFORMAT='%0U %0S'
-    { time (set -e && "$name") >"$prefix.log" 2>&1; } 2>"$prefix.time"
+    { time { (set -e && "$name") >"$prefix.log" 2>&1; }; } 2>"$prefix.time"
     # shellcheck disable=SC2181
     [ $? = 0 ] || result=FAILED
   fi

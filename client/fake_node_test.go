@@ -159,7 +159,8 @@ func (c *fakeCluster) startNodeAt(t *testing.T, name, address string) *fakeNode 
 	isServing := make(chan struct{})
 	node.server.BaseContext = func(net.Listener) context.Context {
 		close(isServing)
-		return context.Background()
+		// An HTTP/1.1 server does not notice the end of a connection whose request it has not read to the end.
+		return t.Context()
 	}
 	go func() { _ = node.server.Serve(listener) }()
 	<-isServing

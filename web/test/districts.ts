@@ -1,17 +1,15 @@
 // Drives the dashboard against internal/tooling/dev/testdata/districts.json: six machines, with the replicas of west
-// on n0 to n2 and those of central on n3 to n5. The steps share one page.
+// on n0 to n2 and those of central on n3 to n5. Each case has its own cluster.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { DASHBOARD_URL, SHEAF_TOKEN, page, putValue, returnTimeoutMs, waitForText } from "./dev_cluster";
+import { page, putValue, signIn, waitForText, waitUntilAgreed } from "./dev_cluster";
 import { submitInput } from "./page";
 
-const waitUntilAgreed = () => waitForText("#summary", /^2of 2 overlaps agreed.*6\/6nodes readyFullredundancy0without owner0moved/, returnTimeoutMs);
+const nodeCount = 6;
 
 test("a cut shows the difference, and healing removes it", async () => {
-  await page.goto(DASHBOARD_URL);
-  await submitInput(page, "#token", SHEAF_TOKEN);
-  await waitUntilAgreed();
+  await signIn(nodeCount);
   await submitInput(page, "#search", "west-central");
   putValue("central", "west-tunnel", "note", "signal", "before");
   await waitForText(".sides tr", /signal.*before.*before/);
@@ -26,10 +24,11 @@ test("a cut shows the difference, and healing removes it", async () => {
   await page.click("button[value=heal]");
   await waitForText(".sides tr:not(.differs)", /signal.*after.*after/);
   await waitForText(".sides thead", /agreed.*agreed/);
-  await waitUntilAgreed();
+  await waitUntilAgreed(nodeCount);
 });
 
 test("wiping a node of a killed machine claims no restart", async () => {
+  await signIn(nodeCount);
   await submitInput(page, "#search", "n5");
   await page.click("text=Kill machine");
   await waitForText("#summary", "5/6nodes readyFullredundancy");

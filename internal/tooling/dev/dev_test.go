@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -316,42 +315,5 @@ func TestTrainIsHandedOverInEachTilesCoordinates(t *testing.T) {
 	}
 	if !maps.EqualFunc(positions, expected, slices.Equal) {
 		t.Errorf("positions are %v, expected %v", positions, expected)
-	}
-}
-
-func TestDashboardInBrowser(t *testing.T) {
-	t.Parallel()
-	runBrowserTests(t, "test", newExampleOptions(t))
-}
-
-func TestDistrictsInBrowser(t *testing.T) {
-	t.Parallel()
-	options := newOptions(t, "testdata/districts.json")
-	options.NodeFlags = []string{"--repair-delay", "5s", "--disable-balancing"}
-	runBrowserTests(t, "test:districts", options)
-}
-
-// runBrowserTests runs a script of web/package.json against a secured cluster without trains.
-func runBrowserTests(t *testing.T, script string, options Options) {
-	t.Helper()
-	const webDirectory = "../../../web"
-	_, nodeErr := exec.LookPath("npm")
-	_, moduleErr := os.Stat(filepath.Join(webDirectory, "node_modules"))
-	_, clientErr := os.Stat(filepath.Join(webDirectory, "../client/typescript/node_modules"))
-	chromiumPath, chromiumErr := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM_PATH"), "chromium"))
-	if err := errors.Join(nodeErr, moduleErr, clientErr, chromiumErr); err != nil {
-		if os.Getenv("SHEAF_REQUIRE_BROWSER") != "" {
-			t.Fatal(err)
-		}
-		t.Skipf("needs Node.js, 'npm ci' in client/typescript and web, and Chromium on PATH or in CHROMIUM_PATH: %v", err)
-	}
-	options.TrainCount = new(0)
-	token := addCredentials(t, &options)
-	run := startDev(t, options)
-	command := exec.CommandContext(t.Context(), "npm", "--prefix", webDirectory, "--silent", "run", script)
-	command.Env = append(os.Environ(), "CHROMIUM_PATH="+chromiumPath, "DASHBOARD_URL="+run.dashboardURL, "API_ADDRESS="+run.apiAddress,
-		"DATA_DIRECTORY="+options.DataDirectory, "SHEAF_PATH="+clustertest.BuildBinary(t), "SHEAF_CREDENTIALS="+options.CredentialsDirectory, "SHEAF_TOKEN="+token)
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
 	}
 }

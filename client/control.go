@@ -74,7 +74,7 @@ type ApplyOptions struct {
 	DeleteData bool
 	// AbandonWrites lets a tile leave a strip although it is out of reach. The writes that only it holds are lost.
 	AbandonWrites bool
-	// Revert allows a file that may be outdated: its base_generation is old, or it has none and reverts an applied change.
+	// Revert allows a file that reverts or replaces a change made since its base_generation, which is 1 if it has none.
 	Revert bool
 }
 

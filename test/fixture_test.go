@@ -303,7 +303,7 @@ func (f *fixture) writeConflict(key string) {
 func writeTopologyFile(t testing.TB, file *topology.File) string {
 	t.Helper()
 	var content bytes.Buffer
-	checkNoError(t, file.Write(&content))
+	checkNoError(t, file.WriteWithBase(&content))
 	path := filepath.Join(t.TempDir(), "topology.json")
 	checkNoError(t, os.WriteFile(path, content.Bytes(), 0o600))
 	return path

@@ -31,10 +31,20 @@ func (f *fixture) assignAddresses(node *topology.NodeSpec, label string) {
 	checkNoError(f.t, err)
 }
 
+// setBaseGeneration makes file an edit of the generation before it, unless that is the default or the executable is too old for that.
+func (f *fixture) setBaseGeneration(file *topology.File) {
+	f.t.Helper()
+	file.BaseGeneration = 0
+	if file.Generation > 2 && strings.Contains(f.runCommand("topology", "schema").checkSuccess(), "base_generation") {
+		file.BaseGeneration = file.Generation - 1
+	}
+}
+
 // editGeneration makes the next generation the file of later node starts, and returns its path.
 func (f *fixture) editGeneration(change func(*topology.File)) string {
 	f.t.Helper()
 	f.topology.Generation++
+	f.setBaseGeneration(f.topology)
 	change(f.topology)
 	path := writeTopologyFile(f.t, f.topology)
 	if directory := f.options.CredentialsDirectory; directory != "" {

@@ -19,7 +19,7 @@ func TestNodeAddedAgainOnAnotherMachineKeepsItsDirectory(t *testing.T) {
 	f.applyFile(writeTopologyFile(t, withoutSpare)).checkSuccess(`node "n3" is removed`)
 	f.waitUntilRetired("n3")
 	restoreDirectory, directory := copyDirectories(t, spare), f.Node("n3").DataDirectory()
-	f.applyFile(f.editGeneration(func(file *topology.File) { file.Generation, file.Nodes[3].Machine = 3, "m2" })).checkSuccess()
+	f.applyFile(f.editGeneration(func(file *topology.File) { file.Generation, file.BaseGeneration, file.Nodes[3].Machine = 3, 2, "m2" })).checkSuccess()
 	checkNoError(t, spare.Start(f.ctx, "--machine", "m2"))
 	hasRejoined := func(status *sheafv1.GetNodeStatusResponse) bool {
 		return status.Generation == 3 && status.RedundancyRestored

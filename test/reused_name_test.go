@@ -19,6 +19,7 @@ func (f *fixture) replaceEast(afterRemoval func()) {
 	removal := *addition
 	removal.Tiles, removal.Overlaps = removal.Tiles[:2], removal.Overlaps[:1]
 	removal.Generation, addition.Generation = 2, 3
+	f.setBaseGeneration(addition)
 	applyFile := func(file *topology.File) {
 		f.runCommand("topology", "apply", writeTopologyFile(f.t, file), "--delete-data", "--address", f.Node("n0").ClientAddress()).checkSuccess("is applied")
 	}

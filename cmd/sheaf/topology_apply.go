@@ -1,9 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -50,6 +50,7 @@ func newTopologyGetCommand() *cobra.Command {
 
 func newTopologyApplyCommand() *cobra.Command {
 	var options client.ApplyOptions
+	var basePath string
 	command := newControlCommand(&cobra.Command{
 		Use:   "apply FILE",
 		Short: "Apply the next generation to a running cluster, and wait until every reachable node has it",
@@ -58,10 +59,11 @@ func newTopologyApplyCommand() *cobra.Command {
 			"can be started before or after, with FILE and an empty directory. Repeating the command is safe.",
 		Example: "  sheaf topology get > city.json   # edit it, and raise its generation\n  sheaf topology apply --dry-run city.json\n  sheaf topology apply city.json",
 		Args:    checkArgumentCount(1),
-	}, nil, func(run *controlRun) (string, error) { return applyTopology(run, options) })
+	}, nil, func(run *controlRun) (string, error) { return applyTopology(run, basePath, options) })
+	command.Flags().StringVar(&basePath, "base", "", "the applied `file` from which FILE was edited, in place of its base_generation")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the changes, and apply nothing")
 	addDeleteDataFlag(command, &options.DeleteData)
-	command.Flags().BoolVar(&options.Revert, "revert", false, "apply FILE although it may be outdated: it has an old base_generation, or none and reverts an applied change")
+	command.Flags().BoolVar(&options.Revert, "revert", false, "apply FILE although it reverts or replaces a change made since its base")
 	command.Flags().BoolVar(&options.AbandonWrites, "abandon-writes", false, "wait only 10 s for a tile that leaves a strip, and not at all for the removed nodes of a removed tile; lose the writes that only they hold")
 	return command
 }
@@ -70,8 +72,27 @@ func addDeleteDataFlag(command *cobra.Command, allowsDataLoss *bool) {
 	command.Flags().BoolVar(allowsDataLoss, "delete-data", false, "allow the removal of a tile, a field or a tile's strip; a strip's cells are deleted with its last tile")
 }
 
-func applyTopology(run *controlRun, options client.ApplyOptions) (summary string, err error) {
-	file, err := os.ReadFile(run.arguments[0])
+// readEditedFile returns the content of the file at path, with the file at basePath as its base unless that is "".
+func readEditedFile(path, basePath string) ([]byte, error) {
+	if basePath == "" {
+		return topology.ReadFile(path)
+	}
+	base, err := topology.LoadTopology(basePath)
+	if err != nil {
+		return nil, fmt.Errorf("--base: %w", err)
+	}
+	file, err := topology.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	file.SetBase(base.File)
+	var content bytes.Buffer
+	err = file.WriteWithBase(&content)
+	return content.Bytes(), err
+}
+
+func applyTopology(run *controlRun, basePath string, options client.ApplyOptions) (summary string, err error) {
+	file, err := readEditedFile(run.arguments[0], basePath)
 	if err != nil {
 		return "", err
 	}

@@ -94,7 +94,7 @@ func (s *Server) prepareChange(state *clusterstate.State, next *topology.Topolog
 			difference.Refusals = append(difference.Refusals, err.Error())
 		}
 	}
-	if err := s.checkReversals(state.Document, next.File, request.Revert, difference); err != nil {
+	if err := checkBase(state.Document, next.File, request.Revert, difference); err != nil {
 		return nil, nil, connect.NewError(connect.CodeInternal, err)
 	}
 	return change, &sheafv1.TopologyDifference{

@@ -128,7 +128,7 @@ func TestOldBaseIsRefusedExactlyOnAThreeWayConflict(t *testing.T) {
 
 // checkConcurrentEdits lets three operators edit and apply their own files. oldBaseCounts counts those with an old base by whether they are refused.
 func checkConcurrentEdits(t *testing.T, seed uint64, oldBaseCounts map[bool]int) {
-	random, server := rand.New(rand.NewPCG(seed, 0)), &Server{}
+	random := rand.New(rand.NewPCG(seed, 0))
 	first := fileModel{"f0": 1, "t1": 1, "t2": 1, "t3": 1, "o1": 1, "o2": 1, "o3": 1}
 	file, _ := first.buildFile()
 	file.Generation = 1
@@ -148,6 +148,9 @@ func checkConcurrentEdits(t *testing.T, seed uint64, oldBaseCounts map[bool]int)
 		model := models[operator].editRandomly(random)
 		file, _ := model.buildFile()
 		file.Generation, file.BaseGeneration = uint64(len(generations)+1), uint64(bases[operator])
+		if bases[operator] == 1 && step%2 == 0 {
+			file.BaseGeneration = 0
+		}
 		next, err := topology.Compile(file)
 		if err != nil {
 			continue
@@ -157,7 +160,7 @@ func checkConcurrentEdits(t *testing.T, seed uint64, oldBaseCounts map[bool]int)
 			continue
 		}
 		isConfirmed := random.IntN(10) == 0
-		requireNoError(t, server.checkReversals(state.Document, file, isConfirmed, difference))
+		requireNoError(t, checkBase(state.Document, file, isConfirmed, difference))
 		// Comparing with each later generation also finds a change that restored the value of the base.
 		expected := !isConfirmed && slices.ContainsFunc(generations[bases[operator]-1:], func(base fileModel) bool { return hasThreeWayConflict(base, current, model) })
 		if actual := len(difference.Refusals) > 0; actual != expected {

@@ -95,12 +95,14 @@ func TestRaisingTheNumberOfAConflictingFileDoesNotRevertTheOther(t *testing.T) {
 					t.Fatalf("the file with both edits gave the warnings %q and error %v, expected neither", warnings, err)
 				}
 
-				// A file that only reverts is accepted, even after a conflict.
+				// A file that only reverts may be an edit of generation 1 too.
 				_, err = entry.applyEditsOfFirstGeneration(t, first, 2, firstEdit)
 				requireRebaseAdvice(t, err)
 				warnings, err = entry.applyEditsOfFirstGeneration(t, first, 4, firstEdit)
-				requireNoError(t, err)
+				requireRebaseAdvice(t, err)
 				requireReversalWarning(t, warnings, "generation 3: tile")
+				_, err = entry.applyEditsOfFirstGeneration(t, first, 4, setBaseGeneration(3), firstEdit)
+				requireNoError(t, err)
 			})
 		})
 	}
@@ -189,7 +191,7 @@ func TestFileThatLacksAnEntryOfTheLastChangeIsRefused(t *testing.T) {
 			}
 		}
 		for generation := uint64(2); generation <= 3; generation++ {
-			_, err := entry.applyEditsOfFirstGeneration(t, first, generation, addField(float64(generation)))
+			_, err := entry.applyEditsOfFirstGeneration(t, first, generation, setBaseGeneration(generation-1), addField(float64(generation)))
 			requireNoError(t, err)
 		}
 		for _, generation := range []uint64{2, 4} {
@@ -226,41 +228,29 @@ func TestFileThatLacksAnEarlierGenerationIsRefused(t *testing.T) {
 	}
 	yard := addWestStrip("yard")
 	for name, test := range map[string]struct {
-		generations []edits
-		outdated    edits
+		generations    []edits
+		outdated       edits
+		revertedChange string
 	}{
-		"last change is a rollback": {[]edits{{yard}, {yard, labelTile(1)}, {yard}}, edits{labelTile(2)}},
-		"last change is empty":      {[]edits{{yard}, {yard}}, edits{labelTile(2)}},
-		"value has changed twice":   {[]edits{{setZone("a to b")}, {setZone("b to c")}}, edits{labelTile(2)}},
+		"last change is a rollback": {[]edits{{yard}, {yard, labelTile(1)}, {yard}}, edits{labelTile(2)}, "generation 2: tile"},
+		"last change is empty":      {[]edits{{yard}, {yard}}, edits{labelTile(2)}, "generation 2: tile"},
+		"value has changed twice":   {[]edits{{setZone("a to b")}, {setZone("b to c")}}, edits{labelTile(2)}, "generation 3: tile"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			memnet.RunOnFakeClock(t, func(t *testing.T) {
 				entry, first := startWithFirstGeneration(t)
 				for index, steps := range test.generations {
-					_, err := entry.applyEditsOfFirstGeneration(t, first, uint64(2+index), steps...)
+					_, err := entry.applyEditsOfFirstGeneration(t, first, uint64(2+index), append(steps, setBaseGeneration(uint64(1+index)))...)
 					requireNoError(t, err)
 				}
 				warnings, err := entry.applyEditsOfFirstGeneration(t, first, 9, test.outdated...)
 				requireRebaseAdvice(t, err)
-				requireReversalWarning(t, warnings, "generation 2: tile")
+				requireReversalWarning(t, warnings, test.revertedChange)
 				_, err = entry.applyEdits(t, &sheafv1.ApplyTopologyRequest{File: first, DeleteData: true, Revert: true}, 9, test.outdated...)
 				requireNoError(t, err)
 			})
 		})
 	}
-}
-
-func TestFileThatOnlyRevertsAnEarlierGenerationGetsAWarning(t *testing.T) {
-	memnet.RunOnFakeClock(t, func(t *testing.T) {
-		entry, first := startWithFirstGeneration(t)
-		_, err := entry.applyEditsOfFirstGeneration(t, first, 2, addWestStrip("yard"))
-		requireNoError(t, err)
-		_, err = entry.applyEditsOfFirstGeneration(t, first, 3, addWestStrip("yard"), labelTile(1))
-		requireNoError(t, err)
-		warnings, err := entry.applyEditsOfFirstGeneration(t, first, 4, labelTile(1))
-		requireNoError(t, err)
-		requireReversalWarning(t, warnings, "generation 2: tile")
-	})
 }
 
 func TestOldBaseIsAcceptedOnlyWithEveryLaterChange(t *testing.T) {
@@ -285,33 +275,27 @@ func TestOldBaseIsAcceptedOnlyWithEveryLaterChange(t *testing.T) {
 			_, err := entry.applyEditsOfFirstGeneration(t, first, 5, append(outdated, setBaseGeneration(1))...)
 			requireRebaseAdvice(t, err)
 		}
-		_, err := entry.applyEditsOfFirstGeneration(t, first, 5, edits[1:3]...) // Without a base, a rollback passes.
+		_, err := entry.applyEditsOfFirstGeneration(t, first, 5, edits[1:3]...)
+		requireRebaseAdvice(t, err)
+		_, err = entry.applyEditsOfFirstGeneration(t, first, 5, edits[1], edits[2], setBaseGeneration(4))
 		requireNoError(t, err)
 	})
 }
 
-func TestFileThatKeepsTheLastChangeRevertsAnEarlierOneUnlessItWasRefused(t *testing.T) {
-	for _, wasRefused := range []bool{false, true} {
-		t.Run(fmt.Sprint(wasRefused), func(t *testing.T) {
-			memnet.RunOnFakeClock(t, func(t *testing.T) {
-				entry, first := startWithFirstGeneration(t)
-				_, err := entry.applyEditsOfFirstGeneration(t, first, 2, addWestStrip("yard"))
-				requireNoError(t, err)
-				_, err = entry.applyEditsOfFirstGeneration(t, first, 3, addWestStrip("yard"), labelTile(1))
-				requireNoError(t, err)
-				if wasRefused {
-					_, err = entry.applyEditsOfFirstGeneration(t, first, 4, labelTile(2))
-					requireRebaseAdvice(t, err)
-				}
-				warnings, err := entry.applyEditsOfFirstGeneration(t, first, 4, labelTile(1), labelTile(2))
-				if requireReversalWarning(t, warnings, "generation 2: tile"); wasRefused {
-					requireRebaseAdvice(t, err)
-				} else {
-					requireNoError(t, err)
-				}
-			})
-		})
-	}
+// The second operator has made the edit of generation 3 too, in a file that lacks generation 2.
+func TestFileThatKeepsTheLastChangeAndLacksAnEarlierOneIsRefused(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		entry, first := startWithFirstGeneration(t)
+		_, err := entry.applyEditsOfFirstGeneration(t, first, 2, addWestStrip("yard"))
+		requireNoError(t, err)
+		_, err = entry.applyEditsOfFirstGeneration(t, first, 3, addWestStrip("yard"), labelTile(1))
+		requireNoError(t, err)
+		for _, edits := range [][]func(*topology.File){{labelTile(1)}, {labelTile(1), labelTile(2)}, {labelTile(2)}} {
+			warnings, err := entry.applyEditsOfFirstGeneration(t, first, 4, edits...)
+			requireRebaseAdvice(t, err)
+			requireReversalWarning(t, warnings, "generation 2: tile")
+		}
+	})
 }
 
 func removeTile(name string) func(*topology.File) {
@@ -321,7 +305,7 @@ func removeTile(name string) func(*topology.File) {
 	}
 }
 
-func TestConsequencesOfRemovingATileAreNoReversal(t *testing.T) {
+func TestRemovingATileConflictsWithItsLaterOverlapsOnly(t *testing.T) {
 	addOverlap := func(file *topology.File) {
 		file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: "added", Tiles: []string{"central", "east"}, Strips: []topology.StripSpec{{Name: "added"}}})
 	}
@@ -333,7 +317,7 @@ func TestConsequencesOfRemovingATileAreNoReversal(t *testing.T) {
 					_, err := entry.applyEditsOfFirstGeneration(t, first, 2, firstEdit)
 					requireNoError(t, err)
 					_, err = entry.applyEdits(t, &sheafv1.ApplyTopologyRequest{File: first, DeleteData: true, DryRun: true}, 3, setBaseGeneration(base), firstEdit, removeTile("central"))
-					if base != 0 && name == "added overlap" {
+					if name == "added overlap" {
 						// An operator who has never seen the overlap submits the same file.
 						requireRebaseAdvice(t, err)
 					} else {

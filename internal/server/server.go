@@ -112,8 +112,6 @@ type Server struct {
 	documentSemaphore *semaphore.Weighted
 	// decodingSlots limits the large unary requests that are being decoded.
 	decodingSlots chan struct{}
-	// conflictGeneration is the last generation for which this node, as the controller, has refused a competing file.
-	conflictGeneration atomic.Uint64
 	// hasCaughtUp and hasCurrentState are set by checkCaughtUp.
 	hasCaughtUp, hasCurrentState atomic.Bool
 	pendingCheck                 atomic.Pointer[catchUpCheck]

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -53,17 +54,25 @@ func (t *Topology) deriveChangeHistory(next *File) *ChangeHistory {
 // HasUnknownBase reports that file.BaseDigest is that of no recorded generation, as when a restore has discarded the base.
 func (t *Topology) HasUnknownBase(file *File) bool {
 	isBase := func(digest uint64) bool { return formatDigest(digest) == file.BaseDigest }
-	return file.BaseDigest != "" && !slices.ContainsFunc(t.getChangeHistory().Digests, isBase) && !isBase(t.File.ComputeDigest())
+	return file.BaseGeneration != 0 && file.BaseDigest != "" && !slices.ContainsFunc(t.getChangeHistory().Digests, isBase) && !isBase(t.File.ComputeDigest())
 }
 
-// ListBaseConflicts describes the entries and properties in which file differs from t, and which have changed after
-// file.BaseGeneration. If the history does not cover that generation, it lists every difference, and isExact is false.
-func (t *Topology) ListBaseConflicts(file *File) (conflicts []string, isExact bool) {
-	history, changed := t.getChangeHistory(), listChangedProperties(t.File, file)
-	if file.BaseGeneration < history.StartGeneration || file.BaseGeneration > t.File.Generation || t.HasUnknownBase(file) {
-		return changed, false
+// BaseConflict is an entry or a property in which a file differs from the cluster, and which may have changed after the file's base.
+type BaseConflict struct {
+	Property string
+	// Generation is the one that last changed Property, or 0 if the history has no record of that.
+	Generation uint64
+}
+
+// ListBaseConflicts compares file, whose base is generation 1 unless it names another, with t. If the history does not cover that
+// base, it lists every difference, and isExact is false.
+func (t *Topology) ListBaseConflicts(file *File) (conflicts []BaseConflict, isExact bool) {
+	history, base := t.getChangeHistory(), cmp.Or(file.BaseGeneration, 1)
+	isExact = history.StartGeneration <= base && base <= t.File.Generation && !t.HasUnknownBase(file)
+	for _, property := range listChangedProperties(t.File, file) {
+		if generation := history.Generations[xxh3.HashString(property)]; generation > base || !isExact {
+			conflicts = append(conflicts, BaseConflict{property, generation})
+		}
 	}
-	return slices.DeleteFunc(changed, func(property string) bool {
-		return history.Generations[xxh3.HashString(property)] <= file.BaseGeneration
-	}), true
+	return conflicts, isExact
 }

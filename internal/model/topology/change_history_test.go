@@ -30,7 +30,7 @@ func TestBaseOutsideTheChangeHistoryConflictsWithEveryEdit(t *testing.T) {
 			file.BaseGeneration = base
 			conflicts, isExact := current.ListBaseConflicts(file)
 			if isCovered := base == step.expectedStart; isExact != isCovered || (len(conflicts) == 0) != isCovered {
-				t.Errorf("generation %d, base %d: conflicts %q, isExact %t, expected the base to be covered: %t", next.Generation, base, conflicts, isExact, isCovered)
+				t.Errorf("generation %d, base %d: conflicts %v, isExact %t, expected the base to be covered: %t", next.Generation, base, conflicts, isExact, isCovered)
 			}
 		}
 	}

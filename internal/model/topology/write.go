@@ -26,6 +26,11 @@ func InsertBase(content []byte, generation uint64) string {
 	return strings.Replace(string(content), line, line+base, 1)
 }
 
+// SetBase states that f is an edit of base.
+func (f *File) SetBase(base *File) {
+	f.BaseGeneration, f.BaseDigest = base.Generation, formatDigest(base.ComputeDigest())
+}
+
 func formatDigest(digest uint64) string { return fmt.Sprintf("%016x", digest) }
 
 func (f *File) writeDocument(output io.Writer, includesBase bool) error {

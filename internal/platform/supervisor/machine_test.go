@@ -374,7 +374,7 @@ func TestReloadAddsANodeAgainThatHasNotYetLearnedOfItsRemoval(t *testing.T) {
 	machines[1].reload(t, path, &next)
 	machines[1].waitUntilLogged(t, "reload complete")
 
-	next.Generation, next.Nodes = 3, file.Nodes
+	next.Generation, next.BaseGeneration, next.Nodes = 3, 2, file.Nodes
 	clustertest.RequireNoError(t, localcluster.WriteTopology(path, &next))
 	// The machine receives the third signal only after the first reload has ended.
 	for range 3 {

@@ -19,7 +19,7 @@ func WriteTopology(path string, file *topology.File) error {
 
 func encodeTopology(file *topology.File) ([]byte, error) {
 	var content bytes.Buffer
-	err := file.Write(&content)
+	err := file.WriteWithBase(&content)
 	return content.Bytes(), err
 }
 

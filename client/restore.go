@@ -15,6 +15,6 @@ func (c *Client) FindRestoreService(ctx context.Context) (sheafv1connect.Restore
 	if err != nil {
 		return nil, err
 	}
-	httpClient := endpointClient{c.transport, endpoint{address, true}}
+	httpClient := addedServiceClient{endpointClient{c.transport, endpoint{address, true}}}
 	return sheafv1connect.NewRestoreServiceClient(httpClient, c.transport.formatBaseURL(address), connect.WithAcceptCompression("gzip", nil, nil)), nil
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 func init() {
@@ -61,7 +63,7 @@ func inspectSnapshot(output io.Writer, path string, isJSON bool) error {
 func (f *snapshotFile) summarize() snapshotSummary {
 	source := f.topology.File
 	return snapshotSummary{
-		ClusterID: source.ClusterID, Identity: fmt.Sprintf("%016x", f.state.Origin), Generation: source.Generation, Time: f.Header.Time,
+		ClusterID: source.ClusterID, Identity: topology.FormatIdentity(f.state.Origin), Generation: source.Generation, Time: f.Header.Time,
 		NodeCount: len(source.Nodes), TileCount: len(source.Tiles), OverlapCount: len(source.Overlaps),
 		KeyCount: f.Counts.CellCount - f.Counts.DeletedCellCount, DeletedKeyCount: f.Counts.DeletedCellCount, ReceiptCount: f.Counts.ReceiptCount,
 		FormatVersion: f.FormatVersion, SizeBytes: f.Size, Checksum: hex.EncodeToString(f.Checksum[:]),

@@ -76,6 +76,7 @@ func (s *Server) newHandler() http.Handler {
 	path = sheafv1connect.ForwardServiceTryAddressesProcedure
 	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleTryAddresses, options))
 
+	s.addSnapshotRoutes(handle, options)
 	s.addRestoreRoutes(handle, options)
 
 	smallRequests := connect.WithReadMaxBytes(largeMessageBytes)
@@ -87,7 +88,10 @@ func (s *Server) newHandler() http.Handler {
 	path, handler = grpchealth.NewHandler(healthChecker{s}, connect.WithReadMaxBytes(maxHealthRequestBytes))
 	mux.Handle(path, s.bufferHealthRequest(handler))
 
-	for _, service := range []string{sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName, sheafv1connect.RestoreServiceName} {
+	for _, service := range []string{
+		sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName,
+		sheafv1connect.SnapshotServiceName, sheafv1connect.RestoreServiceName,
+	} {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)
 	}
 	mux.Handle("GET "+multiplex.Path, s.requirePermission(permissionRead, http.HandlerFunc(s.handleUpgrade)))

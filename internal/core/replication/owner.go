@@ -90,6 +90,7 @@ type Owner struct {
 	nextRetention *stored.Retention
 	// trimDelayBytes bounds the records that this wait retains.
 	trimDelayBytes uint64
+	trimHolds      trimHolds
 
 	confirmations
 	cutOff                   cutOffEvidence
@@ -108,6 +109,7 @@ func (l *Log) becomeOwner(e *election) {
 	h.Clock.Init(&o.hedgeTimer, o.hedge)
 	h.Clock.Init(&o.reviewTimer, o.review)
 	h.Clock.Init(&o.confirmTimer, o.handleConfirmTimeout)
+	h.Clock.Init(&o.trimHolds.expiryTimer, l.markDirty)
 	switch {
 	case l.tile == topology.StateTile:
 	case l.resignation.Number != 0 && l.resignation.Number == e.parent.Epoch.Number:
@@ -325,7 +327,7 @@ func (o *Owner) stop(cause error) {
 	o.queueTail()
 	o.phase = ownerStopped
 	o.host.pendingBytes -= o.CountPendingBytes()
-	for _, t := range []*timer.Timer{&o.commitTimer, &o.abortTimer, &o.hedgeTimer, &o.reviewTimer, &o.confirmTimer} {
+	for _, t := range []*timer.Timer{&o.commitTimer, &o.abortTimer, &o.hedgeTimer, &o.reviewTimer, &o.confirmTimer, &o.trimHolds.expiryTimer} {
 		t.Stop()
 	}
 	o.primary.primaryCount--

@@ -31,13 +31,16 @@ func (o *Owner) CompleteInterleavedRewrite(start, liveBytes uint64) {
 	}
 }
 
-// trimLog waits for reachable replicas, which would otherwise have to start their copy again.
+// trimLog waits for readers and reachable replicas, which would otherwise have to start their copy again.
 func (o *Owner) trimLog() {
 	next, log := o.nextRetention, &o.log.log
 	if next == nil {
 		return
 	}
 	isOverdue := next.Start-log.start > o.trimDelayBytes
+	if !isOverdue && o.isTrimHeld(next.Start) {
+		return
+	}
 	for _, b := range o.backups {
 		if b.isResponsive() && b.received < next.Start && !isOverdue && !b.gainsFromTrim(next.Start) {
 			return

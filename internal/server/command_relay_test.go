@@ -61,8 +61,8 @@ func TestCommandEndsOnlyIfItsRelayIsSilent(t *testing.T) {
 	})
 }
 
+// It needs the kernel's timeout and so real time. It is not parallel, since the other tests would delay its nodes.
 func TestCommandEndsIfItsCallerIsCutOff(t *testing.T) {
-	t.Parallel()
 	controller := startClusterWithOptions(t, clusterOptions{usesRealTime: true}).east
 	controller.waitForClusterState(t)
 	requireNoError(t, controller.applyChange(t.Context(), func(file *topology.File) {

@@ -8,5 +8,6 @@ import (
 
 func TestMain(m *testing.M) {
 	sim.LowerProcessPriority()
+	sim.CollectGarbageLessOften()
 	m.Run()
 }

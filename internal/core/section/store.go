@@ -112,6 +112,12 @@ func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 	strip, difference := c.Strip, c.computeDigest(register).Subtract(c.ComputeDigest())
 	strip.Section.LiveBytes += c.estimateSize(register) - c.estimateSize(c.register)
 	strip.recordFloor(c, register)
+	if c.register.HasConflict() {
+		strip.ConflictCount--
+	}
+	if register.HasConflict() {
+		strip.ConflictCount++
+	}
 	s.sequence++
 	c.state = state{register: register, sequence: s.sequence}
 	strip.addToDigest(c, difference)

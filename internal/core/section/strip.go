@@ -40,6 +40,8 @@ type Strip struct {
 	*topology.LocalStrip
 	garbage
 
+	// ConflictCount is the number of cells that have more than one live write.
+	ConflictCount int
 	// NextSerial is that of the next cell.
 	NextSerial uint32
 	// IsRecreated reports that the tile has lost its log during its present membership, and so joins the strip again.

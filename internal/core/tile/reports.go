@@ -10,6 +10,8 @@ import (
 // Statistics describes the tiles of a Host. The counts of requests and purges are those since it was created.
 type Statistics struct {
 	OwnedTileCount, CellCount, WatchCount uint64
+	// ConflictCount is the number of those cells that have more than one live write.
+	ConflictCount uint64
 	// BacklogCellCount is the number of cells that neighbours have not acknowledged.
 	BacklogCellCount uint64
 	// Energy is the sum of the known squared residuals of the overlaps that the tiles coordinate.
@@ -27,6 +29,9 @@ func (h *Host) Summarize() Statistics {
 	for t := range h.listOwnedTiles() {
 		statistics.OwnedTileCount++
 		statistics.CellCount += uint64(t.section.CellCount)
+		for _, strip := range t.section.Strips {
+			statistics.ConflictCount += uint64(strip.ConflictCount)
+		}
 		for _, endpoint := range t.endpoints.Endpoints {
 			statistics.addEndpoint(endpoint)
 		}
@@ -86,7 +91,11 @@ func (s *OverlapSurvey) readOverlaps(t *ownedTile, timeout time.Duration) {
 	s.PendingCount++
 	r.begin(t, Consistency{AllowsStale: true}, timeout, func() {
 		for index := 0; t.isActive && index < len(outcomes); index++ {
-			s.Overlaps = append(s.Overlaps, r.describeRound(t.endpoints.Endpoints[index], &outcomes[index]))
+			state := r.describeRound(t.endpoints.Endpoints[index], &outcomes[index])
+			for _, strip := range state.Overlap.Strips {
+				state.ConflictCount += uint32(t.section.Strips[strip.Index].ConflictCount)
+			}
+			s.Overlaps = append(s.Overlaps, state)
 		}
 		s.PendingCount--
 	})

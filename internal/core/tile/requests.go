@@ -83,6 +83,8 @@ type OverlapState struct {
 	ResidualAge time.Duration
 	// MessageCount is the number of messages sent and received on the overlap since the node started.
 	MessageCount uint64
+	// ConflictCount is the number of cells with conflicts that the tile holds now. Only an OverlapSurvey sets it.
+	ConflictCount uint32
 }
 
 // OverlapResult is the status of one overlap with cells, in no particular order.

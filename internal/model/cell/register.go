@@ -63,6 +63,17 @@ func (r Register) firstSize() int {
 	}
 }
 
+// HasConflict reports that r has more than one live write.
+func (r Register) HasConflict() bool {
+	liveCount := 0
+	for ; len(r) > 0 && liveCount < 2; r = r[r.firstSize():] {
+		if r.firstKind() != KindSuperseded {
+			liveCount++
+		}
+	}
+	return liveCount > 1
+}
+
 // Validate returns ErrMalformed unless r is canonical. Every other method requires a valid register.
 func (r Register) Validate() error {
 	var previous TileID

@@ -112,6 +112,7 @@ func addOverlap(report *sheafv1.SubtreeReport, tile *sheafv1.TileReport, state *
 func convertOverlap(state *node.OverlapState, epoch uint64, options *sheafv1.GetClusterStatusRequest) *sheafv1.OverlapState {
 	message := codec.ConvertOverlapState(state)
 	message.Tiles, message.MessageCount, message.Epoch = ListTiles(state.Overlap), state.MessageCount, epoch
+	message.ConflictCount = state.ConflictCount
 	if options.GetIncludeStrips() {
 		message.Strips = ListStrips(state.Overlap)
 	}

@@ -71,7 +71,7 @@ func TestDirectoryAndSessionOfAnEarlierClusterAreRefused(t *testing.T) {
 // replacedCluster is a running cluster that has replaced a trial with the same file.
 type replacedCluster struct {
 	*fixture
-	stateDirectory string
+	stateDirectory, trialIdentity string
 	// restorePair gives n1 and n2 their directories of the trial, which hold a quorum because n0 was excluded. restoreThird does so for n0.
 	restorePair, restoreThird func()
 }
@@ -81,6 +81,7 @@ func startReplacedCluster(t *testing.T) *replacedCluster {
 	f := &replacedCluster{fixture: startFixture(t, localcluster.Options{Environment: []string{"XDG_STATE_HOME=" + stateDirectory}}), stateDirectory: stateDirectory}
 	f.write("west", newPositionWrite("west-depot", "trial", 1))
 	f.waitUntilRedundant()
+	f.trialIdentity = must(f.store.GetClusterStatus(f.ctx, nil))(t).Identity
 	checkNoError(t, f.selectNodes("n0").Stop())
 	time.Sleep(4 * time.Second) // The exclusion begins after 2 s.
 	pair := f.selectNodes("n1", "n2")
@@ -99,84 +100,132 @@ func startReplacedCluster(t *testing.T) *replacedCluster {
 	return f
 }
 
-func TestDirectoriesOfAnEarlierClusterWaitForEveryNodeOrTheOperator(t *testing.T) {
+// checkIsolation checks that the nodes serve nothing, and give the expected reason.
+func (f *fixture) checkIsolation(nodes localcluster.Group, expectedParts ...string) {
+	f.t.Helper()
+	time.Sleep(2 * time.Second) // An election takes under 1 s.
+	for _, name := range nodes.Names() {
+		f.waitForNodeStatus(name, func(*sheafv1.GetNodeStatusResponse) bool { return true })
+		checkContains(f.t, f.postJSON(name, "ReadTile", `{"tile": "west", "allowStale": true}`).body, `"unavailable"`)
+		status := f.postJSON(name, "GetNodeStatus", `{}`).body
+		checkContains(f.t, status, expectedParts...)
+		if strings.Contains(status, "declare-lost") {
+			f.t.Errorf("the status is %s, expected no advice to give up a disk", status)
+		}
+	}
+}
+
+func (f *replacedCluster) checkTrialIsServed() {
+	f.t.Helper()
+	f.store = f.connect(client.Config{})
+	f.waitUntilRedundant()
+	checkContains(f.t, f.postJSON("n1", "ReadTile", `{"tile": "west"}`).body, `"trial"`)
+}
+
+func TestDirectoriesOfAnEarlierClusterWaitForItsIdentity(t *testing.T) {
+	f := startReplacedCluster(t)
+	f.write("west", newPositionWrite("west-depot", "real", 1))
+	f.Nodes().Kill()
+	f.restorePair()
+	pair, advice := f.selectNodes("n1", "n2"), "restart with --identity "+f.trialIdentity
+	checkNoError(t, pair.Start(f.ctx))
+	f.checkIsolation(pair, "another cluster than the one that last ran here", advice)
+	checkNoError(t, f.selectNodes("n0").Wipe())
+	checkNoError(t, f.selectNodes("n0").Start(f.ctx))
+	f.checkIsolation(pair, advice)
+	f.restoreThird()
+	checkNoError(t, f.selectNodes("n0").Start(f.ctx))
+	f.checkIsolation(f.Nodes(), advice)
+
+	// The second start needs no flag, since the hosts have recorded the identity.
+	for _, flags := range [][]string{{"--identity", f.trialIdentity}, nil} {
+		f.Nodes().Kill()
+		checkNoError(t, f.Nodes().Start(f.ctx, flags...))
+		f.checkTrialIsServed()
+	}
+}
+
+func TestHostsWithoutARecordWaitForEveryNodeOrTheIdentity(t *testing.T) {
 	for name, endIsolation := range map[string]func(*replacedCluster){
 		"every node": func(f *replacedCluster) {
 			f.restoreThird()
 			checkNoError(f.t, f.selectNodes("n0").Start(f.ctx))
 		},
-		"deleted records": func(f *replacedCluster) { checkNoError(f.t, os.RemoveAll(f.stateDirectory)) },
+		"identity": func(f *replacedCluster) {
+			f.Nodes().Kill()
+			checkNoError(f.t, f.Nodes().Start(f.ctx, "--identity", f.trialIdentity))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startReplacedCluster(t)
-			f.write("west", newPositionWrite("west-depot", "real", 1))
 			f.Nodes().Kill()
 			f.restorePair()
+			checkNoError(t, os.RemoveAll(f.stateDirectory))
 			pair := f.selectNodes("n1", "n2")
 			checkNoError(t, pair.Start(f.ctx))
-			checkIsolation := func() {
-				time.Sleep(2 * time.Second) // An election takes under 1 s.
-				for _, name := range pair.Names() {
-					f.waitForNodeStatus(name, func(*sheafv1.GetNodeStatusResponse) bool { return true })
-					checkContains(t, f.postJSON(name, "ReadTile", `{"tile": "west", "allowStale": true}`).body, `"unavailable"`)
-					status := f.postJSON(name, "GetNodeStatus", `{}`).body
-					checkContains(t, status, "another cluster than the one that last ran here")
-					if strings.Contains(status, "declare-lost") {
-						t.Errorf("the status is %s, expected no advice to give up a disk", status)
-					}
-				}
-			}
-			checkIsolation()
+			f.checkIsolation(pair, "has no record", "--identity "+f.trialIdentity)
 			checkNoError(t, f.selectNodes("n0").Wipe())
 			checkNoError(t, f.selectNodes("n0").Start(f.ctx))
-			checkIsolation()
-
+			f.checkIsolation(pair, "has no record")
 			endIsolation(f)
-			f.store = f.connect(client.Config{})
-			f.waitUntilRedundant()
-			checkContains(t, f.postJSON("n1", "ReadTile", `{"tile": "west"}`).body, `"trial"`)
+			f.checkTrialIsServed()
 		})
 	}
 }
 
-func TestRemovedNodeInTheFileDelaysARestoreOnlyIfTheRecordedClusterHadIt(t *testing.T) {
-	for _, hasRecordedSpare := range []bool{false, true} {
-		t.Run(fmt.Sprint(hasRecordedSpare), func(t *testing.T) {
-			f := startControlledFixture(t, 1, localcluster.Options{Environment: []string{"XDG_STATE_HOME=" + t.TempDir()}})
-			members, withoutSpare := f.selectNodes("n0", "n1", "n2"), f.cloneTopology()
-			withoutSpare.Generation, withoutSpare.Nodes = 2, withoutSpare.Nodes[:3]
-			runCluster := func(keepsSpare bool) {
-				f.waitUntilRedundant()
-				if !keepsSpare {
-					f.applyFile(writeTopologyFile(t, withoutSpare)).checkSuccess(`node "n3" is removed`)
-					f.waitUntilRetired("n3")
-				}
-				time.Sleep(2 * time.Second) // The records follow within 125 ms.
-				f.Nodes().Kill()
-			}
-			f.write("west", newPositionWrite("west-depot", "restored", 1))
-			runCluster(false)
-			restore := copyDirectories(t, members)
-			checkNoError(t, f.Nodes().Wipe())
-			checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
-			f.store = f.connect(client.Config{})
-			runCluster(hasRecordedSpare)
+// n0 is down, so only the running cluster can vouch for the directory of n1.
+func TestHostWithoutARecordRejoinsItsRunningCluster(t *testing.T) {
+	stateDirectory := t.TempDir()
+	f := startFixture(t, localcluster.Options{Environment: []string{"XDG_STATE_HOME=" + stateDirectory}})
+	f.writeKeys("west", "west-depot", 10)
+	checkNoError(t, f.selectNodes("n0").Stop())
+	checkNoError(t, f.selectNodes("n1").Stop())
+	checkNoError(t, os.RemoveAll(stateDirectory))
+	checkNoError(t, f.selectNodes("n1").Start(f.ctx))
+	waitUntil(t, func() error {
+		if records, _ := filepath.Glob(filepath.Join(stateDirectory, "sheaf", "origin-*")); len(records) != 1 {
+			return fmt.Errorf("the records are %q, expected that of n1", records)
+		}
+		return nil
+	})
+	f.restart("n0")
+	f.checkKeys("west", "west-depot", 10)
+}
 
-			restore()
-			checkNoError(t, members.Start(f.ctx))
-			expected := `"restored"`
-			if hasRecordedSpare {
-				time.Sleep(2 * time.Second) // An election takes under 1 s.
-				expected = `"unavailable"`
-			}
-			waitUntil(t, func() error {
-				if body := f.postJSON("n0", "ReadTile", `{"tile": "west"}`).body; !strings.Contains(body, expected) {
-					return fmt.Errorf("the response is %s, expected %s", body, expected)
-				}
-				return nil
-			})
-		})
-	}
+func TestDirectoryOfAnotherIdentityThanTheFlagIsNotServed(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	identity := must(f.store.GetClusterStatus(f.ctx, nil))(t).Identity
+	f.runClientCommand("status").checkSuccess("identity", identity)
+	f.Nodes().Kill()
+	checkNoError(t, f.Nodes().Start(f.ctx, "--identity", "0123456789abcdef"))
+	f.checkIsolation(f.Nodes(), "its identity is "+identity, "expected --identity 0123456789abcdef")
+	f.runCommand("node", "--topology", f.TopologyPath(), "--name", "n0", "--data-dir", t.TempDir(), "--identity", identity[1:]).
+		checkFailure("--identity", "16 hexadecimal digits")
+}
+
+// The file lists a node that the restored cluster has removed, one copy is missing, and an empty cluster has run since.
+func TestRestoreWithTheIdentityNeedsNotEveryNode(t *testing.T) {
+	f := startControlledFixture(t, 1, localcluster.Options{Environment: []string{"XDG_STATE_HOME=" + t.TempDir()}})
+	withoutSpare := f.cloneTopology()
+	withoutSpare.Generation, withoutSpare.Nodes = 2, withoutSpare.Nodes[:3]
+	f.write("west", newPositionWrite("west-depot", "restored", 1))
+	f.applyFile(writeTopologyFile(t, withoutSpare)).checkSuccess(`node "n3" is removed`)
+	f.waitUntilRetired("n3")
+	f.waitUntilRedundant()
+	identity := must(f.store.GetClusterStatus(f.ctx, nil))(t).Identity
+	f.Nodes().Kill()
+	restore := copyDirectories(t, f.selectNodes("n1", "n2"))
+	checkNoError(t, f.Nodes().Wipe())
+	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	f.store = f.connect(client.Config{})
+	f.waitUntilRedundant()
+
+	checkNoError(t, f.Nodes().Wipe())
+	restore()
+	checkNoError(t, f.selectNodes("n0", "n1", "n2").Start(f.ctx, "--identity", identity))
+	f.store = f.connect(client.Config{})
+	f.waitUntilRedundant()
+	checkContains(t, f.postJSON("n0", "ReadTile", `{"tile": "west"}`).body, `"restored"`)
 }
 
 func TestTwoDirectoriesOfAnEarlierClusterServeNothing(t *testing.T) {

@@ -88,7 +88,7 @@ func (f *releaseFixture) checkUpgradeUnderLoad(stop func(*releaseFixture)) {
 	stop(f)
 	load.stop()
 
-	f.restart(f.Nodes().Names()...)
+	f.startUpgradedNodes()
 	actualCells := f.readSettledCells()
 	load.checkWrites(actualCells)
 	load.checkProducers()

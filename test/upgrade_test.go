@@ -12,7 +12,9 @@ import (
 	"strings"
 	"testing"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
@@ -43,6 +45,23 @@ func startRelease(t *testing.T, commit string, options localcluster.Options) *re
 func (f *releaseFixture) installWorkingTree() {
 	f.t.Helper()
 	checkNoError(f.t, errors.Join(os.Remove(f.options.BinaryPath), os.Symlink(clustertest.BuildBinary(f.t), f.options.BinaryPath)))
+}
+
+// startUpgradedNodes starts the stopped cluster. Formats 2 and 3 have an identity but no host records, so if the first node has lost
+// its directory, the others wait until they are restarted with the flag that their status names.
+func (f *releaseFixture) startUpgradedNodes() {
+	f.t.Helper()
+	if f.commit == format1Commit || storage.HoldsStore(f.Nodes()[0].DataDirectory()) {
+		f.restart(f.Nodes().Names()...)
+		return
+	}
+	checkNoError(f.t, f.Nodes().Start(f.ctx))
+	status := f.waitForNodeStatus(f.Nodes()[1].Name(), func(status *sheafv1.GetNodeStatusResponse) bool {
+		return status.Identity != "" && strings.Contains(status.Detail, "restart with --identity "+status.Identity)
+	})
+	checkNoError(f.t, f.Nodes().Stop())
+	checkNoError(f.t, f.Nodes().Start(f.ctx, "--identity", status.Identity))
+	checkNoError(f.t, f.Nodes().WaitUntilReady(f.ctx))
 }
 
 func (f *fixture) waitForLogText(node string, expectedParts ...string) {
@@ -95,7 +114,7 @@ func checkPartialUpgrade(t *testing.T, f *releaseFixture, refusal string) {
 	f.write("east", client.Put("east-bridge", "position", "train", client.Integer(7)))
 
 	checkNoError(t, errors.Join(f.Nodes().Stop(), f.selectNodes("n0").Wipe()))
-	f.restart(f.Nodes().Names()...)
+	f.startUpgradedNodes()
 	f.waitUntilRedundant()
 	for tile, strip := range tiles {
 		f.checkKeys(tile, strip, keyCount)

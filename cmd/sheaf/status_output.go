@@ -47,6 +47,9 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 	}
 	rows = append(rows, []string{"failovers, handovers", fmt.Sprintf("%d, %d", status.FailoverCount, status.HandoverCount)})
 	rows = append(rows, []string{"redundancy restored", formatRedundancy(status)})
+	if status.Identity != "" {
+		rows = append(rows, []string{"identity", status.Identity})
+	}
 	if err := printRows(output, append(rows, listControllerRows(status)...)); err != nil {
 		return err
 	}

@@ -65,7 +65,8 @@ func (s *Server) reachNewAddresses(ctx context.Context, present, moved *topology
 		call := &peer.Call{Address: address, Node: moved.Name, Authorization: getCall(ctx).authorization}
 		return client.CallUnary(call.Attach(callContext), connect.NewRequest(request))
 	}
-	if _, err := send(present.ClientAddress); connect.CodeOf(err) == connect.CodeFailedPrecondition {
+	first, err := send(present.ClientAddress)
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		return errors.Unwrap(err)
 	} else if isAbsent := err != nil; isAbsent {
 		return nil
@@ -80,6 +81,9 @@ func (s *Server) reachNewAddresses(ctx context.Context, present, moved *topology
 		response, err := send(moved.ClientAddress)
 		if err != nil {
 			return fmt.Errorf("client_address %s: %w", moved.ClientAddress, err)
+		}
+		if response.Msg.ProcessId != first.Msg.ProcessId {
+			return fmt.Errorf("another process than the one at %s answers under its name at %s", present.ClientAddress, moved.ClientAddress)
 		}
 		if response.Msg.HasReceivedProbe {
 			return nil
@@ -96,5 +100,5 @@ func (s *Server) handleTryAddresses(_ context.Context, request *sheafv1.TryAddre
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	return &sheafv1.TryAddressesResponse{HasReceivedProbe: hasReceivedProbe}, nil
+	return &sheafv1.TryAddressesResponse{HasReceivedProbe: hasReceivedProbe, ProcessId: s.processID}, nil
 }

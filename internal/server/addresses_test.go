@@ -55,7 +55,7 @@ func TestNodeIsReachedAtAFileAddressThatAnotherNodeHad(t *testing.T) {
 				outdated.Nodes = append(outdated.Nodes, &topology.Peer{ID: member.ID, Name: member.Name, ClientAddress: actual.Nodes[(index+1)%len(actual.Nodes)].ClientAddress})
 			}
 			peers := peer.NewClient(memnet.Dial, tlsConfig, func() *topology.Local { return &outdated })
-			peers.FileNodes = actual.NodesByID
+			peers.FileNodes = topology.FileNodes{Generation: actual.Generation, NodesByID: actual.NodesByID}
 			for _, member := range outdated.Nodes {
 				if name, err := askName(t, peers, &peer.Call{Address: member.ClientAddress, Authorization: authorization}); name != member.Name {
 					t.Errorf("node %q answered with error %v, expected %q", name, err, member.Name)

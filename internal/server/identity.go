@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
@@ -37,6 +39,11 @@ func (s *Server) checkClusterOrigin(next http.Handler) http.Handler {
 			next.ServeHTTP(writer, request)
 			return
 		}
+		if reason := s.findRefusalReason(request.URL.Path); reason != "" {
+			message := fmt.Sprintf("node %q: %s", s.owners.Topology().Self.Name, reason)
+			s.refuseRequest(writer, request, &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: message})
+			return
+		}
 		expected := request.Header.Get(sheafv1.ClusterOriginHeader)
 		// A lone node on another cluster's directory is never confirmed, and so binds no client to that cluster.
 		if expected == "" && !s.hasCaughtUp.Load() && request.URL.Path == sheafv1connect.SheafServiceGetTopologyProcedure {
@@ -60,6 +67,16 @@ func (s *Server) checkClusterOrigin(next http.Handler) http.Handler {
 		}
 		s.refuseRequest(writer, request, &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: message})
 	})
+}
+
+// findRefusalReason returns why the node, which may be a copy with the original cluster's addresses, refuses a request for path.
+// It still shows its state to a survey, a probe and a metrics scraper.
+func (s *Server) findRefusalReason(path string) string {
+	isCall := path == multiplex.Path || strings.HasPrefix(path, "/sheaf.") && path != sheafv1connect.SurveyServiceSurveySubtreeProcedure
+	if s.getRefusalReason == nil || !isCall {
+		return ""
+	}
+	return s.getRefusalReason()
 }
 
 // checkClusterID names the cluster in every response, and refuses a client that expects another.

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -62,7 +63,7 @@ type Config struct {
 	// Owners must receive the node's Config.OnOwnerChange and Config.OnTopologyChange.
 	Owners *owners.Table
 	// FileNodes holds the nodes of the topology file, whose addresses are also dialed for a node that does not answer.
-	FileNodes map[topology.NodeID]*topology.Peer
+	FileNodes topology.FileNodes
 	// TryAddresses makes the node listen on two more addresses for a while, and reports whether a probe has arrived.
 	TryAddresses func(peerAddress, clientAddress string, probeToken uint64) (hasReceivedProbe bool, err error)
 	// CheckStorage, unless nil, returns nil only if a restart would find the files that the node has written.
@@ -71,6 +72,8 @@ type Config struct {
 	GetIsolationReason func() string
 	// Dial, unless nil, replaces TCP for the connections to other nodes.
 	Dial peer.DialFunction
+	// GetRefusalReason, unless nil, returns why the node must neither forward a call nor give out its routes, or "".
+	GetRefusalReason func() string
 	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.
 	FailureTimeout time.Duration
 	// MemoryLimit is the number of bytes that the whole process may use, or 0. The limits on requests and responses follow it.
@@ -95,8 +98,10 @@ type Server struct {
 	softwareVersion    string
 	owners             *owners.Table
 	tryAddresses       func(peerAddress, clientAddress string, probeToken uint64) (bool, error)
+	processID          uint64
 	checkStorage       func(context.Context) error
 	getIsolationReason func() string
+	getRefusalReason   func() string
 	failureTimeout     time.Duration
 	dial               peer.DialFunction
 
@@ -132,8 +137,10 @@ func New(config Config) *Server {
 		softwareVersion:    config.SoftwareVersion,
 		owners:             config.Owners,
 		tryAddresses:       config.TryAddresses,
+		processID:          rand.Uint64(),
 		checkStorage:       config.CheckStorage,
 		getIsolationReason: config.GetIsolationReason,
+		getRefusalReason:   config.GetRefusalReason,
 		failureTimeout:     config.FailureTimeout,
 		dial:               config.Dial,
 		errorWriter:        connect.NewErrorWriter(),

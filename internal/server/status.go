@@ -17,6 +17,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
@@ -135,6 +136,7 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 	status := &sheafv1.GetNodeStatusResponse{
 		Node:                local.Self.Name,
 		Machine:             local.Self.Machine,
+		Identity:            topology.FormatIdentity(local.Origin),
 		State:               sheafv1.NodeState(result.State),
 		Detail:              s.selectDetail(result.Detail),
 		Incarnation:         result.Incarnation,

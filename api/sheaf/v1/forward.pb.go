@@ -94,8 +94,10 @@ func (x *TryAddressesRequest) GetProbeToken() uint64 {
 type TryAddressesResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	HasReceivedProbe bool                   `protobuf:"varint,1,opt,name=has_received_probe,json=hasReceivedProbe,proto3" json:"has_received_probe,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Random for each start of a node, so that a copy at the new addresses does not pass for it. 0 in the previous release.
+	ProcessId     uint64 `protobuf:"fixed64,26,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TryAddressesResponse) Reset() {
@@ -133,6 +135,13 @@ func (x *TryAddressesResponse) GetHasReceivedProbe() bool {
 		return x.HasReceivedProbe
 	}
 	return false
+}
+
+func (x *TryAddressesResponse) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 type ForwardWritesRequest struct {
@@ -422,9 +431,11 @@ const file_sheaf_v1_forward_proto_rawDesc = "" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\x12\x1f\n" +
 	"\vprobe_token\x18\x04 \x01(\x06R\n" +
-	"probeToken\"D\n" +
+	"probeToken\"c\n" +
 	"\x14TryAddressesResponse\x12,\n" +
-	"\x12has_received_probe\x18\x01 \x01(\bR\x10hasReceivedProbe\"2\n" +
+	"\x12has_received_probe\x18\x01 \x01(\bR\x10hasReceivedProbe\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x1a \x01(\x06R\tprocessId\"2\n" +
 	"\x14ForwardWritesRequest\x12\x1a\n" +
 	"\brequests\x18\x01 \x03(\fR\brequests\"K\n" +
 	"\x15ForwardWritesResponse\x12\x1c\n" +

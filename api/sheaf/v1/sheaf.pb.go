@@ -4140,8 +4140,10 @@ type GetNodeStatusResponse struct {
 	RequiredMachines map[string]string `protobuf:"bytes,22,rep,name=required_machines,json=requiredMachines,proto3" json:"required_machines,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Empty while the node is healthy, and otherwise as in ControllerStatus.unhealthy_nodes.
 	UnhealthyReason string `protobuf:"bytes,23,opt,name=unhealthy_reason,json=unhealthyReason,proto3" json:"unhealthy_reason,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The identity of the cluster to which the node's directory belongs, or empty.
+	Identity      string `protobuf:"bytes,27,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
@@ -4335,6 +4337,13 @@ func (x *GetNodeStatusResponse) GetUnhealthyReason() string {
 	return ""
 }
 
+func (x *GetNodeStatusResponse) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time that each overlap's round may take. Default 200.
@@ -4468,7 +4477,9 @@ type GetClusterStatusResponse struct {
 	// Those of unreachable_nodes on which no replica is placed, as after a repair. settled and redundancy_restored ignore them.
 	VacantNodes []string `protobuf:"bytes,25,rep,name=vacant_nodes,json=vacantNodes,proto3" json:"vacant_nodes,omitempty"`
 	// The called node's revision. moved_tiles is relative to its placement.
-	Revision      uint64 `protobuf:"varint,26,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,26,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The 16 hexadecimal digits that the cluster drew at its creation. Empty until the answering node has a cluster state.
+	Identity      string `protobuf:"bytes,27,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4697,6 +4708,13 @@ func (x *GetClusterStatusResponse) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *GetClusterStatusResponse) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
 }
 
 var File_sheaf_v1_sheaf_proto protoreflect.FileDescriptor
@@ -5029,7 +5047,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x19budget_packets_per_second\x18\x05 \x01(\x04R\x16budgetPacketsPerSecond\"\\\n" +
 	"\x10LatencyHistogram\x120\n" +
 	"\x14upper_bounds_seconds\x18\x01 \x03(\x01R\x12upperBoundsSeconds\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x88\b\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa4\b\n" +
 	"\x15GetNodeStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12)\n" +
@@ -5059,7 +5077,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12+\n" +
 	"\x11compiled_revision\x18\x15 \x01(\x04R\x10compiledRevision\x12b\n" +
 	"\x11required_machines\x18\x16 \x03(\v25.sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntryR\x10requiredMachines\x12)\n" +
-	"\x10unhealthy_reason\x18\x17 \x01(\tR\x0funhealthyReason\x1aC\n" +
+	"\x10unhealthy_reason\x18\x17 \x01(\tR\x0funhealthyReason\x12\x1a\n" +
+	"\bidentity\x18\x1b \x01(\tR\bidentity\x1aC\n" +
 	"\x15RequiredMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
@@ -5071,7 +5090,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\apassive\x18\x04 \x01(\bR\apassive\x12\x1d\n" +
 	"\n" +
 	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\x12%\n" +
-	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\xf9\t\n" +
+	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\x95\n" +
+	"\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
@@ -5107,7 +5127,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0flowest_revision\x18\x17 \x01(\x04R\x0elowestRevision\x12+\n" +
 	"\x11lowest_generation\x18\x18 \x01(\x04R\x10lowestGeneration\x12!\n" +
 	"\fvacant_nodes\x18\x19 \x03(\tR\vvacantNodes\x12\x1a\n" +
-	"\brevision\x18\x1a \x01(\x04R\brevision*\x80\x01\n" +
+	"\brevision\x18\x1a \x01(\x04R\brevision\x12\x1a\n" +
+	"\bidentity\x18\x1b \x01(\tR\bidentity*\x80\x01\n" +
 	"\fWriteOutcome\x12\x1d\n" +
 	"\x19WRITE_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WRITE_OUTCOME_COMMITTED\x10\x01\x12\x19\n" +

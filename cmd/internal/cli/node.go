@@ -34,7 +34,7 @@ const minPurgeDelay = 100 * time.Millisecond
 // nodeFlags holds the flags of sheaf node.
 type nodeFlags struct {
 	topologyPath, name, dataDirectory, profileAddress string
-	machine, peerListenAddress                        string
+	machine, peerListenAddress, identity              string
 	logFormat, logLevel                               string
 	allowedOrigins                                    string
 	disableIOURing                                    bool
@@ -75,6 +75,7 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 	flags.StringVar(&f.name, "name", "", "name of this `node` in the topology")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "`directory` of the node's log; created if missing")
 	flags.BoolVar(&settings.Bootstrap, "bootstrap", false, "create the cluster once every node of the file runs and is empty")
+	flags.StringVar(&f.identity, "identity", "", "serve only the cluster with this `identity`, which 'sheaf status' shows; overrides the host's record")
 	flags.BoolVar(&settings.RecreateLostLogs, "recreate-lost-logs", false, "create a tile again, empty, if none of its replicas has its log")
 	flags.BoolVar(&settings.TrustLocalDisk, "trust-local-disk", false,
 		"declare the local logs current and start with one replica missing; prefer 'sheaf cluster declare-lost'")
@@ -128,6 +129,13 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	if f.settings.PurgeDelay < minPurgeDelay {
 		return daemon.Config{}, fmt.Errorf("--purge-delay is %s, expected at least %s", f.settings.PurgeDelay, minPurgeDelay)
 	}
+	var pinnedOrigin uint64
+	if command.Flags().Changed("identity") {
+		pinnedOrigin, err = topology.ParseIdentity(f.identity)
+		if err != nil {
+			return daemon.Config{}, fmt.Errorf("--identity: %w", err)
+		}
+	}
 	file, err := daemon.ReadTopologyFile(f.topologyPath, f.name)
 	if err != nil {
 		return daemon.Config{}, err
@@ -160,6 +168,7 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 		Node:                 config,
 		File:                 file,
 		Machine:              f.machine,
+		PinnedOrigin:         pinnedOrigin,
 		PeerListenAddress:    f.peerListenAddress,
 		Notifier:             notify.Open(),
 		DataDirectory:        f.dataDirectory,

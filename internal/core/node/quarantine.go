@@ -37,6 +37,9 @@ type quarantine struct {
 // HasCurrentState reports that a controller has confirmed the node's cluster state since the process started.
 func (n *Node) HasCurrentState() bool { return n.reporter.HasCurrentState }
 
+// DescribeRefusal returns why the node ignores its peers until it restarts, or "".
+func (n *Node) DescribeRefusal() string { return n.quarantineReason }
+
 // HandleForeignPeer reports that the named node, at its address in the topology, has refused this one as part of
 // another cluster. isPeerConfirmed is its HasCurrentState.
 func (n *Node) HandleForeignPeer(name string, isPeerConfirmed bool) {

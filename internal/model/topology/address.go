@@ -63,3 +63,17 @@ func (l *Local) IsLoopback() bool {
 		return !IsLoopbackAddress(node.PeerAddress) || !IsLoopbackAddress(node.ClientAddress)
 	})
 }
+
+// FileNodes holds the nodes of a node's topology file. The zero value lists none.
+type FileNodes struct {
+	Generation uint64
+	NodesByID  map[NodeID]*Peer
+}
+
+// Select returns the nodes, whose addresses may be about to be applied, or nil once local has a later generation.
+func (f FileNodes) Select(local *Local) map[NodeID]*Peer {
+	if f.Generation < local.Generation {
+		return nil
+	}
+	return f.NodesByID
+}

@@ -7,6 +7,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -52,6 +53,8 @@ type Config struct {
 	// Machine, unless empty, is the machine to which the node must belong.
 	Machine       string
 	DataDirectory string
+	// PinnedOrigin, unless 0, is that of the only cluster to which the node may belong.
+	PinnedOrigin uint64
 	// PeerListenAddress, unless empty, is where the datagrams for the node's peer_address arrive.
 	PeerListenAddress string
 	Notifier          notify.Notifier
@@ -74,7 +77,7 @@ type daemon struct {
 	loop                   *eventLoop
 	server                 *server.Server
 	owners                 *owners.Table
-	originGuard            *originGuard
+	identityGuard          *identityGuard
 	peerPorts, clientPorts *portSet
 	// loggedPortError is the last error of updatePorts.
 	loggedPortError string
@@ -86,6 +89,7 @@ type daemon struct {
 	loggedWait string
 	// isRejoining reports that the node was removed and added again, and has started with a state from before that.
 	isRejoining bool
+	addressChoice
 }
 
 // Run runs a node until ctx ends or the cluster removes the node, which are not errors, or until the node
@@ -97,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 		topologyChanges: make(chan struct{}, 1), serveErrors: make(chan error, 1),
 	}
 	d.topology.Store(config.File.Local)
-	d.originGuard = newOriginGuard(d.loop, d.logger, config.File.Local)
+	d.identityGuard = newIdentityGuard(d.loop, &config)
 	err := d.run(ctx)
 	if errors.Is(err, node.ErrRemoved) {
 		return d.retire()
@@ -147,14 +151,15 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer d.loop.transport.Close()
-	d.originGuard.checkDirectory(local)
+	d.identityGuard.checkDirectory(local)
 	d.server = server.New(server.Config{
 		Backend:            d.loop,
 		Owners:             d.owners,
 		FileNodes:          d.listFileNodes(),
 		TryAddresses:       d.tryAddresses,
 		CheckStorage:       disk.checkStorage,
-		GetIsolationReason: d.originGuard.getIsolationReason,
+		GetIsolationReason: d.getIsolationReason,
+		GetRefusalReason:   d.getRefusalReason,
 		FailureTimeout:     d.config.Node.FailureTimeout,
 		MemoryLimit:        memoryLimit,
 		Logger:             d.logger,
@@ -179,7 +184,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		"peer_address", local.Self.PeerAddress, "client_address", local.Self.ClientAddress, "tls", identity.TLSConfig != nil)
 	guardContext, cancelGuard := context.WithCancel(ctx)
 	defer cancelGuard()
-	go d.originGuard.run(guardContext)
+	go d.identityGuard.run(guardContext, d.topology.Load)
 	return d.supervise(ctx)
 }
 
@@ -209,6 +214,7 @@ func (d *daemon) supervise(ctx context.Context) error {
 // logWait logs what a node that is not ready waits for, whenever that changes. It runs in the event loop.
 func (d *daemon) logWait(n *node.Node) {
 	state, detail := n.State()
+	detail = cmp.Or(d.getIsolationReason(), detail)
 	if state != node.StateReady && detail != d.loggedWait {
 		d.logger.Warn("not ready", "detail", detail)
 	}
@@ -273,17 +279,14 @@ func (d *daemon) openTransport(local *topology.Local, identity *credentials.Peer
 	if address := d.config.PeerListenAddress; address != "" && d.config.CredentialsDirectory == "" && !topology.IsLoopbackAddress(address) {
 		return fmt.Errorf("--peer-listen-address is %q, expected a loopback address unless --credentials is given", address)
 	}
-	d.peerPorts = d.newPeerPorts(transport.Config{
-		Topology: local, FileNodes: d.listFileNodes(), Identity: identity, Logger: d.logger, Conflicts: d.loop.node,
-		Finalization: d.config.Node.Finalization,
-	})
-	return d.peerPorts.start(local, d.config.File.Local)
-}
-
-// listFileNodes returns the file's nodes, whose addresses are tried for silent peers, unless those need credentials.
-func (d *daemon) listFileNodes() map[topology.NodeID]*topology.Peer {
-	if file := d.config.File.Local; d.config.CredentialsDirectory != "" || file.IsLoopback() {
-		return file.NodesByID
+	config := transport.Config{
+		Topology: local, FileNodes: d.listFileNodes(), HasPortMapping: d.config.PeerListenAddress != "", Identity: identity, Logger: d.logger,
+		Conflicts: d.loop.node, Finalization: d.config.Node.Finalization,
 	}
-	return nil
+	if d.relocation != nil {
+		config.IsRelocated, config.UnmovedPeers = true, d.relocation.unmovedPeers
+		d.hasStartedRelocated = true
+	}
+	d.peerPorts = d.newPeerPorts(config)
+	return d.peerPorts.start(local, d.config.File.Local)
 }

@@ -178,7 +178,13 @@ func TestSupersededNodeStepsDown(t *testing.T) {
 	file.Nodes[0].PeerAddress, file.Nodes[0].ClientAddress, err = ports.AllocateNodeAddresses("n0")
 	clustertest.RequireNoError(t, err)
 	topologyPath := filepath.Join(t.TempDir(), "moved.json")
+	file.Generation++
 	clustertest.RequireNoError(t, localcluster.WriteTopology(topologyPath, file))
+	output, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "topology", "apply", topologyPath,
+		"--address", cluster.Node("n2").ClientAddress()).CombinedOutput()
+	if err != nil {
+		t.Fatalf("apply: %v\n%s", err, output)
+	}
 	moved, err := localcluster.Start(t.Context(), localcluster.Options{
 		BinaryPath: clustertest.BuildBinary(t), TopologyPath: topologyPath, DataDirectory: t.TempDir(), Machine: original.Machine(),
 	})

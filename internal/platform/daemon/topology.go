@@ -77,10 +77,11 @@ func (d *daemon) stopIfOnOtherMachine(n *node.Node) {
 
 // handleTopologyChange is the node's Config.OnTopologyChange.
 func (d *daemon) handleTopologyChange(local *topology.Local) {
+	d.selectAddresses(local)
 	previous := d.topology.Swap(local)
 	d.owners.SetTopology(local)
 	d.loop.setTopology(local)
-	d.originGuard.handleTopologyChange(local)
+	d.identityGuard.handleTopologyChange()
 	if previous.Revision == 0 && local.Revision != 0 {
 		d.logIgnoredFile(local)
 	}

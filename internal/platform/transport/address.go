@@ -54,7 +54,7 @@ func (a *addressPair) selectAddress(preferredFamily int) netip.AddrPort {
 
 // peerAddress is the resolved form of a node's peer_address.
 type peerAddress struct {
-	// hostPort is that of the cluster state or of the file.
+	// hostPort is that of the cluster state or of the file. It is empty for a node that must not be dialed.
 	hostPort string
 	// addresses is empty until the first lookup succeeds, if needsLookup is set.
 	addresses addressPair
@@ -63,6 +63,7 @@ type peerAddress struct {
 	isLookingUp bool
 	// isLookupObsolete is set if the lookup in progress is for an earlier peer_address.
 	isLookupObsolete bool
+	hasLookupFailed  bool
 	nextLookupAt     time.Time
 	// unansweredSince is zero unless a handshake waits for this address.
 	unansweredSince time.Time
@@ -96,6 +97,9 @@ type lookupResult struct {
 
 func parsePeerAddress(hostPort string) (parsed peerAddress) {
 	parsed.hostPort = hostPort
+	if hostPort == "" {
+		return parsed
+	}
 	address, err := netip.ParseAddrPort(hostPort)
 	if parsed.needsLookup = err != nil || address.Addr().Zone() != ""; !parsed.needsLookup {
 		parsed.addresses.add(address)
@@ -116,7 +120,7 @@ func (e *endpoint) findOtherAddress(p *peer) string {
 	if p.hostPort != p.PeerAddress {
 		return p.PeerAddress
 	}
-	if listed := e.fileNodes[p.ID]; listed != nil && listed.PeerAddress != p.hostPort {
+	if listed := e.fileNodes.Select(e.topology)[p.ID]; listed != nil && listed.PeerAddress != p.hostPort {
 		return listed.PeerAddress
 	}
 	return ""
@@ -178,18 +182,26 @@ func (e *endpoint) completeLookup(result lookupResult) {
 		e.lookUpAddress(p)
 		return
 	}
-	p.isLookingUp, p.nextLookupAt = false, e.now.Add(lookupInterval)
-	if result.err == nil {
-		if p.initiation != nil && p.addresses != result.addresses {
+	p.isLookingUp, p.hasLookupFailed, p.nextLookupAt = false, result.err != nil, e.now.Add(lookupInterval)
+	if result.err != nil {
+		if p != e.self { // behind address translation, a node need not resolve its own name
+			e.warningLimiter.Do(func() {
+				e.logger.Warn("cannot resolve a peer address", "peer", p.Name, "peer_address", p.hostPort, "error", result.err)
+			})
+		}
+		return
+	}
+	if p.addresses != result.addresses {
+		p.addresses = result.addresses
+		if p.initiation != nil {
 			p.initiation.nextTransmitAt = e.now // The backoff was that of the former addresses.
 		}
-		p.addresses = result.addresses
-		e.connectIfMoved(p)
-	} else if p != e.self { // behind address translation, a node need not resolve its own name
-		e.warningLimiter.Do(func() {
-			e.logger.Warn("cannot resolve a peer address", "peer", p.Name, "peer_address", p.hostPort, "error", result.err)
-		})
+		e.sendHeldResponses(p)
 	}
+	if p == e.self {
+		e.checkOwnAddress()
+	}
+	e.connectIfMoved(p)
 }
 
 // resolveAddress resolves host:port.

@@ -50,7 +50,7 @@ func TestRunningPeerIsReachedAtItsNewDNSRecord(t *testing.T) {
 func TestRunningPeerIsReachedAfterLosingAnUnlistedAddress(t *testing.T) {
 	n := newTestNetwork(t)
 	listedAddress := n.addresses[1].String()
-	n.addresses[1] = netip.MustParseAddrPort("127.0.0.2:2")
+	n.aliases[1], n.addresses[1] = n.addresses[1], netip.MustParseAddrPort("127.0.0.2:2")
 	n.send(1, "before")
 	n.expectReceived(0, "before")
 
@@ -60,14 +60,20 @@ func TestRunningPeerIsReachedAfterLosingAnUnlistedAddress(t *testing.T) {
 }
 
 func TestRestartedPeerIsReachedAlthoughItLacksThisNodesAddress(t *testing.T) {
-	n := newConnectedNetwork(t)
+	n := newTestNetwork(t)
+	n.setVersion(0, 7, 2)
+	n.endpoints[0].conflicts = &conflictRecorder{hasCurrentState: true}
+	n.send(0, "first")
+	n.expectReceived(1, "first")
 	n.restart(1)
+	n.setVersion(1, 7, 1)
 	n.addresses[0] = netip.MustParseAddrPort("127.0.0.2:1")
-	for range 3 {
+	for _, interval := range []time.Duration{silenceTimeout, silenceTimeout, claimTimeout} {
 		n.send(0, "lost")
 		n.expectReceived(1)
-		n.advanceClock(silenceTimeout)
+		n.advanceClock(interval)
 	}
+	n.expectReceived(1)
 	n.expectConnected()
 }
 

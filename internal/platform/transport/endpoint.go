@@ -50,11 +50,13 @@ type endpoint struct {
 	startLookup func(peer topology.NodeID, hostPort string)
 	// getBufferUsage returns the fraction of the socket's send buffer that is in use.
 	getBufferUsage func() float64
-	fileNodes      map[topology.NodeID]*topology.Peer
+	// isListeningAt reports that a socket of this node receives what its host sends to address.
+	isListeningAt func(address netip.AddrPort) bool
+	fileNodes     topology.FileNodes
 	// conflicts may be nil.
 	conflicts ConflictHandler
-	// isIsolated is the argument of Transport.SetIsolated.
-	isIsolated bool
+	isolation Isolation
+	ownAddress
 
 	now    time.Time
 	outbox outbox
@@ -97,8 +99,10 @@ type peer struct {
 	throttledFrom, nextThrottledAt time.Time
 	// expiresAt is zero unless the topology no longer has the node.
 	expiresAt time.Time
-	// introduction is that of the latest handshake, or nil.
+	// introduction is that of the latest session, or nil.
 	introduction *introduction
+	// claimedAt is zero unless another process has asked for the name since the latest session was adopted.
+	claimedAt time.Time
 }
 
 func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logger *slog.Logger, startLookup func(topology.NodeID, string)) *endpoint {
@@ -109,6 +113,8 @@ func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logg
 		protocolVersion:  protocolVersion,
 		startLookup:      startLookup,
 		getBufferUsage:   func() float64 { return 0 },
+		isListeningAt:    func(netip.AddrPort) bool { return false },
+		ownAddress:       ownAddress{hasStartedEmpty: local.Origin == 0},
 		self:             &peer{Peer: local.Self, peerAddress: parsePeerAddress(local.Self.PeerAddress)},
 		peers:            map[topology.NodeID]*peer{},
 		reconnectLimiter: rate.NewLimiter(reconnectsPerSecond, reconnectsPerSecond),
@@ -154,7 +160,7 @@ func (p *peer) getSendingSession() *session {
 // send encrypts a datagram, or queues it until a handshake completes.
 func (e *endpoint) send(datagram wire.Datagram) {
 	p := e.getPeer(datagram.Peer)
-	if p == nil || e.isIsolated || len(datagram.Payload) > wire.MaxPayloadSize {
+	if p == nil || e.isolation != NotIsolated || len(datagram.Payload) > wire.MaxPayloadSize {
 		e.counters.drop(dropUnsendable, 1)
 		return
 	}
@@ -223,7 +229,9 @@ func (e *endpoint) stopWaiting(p *peer) []wire.Datagram {
 // adoptSession makes a confirmed session the one that sends, and sends the queue on it.
 func (e *endpoint) adoptSession(p *peer, s *session, address netip.AddrPort) {
 	s.address = address
-	p.sessions = appendSession(p.sessions, s)
+	p.keepOneProcess(s)
+	p.sessions, p.introduction = appendSession(p.sessions, s), s.introduction
+	e.recordAcceptance(p)
 	p.initiation, p.silenceDeadline, p.unansweredSince, p.unansweredCount = nil, time.Time{}, time.Time{}, 0
 	e.counters.sessionCount.Add(1)
 	for _, datagram := range e.stopWaiting(p) {
@@ -248,9 +256,12 @@ func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topolog
 	h := parseHeader(packet)
 	switch p := e.getPeer(h.sender); {
 	case p != nil && (h.kind == kindData || h.kind == kindFinalizedData):
-		if payload = e.receiveData(p, h, packet, source); e.isIsolated {
+		payload = e.receiveData(p, h, packet, source)
+		if e.isolation != NotIsolated {
 			payload = nil
 		}
+	case h.kind == kindData && h.sender == e.topology.Self.ID:
+		e.recordOwnAddress()
 	case h.kind == kindInitiation && h.sender != e.topology.Self.ID:
 		e.receiveInitiation(p, h, packet, source)
 	case p != nil && h.kind == kindResponse:

@@ -52,6 +52,8 @@ type testNetwork struct {
 	t         testing.TB
 	now       time.Time
 	addresses [2]netip.AddrPort
+	// aliases holds a second address at which each endpoint receives, or the zero value.
+	aliases   [2]netip.AddrPort
 	endpoints [2]*endpoint
 	inFlight  []testPacket
 	// history holds every packet that was ever sent, and received the payloads of each endpoint.
@@ -72,6 +74,7 @@ func (n *testNetwork) restart(index int) {
 	config := newTestConfig(n.t, index, n.addresses[0].String(), n.addresses[1].String())
 	n.endpoints[index] = newEndpoint(config.Topology, config.Identity, config.Logger, func(topology.NodeID, string) { n.lookupCount++ })
 	n.endpoints[index].now = n.now
+	n.endpoints[index].recordOwnAddress()
 }
 
 func (n *testNetwork) collectPackets(source int) {
@@ -89,7 +92,7 @@ func (n *testNetwork) send(source int, payload string) {
 }
 
 func (n *testNetwork) deliver(packet testPacket) {
-	if index := slices.Index(n.addresses[:], packet.destination); index >= 0 {
+	if index := max(slices.Index(n.addresses[:], packet.destination), slices.Index(n.aliases[:], packet.destination)); index >= 0 {
 		if _, payload := n.endpoints[index].receive(bytes.Clone(packet.content), n.addresses[packet.source]); len(payload) > 0 {
 			n.received[index] = append(n.received[index], string(payload))
 		}

@@ -46,7 +46,7 @@ func (e *endpoint) endOutdatedSessions(p *peer) {
 	if !e.finalization.IsSet() {
 		return
 	}
-	isOutdated := func(s *session) bool { return !s.peerSupportsFinalization }
+	isOutdated := func(s *session) bool { return !s.introduction.supportsFinalization }
 	p.sessions = slices.DeleteFunc(p.sessions, isOutdated)
 	p.unconfirmedSessions = slices.DeleteFunc(p.unconfirmedSessions, isOutdated)
 }

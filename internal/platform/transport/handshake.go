@@ -128,10 +128,15 @@ func (e *endpoint) transmitInitiation(p *peer) time.Time {
 	}
 	i := p.initiation
 	if !e.now.Before(i.nextTransmitAt) {
+		e.probeOwnAddress()
 		// IPv4 is preferred, as net.Listen prefers it for the same name. A retransmission also tries IPv6,
 		// because either host may lack IPv4. The family of the first response selects the address.
 		preferred := p.addresses.selectAddress(familyIPv4)
-		if e.admitPacket(p) {
+		switch {
+		case !e.admitPacket(p):
+		case !e.mayInitiate():
+			e.requestInitiation(p)
+		default:
 			e.outbox.pushHandshake(preferred, i.packet)
 			if other := p.addresses.selectAddress(familyIPv6); other != preferred && i.retransmitInterval > minRetransmitInterval {
 				e.outbox.pushHandshake(other, i.packet)
@@ -212,11 +217,15 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 		}
 		return
 	}
+	if e.isolation == WithoutSessions {
+		e.counters.drop(dropOtherCluster, 1)
+		return
+	}
 	initiatorKey := string(state.PeerEphemeral())
 	for _, s := range slices.Concat(p.sessions, p.unconfirmedSessions) {
 		if s.initiatorKey == initiatorKey {
 			if s.response != nil {
-				e.outbox.pushHandshake(source, s.response)
+				e.sendResponse(p, s, source)
 			}
 			return
 		}
@@ -235,17 +244,20 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 		e.rejectHandshake(p, source, err)
 		return
 	}
-	s := newSession(h.sessionIndex, toInitiator, fromInitiator, e.now)
-	s.initiatorKey, s.response, s.peerOrigin = initiatorKey, response, sender.Origin
-	s.peerSupportsFinalization = sender.supportsFinalization
-	p.unconfirmedSessions, p.introduction = appendSession(p.unconfirmedSessions, s), &sender
-	e.outbox.pushHandshake(source, response)
+	s := newSession(h.sessionIndex, &sender, toInitiator, fromInitiator, e.now)
+	s.initiatorKey, s.response = initiatorKey, response
+	p.unconfirmedSessions = appendSession(p.unconfirmedSessions, s)
+	e.sendResponse(p, s, source)
 }
 
 func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source netip.AddrPort) {
 	i := p.initiation
 	if i == nil || i.index != h.sessionIndex {
 		e.counters.drop(dropReplayed, 1)
+		return
+	}
+	if e.isolation == WithoutSessions {
+		e.counters.drop(dropOtherCluster, 1)
 		return
 	}
 	// The responder has compared the origins, and setTopology has discarded an initiation with an earlier one.
@@ -264,9 +276,7 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 		e.replaceInitiation(p)
 		return
 	}
-	s := newSession(i.index, toResponder, fromResponder, e.now)
-	s.peerSupportsFinalization = sender.supportsFinalization
-	s.peerOrigin, p.introduction = sender.Origin, &sender
+	s := newSession(i.index, &sender, toResponder, fromResponder, e.now)
 	// source itself may be another interface of the peer, which no route need reach.
 	e.adoptSession(p, s, p.addresses.selectAddress(getFamily(source)))
 	if s.sentCount == 0 {

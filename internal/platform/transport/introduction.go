@@ -13,7 +13,7 @@ import (
 
 // introduction is the payload of a handshake message.
 //
-//	| Origin: 8 | Generation: v | name: bytes | isConfirmed, hasController, supportsFinalization: 1 |
+//	| Origin: 8 | Generation: v | name: bytes | isConfirmed, hasController, supportsFinalization, isReplacement: 1 |
 //	| Revision: v | clusterstate.AppendGaps | certificate ...
 //
 // Invariant: no session connects two nodes with different origins. A handshake between them is refused, and a node
@@ -25,6 +25,8 @@ type introduction struct {
 	isConfirmed, hasController bool
 	// supportsFinalization is false for the previous release.
 	supportsFinalization bool
+	// isReplacement reports that the sender has started without a cluster state, at the address that its file gives it.
+	isReplacement bool
 	// history has only the revision and the gaps of its cluster state.
 	history     clusterstate.State
 	certificate []byte
@@ -38,7 +40,8 @@ func (e *endpoint) introduceSelf() []byte {
 	if e.conflicts != nil {
 		isConfirmed, hasController, state = e.conflicts.HasCurrentState(), e.conflicts.HasController(), cmp.Or(e.conflicts.ClusterState(), state)
 	}
-	payload = codec.AppendFlags(codec.AppendBytes(payload, e.topology.Self.Name), isConfirmed, hasController, e.supportsFinalization)
+	payload = codec.AppendBytes(payload, e.topology.Self.Name)
+	payload = codec.AppendFlags(payload, isConfirmed, hasController, e.supportsFinalization, e.hasStartedEmpty && e.isAtOwnAddress)
 	return append(clusterstate.AppendGaps(codec.AppendVarints(payload, state.Revision), state.Gaps), e.identity.Certificate...)
 }
 
@@ -46,7 +49,7 @@ func (e *endpoint) introduceSelf() []byte {
 func decodeIntroduction(payload []byte) introduction {
 	d := codec.Decoder{Input: payload}
 	decoded := introduction{OriginGeneration: topology.OriginGeneration{Origin: d.ReadFixed(), Generation: d.ReadVarint()}, name: string(d.ReadBytes())}
-	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController, &decoded.supportsFinalization)
+	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController, &decoded.supportsFinalization, &decoded.isReplacement)
 	decoded.history.Revision, decoded.history.Gaps, decoded.certificate = d.ReadVarint(), clusterstate.ReadGaps(&d), d.ReadRest()
 	if d.Err != nil {
 		return introduction{}
@@ -59,13 +62,17 @@ func (e *endpoint) addLaterPeer(id topology.NodeID, sender *introduction, public
 	if topology.NewNodeID(sender.name) != id || !e.topology.AdmitsPeer(id, sender.OriginGeneration) || !e.identity.VerifyCertificate(sender.name, publicKey, sender.certificate) {
 		return nil
 	}
-	p := e.addPeer(&topology.Peer{ID: id, Name: sender.name})
-	p.needsLookup, p.expiresAt = false, e.now.Add(topology.RemovalGracePeriod)
+	node := &topology.Peer{ID: id, Name: sender.name}
+	if listed := e.fileNodes.Select(e.topology)[id]; listed != nil {
+		node.PeerAddress = listed.PeerAddress
+	}
+	p := e.addPeer(node)
+	p.expiresAt = e.now.Add(topology.RemovalGracePeriod)
 	return p
 }
 
 func (p *peer) keepSessionsOf(origin uint64) {
-	isOther := func(s *session) bool { return s.peerOrigin != origin }
+	isOther := func(s *session) bool { return s.introduction.Origin != origin }
 	p.sessions, p.unconfirmedSessions = slices.DeleteFunc(p.sessions, isOther), slices.DeleteFunc(p.unconfirmedSessions, isOther)
 }
 

@@ -29,6 +29,9 @@ func (e *endpoint) setTopology(local *topology.Local) {
 		}
 		if node := local.NodesByID[id]; node != nil {
 			e.updatePeer(p, node)
+			if hasNewGeneration {
+				p.settleClaims()
+			}
 			continue
 		}
 		if hasNewOrigin {

@@ -62,7 +62,7 @@ func TestLookupOfAFormerAddressIsDiscarded(t *testing.T) {
 func TestSilentPeerIsTriedAtTheAddressOfTheFile(t *testing.T) {
 	n := newConnectedNetwork(t)
 	stateAddress, fileAddress := n.addresses[1], netip.MustParseAddrPort("127.0.0.2:2")
-	n.endpoints[0].fileNodes = newTestConfig(t, 0, n.addresses[0].String(), fileAddress.String()).Topology.NodesByID
+	n.endpoints[0].fileNodes = topology.FileNodes{NodesByID: newTestConfig(t, 0, n.addresses[0].String(), fileAddress.String()).Topology.NodesByID}
 	for _, address := range []netip.AddrPort{fileAddress, stateAddress} {
 		n.addresses[1] = address
 		n.send(0, "lost")

@@ -24,13 +24,13 @@ const (
 type session struct {
 	index uint32
 	// address is where this node sent its initiation, or where the peer's confirmation came from. The
-	// latter differs from the topology's while the peer runs a newer generation on another host.
+	// latter differs from the topology's behind address translation, and for a claim.
 	address   netip.AddrPort
 	createdAt time.Time
-	// peerOrigin is the one that the peer has shown in the handshake.
-	peerOrigin uint64
-	// peerSupportsFinalization is from the same introduction.
-	peerSupportsFinalization bool
+	// introduction is the peer's, from the handshake.
+	introduction *introduction
+	// isClaim reports that the peer has not been reached at its listed address; see name_holder.go.
+	isClaim bool
 	// hasReceived is true once the peer has proved that it uses the session.
 	hasReceived bool
 
@@ -47,8 +47,8 @@ type session struct {
 	response     []byte
 }
 
-func newSession(index uint32, send, receive *noise.CipherState, now time.Time) *session {
-	return &session{index: index, createdAt: now, sendCipher: newCipher(send), receiveCipher: newCipher(receive)}
+func newSession(index uint32, peer *introduction, send, receive *noise.CipherState, now time.Time) *session {
+	return &session{index: index, introduction: peer, createdAt: now, sendCipher: newCipher(send), receiveCipher: newCipher(receive)}
 }
 
 func newCipher(state *noise.CipherState) cipher.AEAD {

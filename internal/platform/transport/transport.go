@@ -37,9 +37,15 @@ const maxLookupResultCount = 64
 type Config struct {
 	Topology *topology.Local
 	// FileNodes holds the nodes of the topology file, whose addresses are also tried for a peer that is silent.
-	FileNodes map[topology.NodeID]*topology.Peer
-	Identity  *credentials.PeerIdentity
-	Logger    *slog.Logger
+	FileNodes topology.FileNodes
+	// IsRelocated reports that Topology has the file's addresses in place of the stored ones. UnmovedPeers then holds the nodes for
+	// which they are equal.
+	IsRelocated  bool
+	UnmovedPeers map[topology.NodeID]bool
+	// HasPortMapping reports that the node's peer_address is forwarded to another port.
+	HasPortMapping bool
+	Identity       *credentials.PeerIdentity
+	Logger         *slog.Logger
 	// Conflicts, unless nil, is called on the goroutine that owns the Transport. Only Receive calls its Handle methods.
 	Conflicts ConflictHandler
 	// Finalization, unless nil, is the node's latch. Receive sets it.
@@ -95,6 +101,9 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 	t.sockets, t.endpoint.fileNodes, t.endpoint.conflicts = []*socket{t.socket}, config.FileNodes, config.Conflicts
 	t.endpoint.finalization = cmp.Or(config.Finalization, t.endpoint.finalization)
 	t.endpoint.getBufferUsage = func() float64 { return t.socket.getBufferUsage() } // t.socket may change.
+	t.endpoint.isListeningAt = func(address netip.AddrPort) bool { return t.isListeningAt(address, config.HasPortMapping) }
+	t.endpoint.isRelocated, t.endpoint.unmovedPeers = config.IsRelocated, config.UnmovedPeers
+	t.endpoint.checkOwnAddress()
 	t.endpoint.lookUpAddress(t.endpoint.self)
 	return t, nil
 }
@@ -116,6 +125,7 @@ func (t *Transport) AddSocket(connection *net.UDPConn) error {
 		return errors.Join(fmt.Errorf("poll the peer socket: %w", err), added.close())
 	}
 	t.sockets = append(t.sockets, added)
+	t.endpoint.checkOwnAddress()
 	return nil
 }
 

@@ -43,7 +43,7 @@ var WithoutCompression = connect.WithAcceptCompression("gzip", nil, nil)
 // Client is a connect.HTTPClient for requests whose context comes from Call.Attach.
 type Client struct {
 	// FileNodes holds the nodes of the topology file. It may be set before the first use.
-	FileNodes map[topology.NodeID]*topology.Peer
+	FileNodes topology.FileNodes
 
 	dial         DialFunction
 	tlsConfig    *tls.Config

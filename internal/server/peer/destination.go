@@ -50,7 +50,7 @@ func (c *Client) dialNode(ctx context.Context, network, poolKey string) (net.Con
 
 	index, alternative, isShared := c.getAddressIndex(), address, false
 	if node := index.nodesByAddress[address]; node != nil && node.Name == name {
-		for id, listed := range c.FileNodes {
+		for id, listed := range c.FileNodes.Select(index.local) {
 			if id == node.ID && listed.ClientAddress != "" {
 				alternative = listed.ClientAddress
 			}

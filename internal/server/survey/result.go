@@ -104,6 +104,7 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		FailoverCount:         report.FailoverCount,
 		HandoverCount:         report.HandoverCount,
 		TopologyDigest:        ComputeTopologyDigest(local),
+		Identity:              topology.FormatIdentity(local.Origin),
 		Revision:              local.Revision,
 		LowestRevision:        report.GetLowestRevision(),
 		LowestGeneration:      report.GetLowestGeneration(),

@@ -1,0 +1,171 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+)
+
+// The interval between two checks of an isolated node's peers doubles between these bounds. The first admits a node about one
+// round trip after its start, and the second keeps the handshakes with an empty peer below that peer's limit of 10 a second.
+const (
+	minOriginPollInterval = time.Millisecond
+	maxOriginPollInterval = 125 * time.Millisecond
+)
+
+// identityGuard keeps a node from serving the directory of another cluster.
+//
+// Such directories can hold a quorum, and if the rest of the right cluster is down, neither they nor any peer can reveal the
+// mistake. The expected identity therefore comes from outside the directory: from --identity, or else from the host's record.
+//
+//	expected identity    the node
+//	the directory's      serves
+//	another              is isolated until it restarts
+//	none                 is isolated until a running cluster at the addresses of its file has that identity, or every node has
+//
+// In the last row the node displaces no other cluster. It then writes the record, as does an empty node that joins a cluster.
+type identityGuard struct {
+	loop   *eventLoop
+	logger *slog.Logger
+	file   *topology.Local
+	// pinnedOrigin is that of --identity, or 0.
+	pinnedOrigin  uint64
+	dataDirectory string
+	records       recordStore
+	isolation     transport.Isolation
+	// topologyChanges wakes run.
+	topologyChanges chan struct{}
+	// isolationReason is nil unless the node is isolated.
+	isolationReason atomic.Pointer[string]
+}
+
+func newIdentityGuard(loop *eventLoop, config *Config) *identityGuard {
+	g := &identityGuard{
+		loop: loop, logger: config.Node.Logger, file: config.File.Local, pinnedOrigin: config.PinnedOrigin,
+		dataDirectory: resolveDirectory(config.DataDirectory), topologyChanges: make(chan struct{}, 1),
+	}
+	var err error
+	g.records, err = newRecordStore(g.file)
+	g.logRecordError(err)
+	return g
+}
+
+func (g *identityGuard) logRecordError(err error) {
+	if err != nil && g.pinnedOrigin == 0 {
+		g.logger.Warn("cannot record the node's cluster on this host, so its next start needs a running cluster or every node; "+
+			"pass --identity, or set XDG_STATE_HOME to a writable directory", "error", err)
+	}
+}
+
+// hasRunHere reports that this very directory has last served local's node on this host, at its address in local.
+func (g *identityGuard) hasRunHere(local *topology.Local) bool {
+	record := g.records.read(local.Self.PeerAddress)
+	return record.origin == local.Origin && record.dataDirectory == g.dataDirectory
+}
+
+// checkDirectory isolates the node unless the origin of local, its stored topology, is the expected one. The loop must not run yet.
+func (g *identityGuard) checkDirectory(local *topology.Local) {
+	// The previous release has kept the record under the address in the file.
+	expected := cmp.Or(g.pinnedOrigin, g.records.read(local.Self.PeerAddress).origin, g.records.read(g.file.Self.PeerAddress).origin)
+	if local.Origin == 0 || local.Origin == expected {
+		return
+	}
+	// The expected cluster counts as an unconfirmed peer of another cluster, which stops reads of the replicas.
+	g.loop.node.HandleForeignPeer(local.Self.Name, false)
+	actual := topology.FormatIdentity(local.Origin)
+	switch {
+	case expected == 0:
+		g.setIsolation(transport.WithoutDatagrams, "")
+		g.checkPeers()
+		return
+	case g.pinnedOrigin != 0:
+		g.setIsolation(transport.WithoutSessions, fmt.Sprintf("the data directory belongs to another cluster: its identity is %s, "+
+			"expected --identity %s; check --data-dir", actual, topology.FormatIdentity(expected)))
+	default:
+		g.setIsolation(transport.WithoutSessions, fmt.Sprintf("the data directory belongs to another cluster than the one that last ran here: "+
+			"its identity is %s, expected %s; check --data-dir, and if it is right, restart with --identity %[1]s",
+			actual, topology.FormatIdentity(expected)))
+	}
+	g.logger.Error("isolating the node", "detail", g.getIsolationReason())
+}
+
+func (g *identityGuard) setIsolation(isolation transport.Isolation, reason string) {
+	g.isolation = isolation
+	g.loop.transport.SetIsolation(isolation)
+	g.isolationReason.Store(&reason)
+}
+
+// checkPeers runs in the loop. It ends the isolation of a node without an expected identity when it may.
+func (g *identityGuard) checkPeers() {
+	check, local := g.loop.transport.CheckOrigins(time.Now()), g.loop.node.Topology()
+	if g.isolation != transport.WithoutDatagrams {
+		return
+	}
+	if refusal := g.loop.node.DescribeRefusal(); refusal != "" {
+		g.setIsolation(transport.WithoutDatagrams, refusal)
+		return
+	}
+	pendingNames := check.PendingNames
+	for _, peer := range g.file.Nodes {
+		// The directory's cluster lacks this node, so it may be the running part of another one.
+		if local.NodesByID[peer.ID] == nil {
+			pendingNames = append(pendingNames, peer.Name)
+		}
+	}
+	isClusterRunning := slices.ContainsFunc(check.ConfirmedNames, func(name string) bool {
+		listed := g.file.NodesByName[name]
+		return listed != nil && listed.PeerAddress == local.NodesByName[name].PeerAddress
+	})
+	if isClusterRunning || len(pendingNames) == 0 {
+		g.setIsolation(transport.NotIsolated, "")
+		return
+	}
+	g.setIsolation(transport.WithoutDatagrams, fmt.Sprintf("this host has no record of the node's cluster, and node %q does not run on a "+
+		"directory of it; check --data-dir, and if it is right, start every node, or restart with --identity %s",
+		pendingNames[0], topology.FormatIdentity(local.Origin)))
+}
+
+func (g *identityGuard) handleTopologyChange() {
+	select {
+	case g.topologyChanges <- struct{}{}:
+	default:
+	}
+}
+
+// run waits for the end of the isolation, and then keeps the record current.
+func (g *identityGuard) run(ctx context.Context, getTopology func() *topology.Local) {
+	for interval := minOriginPollInterval; g.getIsolationReason() != ""; interval = min(2*interval, maxOriginPollInterval) {
+		if wait.Sleep(ctx, interval) != nil {
+			return
+		}
+		g.loop.call(g.checkPeers)
+	}
+	var writtenAddress string
+	for {
+		if local := getTopology(); local.Origin != 0 && local.Self.PeerAddress != writtenAddress {
+			writtenAddress = local.Self.PeerAddress
+			g.logRecordError(g.records.write(writtenAddress, local.Origin, g.dataDirectory))
+		}
+		select {
+		case <-g.topologyChanges:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// getIsolationReason returns "" unless the node is isolated. Any goroutine may call it.
+func (g *identityGuard) getIsolationReason() string {
+	if reason := g.isolationReason.Load(); reason != nil {
+		return *reason
+	}
+	return ""
+}

@@ -78,30 +78,6 @@ func simulateRecalibration(t *testing.T, hasTrigger bool) string {
 	return ""
 }
 
-// simulateOldCopy expects a tile to be served although one machine returns with an old copy. The trigger is 40 restarts since the copy, instead of 3.
-func simulateOldCopy(t *testing.T, hasTrigger bool) string {
-	c := startCluster(t, "abc", "depot@a")
-	c.restartNodes("abc")
-	machine := c.GetNode("c").Machine
-	image := machine.TakeImage()
-	for range getRestartCount(hasTrigger) {
-		c.restartNodes("abc")
-	}
-	write := textWrite{tile: "depot", strip: "depot", key: "k"}
-	c.commitWrite(write)
-	machine.RollBack(image)
-	c.restartNodes("abc")
-	c.RunFor(5 * time.Minute)
-	return c.describeWriteFailure(write)
-}
-
-func getRestartCount(hasTrigger bool) int {
-	if hasTrigger {
-		return 40
-	}
-	return 3
-}
-
 // simulateAbsentWitness expects the repair of a replica on d while all replicas of the cluster state (a, b and e) run, and e has lost its disk.
 // The trigger is that the added machines first start after the power cut.
 func simulateAbsentWitness(t *testing.T, hasTrigger bool) string {
@@ -179,4 +155,11 @@ func simulateBlockedClientPort(t *testing.T, hasTrigger bool) string {
 		return fmt.Sprintf("the tile stayed behind the blocked port for %v", outage)
 	}
 	return ""
+}
+
+func getRestartCount(hasTrigger bool) int {
+	if hasTrigger {
+		return 40
+	}
+	return 3
 }

@@ -39,6 +39,16 @@ var recoveryMutations = []mutation{
 		"TestCopyFromBeforeManyRestartsRejoins",
 	},
 	{
+		"truncate-finalized-branches", "A header keeps only 32 branches after the finalization", replicationDirectory + "fork.go",
+		"limit := maxBranchCount", "limit := previousMaxBranchCount",
+		"TestCopyFromBeforeALongHistoryRejoins",
+	},
+	{
+		"truncate-finalized-gaps", "The cluster state keeps only 32 gaps after the finalization", "internal/model/clusterstate/history.go",
+		"limit = maxGapCount", "limit = RecentGapCount",
+		"TestStateOfALongDiscardedHistoryDoesNotSpread",
+	},
+	{
 		"assume-descent-of-copy", "An unconfirmed copy is assumed to descend from every branch that it no longer lists", replicationDirectory + "fork.go",
 		" && h.mayDescendFrom(earlier)", "",
 		"TestForkedLogsThatStartTogetherElectNobody",

@@ -59,8 +59,7 @@ func contradictsRoot(b *quorum.Ballot, v, greatest *quorum.Vote) bool {
 		return false
 	}
 	root := getRootBranch(header)
-	// A full list may have lost its root branch.
-	if len(header.Branches) == maxBranchCount && root.BaseLength != math.MaxUint64 {
+	if hasDroppedBranches(header) {
 		return !getAnsweredHistory(v.Node, v.Answer).awaitsLogOf(header)
 	}
 	return other.Epoch.Number >= root.Number && getRootBranch(other) != root

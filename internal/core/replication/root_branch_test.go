@@ -6,6 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // makeUnbranchedLog returns a log whose epochs 1, 2 and so on have the given lengths, and whose last one was won with nonce.
@@ -28,7 +29,7 @@ func makeRestartedBallot(logs ...wire.LogState) *quorum.Ballot {
 
 // addFirstBranch returns log after a restart of all its voters.
 func addFirstBranch(log wire.LogState) wire.LogState {
-	e := &election{log: &Log{host: new(Host)}, Ballot: *makeRestartedBallot(log, log, log)}
+	e := &election{log: &Log{host: &Host{Options: Options{Topology: new(topology.Local)}}}, Ballot: *makeRestartedBallot(log, log, log)}
 	_, e.parent = findParent(&e.Ballot)
 	e.number = e.GetNextNumber()
 	header := makeTestHeader(e.number)

@@ -2,8 +2,10 @@ package clusterstate
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -23,8 +25,10 @@ const (
 	gapSizeRange = 1 << 26
 	// maxWideGapStart keeps a revision within the 6 bytes that a datagram's header allows for. It takes about 65,000 gaps.
 	maxWideGapStart = 1 << 41
-	// maxGapCount bounds a delta's header.
-	maxGapCount = 32
+	// maxGapCount bounds a delta's header at 50 kB. A state whose history has forked before the oldest listed gap passes for a descendant.
+	maxGapCount = 4096
+	// RecentGapCount is the number of gaps that fit in a handshake. It is also all that the previous release keeps.
+	RecentGapCount = 32
 )
 
 // Gap joins two consecutive revisions. The history has none between From and To.
@@ -38,13 +42,18 @@ type NodeBeforeGap struct {
 
 // FindGap returns the gap that contains revision, or nil. s may be nil.
 func (s *State) FindGap(revision uint64) *Gap {
-	for index := 0; s != nil && index < len(s.Gaps); index++ {
-		if gap := &s.Gaps[index]; gap.From < revision && revision < gap.To {
-			return gap
-		}
+	if s == nil {
+		return nil
 	}
-	return nil
+	index := sort.Search(len(s.Gaps), func(index int) bool { return revision < s.Gaps[index].To })
+	if index == len(s.Gaps) || revision <= s.Gaps[index].From {
+		return nil
+	}
+	return &s.Gaps[index]
 }
+
+// ListRecentGaps returns the latest RecentGapCount gaps.
+func (s *State) ListRecentGaps() []Gap { return s.Gaps[max(len(s.Gaps)-RecentGapCount, 0):] }
 
 // HasOtherHistoryThan reports that a restore separates the states, so that their generations cannot be compared. Each may be nil.
 func (s *State) HasOtherHistoryThan(other *State) bool {
@@ -65,7 +74,11 @@ func (s *State) BeginRevisionAfterGap(random uint64, nodes []*topology.Peer) *St
 	if next.Revision = s.Revision + MinGapSize; s.Revision < maxWideGapStart {
 		next.Revision += random % gapSizeRange
 	}
-	next.Gaps = append(slices.Clone(s.Gaps[max(len(s.Gaps)+1-maxGapCount, 0):]), Gap{s.Revision, next.Revision})
+	limit := RecentGapCount
+	if s.ClusterVersion.Supports(version.UnboundedForkHistory) {
+		limit = maxGapCount
+	}
+	next.Gaps = append(slices.Clone(s.Gaps[max(len(s.Gaps)+1-limit, 0):]), Gap{s.Revision, next.Revision})
 	gapCounts := map[topology.NodeID]uint64{}
 	for _, entry := range s.NodesBeforeGap {
 		gapCounts[entry.Node] = entry.GapCount

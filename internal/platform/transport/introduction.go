@@ -27,7 +27,7 @@ type introduction struct {
 	supportsFinalization bool
 	// isReplacement reports that the sender has started without a cluster state, at the address that its file gives it.
 	isReplacement bool
-	// history has only the revision and the gaps of its cluster state.
+	// history has only the revision and the recent gaps of its cluster state.
 	history     clusterstate.State
 	certificate []byte
 }
@@ -42,7 +42,8 @@ func (e *endpoint) introduceSelf() []byte {
 	}
 	payload = codec.AppendBytes(payload, e.topology.Self.Name)
 	payload = codec.AppendFlags(payload, isConfirmed, hasController, e.supportsFinalization, e.hasStartedEmpty && e.isAtOwnAddress)
-	return append(clusterstate.AppendGaps(codec.AppendVarints(payload, state.Revision), state.Gaps), e.identity.Certificate...)
+	payload = clusterstate.AppendGaps(codec.AppendVarints(payload, state.Revision), state.ListRecentGaps())
+	return append(payload, e.identity.Certificate...)
 }
 
 // decodeIntroduction returns no certificate if payload is malformed.

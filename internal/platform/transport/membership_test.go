@@ -194,11 +194,11 @@ func TestRemovedPeerIsToldByAConfirmedNodeOfALaterGeneration(t *testing.T) {
 }
 
 func TestConfirmedNodeIgnoresTheRemovalNoticeOfAnotherHistory(t *testing.T) {
-	// The states share 31 gaps with large revisions, so that the notice has its greatest size.
+	// The states share 200 gaps with large revisions, so that the notice has its greatest size.
 	const forkRevision = 1 << 41
 	createState := func(gapSize uint64) *clusterstate.State {
 		state := &clusterstate.State{Revision: forkRevision + gapSize}
-		for index := range uint64(31) {
+		for index := range uint64(200) {
 			state.Gaps = append(state.Gaps, clusterstate.Gap{From: forkRevision/2 + 10*index, To: forkRevision/2 + 10*index + 5})
 		}
 		if gapSize != 0 {

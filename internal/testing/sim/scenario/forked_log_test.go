@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -12,9 +13,9 @@ import (
 
 // forkLog leaves c stopped on a copy of a discarded history, in which the tile's replicas a, b and c have restarted restartCount times
 // without a controller. The nodes in restored run the present history.
-func forkLog(t *testing.T, restartCount int, restored, presentValue string) uncheckedScenario {
+func forkLog(t *testing.T, clusterVersion version.Cluster, restartCount int, restored, presentValue string) uncheckedScenario {
 	t.Helper()
-	s := startUnchecked(t, makeGroupFile(1, "abc xyz", "first@a"), uint64(restartCount))
+	s := startAtVersion(t, makeGroupFile(1, "abc xyz", "first@a"), uint64(restartCount), clusterVersion)
 	c, images := s.GetNode("c"), s.takeImages()
 	for range restartCount {
 		s.cutAllPower()
@@ -55,63 +56,69 @@ func (s uncheckedScenario) requireRecoveryAfterWipe(name, expected string) {
 
 // After one restart, both histories have the same epoch number.
 func TestForkedLogYieldsToTheServingOne(t *testing.T) {
-	for _, restartCount := range []int{1, 3, 40} {
-		for _, restored := range []string{"abcxyz", "abc"} {
-			for _, value := range []string{"kept", "absent"} {
-				t.Run(fmt.Sprintf("%d restarts, %s restored, value %s", restartCount, restored, value), func(t *testing.T) {
-					s := forkLog(t, restartCount, restored, value)
-					s.startAndSettle("c")
-					s.requireShownValue(restoredPath, value)
-					s.requireRefusedHistory("c")
-					s.writeValue(restoredPath, cell.NewText("later"))
-					s.requireRecoveryAfterWipe("c", "later")
-				})
+	runAtEachVersion(t, func(t *testing.T, clusterVersion version.Cluster) {
+		for _, restartCount := range []int{1, 3, 40} {
+			for _, restored := range []string{"abcxyz", "abc"} {
+				for _, value := range []string{"kept", "absent"} {
+					t.Run(fmt.Sprintf("%d restarts, %s restored, value %s", restartCount, restored, value), func(t *testing.T) {
+						s := forkLog(t, clusterVersion, restartCount, restored, value)
+						s.startAndSettle("c")
+						s.requireShownValue(restoredPath, value)
+						s.requireRefusedHistory("c")
+						s.writeValue(restoredPath, cell.NewText("later"))
+						s.requireRecoveryAfterWipe("c", "later")
+					})
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestForkedLogsThatStartTogetherElectNobody(t *testing.T) {
-	for _, restartCount := range []int{1, 3, 40} {
-		s := forkLog(t, restartCount, "abcxyz", "kept")
-		s.cutAllPower()
-		s.startAndSettle("abcxyz")
-		s.requireWaitForFork()
-		// The wait for a later copy would let --trust-local-disk discard the value.
-		detail := s.describeWait(s.GetNode("a"), "first")
-		s.require(strings.Contains(detail, "is of another history"), fmt.Sprintf("a proven fork, but the tile reports %q", detail))
-		s.requireRecoveryAfterWipe("c", "kept")
-	}
+	runAtEachVersion(t, func(t *testing.T, clusterVersion version.Cluster) {
+		for _, restartCount := range []int{1, 3, 40} {
+			s := forkLog(t, clusterVersion, restartCount, "abcxyz", "kept")
+			s.cutAllPower()
+			s.startAndSettle("abcxyz")
+			s.requireWaitForFork()
+			// The wait for a later copy would let --trust-local-disk discard the value.
+			detail := s.describeWait(s.GetNode("a"), "first")
+			s.require(strings.Contains(detail, "is of another history"), fmt.Sprintf("a proven fork, but the tile reports %q", detail))
+			s.requireRecoveryAfterWipe("c", "kept")
+		}
+	})
 }
 
 func TestCopyFromBeforeManyRestartsRejoins(t *testing.T) {
-	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
-	c := s.GetNode("c")
-	var images []sim.DiskImage
-	for range 40 {
-		s.cutAllPower()
-		s.startAndSettle("abc")
-		images = append(images, c.Machine.TakeImage())
-	}
-	s.writeValue(restoredPath, cell.NewText("kept"))
-	// The copy at index 8 has only the oldest of the 32 listed branches.
-	for _, index := range []int{8, 20} {
-		c.Machine.RollBack(images[index])
-		c.Start()
-		s.requireRedundancy()
-		s.requireShownValue(restoredPath, "kept")
-		c.Machine.RollBack(images[index])
-		s.cutAllPower()
-		s.StartAll()
-		s.requireRedundancy()
-		s.requireShownValue(restoredPath, "kept")
-	}
+	runAtEachVersion(t, func(t *testing.T, clusterVersion version.Cluster) {
+		s := startAtVersion(t, makeGroupFile(1, "abc", "first@a"), 1, clusterVersion)
+		c := s.GetNode("c")
+		var images []sim.DiskImage
+		for range 40 {
+			s.cutAllPower()
+			s.startAndSettle("abc")
+			images = append(images, c.Machine.TakeImage())
+		}
+		s.writeValue(restoredPath, cell.NewText("kept"))
+		// The copy at index 8 has only the oldest of the 32 listed branches.
+		for _, index := range []int{8, 20} {
+			c.Machine.RollBack(images[index])
+			c.Start()
+			s.requireRedundancy()
+			s.requireShownValue(restoredPath, "kept")
+			c.Machine.RollBack(images[index])
+			s.cutAllPower()
+			s.StartAll()
+			s.requireRedundancy()
+			s.requireShownValue(restoredPath, "kept")
+		}
+	})
 }
 
-// The copy shares no branch with the other replicas, so their logs could be those of a discarded history.
+// Before the finalization, the copy shares no branch with the other replicas, so their logs could be those of a discarded history.
 func TestCopyFromBeforeAllListedBranchesNeedsAWipe(t *testing.T) {
 	for _, restartsAll := range []bool{false, true} {
-		s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+		s := startAtVersion(t, makeGroupFile(1, "abc", "first@a"), 1, version.Lowest)
 		c := s.GetNode("c")
 		s.restartReplicas(1)
 		image := c.Machine.TakeImage()
@@ -140,16 +147,24 @@ func (s uncheckedScenario) restartReplicas(restartCount int) {
 	}
 }
 
-func TestOwnerOfADiscardedHistoryReplacesNoLog(t *testing.T) { checkOwnerOfDiscardedHistory(t, "") }
+func TestOwnerOfADiscardedHistoryReplacesNoLog(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, clusterVersion version.Cluster) {
+		checkOwnerOfDiscardedHistory(t, clusterVersion, "")
+	})
+}
 
 func TestOwnerOfADiscardedHistoryReplacesNoExcludedLog(t *testing.T) {
 	for _, excluded := range []string{"a", "b"} {
-		t.Run(excluded, func(t *testing.T) { checkOwnerOfDiscardedHistory(t, excluded) })
+		t.Run(excluded, func(t *testing.T) {
+			runAtEachVersion(t, func(t *testing.T, clusterVersion version.Cluster) {
+				checkOwnerOfDiscardedHistory(t, clusterVersion, excluded)
+			})
+		})
 	}
 }
 
 // The backup has the voters a and b. c owns the tile later, excludes the nodes in excluded, and is cut off and keeps running during the restore.
-func checkOwnerOfDiscardedHistory(t *testing.T, excluded string) {
+func checkOwnerOfDiscardedHistory(t *testing.T, clusterVersion version.Cluster, excluded string) {
 	for name, fault := range map[string]func(uncheckedScenario){
 		"no fault":     func(uncheckedScenario) {},
 		"one restart":  func(s uncheckedScenario) { s.GetNode("a").Crash() },
@@ -157,7 +172,7 @@ func checkOwnerOfDiscardedHistory(t *testing.T, excluded string) {
 		"one wipe":     func(s uncheckedScenario) { s.GetNode("a").Machine.Wipe() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startUnchecked(t, makeGroupFile(1, "abc xyz", "first@c"), 1)
+			s := startAtVersion(t, makeGroupFile(1, "abc xyz", "first@c"), 1, clusterVersion)
 			a, c := s.GetNode("a"), s.GetNode("c")
 			c.Crash()
 			s.RunFor(2 * settleTime)
@@ -213,98 +228,106 @@ func TestSingleBranchDoesNotOverwriteLogsWithoutBranches(t *testing.T) {
 
 // The headers are full, so each restart that c misses drops a branch which it lists.
 func TestMissedRestartsAreNoFork(t *testing.T) {
-	for _, missedCount := range []int{1, 40} {
-		for _, keepsRunning := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%d missed, running %t", missedCount, keepsRunning), func(t *testing.T) {
-				s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
-				for range 33 {
-					s.cutAllPower()
-					s.startAndSettle("abc")
-				}
-				s.Network.Isolate(s.GetNode("c"))
-				s.RunFor(2 * settleTime)
-				crashVoters := func() {
-					s.GetNode("a").Crash()
-					s.GetNode("b").Crash()
-				}
-				for range missedCount {
-					crashVoters()
-					s.startAndSettle("ab")
-				}
-				s.writeValue(restoredPath, cell.NewText("kept"))
-				if crashVoters(); !keepsRunning {
-					s.cutAllPower()
-					s.startAndSettle("c")
-				}
-				s.Network.Heal()
-				s.startAndSettle("a")
-				s.startAndSettle("b")
-				s.requireRedundancy()
-				s.requireShownValue(restoredPath, "kept")
-			})
+	runAtEachVersion(t, func(t *testing.T, clusterVersion version.Cluster) {
+		for _, missedCount := range []int{1, 40} {
+			for _, keepsRunning := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%d missed, running %t", missedCount, keepsRunning), func(t *testing.T) {
+					s := startAtVersion(t, makeGroupFile(1, "abc", "first@a"), 1, clusterVersion)
+					for range 33 {
+						s.cutAllPower()
+						s.startAndSettle("abc")
+					}
+					s.Network.Isolate(s.GetNode("c"))
+					s.RunFor(2 * settleTime)
+					crashVoters := func() {
+						s.GetNode("a").Crash()
+						s.GetNode("b").Crash()
+					}
+					for range missedCount {
+						crashVoters()
+						s.startAndSettle("ab")
+					}
+					s.writeValue(restoredPath, cell.NewText("kept"))
+					if crashVoters(); !keepsRunning {
+						s.cutAllPower()
+						s.startAndSettle("c")
+					}
+					s.Network.Heal()
+					s.startAndSettle("a")
+					s.startAndSettle("b")
+					s.requireRedundancy()
+					s.requireShownValue(restoredPath, "kept")
+				})
+			}
 		}
-	}
+	})
 }
 
 // No client makes the owner ask for the confirmation that c needs.
 func TestReplicaThatMissedAllListedBranchesRejoinsAnIdleOwner(t *testing.T) {
-	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
-	s.restartReplicas(1)
-	s.restartWithReplicaDown(40)
-	s.writeValue(restoredPath, cell.NewText("kept"))
-	s.RunFor(20 * settleTime)
-	s.startAndSettle("c")
-	s.requireRedundancy()
-	s.requireShownValue(restoredPath, "kept")
+	runAtEachVersion(t, func(t *testing.T, clusterVersion version.Cluster) {
+		s := startAtVersion(t, makeGroupFile(1, "abc", "first@a"), 1, clusterVersion)
+		s.restartReplicas(1)
+		s.restartWithReplicaDown(40)
+		s.writeValue(restoredPath, cell.NewText("kept"))
+		s.RunFor(20 * settleTime)
+		s.startAndSettle("c")
+		s.requireRedundancy()
+		s.requireShownValue(restoredPath, "kept")
+	})
 }
 
 // Two machines have no third replica to confirm the later log.
 func TestVoterThatIsOneBranchBehindIsNoFork(t *testing.T) {
-	file := makeGroupFile(1, "abc", "first@a")
-	file.Nodes = file.Nodes[:2]
-	file.Nodes[0].Backups, file.Nodes[1].Backups = nil, nil
-	s := startUnchecked(t, file, 1)
-	var image sim.DiskImage
-	for range 34 {
-		image = s.GetNode("b").Machine.TakeImage()
+	runAtEachVersion(t, func(t *testing.T, clusterVersion version.Cluster) {
+		file := makeGroupFile(1, "abc", "first@a")
+		file.Nodes = file.Nodes[:2]
+		file.Nodes[0].Backups, file.Nodes[1].Backups = nil, nil
+		s := startAtVersion(t, file, 1, clusterVersion)
+		var image sim.DiskImage
+		for range 34 {
+			image = s.GetNode("b").Machine.TakeImage()
+			s.cutAllPower()
+			s.startAndSettle("ab")
+		}
+		s.writeValue(restoredPath, cell.NewText("kept"))
 		s.cutAllPower()
+		s.GetNode("b").Machine.RollBack(image)
 		s.startAndSettle("ab")
-	}
-	s.writeValue(restoredPath, cell.NewText("kept"))
-	s.cutAllPower()
-	s.GetNode("b").Machine.RollBack(image)
-	s.startAndSettle("ab")
-	s.requireShownValue(restoredPath, "kept")
+		s.requireShownValue(restoredPath, "kept")
+	})
 }
 
 // The declaration makes c a voter before it has received the log, whose header lists none of its branches.
 func TestInterruptedReturnIsNoFork(t *testing.T) {
-	for _, hasBranch := range []bool{false, true} {
-		for _, restarted := range []string{"a", "ac"} {
-			t.Run(fmt.Sprintf("branch %t, restart of %s", hasBranch, restarted), func(t *testing.T) {
-				s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
-				if hasBranch {
+	runAtEachVersion(t, func(t *testing.T, clusterVersion version.Cluster) {
+		for _, hasBranch := range []bool{false, true} {
+			for _, restarted := range []string{"a", "ac"} {
+				t.Run(fmt.Sprintf("branch %t, restart of %s", hasBranch, restarted), func(t *testing.T) {
+					s := startAtVersion(t, makeGroupFile(1, "abc", "first@a"), 1, clusterVersion)
+					if hasBranch {
+						s.cutAllPower()
+						s.startAndSettle("abc")
+					}
+					s.restartWithReplicaDown(33)
+					s.writeValue(restoredPath, cell.NewText("kept"))
 					s.cutAllPower()
-					s.startAndSettle("abc")
-				}
-				s.restartWithReplicaDown(33)
-				s.writeValue(restoredPath, cell.NewText("kept"))
-				s.cutAllPower()
-				appends, fetches := intercept[wire.Append](s.scenario, nil, nil), intercept[wire.Fetch](s.scenario, nil, nil)
-				s.startAndSettle("ac")
-				s.declareLost("b")
-				s.RunFor(settleTime)
-				for _, n := range s.listNodes(restarted) {
-					n.Crash()
-				}
-				s.remove(appends, fetches)
-				s.startAndSettle(restarted)
-				s.declareLost("b")
-				s.RunFor(settleTime)
-				s.requireShownValue(restoredPath, "kept")
-			})
+					appends, fetches := intercept[wire.Append](s.scenario, nil, nil), intercept[wire.Fetch](s.scenario, nil, nil)
+					s.startAndSettle("ac")
+					s.declareLost("b")
+					s.RunFor(settleTime)
+					for _, n := range s.listNodes(restarted) {
+						n.Crash()
+					}
+					s.remove(appends, fetches)
+					s.startAndSettle(restarted)
+					s.declareLost("b")
+					s.RunFor(settleTime)
+					s.requireShownValue(restoredPath, "kept")
+				})
+			}
 		}
-	}
+	})
 }
 
 // restartWithReplicaDown crashes c, and after its exclusion restarts a and b together restartCount times.

@@ -30,6 +30,7 @@ func newClusterCommand() *cobra.Command {
 		// Without these two, cobra answers a mistyped subcommand with the help text and exit status 0.
 		Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
+	command.AddCommand(newAcceptDataLossCommand())
 	command.AddCommand(newInitCommand(), newMoveTileCommand(), newDrainCommand(), newUndrainCommand(), newDeclareLostCommand())
 	return command
 }

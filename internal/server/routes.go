@@ -55,6 +55,8 @@ func (s *Server) newHandler() http.Handler {
 	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleLocateTile, options))
 	path = sheafv1connect.SheafServiceDeclareLostProcedure
 	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleDeclareLost, options))
+	path = sheafv1connect.RecoveryServiceAcceptDataLossProcedure
+	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleAcceptDataLoss, options))
 	path = sheafv1connect.SheafServiceInitClusterProcedure
 	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleInitCluster, options))
 	path = sheafv1connect.SheafServiceGetTopologyFileProcedure
@@ -89,7 +91,7 @@ func (s *Server) newHandler() http.Handler {
 	mux.Handle(path, s.bufferHealthRequest(handler))
 
 	for _, service := range []string{
-		sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName,
+		sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName, sheafv1connect.RecoveryServiceName,
 		sheafv1connect.SnapshotServiceName, sheafv1connect.RestoreServiceName,
 	} {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)

@@ -29,9 +29,10 @@ type ownedState struct {
 
 func (n *Node) newController() *ownedState {
 	s := &ownedState{node: n}
+	trustsInstalledState := n.config.TrustLocalDisk || n.config.RecreateLostLogs || n.host.GetLog(topology.StateTile).IsDataLossAccepted()
 	s.Controller = controller.New(controller.Options{
 		Host: s, Link: n.link, Clock: &n.clock, Logger: n.config.Logger, Random: n.random, Finalization: n.config.Finalization,
-		RepairDelay: n.config.RepairDelay, DisableBalancing: n.config.DisableBalancing, TrustsInstalledState: n.config.TrustLocalDisk || n.config.RecreateLostLogs,
+		RepairDelay: n.config.RepairDelay, DisableBalancing: n.config.DisableBalancing, TrustsInstalledState: trustsInstalledState,
 	})
 	return s
 }

@@ -74,6 +74,7 @@ type Log struct {
 	lostAt uint64
 	// lostProcess is that node's entry in the header at the time.
 	lostProcess stored.Process
+	dataLoss    dataLoss
 	// hasHadOwner reports that this process has known an owner of the tile.
 	hasHadOwner bool
 	// arrivalDeadline is arrivalTimeout after the tile came to prefer this node, or 0 if it has done so since the start.

@@ -102,6 +102,7 @@ func (o *Owner) proposeMinEpoch() uint64 {
 // checkMinEpoch ends phaseQuery, and goes on to the fence at once if the quorum needs no wiped voter.
 func (e *election) checkMinEpoch() {
 	_, header := e.FindGreatest()
+	e.recordLostDisks(&header)
 	// Replicas that are all empty may be the replaced ones of an old placement.
 	isRecreation := header.Epoch.Number == 0 && e.CountFounders() < 2 && !e.log.awaitsController() && !e.seed.IsPermitted
 	if len(e.ListWiped(&header)) == 0 && !isRecreation {
@@ -112,6 +113,10 @@ func (e *election) checkMinEpoch() {
 	e.waitReason = "a replica has lost its disk, so the controller must confirm that the tile has not moved; start two replicas of the cluster state"
 	if e.log.tile == topology.StateTile {
 		e.waitReason = "a replica has lost its disk, so most machines must confirm from their own disks that the cluster state has not moved; start them"
+		if e.log.awaitsAcceptance() {
+			e.waitReason = "two replicas have lost their disks, so most machines must confirm from their own disks that the cluster state has not " +
+				"moved; start them, and if all run, go on with the remaining copy by running " + acceptanceAdvice
+		}
 		e.selectMachines(&header)
 	}
 	e.sendMinEpochQueries()
@@ -149,8 +154,9 @@ func (e *election) selectMachines(header *stored.Header) {
 	}
 	// Two wiped voters show that the set has been replaced, so the state that lists a node as new is old too.
 	e.acceptsNewMachines = machineCount-len(e.pendingMachines) < 2
-	e.acceptsAnyDisk = header.Epoch.Number == 0 || h.TrustLocalDisk
-	if h.TrustLocalDisk && !e.log.isEmpty() && len(wiped) >= 2 {
+	isLogTrusted := h.TrustLocalDisk || e.log.IsDataLossAccepted()
+	e.acceptsAnyDisk = header.Epoch.Number == 0 || isLogTrusted
+	if isLogTrusted && !e.log.isEmpty() && len(wiped) >= 2 {
 		// Two wiped voters may leave fewer machines than a quorum.
 		e.missingMachineCount = min(e.missingMachineCount, len(e.pendingMachines))
 	}
@@ -231,6 +237,7 @@ func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinE
 	_, header := e.FindGreatest()
 	if cmp.Or(header.Epoch.Number, e.log.getMinEpoch()) < minEpoch.Number {
 		e.waitReason, e.round, e.attemptCount = belowMinEpochWaitReason, 0, roundAttemptCount
+		e.log.dataLoss = dataLoss{}
 		return
 	}
 	switch {
@@ -242,7 +249,12 @@ func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinE
 	case e.log.host.Application.IsNewNode(from.ID):
 		e.newMachines[from.Machine] = true
 	}
-	if e.missingMachineCount <= e.countNewWitnesses() {
+	switch {
+	case e.missingMachineCount > e.countNewWitnesses():
+	case e.log.awaitsAcceptance() && !e.log.isRunningController():
+		e.log.dataLoss.isConfirmed = true
+		e.round, e.attemptCount = 0, roundAttemptCount
+	default:
 		e.checkedNumber, e.waitReason = header.Epoch.Number, ""
 		e.beginFencing()
 	}

@@ -146,6 +146,9 @@ const (
 
 // IsBlockedDespiteQuorum reports that enough replicas have answered the election, which waits for something else.
 func (l *Log) IsBlockedDespiteQuorum() bool {
+	if l.reportsDataLoss() && l.DescribeWait() != "" {
+		return true
+	}
 	e := l.election
 	if e == nil || l.owner != nil || e.waitReason == "" || l.HasOwner() {
 		return false
@@ -171,6 +174,8 @@ func (l *Log) DescribeWait() string {
 		return ""
 	case h.Disk.IsStalled():
 		return "waiting for the local disk, which is stalled or full; free space in the data directory or replace the disk"
+	case l.reportsDataLoss():
+		return l.describeDataLoss()
 	case o != nil && !o.canCommit():
 		var nodes []topology.NodeID
 		sharesMachine := false

@@ -22,7 +22,7 @@ type Result struct {
 	DiskLossCount, GenerationCount, StartCount, DeclarationCount, TimedFaultCount int
 	// ControllerOutageCount counts the machines of the cluster state that were down during a timed fault.
 	OperationCount, RepairCount, RemovedNodeCount, DeletionCount, BalancedCount, ControllerOutageCount int
-	ForeignDiskCount, PurgeCheckCount, RevivalCount, MoveFaultCount                                    int
+	ForeignDiskCount, DoubleDiskLossCount, PurgeCheckCount, RevivalCount, MoveFaultCount               int
 	FinalizationCount                                                                                  int
 	PacketCount                                                                                        uint64
 	SimulatedTime                                                                                      time.Duration

@@ -112,6 +112,12 @@ func (s line) recreateTileC() {
 		n.Stop()
 	}
 	s.StartAll()
+	// The other tiles have lost both backups.
+	s.Schedule(time.Second, func() {
+		for _, n := range []*sim.Node{s.f, s.third} {
+			n.Submit(func(machine *node.Node) { machine.AcceptDataLoss(nil) })
+		}
+	})
 }
 
 // The controller misses the first recreation, so the second log begins at an owner epoch which the neighbour has seen, or has seen surpassed.

@@ -1,0 +1,62 @@
+package randomized
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// checkDoubleDiskLoss leaves the fault model, and so ends a run. It wipes two replicas of a busy tile, whose third may lag
+// or be a deposed owner. The promises must still hold, since no operator accepts the loss, and the third replica must ask for that.
+func (r *run) checkDoubleDiskLoss() {
+	r.waitUntilRedundant()
+	tile := r.pickTile()
+	replicas := r.cluster.ListReplicas(tile.Name)
+	if len(replicas) < 3 || r.cluster.Err() != nil {
+		return
+	}
+	survivor, state := pick(r.random, replicas...), r.cluster.State
+	if r.random.IntN(2) == 0 {
+		r.cluster.Network.Isolate(survivor)
+	}
+	r.runClientsOf(tile, sim.Latency{Max: time.Second}.Draw(r.random))
+	if r.cluster.State.Find(tile.ID).Revision != state.Find(tile.ID).Revision {
+		return
+	}
+	r.DoubleDiskLossCount++
+	for _, n := range replicas {
+		if n != survivor {
+			n.Machine.Wipe()
+		}
+	}
+	r.cluster.Network.Heal()
+	r.startMembers()
+	r.runClientsOf(tile, 3*time.Second)
+	r.waitUntilNone("P1: expected "+tile.Name+" to wait for an acceptance of its data loss", func() string {
+		r.startMembers()
+		// If the cluster state has lost two disks too, the advice concerns that.
+		if slices.ContainsFunc(r.listMembers(), advisesAcceptance) {
+			return ""
+		}
+		return "no node advises it; " + r.describeNodes()
+	})
+}
+
+func advisesAcceptance(n *sim.Node) bool {
+	if !n.IsRunning() {
+		return false
+	}
+	_, detail := n.StateMachine().State()
+	return strings.Contains(detail, "accept-data-loss")
+}
+
+// runClientsOf differs from runClients in that it does not revive the faults which are still scheduled.
+func (r *run) runClientsOf(tile *topology.LocalTile, duration time.Duration) {
+	for range 20 {
+		r.cluster.Schedule(sim.Latency{Max: duration}.Draw(r.random), func() { r.submitOperationAt(tile) })
+	}
+	r.cluster.RunFor(duration)
+}

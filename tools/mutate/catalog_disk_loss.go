@@ -1,0 +1,25 @@
+package main
+
+// diskLossMutations break the wait of a log that has lost the disks of two voters.
+var diskLossMutations = []mutation{
+	{
+		"elect-after-two-lost-disks", "A tile goes on with its third copy although no operator has accepted the loss", quorumDirectory + "lost_disks.go",
+		"voterCount < 2 && previousCount < 2", "voterCount < 3 && previousCount < 3",
+		"TestTileWithTwoEmptyReplicasWaitsForTheOperator",
+	},
+	{
+		"declaration-accepts-data-loss", "A voter that was declared lost is not counted as a lost disk", quorumDirectory + "lost_disks.go",
+		"member.Node != waived && ", "waived != 1 && ",
+		"TestDeclarationBesideAnEmptyReplicaIsNoAcceptance",
+	},
+	{
+		"running-owner-accepts-data-loss", "An owner that still runs takes its log for complete", replicationDirectory + "data_loss.go",
+		"l.tile == topology.StateTile && l.owner != nil", "l.owner != nil",
+		"TestOwnerThatStillRunsMayLackTheWritesOfASuccessor",
+	},
+	{
+		"acceptance-covers-later-loss", "An acceptance also covers the loss of two more disks", replicationDirectory + "data_loss.go",
+		"epochNumber: header.Epoch.Number}", "epochNumber: header.Epoch.Number, isAccepted: loss.isAccepted}",
+		"TestTileWithTwoEmptyReplicasWaitsForTheOperator",
+	},
+}

@@ -15,8 +15,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
-	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 )
 
 // maxPendingPartCount limits the parts of a snapshot that wait for their commit at one node. It keeps each turn of the
@@ -26,16 +26,18 @@ const maxPendingPartCount = 4
 // restoreService implements sheaf.v1.RestoreService.
 type restoreService struct {
 	*Server
-	owner        *connect.Client[sheafv1.RestoreTileRequest, sheafv1.RestoreTileResponse]
 	pendingParts *semaphore.Weighted
 }
 
 // addRestoreRoutes passes handle the procedures of the service.
 func (s *Server) addRestoreRoutes(handle func(string, callKind, permission, http.Handler), options connect.HandlerOption) {
 	path := sheafv1connect.RestoreServiceRestoreTileProcedure
-	owner := forward.NewClient[sheafv1.RestoreTileRequest, sheafv1.RestoreTileResponse](s.peers, path)
-	service := &restoreService{s, owner, semaphore.NewWeighted(maxPendingPartCount)}
-	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, service.handleRestoreTile, options))
+	service := &restoreService{s, semaphore.NewWeighted(maxPendingPartCount)}
+	// A node that lacks the tile tells whether it is behind the command, or the command behind it.
+	getRoute := func(local *topology.Local, request *sheafv1.RestoreTileRequest) *topology.Route {
+		return local.RoutesByID[cell.TileID(request.TileId)]
+	}
+	handle(path, unaryCall, permissionWrite, newOwnerHandler(s, path, getRoute, service.restoreTile, options))
 	path = sheafv1connect.RestoreServiceGetRestoreTargetProcedure
 	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, service.getTarget, options))
 	path = sheafv1connect.RestoreServiceStepRestoreProcedure
@@ -106,26 +108,10 @@ func prepareRestoreStep(step *controller.RestoreStep, state *clusterstate.State,
 	return nil
 }
 
-func (s *restoreService) handleRestoreTile(ctx context.Context, request *sheafv1.RestoreTileRequest) (*sheafv1.RestoreTileResponse, error) {
-	if err := getCall(ctx).reserveRequest(request); err != nil {
+func (s *restoreService) restoreTile(ctx context.Context, message *sheafv1.RestoreTileRequest) (*sheafv1.RestoreTileResponse, error) {
+	if err := getCall(ctx).reserveRequest(message); err != nil {
 		return nil, err
 	}
-	ctx, cancel := s.withLifetime(ctx)
-	defer cancel(nil)
-	runLocally := func() (*sheafv1.RestoreTileResponse, error) { return s.restoreLocalTile(ctx, request) }
-	route := s.owners.Topology().RoutesByID[cell.TileID(request.TileId)]
-	switch {
-	case route == nil:
-		// The node tells whether it is behind the command, or the command behind it.
-		return runLocally()
-	case getCall(ctx).mayForward():
-		return forward.RelayUnary(ctx, s.newForwardCall(ctx, s.owners.Get(route)), s.owner, request, runLocally)
-	}
-	response, err := runLocally()
-	return response, s.addRouteOwner(route, err)
-}
-
-func (s *restoreService) restoreLocalTile(ctx context.Context, message *sheafv1.RestoreTileRequest) (*sheafv1.RestoreTileResponse, error) {
 	request := restore.TileRequest{Tile: cell.TileID(message.TileId), Attempt: message.Attempt, Revision: message.Revision}
 	if part := message.Part; part != nil {
 		if err := s.pendingParts.Acquire(ctx, 1); err != nil {

@@ -53,6 +53,26 @@ var restoreMutations = []mutation{
 		"scenario/TestRestoreKeepsEveryCellOnOtherAndFewerMachines",
 	},
 	{
+		"restore-omits-receipts", "A restored tile lacks the receipts of its producers", restorerDirectory + "translator.go",
+		"return writer.addRecord(record.Append(nil))", "return nil",
+		"scenario/TestRestoredTileAnswersARetryFromItsReceipt",
+	},
+	{
+		"restore-keeps-receipt-origins", "A restored receipt names the saved cluster's tiles", restorerDirectory + "translator.go",
+		"t.originNames[origin]]; route != nil {", "t.originNames[origin]]; route != nil && false {",
+		"scenario/TestRestoredTileAnswersARetryFromItsReceipt",
+	},
+	{
+		"restore-omits-cutoff", "A restored tile writes below the saved cluster's cutoff", restorerDirectory + "translator.go",
+		"err != nil || saved.Cutoff == 0", "err != nil || saved.Cutoff != 1",
+		"scenario/TestWritesOfASlowClockSupersedeTheRestoredOnes",
+	},
+	{
+		"restore-skips-last-part", "A tile's last part counts as loaded although it is empty", restorerDirectory + "translator.go",
+		"	return writer.sendPart(true)", "	writer.part.Records = nil\n	return writer.sendPart(true)",
+		"scenario/TestRestoreKeepsEveryCellOnOtherAndFewerMachines",
+	},
+	{
 		"apply-during-restore", "A topology is applied while a restore is incomplete", controllerDirectory + "command.go",
 		"command.Change != nil && c.state.IsRestoring():", "false:",
 		"scenario/TestTopologyCannotChangeDuringARestore",

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/cut"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
+	"github.com/sarnhold-transit/sheafstore/internal/core/spill"
 	"github.com/sarnhold-transit/sheafstore/internal/format/snapshot"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -174,4 +176,24 @@ func (r *Restorer) Now() time.Time { return wallClockOrigin.Add(r.cluster.Now())
 func (r *Restorer) Sleep(_ context.Context, duration time.Duration) error {
 	r.cluster.RunFor(duration)
 	return r.cluster.Err()
+}
+
+// SaveOwnerLogs returns a snapshot of the committed logs of the present owners. All tiles must be served, with one generation.
+func (c *Cluster) SaveOwnerLogs() (*restorer.Source, error) {
+	merger, err := cut.NewMerger(c.State, c.Topology, spill.NewStore(new(spill.MemoryFile)))
+	if err != nil {
+		return nil, err
+	}
+	for tile := range merger.DefineTiles() {
+		owner := c.GetOwner(tile.Name)
+		committed, _ := owner.StateMachine().InspectTiles().Logs.GetLog(tile.ID).ReadCommitted()
+		if err := merger.AddLog(tile, cut.Log{Prefix: committed, OwnerEpoch: owner.GetOwnerEpoch(tile.Name)}); err != nil {
+			return nil, err
+		}
+	}
+	var file bytes.Buffer
+	if err := merger.Write(&file, wallClockOrigin.Add(c.now), func(int, int) error { return nil }); err != nil {
+		return nil, err
+	}
+	return OpenSnapshot(file.Bytes())
 }

@@ -68,7 +68,7 @@ type Statistics struct {
 	// TakeoverCount counts the owner epochs at another node than the previous one. DeposedCallCount counts the
 	// requests to a node that still served a tile after that.
 	TakeoverCount, DeposedCallCount, ReplicaReadCount, ResumedWatchCount int
-	RevisionCount, RestoreCount                                          int
+	RevisionCount, RestoreCount, SavedRetryCount                         int
 }
 
 // Checker submits requests to a cluster and checks what comes back.

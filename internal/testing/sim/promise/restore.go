@@ -205,3 +205,10 @@ func (c *Checker) checkAboveRestoredCutoff(write *Write, version cell.Version) {
 		c.cluster.Failf("P14: %v has version %s, expected a timestamp above the restored cutoff %d", write, c.formatVersion(version), cutoff)
 	}
 }
+
+// MayHaveWrites reports that a request to this cluster may have taken effect.
+func (c *Checker) MayHaveWrites() bool {
+	return slices.ContainsFunc(c.writes, func(write *Write) bool {
+		return write.request.mayTakeEffect() && !slices.Contains(c.restoredWrites, write)
+	})
+}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
-	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/restorer"
 )
@@ -103,7 +102,7 @@ func saveLine(t *testing.T, seed uint64, keyCount int) savedCluster {
 
 func (s *scenario) saveCluster() savedCluster {
 	s.t.Helper()
-	source, err := sim.OpenSnapshot(s.saveSnapshotFile())
+	source, err := s.SaveOwnerLogs()
 	s.require(err == nil, fmt.Sprint("a valid snapshot, but: ", err))
 	return savedCluster{s, source, s.describeCells()}
 }

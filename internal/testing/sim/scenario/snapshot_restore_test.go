@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -315,5 +317,40 @@ func TestTopologyCannotChangeDuringARestore(t *testing.T) {
 		})
 		s.require((err == nil) != (operation.Err == nil), fmt.Sprintf("one to fail before %s, but the restore returns %v and the apply %v", call, err, operation.Err))
 		s.requireRestore(saved)
+	}
+}
+
+func TestRestoredTileAnswersARetryFromItsReceipt(t *testing.T) {
+	saved := saveLine(t, 1, 0)
+	// The request supersedes the write of a former member and that of a present one.
+	request := makeTileRequest("t/line/peak/conflict")
+	request.Producer, request.Sequence = "gateway", 7
+	saved.commitRequests(request)
+	saved = saved.saveCluster()
+	s := startTarget(t, 2, nil, saved)
+	s.requireRestore(saved)
+	s.losePowerEverywhere()
+	s.startAll()
+	s.checker.RetrySavedRequest(saved.checker, request)
+	s.waitUntil("the first answer again", func() bool { return s.checker.SavedRetryCount == 1 })
+	s.requireCells(saved.shown)
+}
+
+func TestWritesOfASlowClockSupersedeTheRestoredOnes(t *testing.T) {
+	saved := saveLine(t, 1, 0)
+	saved.require(saved.PollUntil(5*stepTimeout, time.Second, func() bool { return saved.checker.FindUnpurged() == "" }), "the delete to be purged")
+	saved = saved.saveCluster()
+	s := startTarget(t, 2, nil, saved)
+	for _, machine := range s.Machines {
+		machine.SetWallClock(-24*time.Hour, false)
+	}
+	s.requireRestore(saved)
+	purged, conflict := makeTileRequest("q/line/note/deleted"), makeTileRequest("q/line/peak/conflict")
+	s.commitRequests(purged, conflict)
+	s.requireConvergence()
+	for _, request := range []*promise.Request{purged, conflict} {
+		write := request.Writes[0]
+		cells, _ := s.checker.Inspect("t", "line")
+		s.require(slices.Equal(listLiveVersions(cells[write.Key]), []cell.Version{write.Version}), fmt.Sprintf("the far end of the line to show only %v", write))
 	}
 }

@@ -73,8 +73,13 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"drain-on-earlier-reports", "A drain completes on reports that precede it", controllerDirectory + "command.go",
-		"c.nodes[report.owner].revision < c.drainRevisions[machine]", "false",
+		"c.nodes[id].revision >= c.drainRevisions[machine]", "true",
 		"TestDrainDoesNotCompleteOnEarlierReports",
+	},
+	{
+		"drain-counts-on-failed-voter", "A drain counts on a replica that failed before it began", controllerDirectory + "command.go",
+		" && knowsOfDrain(voter.Node)", "",
+		"TestDrainDoesNotCountOnAMachineThatHasJustFailed",
 	},
 	{
 		"append-of-abandoned-attempt", "A replica stores the log of an abandoned attempt again", replicationDirectory + "backup.go",

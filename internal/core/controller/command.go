@@ -162,18 +162,22 @@ func (c *Controller) recordDrains() {
 func (c *Controller) describeDrain(machine string) (tileCount int, detail string) {
 	nodes, ownedCount, neededCount := c.Host.Topology().NodesByID, 0, 0
 	isThere := func(id topology.NodeID) bool { return nodes[id] != nil && nodes[id].Machine == machine }
+	// Each running node reports when it learns of a drain.
+	knowsOfDrain := func(id topology.NodeID) bool { return c.nodes[id].revision >= c.drainRevisions[machine] }
 	var exhaustedNode *topology.Peer
 	for _, placement := range c.state.Placements {
 		report := c.getCurrentReport(placement.Tile)
 		// An owner that did not know of the drain may have handed the tile to the machine after its report.
-		if report != nil && c.nodes[report.owner].revision < c.drainRevisions[machine] && !isThere(report.owner) {
+		if report != nil && !knowsOfDrain(report.owner) && !isThere(report.owner) {
 			report = nil
 		}
 		var voters []*topology.Peer
 		mayVoteThere := slices.ContainsFunc(placement.Replicas, isThere) || placement.Added != 0
 		for index := 0; report != nil && index < len(report.Voters); index++ {
 			voter := report.Voters[index]
-			if mayVoteThere = mayVoteThere || isThere(voter.Node); voter.IsReady && nodes[voter.Node] != nil && c.isReportedHealthy(voter.Node) {
+			mayVoteThere = mayVoteThere || isThere(voter.Node)
+			// An owner calls a failed voter ready until the failure timeout, so the voter itself must have reported.
+			if voter.IsReady && nodes[voter.Node] != nil && c.isReportedHealthy(voter.Node) && knowsOfDrain(voter.Node) {
 				voters = append(voters, nodes[voter.Node])
 			}
 		}

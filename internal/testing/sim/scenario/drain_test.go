@@ -50,3 +50,21 @@ func TestDrainedMachineReplacesADeadOneIfNoOtherCan(t *testing.T) {
 		})
 	}
 }
+
+// The machine fails just before the command, so that the owners still report its replicas as ready.
+func TestDrainDoesNotCountOnAMachineThatHasJustFailed(t *testing.T) {
+	for _, machines := range []string{"abc", "abc xyz"} {
+		for _, pair := range []string{"ab", "ac", "ba", "bc", "ca", "cb"} {
+			failed, drained := pair[:1], pair[1:]
+			s := startUnchecked(t, makeGroupFile(1, machines, "depot@a"), 1)
+			s.GetNode(failed).Crash()
+			drain := s.Control(controller.Command{Drain: drained})
+			s.RunFor(5 * time.Second)
+			if drain.IsDone {
+				t.Errorf("with the machines %q, the drain of %s has ended, expected it to wait for %s", machines, drained, failed)
+			}
+			s.GetNode(failed).Start()
+			s.awaitOperation(drain)
+		}
+	}
+}

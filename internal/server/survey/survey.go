@@ -126,9 +126,16 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	response := result.newResponse(options)
+	response := result.createStatus(options)
 	response.Settled = isSettled
 	return response, nil
+}
+
+// createStatus is newResponse with the controller's status checked against the wave.
+func (r *waveResult) createStatus(options *sheafv1.GetClusterStatusRequest) *sheafv1.GetClusterStatusResponse {
+	response := r.newResponse(options)
+	reopenDrains(r.local, response)
+	return response
 }
 
 // surveyCluster runs one wave. If tiles lack an owner although every reported overlap is agreed, the missing nodes
@@ -174,7 +181,7 @@ func (w *wave) joinPassiveWave(ctx context.Context) *passiveWave {
 		shared.hasStarted = true
 		w.mutex.Unlock()
 		expiry := time.After(minPassiveInterval)
-		shared.response = w.surveyCluster(ctx).newResponse(w.options)
+		shared.response = w.surveyCluster(ctx).createStatus(w.options)
 		close(shared.isDone)
 		<-expiry
 		w.mutex.Lock()

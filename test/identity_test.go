@@ -92,8 +92,8 @@ func startReplacedCluster(t *testing.T) *replacedCluster {
 	f.store = f.connect(client.Config{}) // The first client stays with the earlier cluster.
 	f.waitUntilRedundant()
 	waitUntil(t, func() error {
-		if records, _ := filepath.Glob(filepath.Join(stateDirectory, "sheaf", "origin-*")); len(records) != len(f.Nodes()) {
-			return fmt.Errorf("the origin records are %q, expected one for each node", records)
+		if records, _ := filepath.Glob(filepath.Join(stateDirectory, "sheaf", "origin-*")); len(records) != 2*len(f.Nodes()) {
+			return fmt.Errorf("the origin records are %q, expected two for each node", records)
 		}
 		return nil
 	})
@@ -183,8 +183,8 @@ func TestHostWithoutARecordRejoinsItsRunningCluster(t *testing.T) {
 	checkNoError(t, os.RemoveAll(stateDirectory))
 	checkNoError(t, f.selectNodes("n1").Start(f.ctx))
 	waitUntil(t, func() error {
-		if records, _ := filepath.Glob(filepath.Join(stateDirectory, "sheaf", "origin-*")); len(records) != 1 {
-			return fmt.Errorf("the records are %q, expected that of n1", records)
+		if records, _ := filepath.Glob(filepath.Join(stateDirectory, "sheaf", "origin-*")); len(records) != 2 {
+			return fmt.Errorf("the records are %q, expected the two of n1", records)
 		}
 		return nil
 	})

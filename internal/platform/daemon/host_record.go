@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -14,36 +16,25 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
-// hostRecord is the content of a file outside the data directory. It describes a node as it last ran on this host.
-// The zero value stands for no record.
-//
-//	identity: 16 hexadecimal digits \n boot ID: quoted \n data directory: quoted \n
-//
-// The previous release reads and writes only the identity.
-type hostRecord struct {
-	origin                uint64
-	bootID, dataDirectory string
-}
+// recordFormat holds the identity. The previous release appends a second number, and does without it.
+const recordFormat = "%016x\n"
 
-const hostRecordFormat = "%016x\n%q\n%q\n"
-
-// recordStore finds the records of one node on this host. Each is kept under two file names.
+// recordStore keeps a node's host records: files outside its data directory that name the cluster to which the node belonged
+// when it last ran on this host.
 //
-// Processes in different network namespaces can use one name and address at the same time, so one file name includes the
-// namespace's ID. Linux counts those IDs from each boot, and releases differ in how, so that file is authoritative only until
-// a reboot. The other one has no ID. It is omitted for a loopback address, which means nothing outside its namespace.
+// Processes in different network namespaces can use one name and address at the same time, so those two do not identify a
+// node. Each record is therefore kept under two keys. The namespace's ID reveals a wrong --data-dir, but a container gets a
+// new one at each start, and a host may with another kernel. The data directory's path outlasts that, and reveals a wrong mount.
 type recordStore struct {
 	// directory is empty if the process has no state directory.
-	directory           string
-	clusterID, nodeName string
-	namespaceID         uint64
-	bootID              string
+	directory                          string
+	clusterID, nodeName, dataDirectory string
+	namespaceID                        uint64
 }
 
-func newRecordStore(file *topology.Local) (recordStore, error) {
-	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, a reboot goes unnoticed.
+func newRecordStore(file *topology.Local, dataDirectory string) (recordStore, error) {
 	store := recordStore{
-		clusterID: file.ClusterID, nodeName: file.Self.Name, namespaceID: getNetworkNamespaceID(), bootID: strings.TrimSpace(string(bootID)),
+		clusterID: file.ClusterID, nodeName: file.Self.Name, dataDirectory: resolveDirectory(dataDirectory), namespaceID: getNetworkNamespaceID(),
 	}
 	stateDirectory := os.Getenv("XDG_STATE_HOME")
 	if stateDirectory == "" {
@@ -68,60 +59,56 @@ func getNetworkNamespaceID() uint64 {
 	return id
 }
 
-// listPaths returns the file of the namespace, and then any file of the whole host.
-func (s *recordStore) listPaths(peerAddress string) (paths []string) {
+// getPaths returns the two files of the node at peerAddress, or "". The previous release uses the first.
+func (s *recordStore) getPaths(peerAddress string) (byNamespace, byDirectory string) {
 	if s.directory == "" {
-		return nil
+		return "", ""
 	}
-	hostKey := fmt.Sprintf("%q %q %q", s.clusterID, s.nodeName, peerAddress)
-	keys := []string{fmt.Sprintf("%s %d", hostKey, s.namespaceID)}
-	if !topology.IsLoopbackAddress(peerAddress) {
-		keys = append(keys, hostKey)
+	getPath := func(suffix string) string {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %s", s.clusterID, s.nodeName, peerAddress, suffix))
+		return filepath.Join(s.directory, fmt.Sprintf("origin-%x", digest[:12]))
 	}
-	for _, key := range keys {
-		digest := sha256.Sum256([]byte(key))
-		paths = append(paths, filepath.Join(s.directory, fmt.Sprintf("origin-%x", digest[:12])))
-	}
-	return paths
+	return getPath(strconv.FormatUint(s.namespaceID, 10)), getPath(strconv.Quote(s.dataDirectory))
 }
 
-// read returns the record of the node that has run at peerAddress, or the zero value.
-func (s *recordStore) read(peerAddress string) (found hostRecord) {
-	for _, path := range s.listPaths(peerAddress) {
-		record := readHostRecord(path)
-		if record.origin == 0 {
-			continue
-		}
-		if record.bootID == "" || record.bootID == s.bootID {
-			return record
-		}
-		found = record
+// findOrigin returns the origin that is recorded for peerAddress, or 0. Of two different ones it prefers that which is not actual.
+func (s *recordStore) findOrigin(peerAddress string, actual uint64) uint64 {
+	byNamespace, byDirectory := s.getPaths(peerAddress)
+	first, second := readRecord(byNamespace), readRecord(byDirectory)
+	if first == actual {
+		first, second = second, first
 	}
-	return found
+	return cmp.Or(first, second)
+}
+
+// hasDirectoryRun reports that this very directory has served a node of origin at peerAddress.
+func (s *recordStore) hasDirectoryRun(peerAddress string, origin uint64) bool {
+	_, byDirectory := s.getPaths(peerAddress)
+	return readRecord(byDirectory) == origin
 }
 
 // write touches only the files that differ, so an ordinary restart writes nothing.
-func (s *recordStore) write(peerAddress string, origin uint64, dataDirectory string) (err error) {
-	record := hostRecord{origin: origin, bootID: s.bootID, dataDirectory: dataDirectory}
-	for _, path := range s.listPaths(peerAddress) {
-		if readHostRecord(path) != record {
-			err = errors.Join(err, writeHostRecord(path, record))
+func (s *recordStore) write(peerAddress string, origin uint64) (err error) {
+	byNamespace, byDirectory := s.getPaths(peerAddress)
+	for _, path := range []string{byNamespace, byDirectory} {
+		if path != "" && readRecord(path) != origin {
+			err = errors.Join(err, writeRecord(path, origin))
 		}
 	}
 	return err
 }
 
-// readHostRecord returns the zero value if the record is missing or incomplete.
-func readHostRecord(path string) (record hostRecord) {
+// readRecord returns 0 if the record is missing or incomplete.
+func readRecord(path string) (origin uint64) {
 	content, _ := os.ReadFile(path)
 	if strings.HasSuffix(string(content), "\n") {
-		_, _ = fmt.Sscanf(string(content), hostRecordFormat, &record.origin, &record.bootID, &record.dataDirectory) // The rest stays zero.
+		_, _ = fmt.Sscanf(string(content), recordFormat, &origin) // A second number is an error after the first has been read.
 	}
-	return record
+	return origin
 }
 
-// writeHostRecord overwrites the file without truncating it first, so that a crash leaves the old or the new identity.
-func writeHostRecord(path string, record hostRecord) error {
+// writeRecord overwrites the file without truncating it first, so that a crash leaves the old or the new identity.
+func writeRecord(path string, origin uint64) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -129,7 +116,7 @@ func writeHostRecord(path string, record hostRecord) error {
 	if err != nil {
 		return err
 	}
-	size, err := fmt.Fprintf(file, hostRecordFormat, record.origin, record.bootID, record.dataDirectory)
+	size, err := fmt.Fprintf(file, recordFormat, origin)
 	if err == nil {
 		err = file.Truncate(int64(size))
 	}

@@ -37,10 +37,9 @@ type identityGuard struct {
 	logger *slog.Logger
 	file   *topology.Local
 	// pinnedOrigin is that of --identity, or 0.
-	pinnedOrigin  uint64
-	dataDirectory string
-	records       recordStore
-	isolation     transport.Isolation
+	pinnedOrigin uint64
+	records      recordStore
+	isolation    transport.Isolation
 	// topologyChanges wakes run.
 	topologyChanges chan struct{}
 	// isolationReason is nil unless the node is isolated.
@@ -50,10 +49,10 @@ type identityGuard struct {
 func newIdentityGuard(loop *eventLoop, config *Config) *identityGuard {
 	g := &identityGuard{
 		loop: loop, logger: config.Node.Logger, file: config.File.Local, pinnedOrigin: config.PinnedOrigin,
-		dataDirectory: resolveDirectory(config.DataDirectory), topologyChanges: make(chan struct{}, 1),
+		topologyChanges: make(chan struct{}, 1),
 	}
 	var err error
-	g.records, err = newRecordStore(g.file)
+	g.records, err = newRecordStore(g.file, config.DataDirectory)
 	g.logRecordError(err)
 	return g
 }
@@ -65,16 +64,11 @@ func (g *identityGuard) logRecordError(err error) {
 	}
 }
 
-// hasRunHere reports that this very directory has last served local's node on this host, at its address in local.
-func (g *identityGuard) hasRunHere(local *topology.Local) bool {
-	record := g.records.read(local.Self.PeerAddress)
-	return record.origin == local.Origin && record.dataDirectory == g.dataDirectory
-}
-
 // checkDirectory isolates the node unless the origin of local, its stored topology, is the expected one. The loop must not run yet.
 func (g *identityGuard) checkDirectory(local *topology.Local) {
 	// The previous release has kept the record under the address in the file.
-	expected := cmp.Or(g.pinnedOrigin, g.records.read(local.Self.PeerAddress).origin, g.records.read(g.file.Self.PeerAddress).origin)
+	expected := cmp.Or(g.pinnedOrigin, g.records.findOrigin(local.Self.PeerAddress, local.Origin),
+		g.records.findOrigin(g.file.Self.PeerAddress, local.Origin))
 	if local.Origin == 0 || local.Origin == expected {
 		return
 	}
@@ -152,7 +146,7 @@ func (g *identityGuard) run(ctx context.Context, getTopology func() *topology.Lo
 	for {
 		if local := getTopology(); local.Origin != 0 && local.Self.PeerAddress != writtenAddress {
 			writtenAddress = local.Self.PeerAddress
-			g.logRecordError(g.records.write(writtenAddress, local.Origin, g.dataDirectory))
+			g.logRecordError(g.records.write(writtenAddress, local.Origin))
 		}
 		select {
 		case <-g.topologyChanges:

@@ -93,7 +93,7 @@ func (d *daemon) chooseAddresses(stored *topology.Local) {
 	// A node that has started empty is at the address of its file.
 	if hasStarted := d.loop.transport != nil; !hasStarted && transport.IsLocalHost(context.Background(), stored.Self.PeerAddress) {
 		d.isFileOfOtherHost = !transport.IsLocalHost(context.Background(), fileAddress)
-		if d.isFileOfOtherHost || d.identityGuard.hasRunHere(stored) {
+		if d.isFileOfOtherHost || d.identityGuard.records.hasDirectoryRun(stored.Self.PeerAddress, stored.Origin) {
 			return
 		}
 	}

@@ -53,7 +53,7 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	case wire.TypeBroadcastAck:
 		return n.broadcaster.HandleAck(message)
 	case wire.TypeStateRequest:
-		if n.withholdsState(message.Revision) {
+		if n.judge.WithholdsState((*Node)(n).getStateView(), message.Revision) {
 			return nil
 		}
 		return n.syncer.HandleRequest(message)

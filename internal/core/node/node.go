@@ -20,6 +20,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/health"
+	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
@@ -61,7 +62,7 @@ type Node struct {
 	// controller is nil unless the node serves the cluster state.
 	controller *ownedState
 	clusterState
-	quarantine
+	judge *identity.Judge
 
 	checkpointer    checkpointer
 	surveys         []*survey
@@ -80,6 +81,7 @@ func New(config Config) *Node {
 	config.Finalization = cmp.Or(config.Finalization, version.NewLatch())
 	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed))}
 	n.installed = definitions.NewInstaller(local, (*eventHandler)(n), &n.clock, config.Logger)
+	n.judge = identity.NewJudge((*eventHandler)(n), &n.clock, config.Logger)
 	n.store = section.NewStore(local, &n.clock)
 	n.store.HistoryLimit, n.store.ScanCellCount = config.HistoryBytes, config.ScanCellCount
 	nonce := n.random.Uint64() | 1
@@ -202,7 +204,7 @@ func (n *Node) flush(defersDatagrams bool) Output {
 	if output.DiskWrite == nil || !defersDatagrams {
 		output.Datagrams = n.link.TakeDatagrams()
 	}
-	if n.isMuted {
+	if n.judge.IsMuted() {
 		output.Datagrams = nil
 	}
 	output.Deadline = n.clock.NextDeadline()
@@ -249,7 +251,7 @@ func (n *Node) Stop(cause error) {
 
 // Receive handles an authenticated datagram. It does not retain payload.
 func (n *Node) Receive(peer topology.NodeID, payload []byte) {
-	if n.err != nil || n.quarantineReason != "" || peer == n.installed.Local.Self.ID {
+	if n.err != nil || n.judge.Refusal() != "" || peer == n.installed.Local.Self.ID {
 		return
 	}
 	if err := n.link.Receive(peer, payload); err != nil {

@@ -31,7 +31,7 @@ func (n *eventHandler) StopAsRemoved(state *clusterstate.State, cause error) {
 // that evidence the node would count for ever as a holder of the tiles that were removed with it. Its logs stay on its
 // disk, which therefore gets a new ID first. A node whose disk has stalled stops without the evidence.
 func (n *Node) stopAsRemoved(state *clusterstate.State, cause error) {
-	n.quarantineReason = cause.Error()
+	n.judge.Retire(cause.Error())
 	var finalReport []byte
 	if n.host.Stop(cause); n.installed.State != nil && state.HoldsRemovedTile(n.installed.Local.Self.ID) {
 		n.host.RenewDiskID()

@@ -112,8 +112,8 @@ func (n *eventHandler) NewNotOwnerError(definition *topology.LocalTile) *Error {
 	err.IsNotOwner = true
 	if n.err != nil {
 		err.Message = fmt.Sprintf("node %q has stopped: %v", name, n.err)
-	} else if n.quarantineReason != "" {
-		err.Message += ": " + n.quarantineReason
+	} else if n.judge.Refusal() != "" {
+		err.Message += ": " + n.judge.Refusal()
 	} else if n.creator != nil {
 		err.Message += ": " + (*Node)(n).describeMissingState()
 	} else if state := n.installed.State; state.IsRestoring() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
+	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
@@ -127,11 +128,11 @@ func (n *Node) State() (State, string) {
 	if n.err != nil {
 		return StateRecovering, n.err.Error()
 	}
-	if n.quarantineReason != "" {
-		return StateRecovering, n.quarantineReason
+	if n.judge.Refusal() != "" {
+		return StateRecovering, n.judge.Refusal()
 	}
-	if n.hasMissedRestore() {
-		return StateRecovering, missedRestoreDetail
+	if n.judge.HasMissedRestore(n.getStateView()) {
+		return StateRecovering, identity.MissedRestoreDetail
 	}
 	if n.hasRemovalNotice() {
 		return StateRecovering, n.describeRemoval()

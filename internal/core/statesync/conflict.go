@@ -17,11 +17,6 @@ type conflict struct {
 	nextMessageAt time.Duration
 }
 
-// mayShareHistory is false for a revision inside one of the node's gaps, and for one that may follow a gap which it has not seen.
-func (s *Syncer) mayShareHistory(revision uint64) bool {
-	return s.state == nil || revision == s.state.Revision || revision < s.state.Revision+clusterstate.MinGapSize && s.state.FindGap(revision) == nil
-}
-
 // refuseState ends the requests for a state that must not replace the node's.
 func (s *Syncer) refuseState(peer *link.Peer, state *clusterstate.State) {
 	s.conflicts[peer.ID] = &conflict{revision: state.Revision}

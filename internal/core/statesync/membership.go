@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -40,7 +41,7 @@ func (s *Syncer) isMember(peer *link.Peer) bool {
 // differ, can only exchange cluster states.
 func (s *Syncer) AdmitsMessage(message link.Message) bool {
 	return message.Type == wire.TypeStateRequest || message.Type == wire.TypeStateDelta ||
-		s.isMember(message.Peer) && (message.Type == wire.TypeStateConflict || s.mayShareHistory(message.Revision))
+		s.isMember(message.Peer) && (message.Type == wire.TypeStateConflict || identity.MayShareHistory(s.state, message.Revision))
 }
 
 // NotifyRemovedPeer shows the revision to a peer whose message was not admitted, which then asks for the state and exits.

@@ -29,6 +29,8 @@ func (r *run) checkDoubleDiskLoss() {
 	r.DoubleDiskLossCount++
 	for _, n := range replicas {
 		if n != survivor {
+			// With an earlier file that lists only these two machines, --bootstrap would create another cluster.
+			n.Machine.InstallTopology()
 			n.Machine.Wipe()
 		}
 	}

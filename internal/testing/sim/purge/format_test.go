@@ -58,11 +58,44 @@ func (l line) writeAsProducer() (timestamp uint64) {
 }
 
 func TestFormat2DataDirectoriesOpen(t *testing.T) {
-	checkFixture(t, filepath.Join(testdataDirectory, "format-2"), 2)
+	checkFixture(t, filepath.Join(testdataDirectory, "format-2"), 2).checkFinalization()
 }
 
 func TestFormat3DataDirectoriesOpen(t *testing.T) {
-	checkFixture(t, filepath.Join(testdataDirectory, "format-3"), 4)
+	checkFixture(t, filepath.Join(testdataDirectory, "format-3"), 4).checkFinalization()
+}
+
+func TestFormat5DataDirectoriesOpen(t *testing.T) {
+	checkFixture(t, filepath.Join(testdataDirectory, "format-5"), 4).checkFinalization()
+}
+
+// checkFinalization requires stored format 5 until the finalization, and format 6 with the same cells after it and a restart.
+func (l line) checkFinalization() {
+	requireFormat := func(expected byte) {
+		for _, n := range l.Nodes {
+			manifest, err := n.Disk.ReadFile("manifest")
+			l.require(err == nil && manifest[len("SHEAFLOG")] == expected, "stored format %d on %s, but the manifest is %q", expected, n, manifest)
+		}
+	}
+	requireFormat(5)
+	l.RunFor(3 * time.Second)
+	expected := l.describeLiveCells()
+	finalization := l.FinalizeUpgrade()
+	l.RunUntil(10*time.Second, func() bool { return finalization.IsDone })
+	l.require(finalization.IsDone && finalization.Err == nil, "the finalization to complete, but it is %+v", finalization)
+	l.RunFor(100 * time.Millisecond)
+	requireFormat(6)
+	l.restartAll()
+	l.RunFor(3 * time.Second)
+	actual := l.describeLiveCells()
+	l.require(maps.Equal(actual, expected), "the cells %v, but they are %v", expected, actual)
+}
+
+// describeLiveCells leaves out the fixture's deleted key, which may be purged at any time.
+func (l line) describeLiveCells() map[string]string {
+	cells := l.describeCells(4)
+	maps.DeleteFunc(cells, func(path, _ string) bool { return strings.HasSuffix(path, "/deleted") })
+	return cells
 }
 
 // loadFixture starts no node. The files are of generation 1, which lacks the fourth tile. The clocks are behind the stored promises.
@@ -77,7 +110,7 @@ func loadFixture(t *testing.T, directory string) line {
 	return l
 }
 
-func checkFixture(t *testing.T, directory string, generation uint64) {
+func checkFixture(t *testing.T, directory string, generation uint64) line {
 	t.Helper()
 	var expected fixtureContent
 	data, err := os.ReadFile(filepath.Join(directory, "expected.json"))
@@ -93,6 +126,7 @@ func checkFixture(t *testing.T, directory string, generation uint64) {
 	l.require(maps.Equal(actual, expected.Cells), "the cells %v, but they are %v", expected.Cells, actual)
 	l.require(l.writeAsProducer() == expected.ReceiptTimestamp, "a retry to return its first result")
 	l.require(l.write(3, "line", written, "new") > expected.Promised, "a timestamp above the stored promise")
+	return l
 }
 
 // Format 3 kept no list of the strips that its generations removed, and a tile that has not reported may still serve one.

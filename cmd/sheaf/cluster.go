@@ -32,6 +32,7 @@ func newClusterCommand() *cobra.Command {
 	}
 	command.AddCommand(newAcceptDataLossCommand())
 	command.AddCommand(newInitCommand(), newMoveTileCommand(), newDrainCommand(), newUndrainCommand(), newDeclareLostCommand())
+	command.AddCommand(newFinalizeUpgradeCommand())
 	return command
 }
 

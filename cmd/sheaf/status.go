@@ -164,6 +164,9 @@ func (s *statusSurvey) run(ctx context.Context) (status *sheafv1.GetClusterStatu
 	if status, err = s.fetchStatus(ctx, request); err != nil {
 		return nil, err
 	}
+	if err := s.addVersions(ctx, status); err != nil {
+		return nil, err
+	}
 	if machine != "" {
 		routing, err := s.store.GetTopology(ctx)
 		if err != nil {

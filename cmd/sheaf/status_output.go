@@ -50,7 +50,7 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 	if status.Identity != "" {
 		rows = append(rows, []string{"identity", status.Identity})
 	}
-	if err := printRows(output, append(rows, listControllerRows(status)...)); err != nil {
+	if err := printRows(output, slices.Concat(rows, listControllerRows(status), listVersionRows(status))); err != nil {
 		return err
 	}
 	if err := printActivities(output, status.Controller.GetActivities()); err != nil {

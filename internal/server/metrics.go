@@ -16,6 +16,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
@@ -112,6 +113,8 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 		"node", local.Self.Name, "machine", local.Self.Machine, "version", s.softwareVersion)
 	output.sendGauge("sheaf_topology_generation", "The generation of the node's topology.", float64(local.Generation))
 	output.sendGauge("sheaf_cluster_state_revision", "The node's revision of the cluster state; 0 while it runs on its file.", float64(local.Revision))
+	output.sendGauge("sheaf_cluster_version", "The version of the node's cluster state; 0 until it has one.", float64(local.ClusterVersion))
+	output.sendGauge("sheaf_max_cluster_version", "The highest cluster version that the executable supports.", float64(version.Highest))
 	output.sendFlag("sheaf_node_drained", "1 if the node's machine is drained.", local.IsDrained(local.Self))
 	output.sendGauge("sheaf_topology_tiles", "Tiles in the whole cluster.", float64(len(local.Routes)))
 	output <- s.metrics.writeLatency.newMetric("sheaf_write_duration_seconds", "Time from submitting a write request to its acknowledgement.")

@@ -30,7 +30,7 @@ func (s *Server) newHandler() http.Handler {
 	)
 	mux := http.NewServeMux()
 	handle := func(path string, kind callKind, required permission, handler http.Handler) {
-		mux.Handle(path, s.requirePermission(required, s.rejectOtherClusters(s.admitCall(kind, addContentLength(kind, handler)))))
+		mux.Handle(path, s.requirePermission(required, s.rejectOtherClusters(s.rejectOutdatedNodes(s.admitCall(kind, addContentLength(kind, handler))))))
 	}
 
 	path := sheafv1connect.SheafServiceWriteProcedure
@@ -69,6 +69,8 @@ func (s *Server) newHandler() http.Handler {
 	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.drainMachine, options))
 	path = sheafv1connect.SheafServiceUndrainProcedure
 	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.undrainMachine, options))
+	path = sheafv1connect.SheafServiceFinalizeUpgradeProcedure
+	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.finalizeUpgrade, options))
 	path = sheafv1connect.SurveyServiceSurveySubtreeProcedure
 	handle(path, surveyCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleSurveySubtree, options))
 	path = sheafv1connect.ForwardServiceForwardWritesProcedure
@@ -98,6 +100,7 @@ func (s *Server) newHandler() http.Handler {
 	}
 	mux.Handle("GET "+multiplex.Path, s.requirePermission(permissionRead, http.HandlerFunc(s.handleUpgrade)))
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
+	mux.HandleFunc("GET /livez", s.handleLiveness)
 	mux.Handle("GET /metrics", s.requirePermission(permissionRead, s.metrics.newHandler()))
 	mux.Handle("/", web.NewHandler())
 	return s.countUnadmittedCalls(s.allowCrossOrigin(s.rejectForeignRequests(s.checkClusterID(s.checkClusterOrigin(mux)))))

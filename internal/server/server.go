@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
@@ -74,6 +75,8 @@ type Config struct {
 	Dial peer.DialFunction
 	// GetRefusalReason, unless nil, returns why the node must neither forward a call nor give out its routes, or "".
 	GetRefusalReason func() string
+	// Finalization, unless nil, is the node's latch.
+	Finalization *version.Latch
 	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.
 	FailureTimeout time.Duration
 	// MemoryLimit is the number of bytes that the whole process may use, or 0. The limits on requests and responses follow it.
@@ -103,6 +106,7 @@ type Server struct {
 	getIsolationReason func() string
 	getRefusalReason   func() string
 	failureTimeout     time.Duration
+	finalization       *version.Latch
 	dial               peer.DialFunction
 
 	httpServer        *http.Server
@@ -120,6 +124,9 @@ type Server struct {
 	// hasCaughtUp and hasCurrentState are set by checkCaughtUp.
 	hasCaughtUp, hasCurrentState atomic.Bool
 	pendingCheck                 atomic.Pointer[catchUpCheck]
+
+	// hasRejoined is set by checkRejoin.
+	hasRejoined atomic.Bool
 
 	// lifetime is cancelled, with errShuttingDown, by Shutdown.
 	lifetime    context.Context
@@ -143,6 +150,7 @@ func New(config Config) *Server {
 		getRefusalReason:   config.GetRefusalReason,
 		failureTimeout:     config.FailureTimeout,
 		dial:               config.Dial,
+		finalization:       cmp.Or(config.Finalization, version.NewLatch()),
 		errorWriter:        connect.NewErrorWriter(),
 		limits:             newLimits(getDescriptorLimit(), config.MemoryLimit),
 
@@ -182,7 +190,7 @@ func New(config Config) *Server {
 		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
 	s.peers = peer.NewClient(s.dialNode, clientTLS, s.owners.Topology)
-	s.peers.FileNodes = config.FileNodes
+	s.peers.FileNodes, s.peers.Finalization = config.FileNodes, s.finalization
 	s.watchPeers = s.peers.NewPartition(s.limits.watchWindowBytes)
 	s.httpServer.Handler, s.surveyor = s.newHandler(), survey.NewSurveyor(s.owners.Topology, s.surveyNode, s.peers)
 	s.forwarder = forward.New(forward.Config{
@@ -258,8 +266,10 @@ func (s *Server) waitUntilIdle(ctx context.Context) {
 func (s *Server) withLifetime(parent context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	stop := context.AfterFunc(s.lifetime, func() { cancel(errShuttingDown) })
+	stopFinalization := s.cancelAtFinalization(ctx, cancel)
 	return ctx, func(cause error) {
 		stop()
+		stopFinalization()
 		cancel(cause)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,6 +15,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
@@ -65,15 +65,6 @@ func (s *Server) selectDetail(detail string) string {
 
 var stateNames = map[node.State]string{node.StateRecovering: "recovering", node.StateReady: "ready", node.StateReadOnly: "read_only"}
 
-func (s *Server) handleReadiness(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set("Cache-Control", "no-store")
-	if err := s.checkReadiness(request.Context()); err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(writer, stateNames[node.StateReady])
-}
-
 // healthChecker answers grpc.health.v1.Health/Check like /readyz.
 type healthChecker struct{ server *Server }
 
@@ -82,7 +73,7 @@ func (h healthChecker) Check(ctx context.Context, request *grpchealth.CheckReque
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("unknown service %.80q", request.Service))
 	}
 	status := grpchealth.StatusServing
-	if h.server.checkReadiness(ctx) != nil {
+	if h.server.checkRolloutReadiness(ctx) != nil {
 		status = grpchealth.StatusNotServing
 	}
 	return &grpchealth.CheckResponse{Status: status}, nil
@@ -152,6 +143,8 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 		OwnedTileCount:      uint32(result.OwnedTileCount),
 		FailoverCount:       result.FailoverCount,
 		HandoverCount:       result.HandoverCount,
+		ClusterVersion:      uint32(local.ClusterVersion),
+		MaxClusterVersion:   uint32(version.Highest),
 		RequiredMachines:    result.RequiredMachines,
 	}
 	if verdict := result.Health.Verdict; verdict != wire.Healthy {

@@ -3185,6 +3185,95 @@ func (x *UndrainResponse) GetProgress() *CommandProgress {
 	return nil
 }
 
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
+}
+
+type FinalizeUpgradeResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Progress *CommandProgress       `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The version that the cluster has once the command is complete.
+	ClusterVersion uint32 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *FinalizeUpgradeResponse) GetProgress() *CommandProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // ControllerActivity is something that the controller does or waits for.
 type ControllerActivity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3199,7 +3288,7 @@ type ControllerActivity struct {
 
 func (x *ControllerActivity) Reset() {
 	*x = ControllerActivity{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3300,7 @@ func (x *ControllerActivity) String() string {
 func (*ControllerActivity) ProtoMessage() {}
 
 func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3313,7 @@ func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerActivity.ProtoReflect.Descriptor instead.
 func (*ControllerActivity) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ControllerActivity) GetKind() string {
@@ -3271,7 +3360,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3372,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3385,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ControllerStatus) GetNode() string {
@@ -3377,7 +3466,7 @@ type FieldDefinition struct {
 
 func (x *FieldDefinition) Reset() {
 	*x = FieldDefinition{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3478,7 @@ func (x *FieldDefinition) String() string {
 func (*FieldDefinition) ProtoMessage() {}
 
 func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3491,7 @@ func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldDefinition.ProtoReflect.Descriptor instead.
 func (*FieldDefinition) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FieldDefinition) GetName() string {
@@ -3453,7 +3542,7 @@ type OverlapRoute struct {
 
 func (x *OverlapRoute) Reset() {
 	*x = OverlapRoute{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3554,7 @@ func (x *OverlapRoute) String() string {
 func (*OverlapRoute) ProtoMessage() {}
 
 func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3567,7 @@ func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapRoute.ProtoReflect.Descriptor instead.
 func (*OverlapRoute) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OverlapRoute) GetName() string {
@@ -3522,7 +3611,7 @@ type FieldRestriction struct {
 
 func (x *FieldRestriction) Reset() {
 	*x = FieldRestriction{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3623,7 @@ func (x *FieldRestriction) String() string {
 func (*FieldRestriction) ProtoMessage() {}
 
 func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3636,7 @@ func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldRestriction.ProtoReflect.Descriptor instead.
 func (*FieldRestriction) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FieldRestriction) GetStrip() string {
@@ -3583,7 +3672,7 @@ type RestrictionMap struct {
 
 func (x *RestrictionMap) Reset() {
 	*x = RestrictionMap{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3684,7 @@ func (x *RestrictionMap) String() string {
 func (*RestrictionMap) ProtoMessage() {}
 
 func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3697,7 @@ func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictionMap.ProtoReflect.Descriptor instead.
 func (*RestrictionMap) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RestrictionMap) GetScale() int32 {
@@ -3647,7 +3736,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3748,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3761,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetTopologyResponse) GetClusterId() string {
@@ -3753,7 +3842,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3854,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3867,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
 }
 
 type BackupStatus struct {
@@ -3797,7 +3886,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3898,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3911,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BackupStatus) GetNode() string {
@@ -3889,7 +3978,7 @@ type TileStatus struct {
 
 func (x *TileStatus) Reset() {
 	*x = TileStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +3990,7 @@ func (x *TileStatus) String() string {
 func (*TileStatus) ProtoMessage() {}
 
 func (x *TileStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +4003,7 @@ func (x *TileStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileStatus.ProtoReflect.Descriptor instead.
 func (*TileStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TileStatus) GetTile() string {
@@ -3989,7 +4078,7 @@ type TrafficStatus struct {
 
 func (x *TrafficStatus) Reset() {
 	*x = TrafficStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4090,7 @@ func (x *TrafficStatus) String() string {
 func (*TrafficStatus) ProtoMessage() {}
 
 func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4103,7 @@ func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
 func (*TrafficStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TrafficStatus) GetClass() string {
@@ -4064,7 +4153,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4165,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4178,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -4141,14 +4230,18 @@ type GetNodeStatusResponse struct {
 	// Empty while the node is healthy, and otherwise as in ControllerStatus.unhealthy_nodes.
 	UnhealthyReason string `protobuf:"bytes,23,opt,name=unhealthy_reason,json=unhealthyReason,proto3" json:"unhealthy_reason,omitempty"`
 	// The identity of the cluster to which the node's directory belongs, or empty.
-	Identity      string `protobuf:"bytes,27,opt,name=identity,proto3" json:"identity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Identity string `protobuf:"bytes,27,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The version of the node's cluster state, or 0 if it has none, and the highest that its executable supports.
+	// A node that supports only version 5 sets neither.
+	ClusterVersion    uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,61,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4253,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4266,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetNodeStatusResponse) GetNode() string {
@@ -4344,6 +4437,20 @@ func (x *GetNodeStatusResponse) GetIdentity() string {
 	return ""
 }
 
+func (x *GetNodeStatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GetNodeStatusResponse) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time that each overlap's round may take. Default 200.
@@ -4365,7 +4472,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4377,7 +4484,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4497,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{56}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetClusterStatusRequest) GetTimeoutMs() uint32 {
@@ -4479,14 +4586,18 @@ type GetClusterStatusResponse struct {
 	// The called node's revision. moved_tiles is relative to its placement.
 	Revision uint64 `protobuf:"varint,26,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The 16 hexadecimal digits that the cluster drew at its creation. Empty until the answering node has a cluster state.
-	Identity      string `protobuf:"bytes,27,opt,name=identity,proto3" json:"identity,omitempty"`
+	Identity string `protobuf:"bytes,27,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The highest cluster version of any node. FinalizeUpgrade raises it.
+	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The nodes that answered and run an executable of the previous release.
+	OutdatedNodes []string `protobuf:"bytes,61,rep,name=outdated_nodes,json=outdatedNodes,proto3" json:"outdated_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4609,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4622,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{57}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetClusterStatusResponse) GetSettled() bool {
@@ -4715,6 +4826,20 @@ func (x *GetClusterStatusResponse) GetIdentity() string {
 		return x.Identity
 	}
 	return ""
+}
+
+func (x *GetClusterStatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetOutdatedNodes() []string {
+	if x != nil {
+		return x.OutdatedNodes
+	}
+	return nil
 }
 
 var File_sheaf_v1_sheaf_proto protoreflect.FileDescriptor
@@ -4961,7 +5086,11 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0eUndrainRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\"H\n" +
 	"\x0fUndrainResponse\x125\n" +
-	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\"_\n" +
+	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"y\n" +
+	"\x17FinalizeUpgradeResponse\x125\n" +
+	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\x12'\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"_\n" +
 	"\x12ControllerActivity\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -5047,7 +5176,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x19budget_packets_per_second\x18\x05 \x01(\x04R\x16budgetPacketsPerSecond\"\\\n" +
 	"\x10LatencyHistogram\x120\n" +
 	"\x14upper_bounds_seconds\x18\x01 \x03(\x01R\x12upperBoundsSeconds\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa4\b\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xfd\b\n" +
 	"\x15GetNodeStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12)\n" +
@@ -5078,7 +5207,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x11compiled_revision\x18\x15 \x01(\x04R\x10compiledRevision\x12b\n" +
 	"\x11required_machines\x18\x16 \x03(\v25.sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntryR\x10requiredMachines\x12)\n" +
 	"\x10unhealthy_reason\x18\x17 \x01(\tR\x0funhealthyReason\x12\x1a\n" +
-	"\bidentity\x18\x1b \x01(\tR\bidentity\x1aC\n" +
+	"\bidentity\x18\x1b \x01(\tR\bidentity\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18= \x01(\rR\x11maxClusterVersion\x1aC\n" +
 	"\x15RequiredMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
@@ -5090,7 +5221,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\apassive\x18\x04 \x01(\bR\apassive\x12\x1d\n" +
 	"\n" +
 	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\x12%\n" +
-	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\x95\n" +
+	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\xe5\n" +
 	"\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
@@ -5128,7 +5259,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x11lowest_generation\x18\x18 \x01(\x04R\x10lowestGeneration\x12!\n" +
 	"\fvacant_nodes\x18\x19 \x03(\tR\vvacantNodes\x12\x1a\n" +
 	"\brevision\x18\x1a \x01(\x04R\brevision\x12\x1a\n" +
-	"\bidentity\x18\x1b \x01(\tR\bidentity*\x80\x01\n" +
+	"\bidentity\x18\x1b \x01(\tR\bidentity\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12%\n" +
+	"\x0eoutdated_nodes\x18= \x03(\tR\routdatedNodes*\x80\x01\n" +
 	"\fWriteOutcome\x12\x1d\n" +
 	"\x19WRITE_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WRITE_OUTCOME_COMMITTED\x10\x01\x12\x19\n" +
@@ -5153,7 +5286,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x14\n" +
 	"\x10NODE_STATE_READY\x10\x02\x12\x18\n" +
-	"\x14NODE_STATE_READ_ONLY\x10\x032\xee\t\n" +
+	"\x14NODE_STATE_READ_ONLY\x10\x032\xc8\n" +
+	"\n" +
 	"\fSheafService\x128\n" +
 	"\x05Write\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse\x12B\n" +
 	"\vWriteStream\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse(\x010\x01\x12J\n" +
@@ -5172,7 +5306,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\rApplyTopology\x12\x1e.sheaf.v1.ApplyTopologyRequest\x1a\x1f.sheaf.v1.ApplyTopologyResponse0\x01\x12C\n" +
 	"\bMoveTile\x12\x19.sheaf.v1.MoveTileRequest\x1a\x1a.sheaf.v1.MoveTileResponse0\x01\x12:\n" +
 	"\x05Drain\x12\x16.sheaf.v1.DrainRequest\x1a\x17.sheaf.v1.DrainResponse0\x01\x12@\n" +
-	"\aUndrain\x12\x18.sheaf.v1.UndrainRequest\x1a\x19.sheaf.v1.UndrainResponse0\x01B=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
+	"\aUndrain\x12\x18.sheaf.v1.UndrainRequest\x1a\x19.sheaf.v1.UndrainResponse0\x01\x12X\n" +
+	"\x0fFinalizeUpgrade\x12 .sheaf.v1.FinalizeUpgradeRequest\x1a!.sheaf.v1.FinalizeUpgradeResponse0\x01B=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
 
 var (
 	file_sheaf_v1_sheaf_proto_rawDescOnce sync.Once
@@ -5187,7 +5322,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),               // 1: sheaf.v1.OverlapStatus
@@ -5236,26 +5371,28 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(*DrainResponse)(nil),            // 44: sheaf.v1.DrainResponse
 	(*UndrainRequest)(nil),           // 45: sheaf.v1.UndrainRequest
 	(*UndrainResponse)(nil),          // 46: sheaf.v1.UndrainResponse
-	(*ControllerActivity)(nil),       // 47: sheaf.v1.ControllerActivity
-	(*ControllerStatus)(nil),         // 48: sheaf.v1.ControllerStatus
-	(*FieldDefinition)(nil),          // 49: sheaf.v1.FieldDefinition
-	(*OverlapRoute)(nil),             // 50: sheaf.v1.OverlapRoute
-	(*FieldRestriction)(nil),         // 51: sheaf.v1.FieldRestriction
-	(*RestrictionMap)(nil),           // 52: sheaf.v1.RestrictionMap
-	(*GetTopologyResponse)(nil),      // 53: sheaf.v1.GetTopologyResponse
-	(*GetNodeStatusRequest)(nil),     // 54: sheaf.v1.GetNodeStatusRequest
-	(*BackupStatus)(nil),             // 55: sheaf.v1.BackupStatus
-	(*TileStatus)(nil),               // 56: sheaf.v1.TileStatus
-	(*TrafficStatus)(nil),            // 57: sheaf.v1.TrafficStatus
-	(*LatencyHistogram)(nil),         // 58: sheaf.v1.LatencyHistogram
-	(*GetNodeStatusResponse)(nil),    // 59: sheaf.v1.GetNodeStatusResponse
-	(*GetClusterStatusRequest)(nil),  // 60: sheaf.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 61: sheaf.v1.GetClusterStatusResponse
-	nil,                              // 62: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                              // 63: sheaf.v1.TileRoute.LabelsEntry
-	nil,                              // 64: sheaf.v1.ControllerStatus.PendingDrainsEntry
-	nil,                              // 65: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	nil,                              // 66: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	(*FinalizeUpgradeRequest)(nil),   // 47: sheaf.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),  // 48: sheaf.v1.FinalizeUpgradeResponse
+	(*ControllerActivity)(nil),       // 49: sheaf.v1.ControllerActivity
+	(*ControllerStatus)(nil),         // 50: sheaf.v1.ControllerStatus
+	(*FieldDefinition)(nil),          // 51: sheaf.v1.FieldDefinition
+	(*OverlapRoute)(nil),             // 52: sheaf.v1.OverlapRoute
+	(*FieldRestriction)(nil),         // 53: sheaf.v1.FieldRestriction
+	(*RestrictionMap)(nil),           // 54: sheaf.v1.RestrictionMap
+	(*GetTopologyResponse)(nil),      // 55: sheaf.v1.GetTopologyResponse
+	(*GetNodeStatusRequest)(nil),     // 56: sheaf.v1.GetNodeStatusRequest
+	(*BackupStatus)(nil),             // 57: sheaf.v1.BackupStatus
+	(*TileStatus)(nil),               // 58: sheaf.v1.TileStatus
+	(*TrafficStatus)(nil),            // 59: sheaf.v1.TrafficStatus
+	(*LatencyHistogram)(nil),         // 60: sheaf.v1.LatencyHistogram
+	(*GetNodeStatusResponse)(nil),    // 61: sheaf.v1.GetNodeStatusResponse
+	(*GetClusterStatusRequest)(nil),  // 62: sheaf.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil), // 63: sheaf.v1.GetClusterStatusResponse
+	nil,                              // 64: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                              // 65: sheaf.v1.TileRoute.LabelsEntry
+	nil,                              // 66: sheaf.v1.ControllerStatus.PendingDrainsEntry
+	nil,                              // 67: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	nil,                              // 68: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -5282,12 +5419,12 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
 	18, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	62, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	64, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
 	1,  // 25: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
 	2,  // 26: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
 	21, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	63, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	65, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
 	26, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
 	25, // 31: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
 	26, // 32: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
@@ -5297,68 +5434,71 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	37, // 36: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
 	37, // 37: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
 	37, // 38: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	47, // 39: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
-	64, // 40: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
-	65, // 41: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	51, // 42: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
-	52, // 43: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
-	24, // 44: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
-	25, // 45: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
-	49, // 46: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
-	50, // 47: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
-	55, // 48: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
-	3,  // 49: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
-	55, // 50: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
-	57, // 51: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	56, // 52: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	66, // 53: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
-	18, // 54: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	59, // 55: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	18, // 56: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	57, // 57: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	58, // 58: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	58, // 59: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	26, // 60: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	48, // 61: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
-	8,  // 62: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	8,  // 63: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	14, // 64: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	17, // 65: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	20, // 66: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	23, // 67: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	54, // 68: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	60, // 69: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	27, // 70: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	29, // 71: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	33, // 72: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	31, // 73: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	35, // 74: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	38, // 75: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	41, // 76: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	43, // 77: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	45, // 78: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	11, // 79: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 80: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 81: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 82: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 83: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	53, // 84: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	59, // 85: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	61, // 86: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	28, // 87: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	30, // 88: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	34, // 89: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	32, // 90: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	36, // 91: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	40, // 92: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	42, // 93: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	44, // 94: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	46, // 95: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	79, // [79:96] is the sub-list for method output_type
-	62, // [62:79] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	37, // 39: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
+	49, // 40: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
+	66, // 41: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
+	67, // 42: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	53, // 43: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
+	54, // 44: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
+	24, // 45: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
+	25, // 46: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
+	51, // 47: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
+	52, // 48: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	57, // 49: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
+	3,  // 50: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
+	57, // 51: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
+	59, // 52: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	58, // 53: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
+	68, // 54: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	18, // 55: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	61, // 56: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	18, // 57: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	59, // 58: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	60, // 59: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	60, // 60: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	26, // 61: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	50, // 62: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
+	8,  // 63: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	8,  // 64: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	14, // 65: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	17, // 66: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	20, // 67: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	23, // 68: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	56, // 69: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	62, // 70: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	27, // 71: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	29, // 72: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	33, // 73: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	31, // 74: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	35, // 75: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	38, // 76: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	41, // 77: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	43, // 78: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	45, // 79: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	47, // 80: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
+	11, // 81: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	11, // 82: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	15, // 83: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	19, // 84: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	22, // 85: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	55, // 86: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	61, // 87: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	63, // 88: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	28, // 89: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	30, // 90: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	34, // 91: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	32, // 92: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	36, // 93: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	40, // 94: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	42, // 95: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	44, // 96: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	46, // 97: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	48, // 98: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
+	81, // [81:99] is the sub-list for method output_type
+	63, // [63:81] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -5381,7 +5521,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   63,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

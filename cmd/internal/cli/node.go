@@ -49,7 +49,7 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 		Use:   "node --topology FILE --name NODE --data-dir DIR [--bootstrap]",
 		Short: "Run one node",
 		Long: "Run one node until SIGTERM or SIGINT. Either signal first hands its tiles over to their other replicas.\n" +
-			"/readyz reports that its tiles have a writable owner.\n\n" +
+			"/readyz reports that its tiles have a writable owner and that its replicas have caught up, and /livez that it runs.\n\n" +
 			"FILE only creates a cluster or names its nodes. The node runs from its stored copy of the cluster state, which\n" +
 			"'sheaf topology apply' changes. A node that is removed from the topology exits with status 0.\n\n" +
 			"The default budgets are for up to 3 tiles, and grow by that amount for every 4 tiles, up to 16 times.",

@@ -161,6 +161,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		GetIsolationReason: d.getIsolationReason,
 		GetRefusalReason:   d.getRefusalReason,
 		FailureTimeout:     d.config.Node.FailureTimeout,
+		Finalization:       d.config.Node.Finalization,
 		MemoryLimit:        memoryLimit,
 		Logger:             d.logger,
 		Security:           newSecurity(identity),

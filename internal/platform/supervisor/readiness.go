@@ -21,6 +21,8 @@ const (
 	probeTimeout = 2 * time.Second
 	// maxConcurrentProbes keeps the probes of 2,000 nodes from competing with their recovery.
 	maxConcurrentProbes = 64
+	// readinessPath does not wait for the node's replicas, whose catch-up may take a minute.
+	readinessPath = "/readyz?exclude=replicas"
 	// maxProbeBodyBytes is how much of a /readyz response an error message quotes.
 	maxProbeBodyBytes = 1024
 )
@@ -71,7 +73,7 @@ func (n *Node) waitUntilReady(ctx context.Context) error {
 }
 
 func (n *Node) probeReadiness(ctx context.Context) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+readinessPath, nil)
 	if err != nil {
 		return err
 	}

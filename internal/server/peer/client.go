@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
 )
@@ -44,6 +45,8 @@ var WithoutCompression = connect.WithAcceptCompression("gzip", nil, nil)
 type Client struct {
 	// FileNodes holds the nodes of the topology file. It may be set before the first use.
 	FileNodes topology.FileNodes
+	// Finalization, unless nil, is the node's latch. It may be set then too.
+	Finalization *version.Latch
 
 	dial         DialFunction
 	tlsConfig    *tls.Config
@@ -136,7 +139,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host, request.Host = c.scheme, c.getPoolKey(call), call.Address
 	request.Header.Set(sheafv1.ForwardHeader, cmp.Or(call.ForwardMode, sheafv1.ForwardNever))
-	request.Header.Set(clusterHeader, GetCluster(c.getTopology()).String())
+	setCluster(request.Header, GetCluster(c.getTopology()), c.Finalization != nil && c.Finalization.IsSet())
 	if call.IsForJSON {
 		request.Header.Set(JSONHeader, "true")
 	}

@@ -110,6 +110,7 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		LowestGeneration:      report.GetLowestGeneration(),
 		Controller:            report.Controller,
 	}
+	summarizeVersions(response, local, options)
 	if response.Controller == nil {
 		response.Controller = NewControllerStatus(local)
 	}

@@ -101,9 +101,9 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 		return nil, err
 	}
 	local := s.getTopology()
-	w := &wave{s, local, options, local.Generation, authorization}
+	w := &wave{s, local, extendOptions(options, local), local.Generation, authorization}
 	if options.Passive {
-		shared := w.joinPassiveWave(context.WithoutCancel(ctx))
+		shared := w.joinPassiveWave(context.WithoutCancel(ctx), options)
 		select {
 		case <-shared.isDone:
 			return shared.response, nil
@@ -160,10 +160,10 @@ func (w *wave) surveyCluster(ctx context.Context) *waveResult {
 	return newWaveResult(w.local, w.surveyBelow(ctx, func(context.Context) *sheafv1.SubtreeReport { return report }, missing))
 }
 
-// joinPassiveWave returns the pending passive wave with w's options, or schedules w as one. A caller never
+// joinPassiveWave returns the pending passive wave with the caller's options, or schedules w as one. A caller never
 // joins a wave that has started, so nothing in its response is older than its request.
-func (w *wave) joinPassiveWave(ctx context.Context) *passiveWave {
-	key := passiveKey{w.options.IncludeOverlaps, w.options.IncludeNodes, w.options.NodesOnly, w.options.IncludeStrips, w.isLong()}
+func (w *wave) joinPassiveWave(ctx context.Context, options *sheafv1.GetClusterStatusRequest) *passiveWave {
+	key := passiveKey{options.IncludeOverlaps, options.IncludeNodes, options.NodesOnly, options.IncludeStrips, w.isLong()}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	previous := w.passiveWaves[key]
@@ -181,7 +181,7 @@ func (w *wave) joinPassiveWave(ctx context.Context) *passiveWave {
 		shared.hasStarted = true
 		w.mutex.Unlock()
 		expiry := time.After(minPassiveInterval)
-		shared.response = w.surveyCluster(ctx).createStatus(w.options)
+		shared.response = w.surveyCluster(ctx).createStatus(options)
 		close(shared.isDone)
 		<-expiry
 		w.mutex.Lock()

@@ -38,6 +38,8 @@ type Node struct {
 	disk *faultydisk.Disk
 	// flags are added to each start.
 	flags []string
+	// binaryPath, unless nil, replaces Options.BinaryPath.
+	binaryPath atomic.Pointer[string]
 
 	mutex sync.Mutex
 	// runs holds every process that the node has had.
@@ -45,6 +47,7 @@ type Node struct {
 }
 
 func (n *Node) startProcess(command *exec.Cmd) (process *supervisor.Process, err error) {
+	n.selectBinary(command)
 	if command.Args = append(command.Args, n.flags...); n.disk == nil {
 		process, err = supervisor.StartProcess(command)
 	} else {

@@ -77,6 +77,9 @@ const (
 	SheafServiceDrainProcedure = "/sheaf.v1.SheafService/Drain"
 	// SheafServiceUndrainProcedure is the fully-qualified name of the SheafService's Undrain RPC.
 	SheafServiceUndrainProcedure = "/sheaf.v1.SheafService/Undrain"
+	// SheafServiceFinalizeUpgradeProcedure is the fully-qualified name of the SheafService's
+	// FinalizeUpgrade RPC.
+	SheafServiceFinalizeUpgradeProcedure = "/sheaf.v1.SheafService/FinalizeUpgrade"
 )
 
 // SheafServiceClient is a client for the sheaf.v1.SheafService service.
@@ -117,6 +120,8 @@ type SheafServiceClient interface {
 	Drain(context.Context, *v1.DrainRequest) (*connect.ServerStreamForClient[v1.DrainResponse], error)
 	// Undrain lets a machine own tiles again.
 	Undrain(context.Context, *v1.UndrainRequest) (*connect.ServerStreamForClient[v1.UndrainResponse], error)
+	// FinalizeUpgrade raises the cluster version, for good. It fails with failed_precondition while a node of the previous release answers.
+	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*connect.ServerStreamForClient[v1.FinalizeUpgradeResponse], error)
 }
 
 // NewSheafServiceClient constructs a client for the sheaf.v1.SheafService service. By default, it
@@ -232,6 +237,12 @@ func NewSheafServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(sheafServiceMethods.ByName("Undrain")),
 			connect.WithClientOptions(opts...),
 		),
+		finalizeUpgrade: connect.NewClient[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse](
+			httpClient,
+			baseURL+SheafServiceFinalizeUpgradeProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("FinalizeUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -254,6 +265,7 @@ type sheafServiceClient struct {
 	moveTile         *connect.Client[v1.MoveTileRequest, v1.MoveTileResponse]
 	drain            *connect.Client[v1.DrainRequest, v1.DrainResponse]
 	undrain          *connect.Client[v1.UndrainRequest, v1.UndrainResponse]
+	finalizeUpgrade  *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
 }
 
 // Write calls sheaf.v1.SheafService.Write.
@@ -381,6 +393,11 @@ func (c *sheafServiceClient) Undrain(ctx context.Context, req *v1.UndrainRequest
 	return c.undrain.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// FinalizeUpgrade calls sheaf.v1.SheafService.FinalizeUpgrade.
+func (c *sheafServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.FinalizeUpgradeRequest) (*connect.ServerStreamForClient[v1.FinalizeUpgradeResponse], error) {
+	return c.finalizeUpgrade.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // SheafServiceHandler is an implementation of the sheaf.v1.SheafService service.
 type SheafServiceHandler interface {
 	// Write applies the request atomically to one tile and returns once it is durable on two machines.
@@ -419,6 +436,8 @@ type SheafServiceHandler interface {
 	Drain(context.Context, *v1.DrainRequest, *connect.ServerStream[v1.DrainResponse]) error
 	// Undrain lets a machine own tiles again.
 	Undrain(context.Context, *v1.UndrainRequest, *connect.ServerStream[v1.UndrainResponse]) error
+	// FinalizeUpgrade raises the cluster version, for good. It fails with failed_precondition while a node of the previous release answers.
+	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest, *connect.ServerStream[v1.FinalizeUpgradeResponse]) error
 }
 
 // NewSheafServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -530,6 +549,12 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(sheafServiceMethods.ByName("Undrain")),
 		connect.WithHandlerOptions(opts...),
 	)
+	sheafServiceFinalizeUpgradeHandler := connect.NewServerStreamHandlerSimple(
+		SheafServiceFinalizeUpgradeProcedure,
+		svc.FinalizeUpgrade,
+		connect.WithSchema(sheafServiceMethods.ByName("FinalizeUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sheaf.v1.SheafService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SheafServiceWriteProcedure:
@@ -566,6 +591,8 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 			sheafServiceDrainHandler.ServeHTTP(w, r)
 		case SheafServiceUndrainProcedure:
 			sheafServiceUndrainHandler.ServeHTTP(w, r)
+		case SheafServiceFinalizeUpgradeProcedure:
+			sheafServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -641,4 +668,8 @@ func (UnimplementedSheafServiceHandler) Drain(context.Context, *v1.DrainRequest,
 
 func (UnimplementedSheafServiceHandler) Undrain(context.Context, *v1.UndrainRequest, *connect.ServerStream[v1.UndrainResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.Undrain is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest, *connect.ServerStream[v1.FinalizeUpgradeResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.FinalizeUpgrade is not implemented"))
 }

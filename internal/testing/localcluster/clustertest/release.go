@@ -8,6 +8,9 @@ import (
 	"testing"
 )
 
+// PreviousReleaseCommit is the release with which a cluster can be mixed.
+const PreviousReleaseCommit = "6f7d712"
+
 // BuildRelease returns the path of a sheaf executable built from commit, which it keeps in the module's ignored
 // bin directory. It skips the test if the Git history lacks commit.
 func BuildRelease(t testing.TB, commit string) string {

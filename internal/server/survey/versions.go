@@ -1,0 +1,48 @@
+package survey
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// The previous release drops a new field of a SubtreeReport when it sums those of its children, but passes their statuses
+// on whole. Until the finalization a wave therefore lists every node. Afterwards an outdated one is cut off, and so needs attention.
+
+// extendOptions returns the options of a wave for those of a caller.
+func extendOptions(options *sheafv1.GetClusterStatusRequest, local *topology.Local) *sheafv1.GetClusterStatusRequest {
+	if local.ClusterVersion == version.Highest {
+		return options
+	}
+	extended := proto.CloneOf(options)
+	extended.IncludeNodes = true
+	return extended
+}
+
+// summarizeVersions also removes the nodes that only extendOptions has asked for.
+func summarizeVersions(status *sheafv1.GetClusterStatusResponse, local *topology.Local, options *sheafv1.GetClusterStatusRequest) {
+	status.ClusterVersion = uint32(local.ClusterVersion)
+	SetVersions(status)
+	if !options.GetIncludeNodes() {
+		status.Nodes = slices.DeleteFunc(status.Nodes, func(node *sheafv1.GetNodeStatusResponse) bool {
+			return !needsAttention(node, local.Generation)
+		})
+	}
+}
+
+// SetVersions adds the versions of the nodes that status lists to its cluster version and its outdated nodes.
+func SetVersions(status *sheafv1.GetClusterStatusResponse) {
+	for _, node := range status.Nodes {
+		clusterVersion := node.ClusterVersion
+		if cmp.Or(node.MaxClusterVersion, uint32(version.Lowest)) < uint32(version.Highest) {
+			status.OutdatedNodes = append(status.OutdatedNodes, node.Node)
+			clusterVersion = uint32(version.Lowest)
+		}
+		status.ClusterVersion = max(status.ClusterVersion, clusterVersion)
+	}
+}

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -84,9 +86,14 @@ func TestCommandEndsIfItsCallerIsCutOff(t *testing.T) {
 
 	raw, err := connection.(*net.TCPConn).SyscallConn()
 	requireNoError(t, err)
+	var filterErr error
 	requireNoError(t, raw.Control(func(descriptor uintptr) {
 		dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
-		requireNoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+		filterErr = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
 	}))
+	if errors.Is(filterErr, unix.EPERM) && os.Geteuid() != 0 {
+		t.Skipf("this kernel lets only root filter a TCP socket: %v", filterErr)
+	}
+	requireNoError(t, filterErr)
 	waitUntil(t, "the command has ended", func() bool { return streamCount.Load() < initialCount })
 }

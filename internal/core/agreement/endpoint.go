@@ -33,6 +33,7 @@ type sentMessage struct {
 	// mayAgree is unset if the tile may have lacked cells that every agreed version must have.
 	mayAgree     bool
 	floorBatches []floorBatch
+	markBatches  []sentMarks
 }
 
 // Endpoint is one tile's end of an overlap.
@@ -88,6 +89,7 @@ type Endpoint struct {
 	// resetCount invalidates the messages that wait for a commit or a confirmation when the neighbour's owner changes.
 	resetCount uint32
 
+	markState
 	confirmation
 	contact contactState
 	// failingSince is when the first unanswered message was sent, unless contact is contactAnswering.
@@ -121,6 +123,7 @@ func (e *Endpoint) reset() {
 	}
 	e.stopWaiting()
 	e.transfer.Cancel()
+	e.resetMarks()
 	e.setReceived(wire.Exchange{})
 	e.sentMessages, e.missCount, e.search, e.incoming, e.isProbeDue = [sentMessageCount]sentMessage{}, 0, nil, requestNone, true
 	e.confirmation, e.contact = confirmation{}, min(e.contact, contactFailing)
@@ -234,17 +237,20 @@ func (e *Endpoint) isBacklogged() bool {
 func (e *Endpoint) findReason(beganAt time.Duration) Reason {
 	peer := e.neighbour.peer
 	isHeard := peer.LastHeardAt != 0 && e.engine.Clock.Now-peer.LastHeardAt < time.Second
+	isRecovering := e.contact == contactRecovering || e.received.IsSuspended && !e.received.HasGap || e.neighbour.entry.Epoch == 0
 	switch {
 	case e.contact == contactMismatched:
 		return ReasonTopologyMismatch
 	case e.tile.isUnconfirmed():
 		// The tile may have another owner. Only this reason makes a watcher look for it.
 		return ReasonOwnerUnconfirmed
-	case isHeard && !peer.IsSilent() && (e.contact == contactRecovering || e.received.IsSuspended || e.neighbour.entry.Epoch == 0):
+	case isHeard && !peer.IsSilent() && isRecovering:
 		return ReasonNeighbourRecovering
 	case !e.neighbour.isReachable():
 		return ReasonNeighbourUnreachable
 	case !e.mayAgree() || e.isBacklogged() || e.received.IsPartial || e.received.Ranges != nil || e.transfer.IsActive() || e.repair.flow.IsQueued():
+		return ReasonBacklog
+	case e.hasGap() || e.received.HasGap:
 		return ReasonBacklog
 	case e.isOffering || e.pairing == pairingConfirming:
 		return ReasonOwnerUnconfirmed

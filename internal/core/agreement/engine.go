@@ -60,6 +60,7 @@ type Engine struct {
 
 	// The rest are scratch buffers.
 	cells, message  []byte
+	marks           []byte
 	spareMessage    *incomingMessage
 	receivedRenewal wire.Renewal
 	renewedOutcome  Outcome

@@ -9,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section/sectiontest"
@@ -40,7 +41,7 @@ func newTestNode(t *testing.T, name string) *testNode {
 		Scheduler: gossip.NewScheduler(gossip.PolicyResidual, &network.Budgets[wire.ClassGossip], &n.Clock),
 		Random:    rand.New(rand.NewPCG(1, 2)), ProbeInterval: time.Hour, FailureTimeout: time.Second,
 	})
-	n.endpoint = n.engine.AddTile(n.Tile, n).Endpoints[0]
+	n.endpoint = n.engine.AddTile(n.Tile, order.NewTracker(n.Tile), n).Endpoints[0]
 	return n
 }
 
@@ -67,20 +68,21 @@ func (n *testNode) Defer(peer *link.Peer, class wire.Class, message []byte, _ ti
 	n.Send(peer, class, message)
 }
 
-func (n *testNode) HandleOwnerChange(entry *directory.Entry)           { n.engine.HandleOwnerChange(entry) }
-func (n *testNode) HandleSuspicion(cell.TileID)                        {}
-func (n *testNode) OwnerEpoch() uint64                                 { return 1 }
-func (n *testNode) Confirm(done func(bool))                            { n.confirmations = append(n.confirmations, done) }
-func (n *testNode) IsConfirmedSince(uint64) bool                       { return true }
-func (n *testNode) IsLeasedAt(time.Duration) bool                      { return true }
-func (n *testNode) Learn(_ *Endpoint, _ []section.Update, done func()) { done() }
-func (n *testNode) HasUncommittedCells(*topology.LocalOverlap) bool    { return n.hasUncommittedCells }
-func (n *testNode) CommitShownCells(done func(bool))                   { n.commits = append(n.commits, done) }
-func (n *testNode) HandleSynchronized(*topology.LocalOverlap)          {}
-func (n *testNode) GetTree(*section.Strip) *StripTree                  { return nil }
-func (n *testNode) HandleTree(*section.Strip)                          {}
-func (n *testNode) HandleExhaustion()                                  {}
-func (n *testNode) IsFull(*Endpoint) bool                              { return false }
+func (n *testNode) HandleOwnerChange(entry *directory.Entry)        { n.engine.HandleOwnerChange(entry) }
+func (n *testNode) HandleSuspicion(cell.TileID)                     {}
+func (n *testNode) OwnerEpoch() uint64                              { return 1 }
+func (n *testNode) Confirm(done func(bool))                         { n.confirmations = append(n.confirmations, done) }
+func (n *testNode) IsConfirmedSince(uint64) bool                    { return true }
+func (n *testNode) IsLeasedAt(time.Duration) bool                   { return true }
+func (n *testNode) HasUncommittedCells(*topology.LocalOverlap) bool { return n.hasUncommittedCells }
+func (n *testNode) CommitShownCells(done func(bool))                { n.commits = append(n.commits, done) }
+func (n *testNode) HandleSynchronized(*topology.LocalOverlap)       {}
+func (n *testNode) GetTree(*section.Strip) *StripTree               { return nil }
+func (n *testNode) HandleTree(*section.Strip)                       {}
+func (n *testNode) HandleExhaustion()                               {}
+func (n *testNode) IsFull(*Endpoint) bool                           { return false }
+
+func (n *testNode) Learn(_ *Endpoint, _ []section.Update, _ order.Groups, done func()) { done() }
 
 func (n *testNode) Notify(_ *Endpoint, outcome *Outcome, _ *section.View) bool {
 	n.outcomes = append(n.outcomes, *outcome)

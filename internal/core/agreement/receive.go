@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -15,6 +16,7 @@ type incomingMessage struct {
 	wire.Exchange
 	endpoint *Endpoint
 	updates  []section.Update
+	groups   order.Groups
 	// resetCount was that of endpoint at receivedAt.
 	resetCount uint32
 	receivedAt time.Duration
@@ -39,17 +41,24 @@ func (g *Engine) HandleExchange(received link.Message) (err error) {
 	}
 	m := g.spareMessage
 	g.spareMessage = nil
+	if err = m.decodeMarks(e, message.Marks); err != nil {
+		return err
+	}
 	if m.updates, err = section.DecodeCells(m.updates[:0], e.tile.section, message.Cells); err != nil {
 		return err
 	}
 	m.Exchange, m.endpoint, m.resetCount, m.receivedAt = message, e, e.resetCount, g.Clock.Now
-	if m.Cells, e.MessageCount = nil, e.MessageCount+1; len(m.updates) == 0 {
+	m.Cells, m.Marks = nil, nil
+	e.MessageCount++
+	if len(m.updates) == 0 {
 		m.apply()
 	} else {
-		e.tile.owner.Learn(e, m.updates, m.applyFunc)
+		e.lastCellsID = max(e.lastCellsID, m.ID)
+		e.tile.owner.Learn(e, m.updates, m.groups, m.applyFunc)
 	}
 	if isApplied := m.endpoint == nil; isApplied && cap(m.updates) <= maxRetainedCells {
 		clear(m.updates)
+		m.groups.ClearStrips()
 		g.spareMessage = m
 	}
 	return nil
@@ -62,11 +71,16 @@ func (m *incomingMessage) apply() {
 	if m.resetCount != e.resetCount {
 		source = nil
 	}
+	hasWideChange := false
 	for update := range section.PrefetchUpdates(m.updates) {
-		e.tile.join(update, source, DeliveryByOverlap)
+		isChanged := e.tile.join(update, m.groups, source, DeliveryByOverlap)
+		e.holdsWholeView = e.holdsWholeView && !isChanged
+		hasWideChange = hasWideChange || isChanged && order.IsWide(update.Cell.Strip)
 	}
+	e.applyMarks(m.groups, hasWideChange)
 	e.markDirty()
 	if source != nil && m.ID > e.received.ID {
+		e.skipKnownMarks(m.groups)
 		e.apply(&m.Exchange, m.updates)
 	}
 }
@@ -107,6 +121,7 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update) {
 	switch {
 	case isVerified:
 		wasSynchronized := e.IsSynchronized()
+		e.holdsWholeView = true
 		e.digests, e.isProbeDue, e.search, e.step = digestsMatched, len(e.dueLinks) > 0, nil, nil
 		// The late reply of a paused neighbour says nothing about the backlog that has gathered since.
 		e.repair.isActive = e.repair.isActive && e.backlog.CountCells() > 0 && isFirstEcho && sent.sentAt < e.repair.beganAt
@@ -157,6 +172,9 @@ func (e *Endpoint) acknowledge(sent *sentMessage) {
 		e.backlog.Acknowledge(section.GetPrefetched(sent.cells, index), &sent.view)
 	}
 	acknowledgeFloors(sent.floorBatches)
+	for _, batch := range sent.markBatches {
+		batch.cursor.Acknowledge(batch.changeNumber)
+	}
 	if e.searchID != 0 && sent.id >= e.searchID {
 		e.search, e.searchID = nil, 0
 	}

@@ -26,8 +26,18 @@ type subtreeState struct {
 
 func (l *treeLink) needsSubtreeCells() bool {
 	isOtherRequest := func(other *treeLink) bool { return other != l && other.isSubtreeRequested }
-	return !l.isJoinLink && !l.hasSubtreeCells && (l.tree.isRejoin || l.tree.lacksFounder && l.tree.isJoining() || slices.ContainsFunc(l.tree.links, isOtherRequest))
+	isCollecting := l.tree.isRejoin || l.tree.needsAllViews || l.tree.lacksFounder && l.tree.isJoining()
+	return !l.isJoinLink && !l.hasSubtreeCells && (isCollecting || slices.ContainsFunc(l.tree.links, isOtherRequest))
 }
+
+// CollectAllViews asks for a view of each member.
+func (tree *StripTree) CollectAllViews() {
+	tree.needsAllViews = true
+	tree.Poll()
+}
+
+// HasAllViews reports that the tile holds a view that each member has taken under the strip's present definition.
+func (tree *StripTree) HasAllViews() bool { return tree.hasAllSubtreeCells() }
 
 func (tree *StripTree) needsSubtreeCells() bool {
 	return slices.ContainsFunc(tree.links, (*treeLink).needsSubtreeCells)

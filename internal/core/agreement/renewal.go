@@ -201,7 +201,7 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 // if it were agreed now.
 func (e *Endpoint) retainVersion(version uint64) bool {
 	view := e.TakeView()
-	if version != e.versions.latest.version || view.Digest != e.versions.latest.digest {
+	if version != e.versions.latest.version || view.Digest != e.versions.latest.digest || e.hasGap() {
 		return false
 	}
 	e.receivedAt = e.engine.Clock.Now

@@ -88,6 +88,7 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 	assert(e.pairing == pairingComplete && e.blocked == nil, "a view is taken only by a paired owner whose last message has left")
 	quota.Bytes = e.consumeGrant(class, quota.Bytes)
 	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
+	quota.PrefersWideCells = e.needsAllWideCells()
 	var cells []*section.Cell
 	if cap(s.cells) <= maxRetainedCells {
 		clear(s.cells)
@@ -110,18 +111,19 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 	view := e.TakeView()
 	message := wire.Exchange{
 		Envelope: e.getEnvelope(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
-		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: backlogCellCount < e.backlog.CountCells() || e.step != nil,
+		IsRound: e.isRoundUseful(), HasReaders: e.HasReaders(), IsPartial: backlogCellCount < e.backlog.CountCells() || e.step != nil,
 		IsLeased: isLeased, IsDelayed: e.isReplyDelayed, ConfirmID: e.getConfirmID(), ConfirmedID: e.confirmedID,
 		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(floorBatches), Cells: g.cells, HasShortTimeout: e.hasOwnShortTimeout(),
 	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
+	markBatches := e.addMarks(&message, cells, backlogCellCount, s.markBatches[:0])
 	if message.AllowsLateReply = e.allowsLateReply(&message); len(cells) > 0 {
 		e.busyAt = g.Clock.Now
 	}
 	if message.Version == 0 && e.Overlap.IsCoordinator {
 		e.tile.owner.HandleExhaustion()
 	}
-	if message.IsSuspended = e.isSuspended || e.isRejoining(); message.IsSuspended {
+	if message.IsSuspended = e.isSuspended || e.isRejoining() || message.HasGap; message.IsSuspended {
 		message.Version = 0
 	}
 	if message.IsPartial {
@@ -134,7 +136,7 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		e.history.record(message.Version, view, g.Clock.Now)
 	}
 	*s = sentMessage{
-		id: message.ID, version: message.Version, view: view, cells: cells, floorBatches: floorBatches, sentAt: g.Clock.Now,
+		id: message.ID, version: message.Version, view: view, cells: cells, floorBatches: floorBatches, markBatches: markBatches, sentAt: g.Clock.Now,
 		isInconclusive: message.IsPartial || e.search != nil, timesLink: message.RequestsReply, mayAgree: e.mayAgree(),
 		awaitsConfirmation: len(cells) == 0 && message.ConfirmID > e.received.ConfirmedID && e.received.ID != 0,
 		mayWait:            message.IsRound || e.received.ID == 0 || len(cells) > 0 && len(cells[0].Strip.Members) > 2,

@@ -75,7 +75,7 @@ func (e *Endpoint) hasDemand() bool {
 // needsRound reports that the demand justifies a message now. A demand that the neighbour already knows waits for a delayed
 // reply, since two sides that both wait for a confirmation would otherwise answer each other's rounds in a loop.
 func (e *Endpoint) needsRound() bool {
-	return e.hasDemand() && (e.hasUnsentDemand || !e.received.IsSuspended && (!e.isReplyPending() || e.isReplyDue()))
+	return e.hasDemand() && (e.hasUnsentDemand || !e.received.IsSuspended && !e.hasSentGap && (!e.isReplyPending() || e.isReplyDue()))
 }
 
 func (e *Endpoint) hasMessage() bool {
@@ -88,7 +88,7 @@ func (e *Endpoint) hasMessage() bool {
 		return mustAnswer || e.hasUnsentCells && e.maySendBeforeReply()
 	}
 	hasCells := e.backlog.HasEagerCells() && (e.outgoing == requestNone || e.hasUnsentCells)
-	return mustAnswer || hasCells || e.isProbeDue || e.search != nil || e.needsRound()
+	return mustAnswer || hasCells || e.isProbeDue || e.search != nil || e.needsRound() || e.outgoing == requestNone && e.hasDueMarks()
 }
 
 // maySendBeforeReply reports that new cells need not wait for the reply to the last message. Under a binding gossip budget,

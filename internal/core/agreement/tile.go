@@ -3,6 +3,7 @@ package agreement
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -25,7 +26,7 @@ type Owner interface {
 	IsConfirmedSince(startTime uint64) bool
 	IsLeasedAt(moment time.Duration) bool
 	// Learn calls done once the updates may be joined, which can be at once. It may drop them.
-	Learn(source *Endpoint, updates []section.Update, done func())
+	Learn(source *Endpoint, updates []section.Update, groups order.Groups, done func())
 	// HasUncommittedCells reports that an overlap has a cell which is only in the log of another neighbour.
 	// CommitShownCells calls done once all such cells have committed, or have failed to.
 	HasUncommittedCells(*topology.LocalOverlap) bool
@@ -46,6 +47,7 @@ type Tile struct {
 
 	engine     *Engine
 	section    *section.Tile
+	tracker    *order.Tracker
 	owner      Owner
 	ownerEpoch uint64
 	// comparesUntil holds, for each strip, the end of its lossDuration.
@@ -58,8 +60,8 @@ type Tile struct {
 }
 
 // AddTile starts the exchanges of a tile that the node now serves.
-func (g *Engine) AddTile(content *section.Tile, owner Owner) *Tile {
-	t := &Tile{engine: g, section: content, owner: owner, ownerEpoch: owner.OwnerEpoch()}
+func (g *Engine) AddTile(content *section.Tile, tracker *order.Tracker, owner Owner) *Tile {
+	t := &Tile{engine: g, section: content, tracker: tracker, owner: owner, ownerEpoch: owner.OwnerEpoch()}
 	t.comparesUntil = make([]time.Duration, len(content.Strips))
 	for _, overlap := range content.Overlaps {
 		t.Endpoints = append(t.Endpoints, t.newEndpoint(overlap))
@@ -114,12 +116,25 @@ const (
 )
 
 // Join joins a durable update into its cell, and adds a change to the backlog of each overlap that carries the cell.
-func (t *Tile) Join(update section.Update, delivery Delivery) { t.join(update, nil, delivery) }
+func (t *Tile) Join(update section.Update, delivery Delivery) { t.join(update, nil, nil, delivery) }
 
-func (t *Tile) join(update section.Update, source *Endpoint, delivery Delivery) {
+// JoinMarked is Join for the updates of a broadcast, which has groups.
+func (t *Tile) JoinMarked(updates []section.Update, groups order.Groups, delivery Delivery) {
+	for _, update := range updates {
+		t.join(update, groups, nil, delivery)
+	}
+	for _, group := range groups {
+		t.tracker.Find(group.Strip).RecordComplete(group.Marks)
+	}
+}
+
+func (t *Tile) join(update section.Update, groups order.Groups, source *Endpoint, delivery Delivery) (isChanged bool) {
 	update.Resolve()
 	c, now := update.Cell, t.engine.Clock.Now
 	previous, isChanged := t.engine.Store.Join(update)
+	if isChanged {
+		t.tracker.Find(c.Strip).RecordJoin(c, previous, groups.Find(c.Strip))
+	}
 	if c.Register().GetFloor() > update.Register.GetFloor() {
 		// Tiles that have removed the purged cell get no floor from the broadcast, so their register differs from this one.
 		delivery = DeliveryByOverlap
@@ -136,6 +151,7 @@ func (t *Tile) join(update section.Update, source *Endpoint, delivery Delivery) 
 			e.addChange(c, previous, delivery)
 		}
 	}
+	return isChanged
 }
 
 // addChange adds c to the backlog. A broadcast reaches both sides of an overlap, so if one is watched from another node, the

@@ -49,6 +49,8 @@ type StripTree struct {
 	// lacksFounder reports that the tree began without the cells, and that no member is a topology.Member.IsFounder.
 	// A recreated tile assumes that, since every founder may have lost its log too.
 	lacksFounder bool
+	// needsAllViews is set by CollectAllViews.
+	needsAllViews bool
 }
 
 // treeLink is one edge of a strip's tree.

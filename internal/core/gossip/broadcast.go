@@ -2,10 +2,12 @@ package gossip
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -47,10 +49,13 @@ const (
 type Relay interface {
 	// GetStrip returns the cells of a strip, or nil unless the node owns its tile.
 	GetStrip(*topology.LocalStrip) *section.Strip
-	// LearnBroadcast joins updates once they have committed and then calls done. It reports whether it accepted them.
-	LearnBroadcast(strip *section.Strip, updates []section.Update, done func()) bool
+	// FindSequences returns nil if the node no longer owns the tile of a strip.
+	FindSequences(*section.Strip) *order.Strip
+	// LearnBroadcast joins the updates once they have committed and then calls done. It reports whether it accepted them.
+	// If it postpones their commit, it calls done at once.
+	LearnBroadcast(broadcast order.Broadcast, done func()) bool
 	// LearnHint joins updates from the neighbour source once they have committed.
-	LearnHint(strip *section.Strip, updates []section.Update, source cell.TileID)
+	LearnHint(strip *section.Strip, updates []section.Update, marks order.Marks, source cell.TileID)
 	// FindReaders reports whether an overlap of strip with a tile of peer is read or watched on this
 	// node's side, and whether on either side. A change of the strip then starts a round on it.
 	FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool)
@@ -164,11 +169,25 @@ func (b *Broadcaster) Flush() {
 	}
 }
 
+// broadcastPart holds the cells of one broadcast of a Flush.
+type broadcastPart struct {
+	cells   []byte
+	updates []section.Update
+}
+
+// encodeMarks returns wire.Broadcast.Marks.
+func encodeMarks(strip *section.Strip, marks order.Marks) []byte {
+	if len(marks) == 0 {
+		return nil
+	}
+	return marks.Append(nil, strip)
+}
+
 // broadcastUpdates splits the cells of updates into broadcasts, and leaves those beyond its limits to the overlaps.
 // flushBytes is what this Flush has broadcast on other strips. It returns the bytes that it adds.
 func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.Update, flushBytes int) int {
-	var cells []byte
-	var batch, omitted []section.Update
+	var parts []broadcastPart
+	var omitted []section.Update
 	isListed, totalBytes, limitBytes := map[*section.Cell]bool{}, 0, 0
 	for _, update := range updates {
 		if isListed[update.Cell] {
@@ -189,15 +208,27 @@ func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.U
 			omitted = append(omitted, update)
 			continue
 		}
-		if len(batch) > 0 && len(cells)+size > maxBroadcastBytes {
-			b.beginBroadcast(strip, cells, batch)
-			cells, batch = nil, nil
+		if len(parts) == 0 || len(parts[len(parts)-1].cells)+size > maxBroadcastBytes {
+			parts = append(parts, broadcastPart{})
 		}
+		part := &parts[len(parts)-1]
 		// A write's delta names only its direct predecessors, so a tile that had missed one would show an older value.
-		cells, batch, totalBytes = section.AppendCell(cells, update.Cell, update.Cell.Register()), append(batch, update), totalBytes+size
+		part.cells, part.updates = section.AppendCell(part.cells, update.Cell, update.Cell.Register()), append(part.updates, update)
+		totalBytes += size
 	}
-	if len(batch) > 0 {
-		b.beginBroadcast(strip, cells, batch)
+	sequences := b.relay.FindSequences(strip)
+	ownMark := sequences.TakeOwnMark()
+	if ownMark != nil && slices.ContainsFunc(omitted, func(update section.Update) bool { return !update.Cell.Register().IsEmpty() }) {
+		// A part of the requests would leave every tile with a gap until the overlaps have brought the rest.
+		b.relay.FallBack(updates)
+		return 0
+	}
+	for index, part := range parts {
+		message := wire.Broadcast{Cells: part.cells, Marks: encodeMarks(strip, order.Merge(ownMark, sequences.ListSeenMarks(part.updates)))}
+		if len(parts) > 1 && ownMark != nil {
+			message.PartIndex, message.PartCount = uint32(index), uint32(len(parts))
+		}
+		b.beginBroadcast(strip, message, part.updates)
 	}
 	if len(omitted) > 0 {
 		b.relay.FallBack(omitted)
@@ -217,10 +248,11 @@ func (b *Broadcaster) computeFlushLimit(strip *section.Strip) int {
 	return maxNodeFlushBytes / maxTileCount
 }
 
-func (b *Broadcaster) beginBroadcast(strip *section.Strip, cells []byte, updates []section.Update) {
+func (b *Broadcaster) beginBroadcast(strip *section.Strip, message wire.Broadcast, updates []section.Update) {
 	b.serial++
 	root := uint32(strip.MemberIndex)
-	b.forward(strip, wire.Broadcast{BroadcastID: wire.BroadcastID{Strip: strip.Definition, Serial: b.serial, Root: root, Member: root}, Cells: cells}, updates)
+	message.BroadcastID = wire.BroadcastID{Strip: strip.Definition, Serial: b.serial, Root: root, Member: root}
+	b.forward(strip, message, updates)
 }
 
 // forward sends a broadcast to the children of message.Member.
@@ -350,20 +382,30 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 		b.acknowledge(sender, id, false)
 		return nil
 	}
+	marks, err := order.DecodeMarks(message.Marks, strip)
+	if err != nil {
+		return err
+	}
 	updates, err := section.DecodeCells(nil, strip.Section, message.Cells)
 	_, delaysAck := b.relay.FindReaders(strip, sender.ID)
 	if err != nil {
 		return err
 	}
 	if message.Kind == wire.BroadcastHint {
-		b.relay.LearnHint(strip, updates, strip.Members[message.Root].Tile)
+		b.relay.LearnHint(strip, updates, marks, strip.Members[message.Root].Tile)
 		return nil
 	}
-	if updates = b.withholdContended(&message, updates); len(updates) == 0 {
+	updates, marks = b.withholdContended(&message, updates, marks)
+	if len(updates) == 0 {
 		b.acknowledge(sender, id, false)
 		return nil
 	}
-	if !b.relay.LearnBroadcast(strip, updates, func() {
+	broadcast := order.Broadcast{Strip: strip, Updates: updates, Marks: marks}
+	if message.Kind == wire.BroadcastWrites {
+		broadcast.Origin = strip.Members[message.Root].Origin
+		broadcast.PartIndex, broadcast.PartCount = int(message.PartIndex), int(message.PartCount)
+	}
+	if !b.relay.LearnBroadcast(broadcast, func() {
 		if delaysAck {
 			b.acknowledge(sender, id, true)
 		}
@@ -378,7 +420,7 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 	}
 	b.seen[id] = true
 	b.MaxHopCount = max(b.MaxHopCount, message.HopCount)
-	message.Cells = bytes.Clone(message.Cells)
+	message.Cells, message.Marks = bytes.Clone(message.Cells), bytes.Clone(message.Marks)
 	b.forward(strip, message, updates)
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -94,14 +95,18 @@ func (m *testMember) Defer(peer *link.Peer, class wire.Class, message []byte, _ 
 }
 
 func (m *testMember) GetStrip(*topology.LocalStrip) *section.Strip             { return m.strip }
-func (m *testMember) LearnHint(*section.Strip, []section.Update, cell.TileID)  { m.learnedCount++ }
+func (m *testMember) FindSequences(*section.Strip) *order.Strip                { return nil }
 func (m *testMember) FindReaders(*section.Strip, topology.NodeID) (bool, bool) { return false, false }
 func (m *testMember) FallBack([]section.Update)                                { m.fallBackCount++ }
 func (m *testMember) CompareDigests(*topology.LocalStrip)                      { m.comparisonCount++ }
 
-func (m *testMember) LearnBroadcast(_ *section.Strip, updates []section.Update, done func()) bool {
+func (m *testMember) LearnHint(*section.Strip, []section.Update, order.Marks, cell.TileID) {
 	m.learnedCount++
-	m.learnedCellCount += len(updates)
+}
+
+func (m *testMember) LearnBroadcast(broadcast order.Broadcast, done func()) bool {
+	m.learnedCount++
+	m.learnedCellCount += len(broadcast.Updates)
 	done()
 	return true
 }
@@ -191,7 +196,7 @@ func TestNoticeOfBypassReachesEveryMemberOnce(t *testing.T) {
 func TestHintReachesOnlyTheOtherNeighbourAndIsNotAcknowledged(t *testing.T) {
 	l := newTestLine(t, 5)
 	m := l.members[0]
-	m.SendHints([]section.Update{m.makeUpdate()}, m.strip.Overlaps[0].NeighbourID)
+	m.SendHints([]section.Update{m.makeUpdate()}, nil, m.strip.Overlaps[0].NeighbourID)
 	l.runUntilIdle()
 	if next := l.members[m.strip.MemberIndexes[m.strip.Overlaps[1].NeighbourID]]; next.learnedCount != 1 || l.messageCount != 1 {
 		t.Errorf("the other neighbour learned %d hints from %d messages, expected 1 and 1", next.learnedCount, l.messageCount)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -44,6 +45,7 @@ type rootSet struct {
 // merge is the join of registers that a tile has withheld or, as the collector, received.
 type merge struct {
 	register cell.Register
+	marks    order.Marks
 	timer    timer.Timer
 	beganAt  time.Duration
 }
@@ -82,13 +84,20 @@ func (b *Broadcaster) isContended(c *section.Cell, root uint32) bool {
 	return false
 }
 
-// withholdContended moves the contended cells of a broadcast to their merges, and returns the other updates.
-func (b *Broadcaster) withholdContended(message *wire.Broadcast, updates []section.Update) []section.Update {
-	count := len(updates)
+// withholdContended moves the contended cells of a broadcast to their merges, and returns the other updates with their marks.
+func (b *Broadcaster) withholdContended(message *wire.Broadcast, updates []section.Update, marks order.Marks) ([]section.Update, order.Marks) {
+	if len(updates) == 0 {
+		return nil, nil
+	}
+	strip, count, hasDroppedIntervals := updates[0].Cell.Strip, len(updates), false
 	updates = slices.DeleteFunc(updates, func(update section.Update) bool {
 		isWithheld := message.Kind == wire.BroadcastReport || message.Kind == wire.BroadcastWrites && b.isContended(update.Cell, message.Root)
+		if isWithheld && (count > 1 || message.PartCount > 1) && !hasDroppedIntervals {
+			// An interval needs all cells of its requests, which now take different paths.
+			marks, hasDroppedIntervals = marks.DropIntervals(), true
+		}
 		if isWithheld {
-			b.addToMerge(update, message.Kind == wire.BroadcastReport)
+			b.addToMerge(update, marks, message.Kind == wire.BroadcastReport)
 		}
 		if isWithheld || message.Kind == wire.BroadcastMerged {
 			update.Cell.Strip.MarkContended(update.Cell, b.clock.Now+contendedDuration)
@@ -96,15 +105,15 @@ func (b *Broadcaster) withholdContended(message *wire.Broadcast, updates []secti
 		return isWithheld
 	})
 	if len(updates) < count {
-		message.Cells = nil
+		message.Cells, message.Marks, message.PartIndex, message.PartCount = nil, encodeMarks(strip, marks), 0, 0
 		for _, update := range updates {
 			message.Cells = section.AppendCell(message.Cells, update.Cell, update.Register)
 		}
 	}
-	return updates
+	return updates, marks
 }
 
-func (b *Broadcaster) addToMerge(update section.Update, isCollector bool) {
+func (b *Broadcaster) addToMerge(update section.Update, marks order.Marks, isCollector bool) {
 	key := mergeKey{update.Cell, isCollector}
 	m := b.merges[key]
 	if m == nil {
@@ -114,6 +123,7 @@ func (b *Broadcaster) addToMerge(update section.Update, isCollector bool) {
 		m.timer.SetAfter(reportDelay)
 	}
 	previous := m.register
+	m.marks = order.Merge(m.marks, marks)
 	if m.register = cell.Join(previous, update.Register); isCollector && m.register != previous {
 		m.timer.Set(min(b.clock.Now+collectionDelay, m.beganAt+maxCollectionDelay))
 	}
@@ -121,7 +131,7 @@ func (b *Broadcaster) addToMerge(update section.Update, isCollector bool) {
 
 // sendMerge sends a report to the collector. The collector sends to itself, and so learns and forwards like a relay.
 func (b *Broadcaster) sendMerge(key mergeKey) {
-	c, register := key.cell, b.merges[key].register
+	c, register, marks := key.cell, b.merges[key].register, b.merges[key].marks
 	delete(b.merges, key)
 	b.serial++
 	kind, member := wire.BroadcastReport, uint32(c.KeyHash%uint64(len(c.Strip.Members)))
@@ -129,7 +139,8 @@ func (b *Broadcaster) sendMerge(key mergeKey) {
 		kind, member = wire.BroadcastMerged, uint32(c.Strip.MemberIndex)
 	}
 	id := wire.BroadcastID{Strip: c.Strip.Definition, Serial: b.serial, Root: member, Member: member}
-	b.beginDelivery(c.Strip, wire.Broadcast{BroadcastID: id, Kind: kind, Cells: section.AppendCell(nil, c, register)}, []section.Update{{Cell: c, Register: register}})
+	message := wire.Broadcast{BroadcastID: id, Kind: kind, Marks: encodeMarks(c.Strip, marks), Cells: section.AppendCell(nil, c, register)}
+	b.beginDelivery(c.Strip, message, []section.Update{{Cell: c, Register: register}})
 }
 
 // bypassCollector passes a report to the next member.

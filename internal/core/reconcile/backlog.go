@@ -34,6 +34,7 @@ type Backlog struct {
 	// peakCount is the greatest recent length of entries. It decays in trimCapacity.
 	peakCount int32
 	blocks    []blockSummary
+	wide      wideCells
 }
 
 type entry struct {
@@ -46,6 +47,8 @@ type entry struct {
 	energy            float64
 	markedAt          time.Duration
 	size              int32
+	// wideIndex is the index in wideCells.cells, if the cell is there.
+	wideIndex int32
 	// isLazy is set while a broadcast is expected to deliver the cell. It then causes no message and
 	// adds no residual, but any message of the overlap carries it.
 	isLazy bool
@@ -113,7 +116,10 @@ func (b *Backlog) account(e *entry, sign int) {
 	} else if e.isPurged {
 		b.lazyPurgedCount += sign
 	}
-	if !e.isLazy && len(e.cell.Strip.Members) > 2 {
+	if isWide(e.cell) {
+		b.wide.byteCount += sign * int(e.size)
+	}
+	if !e.isLazy && isWide(e.cell) {
 		b.eagerWideCount += sign
 	}
 	if !e.isLazy && e.broadcastBaseline != "" {
@@ -128,6 +134,7 @@ func (b *Backlog) Add(c *section.Cell, baseline cell.Register, isLazy bool, now 
 		b.entries = append(b.entries, entry{cell: c, baseline: baseline, markedAt: now, isLazy: true})
 		position = int32(len(b.entries))
 		b.setPosition(c, position)
+		b.addWideCell(&b.entries[position-1])
 		b.peakCount = max(b.peakCount, position)
 	}
 	e := &b.entries[position-1]
@@ -158,13 +165,14 @@ func (b *Backlog) Remove(c *section.Cell) {
 	}
 	index, last := position-1, len(b.entries)-1
 	b.account(&b.entries[index], -1)
+	b.removeWideCell(&b.entries[index])
 	b.invalidate(int(index))
 	b.invalidate(last)
 	b.setPosition(b.entries[last].cell, position)
 	b.entries[index], b.entries[last] = b.entries[last], entry{}
 	b.entries = b.entries[:last]
 	if b.setPosition(c, 0); last == 0 && cap(b.entries) > maxCandidates {
-		b.entries, b.positions = nil, nil
+		b.entries, b.positions, b.wide.cells = nil, nil, nil
 	}
 }
 
@@ -201,7 +209,7 @@ func (b *Backlog) AcknowledgeAll(view *section.View) {
 // trimCapacity frees an array that a past burst has enlarged. The collector scans one for each overlap.
 func (b *Backlog) trimCapacity() {
 	if cap(b.entries) > maxSpareFactor*int(max(b.peakCount, 1)) {
-		b.entries, b.positions = nil, nil
+		b.entries, b.positions, b.wide.cells = nil, nil, nil
 	}
 	b.peakCount /= 2
 }

@@ -23,6 +23,8 @@ type Quota struct {
 	MinEnergyPerByte float64
 	// IgnoresEnergy selects by age alone.
 	IgnoresEnergy bool
+	// PrefersWideCells selects all cells of wide strips first, if they fit.
+	PrefersWideCells bool
 }
 
 // Select appends to cells about quota.Bytes of the set, and marks them as sent. It always takes the
@@ -35,9 +37,14 @@ func (b *Backlog) Select(cells []*section.Cell, quota Quota, now time.Duration) 
 		b.blocks = b.blocks[:0]
 		return cells
 	}
-	remainingBytes := quota.Bytes
+	remainingBytes, isFirst := quota.Bytes, true
+	hasWideCells := quota.PrefersWideCells && b.wide.byteCount <= quota.Bytes
+	if hasWideCells {
+		cells, remainingBytes = b.selectWideCells(cells, now), remainingBytes-b.wide.byteCount
+	}
 	for _, c := range b.rankCandidates(quota, now) {
-		if e := &b.entries[c.index]; int(e.size) <= remainingBytes || remainingBytes == quota.Bytes {
+		if e := &b.entries[c.index]; (isFirst || int(e.size) <= remainingBytes) && (!hasWideCells || !isWide(e.cell)) {
+			isFirst = false
 			// Selection counts as service, so a cell that is rewritten all the time does not stay the oldest.
 			cells, remainingBytes, e.markedAt, e.isSent = append(cells, e.cell), remainingBytes-int(e.size), now, true
 			b.invalidate(c.index)

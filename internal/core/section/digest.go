@@ -16,6 +16,9 @@ func (c *Cell) computeDigest(register cell.Register) cell.Digest {
 	return cell.Digest{High: hash.Hi, Low: hash.Lo}
 }
 
+// GetDigest returns the digest of the strip's present cells.
+func (s *Strip) GetDigest() cell.Digest { return s.digest }
+
 // ContinueAudit recomputes the digests of up to maxCellCount further cells, and returns how many it
 // covered. A lower count ends the audit, and the next call begins another. An error means that the sum
 // differs from the strip's digest, so memory is corrupt. The cells may change between calls.

@@ -3,6 +3,7 @@ package tile
 import (
 	"math"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/purge"
 	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
@@ -21,6 +22,7 @@ type tileContent struct {
 	section   *section.Tile
 	producers *producer.Table
 	purger    *purge.Purger
+	sequences *order.Tracker
 	// restoreSummary covers the loaded records, and the writes that have committed since.
 	restoreSummary restore.Summary
 	// strips is parallel to the section's strips.
@@ -43,7 +45,7 @@ func (h *Host) newContent(tile *topology.LocalTile) tileContent {
 	}
 	return tileContent{
 		host: h, id: h.Random.Uint64()>>16 + 1, section: cells, producers: producers, purger: purge.NewPurger(cells), strips: make([]stripLogging, len(tile.Strips)),
-		openNeighbours: map[int][]cell.TileID{},
+		openNeighbours: map[int][]cell.TileID{}, sequences: order.NewTracker(cells),
 	}
 }
 
@@ -93,6 +95,9 @@ func (c *tileContent) loadPart(records []byte, maxBytes int) (rest []byte, err e
 		}
 		if err == nil {
 			updates, err = section.DecodeStoredCells(updates[:0], c.section, record.Cells)
+		}
+		if err == nil {
+			err = c.sequences.Load(c.section, updates, record.Marks)
 		}
 		if err != nil {
 			return nil, err

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -22,8 +22,8 @@ const (
 )
 
 type deferredBroadcasts struct {
-	updates   [][]section.Update
-	byteCount int
+	broadcasts []order.Broadcast
+	byteCount  int
 	// unreadAt is the time from which the tile counts as unread.
 	unreadAt time.Duration
 	// timer bounds the delay if other tiles' appends make the heartbeats unnecessary.
@@ -39,17 +39,17 @@ func (h *Host) RecoverBroadcasts(tile *topology.LocalTile) {
 	}
 }
 
-// deferBroadcast reports whether it has taken updates, which belong to strip.
-func (t *ownedTile) deferBroadcast(strip *section.Strip, updates []section.Update) bool {
-	d, h := &t.deferred, t.host
+// deferBroadcast reports whether it has taken broadcast.
+func (t *ownedTile) deferBroadcast(broadcast order.Broadcast) bool {
+	d, h, strip := &t.deferred, t.host, broadcast.Strip
 	if len(t.watches) > 0 || h.Clock.Now < d.unreadAt || t.CheckWritable() != nil ||
 		slices.ContainsFunc(strip.OverlapIndexes, func(index int32) bool { return t.endpoints.Endpoints[index].IsInUse() }) {
 		return false
 	}
-	for _, update := range updates {
+	for _, update := range broadcast.Updates {
 		d.byteCount += len(update.Cell.Key) + len(update.Register)
 	}
-	d.updates = append(d.updates, updates)
+	d.broadcasts = append(d.broadcasts, broadcast)
 	if d.timer.SetNoLaterThan(h.Clock.Now + h.HeartbeatInterval); d.byteCount > maxDeferredBytes {
 		t.commitDeferredBroadcasts()
 	}
@@ -58,14 +58,14 @@ func (t *ownedTile) deferBroadcast(strip *section.Strip, updates []section.Updat
 
 func (t *ownedTile) commitDeferredBroadcasts() {
 	d := &t.deferred
-	if len(d.updates) == 0 {
+	if len(d.broadcasts) == 0 {
 		return
 	}
-	broadcasts := d.updates
-	d.updates, d.byteCount = nil, 0
+	broadcasts := d.broadcasts
+	d.broadcasts, d.byteCount = nil, 0
 	d.timer.Stop()
-	for _, updates := range broadcasts {
-		t.learnBroadcast(updates, func() {})
+	for _, broadcast := range broadcasts {
+		t.learnBroadcast(broadcast, func() {})
 	}
 	d.pendingCount++
 	t.AfterCommit(finishFunc(func(error) { d.pendingCount-- }))

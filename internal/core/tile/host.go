@@ -90,8 +90,8 @@ type Host struct {
 	// counters holds the fields of Statistics that count events.
 	counters Statistics
 	// The rest are scratch buffers.
-	record, compressed, key, out []byte
-	changedUpdates               []section.Update
+	record, markedRecord, compressed, key, out []byte
+	changedUpdates                             []section.Update
 }
 
 // NewHost returns a host with no tiles.
@@ -146,6 +146,7 @@ func (h *Host) listOwnedTiles() iter.Seq[*ownedTile] {
 // FollowTopology makes the owned tiles follow the installed topology, and reloads those whose definition it replaces.
 func (h *Host) FollowTopology() {
 	for t := range h.listOwnedTiles() {
+		t.followClusterVersion()
 		t.followDeparture()
 		if t.needsReload() {
 			t.Reload()

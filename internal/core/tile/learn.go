@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -12,27 +13,30 @@ import (
 )
 
 // Learn implements agreement.Owner.
-func (t *ownedTile) Learn(source *agreement.Endpoint, updates []section.Update, done func()) {
-	t.learnFromNeighbour(source.Overlap.NeighbourID, source, updates, done)
+func (t *ownedTile) Learn(source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func()) {
+	t.learnFromNeighbour(source.Overlap.NeighbourID, source, updates, groups, done)
 }
 
 // maxHintCount is the size of the largest message whose cells are passed on as hints. A larger one belongs to a repair.
 const maxHintCount = 16
 
 // learnFromNeighbour is learn, and sends hints of the cells whose commit it begins if the node uses no shortcuts.
-func (t *ownedTile) learnFromNeighbour(neighbour cell.TileID, source *agreement.Endpoint, updates []section.Update, done func()) {
+func (t *ownedTile) learnFromNeighbour(
+	neighbour cell.TileID, source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func(),
+) {
 	if !t.host.DisableShortcuts || len(updates) > maxHintCount {
-		t.learn(source, updates, done)
+		t.learn(source, updates, groups, done)
 		return
 	}
 	hints := slices.DeleteFunc(slices.Clone(updates), func(update section.Update) bool { return t.findCellCommit(update) != nil })
-	t.learn(source, updates, done)
-	t.host.Broadcaster.SendHints(slices.DeleteFunc(hints, func(update section.Update) bool { return t.findCellCommit(update) == nil }), neighbour)
+	t.learn(source, updates, groups, done)
+	hints = slices.DeleteFunc(hints, func(update section.Update) bool { return t.findCellCommit(update) == nil })
+	t.host.Broadcaster.SendHints(hints, groups, neighbour)
 }
 
 // learn reports whether it has accepted the updates. source is nil for a broadcast. It waits for a cell that is already on its
 // way instead of logging it again: on a watched wide strip, the broadcast and each overlap's round deliver the same cell.
-func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, done func()) bool {
+func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func()) bool {
 	var awaited *cellCommit
 	for index := 0; index < len(updates) && awaited == nil && len(t.pendingCells) > 0; index++ {
 		if !t.mayShow(updates[index], source) {
@@ -41,7 +45,7 @@ func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, 
 	}
 	switch {
 	case awaited == nil || t.CheckWritable() != nil:
-		return t.admitUpdates(source, updates, done)
+		return t.admitUpdates(source, updates, groups, done)
 	case source == nil && !slices.ContainsFunc(updates, func(update section.Update) bool { return t.findCellCommit(update) != awaited }):
 		// The broadcast joins first, because a round's join would push the cells over every other overlap.
 		awaited.actions = slices.Insert(awaited.actions, 0, done)
@@ -49,7 +53,7 @@ func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, 
 		for _, update := range updates {
 			t.openStrip(update, source)
 		}
-		awaited.actions = append(awaited.actions, func() { t.admitUpdates(source, updates, done) })
+		awaited.actions = append(awaited.actions, func() { t.admitUpdates(source, updates, groups, done) })
 	}
 	return true
 }
@@ -57,7 +61,7 @@ func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, 
 func isWide(strip *section.Strip) bool { return len(strip.Members) >= gossip.MinWideStripSize }
 
 // admitUpdates calls done at once if the tile may show every change, and otherwise after their commit.
-func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.Update, done func()) bool {
+func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func()) bool {
 	h, needsCommit, hasWideChange := t.host, false, false
 	changed := h.changedUpdates[:0]
 	for update := range section.PrefetchUpdates(updates) {
@@ -93,6 +97,7 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 			}
 		}
 		if hasWideChange {
+			t.sequences.Accept(changed, groups)
 			t.appendShownCells(changed, source.Overlap.NeighbourID)
 		}
 		done()
@@ -103,6 +108,7 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 		h.record = section.AppendStoredCell(h.record, update.Cell, update.Register)
 		t.openStrip(update, source)
 	}
+	t.sequences.Accept(changed, groups)
 	t.Append(h.record, t.beginCellCommit(updates, done))
 	return true
 }
@@ -134,31 +140,44 @@ func (h *relay) GetStrip(strip *topology.LocalStrip) *section.Strip {
 	return nil
 }
 
-func (h *relay) LearnBroadcast(strip *section.Strip, updates []section.Update, done func()) bool {
-	t := h.getTile(strip)
-	if t.deferBroadcast(strip, updates) {
+func (h *relay) FindSequences(strip *section.Strip) *order.Strip {
+	if t := h.getTile(strip); t != nil {
+		return t.sequences.Find(strip)
+	}
+	return nil
+}
+
+func (h *relay) LearnBroadcast(broadcast order.Broadcast, done func()) bool {
+	t := h.getTile(broadcast.Strip)
+	if t.deferBroadcast(broadcast) {
 		done()
 		return true
 	}
-	return t.learnBroadcast(updates, done)
+	return t.learnBroadcast(broadcast, done)
 }
 
-func (t *ownedTile) learnBroadcast(updates []section.Update, done func()) bool {
-	return t.learn(nil, updates, func() {
-		for _, update := range updates {
-			t.endpoints.Join(update, agreement.DeliveryByRelayedBroadcast)
-		}
+func (t *ownedTile) learnBroadcast(broadcast order.Broadcast, done func()) bool {
+	marks, isWithheld := t.sequences.Withhold(broadcast)
+	if isWithheld {
+		done()
+		return true
+	}
+	return t.learnReadyBroadcast(broadcast.Updates, makeGroups(broadcast.Strip, marks), done)
+}
+
+func (t *ownedTile) learnReadyBroadcast(updates []section.Update, groups order.Groups, done func()) bool {
+	return t.learn(nil, updates, groups, func() {
+		t.endpoints.JoinMarked(updates, groups, agreement.DeliveryByRelayedBroadcast)
 		done()
 	})
 }
 
-func (h *relay) LearnHint(strip *section.Strip, updates []section.Update, source cell.TileID) {
-	t := h.getTile(strip)
-	t.learnFromNeighbour(source, nil, updates, func() {
-		for _, update := range updates {
-			t.endpoints.Join(update, agreement.DeliveryByOverlap)
-		}
-	})
+func (h *relay) LearnHint(strip *section.Strip, updates []section.Update, marks order.Marks, source cell.TileID) {
+	t, groups := h.getTile(strip), makeGroups(strip, marks)
+	if len(marks) > 0 {
+		t.sequences.Enable(strip)
+	}
+	t.learnFromNeighbour(source, nil, updates, groups, func() { t.endpoints.JoinMarked(updates, groups, agreement.DeliveryByOverlap) })
 }
 
 func (h *relay) FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool) {

@@ -40,7 +40,7 @@ const (
 
 // estimateRewriteBytes returns about the length that a log rewrite would have now.
 func (c *tileContent) estimateRewriteBytes() uint64 {
-	return uint64(c.section.LiveBytes+stripRewriteBytes*len(c.strips)) + c.producers.EstimateRewriteBytes()
+	return uint64(c.section.LiveBytes+stripRewriteBytes*len(c.strips)) + c.producers.EstimateRewriteBytes() + c.sequences.EstimateRewriteBytes()
 }
 
 // logRewriter rewrites a tile's live state into its log, a step at a time between the writes,
@@ -250,6 +250,7 @@ func (s *logRewriter) appendCells(maxBytes int) {
 		if record, exists := t.purger.MakeRewriteRecord(strip); exists {
 			s.logMarker(record)
 		}
+		t.sequences.RestateMarks(strip)
 		cursor.strip, cursor.serial = cursor.strip+1, 0
 	}
 	if len(h.record) > 1 {

@@ -12,9 +12,14 @@ type logWriter struct {
 	compressor    stored.Compressor
 }
 
-// Append adds a record to the tile's log, and does not retain it. It hides replication.Owner.Append.
+// Append adds a record to the tile's log, with the marks that the log lacks, and does not retain it.
+// It hides replication.Owner.Append.
 func (t *ownedTile) Append(record []byte, pending replication.Pending) {
 	h := t.host
+	if t.sequences.HasUnloggedMarks() {
+		h.markedRecord, pending = t.sequences.TakeRecord(h.markedRecord[:0], record, pending)
+		record = h.markedRecord
+	}
 	if t.getLogEnd() != t.compressedEnd {
 		// An abort has removed records to which the next could refer.
 		t.compressor.Reset()

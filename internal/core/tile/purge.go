@@ -11,7 +11,10 @@ func (t *ownedTile) GetTree(strip *section.Strip) *agreement.StripTree {
 }
 
 // HandleTree implements agreement.Owner.
-func (t *ownedTile) HandleTree(strip *section.Strip) { t.purger.HandleTree(strip) }
+func (t *ownedTile) HandleTree(strip *section.Strip) {
+	t.purger.HandleTree(strip)
+	t.sequences.Find(strip).HandleViews()
+}
 
 // purgeOwner implements purge.Owner.
 type purgeOwner struct{ *ownedTile }

@@ -52,7 +52,9 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	h.Clock.Init(&t.resumptionTimer, t.section.ForgetChanges)
 	t.resumptionTimer.SetAfter(resumptionDuration)
 	t.shown.barriers = make([]uint64, len(tile.Overlaps))
-	t.endpoints = h.Engine.AddTile(t.section, t)
+	t.endpoints = h.Engine.AddTile(t.section, t.sequences, t)
+	t.sequences.Start(orderOwner{t}, h.Clock)
+	t.followClusterVersion()
 	h.Clock.Init(&t.deferred.timer, t.commitDeferredBroadcasts)
 	h.RecoverBroadcasts(tile)
 	t.logRewriter.start(t)
@@ -91,7 +93,9 @@ func (t *ownedTile) PrepareSend(hasRecords bool) {
 func (t *ownedTile) PrepareHandover() {
 	t.isHandingOver = true
 	t.commitDeferredBroadcasts()
+	t.prepareWideStrips()
 	t.sealStrips()
+	t.sequences.LogMarks()
 }
 
 // Deactivate implements replication.StateMachine.
@@ -119,6 +123,7 @@ func (t *ownedTile) Deactivate() {
 	t.deferTimer.Stop()
 	t.deferred.timer.Stop()
 	t.purger.Stop()
+	t.sequences.Stop()
 	t.departure.timer.Stop()
 }
 

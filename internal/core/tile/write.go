@@ -123,6 +123,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 		h.record = section.AppendStoredCell(h.record, update.Cell, update.Register)
 	}
 	h.pendingWrites.Push(&w.queueEntry, len(h.record), h.Clock.Now)
+	t.sequences.AcceptOwnWrite(w.updates)
 	t.Append(h.record, w)
 	if t.producers.IsOverLimit() {
 		t.forgetProducers()
@@ -151,6 +152,7 @@ func (w *pendingWrite) Finish(err error) {
 		return
 	}
 	for update := range section.PrefetchUpdates(w.updates) {
+		t.sequences.Find(update.Cell.Strip).RecordOwnWrite()
 		t.publish(update)
 	}
 	t.restoreSummary.RecordWrite()

@@ -74,16 +74,20 @@ type Compressor struct {
 // Reset makes the following records independent of the earlier ones.
 func (c *Compressor) Reset() { c.isContinuing = false }
 
-// Append appends a well-formed record to output, compressed if its type has cells or receipts. The result must be
+// Append appends a well-formed record to output, compressed if its type has cells, receipts or marks. The result must be
 // the next record in the log, unless Reset is called before the next Append.
 func (c *Compressor) Append(output, record []byte) []byte {
 	d, recordType := &codec.Decoder{Input: record[1:]}, RecordType(record[0])
-	if recordType > RecordReceipts {
+	if recordType > RecordReceipts && recordType != RecordMarks {
 		return append(output, record...)
 	}
 	if output = append(output, record[0]|flagCompressed); !c.isContinuing {
 		c.isContinuing, c.dictionary = true, dictionary{}
 		output[len(output)-1] |= flagReset
+	}
+	if recordType == RecordMarks {
+		output = c.appendMarks(output, d.ReadBytes())
+		return c.Append(output, d.ReadRest())
 	}
 	if recordType != RecordCells {
 		output = c.appendTime(output, d.ReadVarint())

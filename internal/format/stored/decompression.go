@@ -28,7 +28,16 @@ func (d *Decompressor) Append(output, record []byte) ([]byte, error) {
 	}
 	d.input = codec.Decoder{Input: record[1:]}
 	input, recordType := &d.input, RecordType(record[0]&^(flagCompressed|flagReset))
-	if output = append(output, byte(recordType)); recordType != RecordCells {
+	output = append(output, byte(recordType))
+	if recordType == RecordMarks {
+		output = appendWithLength(output, d.appendMarks)
+		inner := input.ReadRest()
+		if len(inner) == 0 || RecordType(inner[0]&^(flagCompressed|flagReset)) == RecordMarks {
+			return output, codec.ErrMalformed
+		}
+		return d.Append(output, inner)
+	}
+	if recordType != RecordCells {
 		output = binary.AppendUvarint(output, d.readTime())
 		output = codec.AppendBytes(output, input.ReadBytes())
 		output = codec.AppendBytes(output, d.readProducer())

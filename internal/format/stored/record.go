@@ -77,11 +77,13 @@ type Record struct {
 	Restore                     RestoreProgress
 	// Cells is a sequence of section.AppendCell encodings.
 	Cells []byte
+	// Marks is empty unless the record has the prefix RecordMarks.
+	Marks []byte
 }
 
 // Append appends the encoding of r. More cells may be appended to the result.
 func (r *Record) Append(buffer []byte) []byte {
-	buffer = append(buffer, byte(r.Type))
+	buffer = append(AppendMarks(buffer, r.Marks), byte(r.Type))
 	switch r.Type {
 	case RecordWrite, RecordReceipts:
 		buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendVarints(buffer, r.Time), r.Writer), r.Producer)
@@ -110,6 +112,9 @@ func (r *Record) Append(buffer []byte) []byte {
 func (r *Record) Decode(frame []byte) error {
 	d := codec.Decoder{Input: frame}
 	*r = Record{Type: RecordType(d.ReadUint8()), Receipts: r.Receipts[:0]}
+	if r.Type == RecordMarks {
+		r.Marks, r.Type = d.ReadBytes(), RecordType(d.ReadUint8())
+	}
 	switch r.Type {
 	case RecordWrite, RecordReceipts:
 		r.Time, r.Writer, r.Producer = d.ReadVarint(), string(d.ReadBytes()), string(d.ReadBytes())

@@ -31,15 +31,21 @@ const (
 	BroadcastNotice
 )
 
+// marksFlag is a bit of the encoding of Kind. It needs version.OrderedAgreement.
+const marksFlag = 0x80
+
 // Broadcast carries committed writes of a wide strip down its tree. The same encoding without Cells
 // acknowledges it.
 //
-//	| type: 1 | BroadcastID | Kind: 1 | HopCount: 1 | Cells ...
+//	| type: 1 | BroadcastID | Kind: 1 | HopCount: 1 | (PartIndex: v | PartCount: v | Marks: bytes), if Kind has marksFlag | Cells ...
 type Broadcast struct {
 	BroadcastID
 	Kind BroadcastKind
 	// HopCount is the number of tree edges that the writes have crossed.
 	HopCount uint8
+	// Marks is empty or the encoding of order.Marks. The root's requests fill PartCount broadcasts, or only this one if that is 0.
+	Marks                []byte
+	PartIndex, PartCount uint32
 	// Cells is a sequence of AppendCell encodings.
 	Cells []byte
 }
@@ -47,14 +53,25 @@ type Broadcast struct {
 // Append appends the encoding of m as a TypeBroadcast or a TypeBroadcastAck.
 func (m *Broadcast) Append(buffer []byte, messageType MessageType) []byte {
 	buffer = codec.AppendFixed(codec.AppendFixed(append(buffer, byte(messageType)), m.Strip), m.Serial)
-	return append(append(codec.AppendVarints(buffer, uint64(m.Root), uint64(m.Member)), byte(m.Kind), m.HopCount), m.Cells...)
+	buffer = codec.AppendVarints(buffer, uint64(m.Root), uint64(m.Member))
+	if len(m.Marks) == 0 {
+		return append(append(buffer, byte(m.Kind), m.HopCount), m.Cells...)
+	}
+	buffer = codec.AppendVarints(append(buffer, byte(m.Kind)|marksFlag, m.HopCount), uint64(m.PartIndex), uint64(m.PartCount))
+	return append(codec.AppendBytes(buffer, m.Marks), m.Cells...)
 }
 
 // Decode reads a message without its type byte.
 func (m *Broadcast) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	m.BroadcastID = BroadcastID{d.ReadFixed(), d.ReadFixed(), uint32(d.ReadVarint()), uint32(d.ReadVarint())}
-	if m.Kind, m.HopCount, m.Cells = BroadcastKind(d.ReadUint8()), d.ReadUint8(), d.ReadRest(); m.Kind > BroadcastNotice {
+	*m = Broadcast{BroadcastID: BroadcastID{d.ReadFixed(), d.ReadFixed(), uint32(d.ReadVarint()), uint32(d.ReadVarint())}}
+	kind := d.ReadUint8()
+	m.Kind, m.HopCount = BroadcastKind(kind&^marksFlag), d.ReadUint8()
+	if kind&marksFlag != 0 {
+		m.PartIndex, m.PartCount, m.Marks = uint32(d.ReadVarint()), uint32(d.ReadVarint()), d.ReadBytes()
+	}
+	m.Cells = d.ReadRest()
+	if m.Kind > BroadcastNotice || m.PartIndex >= max(m.PartCount, 1) {
 		d.Fail()
 	}
 	return d.Err

@@ -60,7 +60,7 @@ func readTime(d *codec.Decoder) time.Duration {
 //
 //	| type: 1 | Envelope | flags: 2 | ID: v | Echo: v | Version: v | Digest: 16 | ConfirmID: v |
 //	| ConfirmedID: v | Credit: v | Energy: v | SenderTime: v | TakenAfter: v | Ranges, if flagged |
-//	| (count: v | Bounds), if flagged | Cells ...
+//	| (count: v | Bounds), if flagged | Marks: bytes, if flagged | Cells ...
 type Exchange struct {
 	Envelope
 	// RequestsReply asks for a message that echoes this one.
@@ -83,6 +83,9 @@ type Exchange struct {
 	IsEnergyAmbiguous bool
 	// HasShortTimeout means that a recent read at the sender cannot wait for commits on a slow network.
 	HasShortTimeout bool
+	// HasGap means that IsSuspended is set because the view may hold a write without the earlier ones of its origin.
+	// LacksPrefix asks for every change of the receiver's marks. Both need version.OrderedAgreement, as does Marks.
+	HasGap, LacksPrefix bool
 	// ID counts the sender's messages on this overlap, from 1.
 	ID uint64
 	// Echo is the ID of the receiver's last message that the view includes, or 0.
@@ -103,6 +106,8 @@ type Exchange struct {
 	SenderTime, TakenAfter time.Duration
 	Ranges                 *Ranges
 	Bounds                 []Bound
+	// Marks is a sequence of order.Group encodings.
+	Marks []byte
 	// Cells is a sequence of AppendCell encodings.
 	Cells []byte
 }
@@ -111,7 +116,8 @@ type Exchange struct {
 func (m *Exchange) Append(buffer []byte) []byte {
 	buffer = m.append(append(buffer, byte(TypeExchange)))
 	buffer = codec.AppendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.IsLeased, m.IsDelayed, m.Ranges != nil, m.Bounds != nil)
-	buffer = codec.AppendFlags(buffer, m.AllowsLateReply, m.IsSuspended, m.IsEnergyAmbiguous, m.HasShortTimeout)
+	buffer = codec.AppendFlags(buffer, m.AllowsLateReply, m.IsSuspended, m.IsEnergyAmbiguous, m.HasShortTimeout,
+		m.HasGap, m.LacksPrefix, len(m.Marks) > 0)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendVarints(buffer, m.ID, m.Echo, m.Version), m.Digest.High), m.Digest.Low)
 	buffer = codec.AppendVarints(buffer, m.ConfirmID, m.ConfirmedID, m.Credit, math.Float64bits(m.Energy))
 	buffer = appendTime(appendTime(buffer, m.SenderTime), m.TakenAfter)
@@ -124,15 +130,18 @@ func (m *Exchange) Append(buffer []byte) []byte {
 			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Cutoff, b.Watermark, b.CommonWatermark, b.DepartureRevision), b.IsRequest, b.HasCells, b.NeedsSubtreeCells, b.HasSubtreeCells)
 		}
 	}
+	if len(m.Marks) > 0 {
+		buffer = codec.AppendBytes(buffer, m.Marks)
+	}
 	return append(buffer, m.Cells...)
 }
 
 // Decode reads a message without its type byte.
 func (m *Exchange) Decode(body []byte) error {
-	d, hasRanges, hasBounds := codec.Decoder{Input: body}, false, false
+	d, hasRanges, hasBounds, hasMarks := codec.Decoder{Input: body}, false, false, false
 	*m = Exchange{Envelope: readEnvelope(&d)}
 	d.ReadFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &m.IsLeased, &m.IsDelayed, &hasRanges, &hasBounds)
-	d.ReadFlags(&m.AllowsLateReply, &m.IsSuspended, &m.IsEnergyAmbiguous, &m.HasShortTimeout)
+	d.ReadFlags(&m.AllowsLateReply, &m.IsSuspended, &m.IsEnergyAmbiguous, &m.HasShortTimeout, &m.HasGap, &m.LacksPrefix, &hasMarks)
 	m.ID, m.Echo, m.Version = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 	m.Digest = cell.Digest{High: d.ReadFixed(), Low: d.ReadFixed()}
 	m.ConfirmID, m.ConfirmedID = d.ReadVarint(), d.ReadVarint()
@@ -150,6 +159,9 @@ func (m *Exchange) Decode(body []byte) error {
 	for index := range m.Bounds {
 		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Cutoff: d.ReadVarint(), Watermark: d.ReadVarint(), CommonWatermark: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
 		d.ReadFlags(&m.Bounds[index].IsRequest, &m.Bounds[index].HasCells, &m.Bounds[index].NeedsSubtreeCells, &m.Bounds[index].HasSubtreeCells)
+	}
+	if hasMarks {
+		m.Marks = d.ReadBytes()
 	}
 	m.Cells = d.ReadRest()
 	return d.Err

@@ -1,0 +1,75 @@
+package tile
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+)
+
+// followClusterVersion begins to mark the writes to wide strips once the upgrade is finalized.
+func (t *ownedTile) followClusterVersion() {
+	if t.host.Installed.Local.ClusterVersion.Supports(version.OrderedAgreement) {
+		t.sequences.EnableWideStrips()
+	}
+}
+
+// prepareWideStrips runs before the owner epoch ends. Its successor may get a definition in which a strip of two tiles has more.
+func (t *ownedTile) prepareWideStrips() {
+	local := t.host.Installed.Local
+	next := local.TilesByID[t.section.ID]
+	if next == nil || !t.isOutdated() || !local.ClusterVersion.Supports(version.OrderedAgreement) {
+		return
+	}
+	lacksWholeView := func(index int32) bool { return !t.endpoints.Endpoints[index].HoldsWholeView() }
+	for _, strip := range t.section.Strips {
+		successor := next.StripsByName[strip.Name]
+		becomesWide := len(strip.Members) == 2 && successor != nil && len(successor.Members) > 2
+		if becomesWide && !slices.ContainsFunc(strip.OverlapIndexes, lacksWholeView) {
+			t.sequences.RecordWholeView(strip, strip.Members[1-strip.MemberIndex].Origin)
+		}
+	}
+}
+
+// orderOwner implements order.Owner.
+type orderOwner struct{ *ownedTile }
+
+func (t orderOwner) AppendEmptyRecord() { t.Append([]byte{byte(stored.RecordCells)}, ignoredOutcome{}) }
+
+func (t orderOwner) HasUnloggedCells(strip *section.Strip) bool {
+	return t.strips[strip.Index].unloggedCount > 0
+}
+
+// MayHaveWritten includes the tile's earlier memberships, whose writes P3(d) orders before those of the present one.
+func (t orderOwner) MayHaveWritten(strip *section.Strip) bool {
+	return strip.HasFormerCells() || !t.purger.NeedsCutoff(strip) && (len(strip.Cells) > 0 || strip.Watermark > 0)
+}
+
+func (t orderOwner) IsRejoining(strip *section.Strip) bool { return t.isRejoining(strip.LocalStrip) }
+
+func (t orderOwner) CollectAllViews(strip *section.Strip) { t.GetTree(strip).CollectAllViews() }
+
+func (t orderOwner) HasAllViews(strip *section.Strip) bool { return t.GetTree(strip).HasAllViews() }
+
+func (t orderOwner) HandleProgress(strip *section.Strip) { t.endpoints.HandleProgress(strip) }
+
+func (t orderOwner) PushMarks(strip *section.Strip) { t.endpoints.PushMarks(strip) }
+
+func (t orderOwner) RequestMarks(strip *section.Strip) { t.endpoints.RequestMarks(strip) }
+
+func (t orderOwner) LearnWithheld(strip *section.Strip, updates []section.Update, marks order.Marks) {
+	t.learnReadyBroadcast(updates, makeGroups(strip, marks), func() {})
+}
+
+func (t orderOwner) SuspectLoss(strip *section.Strip) {
+	t.host.Broadcaster.SuspectLoss(strip.LocalStrip)
+}
+
+func makeGroups(strip *section.Strip, marks order.Marks) order.Groups {
+	if len(marks) == 0 {
+		return nil
+	}
+	return order.Groups{{Strip: strip, Marks: marks}}
+}

@@ -1,0 +1,22 @@
+package cell
+
+import "iter"
+
+// ListGainedOrigins yields the origin of each live write of r whose version previous does not list.
+func (r Register) ListGainedOrigins(previous Register) iter.Seq[TileID] {
+	return func(yield func(TileID) bool) {
+		for rest, known := r, previous; len(rest) > 0; rest = rest[rest.firstSize():] {
+			if rest.firstKind() == KindSuperseded {
+				continue
+			}
+			origin := rest.firstOrigin()
+			for len(known) > 0 && known.firstOrigin() < origin {
+				known = known[known.firstSize():]
+			}
+			isKnown := len(known) > 0 && known.firstOrigin() == origin && known.firstTimestamp() == rest.firstTimestamp()
+			if !isKnown && !yield(origin) {
+				return
+			}
+		}
+	}
+}

@@ -6,6 +6,7 @@
 //	P1 fence.go             a fenced replica takes nothing from an earlier epoch
 //	P2 convergent.go        the tiles converge to a function of the writes, each applied at most once
 //	P3 agreed.go            agreed versions are held by both tiles, complete, and form a chain
+//	P3 ordered.go           an agreed version holds each tile's requests whole, and in commit order
 //	P4 read_your_writes.go  a tile lists its writes, and they supersede all that it had returned
 //	P5 refusal.go           a write fails in time, and a failed write has no effect
 //	P6 budget.go            traffic stays within its budgets
@@ -93,6 +94,7 @@ type Checker struct {
 	// stagingAreas holds the data of each replica's stored.EntryStage entries.
 	stagingAreas map[replicaID][]byte
 	stateHistory
+	commitOrder
 	// checkedDocument is the latest argument of compatibility.CheckDocument.
 	checkedDocument *clusterstate.Document
 	restoreHistory
@@ -204,6 +206,7 @@ func (c *Checker) scheduleHandling(handle func()) {
 
 func (c *Checker) handleProcessEnd(n *sim.Node) {
 	c.recordHeldCells(n)
+	c.recordUnfinalizedEnd(n)
 	for _, open := range c.getRecord(n).openCalls {
 		c.scheduleHandling(open.abandon)
 	}

@@ -32,6 +32,7 @@ type stateHistory struct {
 
 // checkRevision requires that a revision has one content, and checks a new one against its predecessor.
 func (c *Checker) checkRevision(n *sim.Node, state *clusterstate.State) {
+	c.recordClusterVersion(n, state.ClusterVersion)
 	c.checkStateCompatibility(n, state)
 	if lost := c.latestState; lost != nil && lost.Origin != state.Origin && !c.cluster.IsCreated() && !slices.Contains(c.lostOrigins, state.Origin) &&
 		!slices.ContainsFunc(c.cluster.Nodes, func(other *sim.Node) bool { return other.IsRunning() && other.Local.Origin == lost.Origin }) {

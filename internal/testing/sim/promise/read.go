@@ -124,6 +124,7 @@ func (c *Checker) checkOverlapRead(query OverlapQuery, seen observation, before 
 			c.cluster.Failf("P3: the read %+v returned %s", query, stateFormatter(seen.OverlapState))
 		}
 		c.checkVersionContent(seen)
+		c.checkHistoricalOrder(seen)
 	case seen.Status == node.StatusAgreed:
 		c.checkAgreed(seen)
 		c.checkHeld(seen, before)
@@ -197,8 +198,9 @@ func (c *Checker) resolveTileQuery(query TileQuery) (*sim.Node, *node.ReadTileRe
 
 func (c *Checker) checkTileRead(request *node.ReadTileRequest, target Target, start time.Duration, result node.TileResult, cells Cells) {
 	c.checkReturnedCells(request.Tile, cells)
+	var keys []*keyHistory
 	if result.NextPage == (node.Page{}) {
-		keys := c.listKeys(request.Strips)
+		keys = c.listKeys(request.Strips)
 		if len(request.Strips)+len(request.Keys) == 0 {
 			keys = c.listKeys(request.Tile.Strips)
 		}
@@ -226,6 +228,7 @@ func (c *Checker) checkTileRead(request *node.ReadTileRequest, target Target, st
 	for _, state := range result.Overlaps {
 		if state.Status == node.StatusAgreed {
 			c.checkAgreed(observation{state, start, settledKeys[state.Overlap], cells})
+			c.checkOrdered(observation{state, start, settledKeys[state.Overlap], cells}, keys)
 		}
 	}
 }

@@ -73,6 +73,7 @@ type Request struct {
 	isObserved bool
 	// isRuledOut means that a retry was told that the request did not commit.
 	isRuledOut bool
+	commitBounds
 }
 
 func (r *Request) String() string {
@@ -178,6 +179,7 @@ func (c *Checker) checkSequenceIsReused(request *Request) {
 
 func (c *Checker) registerWrites(request *Request) {
 	c.bindRequest(request)
+	c.recordSubmission(request)
 	request.tile = c.getTileHistory(request.tileID)
 	for _, write := range request.Writes {
 		write.request, write.history, write.serial = request, c.getKey(write.Key), len(c.writes)
@@ -260,6 +262,7 @@ func (c *Checker) recordAcknowledgement(request *Request, results node.WriteResu
 		return
 	}
 	request.acknowledgedAt = c.cluster.Now()
+	c.recordCommit(request)
 	c.checkSynced(request)
 	c.checkNotReplaced(request)
 }

@@ -42,6 +42,8 @@ type checker struct {
 	branch      branchState
 	phase       history.Phase
 	purgeTiming purgeTiming
+	// finalizedAt is 0 unless the history has an event with IsFinalized.
+	finalizedAt time.Duration
 
 	ownersByEpoch     map[tileEpoch]string
 	requestsBySession map[tileSession]*request
@@ -119,6 +121,7 @@ func (c *checker) indexRecord(record *history.Record) {
 	case history.KindNodeStatus:
 		c.indexOwnedTiles(record)
 	case history.KindEvent:
+		c.noteFinalization(record)
 		switch event := record.Event; {
 		case event.Fault != nil:
 			c.environment.addFault(record)

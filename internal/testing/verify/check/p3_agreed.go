@@ -84,6 +84,7 @@ func (c *checker) checkVersionOrder(record *history.Record, start time.Duration,
 // checkVersionContent requires r to equal every other read of the version, and the version to lie between
 // its neighbours in the chain. complete says whether r covers the whole overlap.
 func (c *checker) checkVersionContent(r *read, overlap *model.Overlap, number uint64, complete bool) {
+	c.checkOrdered(r, r.keys)
 	chain := c.findChain(overlap)
 	index := chain.findVersion(number, len(r.keys))
 	agreed := chain.versions[index]

@@ -28,6 +28,7 @@ const (
 	RuleHeld               Rule = "P3a held"
 	RuleFresh              Rule = "P3b fresh"
 	RuleChain              Rule = "P3c chain"
+	RuleOrdered            Rule = "P3d ordered"
 	RuleReadYourWrites     Rule = "P4 read your writes"
 	RuleSupersedesReturned Rule = "P4 supersedes returned"
 	RuleOlderValue         Rule = "P4 no older value"
@@ -143,7 +144,7 @@ func newReport(seed uint64) *Report {
 		RuleSettledFlag, RuleStatus, RuleAtVersion, RuleWatch, RuleWatchSilence, RuleSequence, RulePrecondition,
 		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
 		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession, RuleStaysDeleted, RulePurged,
-		RuleOutlivesWriter, RuleStartsEmpty, RuleUnhealthy, RuleUniformlySlow,
+		RuleOutlivesWriter, RuleStartsEmpty, RuleUnhealthy, RuleUniformlySlow, RuleOrdered,
 	} {
 		report.Rules[rule] = &RuleResult{}
 	}

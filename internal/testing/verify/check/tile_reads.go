@@ -92,6 +92,7 @@ func (c *checker) checkSettledFlags(r *read, agreedVersions map[*model.Overlap]u
 			settled = append(settled, key)
 		}
 	}
+	c.checkOrdered(r, settled)
 	for _, overlap := range r.tile.Overlaps {
 		part := *r
 		part.keys = slices.DeleteFunc(slices.Clone(settled), func(k *key) bool { return !slices.Contains(overlap.Strips, k.strip) })

@@ -178,6 +178,7 @@ func (c *checker) checkWatchEvent(record *history.Record, w *watch, overlap *mod
 		r.keys, watched.partialEventCount = c.listKeys(overlap.Strips), 0
 	} else {
 		r.keys = slices.Collect(maps.Keys(changed))
+		c.checkOrderedEvent(r, overlap)
 	}
 	// Unlike an explicit read, an event may rely on the clocks of both owners.
 	if c.didClocksRun(record, w, overlap, start) {

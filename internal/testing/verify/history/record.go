@@ -63,6 +63,8 @@ type Header struct {
 	PurgeDelay time.Duration `json:"purge_delay,omitempty"`
 	// ExternalFaults means that the cluster may have suffered faults that the history does not list.
 	ExternalFaults bool `json:"external_faults"`
+	// IsUnfinalized means that the cluster's upgrade was not finalized at the start, so that P3(d) holds only after Event.IsFinalized.
+	IsUnfinalized bool `json:"is_unfinalized,omitempty"`
 }
 
 // Record is one attempt of a call, one watch response, or one Event. Times are offsets from the start of the
@@ -129,6 +131,8 @@ type Event struct {
 	Skipped *SkippedFault `json:"skipped,omitempty"`
 	// RecoveryFailure describes a cluster that did not recover from a fault, or a node that exited by itself.
 	RecoveryFailure string `json:"stuck,omitempty"`
+	// IsFinalized means that 'sheaf cluster finalize-upgrade' has succeeded.
+	IsFinalized bool `json:"is_finalized,omitempty"`
 }
 
 // Fault is an injected fault. It had no effect outside its record's Start and End, and was certainly in

@@ -186,6 +186,7 @@ func (w *Workload) RunWriters(ctx, readContext context.Context) {
 		group.Go(func() { producer.run(ctx, readContext) })
 	}
 	w.startTrips(ctx, &group)
+	w.startMoves(ctx, &group)
 	w.startBusiestWriters(ctx, &group)
 	w.startLibraryCalls(ctx, readContext, &group)
 	group.Wait()

@@ -1,0 +1,135 @@
+package promise
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// commitOrder holds what the checker knows about the order in which each tile has committed its requests.
+type commitOrder struct {
+	// tick counts the submissions and the commits that the checker has seen.
+	tick int
+	// unfinalizedNodes holds the nodes whose stored cluster version lacks P3(d). unfinalizedUntil is when one last ended or was finalized.
+	unfinalizedNodes map[*sim.Node]bool
+	unfinalizedUntil time.Duration
+}
+
+// commitBounds holds two ticks. A request commits, if it does, no earlier than the first and no later than the second, unless that is 0.
+type commitBounds struct{ earliestCommit, latestCommit int }
+
+func (c *Checker) recordSubmission(request *Request) {
+	c.tick++
+	request.earliestCommit = c.tick
+}
+
+// recordCommit runs at the first acknowledgement. The only attempts of a tile's requests are acknowledged in commit order.
+func (c *Checker) recordCommit(request *Request) {
+	c.tick++
+	request.latestCommit = c.tick
+	if len(request.attempts) == 1 {
+		request.earliestCommit = c.tick
+	}
+}
+
+// recordClusterVersion runs when n installs another revision of the cluster state.
+func (c *Checker) recordClusterVersion(n *sim.Node, clusterVersion version.Cluster) {
+	if c.unfinalizedNodes == nil {
+		c.unfinalizedNodes = map[*sim.Node]bool{}
+	}
+	if !clusterVersion.Supports(version.OrderedAgreement) {
+		c.unfinalizedNodes[n] = true
+	} else if c.unfinalizedNodes[n] {
+		delete(c.unfinalizedNodes, n)
+		c.unfinalizedUntil = c.cluster.Now()
+	}
+}
+
+func (c *Checker) recordUnfinalizedEnd(n *sim.Node) {
+	if c.unfinalizedNodes[n] {
+		c.unfinalizedUntil = c.cluster.Now()
+	}
+}
+
+// isOrderedSince reports that every node which has run since a time had installed the finalization.
+func (c *Checker) isOrderedSince(start time.Duration) bool {
+	for n := range c.unfinalizedNodes {
+		if n.IsRunning() {
+			return false
+		}
+	}
+	return c.unfinalizedUntil == 0 || start > c.unfinalizedUntil
+}
+
+// findListedWrite returns the write of a live entry, or nil for a delete that was never acknowledged.
+func (c *Checker) findListedWrite(history *keyHistory, entry cell.Entry) *Write {
+	if entry.Value.Kind != cell.KindDeleted {
+		return c.findWriteByValue(entry.Value)
+	}
+	if writes := history.writesByVersion[entry.Version]; len(writes) == 1 {
+		return writes[0]
+	}
+	return nil
+}
+
+type stripWriter struct {
+	strip string
+	tile  cell.TileID
+}
+
+type stripRequest struct {
+	strip   string
+	request *Request
+}
+
+// checkOrdered checks P3(d) for the writes that seen lists, in a version that was agreed after seen.start. Each of coveredKeys
+// must hold the rest of their requests, and what their tiles have committed earlier.
+func (c *Checker) checkOrdered(seen observation, coveredKeys []*keyHistory) {
+	if !c.isOrderedSince(seen.start) {
+		return
+	}
+	latest, listed := map[stripWriter]*Write{}, map[stripRequest]*Write{}
+	for _, history := range listKeysWithField(seen.keys) {
+		for entry := range seen.cells[history.Key].Entries() {
+			write := c.findListedWrite(history, entry)
+			if !entry.IsLive() || write == nil {
+				continue
+			}
+			writer := stripWriter{history.Strip, write.request.tileID}
+			listed[stripRequest{history.Strip, write.request}] = write
+			if latest[writer] == nil || write.request.earliestCommit > latest[writer].request.earliestCommit {
+				latest[writer] = write
+			}
+		}
+	}
+	for _, history := range listKeysWithField(coveredKeys) {
+		for _, write := range slices.Backward(history.writes) {
+			request, cause := write.request, listed[stripRequest{history.Strip, write.request}]
+			if later := latest[stripWriter{history.Strip, request.tileID}]; cause == nil && later != nil && request.precedes(later.request) {
+				cause = later
+			}
+			// A write of a request that was never acknowledged has a known version only once it has been listed.
+			required := cell.Version{Origin: write.origin, Timestamp: max(write.Version.Timestamp, 1)}
+			if register := seen.cells[history.Key]; cause != nil && !history.covers(register, required) {
+				c.cluster.Failf("P3(d): %s reports version %d of %s with %v, but with %s = %s, which lacks %v from the same or an earlier request",
+					seen.Overlap.Tile.Name, seen.Version, seen.Overlap.Name, cause, history.Key, c.formatRegister(register), write)
+				return
+			}
+		}
+	}
+}
+
+func (r *Request) precedes(other *Request) bool {
+	return r.latestCommit != 0 && r.latestCommit < other.earliestCommit
+}
+
+// checkHistoricalOrder checks a version that a read has reported as agreed.
+func (c *Checker) checkHistoricalOrder(seen observation) {
+	if start, isReported := c.getChain(seen.Overlap.Name).readStarts[seen.Version]; isReported {
+		seen.start = start
+		c.checkOrdered(seen, seen.keys)
+	}
+}

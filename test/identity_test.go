@@ -259,3 +259,27 @@ func copyDirectories(t *testing.T, nodes localcluster.Group) (restore func()) {
 		}
 	}
 }
+
+// The file of n2 is that of a second cluster, which lists the same address for that name.
+func TestEmptyNodeWithAnotherClustersFileWaitsForItsIdentity(t *testing.T) {
+	options := localcluster.Options{Environment: []string{"XDG_STATE_HOME=" + t.TempDir()}}
+	f, other := newFixture(t, options), newFixture(serialTest{t}, options)
+	other.topology.Nodes[2] = f.topology.Nodes[2]
+	checkNoError(t, other.SetTopology(writeTopologyFile(t, other.topology)))
+	for _, cluster := range []*fixture{other, f} {
+		checkNoError(t, cluster.Nodes().Start(f.ctx, "--bootstrap"))
+		cluster.store = cluster.connect(client.Config{})
+		cluster.waitUntilRedundant()
+		checkNoError(t, cluster.selectNodes("n2").Stop())
+		checkNoError(t, cluster.selectNodes("n2").Wipe())
+	}
+	identity := must(other.store.GetClusterStatus(f.ctx, nil))(t).Identity
+	checkNoError(t, f.SetTopology(other.TopologyPath()))
+	checkNoError(t, f.selectNodes("n2").Start(f.ctx))
+	f.waitForNodeStatus("n2", func(status *sheafv1.GetNodeStatusResponse) bool {
+		return status.Identity == "" && strings.Contains(status.Detail, "check --topology, and if it is right, restart with --identity "+identity)
+	})
+	checkNoError(t, f.selectNodes("n2").Stop())
+	checkNoError(t, f.selectNodes("n2").Start(f.ctx, "--identity", identity))
+	other.waitUntilRedundant()
+}

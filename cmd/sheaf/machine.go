@@ -17,6 +17,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/cmd/internal/cli"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/daemon"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 )
@@ -84,6 +85,11 @@ func newMachineCommand() *cobra.Command {
 		defer signal.Stop(reloads)
 		if options.Machine == "" || options.DataDirectory == "" {
 			return errors.New("--name and --data-dir must not be empty")
+		}
+		if identity := flags.Lookup("identity"); identity.Changed {
+			if _, err := topology.ParseIdentity(identity.Value.String()); err != nil {
+				return fmt.Errorf("--identity: %w", err)
+			}
 		}
 		logOutput := daemon.NewLogWriter(os.Stderr)
 		defer logOutput.Flush()

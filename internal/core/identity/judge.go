@@ -59,6 +59,11 @@ type Judge struct {
 	nextConflictErrorAt time.Duration
 	// restoreDeadline is restoreDelay after WithholdsState first applied, or 0.
 	restoreDeadline time.Duration
+
+	expectation Expectation
+	// unexpectedOrigin is the latest that MayJoin has refused, or 0.
+	unexpectedOrigin uint64
+	nextFetchAt      time.Duration
 }
 
 // NewJudge returns the judge of a directory that nothing contradicts yet.

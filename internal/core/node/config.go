@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -31,6 +32,8 @@ type Config struct {
 	// InitialClusterVersion limits the version of a cluster that the node helps to create, and MaxClusterVersion is the one
 	// that it reports to support. Only tests lower them, to imitate the previous release.
 	InitialClusterVersion, MaxClusterVersion version.Cluster
+	// Expectation limits the clusters that the node joins or creates while it is empty.
+	Expectation identity.Expectation
 	// RecreateLostLogs permits the node to create a log again of which no replica has a record. The tile then
 	// lacks its acknowledged writes, except those that its neighbours hold.
 	RecreateLostLogs bool

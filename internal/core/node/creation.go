@@ -70,13 +70,17 @@ func (n *Node) InitCluster(done func(error)) {
 	}
 	if n.creator == nil {
 		finish(creation.ErrExists)
+	} else if err := n.judge.CheckCreation(); err != nil {
+		finish(err)
 	} else {
 		n.creator.Init(finish)
 	}
 }
 
 // ConfirmEmpty implements creation.Host.
-func (n *eventHandler) ConfirmEmpty() bool { return n.syncer.ConfirmEmpty() }
+func (n *eventHandler) ConfirmEmpty() bool {
+	return n.judge.CheckCreation() == nil && n.syncer.ConfirmEmpty()
+}
 
 // RecordFounding implements creation.Host.
 func (n *eventHandler) RecordFounding(origin uint64, done func()) {

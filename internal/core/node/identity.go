@@ -2,9 +2,11 @@ package node
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -37,6 +39,17 @@ func (n *eventHandler) HandleRefusal(reason string) {
 	if n.tiles.OwnsAny() {
 		(*Node)(n).Stop(errors.New(reason))
 	}
+}
+
+// MayFetchFirstState implements statesync.Handler.
+func (n *eventHandler) MayFetchFirstState(peer *link.Peer) bool {
+	return n.judge.MayFetchFirstState() && n.migrator.MayFetchState(peer, n.foundedOrigins)
+}
+
+// MayTakeFirstState implements statesync.Handler.
+func (n *eventHandler) MayTakeFirstState(state *clusterstate.State) bool {
+	isCreated := n.config.Bootstrap || slices.Contains(n.foundedOrigins, state.Origin)
+	return n.judge.MayJoin(state.Origin, isCreated) && n.migrator.MayTakeState(state, n.foundedOrigins)
 }
 
 // IsDirectoryDisputed implements tile.Node.

@@ -4,12 +4,10 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
-	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
-	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -54,16 +52,6 @@ func (n *eventHandler) ListRedundantTiles() map[cell.TileID]bool {
 // LoadOutline implements migration.Host.
 func (n *eventHandler) LoadOutline() (*topology.Local, error) {
 	return n.installed.State.Document.LocalizeOutline(n.installed.Local.Self.Name)
-}
-
-// MayFetchFirstState implements statesync.Handler.
-func (n *eventHandler) MayFetchFirstState(peer *link.Peer) bool {
-	return n.migrator.MayFetchState(peer, n.foundedOrigins)
-}
-
-// MayTakeFirstState implements statesync.Handler.
-func (n *eventHandler) MayTakeFirstState(state *clusterstate.State) bool {
-	return n.migrator.MayTakeState(state, n.foundedOrigins)
 }
 
 // CheckRecords implements migration.Host.

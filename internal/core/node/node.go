@@ -82,6 +82,7 @@ func New(config Config) *Node {
 	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed))}
 	n.installed = definitions.NewInstaller(local, (*eventHandler)(n), &n.clock, config.Logger)
 	n.judge = identity.NewJudge((*eventHandler)(n), &n.clock, config.Logger)
+	n.judge.Expect(config.Expectation)
 	n.store = section.NewStore(local, &n.clock)
 	n.store.HistoryLimit, n.store.ScanCellCount = config.HistoryBytes, config.ScanCellCount
 	nonce := n.random.Uint64() | 1

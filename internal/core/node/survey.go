@@ -120,6 +120,9 @@ func (n *Node) describeMissingState() string {
 	if waitReason := n.migrator.DescribeStateWait(); waitReason != "" {
 		return waitReason
 	}
+	if waitReason := n.judge.DescribeJoinWait(); waitReason != "" {
+		return waitReason
+	}
 	return n.creator.DescribeWait()
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
@@ -62,6 +63,11 @@ func (g *identityGuard) logRecordError(err error) {
 		g.logger.Warn("cannot record the node's cluster on this host, so its next start needs a running cluster or every node; "+
 			"pass --identity, or set XDG_STATE_HOME to a writable directory", "error", err)
 	}
+}
+
+// getExpectation returns the cluster that the node may join if its directory is empty.
+func (g *identityGuard) getExpectation() identity.Expectation {
+	return identity.Expectation{Origin: cmp.Or(g.pinnedOrigin, g.records.findOrigin(g.file.Self.PeerAddress, 0)), IsPinned: g.pinnedOrigin != 0}
 }
 
 // checkDirectory isolates the node unless the origin of local, its stored topology, is the expected one. The loop must not run yet.

@@ -1,0 +1,61 @@
+package identity
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// refetchInterval limits how often an empty node downloads a state that it has refused.
+const refetchInterval = 5 * time.Second
+
+// Expectation is what an empty node knows of its cluster from outside its topology file, which may be another cluster's.
+type Expectation struct {
+	// Origin is 0 if the node may join any cluster.
+	Origin uint64
+	// IsPinned reports that the operator has named Origin. Otherwise it is that of the cluster which last ran on this host.
+	IsPinned bool
+}
+
+// Expect sets the cluster that the node may join.
+func (j *Judge) Expect(expectation Expectation) { j.expectation = expectation }
+
+// CheckCreation returns why the node takes no part in the creation of a cluster, or nil.
+func (j *Judge) CheckCreation() error {
+	if !j.expectation.IsPinned {
+		return nil
+	}
+	return fmt.Errorf("the node runs with --identity %s, so it joins only that cluster and creates none", topology.FormatIdentity(j.expectation.Origin))
+}
+
+// MayFetchFirstState is false for a while after MayJoin has refused a cluster.
+func (j *Judge) MayFetchFirstState() bool { return j.clock.Now >= j.nextFetchAt }
+
+// MayJoin reports whether the empty node may install a state of origin. isCreated reports that the operator has asked for
+// a new cluster on this node, which then replaces the recorded one.
+func (j *Judge) MayJoin(origin uint64, isCreated bool) bool {
+	expected := j.expectation
+	if expected.Origin == 0 || origin == expected.Origin || isCreated && !expected.IsPinned {
+		return true
+	}
+	j.unexpectedOrigin, j.nextFetchAt = origin, j.clock.Now+refetchInterval
+	return false
+}
+
+// DescribeJoinWait returns why the expectation keeps the node empty, or "".
+func (j *Judge) DescribeJoinWait() string {
+	actual, expected := topology.FormatIdentity(j.unexpectedOrigin), topology.FormatIdentity(j.expectation.Origin)
+	switch {
+	case actual == "" && j.expectation.IsPinned:
+		return fmt.Sprintf("the node has no cluster state, and joins only the cluster of --identity %s; start its other nodes, "+
+			"apply a topology that has this node, or repair the network", expected)
+	case actual == "":
+		return ""
+	case j.expectation.IsPinned:
+		return fmt.Sprintf("the topology file leads to another cluster: its identity is %s, expected --identity %s; check --topology", actual, expected)
+	default:
+		return fmt.Sprintf("the topology file leads to another cluster than the one that last ran here: its identity is %s, expected %s; "+
+			"check --topology, and if it is right, restart with --identity %[1]s", actual, expected)
+	}
+}

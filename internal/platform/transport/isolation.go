@@ -71,7 +71,3 @@ func (e *endpoint) checkOrigins() (check OriginCheck) {
 func (e *endpoint) showsOwnOrigin(s *session) bool {
 	return s.introduction.Origin == e.topology.Origin && !s.isClaim
 }
-
-// mayInitiate is false for an isolated node that may be a copy at another address. A peer of the previous release would
-// give it the holder's name for a handshake, so it only asks peers to dial its peer_address.
-func (e *endpoint) mayInitiate() bool { return e.isolation != WithoutDatagrams || e.isAtOwnAddress }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -59,6 +60,7 @@ func (c *nameContest) startProcess(self int, address string, origin, generation 
 		p.recorder.state = &clusterstate.State{Revision: 3000, Gaps: []clusterstate.Gap{{From: 1, To: 2000}}}
 	}
 	p.conflicts, p.now = p.recorder, c.now
+	p.finalization.Set()
 	c.processes = append(c.processes, p)
 	return p
 }
@@ -269,21 +271,21 @@ func TestStaleFileIsNotDialed(t *testing.T) {
 	}
 }
 
-// The previous release gives the name to any initiator, so the isolated node must start no handshake.
-func TestIsolatedNodeAtAnUnknownAddressOnlyAsksToBeDialed(t *testing.T) {
+// The previous release gives the name to any initiator, so the node must start no handshake before the finalization.
+func TestNodeAtAnUnknownAddressOnlyAsksToBeDialed(t *testing.T) {
 	for _, address := range []string{otherAddress, holderAddress} {
 		c := newNameContest(t)
 		c.holder.isStopped = true
-		isolated := c.startProcess(1, address, testOrigin, testGeneration)
-		isolated.isolation, isolated.self.nextReconnectAt = WithoutDatagrams, c.now.Add(time.Hour)
-		isolated.checkOrigins()
-		for _, packet := range isolated.outbox.packets {
-			if kind := packetKind(isolated.outbox.buffer[packet.start]); kind != kindData {
+		process := c.startProcess(1, address, testOrigin, testGeneration)
+		process.finalization, process.self.nextReconnectAt = version.NewLatch(), c.now.Add(time.Hour)
+		process.checkOrigins()
+		for _, packet := range process.outbox.packets {
+			if kind := packetKind(process.outbox.buffer[packet.start]); kind != kindData {
 				t.Fatalf("the node has sent a packet of kind %d, expected only requests", kind)
 			}
 		}
 		c.deliverAll()
-		isConfirmed := slices.Equal(isolated.checkOrigins().ConfirmedNames, []string{"n0"})
+		isConfirmed := slices.Equal(process.checkOrigins().ConfirmedNames, []string{"n0"})
 		if isConfirmed != (address == holderAddress) {
 			t.Errorf("the node at %s has a session with a confirmed peer: %t", address, isConfirmed)
 		}

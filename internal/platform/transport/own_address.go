@@ -63,6 +63,12 @@ func (e *endpoint) recordAcceptance(p *peer) {
 	}
 }
 
+// mayInitiate is false while the node may be a copy at another address, and its peers may run the previous release. Those would
+// give it the holder's name for one handshake, so it only asks them to dial its peer_address.
+func (e *endpoint) mayInitiate() bool {
+	return e.isAtOwnAddress || e.finalization.IsSet() || e.isolation == WithoutSessions
+}
+
 // probeOwnAddress sends a packet that reaches the node itself if address translation leads its peer_address back to it.
 func (e *endpoint) probeOwnAddress() {
 	if !e.isAtOwnAddress && !e.now.Before(e.self.nextReconnectAt) {

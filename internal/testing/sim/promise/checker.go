@@ -14,6 +14,7 @@
 //	P11 purge.go            a deleted key is purged, and its writes stay dead
 //	P11 identity.go         a strip or a field that is added under a used name begins empty
 //	P14 restore.go          a restore loses no write, and its tiles show all of the snapshot or nothing
+//	P14 snapshot.go         a snapshot holds whole requests, all earlier acknowledged ones among them, and revives nothing
 //	   cluster_state.go     a revision has one content, places tiles safely, and redefines only what changed
 //
 // A violation ends the simulation through Cluster.Failf. The checks compare the entries of registers
@@ -66,6 +67,8 @@ type keyHistory struct {
 type Statistics struct {
 	AcknowledgedCount, RefusedCount, AbortedCount, UnknownCount, DuplicateCount int
 	AgreedCount, UnsettledCount, HistoricalCount, SettledCellCount              int
+	// SnapshotCount counts the checked snapshots. sim.Saver documents the other two.
+	SnapshotCount, SaveRecopyCount, SaveRestartCount int
 	// TakeoverCount counts the owner epochs at another node than the previous one. DeposedCallCount counts the
 	// requests to a node that still served a tile after that.
 	TakeoverCount, DeposedCallCount, ReplicaReadCount, ResumedWatchCount int
@@ -86,6 +89,8 @@ type Checker struct {
 	nodes       map[*sim.Node]*nodeRecord
 	tiles       map[cell.TileID]*tileHistory
 	wipes       map[*sim.Node]wipe
+	// uncheckedSnapshots waits for CheckConvergedState.
+	uncheckedSnapshots []*savedSnapshot
 	// unhandledCount is the number of calls that have ended and are not yet recorded.
 	unhandledCount int
 	// logTails holds the last few bytes that each replica has written.

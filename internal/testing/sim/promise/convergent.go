@@ -113,6 +113,7 @@ func (c *Checker) CheckConvergedState() {
 			c.checkNothingRevived(history, converged[history.Key])
 		}
 	}
+	c.checkSnapshots()
 }
 
 func (c *Checker) checkNothingRevived(history *keyHistory, converged cell.Register) {

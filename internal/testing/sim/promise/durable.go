@@ -76,11 +76,13 @@ func (c *Checker) checkNothingLost(history *keyHistory, converged cell.Register)
 // maySupersede reports whether an acknowledged write superseded target, or one whose result no
 // client has seen could have.
 func (k *keyHistory) maySupersede(target *Write) bool {
-	return slices.ContainsFunc(k.writes, func(write *Write) bool {
-		if write.request.IsAcknowledged() && target.Version != (cell.Version{}) {
-			return slices.Contains(write.Supersedes, target.Version)
-		}
-		last := write.request.attempts[len(write.request.attempts)-1]
-		return write != target && write.request.mayTakeEffect() && last.end >= target.request.attempts[0].start
-	})
+	return slices.ContainsFunc(k.writes, func(write *Write) bool { return write.maySupersede(target) })
+}
+
+func (w *Write) maySupersede(target *Write) bool {
+	if w.request.IsAcknowledged() && target.Version != (cell.Version{}) {
+		return slices.Contains(w.Supersedes, target.Version)
+	}
+	last := w.request.attempts[len(w.request.attempts)-1]
+	return w != target && w.request.mayTakeEffect() && last.end >= target.request.attempts[0].start
 }

@@ -42,6 +42,7 @@ func (r *run) checkProgress() {
 	r.repairAll()
 	r.endOperations()
 	r.checkRecovery()
+	r.checkLastSave()
 	if r.random.IntN(2) == 0 && r.cluster.Err() == nil {
 		r.pickMachine().Wipe()
 		r.DiskLossCount++

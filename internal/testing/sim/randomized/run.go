@@ -62,6 +62,8 @@ type run struct {
 	trial *sim.Cluster
 	// operations lists the operator's commands that have not ended.
 	operations []*operation
+	// savers lists the saves that have begun among the faults.
+	savers []*sim.Saver
 }
 
 // Run runs the simulation of seed, and returns the first violation or panic. trace may be nil.
@@ -103,6 +105,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	r.startActivePhase()
 	r.scheduleFinalization()
 	runFaults()
+	r.scheduleSaves()
 	r.cluster.RunFor(r.duration)
 	r.isActive = false
 	r.checkProgress()

@@ -80,6 +80,7 @@ func addResult(totals map[string]int, result Result) {
 		"seeds": 1, "simulated_seconds": int(result.SimulatedTime.Round(time.Second).Seconds()), "packets": int(result.PacketCount),
 		"starts": result.StartCount, "disk_losses": result.DiskLossCount, "generations": result.GenerationCount,
 		"acknowledged": result.AcknowledgedCount, "refused": result.RefusedCount, "aborted": result.AbortedCount,
+		"snapshots": result.SnapshotCount, "save_restarts": result.SaveRestartCount, "save_recopies": result.SaveRecopyCount,
 		"unknown": result.UnknownCount, "duplicates": result.DuplicateCount, "agreed": result.AgreedCount,
 		"unsettled": result.UnsettledCount, "historical": result.HistoricalCount, "settled_cells": result.SettledCellCount,
 		"takeovers": result.TakeoverCount, "deposed_calls": result.DeposedCallCount, "replica_reads": result.ReplicaReadCount,

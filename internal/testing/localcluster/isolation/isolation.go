@@ -32,6 +32,8 @@ const (
 	isolatedVariable = "SHEAF_TEST_IS_ISOLATED"
 	// hostNetworkVariable is the path of the network namespace that the first process has left, if any.
 	hostNetworkVariable = "SHEAF_TEST_HOST_NETWORK"
+	// descriptorVariable holds a process ID, and the descriptor of a namespace that its children must not inherit.
+	descriptorVariable = "SHEAF_TEST_NAMESPACE_DESCRIPTOR"
 	// diskVariable is the original temporary directory.
 	diskVariable = "SHEAF_TEST_DISK_DIRECTORY"
 	// selectedTestVariable is the name of the test for which RunTest has started the process.
@@ -56,6 +58,10 @@ func runIsolated(m *testing.M, keepsDisk bool) {
 		runtime.LockOSThread()
 		log.Fatalf("isolate the test process: %v", executeIsolated(keepsDisk))
 	}
+	var processID, descriptor int
+	if _, err := fmt.Sscan(os.Getenv(descriptorVariable), &processID, &descriptor); err == nil && processID == os.Getpid() {
+		unix.CloseOnExec(descriptor)
+	}
 	m.Run()
 }
 
@@ -67,9 +73,15 @@ func executeIsolated(keepsDisk bool) error {
 	}
 	variables := map[string]string{isolatedVariable: "1", diskVariable: getDiskDirectory()}
 	memoryDirectory := findSharedMemory()
+	// The descriptor outlasts execve, and keeps the namespace in which the process began within its reach.
+	hostNetwork, err := unix.Open("/proc/self/ns/net", unix.O_RDONLY, 0)
+	if err != nil {
+		return os.NewSyscallError("open /proc/self/ns/net", err)
+	}
+	variables[descriptorVariable] = fmt.Sprintf("%d %d", os.Getpid(), hostNetwork)
 	if unix.Unshare(unix.CLONE_NEWNET|unix.CLONE_NEWNS) == nil {
 		if os.Getenv(hostNetworkVariable) == "" {
-			variables[hostNetworkVariable] = fmt.Sprintf("/proc/%d/ns/net", os.Getppid())
+			variables[hostNetworkVariable] = fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), hostNetwork)
 		}
 		if err := enableLoopback(); err != nil {
 			return err

@@ -69,6 +69,8 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the topology, the faults and the load (default random)")
 	flags.StringSliceVar(&options.Faults, "faults", options.Faults, "faults to inject: "+strings.Join(verify.ListFaultNames(), ", "))
 	flags.StringVar(&options.BinaryPath, "binary", "", "sheaf binary to start nodes from (default this one)")
+	flags.StringVar(&options.PreviousBinaryPath, "previous-binary", "",
+		"sheaf binary of the previous release: mix it with --binary, change machines' releases, and finalize after 3/4 of the run")
 	flags.IntVar(&options.TileCount, "tiles", options.TileCount,
 		fmt.Sprintf("number of tiles; with --topology, the most to use, and %d unless set", defaultAttachedTileCount))
 	flags.IntVar(&options.NodeCount, "nodes", options.NodeCount, "number of node processes")
@@ -85,7 +87,7 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 	flags.DurationVar(&options.HealTimeout, "heal-timeout", options.HealTimeout, "how long the cluster may take to recover or converge")
 	flags.StringVar(&options.HistoryPath, "history", "", "save the history in this file")
 	flags.StringVar(&options.TopologyPath, "topology", "", "attach to the running cluster with this topology file")
-	for _, localOnly := range []string{"faults", "binary", "nodes", "machines", "repair-delay", "busiest-rate"} {
+	for _, localOnly := range []string{"faults", "binary", "previous-binary", "nodes", "machines", "repair-delay", "busiest-rate"} {
 		command.MarkFlagsMutuallyExclusive("topology", localOnly)
 	}
 	command.AddCommand(&cobra.Command{

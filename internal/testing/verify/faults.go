@@ -207,6 +207,9 @@ func (i *injector) run(ctx context.Context) {
 			group.Go(func() { i.pausePeriodically(ctx, newRandom(i.options.Seed, streamDegraded+uint64(index)), node) })
 		}
 	}
+	if i.options.PreviousBinaryPath != "" {
+		group.Go(func() { i.runUpgrade(ctx) })
+	}
 	group.Go(func() {
 		i.runSchedule(ctx, newRandom(i.options.Seed, streamProcessFaults), processFaults, &i.processMutex, 0, maxProcessFaultGap)
 	})

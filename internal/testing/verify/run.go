@@ -6,6 +6,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,9 +44,11 @@ type Options struct {
 	TopologyPath         string
 	CredentialsDirectory string
 
-	BinaryPath   string
-	NodeCount    int
-	MachineCount int
+	BinaryPath string
+	// PreviousBinaryPath, if set, is an executable of the previous release, with which the run mixes BinaryPath; see mixReleases.
+	PreviousBinaryPath string
+	NodeCount          int
+	MachineCount       int
 	// RepairDelay is the nodes' --repair-delay.
 	RepairDelay time.Duration
 	// Faults holds names from ListFaultNames.
@@ -99,6 +102,8 @@ const (
 	streamLastPartition
 	streamDeadMachine
 	streamDegraded
+	// streamUpgrade precedes the others, since each node has a stream after streamDegraded.
+	streamUpgrade = streamTopology - 1
 )
 
 func newRandom(seed, stream uint64) *rand.Rand {
@@ -185,16 +190,26 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 	r.injector = &injector{options: r.options, directory: r.directory, topology: file, builder: builder}
 	options := r.options.newClusterOptions(path, r.directory)
 	if r.injector.isEnabled(faultForeignDirectory) {
-		if r.injector.trial, err = runTrial(startContext, options, file, r.header.KeyPrefix); err != nil {
+		// Both releases open the directories of the previous one.
+		trialOptions := options
+		trialOptions.BinaryPath = cmp.Or(r.options.PreviousBinaryPath, options.BinaryPath)
+		if r.injector.trial, err = runTrial(startContext, trialOptions, file, r.header.KeyPrefix); err != nil {
 			return fmt.Errorf("run the trial cluster: %w", err)
 		}
 	}
 	options.RelayNetwork, options.Faults = true, r.injector.listFaultKinds()
-	r.injector.cluster, err = localcluster.Start(startContext, options)
+	r.injector.cluster, err = localcluster.New(options)
 	if err != nil {
-		return fmt.Errorf("start the cluster: %w", err)
+		return fmt.Errorf("prepare the cluster: %w", err)
 	}
 	defer r.injector.cluster.Close()
+	if r.options.PreviousBinaryPath != "" {
+		r.header.IsUnfinalized = true
+		mixReleases(r.injector.cluster, r.options)
+	}
+	if err := r.injector.cluster.Nodes().Restart(startContext); err != nil {
+		return fmt.Errorf("start the cluster: %w", err)
+	}
 	if r.options.Load.BusiestWritesPerSecond > 0 {
 		r.header.BusiestOverlap = selectBusiestOverlap(file)
 	}

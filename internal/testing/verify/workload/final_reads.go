@@ -38,7 +38,9 @@ func (w *Workload) compareTiles(ctx context.Context, random *rand.Rand, strip *m
 	equal := true
 	for index, tile := range strip.Tiles {
 		cells, failure := w.chooseForwardingRoute(random, w.targets[tile]).readTile(ctx, random,
-			&sheafv1.ReadTileRequest{Tile: tile.Name, Local: true, Keys: slices.Concat(w.keys[strip.Name], w.tripKeys[strip.Name])})
+			&sheafv1.ReadTileRequest{
+				Tile: tile.Name, Local: true, Keys: slices.Concat(w.keys[strip.Name], w.tripKeys[strip.Name], w.listBlockKeys(strip)),
+			})
 		var versions []string
 		for _, version := range listVersions(cells) {
 			versions = append(versions, fmt.Sprint(version.GetTimestamp(), version.GetOrigin()))

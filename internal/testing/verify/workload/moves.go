@@ -38,8 +38,18 @@ func (w *Workload) startMoves(ctx context.Context, group *sync.WaitGroup) {
 	})
 }
 
+// listBlockKeys returns the keys that moves write on strip.
+func (w *Workload) listBlockKeys(strip *model.Strip) (keys []*sheafv1.CellKey) {
+	for block := range blocksPerStrip {
+		key := fmt.Sprintf("%s-block-%d", w.header.KeyPrefix, block)
+		keys = append(keys, &sheafv1.CellKey{Strip: strip.Name, Field: w.header.Topology.Fields[0].Name, Key: key})
+	}
+	return keys
+}
+
 func (w *Workload) runMove(ctx context.Context, random *rand.Rand, strip *model.Strip) {
-	target, field := w.targets[Choose(random, strip.Tiles)], w.model.Fields[w.header.Topology.Fields[0].Name]
+	target, keys := w.targets[Choose(random, strip.Tiles)], w.listBlockKeys(strip)
+	field := w.model.Fields[keys[0].Field]
 	block, stepCount := random.IntN(blocksPerStrip), 2+random.IntN(maxMoveSteps-1)
 	for step := 0; step < stepCount && ctx.Err() == nil && w.findIdleTime() == 0; step++ {
 		request, writeCount := &sheafv1.WriteRequest{Tile: target.Name}, 1
@@ -48,7 +58,7 @@ func (w *Workload) runMove(ctx context.Context, random *rand.Rand, strip *model.
 		}
 		for range writeCount {
 			block = (block + 1) % blocksPerStrip
-			key := fmt.Sprintf("%s-block-%d", w.header.KeyPrefix, block)
+			key := keys[block].Key
 			request.Writes = append(request.Writes, &sheafv1.Write{Strip: strip.Name, Field: field.Name, Key: key, Value: w.createValue(random, field, false)})
 		}
 		w.chooseForwardingRoute(random, target).write(ctx, random, request)

@@ -72,7 +72,7 @@ type ApplyOptions struct {
 	DryRun bool
 	// DeleteData allows the removal of a tile, a field or a tile's strip.
 	DeleteData bool
-	// AbandonWrites lets a tile leave a strip although it is out of reach. The writes that only it holds are lost.
+	// AbandonWrites goes on without the tiles whose machines RecordLostMachines has all listed. The writes that only they hold leave the cluster.
 	AbandonWrites bool
 	// Revert allows a file that reverts or replaces a change made since its base_generation, which is 1 if it has none.
 	Revert bool

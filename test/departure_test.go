@@ -27,6 +27,7 @@ func TestLostTilesAreRemovedOnlyIfTheirWritesAreAbandoned(t *testing.T) {
 		file.Tiles, file.Overlaps = []topology.TileSpec{{Name: "south", Node: "n3", PrivateStrips: []string{"line-a"}}}, nil
 	})}
 	f.runCommand(append(apply, "--timeout", "5s")...).checkFailure(`"east"`, "--abandon-writes")
+	f.runCommand("cluster", "declare-lost", "m0", "m1", "m2", "--address", f.Node("n3").ClientAddress()).checkSuccess()
 	f.runCommand(append(apply, "--abandon-writes")...).checkSuccess("generation 3 is applied")
 	checkInteger(t, f.readLocalCells("south"), "line-a/position/train-7", 5)
 	f.write("south", newPositionWrite("line-a", "train-7", 6))

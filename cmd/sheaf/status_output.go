@@ -11,7 +11,8 @@ import (
 )
 
 func isNodeHealthy(node *sheafv1.GetNodeStatusResponse) bool {
-	return node.State == sheafv1.NodeState_NODE_STATE_READY && node.RedundancyRestored && node.Detail == ""
+	return node.State == sheafv1.NodeState_NODE_STATE_READY && node.RedundancyRestored && node.Detail == "" &&
+		len(node.AbandonedFiles)+len(node.ReturnedNodes) == 0
 }
 
 func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusResponse) error {
@@ -50,7 +51,8 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 	if status.Identity != "" {
 		rows = append(rows, []string{"identity", status.Identity})
 	}
-	if err := printRows(output, slices.Concat(rows, listControllerRows(status), listVersionRows(status))); err != nil {
+	rows = slices.Concat(rows, listControllerRows(status), listVersionRows(status), listAbandonmentRows(status))
+	if err := printRows(output, rows); err != nil {
 		return err
 	}
 	if err := printActivities(output, status.Controller.GetActivities()); err != nil {

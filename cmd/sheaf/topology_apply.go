@@ -64,7 +64,7 @@ func newTopologyApplyCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the changes, and apply nothing")
 	addDeleteDataFlag(command, &options.DeleteData)
 	command.Flags().BoolVar(&options.Revert, "revert", false, "apply FILE although it reverts or replaces a change made since its base")
-	command.Flags().BoolVar(&options.AbandonWrites, "abandon-writes", false, "wait only 10 s for a tile that leaves a strip, and not at all for the removed nodes of a removed tile; lose the writes that only they hold")
+	command.Flags().BoolVar(&options.AbandonWrites, "abandon-writes", false, "go on without the tiles whose machines are all declared lost, and without the writes that only they hold")
 	return command
 }
 
@@ -95,6 +95,11 @@ func applyTopology(run *controlRun, basePath string, options client.ApplyOptions
 	file, err := readEditedFile(run.arguments[0], basePath)
 	if err != nil {
 		return "", err
+	}
+	if options.AbandonWrites {
+		if err := checkLostMachinesAreSilent(run.ctx, run.store); err != nil {
+			return "", err
+		}
 	}
 	var difference *sheafv1.TopologyDifference
 	var unreachableNodes []string

@@ -25,13 +25,17 @@ const (
 
 func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopologyRequest, send func(*sheafv1.ApplyTopologyResponse) error) error {
 	// This fails unless the node is the controller, whose state is the latest.
-	if _, err := s.stepCommand(ctx, controller.Command{}); err != nil {
+	controllerProgress, err := s.stepCommand(ctx, controller.Command{})
+	if err == nil && request.AbandonWrites {
+		err = s.checkMachinesAreSilent(ctx, controllerProgress.LostMachines)
+	}
+	if err != nil {
 		return err
 	}
 	var change *clusterstate.Change
 	var nodes []*topology.Peer
 	var difference *sheafv1.TopologyDifference
-	err := s.runDocumentTask(ctx, func(state *clusterstate.State) error {
+	err = s.runDocumentTask(ctx, func(state *clusterstate.State) error {
 		next, err := s.compileFile(request.File)
 		if err == nil {
 			nodes = next.Nodes

@@ -160,6 +160,7 @@ func (s *Server) queryController(ctx context.Context, timeout time.Duration) <-c
 		local := s.owners.Topology()
 		status := survey.NewControllerStatus(local)
 		status.Node, status.MoveCount, status.UnhealthyNodes = local.Self.Name, progress.MoveCount, progress.UnhealthyNodes
+		status.LostMachines = progress.LostMachines
 		// Both come from one revision, because a machine that only the first lists counts as safe to stop.
 		status.DrainedMachines, status.PendingDrains = progress.DrainedMachines, make(map[string]uint32)
 		for machine, tileCount := range progress.PendingDrains {

@@ -71,6 +71,8 @@ func (s *Server) newHandler() http.Handler {
 	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.undrainMachine, options))
 	path = sheafv1connect.SheafServiceFinalizeUpgradeProcedure
 	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.finalizeUpgrade, options))
+	path = sheafv1connect.SheafServiceRecordLostMachinesProcedure
+	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.recordLostMachines, options))
 	path = sheafv1connect.SurveyServiceSurveySubtreeProcedure
 	handle(path, surveyCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleSurveySubtree, options))
 	path = sheafv1connect.ForwardServiceForwardWritesProcedure

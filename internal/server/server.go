@@ -69,6 +69,8 @@ type Config struct {
 	TryAddresses func(peerAddress, clientAddress string, probeToken uint64) (hasReceivedProbe bool, err error)
 	// CheckStorage, unless nil, returns nil only if a restart would find the files that the node has written.
 	CheckStorage func(context.Context) error
+	// ListAbandonedFiles, unless nil, returns the value of GetNodeStatusResponse.AbandonedFiles.
+	ListAbandonedFiles func() []string
 	// GetIsolationReason, unless nil, returns why the node exchanges no datagrams with its peers, or "".
 	GetIsolationReason func() string
 	// Dial, unless nil, replaces TCP for the connections to other nodes.
@@ -103,6 +105,7 @@ type Server struct {
 	tryAddresses       func(peerAddress, clientAddress string, probeToken uint64) (bool, error)
 	processID          uint64
 	checkStorage       func(context.Context) error
+	listAbandonedFiles func() []string
 	getIsolationReason func() string
 	getRefusalReason   func() string
 	failureTimeout     time.Duration
@@ -146,6 +149,7 @@ func New(config Config) *Server {
 		tryAddresses:       config.TryAddresses,
 		processID:          rand.Uint64(),
 		checkStorage:       config.CheckStorage,
+		listAbandonedFiles: config.ListAbandonedFiles,
 		getIsolationReason: config.GetIsolationReason,
 		getRefusalReason:   config.GetRefusalReason,
 		failureTimeout:     config.FailureTimeout,

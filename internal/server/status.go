@@ -150,6 +150,10 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 	if verdict := result.Health.Verdict; verdict != wire.Healthy {
 		status.UnhealthyReason = verdict.String()
 	}
+	status.ReturnedNodes = result.ReturnedNodes
+	if s.listAbandonedFiles != nil {
+		status.AbandonedFiles = s.listAbandonedFiles()
+	}
 	status.CpuSeconds, status.ResidentBytes = measureProcess()
 	for _, tile := range result.Tiles {
 		owner := owners.Convert(tile.Route.Tile, tile.Owner)

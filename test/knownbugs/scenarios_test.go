@@ -116,6 +116,7 @@ func simulateJoinAfterAbandonment(t *testing.T, hasTrigger bool) string {
 	tiles := []string{"t0@b", "t1@a", "t2@d", "t3@g", "t4@j"}
 	c := startCluster(t, groups, append(tiles, "t0-t1")...)
 	c.crashNodes("abc")
+	c.awaitOperation(c.DeclareLost("a", "b", "c"))
 	for index, overlaps := range [][]string{{"t0-t1", "t1-t2", "t2-t3", "t3-t4"}, {"t2-t3", "t3-t4"}} {
 		if hasTrigger && index == 1 {
 			c.crashNodes("jkl")

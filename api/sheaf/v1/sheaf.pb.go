@@ -2513,6 +2513,147 @@ func (x *DeclareLostResponse) GetTileCount() uint32 {
 	return 0
 }
 
+type RecordLostMachinesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Machines      []string               `protobuf:"bytes,1,rep,name=machines,proto3" json:"machines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordLostMachinesRequest) Reset() {
+	*x = RecordLostMachinesRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordLostMachinesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordLostMachinesRequest) ProtoMessage() {}
+
+func (x *RecordLostMachinesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordLostMachinesRequest.ProtoReflect.Descriptor instead.
+func (*RecordLostMachinesRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RecordLostMachinesRequest) GetMachines() []string {
+	if x != nil {
+		return x.Machines
+	}
+	return nil
+}
+
+type RecordLostMachinesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Progress      *CommandProgress       `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordLostMachinesResponse) Reset() {
+	*x = RecordLostMachinesResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordLostMachinesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordLostMachinesResponse) ProtoMessage() {}
+
+func (x *RecordLostMachinesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordLostMachinesResponse.ProtoReflect.Descriptor instead.
+func (*RecordLostMachinesResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *RecordLostMachinesResponse) GetProgress() *CommandProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// AbandonedTile is one line of 'sheaf abandoned --json'.
+type AbandonedTile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tile          string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
+	Cells         []*Cell                `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonedTile) Reset() {
+	*x = AbandonedTile{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonedTile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonedTile) ProtoMessage() {}
+
+func (x *AbandonedTile) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonedTile.ProtoReflect.Descriptor instead.
+func (*AbandonedTile) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *AbandonedTile) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *AbandonedTile) GetCells() []*Cell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 type GetTopologyFileRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2521,7 +2662,7 @@ type GetTopologyFileRequest struct {
 
 func (x *GetTopologyFileRequest) Reset() {
 	*x = GetTopologyFileRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2674,7 @@ func (x *GetTopologyFileRequest) String() string {
 func (*GetTopologyFileRequest) ProtoMessage() {}
 
 func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2687,7 @@ func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyFileRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
 }
 
 type GetTopologyFileResponse struct {
@@ -2561,7 +2702,7 @@ type GetTopologyFileResponse struct {
 
 func (x *GetTopologyFileResponse) Reset() {
 	*x = GetTopologyFileResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2714,7 @@ func (x *GetTopologyFileResponse) String() string {
 func (*GetTopologyFileResponse) ProtoMessage() {}
 
 func (x *GetTopologyFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2727,7 @@ func (x *GetTopologyFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyFileResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetTopologyFileResponse) GetFile() []byte {
@@ -2625,7 +2766,7 @@ type CommandProgress struct {
 
 func (x *CommandProgress) Reset() {
 	*x = CommandProgress{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2778,7 @@ func (x *CommandProgress) String() string {
 func (*CommandProgress) ProtoMessage() {}
 
 func (x *CommandProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2791,7 @@ func (x *CommandProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandProgress.ProtoReflect.Descriptor instead.
 func (*CommandProgress) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CommandProgress) GetComplete() bool {
@@ -2682,7 +2823,7 @@ type ApplyTopologyRequest struct {
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Allows the removal of a tile, a field or a tile's strip.
 	DeleteData bool `protobuf:"varint,3,opt,name=delete_data,json=deleteData,proto3" json:"delete_data,omitempty"`
-	// Lets a tile leave a strip after 10 s although it has not passed on its writes. Those that only it holds are lost.
+	// Goes on without the tiles whose machines RecordLostMachines has all listed. The writes that only they hold leave the cluster.
 	AbandonWrites bool `protobuf:"varint,4,opt,name=abandon_writes,json=abandonWrites,proto3" json:"abandon_writes,omitempty"`
 	// Allows a file that may be outdated: its base_generation is old, or it has none and reverts a change of the current generation.
 	Revert        bool `protobuf:"varint,5,opt,name=revert,proto3" json:"revert,omitempty"`
@@ -2692,7 +2833,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2845,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2858,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ApplyTopologyRequest) GetFile() []byte {
@@ -2774,7 +2915,7 @@ type TopologyDifference struct {
 
 func (x *TopologyDifference) Reset() {
 	*x = TopologyDifference{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2927,7 @@ func (x *TopologyDifference) String() string {
 func (*TopologyDifference) ProtoMessage() {}
 
 func (x *TopologyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2940,7 @@ func (x *TopologyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyDifference.ProtoReflect.Descriptor instead.
 func (*TopologyDifference) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TopologyDifference) GetPreviousGeneration() uint64 {
@@ -2864,7 +3005,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +3017,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3030,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ApplyTopologyResponse) GetProgress() *CommandProgress {
@@ -2923,7 +3064,7 @@ type MoveTileRequest struct {
 
 func (x *MoveTileRequest) Reset() {
 	*x = MoveTileRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3076,7 @@ func (x *MoveTileRequest) String() string {
 func (*MoveTileRequest) ProtoMessage() {}
 
 func (x *MoveTileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3089,7 @@ func (x *MoveTileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTileRequest.ProtoReflect.Descriptor instead.
 func (*MoveTileRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MoveTileRequest) GetTile() string {
@@ -2974,7 +3115,7 @@ type MoveTileResponse struct {
 
 func (x *MoveTileResponse) Reset() {
 	*x = MoveTileResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3127,7 @@ func (x *MoveTileResponse) String() string {
 func (*MoveTileResponse) ProtoMessage() {}
 
 func (x *MoveTileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3140,7 @@ func (x *MoveTileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTileResponse.ProtoReflect.Descriptor instead.
 func (*MoveTileResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MoveTileResponse) GetProgress() *CommandProgress {
@@ -3018,7 +3159,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3171,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3184,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DrainRequest) GetMachine() string {
@@ -3062,7 +3203,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3215,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3228,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DrainResponse) GetProgress() *CommandProgress {
@@ -3106,7 +3247,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3259,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3272,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UndrainRequest) GetMachine() string {
@@ -3150,7 +3291,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3303,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3316,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{42}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *UndrainResponse) GetProgress() *CommandProgress {
@@ -3193,7 +3334,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3346,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3359,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -3232,7 +3373,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3385,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3398,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FinalizeUpgradeResponse) GetProgress() *CommandProgress {
@@ -3288,7 +3429,7 @@ type ControllerActivity struct {
 
 func (x *ControllerActivity) Reset() {
 	*x = ControllerActivity{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3441,7 @@ func (x *ControllerActivity) String() string {
 func (*ControllerActivity) ProtoMessage() {}
 
 func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3454,7 @@ func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerActivity.ProtoReflect.Descriptor instead.
 func (*ControllerActivity) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ControllerActivity) GetKind() string {
@@ -3353,14 +3494,16 @@ type ControllerStatus struct {
 	// The moves and replacements that this controller has begun.
 	MoveCount uint64 `protobuf:"varint,6,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	// The nodes that hold the log of the cluster state. The controller needs two of them.
-	Replicas      []string `protobuf:"bytes,7,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []string `protobuf:"bytes,7,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The machines that are declared lost and have not returned.
+	LostMachines  []string `protobuf:"bytes,68,rep,name=lost_machines,json=lostMachines,proto3" json:"lost_machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3515,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3528,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ControllerStatus) GetNode() string {
@@ -3451,6 +3594,13 @@ func (x *ControllerStatus) GetReplicas() []string {
 	return nil
 }
 
+func (x *ControllerStatus) GetLostMachines() []string {
+	if x != nil {
+		return x.LostMachines
+	}
+	return nil
+}
+
 type FieldDefinition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3466,7 +3616,7 @@ type FieldDefinition struct {
 
 func (x *FieldDefinition) Reset() {
 	*x = FieldDefinition{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3628,7 @@ func (x *FieldDefinition) String() string {
 func (*FieldDefinition) ProtoMessage() {}
 
 func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3641,7 @@ func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldDefinition.ProtoReflect.Descriptor instead.
 func (*FieldDefinition) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FieldDefinition) GetName() string {
@@ -3542,7 +3692,7 @@ type OverlapRoute struct {
 
 func (x *OverlapRoute) Reset() {
 	*x = OverlapRoute{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +3704,7 @@ func (x *OverlapRoute) String() string {
 func (*OverlapRoute) ProtoMessage() {}
 
 func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3717,7 @@ func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapRoute.ProtoReflect.Descriptor instead.
 func (*OverlapRoute) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *OverlapRoute) GetName() string {
@@ -3611,7 +3761,7 @@ type FieldRestriction struct {
 
 func (x *FieldRestriction) Reset() {
 	*x = FieldRestriction{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3623,7 +3773,7 @@ func (x *FieldRestriction) String() string {
 func (*FieldRestriction) ProtoMessage() {}
 
 func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,7 +3786,7 @@ func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldRestriction.ProtoReflect.Descriptor instead.
 func (*FieldRestriction) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *FieldRestriction) GetStrip() string {
@@ -3672,7 +3822,7 @@ type RestrictionMap struct {
 
 func (x *RestrictionMap) Reset() {
 	*x = RestrictionMap{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3834,7 @@ func (x *RestrictionMap) String() string {
 func (*RestrictionMap) ProtoMessage() {}
 
 func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3847,7 @@ func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictionMap.ProtoReflect.Descriptor instead.
 func (*RestrictionMap) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RestrictionMap) GetScale() int32 {
@@ -3736,7 +3886,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3898,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3911,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetTopologyResponse) GetClusterId() string {
@@ -3842,7 +3992,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +4004,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +4017,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
 }
 
 type BackupStatus struct {
@@ -3886,7 +4036,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +4048,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +4061,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BackupStatus) GetNode() string {
@@ -3978,7 +4128,7 @@ type TileStatus struct {
 
 func (x *TileStatus) Reset() {
 	*x = TileStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4140,7 @@ func (x *TileStatus) String() string {
 func (*TileStatus) ProtoMessage() {}
 
 func (x *TileStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4153,7 @@ func (x *TileStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileStatus.ProtoReflect.Descriptor instead.
 func (*TileStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TileStatus) GetTile() string {
@@ -4078,7 +4228,7 @@ type TrafficStatus struct {
 
 func (x *TrafficStatus) Reset() {
 	*x = TrafficStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4240,7 @@ func (x *TrafficStatus) String() string {
 func (*TrafficStatus) ProtoMessage() {}
 
 func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4253,7 @@ func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
 func (*TrafficStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TrafficStatus) GetClass() string {
@@ -4153,7 +4303,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4315,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4328,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{56}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -4229,6 +4379,10 @@ type GetNodeStatusResponse struct {
 	RequiredMachines map[string]string `protobuf:"bytes,22,rep,name=required_machines,json=requiredMachines,proto3" json:"required_machines,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Empty while the node is healthy, and otherwise as in ControllerStatus.unhealthy_nodes.
 	UnhealthyReason string `protobuf:"bytes,23,opt,name=unhealthy_reason,json=unhealthyReason,proto3" json:"unhealthy_reason,omitempty"`
+	// The paths of the files in which the node has set aside logs that a forced removal has abandoned.
+	AbandonedFiles []string `protobuf:"bytes,68,rep,name=abandoned_files,json=abandonedFiles,proto3" json:"abandoned_files,omitempty"`
+	// The nodes that a forced removal has removed, and that have tried to reach this one in the last minute. They may have such files too.
+	ReturnedNodes []string `protobuf:"bytes,69,rep,name=returned_nodes,json=returnedNodes,proto3" json:"returned_nodes,omitempty"`
 	// The identity of the cluster to which the node's directory belongs, or empty.
 	Identity string `protobuf:"bytes,27,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The version of the node's cluster state, or 0 if it has none, and the highest that its executable supports.
@@ -4241,7 +4395,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4253,7 +4407,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4266,7 +4420,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{57}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetNodeStatusResponse) GetNode() string {
@@ -4430,6 +4584,20 @@ func (x *GetNodeStatusResponse) GetUnhealthyReason() string {
 	return ""
 }
 
+func (x *GetNodeStatusResponse) GetAbandonedFiles() []string {
+	if x != nil {
+		return x.AbandonedFiles
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetReturnedNodes() []string {
+	if x != nil {
+		return x.ReturnedNodes
+	}
+	return nil
+}
+
 func (x *GetNodeStatusResponse) GetIdentity() string {
 	if x != nil {
 		return x.Identity
@@ -4472,7 +4640,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4484,7 +4652,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4497,7 +4665,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{58}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetClusterStatusRequest) GetTimeoutMs() uint32 {
@@ -4597,7 +4765,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4777,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4790,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{59}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetClusterStatusResponse) GetSettled() bool {
@@ -5039,7 +5207,14 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\amachine\x18\x01 \x01(\tR\amachine\"4\n" +
 	"\x13DeclareLostResponse\x12\x1d\n" +
 	"\n" +
-	"tile_count\x18\x01 \x01(\rR\ttileCount\"\x18\n" +
+	"tile_count\x18\x01 \x01(\rR\ttileCount\"7\n" +
+	"\x19RecordLostMachinesRequest\x12\x1a\n" +
+	"\bmachines\x18\x01 \x03(\tR\bmachines\"S\n" +
+	"\x1aRecordLostMachinesResponse\x125\n" +
+	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\"I\n" +
+	"\rAbandonedTile\x12\x12\n" +
+	"\x04tile\x18\x01 \x01(\tR\x04tile\x12$\n" +
+	"\x05cells\x18\x02 \x03(\v2\x0e.sheaf.v1.CellR\x05cells\"\x18\n" +
 	"\x16GetTopologyFileRequest\"i\n" +
 	"\x17GetTopologyFileResponse\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1e\n" +
@@ -5095,7 +5270,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
 	"\n" +
-	"tile_count\x18\x03 \x01(\rR\ttileCount\"\xba\x04\n" +
+	"tile_count\x18\x03 \x01(\rR\ttileCount\"\xdf\x04\n" +
 	"\x10ControllerStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1e\n" +
@@ -5110,7 +5285,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0funhealthy_nodes\x18\x10 \x03(\v2..sheaf.v1.ControllerStatus.UnhealthyNodesEntryR\x0eunhealthyNodes\x12\x1d\n" +
 	"\n" +
 	"move_count\x18\x06 \x01(\x04R\tmoveCount\x12\x1a\n" +
-	"\breplicas\x18\a \x03(\tR\breplicas\x1a@\n" +
+	"\breplicas\x18\a \x03(\tR\breplicas\x12#\n" +
+	"\rlost_machines\x18D \x03(\tR\flostMachines\x1a@\n" +
 	"\x12PendingDrainsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aA\n" +
@@ -5176,7 +5352,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x19budget_packets_per_second\x18\x05 \x01(\x04R\x16budgetPacketsPerSecond\"\\\n" +
 	"\x10LatencyHistogram\x120\n" +
 	"\x14upper_bounds_seconds\x18\x01 \x03(\x01R\x12upperBoundsSeconds\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xfd\b\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xcd\t\n" +
 	"\x15GetNodeStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12)\n" +
@@ -5206,7 +5382,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12+\n" +
 	"\x11compiled_revision\x18\x15 \x01(\x04R\x10compiledRevision\x12b\n" +
 	"\x11required_machines\x18\x16 \x03(\v25.sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntryR\x10requiredMachines\x12)\n" +
-	"\x10unhealthy_reason\x18\x17 \x01(\tR\x0funhealthyReason\x12\x1a\n" +
+	"\x10unhealthy_reason\x18\x17 \x01(\tR\x0funhealthyReason\x12'\n" +
+	"\x0fabandoned_files\x18D \x03(\tR\x0eabandonedFiles\x12%\n" +
+	"\x0ereturned_nodes\x18E \x03(\tR\rreturnedNodes\x12\x1a\n" +
 	"\bidentity\x18\x1b \x01(\tR\bidentity\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18= \x01(\rR\x11maxClusterVersion\x1aC\n" +
@@ -5286,8 +5464,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x14\n" +
 	"\x10NODE_STATE_READY\x10\x02\x12\x18\n" +
-	"\x14NODE_STATE_READ_ONLY\x10\x032\xc8\n" +
-	"\n" +
+	"\x14NODE_STATE_READ_ONLY\x10\x032\xab\v\n" +
 	"\fSheafService\x128\n" +
 	"\x05Write\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse\x12B\n" +
 	"\vWriteStream\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse(\x010\x01\x12J\n" +
@@ -5307,7 +5484,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\bMoveTile\x12\x19.sheaf.v1.MoveTileRequest\x1a\x1a.sheaf.v1.MoveTileResponse0\x01\x12:\n" +
 	"\x05Drain\x12\x16.sheaf.v1.DrainRequest\x1a\x17.sheaf.v1.DrainResponse0\x01\x12@\n" +
 	"\aUndrain\x12\x18.sheaf.v1.UndrainRequest\x1a\x19.sheaf.v1.UndrainResponse0\x01\x12X\n" +
-	"\x0fFinalizeUpgrade\x12 .sheaf.v1.FinalizeUpgradeRequest\x1a!.sheaf.v1.FinalizeUpgradeResponse0\x01B=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
+	"\x0fFinalizeUpgrade\x12 .sheaf.v1.FinalizeUpgradeRequest\x1a!.sheaf.v1.FinalizeUpgradeResponse0\x01\x12a\n" +
+	"\x12RecordLostMachines\x12#.sheaf.v1.RecordLostMachinesRequest\x1a$.sheaf.v1.RecordLostMachinesResponse0\x01B=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
 
 var (
 	file_sheaf_v1_sheaf_proto_rawDescOnce sync.Once
@@ -5322,77 +5500,80 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
-	(WriteOutcome)(0),                // 0: sheaf.v1.WriteOutcome
-	(OverlapStatus)(0),               // 1: sheaf.v1.OverlapStatus
-	(UnsettledReason)(0),             // 2: sheaf.v1.UnsettledReason
-	(NodeState)(0),                   // 3: sheaf.v1.NodeState
-	(*Value)(nil),                    // 4: sheaf.v1.Value
-	(*Version)(nil),                  // 5: sheaf.v1.Version
-	(*Precondition)(nil),             // 6: sheaf.v1.Precondition
-	(*Write)(nil),                    // 7: sheaf.v1.Write
-	(*WriteRequest)(nil),             // 8: sheaf.v1.WriteRequest
-	(*WriteResult)(nil),              // 9: sheaf.v1.WriteResult
-	(*WriteError)(nil),               // 10: sheaf.v1.WriteError
-	(*WriteResponse)(nil),            // 11: sheaf.v1.WriteResponse
-	(*Conflict)(nil),                 // 12: sheaf.v1.Conflict
-	(*Cell)(nil),                     // 13: sheaf.v1.Cell
-	(*ReadOverlapRequest)(nil),       // 14: sheaf.v1.ReadOverlapRequest
-	(*ReadOverlapResponse)(nil),      // 15: sheaf.v1.ReadOverlapResponse
-	(*CellKey)(nil),                  // 16: sheaf.v1.CellKey
-	(*ReadTileRequest)(nil),          // 17: sheaf.v1.ReadTileRequest
-	(*OverlapState)(nil),             // 18: sheaf.v1.OverlapState
-	(*ReadTileResponse)(nil),         // 19: sheaf.v1.ReadTileResponse
-	(*WatchRequest)(nil),             // 20: sheaf.v1.WatchRequest
-	(*WatchEvent)(nil),               // 21: sheaf.v1.WatchEvent
-	(*WatchResponse)(nil),            // 22: sheaf.v1.WatchResponse
-	(*GetTopologyRequest)(nil),       // 23: sheaf.v1.GetTopologyRequest
-	(*NodeRoute)(nil),                // 24: sheaf.v1.NodeRoute
-	(*TileRoute)(nil),                // 25: sheaf.v1.TileRoute
-	(*TileOwner)(nil),                // 26: sheaf.v1.TileOwner
-	(*WatchOwnersRequest)(nil),       // 27: sheaf.v1.WatchOwnersRequest
-	(*WatchOwnersResponse)(nil),      // 28: sheaf.v1.WatchOwnersResponse
-	(*LocateTileRequest)(nil),        // 29: sheaf.v1.LocateTileRequest
-	(*LocateTileResponse)(nil),       // 30: sheaf.v1.LocateTileResponse
-	(*InitClusterRequest)(nil),       // 31: sheaf.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),      // 32: sheaf.v1.InitClusterResponse
-	(*DeclareLostRequest)(nil),       // 33: sheaf.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),      // 34: sheaf.v1.DeclareLostResponse
-	(*GetTopologyFileRequest)(nil),   // 35: sheaf.v1.GetTopologyFileRequest
-	(*GetTopologyFileResponse)(nil),  // 36: sheaf.v1.GetTopologyFileResponse
-	(*CommandProgress)(nil),          // 37: sheaf.v1.CommandProgress
-	(*ApplyTopologyRequest)(nil),     // 38: sheaf.v1.ApplyTopologyRequest
-	(*TopologyDifference)(nil),       // 39: sheaf.v1.TopologyDifference
-	(*ApplyTopologyResponse)(nil),    // 40: sheaf.v1.ApplyTopologyResponse
-	(*MoveTileRequest)(nil),          // 41: sheaf.v1.MoveTileRequest
-	(*MoveTileResponse)(nil),         // 42: sheaf.v1.MoveTileResponse
-	(*DrainRequest)(nil),             // 43: sheaf.v1.DrainRequest
-	(*DrainResponse)(nil),            // 44: sheaf.v1.DrainResponse
-	(*UndrainRequest)(nil),           // 45: sheaf.v1.UndrainRequest
-	(*UndrainResponse)(nil),          // 46: sheaf.v1.UndrainResponse
-	(*FinalizeUpgradeRequest)(nil),   // 47: sheaf.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),  // 48: sheaf.v1.FinalizeUpgradeResponse
-	(*ControllerActivity)(nil),       // 49: sheaf.v1.ControllerActivity
-	(*ControllerStatus)(nil),         // 50: sheaf.v1.ControllerStatus
-	(*FieldDefinition)(nil),          // 51: sheaf.v1.FieldDefinition
-	(*OverlapRoute)(nil),             // 52: sheaf.v1.OverlapRoute
-	(*FieldRestriction)(nil),         // 53: sheaf.v1.FieldRestriction
-	(*RestrictionMap)(nil),           // 54: sheaf.v1.RestrictionMap
-	(*GetTopologyResponse)(nil),      // 55: sheaf.v1.GetTopologyResponse
-	(*GetNodeStatusRequest)(nil),     // 56: sheaf.v1.GetNodeStatusRequest
-	(*BackupStatus)(nil),             // 57: sheaf.v1.BackupStatus
-	(*TileStatus)(nil),               // 58: sheaf.v1.TileStatus
-	(*TrafficStatus)(nil),            // 59: sheaf.v1.TrafficStatus
-	(*LatencyHistogram)(nil),         // 60: sheaf.v1.LatencyHistogram
-	(*GetNodeStatusResponse)(nil),    // 61: sheaf.v1.GetNodeStatusResponse
-	(*GetClusterStatusRequest)(nil),  // 62: sheaf.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 63: sheaf.v1.GetClusterStatusResponse
-	nil,                              // 64: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                              // 65: sheaf.v1.TileRoute.LabelsEntry
-	nil,                              // 66: sheaf.v1.ControllerStatus.PendingDrainsEntry
-	nil,                              // 67: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	nil,                              // 68: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	(WriteOutcome)(0),                  // 0: sheaf.v1.WriteOutcome
+	(OverlapStatus)(0),                 // 1: sheaf.v1.OverlapStatus
+	(UnsettledReason)(0),               // 2: sheaf.v1.UnsettledReason
+	(NodeState)(0),                     // 3: sheaf.v1.NodeState
+	(*Value)(nil),                      // 4: sheaf.v1.Value
+	(*Version)(nil),                    // 5: sheaf.v1.Version
+	(*Precondition)(nil),               // 6: sheaf.v1.Precondition
+	(*Write)(nil),                      // 7: sheaf.v1.Write
+	(*WriteRequest)(nil),               // 8: sheaf.v1.WriteRequest
+	(*WriteResult)(nil),                // 9: sheaf.v1.WriteResult
+	(*WriteError)(nil),                 // 10: sheaf.v1.WriteError
+	(*WriteResponse)(nil),              // 11: sheaf.v1.WriteResponse
+	(*Conflict)(nil),                   // 12: sheaf.v1.Conflict
+	(*Cell)(nil),                       // 13: sheaf.v1.Cell
+	(*ReadOverlapRequest)(nil),         // 14: sheaf.v1.ReadOverlapRequest
+	(*ReadOverlapResponse)(nil),        // 15: sheaf.v1.ReadOverlapResponse
+	(*CellKey)(nil),                    // 16: sheaf.v1.CellKey
+	(*ReadTileRequest)(nil),            // 17: sheaf.v1.ReadTileRequest
+	(*OverlapState)(nil),               // 18: sheaf.v1.OverlapState
+	(*ReadTileResponse)(nil),           // 19: sheaf.v1.ReadTileResponse
+	(*WatchRequest)(nil),               // 20: sheaf.v1.WatchRequest
+	(*WatchEvent)(nil),                 // 21: sheaf.v1.WatchEvent
+	(*WatchResponse)(nil),              // 22: sheaf.v1.WatchResponse
+	(*GetTopologyRequest)(nil),         // 23: sheaf.v1.GetTopologyRequest
+	(*NodeRoute)(nil),                  // 24: sheaf.v1.NodeRoute
+	(*TileRoute)(nil),                  // 25: sheaf.v1.TileRoute
+	(*TileOwner)(nil),                  // 26: sheaf.v1.TileOwner
+	(*WatchOwnersRequest)(nil),         // 27: sheaf.v1.WatchOwnersRequest
+	(*WatchOwnersResponse)(nil),        // 28: sheaf.v1.WatchOwnersResponse
+	(*LocateTileRequest)(nil),          // 29: sheaf.v1.LocateTileRequest
+	(*LocateTileResponse)(nil),         // 30: sheaf.v1.LocateTileResponse
+	(*InitClusterRequest)(nil),         // 31: sheaf.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),        // 32: sheaf.v1.InitClusterResponse
+	(*DeclareLostRequest)(nil),         // 33: sheaf.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 34: sheaf.v1.DeclareLostResponse
+	(*RecordLostMachinesRequest)(nil),  // 35: sheaf.v1.RecordLostMachinesRequest
+	(*RecordLostMachinesResponse)(nil), // 36: sheaf.v1.RecordLostMachinesResponse
+	(*AbandonedTile)(nil),              // 37: sheaf.v1.AbandonedTile
+	(*GetTopologyFileRequest)(nil),     // 38: sheaf.v1.GetTopologyFileRequest
+	(*GetTopologyFileResponse)(nil),    // 39: sheaf.v1.GetTopologyFileResponse
+	(*CommandProgress)(nil),            // 40: sheaf.v1.CommandProgress
+	(*ApplyTopologyRequest)(nil),       // 41: sheaf.v1.ApplyTopologyRequest
+	(*TopologyDifference)(nil),         // 42: sheaf.v1.TopologyDifference
+	(*ApplyTopologyResponse)(nil),      // 43: sheaf.v1.ApplyTopologyResponse
+	(*MoveTileRequest)(nil),            // 44: sheaf.v1.MoveTileRequest
+	(*MoveTileResponse)(nil),           // 45: sheaf.v1.MoveTileResponse
+	(*DrainRequest)(nil),               // 46: sheaf.v1.DrainRequest
+	(*DrainResponse)(nil),              // 47: sheaf.v1.DrainResponse
+	(*UndrainRequest)(nil),             // 48: sheaf.v1.UndrainRequest
+	(*UndrainResponse)(nil),            // 49: sheaf.v1.UndrainResponse
+	(*FinalizeUpgradeRequest)(nil),     // 50: sheaf.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),    // 51: sheaf.v1.FinalizeUpgradeResponse
+	(*ControllerActivity)(nil),         // 52: sheaf.v1.ControllerActivity
+	(*ControllerStatus)(nil),           // 53: sheaf.v1.ControllerStatus
+	(*FieldDefinition)(nil),            // 54: sheaf.v1.FieldDefinition
+	(*OverlapRoute)(nil),               // 55: sheaf.v1.OverlapRoute
+	(*FieldRestriction)(nil),           // 56: sheaf.v1.FieldRestriction
+	(*RestrictionMap)(nil),             // 57: sheaf.v1.RestrictionMap
+	(*GetTopologyResponse)(nil),        // 58: sheaf.v1.GetTopologyResponse
+	(*GetNodeStatusRequest)(nil),       // 59: sheaf.v1.GetNodeStatusRequest
+	(*BackupStatus)(nil),               // 60: sheaf.v1.BackupStatus
+	(*TileStatus)(nil),                 // 61: sheaf.v1.TileStatus
+	(*TrafficStatus)(nil),              // 62: sheaf.v1.TrafficStatus
+	(*LatencyHistogram)(nil),           // 63: sheaf.v1.LatencyHistogram
+	(*GetNodeStatusResponse)(nil),      // 64: sheaf.v1.GetNodeStatusResponse
+	(*GetClusterStatusRequest)(nil),    // 65: sheaf.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),   // 66: sheaf.v1.GetClusterStatusResponse
+	nil,                                // 67: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                                // 68: sheaf.v1.TileRoute.LabelsEntry
+	nil,                                // 69: sheaf.v1.ControllerStatus.PendingDrainsEntry
+	nil,                                // 70: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	nil,                                // 71: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -5419,86 +5600,90 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
 	18, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	64, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	67, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
 	1,  // 25: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
 	2,  // 26: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
 	21, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	65, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	68, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
 	26, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
 	25, // 31: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
 	26, // 32: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
 	25, // 33: sheaf.v1.LocateTileResponse.route:type_name -> sheaf.v1.TileRoute
-	37, // 34: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
-	39, // 35: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
-	37, // 36: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
-	37, // 37: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	37, // 38: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	37, // 39: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
-	49, // 40: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
-	66, // 41: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
-	67, // 42: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	53, // 43: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
-	54, // 44: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
-	24, // 45: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
-	25, // 46: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
-	51, // 47: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
-	52, // 48: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
-	57, // 49: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
-	3,  // 50: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
-	57, // 51: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
-	59, // 52: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	58, // 53: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	68, // 54: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
-	18, // 55: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	61, // 56: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	18, // 57: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	59, // 58: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	60, // 59: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	60, // 60: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	26, // 61: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	50, // 62: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
-	8,  // 63: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	8,  // 64: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	14, // 65: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	17, // 66: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	20, // 67: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	23, // 68: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	56, // 69: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	62, // 70: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	27, // 71: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	29, // 72: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	33, // 73: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	31, // 74: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	35, // 75: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	38, // 76: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	41, // 77: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	43, // 78: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	45, // 79: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	47, // 80: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
-	11, // 81: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 82: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 83: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 84: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 85: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	55, // 86: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	61, // 87: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	63, // 88: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	28, // 89: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	30, // 90: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	34, // 91: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	32, // 92: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	36, // 93: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	40, // 94: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	42, // 95: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	44, // 96: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	46, // 97: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	48, // 98: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
-	81, // [81:99] is the sub-list for method output_type
-	63, // [63:81] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	40, // 34: sheaf.v1.RecordLostMachinesResponse.progress:type_name -> sheaf.v1.CommandProgress
+	13, // 35: sheaf.v1.AbandonedTile.cells:type_name -> sheaf.v1.Cell
+	40, // 36: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
+	42, // 37: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
+	40, // 38: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
+	40, // 39: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	40, // 40: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	40, // 41: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
+	52, // 42: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
+	69, // 43: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
+	70, // 44: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	56, // 45: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
+	57, // 46: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
+	24, // 47: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
+	25, // 48: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
+	54, // 49: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
+	55, // 50: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	60, // 51: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
+	3,  // 52: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
+	60, // 53: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
+	62, // 54: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	61, // 55: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
+	71, // 56: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	18, // 57: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	64, // 58: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	18, // 59: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	62, // 60: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	63, // 61: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	63, // 62: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	26, // 63: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	53, // 64: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
+	8,  // 65: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	8,  // 66: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	14, // 67: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	17, // 68: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	20, // 69: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	23, // 70: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	59, // 71: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	65, // 72: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	27, // 73: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	29, // 74: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	33, // 75: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	31, // 76: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	38, // 77: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	41, // 78: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	44, // 79: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	46, // 80: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	48, // 81: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	50, // 82: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
+	35, // 83: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
+	11, // 84: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	11, // 85: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	15, // 86: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	19, // 87: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	22, // 88: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	58, // 89: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	64, // 90: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	66, // 91: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	28, // 92: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	30, // 93: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	34, // 94: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	32, // 95: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	39, // 96: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	43, // 97: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	45, // 98: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	47, // 99: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	49, // 100: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	51, // 101: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
+	36, // 102: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
+	84, // [84:103] is the sub-list for method output_type
+	65, // [65:84] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -5521,7 +5706,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   65,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
@@ -23,6 +22,7 @@ type Command struct {
 	MoveTile       cell.TileID
 	ToNode         topology.NodeID
 	Drain, Undrain string
+	Declaration    *Declaration
 	// FinalizesUpgrade raises the cluster version to version.Highest.
 	FinalizesUpgrade bool
 }
@@ -35,6 +35,7 @@ type Progress struct {
 	Detail          string
 	Activities      []Activity
 	DrainedMachines []string
+	LostMachines    []string
 	// PendingDrains holds, for each drained machine that cannot stop yet, the number of tiles that still need it.
 	PendingDrains map[string]int
 	// UnhealthyNodes holds the verdicts by the names of the nodes.
@@ -85,6 +86,7 @@ func (c *Controller) describe(command Command) (Progress, error) {
 	state := c.state
 	progress := Progress{Revision: state.Revision, Generation: state.Document.Generation, Activities: append(c.listRestoreActivities(), c.activities...), DrainedMachines: state.Drained, MoveCount: c.moveCount}
 	progress.PendingDrains, progress.UnhealthyNodes = map[string]int{}, map[string]string{}
+	progress.LostMachines = c.listLostMachines()
 	for _, node := range c.Host.Topology().Nodes {
 		if record := c.nodes[node.ID]; record != nil && record.Health != wire.Healthy && c.Clock.Now-record.receivedAt <= maxReportAge {
 			progress.UnhealthyNodes[node.Name] = record.Health.String()
@@ -128,6 +130,8 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 		return c.examineChange(command.Change)
 	case command.FinalizesUpgrade:
 		return c.examineFinalization()
+	case command.Declaration != nil:
+		return c.examineDeclaration(command.Declaration)
 	case command.ToNode != 0:
 		return c.examineMove(local.RoutesByID[command.MoveTile], local.NodesByID[command.ToNode])
 	}
@@ -259,18 +263,22 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	if err := change.CheckRemoval(c.state, p.local); err != nil {
 		return nil, "", fmt.Errorf("%w: %w", ErrImpossible, err)
 	}
-	if detail := cmp.Or(c.describeUnfencedTiles(change), c.describeReusedNames(change)); detail != "" {
-		return nil, detail, nil
+	lost, detail, err := c.examineAbandonment(change)
+	if detail == "" && err == nil {
+		detail, err = c.examineUnfencedTiles(change, lost)
+	}
+	if detail = cmp.Or(detail, c.describeReusedNames(change)); detail != "" || err != nil {
+		return nil, detail, err
 	}
 	next = c.state.BeginRevision()
 	isRetiring := slices.Equal(retiring, c.state.Retiring)
 	if isRetiring {
 		c.retiringNeededAt = c.Clock.Now
 	}
-	switch count, removedTile := c.countRetiringReplicas(change, retiring), c.findUnevacuatedTile(change, retiring); {
+	switch count, removedTile := c.countRetiringReplicas(change, retiring), c.findUnevacuatedTile(change, retiring, lost); {
 	case count == 0 && removedTile == "":
 	case count == 0 && isRetiring:
-		return nil, fmt.Sprintf("tile %q moves off the removed nodes first, or they could go on serving it; pass --abandon-writes if they are lost for good", removedTile), nil
+		return nil, fmt.Sprintf("tile %q moves off the removed nodes first, or they could go on serving it; %s", removedTile, abandonmentAdvice), nil
 	case isRetiring:
 		return nil, fmt.Sprintf("%d tiles still have a replica on a node that is being removed", count), nil
 	case len(c.state.Retiring) > 0:
@@ -281,7 +289,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	}
 	switch departure := change.Departure; {
 	case departure.IsEmpty():
-	case reflect.DeepEqual(departure, c.state.Departure):
+	case c.isPreparingDeparture(change):
 		c.departureNeededAt = c.Clock.Now
 	case c.state.DepartureRevision != 0:
 		return nil, "tiles are leaving strips" + otherChangeDetail, nil
@@ -289,11 +297,12 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 		next.SetDeparture(departure)
 		return next, "", nil
 	}
-	if detail := cmp.Or(c.describeDeparture(change), c.describeUnknownOwnerEpochs(change)); detail != "" {
-		return nil, detail, nil
+	detail, err = c.examineDeparture(change, lost)
+	if detail = cmp.Or(detail, c.describeUnknownOwnerEpochs(change)); detail != "" || err != nil {
+		return nil, detail, err
 	}
 	next.ApplyChange(change)
-	c.recordRemovedTiles(next, change)
+	c.recordRemovedTiles(next, change, lost)
 	c.recordRemovedNames(next, change)
 	if err := c.retireVersions(next, change); err != nil {
 		return nil, "", err

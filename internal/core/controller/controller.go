@@ -104,6 +104,7 @@ type Controller struct {
 	finalizationProbe finalizationProbe
 	// recreationRequests wait for the next plan.
 	recreationRequests map[cell.TileID]wire.RecreationRequest
+	livenessChecks     map[livenessKey]livenessCheck
 }
 
 // nodeRecord is the latest report of a node.
@@ -136,6 +137,7 @@ func New(options Options) *Controller {
 	c := &Controller{Options: options, nodes: map[topology.NodeID]*nodeRecord{}, tiles: map[cell.TileID]*tileRecord{}}
 	c.creationsBeganAt = map[cell.TileID]time.Duration{}
 	c.recreationRequests = map[cell.TileID]wire.RecreationRequest{}
+	c.livenessChecks = map[livenessKey]livenessCheck{}
 	c.balancer = balancer{histories: map[string]*machineHistory{}, movedAt: map[cell.TileID]time.Duration{}, leftAt: map[residence]time.Duration{}}
 	c.Clock.Init(&c.planTimer, c.plan)
 	return c
@@ -311,6 +313,7 @@ func (c *Controller) planRevision() *clusterstate.State {
 		c.balancer.balance(p)
 	}
 	p.grantRecreations()
+	p.followLostNodes()
 	p.recordConfirmedNodes()
 	p.recordMaxOwnerEpoch()
 	p.forgetFencedNames()

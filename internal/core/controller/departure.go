@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -34,28 +35,47 @@ func (c *Controller) findDepartureReport(tile cell.TileID) *wire.TileReport {
 	return &report.TileReport
 }
 
-// listIncompleteTiles returns the names of the tiles of memberships that have not completed the present departure.
-func (c *Controller) listIncompleteTiles(memberships []topology.Membership) (names []string) {
-	for _, membership := range memberships {
-		if c.findDepartureReport(membership.Tile) == nil {
-			names = append(names, c.Host.Topology().RoutesByID[membership.Tile].Tile)
-		}
-	}
-	names = slices.Compact(names)
-	return names[:min(len(names), maxListedTileCount)]
+// isPreparingDeparture reports that the state's departure is that of change.
+func (c *Controller) isPreparingDeparture(change *clusterstate.Change) bool {
+	return reflect.DeepEqual(change.Departure, c.state.Departure)
 }
 
-// describeDeparture returns "" once the change may be applied.
-func (c *Controller) describeDeparture(change *clusterstate.Change) string {
+// listIncompleteTiles returns the tiles of memberships that have not completed the present departure.
+func (c *Controller) listIncompleteTiles(memberships []topology.Membership) (tiles []cell.TileID) {
+	for _, membership := range memberships {
+		if c.findDepartureReport(membership.Tile) == nil {
+			tiles = append(tiles, membership.Tile)
+		}
+	}
+	return slices.Compact(tiles)
+}
+
+func (c *Controller) listFirstTileNames(tiles []cell.TileID) (names []string) {
+	for _, tile := range tiles[:min(len(tiles), maxListedTileCount)] {
+		names = append(names, c.Host.Topology().RoutesByID[tile].Tile)
+	}
+	return names
+}
+
+// examineDeparture returns nothing once the change may be applied.
+func (c *Controller) examineDeparture(change *clusterstate.Change, lost abandonment) (detail string, err error) {
 	sealing, leaving := c.listIncompleteTiles(change.Departure.Sealing), c.listIncompleteTiles(change.Departure.Leaving)
-	if len(sealing) == 0 || change.AbandonsWrites && c.Clock.Now-max(c.departureBeganAt, c.startedAt) >= abandonDelay {
-		return ""
+	isOverdue := change.AbandonsWrites && c.Clock.Now-max(c.departureBeganAt, c.startedAt) >= abandonDelay
+	switch {
+	case len(sealing) == 0 || isOverdue && lost.excusesDeparture(change.Departure, sealing):
+		return "", nil
+	case isOverdue && len(lost.tiles) == 0:
+		return "", fmt.Errorf("%w: the machines of the tiles %q still answer, so nothing was abandoned; 'sheaf status' shows what the "+
+			"tiles wait for", ErrImpossible, c.listFirstTileNames(slices.Concat(leaving, sealing)))
+	case len(leaving) > 0:
+		detail = fmt.Sprintf("waiting for the tiles %q to pass their writes to the tiles that keep their strips", c.listFirstTileNames(leaving))
+	default:
+		detail = fmt.Sprintf("waiting for the tiles %q to commit the cells and purges of the neighbours that they lose", c.listFirstTileNames(sealing))
 	}
-	const advice = "; if one is lost for good, --abandon-writes goes on without the writes that only it holds"
-	if len(leaving) > 0 {
-		return fmt.Sprintf("waiting for the tiles %q to pass their writes to the tiles that keep their strips%s", leaving, advice)
+	if !change.AbandonsWrites {
+		detail += "; reconnect their machines, or " + abandonmentAdvice
 	}
-	return fmt.Sprintf("waiting for the tiles %q to commit the cells and purges of the neighbours that they lose%s", sealing, advice)
+	return detail, nil
 }
 
 // cancelUnattendedChange returns next, which may be nil, without the preparations of a command that was interrupted.

@@ -26,29 +26,25 @@ import (
 // therefore leave the topology, unless the operator abandons its writes.
 
 // recordRemovedTiles lists in next the tiles that change removes, and the earlier ones that may still be served.
-func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *clusterstate.Change) {
-	next.RemovedTiles = slices.DeleteFunc(c.listUnfencedTiles(), func(tile clusterstate.RemovedTile) bool { return change.TileNames[tile.Name] })
+func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *clusterstate.Change, lost abandonment) {
+	lost.record(next, c.listUnfencedTiles(abandonment{}))
+	next.RemovedTiles = slices.DeleteFunc(c.listUnfencedTiles(lost), func(tile clusterstate.RemovedTile) bool { return change.TileNames[tile.Name] })
 	for _, placement := range c.state.Placements {
 		if next.Find(placement.Tile) != nil {
 			continue
 		}
-		name := c.Host.Topology().RoutesByID[placement.Tile].Tile
-		next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{Name: name, Revision: next.Revision, Holders: c.listHolders(&placement)})
+		name, holders := c.Host.Topology().RoutesByID[placement.Tile].Tile, lost.omitNodes(c.listHolders(&placement))
+		next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{Name: name, Revision: next.Revision, Holders: holders})
 		next.RetireRecreation(name, &placement)
-	}
-	for index := 0; change.AbandonsWrites && index < len(next.RemovedTiles); index++ {
-		tile := &next.RemovedTiles[index]
-		tile.Holders = slices.DeleteFunc(tile.Holders, func(node topology.NodeID) bool {
-			return !change.Nodes[node] && c.Host.Topology().NodesByID[node] != nil
-		})
 	}
 }
 
-// listUnfencedTiles returns the removed tiles that two nodes may still serve.
-func (c *Controller) listUnfencedTiles() (tiles []clusterstate.RemovedTile) {
+// listUnfencedTiles returns the removed tiles that two nodes may still serve, other than the lost ones.
+func (c *Controller) listUnfencedTiles(lost abandonment) (tiles []clusterstate.RemovedTile) {
 	for _, tile := range c.state.RemovedTiles {
+		tile.Holders = lost.omitNodes(tile.Holders)
 		pending := c.listPendingHolders(tile)
-		tile.Holders = slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool {
+		tile.Holders = slices.DeleteFunc(tile.Holders, func(node topology.NodeID) bool {
 			return !slices.Contains(pending, node) && !c.isPairedWithAny(node, tile.Revision, pending)
 		})
 		tile.PairedHolders = slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool { return slices.Contains(pending, node) })
@@ -102,7 +98,7 @@ func (c *Controller) HandleFinalReport(message link.Message) {
 // It also commits new PairedHolders, since those nodes may be down when a later controller starts.
 func (p *plan) forgetFencedTiles() {
 	hasSamePairedHolders := func(a, b clusterstate.RemovedTile) bool { return slices.Equal(a.PairedHolders, b.PairedHolders) }
-	if tiles := p.listUnfencedTiles(); !slices.EqualFunc(tiles, p.state.RemovedTiles, hasSamePairedHolders) {
+	if tiles := p.listUnfencedTiles(abandonment{}); !slices.EqualFunc(tiles, p.state.RemovedTiles, hasSamePairedHolders) {
 		p.editState().RemovedTiles = tiles
 	}
 }
@@ -116,43 +112,42 @@ func countRemovedNodes(change *clusterstate.Change, nodes []topology.NodeID) (co
 	return count
 }
 
-// describeUnfencedTiles returns "" unless a removed tile may still be served, and change reuses its name or removes a quorum of its holders.
-func (c *Controller) describeUnfencedTiles(change *clusterstate.Change) (detail string) {
-	isPinged := map[topology.NodeID]bool{}
-	for _, tile := range c.listUnfencedTiles() {
-		pending := c.listPendingHolders(tile)
-		advice := "reconnect them, or pass --abandon-writes if they are lost for good"
-		if change.TileNames[tile.Name] {
-			advice = "reconnect them, remove them in a generation of their own, or use another name"
-		} else if change.AbandonsWrites || countRemovedNodes(change, pending) < 2 {
+// examineUnfencedTiles returns nothing unless a removed tile may still be served, and change reuses its name or removes a quorum of
+// its holders.
+func (c *Controller) examineUnfencedTiles(change *clusterstate.Change, lost abandonment) (detail string, err error) {
+	for _, tile := range c.listUnfencedTiles(lost) {
+		pending, isReused := c.listPendingHolders(tile), change.TileNames[tile.Name]
+		if !isReused && countRemovedNodes(change, pending) < 2 {
 			continue
 		}
-		var names []string
-		for _, id := range pending {
-			node := c.Host.Topology().NodesByID[id]
-			if node == nil {
-				continue
+		members := slices.DeleteFunc(pending, func(node topology.NodeID) bool { return c.Host.Topology().NodesByID[node] == nil })
+		// The pings also show the holders the revision.
+		_, silent := c.groupByLiveness(change, members)
+		switch {
+		case len(members) == 0 && isReused && !change.AbandonsWrites:
+			detail = fmt.Sprintf("a removed node may still serve the removed tile %q; pass --abandon-writes if that node is lost for good, "+
+				"or use another name", tile.Name)
+		case len(members) == 0:
+		case change.AbandonsWrites && len(silent) == len(members):
+			return "", c.refuseAbandonment(tile.Name, nil, silent)
+		default:
+			var names []string
+			for _, node := range members {
+				names = append(names, c.Host.Topology().NodesByID[node].Name)
 			}
-			if names = append(names, node.Name); !isPinged[id] {
-				isPinged[id] = true
-				c.sendPing(id)
-			}
-		}
-		if names != nil {
-			detail = fmt.Sprintf("the nodes %q may still serve the removed tile %q until their disks have stored its removal; %s", names, tile.Name, advice)
-		} else if change.TileNames[tile.Name] && !change.AbandonsWrites {
-			detail = fmt.Sprintf("a removed node may still serve the removed tile %q; pass --abandon-writes if that node is lost for good, or use another name", tile.Name)
+			detail = fmt.Sprintf("the nodes %q may still serve the removed tile %q until their disks have stored its removal; reconnect them, or %s",
+				names, tile.Name, abandonmentAdvice)
 		}
 	}
-	return detail
+	return detail, nil
 }
 
 // findUnevacuatedTile returns the name of a tile that change removes together with a quorum of its replicas, or "".
-func (c *Controller) findUnevacuatedTile(change *clusterstate.Change, retiring []topology.NodeID) string {
-	for index := 0; len(retiring) > 0 && !change.AbandonsWrites && index < len(c.state.Placements); index++ {
+func (c *Controller) findUnevacuatedTile(change *clusterstate.Change, retiring []topology.NodeID, lost abandonment) string {
+	for index := 0; len(retiring) > 0 && index < len(c.state.Placements); index++ {
 		placement := &c.state.Placements[index]
 		name := c.Host.Topology().RoutesByID[placement.Tile].Tile
-		if placement.Tile != topology.StateTile && !change.TileNames[name] && countRemovedNodes(change, c.listHolders(placement)) >= 2 {
+		if placement.Tile != topology.StateTile && !change.TileNames[name] && countRemovedNodes(change, lost.omitNodes(c.listHolders(placement))) >= 2 {
 			return name
 		}
 	}

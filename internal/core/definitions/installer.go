@@ -25,6 +25,8 @@ type Node interface {
 	HandleState(previous *topology.Local)
 	// PrepareDefinition reports whether the node can switch to definition now. If not, it is asked again.
 	PrepareDefinition(definition *topology.LocalTile) bool
+	// HoldState reports that next, whose topology has outline, must not be stored yet. The node then calls resume, and is asked again.
+	HoldState(next *clusterstate.State, outline *topology.Local, resume func()) bool
 	// HandleRemoval reports that generation lacks the node. If a state with that document is offered again, StopAsRemoved follows.
 	HandleRemoval(generation uint64)
 	StopAsRemoved(state *clusterstate.State, cause error)
@@ -97,6 +99,7 @@ func (i *Installer) Offer(state *clusterstate.State) {
 	case i.State != nil && i.State.Document.Revision == state.Document.Revision:
 		i.storeOffered(i.Local, nil)
 	case i.removalCause != nil && i.removalRevision == state.Document.Revision:
+		i.offered = nil
 		i.node.StopAsRemoved(state, i.removalCause)
 	default:
 		i.compileOutline(state)
@@ -112,7 +115,8 @@ func (i *Installer) compileOutline(state *clusterstate.State) {
 			// The replicas start with the first state, so its definitions replace those of the file in the same step.
 			tiles, err = definePlacedTiles(state, outline.Self.ID)
 		}
-		return func() {
+		var finish func()
+		finish = func() {
 			switch latest := i.offered; {
 			case latest.Document.Revision != state.Document.Revision:
 				i.offered = nil
@@ -125,10 +129,12 @@ func (i *Installer) compileOutline(state *clusterstate.State) {
 				i.node.HandleRemoval(state.Document.Generation)
 			case err != nil:
 				i.node.Fail(err)
+			case i.node.HoldState(latest, outline, finish):
 			default:
 				i.storeOffered(outline, tiles)
 			}
 		}
+		return finish
 	})
 }
 

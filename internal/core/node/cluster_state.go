@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/abandonment"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/creation"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
@@ -27,8 +29,9 @@ type clusterState struct {
 	noticeHistory          *clusterstate.State
 	isNoticeOfOtherHistory bool
 
-	syncer   *statesync.Syncer
-	reporter *controller.Reporter
+	syncer      *statesync.Syncer
+	reporter    *controller.Reporter
+	abandonment *abandonment.Guard
 	// creator is nil once the node has a state.
 	creator *creation.Creator
 	// foundedOrigins holds that of each stored.EntryFounder.
@@ -94,6 +97,7 @@ func (n *eventHandler) HandleState(previous *topology.Local) {
 	state, local := n.installed.State, n.installed.Local
 	n.syncer.SetState(state, local, previous)
 	n.reporter.HandleState(state, local.Self.ID)
+	n.abandonment.HandleState()
 	if n.controller != nil {
 		n.controller.NotifyOwners(previous.Revision)
 	}

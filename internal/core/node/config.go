@@ -1,6 +1,7 @@
 package node
 
 import (
+	"io"
 	"log/slog"
 	"time"
 
@@ -45,6 +46,8 @@ type Config struct {
 	OnOwnerChange func(*topology.Route, Ownership)
 	// OnTopologyChange, unless nil, runs before the node uses another topology, with the same restrictions.
 	OnTopologyChange func(*topology.Local)
+	// WriteAbandonedLogs, unless nil, durably stores a file of package abandonment in the data directory. It runs in a task.
+	WriteAbandonedLogs func(name string, write func(io.Writer) error) error
 	// DialClientPort, unless nil, tests whether a node's client port accepts a connection. It must not block. The
 	// driver calls done within a few hundred milliseconds, as an input.
 	DialClientPort func(peer *topology.Peer, done func(isReached bool))

@@ -21,7 +21,13 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	if n.err != nil {
 		return nil
 	}
+	if message.Type == wire.TypeFence {
+		// Its sender is of another history, so no other rule admits it.
+		(*Node)(n).HandleFence(message.Revision)
+		return nil
+	}
 	if !n.syncer.AdmitsMessage(message) {
+		n.abandonment.NoteRemovedPeer(message.Peer.ID)
 		if message.Type == wire.TypeReport && n.controller != nil {
 			n.controller.HandleFinalReport(message)
 		}
@@ -29,6 +35,10 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		return nil
 	}
 	if (*Node)(n).hasRemovalNotice() && !isAdmittedAfterNotice(message.Type) {
+		return nil
+	}
+	if n.abandonment.RefusesPeer(message.Peer.ID, message.Revision) && !isAdmittedAfterNotice(message.Type) {
+		n.link.SendPong(message.Peer)
 		return nil
 	}
 	if n.creator != nil {

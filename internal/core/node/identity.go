@@ -53,7 +53,9 @@ func (n *eventHandler) MayTakeFirstState(state *clusterstate.State) bool {
 }
 
 // IsDirectoryDisputed implements tile.Node.
-func (n *eventHandler) IsDirectoryDisputed() bool { return n.judge.IsDisputed() }
+func (n *eventHandler) IsDirectoryDisputed() bool {
+	return n.judge.IsDisputed() || n.abandonment.IsFenced()
+}
 
 func (n *Node) getStateView() identity.StateView {
 	return identity.StateView{State: n.installed.State, Local: n.installed.Local, GetPeer: n.link.GetPeer, IsDiskTrusted: n.config.TrustLocalDisk}

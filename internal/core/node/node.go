@@ -109,6 +109,7 @@ func New(config Config) *Node {
 		CheckOffset: time.Duration(nonce % uint64(agreement.MaxCheckInterval)),
 	})
 	n.broadcaster = n.tiles.Broadcaster
+	n.abandonment = n.newAbandonmentGuard()
 	n.syncer = statesync.New(n.link, &n.clock, (*eventHandler)(n), nonce)
 	n.reporter = controller.NewReporter(n.link, &n.clock, n.directory, (*reportSource)(n), n.random)
 	n.reporter.MaxVersion = config.MaxClusterVersion

@@ -22,9 +22,11 @@ func (n *eventHandler) HandleRemoval(generation uint64) {
 	n.syncer.RefetchState()
 }
 
-// StopAsRemoved implements definitions.Node.
+// StopAsRemoved implements definitions.Node. A fenced node keeps running instead, so that a status shows its abandoned logs.
 func (n *eventHandler) StopAsRemoved(state *clusterstate.State, cause error) {
-	(*Node)(n).stopAsRemoved(state, cause)
+	if !state.Losses.IsFenced(n.installed.Local.Self.ID) || !n.abandonment.Fence(state.Revision) {
+		(*Node)(n).stopAsRemoved(state, cause)
+	}
 }
 
 // stopAsRemoved ends all service, and then shows the controller the revision of state, which lacks the node. Without
@@ -69,7 +71,7 @@ func (n *Node) HandleRemovalNotice(generation uint64, history *clusterstate.Stat
 }
 
 func (n *Node) hasRemovalNotice() bool {
-	return n.removalGeneration > n.installed.Local.Generation || n.isNoticeOfOtherHistory
+	return n.removalGeneration > n.installed.Local.Generation || n.isNoticeOfOtherHistory || n.abandonment.IsFenced()
 }
 
 // isAdmittedAfterNotice reports whether a message can end a removal notice.
@@ -89,5 +91,8 @@ func (n *Node) dropRefutedNotice() {
 }
 
 func (n *Node) describeRemoval() string {
+	if n.abandonment.IsFenced() {
+		return fenceDetail
+	}
 	return fmt.Sprintf("generation %d of the cluster's topology no longer has this node; stop it, or apply a generation that adds it again", n.removalGeneration)
 }

@@ -114,6 +114,8 @@ func (n *eventHandler) NewNotOwnerError(definition *topology.LocalTile) *Error {
 		err.Message = fmt.Sprintf("node %q has stopped: %v", name, n.err)
 	} else if n.judge.Refusal() != "" {
 		err.Message += ": " + n.judge.Refusal()
+	} else if n.abandonment.IsFenced() {
+		err.Message += ": " + fenceDetail
 	} else if n.creator != nil {
 		err.Message += ": " + (*Node)(n).describeMissingState()
 	} else if state := n.installed.State; state.IsRestoring() {

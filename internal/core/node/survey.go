@@ -38,6 +38,8 @@ type Survey struct {
 	IsRedundant bool
 	// Overlaps holds every side that the node owns.
 	Overlaps []OverlapState
+	// ReturnedNodes is the result of abandonment.Guard.ListReturnedNodes.
+	ReturnedNodes []string
 }
 
 // TileState describes one tile as one of its replicas sees it; replication.Status documents the fields.
@@ -85,6 +87,7 @@ func (n *Node) advanceSurveys() {
 		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps.Overlaps, IsRedundant: n.err == nil && n.reporter.HasCurrentState}
 		result.IsRedundant = result.IsRedundant && (n.installed.State == nil || n.installed.State.QuorumMinEpoch == n.installed.Local.StateRoute.MinEpoch)
 		result.IsRedundant = result.IsRedundant && n.migrator.DescribeRefusal() == "" && !n.installed.State.IsRestoring()
+		result.ReturnedNodes = n.abandonment.ListReturnedNodes()
 		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
 		for _, status := range n.host.ListStatuses(s.check) {
 			status.IsWritable = status.IsWritable && !n.installed.State.IsRestoring()

@@ -114,6 +114,8 @@ type Host struct {
 	isDiskUnconfirmed bool
 	// pairedVoters is the next result of TakePairedVoters.
 	pairedVoters map[string][]topology.NodeID
+	// isFrozen holds the tiles between Freeze and Thaw.
+	isFrozen map[cell.TileID]bool
 	// logs and contacts are in order of creation, which keeps the node deterministic.
 	logs           []*Log
 	logsByTile     map[cell.TileID]*Log

@@ -19,7 +19,7 @@ const MaxOwnerEpochStep = ownerEpochMargin / 16
 type Permissions struct {
 	// DeletesData permits the removal of tiles, strips and fields.
 	DeletesData bool
-	// AbandonsWrites lets a tile leave a strip although it cannot pass on its writes.
+	// AbandonsWrites lets the change go on without the tiles and replicas whose machines are declared lost.
 	AbandonsWrites bool
 }
 

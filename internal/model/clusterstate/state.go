@@ -42,6 +42,7 @@ type State struct {
 	NewNodes       []topology.NodeID
 	// MaxOwnerEpoch is less than MaxOwnerEpochStep below the highest owner epoch that any tile has reported.
 	MaxOwnerEpoch uint64
+	Losses        Losses
 	Restore       Restore
 }
 

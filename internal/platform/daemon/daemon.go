@@ -158,6 +158,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		FileNodes:          d.listFileNodes(),
 		TryAddresses:       d.tryAddresses,
 		CheckStorage:       disk.checkStorage,
+		ListAbandonedFiles: d.listAbandonedFiles,
 		GetIsolationReason: d.getIsolationReason,
 		GetRefusalReason:   d.getRefusalReason,
 		FailureTimeout:     d.config.Node.FailureTimeout,
@@ -228,6 +229,7 @@ func (d *daemon) loadNode(ctx context.Context) (disk *diskWriter, err error) {
 	d.config.Node.LoadTopology, d.config.Node.OnTopologyChange, d.config.Node.OnOwnerChange = d.config.File.Load, d.handleTopologyChange, d.owners.Update
 	d.config.Node.TopologyDigest, d.config.Node.DialClientPort = d.config.File.digest, d.dialClientPort
 	d.config.Node.Expectation = d.identityGuard.getExpectation()
+	d.config.Node.WriteAbandonedLogs = d.writeAbandonedLogs
 	d.config.Node.CoreCount = d.loop.usage.usage.CoreCount
 	d.loop.node = node.New(d.config.Node)
 	d.loop.disk, err = openDiskWriter(ctx, d.config, d.loop.node.Replay, d.loop)

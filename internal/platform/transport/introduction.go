@@ -13,7 +13,7 @@ import (
 
 // introduction is the payload of a handshake message.
 //
-//	| Origin: 8 | Generation: v | name: bytes | isConfirmed, hasController, supportsFinalization, isReplacement: 1 |
+//	| Origin: 8 | Generation: v | name: bytes | isConfirmed, hasController, supportsFinalization, isReplacement, isReceiverFenced: 1 |
 //	| Revision: v | clusterstate.AppendGaps | certificate ...
 //
 // Invariant: no session connects two nodes with different origins. A handshake between them is refused, and a node
@@ -27,12 +27,16 @@ type introduction struct {
 	supportsFinalization bool
 	// isReplacement reports that the sender has started without a cluster state, at the address that its file gives it.
 	isReplacement bool
+	// isReceiverFenced is clusterstate.Losses.IsFenced of a removed node that the sender refuses.
+	isReceiverFenced bool
 	// history has only the revision and the recent gaps of its cluster state.
 	history     clusterstate.State
 	certificate []byte
 }
 
-func (e *endpoint) introduceSelf() []byte {
+func (e *endpoint) introduceSelf() []byte { return e.introduceSelfTo(false) }
+
+func (e *endpoint) introduceSelfTo(isReceiverFenced bool) []byte {
 	own := e.topology.GetOriginGeneration()
 	payload := codec.AppendVarints(codec.AppendFixed(nil, own.Origin), own.Generation)
 	var isConfirmed, hasController bool
@@ -41,7 +45,7 @@ func (e *endpoint) introduceSelf() []byte {
 		isConfirmed, hasController, state = e.conflicts.HasCurrentState(), e.conflicts.HasController(), cmp.Or(e.conflicts.ClusterState(), state)
 	}
 	payload = codec.AppendBytes(payload, e.topology.Self.Name)
-	payload = codec.AppendFlags(payload, isConfirmed, hasController, e.supportsFinalization, e.hasStartedEmpty && e.isAtOwnAddress)
+	payload = codec.AppendFlags(payload, isConfirmed, hasController, e.supportsFinalization, e.hasStartedEmpty && e.isAtOwnAddress, isReceiverFenced)
 	payload = clusterstate.AppendGaps(codec.AppendVarints(payload, state.Revision), state.ListRecentGaps())
 	return append(payload, e.identity.Certificate...)
 }
@@ -50,7 +54,7 @@ func (e *endpoint) introduceSelf() []byte {
 func decodeIntroduction(payload []byte) introduction {
 	d := codec.Decoder{Input: payload}
 	decoded := introduction{OriginGeneration: topology.OriginGeneration{Origin: d.ReadFixed(), Generation: d.ReadVarint()}, name: string(d.ReadBytes())}
-	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController, &decoded.supportsFinalization, &decoded.isReplacement)
+	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController, &decoded.supportsFinalization, &decoded.isReplacement, &decoded.isReceiverFenced)
 	decoded.history.Revision, decoded.history.Gaps, decoded.certificate = d.ReadVarint(), clusterstate.ReadGaps(&d), d.ReadRest()
 	if d.Err != nil {
 		return introduction{}

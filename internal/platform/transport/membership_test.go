@@ -138,8 +138,9 @@ type conflictRecorder struct {
 	hasCurrentState, hasController bool
 	state                          *clusterstate.State
 	// refusals holds isPeerConfirmed of each call.
-	refusals          []bool
-	removalGeneration uint64
+	refusals                         []bool
+	removalGeneration, fenceRevision uint64
+	fencesPeers                      bool
 }
 
 func (r *conflictRecorder) HandleRemovalNotice(generation uint64, _ *clusterstate.State) {

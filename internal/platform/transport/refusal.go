@@ -19,6 +19,8 @@ type ConflictHandler interface {
 	HasController() bool
 	HandleForeignPeer(name string, isPeerConfirmed bool)
 	HandleRemovalNotice(generation uint64, history *clusterstate.State)
+	NoteRemovedPeer(peer topology.NodeID) (isFenced bool)
+	HandleFence(revision uint64)
 }
 
 // sendRefusal answers the initiation of another cluster's node, if that is at its address in this node's topology. The
@@ -28,7 +30,7 @@ func (e *endpoint) sendRefusal(p *peer, request header, state *noise.HandshakeSt
 		!e.identity.VerifyCertificate(p.Name, state.PeerStatic(), sender.certificate) {
 		return
 	}
-	e.writeRefusal(request, state, source)
+	e.writeRefusal(request, state, source, false)
 }
 
 // refuseRemovedPeer answers the initiation of a node that the topology lacks, unless a later generation may have added it.
@@ -38,7 +40,7 @@ func (e *endpoint) refuseRemovedPeer(request header, state *noise.HandshakeState
 		return false
 	}
 	if topology.NewNodeID(sender.name) == request.sender && e.refusalLimiter.AllowN(e.now, 1) && e.identity.VerifyCertificate(sender.name, state.PeerStatic(), sender.certificate) {
-		e.writeRefusal(request, state, source)
+		e.writeRefusal(request, state, source, e.conflicts.NoteRemovedPeer(request.sender))
 	}
 	return true
 }
@@ -49,10 +51,10 @@ func (e *endpoint) hasDiscardedHistory(sender *introduction) bool {
 	return e.conflicts != nil && sender.isConfirmed && e.conflicts.HasController() && e.conflicts.ClusterState().HasOtherHistoryThan(&sender.history)
 }
 
-func (e *endpoint) writeRefusal(request header, state *noise.HandshakeState, source netip.AddrPort) {
+func (e *endpoint) writeRefusal(request header, state *noise.HandshakeState, source netip.AddrPort, isReceiverFenced bool) {
 	h := newResponseHeader(request, e.topology.Self.ID)
 	h.kind = kindRefusal
-	if packet, _, _, err := state.WriteMessage(h.append(nil), e.introduceSelf()); err == nil {
+	if packet, _, _, err := state.WriteMessage(h.append(nil), e.introduceSelfTo(isReceiverFenced)); err == nil {
 		e.outbox.pushHandshake(source, packet)
 	}
 }
@@ -75,6 +77,9 @@ func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
 		if e.counters.drop(dropNoSession, 1); e.conflicts != nil && sender.isConfirmed && e.mustObeyNotice(&sender) {
 			e.conflicts.HandleRemovalNotice(sender.Generation, &sender.history)
 		}
+		if e.conflicts != nil && e.mustObeyFence(&sender) {
+			e.conflicts.HandleFence(sender.history.Revision)
+		}
 		return
 	}
 	if e.counters.drop(dropOtherCluster, 1); e.conflicts != nil {
@@ -90,4 +95,10 @@ func (e *endpoint) mustObeyNotice(sender *introduction) bool {
 		return isLater
 	}
 	return isLater && !e.conflicts.HasCurrentState() || sender.hasController && !e.conflicts.HasController()
+}
+
+// mustObeyFence reports that the operator has declared this node lost and abandoned its writes. That decides between two histories,
+// also if this node still has a controller.
+func (e *endpoint) mustObeyFence(sender *introduction) bool {
+	return sender.isReceiverFenced && sender.isConfirmed && (sender.hasController || !e.conflicts.ClusterState().HasOtherHistoryThan(&sender.history))
 }

@@ -67,7 +67,7 @@ func newReport(result *NodeResult, generation uint64, options *sheafv1.GetCluste
 	status.Tiles = slices.DeleteFunc(status.Tiles, func(tile *sheafv1.TileStatus) bool {
 		return tile.Detail == "" && (!tile.Owned || tile.Writable && tile.Redundant)
 	})
-	if options.GetIncludeNodes() || needsAttention(status, generation) {
+	if options.GetIncludeNodes() || needsAttention(status, generation) || len(status.AbandonedFiles)+len(status.ReturnedNodes) > 0 {
 		report.Nodes = []*sheafv1.GetNodeStatusResponse{status}
 	}
 	truncateLists(report, options)

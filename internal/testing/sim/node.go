@@ -35,6 +35,8 @@ type Degradation struct {
 	LossProbability float64
 	// IsClientPortBlocked fails the connections of other nodes. Requests that a test submits still arrive.
 	IsClientPortBlocked bool
+	// FailsAbandonedLogs leaves no space for a file of abandoned logs.
+	FailsAbandonedLogs bool
 }
 
 // Node is a data directory and the process, if any, that runs on it.
@@ -163,7 +165,7 @@ func (n *Node) Start() {
 	c.Tracef(n.Name, "starts with a file of generation %d", n.Local.Generation)
 	p := &process{node: n, cluster: c, startTime: n.Machine.readMonotonicClock(), timerTime: never, ownerEpochs: map[string]uint64{}, removedNodes: map[topology.NodeID]bool{}}
 	config.OnOwnerChange, config.OnTopologyChange = p.recordOwner, p.recordTopology
-	config.DialClientPort = p.dialClientPort
+	config.DialClientPort, config.WriteAbandonedLogs = p.dialClientPort, n.writeAbandonedLogs
 	p.machine = node.New(config)
 	p.machine.SetPressure(c.Options.BusyShare)
 	if !c.Options.DiscardsDiskWrites {

@@ -78,6 +78,7 @@ func (p *process) admits(packet *Packet) bool {
 }
 
 func (p *process) receive(packet *Packet) {
+	p.fenceRemovedPeer(packet)
 	if len(p.queuedInputs) >= maxQueuedInputs || !p.admits(packet) {
 		return
 	}

@@ -45,7 +45,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 		return map[wire.MessageType]string{
 			wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed", wire.TypeMigration: "migration", wire.TypeStateDelta: "state-delta",
 			wire.TypeCreationAnswer: "creation-answer", wire.TypeStateConflict: "state-conflict",
-			wire.TypeRecreationRequest: "recreation-request",
+			wire.TypeRecreationRequest: "recreation-request", wire.TypeFence: "fence",
 		}[messageType]
 	}
 	return c.describeTileMessage(messageType, message)

@@ -33,6 +33,7 @@ def main():
         cluster.wait_until_settled()
     cluster.kill_nodes(*range(6))
     heal_network()
+    cluster.run_command("cluster", "declare-lost", *(f"m{index}" for index in range(6)))
     cluster.apply_topology(create_line("cd", 2), "--delete-data", "--abandon-writes")
     values = read_agreed_values("c-d")
     return bool(values), f"c and d agreed on {values} after the acknowledged delete"

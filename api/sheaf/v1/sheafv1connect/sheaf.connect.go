@@ -80,6 +80,9 @@ const (
 	// SheafServiceFinalizeUpgradeProcedure is the fully-qualified name of the SheafService's
 	// FinalizeUpgrade RPC.
 	SheafServiceFinalizeUpgradeProcedure = "/sheaf.v1.SheafService/FinalizeUpgrade"
+	// SheafServiceRecordLostMachinesProcedure is the fully-qualified name of the SheafService's
+	// RecordLostMachines RPC.
+	SheafServiceRecordLostMachinesProcedure = "/sheaf.v1.SheafService/RecordLostMachines"
 )
 
 // SheafServiceClient is a client for the sheaf.v1.SheafService service.
@@ -122,6 +125,9 @@ type SheafServiceClient interface {
 	Undrain(context.Context, *v1.UndrainRequest) (*connect.ServerStreamForClient[v1.UndrainResponse], error)
 	// FinalizeUpgrade raises the cluster version, for good. It fails with failed_precondition while a node of the previous release answers.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*connect.ServerStreamForClient[v1.FinalizeUpgradeResponse], error)
+	// RecordLostMachines lists machines as lost in the cluster state, which abandon_writes needs, unless one of them answers.
+	// The entry of a machine ends when it returns. It does not replace DeclareLost.
+	RecordLostMachines(context.Context, *v1.RecordLostMachinesRequest) (*connect.ServerStreamForClient[v1.RecordLostMachinesResponse], error)
 }
 
 // NewSheafServiceClient constructs a client for the sheaf.v1.SheafService service. By default, it
@@ -243,29 +249,36 @@ func NewSheafServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(sheafServiceMethods.ByName("FinalizeUpgrade")),
 			connect.WithClientOptions(opts...),
 		),
+		recordLostMachines: connect.NewClient[v1.RecordLostMachinesRequest, v1.RecordLostMachinesResponse](
+			httpClient,
+			baseURL+SheafServiceRecordLostMachinesProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("RecordLostMachines")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // sheafServiceClient implements SheafServiceClient.
 type sheafServiceClient struct {
-	write            *connect.Client[v1.WriteRequest, v1.WriteResponse]
-	writeStream      *connect.Client[v1.WriteRequest, v1.WriteResponse]
-	readOverlap      *connect.Client[v1.ReadOverlapRequest, v1.ReadOverlapResponse]
-	readTile         *connect.Client[v1.ReadTileRequest, v1.ReadTileResponse]
-	watch            *connect.Client[v1.WatchRequest, v1.WatchResponse]
-	getTopology      *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
-	getNodeStatus    *connect.Client[v1.GetNodeStatusRequest, v1.GetNodeStatusResponse]
-	getClusterStatus *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
-	watchOwners      *connect.Client[v1.WatchOwnersRequest, v1.WatchOwnersResponse]
-	locateTile       *connect.Client[v1.LocateTileRequest, v1.LocateTileResponse]
-	declareLost      *connect.Client[v1.DeclareLostRequest, v1.DeclareLostResponse]
-	initCluster      *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
-	getTopologyFile  *connect.Client[v1.GetTopologyFileRequest, v1.GetTopologyFileResponse]
-	applyTopology    *connect.Client[v1.ApplyTopologyRequest, v1.ApplyTopologyResponse]
-	moveTile         *connect.Client[v1.MoveTileRequest, v1.MoveTileResponse]
-	drain            *connect.Client[v1.DrainRequest, v1.DrainResponse]
-	undrain          *connect.Client[v1.UndrainRequest, v1.UndrainResponse]
-	finalizeUpgrade  *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
+	write              *connect.Client[v1.WriteRequest, v1.WriteResponse]
+	writeStream        *connect.Client[v1.WriteRequest, v1.WriteResponse]
+	readOverlap        *connect.Client[v1.ReadOverlapRequest, v1.ReadOverlapResponse]
+	readTile           *connect.Client[v1.ReadTileRequest, v1.ReadTileResponse]
+	watch              *connect.Client[v1.WatchRequest, v1.WatchResponse]
+	getTopology        *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
+	getNodeStatus      *connect.Client[v1.GetNodeStatusRequest, v1.GetNodeStatusResponse]
+	getClusterStatus   *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
+	watchOwners        *connect.Client[v1.WatchOwnersRequest, v1.WatchOwnersResponse]
+	locateTile         *connect.Client[v1.LocateTileRequest, v1.LocateTileResponse]
+	declareLost        *connect.Client[v1.DeclareLostRequest, v1.DeclareLostResponse]
+	initCluster        *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
+	getTopologyFile    *connect.Client[v1.GetTopologyFileRequest, v1.GetTopologyFileResponse]
+	applyTopology      *connect.Client[v1.ApplyTopologyRequest, v1.ApplyTopologyResponse]
+	moveTile           *connect.Client[v1.MoveTileRequest, v1.MoveTileResponse]
+	drain              *connect.Client[v1.DrainRequest, v1.DrainResponse]
+	undrain            *connect.Client[v1.UndrainRequest, v1.UndrainResponse]
+	finalizeUpgrade    *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
+	recordLostMachines *connect.Client[v1.RecordLostMachinesRequest, v1.RecordLostMachinesResponse]
 }
 
 // Write calls sheaf.v1.SheafService.Write.
@@ -398,6 +411,11 @@ func (c *sheafServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.Finali
 	return c.finalizeUpgrade.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// RecordLostMachines calls sheaf.v1.SheafService.RecordLostMachines.
+func (c *sheafServiceClient) RecordLostMachines(ctx context.Context, req *v1.RecordLostMachinesRequest) (*connect.ServerStreamForClient[v1.RecordLostMachinesResponse], error) {
+	return c.recordLostMachines.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // SheafServiceHandler is an implementation of the sheaf.v1.SheafService service.
 type SheafServiceHandler interface {
 	// Write applies the request atomically to one tile and returns once it is durable on two machines.
@@ -438,6 +456,9 @@ type SheafServiceHandler interface {
 	Undrain(context.Context, *v1.UndrainRequest, *connect.ServerStream[v1.UndrainResponse]) error
 	// FinalizeUpgrade raises the cluster version, for good. It fails with failed_precondition while a node of the previous release answers.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest, *connect.ServerStream[v1.FinalizeUpgradeResponse]) error
+	// RecordLostMachines lists machines as lost in the cluster state, which abandon_writes needs, unless one of them answers.
+	// The entry of a machine ends when it returns. It does not replace DeclareLost.
+	RecordLostMachines(context.Context, *v1.RecordLostMachinesRequest, *connect.ServerStream[v1.RecordLostMachinesResponse]) error
 }
 
 // NewSheafServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -555,6 +576,12 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(sheafServiceMethods.ByName("FinalizeUpgrade")),
 		connect.WithHandlerOptions(opts...),
 	)
+	sheafServiceRecordLostMachinesHandler := connect.NewServerStreamHandlerSimple(
+		SheafServiceRecordLostMachinesProcedure,
+		svc.RecordLostMachines,
+		connect.WithSchema(sheafServiceMethods.ByName("RecordLostMachines")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sheaf.v1.SheafService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SheafServiceWriteProcedure:
@@ -593,6 +620,8 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 			sheafServiceUndrainHandler.ServeHTTP(w, r)
 		case SheafServiceFinalizeUpgradeProcedure:
 			sheafServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
+		case SheafServiceRecordLostMachinesProcedure:
+			sheafServiceRecordLostMachinesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -672,4 +701,8 @@ func (UnimplementedSheafServiceHandler) Undrain(context.Context, *v1.UndrainRequ
 
 func (UnimplementedSheafServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest, *connect.ServerStream[v1.FinalizeUpgradeResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.FinalizeUpgrade is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) RecordLostMachines(context.Context, *v1.RecordLostMachinesRequest, *connect.ServerStream[v1.RecordLostMachinesResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.RecordLostMachines is not implemented"))
 }

@@ -54,7 +54,7 @@ func TestJoinEndsIfEveryMemberWithCellsIsAbandoned(t *testing.T) {
 			if len(overlaps) == 0 {
 				file.Tiles[3].PrivateStrips = append(file.Tiles[3].PrivateStrips, "line")
 			}
-			s.applyAbandoning(file)
+			s.applyAbandoningRunningNodes("abc", file)
 			for _, member := range s.compile(file).GetStrip("line").Members {
 				s.requireLacksCells(false, member.Name)
 				s.writeValue(member.Name+"/line/note/new", cell.NewText("new"))

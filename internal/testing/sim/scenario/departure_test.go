@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -21,12 +23,43 @@ func makeLineOfTiles(generation uint64, tileCount, memberCount int) *topology.Fi
 	return addOverlaps(file, "line", []string{"t1-t2", "t2-t3", "t3-t4"}[:memberCount-1]...)
 }
 
-func (s uncheckedScenario) applyAbandoning(file *topology.File) {
+// declareUnreachableMachinesLost declares those that are down, or that the controller cannot reach.
+func (s uncheckedScenario) declareUnreachableMachinesLost() {
+	s.t.Helper()
+	var machines []string
+	for _, peer := range s.Topology.Nodes {
+		if n := s.GetNodeByID(peer.ID); !n.IsRunning() || s.Network.IsBlocked(s.GetController(), n) {
+			machines = append(machines, peer.Machine)
+		}
+	}
+	s.awaitOperation(s.DeclareLost(machines...))
+}
+
+func (s uncheckedScenario) beginAbandonment(file *topology.File) *sim.Operation {
 	s.t.Helper()
 	operation, err := s.ApplyWith(s.compile(file), clusterstate.Permissions{DeletesData: true, AbandonsWrites: true})
 	s.require(err == nil, fmt.Sprint("a valid change, but: ", err))
+	return operation
+}
+
+func (s uncheckedScenario) applyAbandoning(file *topology.File) {
+	s.t.Helper()
+	s.declareUnreachableMachinesLost()
+	operation := s.beginAbandonment(file)
 	s.RunFor(15 * time.Second)
 	s.awaitOperation(operation)
+}
+
+// applyAbandoningRunningNodes is applyAbandoning after a false declaration: the named nodes run, and only the controller hears nothing from them.
+func (s uncheckedScenario) applyAbandoningRunningNodes(letters string, file *topology.File) {
+	s.t.Helper()
+	silence := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
+		return packet.To == s.GetController() && slices.Contains(s.listNodes(letters), packet.From)
+	}}
+	s.rules = append(s.rules, silence)
+	s.awaitOperation(s.Control(controller.Command{Declaration: &controller.Declaration{Machines: strings.Split(letters, "")}}))
+	s.applyAbandoning(file)
+	s.remove(silence)
 }
 
 func (s uncheckedScenario) requireRefusedWrite(path string) {

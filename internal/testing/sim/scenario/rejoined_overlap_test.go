@@ -53,7 +53,11 @@ func TestRejoinedTileRejectsValueThatItHasDeleted(t *testing.T) {
 			s.remove(partition)
 			s.RunFor(5 * settleTime)
 			// Without the bounds of t3, the tree raises no watermark.
-			s.applyAbandoning(makeFiveTileFile(3, overlaps...))
+			if file := makeFiveTileFile(3, overlaps...); len(overlaps) == 2 {
+				s.applyAbandoningRunningNodes("def", file)
+			} else {
+				s.applyAbandoning(file)
+			}
 			getWatermark := s.observeWatermarks(s.GetNode("a"))
 			s.RunFor(5 * settleTime)
 			s.require(getWatermark() > 1, "t1 to adopt the watermark of t5")

@@ -69,7 +69,11 @@ func TestAbandonedNodesStopAtTheirFirstContact(t *testing.T) {
 	s.applyFile(makeGroupFile(3, "abc xyz", "other@a", "depot@b"))
 	s.Network.Heal()
 	s.RunFor(15 * time.Second)
-	s.requireStoppedNodes("def")
+	for _, n := range s.listNodes("def") {
+		s.requireFenced(n)
+	}
+	returned := s.takeSurvey(s.GetController()).ReturnedNodes
+	s.require(slices.Equal(returned, []string{"d", "e", "f"}), fmt.Sprint("the controller's node to list d, e and f, but it lists ", returned))
 }
 
 // A lease from the controller would fence an abandoned tile, and break P8.

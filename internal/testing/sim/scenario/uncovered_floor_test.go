@@ -28,7 +28,7 @@ func startWithUncoveredFloors(t *testing.T, keyCount int) (s uncheckedScenario, 
 	s.RunFor(time.Minute)
 	s.allowsEarlyPurges = false
 	abandonedPartition := s.cutGossip("a")
-	s.applyAbandoning(makeFiveTileFile(2, "t2-t4", "t4-t3"))
+	s.applyAbandoningRunningNodes("abc", makeFiveTileFile(2, "t2-t4", "t4-t3"))
 	s.RunFor(settleTime)
 	s.remove(abandonedPartition)
 	s.requireAbsentKeys("t2", keys)

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"connectrpc.com/connect"
 	"github.com/go-json-experiment/json"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -20,6 +19,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/snapshot"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
 // counterWriter writes the same rising number to its key in each of its strips, in one request.
@@ -124,16 +124,24 @@ func (f *fixture) runSave(path string, flags ...string) commandResult {
 // K179: copies of the directories, taken one machine at a time, held a request's border cell without its private one.
 func TestSnapshotsUnderLoadHoldWholeRequests(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
-	writers, _ := f.startCounterWriters()
+	writers, stop := f.startCounterWriters()
 	path := filepath.Join(t.TempDir(), "snapshot")
+	var minCounters []int64
 	for index := range 6 {
-		minCounters := f.waitForCounters(writers)
+		minCounters = f.waitForCounters(writers)
 		if index == 3 {
 			f.selectNodes("n0").Kill()
 		}
 		f.runSave(path, "--timeout", "1m").checkSuccess("verified")
 		checkCounters(t, writers, minCounters, readSnapshotCounters(t, path))
 	}
+	stop()
+
+	target := f.startRestoreTarget(path, localcluster.Options{})
+	target.runRestore(path).checkSuccess()
+	checkCounters(t, writers, minCounters, func(w *counterWriter, strip string) int64 {
+		return target.readAgreedCells(w.tile)[strip+"/position/"+w.key].GetValue().GetInteger()
+	})
 }
 
 func TestFailedSaveNamesTheTilesAndKeepsTheEarlierFile(t *testing.T) {
@@ -182,9 +190,7 @@ func TestSnapshotNeedsTheWriteTokenAndInspectionNamesDamage(t *testing.T) {
 		KeyCount   int    `json:"key_count"`
 	}
 	checkNoError(t, json.Unmarshal([]byte(saved), &summary))
-	ctx, call := connect.NewClientContext(f.ctx)
-	must(f.getService("n0").GetTopology(ctx, &sheafv1.GetTopologyRequest{}))(t)
-	identity := fmt.Sprintf("%016s", call.ResponseHeader().Get(sheafv1.ClusterOriginHeader))
+	identity := must(f.store.GetClusterStatus(f.ctx, nil))(t).Identity
 	if summary.Identity != identity || summary.Generation != 1 || summary.TileCount != 3 || summary.KeyCount != 2 {
 		t.Errorf("the summary is %+v, expected identity %s, generation 1, 3 tiles and 2 keys", summary, identity)
 	}
@@ -204,7 +210,7 @@ func TestSnapshotNeedsTheWriteTokenAndInspectionNamesDamage(t *testing.T) {
 }
 
 func TestSnapshotIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
-	f := startRelease(t, "6f7d712", localcluster.Options{})
+	f := startRelease(t, clustertest.PreviousReleaseCommit, localcluster.Options{})
 	f.installWorkingTree()
 	path := filepath.Join(t.TempDir(), "snapshot")
 	for _, node := range f.Nodes().Names() {
@@ -213,4 +219,6 @@ func TestSnapshotIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
 		f.waitUntilRedundant()
 	}
 	f.runSave(path).checkFailure("sheaf cluster finalize-upgrade")
+	f.runCommand("cluster", "finalize-upgrade", "--topology", f.TopologyPath()).checkSuccess()
+	f.runSave(path).checkSuccess()
 }

@@ -82,7 +82,7 @@ func (a *attempt) enqueueCall(t *tileCopy) {
 	t.timer.Stop()
 	if !t.isCalling {
 		t.isCalling = true
-		t.pacer.enqueue(func() { a.startCall(t) })
+		t.pacer.enqueue(func() { a.startCall(t) }, t.retry.failure != nil)
 	}
 }
 
@@ -192,16 +192,23 @@ func (a *attempt) dropPrefix(t *tileCopy, cause error) {
 
 func (a *attempt) describeUnavailableTiles(first *tileCopy) error {
 	var names []string
+	untriedCount := 0
 	for _, t := range a.tiles {
 		if t.retry.failure != nil {
 			names = append(names, fmt.Sprintf("%q", t.name))
+		} else if !t.hasPrefix() {
+			untriedCount++
 		}
 	}
 	list := strings.Join(names[:min(len(names), maxListedTileCount)], ", ")
 	if len(names) > maxListedTileCount {
 		list += fmt.Sprintf(" and %d more", len(names)-maxListedTileCount)
 	}
-	return fmt.Errorf("a snapshot needs every tile, but no owner serves %s; tile %q has failed for %v: %w", list, first.name, a.Timeout, first.retry.failure)
+	if untriedCount > 0 {
+		list += fmt.Sprintf(" (%d other tiles were not tried)", untriedCount)
+	}
+	return fmt.Errorf("a snapshot needs every tile, but no owner serves %s; tile %q has failed for %v: %w",
+		list, first.name, a.Timeout, first.retry.failure)
 }
 
 func (a *attempt) getProgress() Progress {

@@ -10,16 +10,17 @@ import (
 const (
 	// maxNodeCallCount calls to one node are in flight at once. Each waits for a confirmation, which may cross sites.
 	maxNodeCallCount = 4
-	// callCostBytes is the part of a node's rate that a call takes besides its page.
-	callCostBytes = 8 << 10
+	// callCostBytes is the part of a node's rate that a call takes besides its page. With its confirmation, it costs up to 0.5 ms of CPU.
+	callCostBytes = 16 << 10
 )
 
 // pacer starts the calls for the tiles that prefer one node, in order, within its rate.
 type pacer struct {
 	clock          *timer.Clock
 	bytesPerSecond uint64
-	waiting        fifo.Queue[func()]
-	callCount      int
+	// retries precede waiting, so that a tile's timeout does not wait for a pass over the node's other tiles.
+	retries, waiting fifo.Queue[func()]
+	callCount        int
 	// readyAt is when the bytes of the earlier calls have passed at the rate.
 	readyAt time.Duration
 	timer   timer.Timer
@@ -32,8 +33,12 @@ func newPacer(clock *timer.Clock, bytesPerSecond uint64) *pacer {
 }
 
 // enqueue runs start later. The caller must end that call with finishCall.
-func (p *pacer) enqueue(start func()) {
-	p.waiting.Push(start)
+func (p *pacer) enqueue(start func(), isRetry bool) {
+	if isRetry {
+		p.retries.Push(start)
+	} else {
+		p.waiting.Push(start)
+	}
 	p.armTimer()
 }
 
@@ -43,7 +48,11 @@ func (p *pacer) finishCall(byteCount int) {
 }
 
 func (p *pacer) startNextCall() {
-	start := p.waiting.Pop()
+	queue := &p.waiting
+	if p.retries.Len() > 0 {
+		queue = &p.retries
+	}
+	start := queue.Pop()
 	p.callCount++
 	p.chargeBytes(callCostBytes)
 	start()
@@ -55,7 +64,7 @@ func (p *pacer) chargeBytes(byteCount int) {
 }
 
 func (p *pacer) armTimer() {
-	if p.waiting.Len() > 0 && p.callCount < maxNodeCallCount {
+	if p.retries.Len()+p.waiting.Len() > 0 && p.callCount < maxNodeCallCount {
 		p.timer.Set(max(p.readyAt, p.clock.Now))
 	} else {
 		p.timer.Stop()

@@ -70,7 +70,7 @@ func (h *Host) newRedirection(format string, arguments ...any) *Error {
 // CheckSnapshotState refuses a snapshot that would be taken under state.
 func CheckSnapshotState(state *clusterstate.State) *Error {
 	if state.IsRestoring() {
-		return NewRefusal(CodeFailedPrecondition, "a 'sheaf snapshot restore' into this cluster is incomplete")
+		return NewRefusal(CodeFailedPrecondition, "%s", state.Restore.Describe())
 	}
 	if state.DepartureRevision != 0 {
 		return NewRefusal(CodeUnavailable, "a 'sheaf topology apply' that takes a tile from a strip is incomplete")

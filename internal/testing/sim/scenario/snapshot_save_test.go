@@ -260,3 +260,19 @@ func TestSnapshotBeginsAgainIfALogIsOfAnotherHistory(t *testing.T) {
 	s.awaitOperation(&saver.Operation)
 	s.require(saver.RestartCount == 1, "the copy to begin again")
 }
+
+// Each call to a paused node takes its whole timeout, so one pass over its tiles would take 37 s.
+func TestSnapshotFailsInTimeBehindManySilentTiles(t *testing.T) {
+	var tiles []string
+	for index := range 100 {
+		tiles = append(tiles, fmt.Sprintf("t%d@a", index))
+	}
+	s := newScenario(t, makeGroupFile(1, "abc xyz", tiles...), 1, nil)
+	s.startAll()
+	for _, n := range s.ListReplicas("t0") {
+		n.Pause()
+	}
+	saver := s.checker.StartSave(1<<20, 5*time.Second, nil)
+	s.require(s.RunUntil(10*time.Second, func() bool { return saver.IsDone }), "the save to end within 10 s")
+	s.require(strings.Contains(fmt.Sprint(saver.Err), "were not tried"), fmt.Sprint("a failure that counts the other tiles, not: ", saver.Err))
+}

@@ -39,6 +39,7 @@ func addDeploymentFlags(command *cobra.Command, deployment *generate.Deployment)
 	flags := command.Flags()
 	flags.IntVar(&deployment.NodeCount, "nodes", 0, "number of nodes (default one for each of --hosts, or else for each tile)")
 	flags.IntVar(&deployment.MachineCount, "machines", 0, "number of machines (default one for each host, or for every 4 nodes and at least 3)")
+	flags.IntVar(&deployment.SiteCount, "sites", 0, "number of sites, at least 3, each with consecutive machines and neighbouring tiles (default none)")
 	flags.Func("hosts", "comma-separated `hosts`, one for each machine (default 127.0.0.1 for all)", func(value string) error {
 		for host := range strings.SplitSeq(value, ",") {
 			if host = strings.Trim(strings.TrimSpace(host), "[]"); host != "" {

@@ -66,8 +66,12 @@ func writeTopologyReport(output io.Writer, report any) error {
 func printTopologySummary(output io.Writer, summary *topology.Summary, listsAll bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "cluster %q, generation %d: valid, and every loop closes\n", summary.ClusterID, summary.Generation)
-	fmt.Fprintf(table, "%d tiles, %d overlaps, %d strips, %d fields; %d nodes on %d machines\n",
+	fmt.Fprintf(table, "%d tiles, %d overlaps, %d strips, %d fields; %d nodes on %d machines",
 		summary.TileCount, summary.OverlapCount, summary.StripCount, summary.FieldCount, summary.NodeCount, summary.MachineCount)
+	if summary.SiteCount > 0 {
+		fmt.Fprintf(table, " in %d sites", summary.SiteCount)
+	}
+	fmt.Fprintln(table)
 	if summary.ComponentCount > 1 {
 		fmt.Fprintf(table, "the tiles form %d separate components; the next two lines describe the largest, of %d tiles\n",
 			summary.ComponentCount, summary.LargestComponentSize)

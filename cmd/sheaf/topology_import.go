@@ -50,7 +50,7 @@ func newTopologyImportCommand() *cobra.Command {
 	addDeploymentFlags(command, &options.Deployment)
 	flags.StringVar(&currentPath, "extend", "", "topology `file`, as from 'sheaf topology get', to which the feed only adds; prints its next generation")
 	flags.BoolVar(&options.IsOriginalFeed, "original-feed", false, "the file of --extend was imported from this feed; adds the missing stop_ids labels of its tiles")
-	for _, name := range []string{"tiles", "cluster-id", "nodes", "machines", "hosts", "base-port"} {
+	for _, name := range []string{"tiles", "cluster-id", "nodes", "machines", "sites", "hosts", "base-port"} {
 		command.MarkFlagsMutuallyExclusive("extend", name)
 	}
 	return command

@@ -16,7 +16,7 @@ func newTopologyPlaceCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "place FILE",
 		Short: "Print a topology with its missing backups filled in",
-		Long:  "Print a topology with its missing backups filled in, on nearby machines and evenly spread.\nBackups that the file already lists are kept.",
+		Long:  "Print a topology with its missing backups filled in, on nearby machines and evenly spread.\nBackups that the file already lists are kept, unless they would put two replicas in one site.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			file, err := topology.Load(arguments[0])

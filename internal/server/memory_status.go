@@ -24,6 +24,9 @@ func markMemoryExhausted(result *node.Survey, local *topology.Local) {
 		if peer.Machine != local.Self.Machine {
 			reasons[peer.Machine] = memoryLimitDetail
 		}
+		if peer.Site != local.Self.Site {
+			reasons[peer.Site] = memoryLimitDetail
+		}
 	}
 	maps.Copy(reasons, result.RequiredMachines)
 	result.RequiredMachines = reasons

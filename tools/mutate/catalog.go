@@ -16,10 +16,11 @@ const (
 
 // catalog lists the planted bugs. Each breaks one rule that the code relies on.
 var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations, purgeMutations, lineageMutations, recoveryMutations, diskLossMutations,
-	abandonmentMutations, upgradeMutations, saveMutations, restoreMutations)
+	abandonmentMutations, siteMutations, upgradeMutations, saveMutations, restoreMutations)
 
 // secondGuards holds, by mutation name, the edits that remove a guard in another file which would mask the bug.
 var secondGuards = map[string][]edit{
+	"replicas-share-machine": {{controllerDirectory + "plan.go", "added != nil && !p.canPlace(added, tile.listOthers(removed))", "false"}},
 	"late-ack-hides-dead-replica": {
 		{replicationDirectory + "acknowledgement.go", "time.Duration(ack.RequestTime) >= reachTimeout", "time.Duration(ack.RequestTime) >= time.Hour"},
 	},

@@ -73,7 +73,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"drain-on-earlier-reports", "A drain completes on reports that precede it", controllerDirectory + "command.go",
-		"c.nodes[id].revision >= c.drainRevisions[machine]", "true",
+		"c.nodes[id].revision >= drainRevision", "true",
 		"TestDrainDoesNotCompleteOnEarlierReports",
 	},
 	{
@@ -147,8 +147,8 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"replicas-share-machine", "The controller puts two replicas of a tile on one machine", controllerDirectory + "choose.go",
-		"isCandidate), p.listNodes(excluded),",
-		"func(node *nodeModel) bool { for _, id := range excluded { if id == node.ID { return false } }; return isCandidate(node) }), p.listNodes(nil),", "",
+		"placement.Choose(candidates, kept,",
+		"placement.Choose(placement.Select(slices.Collect(candidates), 0, func(node *nodeModel) bool { return !slices.Contains(kept, node) }), kept[:0],", "",
 	},
 	{
 		"never-repair", "The controller never replaces a silent replica", controllerDirectory + "steps.go",

@@ -234,8 +234,8 @@ var ownershipMutations = []mutation{
 		"TestRedundancyNeedsTheMinEpoch",
 	},
 	{
-		"redundant-without-majority", "Less than a quorum of the machines stores the cluster state's minimum epoch", controllerDirectory + "steps.go",
-		"machineCount >= writeCount", "machineCount >= writeCount-1",
+		"redundant-without-majority", "Less than a quorum of the machines stores the cluster state's minimum epoch", "internal/model/clusterstate/floor.go",
+		"total < writeCount", "total < writeCount-1",
 		"TestRedundancyNeedsTheClusterStatesMinEpochOnAQuorumOfTheMachines",
 	},
 	{

@@ -55,7 +55,8 @@ func (b *balancer) evenReplicas(p *plan, usable []*machineModel) {
 				return float64(p.nodesByID[id].machine.replicaCount) - getShare(p.nodesByID[id].machine)
 			}
 			removed := slices.MaxFunc(tile.Replicas[1:], func(a, b topology.NodeID) int { return cmp.Compare(getExcess(a), getExcess(b)) })
-			if getExcess(removed) >= 1 && !p.nodesByID[removed].machine.isSilent && tile.report.owner == tile.Replicas[0] && p.replace(tile, removed, chooseNode(target, nil)) {
+			removed = cmp.Or(p.findColocatedReplica(tile, target), removed)
+			if removed != tile.Replicas[0] && getExcess(removed) >= 1 && !p.nodesByID[removed].machine.isSilent && tile.report.owner == tile.Replicas[0] && p.replace(tile, removed, chooseNode(target, nil)) {
 				b.countMove(p, p.nodesByID[removed].machine, target)
 			}
 		}

@@ -180,7 +180,10 @@ func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineM
 		}
 		owner := p.nodesByID[tile.Replicas[0]].machine
 		isLinked := func(target *machineModel) bool { return b.hasLink(p, owner, target) }
-		candidates := slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool { return m == owner || load < minBackupShare*donor.load && !isLinked(m) })
+		candidates := slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool {
+			isPermitted := p.findReplica(tile, m) != 0 || p.canPlace(m.nodes[0], tile.listOthers(tile.Replicas[1]))
+			return m == owner || !isPermitted || load < minBackupShare*donor.load && !isLinked(m)
+		})
 		best := b.chooseTarget(p, tile, load, donor, candidates, isLinked)
 		if best == nil || tile.report.LogBytes > maxMovedLogBytes || !b.isMovable(p, tile) || !lowersPeak(load, donor, best) {
 			continue

@@ -1,31 +1,59 @@
 package controller
 
 import (
+	"slices"
+
 	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// chooseReplica returns the best node for a further replica on none of the machines of excluded, or nil. It
-// prefers free memory, few replicas, a low load, and a node that already shares tiles with near, which is usually close to it.
-func (p *plan) chooseReplica(excluded []topology.NodeID, near topology.NodeID) *nodeModel {
-	if target := p.chooseReplicaAmong(func(node *nodeModel) bool { return node.acceptsTiles() }, excluded, near); target != nil {
+// replicaRequest describes a replica that a log needs.
+type replicaRequest struct {
+	// kept lists the replicas that stay. The new one shares no failure domain with them.
+	kept []topology.NodeID
+	// avoided, unless 0, is a node whose machine must not get it. Its site may.
+	avoided topology.NodeID
+	near    topology.NodeID
+}
+
+// requestInsteadOf returns the request for a replica of t on another machine than removed, which may be 0.
+func (t tileModel) requestInsteadOf(removed topology.NodeID) replicaRequest {
+	return replicaRequest{kept: t.listOthers(removed), avoided: removed, near: t.report.owner}
+}
+
+// listOthers returns the replicas of t except excluded.
+func (t tileModel) listOthers(excluded topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(t.Replicas), func(id topology.NodeID) bool { return id == excluded })
+}
+
+// chooseReplica returns the best node for request, or nil. It prefers free memory, few replicas, a low load, and a node that
+// already shares tiles with request.near, which is usually close to it.
+func (p *plan) chooseReplica(request replicaRequest) *nodeModel {
+	if target := p.chooseReplicaAmong(func(node *nodeModel) bool { return node.acceptsTiles() }, request); target != nil {
 		return target
 	}
-	return p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isEligible }, excluded, near)
+	return p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isEligible }, request)
 }
 
 // chooseReplicaOrDrained is chooseReplica, except that it falls back to a node of a drained machine.
-func (p *plan) chooseReplicaOrDrained(excluded []topology.NodeID, near topology.NodeID) *nodeModel {
-	if target := p.chooseReplica(excluded, near); target != nil {
+func (p *plan) chooseReplicaOrDrained(request replicaRequest) *nodeModel {
+	if target := p.chooseReplica(request); target != nil {
 		return target
 	}
-	return p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isUsable }, excluded, near)
+	return p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isUsable }, request)
 }
 
-func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, excluded []topology.NodeID, near topology.NodeID) *nodeModel {
+func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, request replicaRequest) *nodeModel {
+	kept, avoided := p.listNodes(request.kept), p.nodesByID[request.avoided]
+	if !p.hasUsableSiteBesides(kept) {
+		return nil
+	}
+	candidates := placement.Select(p.nodeList, 0, func(node *nodeModel) bool {
+		return isCandidate(node) && (avoided == nil || node.machine != avoided.machine)
+	})
 	meanCount := float64((topology.BackupCount+1)*len(p.state.Placements)) / float64(len(p.nodeList))
-	partners := p.findPartners(near)
-	best, _ := placement.Choose(placement.Select(p.nodeList, 0, isCandidate), p.listNodes(excluded), func(node *nodeModel) float64 {
+	partners := p.findPartners(request.near)
+	best, _ := placement.Choose(candidates, kept, func(node *nodeModel) float64 {
 		machineCount := float64(node.machine.replicaCount) / float64(len(node.machine.nodes))
 		cost := (float64(node.replicaCount)+machineCount)/(2*meanCount) + 2*node.machine.getUtilization()
 		if partners[node] {
@@ -34,6 +62,19 @@ func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, excluded []
 		return cost
 	})
 	return best
+}
+
+// findColocatedReplica returns the replica of tile on machine, or else one in its site, or 0.
+func (p *plan) findColocatedReplica(tile tileModel, machine *machineModel) topology.NodeID {
+	if replica := p.findReplica(tile, machine); replica != 0 {
+		return replica
+	}
+	for _, id := range tile.Replicas {
+		if p.nodesByID[id].Domain().FailsWith(machine.nodes[0].Domain()) {
+			return id
+		}
+	}
+	return 0
 }
 
 // canPlace reports that node may hold a replica beside those of others.

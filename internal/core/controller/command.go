@@ -19,8 +19,9 @@ type Command struct {
 	Change  *clusterstate.Change
 	Restore *RestoreStep
 	// MoveTile counts if ToNode is set.
-	MoveTile       cell.TileID
-	ToNode         topology.NodeID
+	MoveTile cell.TileID
+	ToNode   topology.NodeID
+	// Drain and Undrain name a machine or a site.
 	Drain, Undrain string
 	Declaration    *Declaration
 	// FinalizesUpgrade raises the cluster version to version.Highest.
@@ -135,22 +136,22 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 	case command.ToNode != 0:
 		return c.examineMove(local.RoutesByID[command.MoveTile], local.NodesByID[command.ToNode])
 	}
-	machine := command.Drain + command.Undrain
-	index, isDrained := slices.BinarySearch(c.state.Drained, machine)
-	switch {
-	case !slices.ContainsFunc(local.Nodes, func(node *topology.Peer) bool { return node.Machine == machine }):
-		return nil, "", fmt.Errorf("machine %q is %w", machine, ErrUnknownName)
-	case command.Drain != "" && isDrained:
-		_, detail = c.describeDrain(machine)
-		return nil, detail, nil
-	case command.Drain != "":
-		next = c.state.BeginRevision()
-		next.Drained = slices.Insert(slices.Clone(next.Drained), index, machine)
-	case isDrained:
-		next = c.state.BeginRevision()
-		next.Drained = slices.Delete(slices.Clone(next.Drained), index, index+1)
+	name := command.Drain + command.Undrain
+	machines := local.ListMachinesIn(name)
+	drained := slices.DeleteFunc(slices.Clone(c.state.Drained), func(machine string) bool { return slices.Contains(machines, machine) })
+	if command.Drain != "" {
+		drained = slices.Sorted(slices.Values(slices.Concat(drained, machines)))
 	}
-	return next, "", nil
+	switch {
+	case len(machines) == 0:
+		return nil, "", fmt.Errorf("the site or machine %q is %w", name, ErrUnknownName)
+	case !slices.Equal(drained, c.state.Drained):
+		next = c.state.BeginRevision()
+		next.Drained = drained
+	case command.Drain != "":
+		_, detail = c.describeDrain(name)
+	}
+	return next, detail, nil
 }
 
 func (c *Controller) recordDrains() {
@@ -161,13 +162,18 @@ func (c *Controller) recordDrains() {
 	}
 }
 
-// describeDrain returns no detail once every tile with a replica on machine has its owner elsewhere, and ready, healthy
+// describeDrain returns no detail once every tile with a replica in the machine or site with name has its owner elsewhere, and ready, healthy
 // voters on two machines that are not drained.
-func (c *Controller) describeDrain(machine string) (tileCount int, detail string) {
+func (c *Controller) describeDrain(name string) (tileCount int, detail string) {
 	nodes, ownedCount, neededCount := c.Host.Topology().NodesByID, 0, 0
-	isThere := func(id topology.NodeID) bool { return nodes[id] != nil && nodes[id].Machine == machine }
+	isThere := func(id topology.NodeID) bool { return nodes[id] != nil && nodes[id].IsIn(name) }
+	subject := c.Host.Topology().DescribeDomain(name)
+	var drainRevision uint64
+	for _, machine := range c.Host.Topology().ListMachinesIn(name) {
+		drainRevision = max(drainRevision, c.drainRevisions[machine])
+	}
 	// Each running node reports when it learns of a drain.
-	knowsOfDrain := func(id topology.NodeID) bool { return c.nodes[id].revision >= c.drainRevisions[machine] }
+	knowsOfDrain := func(id topology.NodeID) bool { return c.nodes[id].revision >= drainRevision }
 	var exhaustedNode *topology.Peer
 	for _, placement := range c.state.Placements {
 		report := c.getCurrentReport(placement.Tile)
@@ -188,11 +194,11 @@ func (c *Controller) describeDrain(machine string) (tileCount int, detail string
 		switch isOwned := report != nil && isThere(report.owner); {
 		case !isOwned && (!mayVoteThere || quorum.CanCommitWithout(voters, c.Host.Topology().IsDrained)):
 		case placement.Tile == topology.StateTile:
-			detail = fmt.Sprintf("the cluster state still needs machine %q", machine)
+			detail = fmt.Sprintf("the cluster state still needs %s", subject)
 		case isOwned:
 			ownedCount++
 			for _, voter := range voters {
-				if voter.Machine != machine && c.nodes[voter.ID].IsOwnerMemoryExhausted {
+				if !voter.IsIn(name) && c.nodes[voter.ID].IsOwnerMemoryExhausted {
 					exhaustedNode = voter
 				}
 			}
@@ -203,7 +209,7 @@ func (c *Controller) describeDrain(machine string) (tileCount int, detail string
 	if ownedCount+neededCount == 0 {
 		return 0, detail
 	}
-	detail = fmt.Sprintf("machine %q still owns %d tiles, and %d others lack two ready, healthy replicas on machines that are not drained", machine, ownedCount, neededCount)
+	detail = fmt.Sprintf("%s still owns %d tiles, and %d others lack two ready, healthy replicas on machines that are not drained", subject, ownedCount, neededCount)
 	if exhaustedNode != nil {
 		detail += fmt.Sprintf("; node %q takes no tile, because it has reached its memory limit", exhaustedNode.Name)
 	}

@@ -13,7 +13,7 @@
 // Invariants:
 //
 //  1. The replicas of a placement change only on a report of its present revision, and keep two of the voters that this names.
-//  2. The replicas of a tile are on different machines.
+//  2. A replica that a revision adds shares no machine and no site with the others of its tile.
 //  3. At most one revision is uncommitted.
 package controller
 
@@ -100,6 +100,8 @@ type Controller struct {
 	searchIndex      int
 	// drainRevisions holds, for each drained machine, the first revision of this owner epoch that lists it.
 	drainRevisions map[string]uint64
+	// sitesSilentAt holds the time of the latest plan in which no node of each site was alive.
+	sitesSilentAt map[string]time.Duration
 
 	finalizationProbe finalizationProbe
 	// recreationRequests wait for the next plan.
@@ -135,7 +137,7 @@ type tileRecord struct {
 // New returns a controller that waits for its log.
 func New(options Options) *Controller {
 	c := &Controller{Options: options, nodes: map[topology.NodeID]*nodeRecord{}, tiles: map[cell.TileID]*tileRecord{}}
-	c.creationsBeganAt = map[cell.TileID]time.Duration{}
+	c.creationsBeganAt, c.sitesSilentAt = map[cell.TileID]time.Duration{}, map[string]time.Duration{}
 	c.recreationRequests = map[cell.TileID]wire.RecreationRequest{}
 	c.livenessChecks = map[livenessKey]livenessCheck{}
 	c.balancer = balancer{histories: map[string]*machineHistory{}, movedAt: map[cell.TileID]time.Duration{}, leftAt: map[residence]time.Duration{}}

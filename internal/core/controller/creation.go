@@ -118,16 +118,12 @@ func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time
 		return
 	}
 	for len(replicas) < len(placement.Replicas) {
-		excluded := replicas
-		if obstructing != 0 {
-			excluded = append(slices.Clone(replicas), obstructing)
-		}
 		chooseTarget := p.chooseReplica
 		if len(replicas) < 2 {
 			// A drained machine that runs counts towards the two that a tile needs (P8).
 			chooseTarget = p.chooseReplicaOrDrained
 		}
-		target := chooseTarget(excluded, placement.Replicas[0])
+		target := chooseTarget(replicaRequest{kept: replicas, avoided: obstructing, near: placement.Replicas[0]})
 		if target == nil {
 			break
 		}

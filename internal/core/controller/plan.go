@@ -100,6 +100,8 @@ type plan struct {
 	nodeList  []*nodeModel
 	nodesByID map[topology.NodeID]*nodeModel
 	reported  []tileModel
+	// usableSites lists the sites that have a usable node.
+	usableSites []string
 
 	copyCount, silentMachineCount int
 	activityLog
@@ -123,6 +125,7 @@ func (c *Controller) newPlan() *plan {
 		}
 	}
 	p.addNodes()
+	p.recordSites()
 	for index := range c.state.Placements {
 		p.addPlacement(&c.state.Placements[index])
 	}
@@ -222,8 +225,11 @@ func (p *plan) prefer(tile cell.TileID, node topology.NodeID) {
 	replicas[0], replicas[index] = node, replicas[0]
 }
 
-// replace swaps a replica, either of which may be absent, and reports whether invariant 1 and the limits permit that.
+// replace swaps a replica, either of which may be absent, and reports whether the invariants and the limits permit that.
 func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel) bool {
+	if added != nil && !p.canPlace(added, tile.listOthers(removed)) {
+		return false
+	}
 	keptCount := 0
 	for _, voter := range tile.report.Voters {
 		// An outgoing voter that returns counts only if two placed replicas remain as well.

@@ -29,7 +29,7 @@ func (p *plan) advanceTiles() {
 			p.note(tile.Tile, kindCopy, "building replicas", 0)
 		case tile.Added != 0:
 			p.edit(tile.Tile).Added = 0
-		case !p.retire(tile) && !p.replaceDrained(tile):
+		case !p.retire(tile) && !p.spread(tile) && !p.replaceDrained(tile):
 			p.approachGoal(tile)
 		}
 		p.release(tile)
@@ -95,21 +95,21 @@ func (p *plan) pingNodesBelow(minEpoch uint64) {
 
 // raiseQuorumMinEpoch records that all nodes of a quorum of the machines have stored the minimum epoch of the cluster state's log.
 func (p *plan) raiseQuorumMinEpoch() {
-	minEpoch, machineCount := p.state.Find(topology.StateTile).MinEpoch, 0
-	for _, machine := range p.machines {
-		if !slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return p.nodes[node.ID].StateMinEpoch < minEpoch }) {
-			machineCount++
-		}
+	minEpoch := p.state.Find(topology.StateTile).MinEpoch
+	if minEpoch == p.state.QuorumMinEpoch {
+		return
 	}
-	switch writeCount, _ := clusterstate.CountMinEpochQuorums(len(p.machines)); {
-	case minEpoch == p.state.QuorumMinEpoch:
-	case machineCount >= writeCount:
+	lacksMinEpoch := map[string]bool{}
+	for _, node := range p.nodeList {
+		lacksMinEpoch[node.Machine] = lacksMinEpoch[node.Machine] || p.nodes[node.ID].StateMinEpoch < minEpoch
+	}
+	missing := clusterstate.NewMinEpochQuorums(p.local.Nodes).DescribeMissingCopies(func(machine string) bool { return !lacksMinEpoch[machine] })
+	if missing == "" {
 		p.editState().QuorumMinEpoch = minEpoch
-	default:
-		p.pingNodesBelow(minEpoch)
-		p.noted = append(p.noted, Activity{Kind: kindWait, Detail: fmt.Sprintf(
-			"%d of %d machines know that the cluster state has moved, and redundancy needs %d; start or remove the others", machineCount, len(p.machines), writeCount)})
+		return
 	}
+	p.pingNodesBelow(minEpoch)
+	p.noted = append(p.noted, Activity{Kind: kindWait, Detail: missing + "; start or remove the others"})
 }
 
 // repair replaces a replica that has been silent or unhealthy for too long, or adds the third that a new machine permits.
@@ -117,7 +117,7 @@ func (p *plan) repair(tile tileModel) {
 	failed, since, condition := p.findFailedReplica(tile)
 	if failed == nil {
 		if len(tile.Replicas) <= topology.BackupCount && len(p.machines) > len(tile.Replicas) && p.hasCopySlot(tile) {
-			if target := p.chooseReplicaOrDrained(tile.Replicas, tile.report.owner); target != nil {
+			if target := p.chooseReplicaOrDrained(tile.requestInsteadOf(0)); target != nil {
 				p.replace(tile, 0, target)
 			} else if len(p.state.Drained) > 0 {
 				p.note(tile.Tile, kindBlocked, "a third replica needs another running, healthy machine", 0)
@@ -129,17 +129,21 @@ func (p *plan) repair(tile tileModel) {
 	if failed.ID == tile.Added || failed.isRetiring {
 		delay = min(delay, newReplicaTimeout)
 	}
-	if remaining := since + delay - p.Clock.Now; remaining > 0 {
+	if remaining := max(since, p.getSiteReturnTime(failed)) + delay - p.Clock.Now; remaining > 0 {
 		p.note(tile.Tile, kindWait, fmt.Sprintf("machine %q is %s; its replicas are rebuilt elsewhere after the repair delay", failed.Machine, condition), remaining)
 		return
 	}
-	if p.hasCopySlot(tile) && !p.revertMoveWithinMachine(tile, failed.ID) {
+	if p.hasCopySlot(tile) && !p.revertMoveWithinDomain(tile, failed.ID) {
 		chooseTarget := p.chooseReplica
 		if !tile.isReady(failed.ID) {
 			chooseTarget = p.chooseReplicaOrDrained
 		}
-		switch target := cmp.Or(p.findOutgoingVoter(tile, failed.ID), chooseTarget(tile.Replicas, tile.report.owner)); {
+		switch target := cmp.Or(p.findOutgoingVoter(tile, failed.ID), chooseTarget(tile.requestInsteadOf(failed.ID))); {
 		case target == nil && failed.isRetiring:
+			return
+		case target == nil && failed.Site != "":
+			p.note(tile.Tile, kindBlocked, fmt.Sprintf("replicas in site %q have failed, and no running machine there or in a spare site can take them%s",
+				failed.Site, p.formatUndrainAdvice()), 0)
 			return
 		case target == nil:
 			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one%s", failed.Machine, condition, p.formatUndrainAdvice()), 0)
@@ -151,15 +155,15 @@ func (p *plan) repair(tile tileModel) {
 	p.note(tile.Tile, kindRepair, fmt.Sprintf("replacing the replicas of machine %q", failed.Machine), 0)
 }
 
-// revertMoveWithinMachine places an outgoing voter again instead of its replacement on the same machine, and reports
+// revertMoveWithinDomain places an outgoing voter again instead of its replacement on the same machine or site, and reports
 // whether it has. The replacement becomes a voter only beside two ready ones, so failed must be repaired first.
-func (p *plan) revertMoveWithinMachine(tile tileModel, failed topology.NodeID) bool {
+func (p *plan) revertMoveWithinDomain(tile tileModel, failed topology.NodeID) bool {
 	if tile.isReady(failed) {
 		return false
 	}
 	for _, voter := range tile.report.Voters {
 		if outgoing := p.nodesByID[voter.Node]; voter.IsReady && outgoing != nil {
-			if target := p.findReplica(tile, outgoing.machine); target != 0 && target != failed && !tile.isReady(target) {
+			if target := p.findColocatedReplica(tile, outgoing.machine); target != 0 && target != failed && !tile.isReady(target) {
 				return p.replace(tile, target, outgoing)
 			}
 		}
@@ -170,7 +174,7 @@ func (p *plan) revertMoveWithinMachine(tile tileModel, failed topology.NodeID) b
 // findOutgoingVoter returns a ready voter that an incomplete move has taken from the placement, and that can stand
 // in for failed, or nil. After a second failure no other node can, because the placement must keep two ready voters.
 func (p *plan) findOutgoingVoter(tile tileModel, failed topology.NodeID) *nodeModel {
-	others := slices.DeleteFunc(slices.Clone(tile.Replicas), func(id topology.NodeID) bool { return id == failed })
+	others := tile.listOthers(failed)
 	if !slices.ContainsFunc(others, func(id topology.NodeID) bool { return !tile.isReady(id) }) {
 		return nil
 	}
@@ -207,8 +211,9 @@ func (p *plan) retire(tile tileModel) bool {
 	// with two replicas can replace neither.
 	slices.SortStableFunc(retiring, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
 	for _, id := range retiring {
-		others := slices.DeleteFunc(slices.Clone(tile.Replicas), func(other topology.NodeID) bool { return other == id })
-		if target := p.chooseReplica(others, tile.report.owner); target != nil || len(retiring) == 1 && len(others) >= p.countRemainingMachines() {
+		others := tile.listOthers(id)
+		target := p.chooseReplica(replicaRequest{kept: others, near: tile.report.owner})
+		if target != nil || len(retiring) == 1 && len(others) >= p.countRemainingMachines() {
 			if id == tile.report.owner {
 				if p.preferAnother(tile); !tile.SkipsReturnDelay {
 					p.edit(tile.Tile).SkipsReturnDelay = true
@@ -261,9 +266,14 @@ func (p *plan) replaceDrained(tile tileModel) bool {
 	if len(drained) < 2 {
 		return false
 	}
-	removed := slices.MinFunc(drained, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
-	target := p.chooseReplica(tile.Replicas, tile.report.owner)
-	return target != nil && p.replace(tile, removed, target)
+	slices.SortStableFunc(drained, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
+	// A replica in a site that is wholly drained has no target.
+	for _, removed := range drained {
+		if target := p.chooseReplica(tile.requestInsteadOf(removed)); target != nil {
+			return p.replace(tile, removed, target)
+		}
+	}
+	return false
 }
 
 // preferAnother makes the owner hand the tile over, so that its replica can be replaced.
@@ -328,11 +338,11 @@ func (p *plan) canEverMove(placement *clusterstate.Placement, goal *nodeModel) b
 	return machineCount > topology.BackupCount || slices.Contains(placement.Replicas, goal.ID)
 }
 
-// chooseReplaced returns the replica that makes way for goal: one on its machine, one that is not ready, or the
+// chooseReplaced returns the replica that makes way for goal: one on its machine or in its site, one that is not ready, or the
 // backup with the most replicas. The balancer counts on the first backup to stay. It returns 0
 // if the tile has room for another.
 func (p *plan) chooseReplaced(tile tileModel, goal *nodeModel) topology.NodeID {
-	if replica := p.findReplica(tile, goal.machine); replica != 0 {
+	if replica := p.findColocatedReplica(tile, goal.machine); replica != 0 {
 		return replica
 	}
 	if len(tile.Replicas) <= topology.BackupCount {

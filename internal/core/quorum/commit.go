@@ -7,7 +7,20 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// CanCommitTogether reports that a record which is durable on both nodes survives the loss of one failure domain.
+// Any two voters on different machines commit, also in a cluster with sites. A record is durable in two sites (P12) because no
+// set of voters has two in one site: the controller places one replica in each, and CanVoteTogether keeps an incoming replica
+// from joining the outgoing one. During a move within a site both are members, but of different sets, and nothing commits.
+//
+// A cluster that has just been given sites has logs whose voters share one. Those keep the guarantees of machines until the
+// controller has moved them, and report no redundancy meanwhile. To refuse their commits would stop them (journal/decisions/sites.md).
+
+// CanVoteTogether reports that the placed node may become a voter beside voter. If both are placed in one site, the placement
+// precedes the sites, and the log needs all of its replicas until that has changed.
+func CanVoteTogether(placed, voter *topology.Peer, isVoterPlaced bool) bool {
+	return !placed.Domain().FailsWith(voter.Domain()) || isVoterPlaced && CanCommitTogether(placed, voter)
+}
+
+// CanCommitTogether reports that two voters may commit a record without a third.
 func CanCommitTogether(a, b *topology.Peer) bool { return a.Machine != b.Machine }
 
 // CountsAcknowledgement reports that an acknowledgement of backup, whose process has nonce and whose entry in the header
@@ -17,7 +30,7 @@ func CountsAcknowledgement(owner, backup *topology.Peer, member stored.Member, n
 }
 
 // CanCommitWithout reports whether a log stays writable once the nodes that isStopped selects have stopped. voters
-// lists those that are verified, current and healthy. Every advice to stop a machine uses this rule.
+// lists those that are verified, current and healthy. Every advice to stop a machine or a site uses this rule.
 func CanCommitWithout(voters []*topology.Peer, isStopped func(*topology.Peer) bool) bool {
 	remaining := slices.DeleteFunc(slices.Clone(voters), isStopped)
 	return slices.ContainsFunc(remaining, func(voter *topology.Peer) bool { return CanCommitTogether(remaining[0], voter) })

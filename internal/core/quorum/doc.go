@@ -4,11 +4,11 @@
 // A log has two or three voters. A voter is verified while it runs with the nonce that the epoch's header lists, and so
 // has forgotten nothing since that election.
 //
-//	commit     the owner and one verified voter in another failure domain       commit.go
+//	commit     the owner and one verified voter on another machine              commit.go
 //	lease      granted by a voter whose acknowledgement would commit            lease.go
 //	election   two verified voters, or all voters, of each set in the header    ballot.go
 //	members    one voter is added, removed or replaced in one epoch             members.go
-//	stop       usable voters remain in two failure domains                      commit.go
+//	stop       usable voters remain on two machines                             commit.go
 //
 // Two of at most three voters intersect every commit. So do all voters, in a replica that still has its disk, because at
 // most one failure domain has a disk fault at a time.

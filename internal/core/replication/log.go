@@ -272,7 +272,7 @@ func (h *Host) DeclareLost(machine string) (tileCount int) {
 			l.election.lostMachine, l.election.declaredAt = machine, h.Clock.Now
 		}
 		for _, node := range l.listReplicas() {
-			if node.node.Machine != machine {
+			if node.node.Machine != machine || l.keepsDeclarationBeside(node.node) {
 				continue
 			}
 			isRepeated := l.lost == node.node.ID
@@ -290,6 +290,14 @@ func (h *Host) DeclareLost(machine string) (tileCount int) {
 		}
 	}
 	return tileCount
+}
+
+// keepsDeclarationBeside reports that node was only about to replace the voter of its site that is already declared lost. A
+// site is declared one machine at a time.
+func (l *Log) keepsDeclarationBeside(node *topology.Peer) bool {
+	lost := l.host.Topology.NodesByID[l.lost]
+	return lost != nil && lost.Machine != node.Machine && lost.Domain().FailsWith(node.Domain()) &&
+		l.header.GetMember(lost.ID).Node != 0 && l.header.GetMember(node.ID).Node == 0
 }
 
 // listReplicas returns the other nodes that the topology places or the header lists.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -96,8 +97,8 @@ func (o *Owner) chooseChange() (change quorum.VoterChange, isDue bool) {
 		if b.member.IsVoter || !b.isPlaced || !b.isAvailable() || b.isDiskFailed && b.grant.HasFault {
 			continue
 		}
-		// Two voters of one machine would be a majority that cannot commit, so such a node only ever replaces the other.
-		colocated := l.findVoterOnMachine(&l.header, b.node.Machine)
+		// Two voters of one failure domain would be a majority, so such a node only ever replaces the other.
+		colocated := l.findColocatedVoter(&l.header, b.node)
 		if l.header.CountVoters() == 2 && colocated != 0 {
 			continue
 		}
@@ -132,21 +133,25 @@ func (o *Owner) sharesMachineWithLastVoter() bool {
 	})
 }
 
-// listPartners returns the placed nodes whose machines have no voter of header.
+// listPartners returns the placed nodes that have no colocated voter in header.
 func (l *Log) listPartners(header *stored.Header) []topology.NodeID {
 	return slices.DeleteFunc(l.listPlacement(), func(placed topology.NodeID) bool {
-		return l.findVoterOnMachine(header, l.host.Topology.NodesByID[placed].Machine) != 0
+		return l.findColocatedVoter(header, l.host.Topology.NodesByID[placed]) != 0
 	})
 }
 
-// findVoterOnMachine returns a voter of header that runs on machine, or 0.
-func (l *Log) findVoterOnMachine(header *stored.Header, machine string) topology.NodeID {
+// findColocatedVoter returns a voter of header beside which the placed node may not become one, or 0.
+func (l *Log) findColocatedVoter(header *stored.Header, placed *topology.Peer) (colocated topology.NodeID) {
 	for _, member := range header.Members {
-		if node := l.host.Topology.NodesByID[member.Node]; member.IsVoter && node != nil && node.Machine == machine {
-			return member.Node
+		voter := l.host.Topology.NodesByID[member.Node]
+		if member.IsVoter && voter != nil && !quorum.CanVoteTogether(placed, voter, slices.Contains(l.route.Replicas, voter)) {
+			if voter.Machine == placed.Machine {
+				return voter.ID
+			}
+			colocated = cmp.Or(colocated, voter.ID)
 		}
 	}
-	return 0
+	return colocated
 }
 
 // hasPartnerBesides reports that the owner can commit without b.

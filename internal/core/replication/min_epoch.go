@@ -49,6 +49,8 @@ type minEpochCheck struct {
 	// An answer with IsDiskUnconfirmed counts if acceptsAnyDisk. newMachines holds the pending machines on which a new node has given one.
 	acceptsAnyDisk, acceptsNewMachines bool
 	newMachines                        map[string]bool
+	// sites is nil unless witnesses count by site. missingMachineCount then covers every pending machine.
+	sites *siteWitnesses
 }
 
 // ConfirmDisk reports that a controller has confirmed the cluster state which the node has queued for its disk.
@@ -160,6 +162,7 @@ func (e *election) selectMachines(header *stored.Header) {
 		// Two wiped voters may leave fewer machines than a quorum.
 		e.missingMachineCount = min(e.missingMachineCount, len(e.pendingMachines))
 	}
+	e.selectSites(header, wiped)
 }
 
 // getLostMachine returns the machine that is declared lost and has been silent since, or "".
@@ -246,11 +249,12 @@ func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinE
 		delete(e.pendingMachines, from.Machine)
 		delete(e.newMachines, from.Machine)
 		e.missingMachineCount--
+		e.sites.addAnswer(from.Machine)
 	case e.log.host.Application.IsNewNode(from.ID):
 		e.newMachines[from.Machine] = true
 	}
 	switch {
-	case e.missingMachineCount > e.countNewWitnesses():
+	case e.missingMachineCount > e.countNewWitnesses() && !e.sites.isQuorum():
 	case e.log.awaitsAcceptance() && !e.log.isRunningController():
 		e.log.dataLoss.isConfirmed = true
 		e.round, e.attemptCount = 0, roundAttemptCount

@@ -11,6 +11,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -101,10 +102,10 @@ func (l *Log) getStatus(check Check) Status {
 	o, header := l.owner, &l.header
 	status := Status{Tile: l.tile, IsOwned: o != nil && o.phase != ownerStarting, HasOwner: l.HasOwner(), Detail: l.DescribeWait()}
 	status.IsWritable = status.Detail == ""
-	placement := l.listPlacement()
-	status.IsRedundant = status.IsWritable && l.isPlaced && l.route.RemovalRevision == 0 && l.committedEpoch == header.Epoch && l.staged == nil &&
-		header.GetMember(l.host.self.Node).Process == l.host.self && header.CountVoters() == len(placement) &&
-		!slices.ContainsFunc(placement, func(node topology.NodeID) bool { return !header.GetMember(node).IsVoter })
+	placed := l.listPlacement()
+	status.IsRedundant = status.IsWritable && l.isPlaced && placement.IsSpread(l.route.Replicas) && l.route.RemovalRevision == 0 && l.committedEpoch == header.Epoch && l.staged == nil &&
+		header.GetMember(l.host.self.Node).Process == l.host.self && header.CountVoters() == len(placed) &&
+		!slices.ContainsFunc(placed, func(node topology.NodeID) bool { return !header.GetMember(node).IsVoter })
 	for index := 0; o != nil && index < len(o.backups); index++ {
 		b := o.backups[index]
 		state := BackupState{Node: b.node, IsReachable: b.isResponsive(), IsCounted: b.isVerified(), IsCurrent: b.isShownCurrent(check)}
@@ -200,7 +201,11 @@ func (l *Log) DescribeWait() string {
 		return "waiting for a new epoch to commit"
 	case e.phase == phaseMinEpoch && len(e.pendingMachines) > 0 && e.waitReason != belowMinEpochWaitReason:
 		machines := slices.Sorted(maps.Keys(e.pendingMachines))
-		detail := fmt.Sprintf("%s (%d more, such as %q)", e.waitReason, e.missingMachineCount, machines[:min(len(machines), maxNamedMachineCount)])
+		missing := fmt.Sprintf("%d more", e.missingMachineCount)
+		if e.sites != nil {
+			missing = fmt.Sprintf("in each of %d sites", e.sites.requiredCount)
+		}
+		detail := fmt.Sprintf("%s (%s, such as %q)", e.waitReason, missing, machines[:min(len(machines), maxNamedMachineCount)])
 		// A second declaration would only replace the first.
 		if _, header := e.FindGreatest(); e.missingMachineCount >= len(machines) && e.getLostMachine(&header) == "" {
 			detail += declarationAdvice

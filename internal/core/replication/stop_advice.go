@@ -79,7 +79,7 @@ func (l *Log) listOtherVoters() []*contact {
 	return slices.DeleteFunc(l.listReplicas(), func(c *contact) bool { return !l.header.GetMember(c.node.ID).IsVoter })
 }
 
-// ListRequiredMachines returns the machines without which a log that the node owns or backs up would stop, each with one such log and the reason.
+// ListRequiredMachines returns the machines and sites without which a log that the node owns or backs up would stop, each with one such log and the reason.
 func (h *Host) ListRequiredMachines(check Check) map[string]string {
 	reasons := map[string]string{}
 	for _, l := range h.logs {
@@ -91,8 +91,14 @@ func (h *Host) ListRequiredMachines(check Check) map[string]string {
 			voters, replicas = l.listReachableVoters(check)
 		}
 		for _, replica := range replicas {
-			if reasons[replica.Machine] == "" && !quorum.CanCommitWithout(voters, func(node *topology.Peer) bool { return node.Machine == replica.Machine }) {
-				reasons[replica.Machine] = fmt.Sprintf("tile %q lacks healthy, current voters on two other machines that reach each other", l.getName())
+			for _, name := range []string{replica.Machine, replica.Site} {
+				// A backup's view says nothing about a stop of its own site.
+				if name == "" || reasons[name] != "" || l.owner == nil && h.Topology.Self.IsIn(name) {
+					continue
+				}
+				if !quorum.CanCommitWithout(voters, func(node *topology.Peer) bool { return node.IsIn(name) }) {
+					reasons[name] = fmt.Sprintf("tile %q lacks healthy, current voters on two other machines that reach each other", l.getName())
+				}
 			}
 		}
 	}

@@ -23,6 +23,10 @@ type CreationOptions struct {
 
 // Create returns the first revision, which places every tile as the file does, except on absent nodes.
 func Create(first *topology.Topology, options CreationOptions) (*State, error) {
+	clusterVersion := cmp.Or(options.ClusterVersion, version.Highest)
+	if err := checkSitesSupported(first.File, clusterVersion); err != nil {
+		return nil, err
+	}
 	change, err := newChange(first, 0)
 	if err != nil {
 		return nil, err
@@ -34,7 +38,7 @@ func Create(first *topology.Topology, options CreationOptions) (*State, error) {
 			p.replaceAbsent(first, index, options.IsAbsent)
 		}
 		if len(p.Replicas) < 2 {
-			return nil, errors.New("the nodes that answer are on 1 machine, expected at least 2")
+			return nil, errors.New("the nodes that answer are on 1 machine or in 1 site, expected at least 2")
 		}
 	}
 	// A founder needs no controller to confirm its disk.
@@ -45,7 +49,7 @@ func Create(first *topology.Topology, options CreationOptions) (*State, error) {
 		}
 	}
 	return &State{
-		Revision: 1, Origin: options.Origin, ClusterVersion: cmp.Or(options.ClusterVersion, version.Highest),
+		Revision: 1, Origin: options.Origin, ClusterVersion: clusterVersion,
 		Document: change.Document, Placements: change.Placements, NewNodes: newNodes,
 	}, nil
 }

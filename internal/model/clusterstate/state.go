@@ -137,7 +137,7 @@ func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
 func reuseNodes(local, previous *topology.Local) {
 	local.Nodes, local.NodesByID, local.NodesByName = slices.Clone(local.Nodes), maps.Clone(local.NodesByID), maps.Clone(local.NodesByName)
 	for index, node := range local.Nodes {
-		if old := previous.NodesByID[node.ID]; old != nil && old.Machine == node.Machine && old.PeerAddress == node.PeerAddress && old.ClientAddress == node.ClientAddress {
+		if old := previous.NodesByID[node.ID]; old != nil && old.Domain() == node.Domain() && old.PeerAddress == node.PeerAddress && old.ClientAddress == node.ClientAddress {
 			local.Nodes[index], local.NodesByID[node.ID], local.NodesByName[node.Name] = old, old, old
 		}
 	}

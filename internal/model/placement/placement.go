@@ -7,8 +7,16 @@ import (
 	"slices"
 )
 
-// Domain names what fails together with a node.
-type Domain struct{ Machine string }
+// MinSiteCount is the number of sites from which one can fail while the others are a majority.
+const MinSiteCount = 3
+
+// Domain names what fails together with a node. Site is "" in a cluster without sites.
+type Domain struct{ Site, Machine string }
+
+// FailsWith reports that one failure can stop both domains.
+func (d Domain) FailsWith(other Domain) bool {
+	return d.Machine == other.Machine || d.Site != "" && d.Site == other.Site
+}
 
 // Located is a node or a machine.
 type Located interface{ Domain() Domain }
@@ -16,7 +24,18 @@ type Located interface{ Domain() Domain }
 // CanPlace reports that candidate shares no failure domain with one of replicas.
 func CanPlace[Candidate, Replica Located](candidate Candidate, replicas []Replica) bool {
 	domain := candidate.Domain()
-	return !slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Domain() == domain })
+	return !slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Domain().FailsWith(domain) })
+}
+
+// IsSpread reports that no two of replicas share a failure domain. A placement breaks that rule only after its nodes
+// have been given sites, until the controller has moved it.
+func IsSpread[Replica Located](replicas []Replica) bool {
+	for index, replica := range replicas {
+		if !CanPlace(replica, replicas[:index]) {
+			return false
+		}
+	}
+	return true
 }
 
 // Choose returns the first of the cheapest candidates that CanPlace permits beside replicas, and whether there is one.

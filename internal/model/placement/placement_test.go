@@ -43,3 +43,20 @@ func TestChooseWithoutCostsFollowsTheSelection(t *testing.T) {
 		t.Errorf("Choose returns %q, expected b2", actual)
 	}
 }
+
+type sitedNode Domain
+
+func (n sitedNode) Domain() Domain { return Domain(n) }
+
+func TestSiteIsAFailureDomain(t *testing.T) {
+	for replicas, expected := range map[string]bool{"x/a y/b z/c": true, "x/a y/b x/c": false, "/a /b /c": true, "/a /b /a": false} {
+		var nodes []sitedNode
+		for field := range strings.FieldsSeq(replicas) {
+			site, machine, _ := strings.Cut(field, "/")
+			nodes = append(nodes, sitedNode{site, machine})
+		}
+		if IsSpread(nodes) != expected || CanPlace(nodes[2], nodes[:2]) != expected {
+			t.Errorf("%s: IsSpread is %t and CanPlace %t, expected %t", replicas, IsSpread(nodes), CanPlace(nodes[2], nodes[:2]), expected)
+		}
+	}
+}

@@ -34,6 +34,8 @@ type Topology struct {
 	// undeclaredNodes and undeclaredNodesByTile hold the names that replaceUndeclaredNodes has taken out of File.
 	undeclaredNodes       map[string]bool
 	undeclaredNodesByTile map[string]string
+	// ignoredBackupCount counts the backups that ignoreColocatedBackups has taken out of File.
+	ignoredBackupCount int
 }
 
 // Compile validates file and indexes it. An invalid file gives a *ValidationError with every problem.
@@ -85,7 +87,9 @@ func newValidator(file *File) *validator {
 	}}
 	v.checkHeader()
 	v.replaceUndeclaredNodes()
+	v.ignoreColocatedBackups()
 	v.checkNodes()
+	v.checkSites()
 	v.checkFields()
 	v.checkTiles()
 	v.checkOverlaps()
@@ -124,8 +128,12 @@ func (t *Topology) buildNodes() {
 	t.NodesByID = make(map[NodeID]*Peer, len(t.File.Nodes))
 	t.NodesByName = make(map[string]*Peer, len(t.File.Nodes))
 	t.Nodes = make([]*Peer, len(t.File.Nodes))
+	hasSites := t.File.hasSites()
 	for index, spec := range t.File.Nodes {
 		node := &Peer{ID: NewNodeID(spec.Name), Name: spec.Name, Machine: spec.Machine, PeerAddress: spec.PeerAddress, ClientAddress: spec.ClientAddress}
+		if hasSites {
+			node.Site = spec.Site
+		}
 		t.Nodes[index], t.NodesByID[node.ID], t.NodesByName[node.Name] = node, node, node
 	}
 	placed := *t.File

@@ -62,6 +62,7 @@ func Diff(previous, next *Topology, allowsDataLoss bool) *Difference {
 	}
 	d.Warnings, d.Consequences = next.ListWarnings(), map[string][]string{}
 	d.compareNodes()
+	d.compareSites()
 	d.compareFields()
 	d.compareTiles()
 	d.compareStrips()

@@ -30,9 +30,10 @@ type File struct {
 type NodeSpec struct {
 	Name          string   `json:"name"`
 	Machine       string   `json:"machine" jsonschema:"The failure domain that the node runs in."`
+	Site          string   `json:"site,omitempty" jsonschema:"The failure domain of its machine. All nodes have one, or none. One site acts as none, and two are refused."`
 	PeerAddress   string   `json:"peer_address" jsonschema:"host:port for traffic between nodes."`
 	ClientAddress string   `json:"client_address" jsonschema:"host:port of the client API."`
-	Backups       []string `json:"backups,omitempty" jsonschema:"The first backups of its tiles: nodes on other machines. All tiles use the first, and each uses one of the others. Default nearby ones."`
+	Backups       []string `json:"backups,omitempty" jsonschema:"The first backups of its tiles: nodes on other machines, and in other sites. All tiles use the first, and each uses one of the others. Default nearby ones."`
 }
 
 // FieldSpec declares a kind of track state.

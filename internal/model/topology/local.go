@@ -69,9 +69,11 @@ type Local struct {
 
 // Peer is one node of the cluster.
 type Peer struct {
-	ID            NodeID
-	Name          string
-	Machine       string
+	ID      NodeID
+	Name    string
+	Machine string
+	// Site is "" unless the cluster has at least placement.MinSiteCount sites.
+	Site          string
 	PeerAddress   string
 	ClientAddress string
 	// Backups is the first placement of its tiles, in the order of the file.

@@ -20,6 +20,8 @@ const minSpreadTileCount = 17
 
 type machine struct {
 	domain placement.Domain
+	// siteIndex and position locate it in siteRings.
+	siteIndex, position int
 	// nodes is in name order.
 	nodes []*NodeSpec
 	// backupCount is the number of logs of other machines that this one holds.
@@ -29,8 +31,9 @@ type machine struct {
 func (m *machine) Domain() placement.Domain { return m.domain }
 
 // Place fills in the missing backups of every node of file, on nearby machines and evenly spread,
-// and then validates the file. It keeps the backups that are already listed.
+// and then validates the file. It keeps the backups that are already listed, unless they share a site.
 func Place(file *File) error {
+	removeColocatedBackups(file)
 	tileCounts, isSpread := countTiles(file), map[string]bool{}
 	for _, node := range file.Nodes {
 		isSpread[node.Name] = len(node.Backups) == 0 && tileCounts[node.Name] >= minSpreadTileCount
@@ -70,6 +73,7 @@ func listSecondBackups(file *File) iter.Seq2[int, string] {
 // fillBackups gives each node BackupCount backups, and those in isSpread more if there are enough machines.
 func fillBackups(file *File, isSpread map[string]bool) {
 	machines := orderMachines(file)
+	sites := groupBySite(file, machines)
 	machinesByNode, backupCounts := map[string]*machine{}, map[string]int{}
 	maxNodeCount := 0
 	for _, host := range machines {
@@ -109,7 +113,15 @@ func fillBackups(file *File, isSpread map[string]bool) {
 						holders = append(holders, holder)
 					}
 				}
-				best, _ := placement.Choose(listNearby(machines, position, rank^slot), holders, (*machine).getBackupCost)
+				candidates := listNearby(machines, position, rank^slot)
+				if sites != nil {
+					// No tile uses two of the backups after the first, so those may share a site.
+					candidates, holders = sites.listCounterparts(host, slot, holders), holders[:min(len(holders), BackupCount)]
+				}
+				best, isFound := placement.Choose(candidates, holders, (*machine).getBackupCost)
+				if !isFound {
+					continue
+				}
 				backup := slices.MinFunc(best.nodes, func(a, b *NodeSpec) int {
 					return cmp.Compare(backupCounts[a.Name], backupCounts[b.Name])
 				})
@@ -129,6 +141,44 @@ func listNearby(ring []*machine, position, variant int) iter.Seq[*machine] {
 			step := backupSteps[(variant^attempt)%len(backupSteps)]
 			if !yield(ring[(position+step+2*len(ring))%len(ring)]) {
 				return
+			}
+		}
+	}
+}
+
+// siteRings holds the machines of each site, in the order of orderMachines.
+type siteRings [][]*machine
+
+// groupBySite gives machines their sites. It returns nil if file has none.
+func groupBySite(file *File, machines []*machine) siteRings {
+	if !file.hasSites() {
+		return nil
+	}
+	var rings siteRings
+	indexes := map[string]int{}
+	for _, host := range machines {
+		site := host.nodes[0].Site
+		if _, exists := indexes[site]; !exists {
+			indexes[site], rings = len(rings), append(rings, nil)
+		}
+		host.domain.Site, host.siteIndex, host.position = site, indexes[site], len(rings[indexes[site]])
+		rings[host.siteIndex] = append(rings[host.siteIndex], host)
+	}
+	return rings
+}
+
+// listCounterparts yields the machines of the other sites whose relative position there is nearest that of host, except used
+// ones. Neighbours thus get the same few backups, and every machine of a larger site is the candidate of some host.
+func (rings siteRings) listCounterparts(host *machine, slot int, used []*machine) iter.Seq[*machine] {
+	return func(yield func(*machine) bool) {
+		ownCount := len(rings[host.siteIndex])
+		for offset := range len(rings) - 1 {
+			ring := rings[(host.siteIndex+1+(slot+offset)%(len(rings)-1))%len(rings)]
+			start := host.position * len(ring) / ownCount
+			for step := range min(len(ring)/ownCount+maxNodeBackupCount-1, len(ring)) {
+				if candidate := ring[(start+step)%len(ring)]; !slices.Contains(used, candidate) && !yield(candidate) {
+					return
+				}
 			}
 		}
 	}

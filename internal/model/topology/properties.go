@@ -19,6 +19,7 @@ func (p propertyValues) addValue(description string, value any, isDefault bool) 
 
 func (s NodeSpec) indexProperties() propertyValues {
 	values := propertyValues{"": "present", ", machine": s.Machine, ", peer_address": s.PeerAddress, ", client_address": s.ClientAddress}
+	values.addValue(", site", s.Site, s.Site == "")
 	values.addValue(", backups", s.Backups, len(s.Backups) == 0)
 	return values
 }

@@ -26,7 +26,7 @@ func BuildSchema() ([]byte, error) {
 
 	for _, name := range []*jsonschema.Schema{
 		tile.Properties["labels"].PropertyNames,
-		root.Properties["cluster_id"], node.Properties["name"], node.Properties["machine"], field.Properties["name"],
+		root.Properties["cluster_id"], node.Properties["name"], node.Properties["machine"], node.Properties["site"], field.Properties["name"],
 		tile.Properties["name"], tile.Properties["private_strips"].Items, overlap.Properties["name"], strip.Properties["name"],
 	} {
 		name.MinLength, name.MaxLength = new(1), new(MaxNameBytes)

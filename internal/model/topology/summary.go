@@ -15,11 +15,13 @@ type Summary struct {
 	ClusterID    string `json:"cluster_id"`
 	Generation   uint64 `json:"generation"`
 	MachineCount int    `json:"machine_count"`
-	NodeCount    int    `json:"node_count"`
-	TileCount    int    `json:"tile_count"`
-	OverlapCount int    `json:"overlap_count"`
-	StripCount   int    `json:"strip_count"`
-	FieldCount   int    `json:"field_count"`
+	// SiteCount is 0 unless the sites are failure domains.
+	SiteCount    int `json:"site_count"`
+	NodeCount    int `json:"node_count"`
+	TileCount    int `json:"tile_count"`
+	OverlapCount int `json:"overlap_count"`
+	StripCount   int `json:"strip_count"`
+	FieldCount   int `json:"field_count"`
 	// ComponentCount counts the connected components of the graph of all tiles and overlaps.
 	// Connectivity describes the largest, which has LargestComponentSize tiles.
 	ComponentCount       int `json:"component_count"`
@@ -63,6 +65,7 @@ func (t *Topology) Summarize() *Summary {
 		ClusterID:    t.File.ClusterID,
 		Generation:   t.File.Generation,
 		MachineCount: len(machines),
+		SiteCount:    len(ListSites(t.Nodes)),
 		NodeCount:    len(t.Nodes),
 		TileCount:    len(t.Routes),
 		OverlapCount: len(t.File.Overlaps),

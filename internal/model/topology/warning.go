@@ -23,5 +23,11 @@ func (t *Topology) ListWarnings() (warnings []string) {
 	if len(t.undeclaredNodes) > 0 {
 		warnings = append(warnings, fmt.Sprintf("first placements on the undeclared nodes %.*q are ignored", MaxNameBytes, slices.Sorted(maps.Keys(t.undeclaredNodes))))
 	}
+	if t.File.DeclaresSites() && !t.File.hasSites() {
+		warnings = append(warnings, "all nodes are in one site, which acts as none")
+	}
+	if t.ignoredBackupCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d backups are ignored, because they are in the site of their node or of its first backup", t.ignoredBackupCount))
+	}
 	return warnings
 }

@@ -6,6 +6,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -63,16 +64,25 @@ func (r *waveResult) isAgreedEverywhere() bool {
 // the vacant ones are released, and every tile has an owner. Once the cluster state's log has moved, the machines
 // without a vacant node must also be a quorum, since only they are known to still store its minimum epoch.
 func (r *waveResult) isRedundancyRestored() bool {
-	machines, vacantMachines := map[string]bool{}, map[string]bool{}
+	vacantMachines := map[string]bool{}
 	for _, node := range r.local.Nodes {
-		machines[node.Machine] = true
 		if _, isVacant := slices.BinarySearch(r.vacantNodes, node.Name); isVacant {
 			vacantMachines[node.Machine] = true
 		}
 	}
-	writeCount, _ := clusterstate.CountMinEpochQuorums(len(machines))
+	missingCopies := clusterstate.NewMinEpochQuorums(r.local.Nodes).DescribeMissingCopies(func(machine string) bool { return !vacantMachines[machine] })
 	return int(r.report.RedundantNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && len(r.owners) == len(r.local.Routes) &&
-		(len(machines)-len(vacantMachines) >= writeCount || r.local.StateRoute.MinEpoch == 0)
+		(missingCopies == "" || r.local.StateRoute.MinEpoch == 0) && countUnspreadLogs(r.local) == 0
+}
+
+// countUnspreadLogs returns the number of tiles, and 1 for the cluster state, that have two replicas in one site.
+func countUnspreadLogs(local *topology.Local) (count uint32) {
+	for _, route := range local.RoutesByID {
+		if !placement.IsSpread(route.Replicas) {
+			count++
+		}
+	}
+	return count
 }
 
 // newResponse returns the status that the wave shows, without Settled.

@@ -26,6 +26,8 @@ type Deployment struct {
 	NodeCount int
 	// MachineCount defaults to the number of Hosts, or else to one for every four nodes and at least three.
 	MachineCount int
+	// SiteCount, unless 0, divides the machines into that many sites of consecutive ones. It raises the default MachineCount.
+	SiteCount int
 	// Hosts has one host for each machine, or one loopback host for all. It defaults to 127.0.0.1.
 	Hosts []string
 	// BasePort is the first port on each host. A host's node k has peer port BasePort+2k and client
@@ -59,6 +61,9 @@ func (d Deployment) Deploy(file *topology.File) error {
 			PeerAddress:   net.JoinHostPort(host, strconv.Itoa(port)),
 			ClientAddress: net.JoinHostPort(host, strconv.Itoa(port+1)),
 		}
+		if d.SiteCount > 0 {
+			file.Nodes[index].Site = "s" + strconv.Itoa(machine*d.SiteCount/d.MachineCount)
+		}
 	}
 	nodeIndexes := make([]int, len(file.Tiles))
 	for index := range nodeIndexes {
@@ -84,13 +89,15 @@ func (d Deployment) applyDefaults(tileCount int) (Deployment, error) {
 		// The tiles of one process share their packets and fsyncs.
 		d.NodeCount = cmp.Or(d.NodeCount, max(d.MachineCount, 2))
 	}
-	d.NodeCount = cmp.Or(d.NodeCount, max(tileCount, d.MachineCount, 2))
-	d.MachineCount = cmp.Or(d.MachineCount, min(d.NodeCount, max(d.NodeCount/defaultNodesPerMachine, topology.BackupCount+1)))
+	d.NodeCount = cmp.Or(d.NodeCount, max(tileCount, d.MachineCount, d.SiteCount, 2))
+	d.MachineCount = cmp.Or(d.MachineCount, min(d.NodeCount, max(d.NodeCount/defaultNodesPerMachine, topology.BackupCount+1, d.SiteCount)))
 	switch {
 	case d.NodeCount < 2 || d.NodeCount > MaxTileCount:
 		return d, fmt.Errorf("node count is %d, expected 2 to %d", d.NodeCount, MaxTileCount)
 	case d.MachineCount < 2 || d.MachineCount > d.NodeCount:
 		return d, fmt.Errorf("machine count is %d, expected 2 to %d (the node count)", d.MachineCount, d.NodeCount)
+	case d.SiteCount < 0 || d.SiteCount > d.MachineCount:
+		return d, fmt.Errorf("site count is %d, expected 0 to %d (the machine count)", d.SiteCount, d.MachineCount)
 	case d.BasePort < 1 || d.BasePort >= math.MaxUint16:
 		return d, fmt.Errorf("base port is %d, expected 1 to %d", d.BasePort, math.MaxUint16-1)
 	case isOneHost:

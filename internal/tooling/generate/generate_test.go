@@ -257,3 +257,24 @@ func BenchmarkLoadLocal(b *testing.B) {
 		})
 	}
 }
+
+func TestSitesKeepMostNeighboursTogether(t *testing.T) {
+	file, err := Generate(Options{Shape: "city", TileCount: 480, Seed: 1, Deployment: Deployment{NodeCount: 24, MachineCount: 24, SiteCount: 3, GroupsNeighbours: true}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	compiled, err := topology.Compile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	crossingCount := 0
+	for _, overlap := range file.Overlaps {
+		if compiled.RoutesByTile[overlap.Tiles[0]].Node.Site != compiled.RoutesByTile[overlap.Tiles[1]].Node.Site {
+			crossingCount++
+		}
+	}
+	// Owners in random sites would give two thirds.
+	if sites := topology.ListSites(compiled.Nodes); len(sites) != 3 || crossingCount > len(file.Overlaps)/5 {
+		t.Errorf("%d of %d overlaps join two of the sites %q, expected at most a fifth and three sites", crossingCount, len(file.Overlaps), sites)
+	}
+}

@@ -72,7 +72,9 @@ type Statistics struct {
 	// TakeoverCount counts the owner epochs at another node than the previous one. DeposedCallCount counts the
 	// requests to a node that still served a tile after that.
 	TakeoverCount, DeposedCallCount, ReplicaReadCount, ResumedWatchCount int
-	RevisionCount, RestoreCount, SavedRetryCount                         int
+	// TwoSiteWriteCount counts the acknowledged writes that were checked against P12.
+	TwoSiteWriteCount                            int
+	RevisionCount, RestoreCount, SavedRetryCount int
 }
 
 // Checker submits requests to a cluster and checks what comes back.
@@ -99,6 +101,7 @@ type Checker struct {
 	// stagingAreas holds the data of each replica's stored.EntryStage entries.
 	stagingAreas map[replicaID][]byte
 	stateHistory
+	siteHistory
 	commitOrder
 	// checkedDocument is the latest argument of compatibility.CheckDocument.
 	checkedDocument *clusterstate.Document

@@ -60,6 +60,7 @@ func (c *Checker) checkRevision(n *sim.Node, state *clusterstate.State) {
 	}
 	c.latestState = state
 	c.RevisionCount++
+	c.checkSites(state, previous)
 	for index := range state.Placements {
 		c.checkPlacement(&state.Placements[index], previous)
 	}

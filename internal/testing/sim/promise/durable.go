@@ -19,6 +19,7 @@ type replicaID struct {
 func (c *Checker) recordDurableValues(n *sim.Node, block []byte) {
 	c.visitEntries(n, block, func(entry *stored.Entry) {
 		c.checkFence(n, entry)
+		c.checkVoterSites(n, entry)
 		c.followLog(n, entry)
 		id := replicaID{n, entry.Tile}
 		data := c.logTails[id]
@@ -53,6 +54,7 @@ func (c *Checker) checkSynced(request *Request) {
 		if !slices.Contains(write.syncedOn, owner) || !slices.ContainsFunc(write.syncedOn, isRemote) {
 			c.cluster.Failf("P1: %v is acknowledged and synced on %v, expected %s and another machine", write, write.syncedOn, owner)
 		}
+		c.checkSyncedInTwoSites(write, owner)
 	}
 }
 

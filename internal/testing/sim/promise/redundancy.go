@@ -26,6 +26,7 @@ func (c *Checker) CheckRedundancy(n *sim.Node, timeout time.Duration, done func(
 			c.cluster.Tracef("client", "survey of %s: redundant %t", n, survey.IsRedundant)
 			if survey.IsRedundant && n.IsRunning() && n.StartCount == startCount {
 				c.checkReplicasHoldWrites(n, &survey, start)
+				c.checkRedundantTilesAreSpread(n, &survey)
 			}
 			done(survey.IsRedundant)
 		})

@@ -29,10 +29,16 @@ type service struct {
 	timeout time.Duration
 	// failed, unless nil, is a machine that the clients cannot reach.
 	failed *sim.Machine
+	// failedSite lists more of them.
+	failedSite []*sim.Machine
 	// isExempt, unless nil, selects the tiles that may be unavailable.
 	isExempt func(tile string) bool
 	// leaving holds the memberships that may refuse writes.
 	leaving map[topology.Membership]bool
+}
+
+func (s service) canReach(n *sim.Node) bool {
+	return n.Machine != s.failed && !slices.Contains(s.failedSite, n.Machine)
 }
 
 // probe is a client that writes to one tile and then reads its overlaps. It repeats each step until it succeeds.
@@ -82,7 +88,7 @@ func (p *probe) suspectOwner() {
 		return
 	}
 	for _, n := range p.cluster.ListReplicas(p.tile.Name) {
-		if n.Machine != p.failed {
+		if p.canReach(n) {
 			suspectOwner(n, p.tile)
 		}
 	}
@@ -91,7 +97,7 @@ func (p *probe) suspectOwner() {
 
 // findOwner returns the reachable node that serves the tile with the highest owner epoch, or nil.
 func (p *probe) findOwner() *sim.Node {
-	if owner := p.cluster.GetOwner(p.tile.Name); owner.Machine != p.failed && owner.GetOwnerEpoch(p.tile.Name) != 0 {
+	if owner := p.cluster.GetOwner(p.tile.Name); p.canReach(owner) && owner.GetOwnerEpoch(p.tile.Name) != 0 {
 		return owner
 	}
 	return nil

@@ -107,6 +107,7 @@ func (r *run) followRevision(previous *clusterstate.State) {
 func (r *run) drawNextFile() *topology.Topology {
 	for {
 		next := r.layout.cloneAsNext()
+		next.declaresSites = next.declaresSites || r.mayGainSites() && r.random.IntN(2) == 0
 		count := pick(r.random, 1, 1, 2, 4)
 		if next.generation > 2 && r.random.IntN(3) == 0 {
 			next.revertTo(pick(r.random, r.layouts...))

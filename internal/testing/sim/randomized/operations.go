@@ -216,13 +216,15 @@ func (r *run) endOperations() {
 	r.stopOtherNodes()
 }
 
-// countMachines returns the number of the latest generation's machines that may own a tile.
+// countMachines returns the number of the latest generation's machines, or of its sites, that may own a tile.
 func (r *run) countMachines() int {
 	machines := map[string]bool{}
 	for _, n := range r.listMembers() {
-		isDraining := slices.ContainsFunc(r.operations, func(o *operation) bool { return o.isDrain && o.subject == n.Machine.Name })
+		isDraining := slices.ContainsFunc(r.operations, func(o *operation) bool {
+			return o.isDrain && (o.subject == n.Machine.Name || o.subject == r.getFailureDomain(n.Machine))
+		})
 		if !isDraining && !slices.Contains(r.cluster.State.Drained, n.Machine.Name) && !slices.Contains(r.cluster.State.Retiring, n.ID) {
-			machines[n.Machine.Name] = true
+			machines[r.getFailureDomain(n.Machine)] = true
 		}
 	}
 	return len(machines)

@@ -59,7 +59,10 @@ func (r *run) findUnrepairedTile(lost *sim.Machine) string {
 			machines = append(machines, r.cluster.GetNodeByID(id).Machine)
 		}
 		hasSpare := slices.ContainsFunc(r.listMembers(), func(n *sim.Node) bool {
-			return !slices.Contains(machines, n.Machine) && !slices.Contains(r.cluster.State.Drained, n.Machine.Name)
+			sharesDomain := func(other *sim.Machine) bool {
+				return other == n.Machine || other != lost && r.getFailureDomain(other) == r.getFailureDomain(n.Machine)
+			}
+			return !slices.ContainsFunc(machines, sharesDomain) && !slices.Contains(r.cluster.State.Drained, n.Machine.Name)
 		})
 		if name := r.cluster.DescribeTile(placement.Tile); hasSpare && slices.Contains(machines, lost) {
 			return fmt.Sprintf("%s still has a replica on %s; %s", name, lost.Name, r.describeNodes())
@@ -127,6 +130,8 @@ func (r *run) findUnfinishedPlacement(placement *clusterstate.Placement) string 
 		return "is still being created, copied or moved"
 	case len(placement.Replicas) < min(r.countMachines(), topology.BackupCount+1):
 		return "lacks a third replica"
+	case r.hasSites() && !r.checker.AreAllLogsSpread():
+		return "or another log has two replicas in one site"
 	case pinned != nil && !isDrained(pinned) && !pinned.Machine.IsDisabled && owner != pinned &&
 		(len(placement.Replicas) > 2 || slices.Contains(placement.Replicas, pinned.ID)):
 		return fmt.Sprintf("is pinned to %s, but %s owns it", pinned, owner)

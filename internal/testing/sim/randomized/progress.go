@@ -44,7 +44,11 @@ func (r *run) checkProgress() {
 	r.checkRecovery()
 	r.checkLastSave()
 	if r.random.IntN(2) == 0 && r.cluster.Err() == nil {
-		r.pickMachine().Wipe()
+		if machine := r.pickMachine(); r.siteProtection == sitesProtected {
+			r.replaceDisks(r.listSiteMachines(machine))
+		} else {
+			machine.Wipe()
+		}
 		r.DiskLossCount++
 		r.startMembers()
 		r.awaitRedundancy()

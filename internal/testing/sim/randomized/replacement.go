@@ -76,8 +76,6 @@ func (r *run) restartReplacedMachines(replaced []*sim.Machine) {
 
 // checkTimedMove moves replicas with a command, and requires a timely failover if any one machine fails meanwhile (P8).
 func (r *run) checkTimedMove() {
-	// A replacement and a handover take about this many datagrams, with the heartbeats of that time.
-	const maxDatagramCount = 150
 	if r.countMachines() < 4 {
 		return
 	}
@@ -90,6 +88,19 @@ func (r *run) checkTimedMove() {
 	} else {
 		command = r.moveTile(r.pickTile().ID, target)
 	}
+	r.runUntilAnyStepOf(command)
+	failed := pick(r.random, r.listMembers()...).Machine
+	failed.LosePower()
+	r.MoveFaultCount++
+	// A handover may already have cost its timeout.
+	r.checkService(service{timeout: 2*maxFailoverOutage + slackRoundTripCount*r.getRoundTrip(), failed: failed})
+	r.awaitOperations(maxCommandTime)
+}
+
+// runUntilAnyStepOf returns a random number of datagrams after the first election of command.
+func (r *run) runUntilAnyStepOf(command *operation) {
+	// A replacement and a handover take about this many datagrams, with the heartbeats of that time.
+	const maxDatagramCount = 150
 	remainingCount, isCounting, onSend := r.random.IntN(maxDatagramCount), false, r.cluster.OnSend
 	r.cluster.OnSend = func(from *sim.Node, datagram wire.Datagram) {
 		onSend(from, datagram)
@@ -98,10 +109,4 @@ func (r *run) checkTimedMove() {
 		}
 	}
 	r.cluster.RunUntil(maxCommandTime, func() bool { return remainingCount < 0 || command.IsDone })
-	failed := pick(r.random, r.listMembers()...).Machine
-	failed.LosePower()
-	r.MoveFaultCount++
-	// A handover may already have cost its timeout.
-	r.checkService(service{timeout: 2*maxFailoverOutage + slackRoundTripCount*r.getRoundTrip(), failed: failed})
-	r.awaitOperations(maxCommandTime)
 }

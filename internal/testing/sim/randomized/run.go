@@ -4,6 +4,7 @@
 package randomized
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -23,6 +24,7 @@ type Result struct {
 	// ControllerOutageCount counts the machines of the cluster state that were down during a timed fault.
 	OperationCount, RepairCount, RemovedNodeCount, DeletionCount, BalancedCount, ControllerOutageCount int
 	ForeignDiskCount, DoubleDiskLossCount, PurgeCheckCount, RevivalCount, MoveFaultCount               int
+	SiteFailureCount, SiteDiskLossCount                                                                int
 	FinalizationCount                                                                                  int
 	PacketCount                                                                                        uint64
 	SimulatedTime                                                                                      time.Duration
@@ -54,6 +56,7 @@ type run struct {
 	faults                      []func()
 	images                      map[*sim.Machine][]sim.DiskImage
 	isRedundant, isTrustingDisk bool
+	siteProtection              siteProtection
 	// unconfirmed lists the nodes that have yet to report redundancy.
 	unconfirmed []*sim.Node
 	// repairedLossCounts holds the Node.DiskLossCount of each node that has reported redundancy, as of then.
@@ -91,7 +94,12 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		runFaults, machineCount, r.hasDefaultLimits = r.runRepairs, pick(r.random, 4, 5, 6, 7), true
 		r.repairDelay = pick(r.random, 100*time.Millisecond, 3*time.Second)
 	}
-	first := drawLayout(r.random, machineCount, hasControllerMachines)
+	sites, siteMachineCount, isTimed := r.drawSites(seed)
+	if isTimed {
+		runFaults, hasControllerMachines, r.hasDefaultLimits = r.runSiteFailures, false, true
+	}
+	first := drawLayout(r.random, cmp.Or(siteMachineCount, machineCount), hasControllerMachines)
+	first.siteLayout = sites
 	compiled, err := topology.Compile(first.makeFile())
 	if err != nil {
 		return result, err
@@ -186,7 +194,7 @@ func (r *run) scheduleWhileActive(delay time.Duration, action func()) {
 
 func (r *run) startActivePhase() {
 	r.drawWorkload()
-	r.faults, r.isActive = r.drawFaults(), true
+	r.faults, r.isActive = append(r.drawFaults(), r.listSiteFaults()...), true
 	if !r.hasDefaultLimits && r.random.IntN(16) == 0 {
 		machine, file := pick(r.random, r.pickMachine(), r.cluster.GetNodeByID(r.files[0].PlaceState().Node.ID).Machine), r.drawNextFile()
 		r.cluster.AddNodes(file)

@@ -86,6 +86,7 @@ func addResult(totals map[string]int, result Result) {
 		"takeovers": result.TakeoverCount, "deposed_calls": result.DeposedCallCount, "replica_reads": result.ReplicaReadCount,
 		"resumed_watches": result.ResumedWatchCount, "declarations": result.DeclarationCount, "timed_faults": result.TimedFaultCount,
 		"revisions": result.RevisionCount, "operations": result.OperationCount, "repairs": result.RepairCount, "removed_nodes": result.RemovedNodeCount,
+		"site_failures": result.SiteFailureCount, "site_disk_losses": result.SiteDiskLossCount, "two_site_writes": result.TwoSiteWriteCount,
 		"double_disk_losses": result.DoubleDiskLossCount,
 		"revivals":           result.RevivalCount, "move_faults": result.MoveFaultCount, "finalizations": result.FinalizationCount,
 		"foreign_disks": result.ForeignDiskCount, "purge_checks": result.PurgeCheckCount, "deletions": result.DeletionCount, "balanced": result.BalancedCount, "controller_outages": result.ControllerOutageCount,

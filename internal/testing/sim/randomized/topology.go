@@ -32,6 +32,7 @@ func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN
 // ones, and each restriction map passes through the common ones, so the maps close around every loop.
 // An edit replaces the slices within an entry, since clones share them.
 type layout struct {
+	siteLayout
 	random *rand.Rand
 	// nameCounts is shared by all generations of a run, applied or not, so that only revertTo uses a name again.
 	nameCounts map[string]int
@@ -164,5 +165,6 @@ func (l *layout) makeFile() *topology.File {
 		}
 		file.Overlaps = append(file.Overlaps, spec)
 	}
+	l.declareSites(file)
 	return file
 }

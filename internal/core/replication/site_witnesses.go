@@ -1,0 +1,62 @@
+package replication
+
+import (
+	"maps"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// siteWitnesses counts the answers to the minimum epoch check of the cluster state's own log in a cluster with sites.
+type siteWitnesses struct {
+	quorums clusterstate.MinEpochQuorums
+	// answeredMachines holds those whose answer counts.
+	answeredMachines map[string]bool
+	requiredCount    int
+	// excusedSites is nil unless a machine is declared lost. That is the one fault, so every other site still has the minimum
+	// epoch unless a wiped voter is there, and those other sites suffice as witnesses.
+	excusedSites map[string]bool
+}
+
+// selectSites ends selectMachines.
+func (e *election) selectSites(header *stored.Header, wiped []topology.NodeID) {
+	local := e.log.host.Topology
+	quorums := clusterstate.NewMinEpochQuorums(local.Nodes)
+	if !quorums.HasSites() {
+		return
+	}
+	witnessCount, siteCount := quorums.CountWitnessSites()
+	if header.Epoch.Number == 0 {
+		witnessCount = min(witnessCount+1, siteCount)
+	}
+	e.sites = &siteWitnesses{quorums: quorums, answeredMachines: map[string]bool{}, requiredCount: witnessCount}
+	e.missingMachineCount = len(e.pendingMachines)
+	if lost := e.getLostMachine(header); lost != "" {
+		e.sites.excusedSites = map[string]bool{quorums.GetSite(lost): true}
+		for _, id := range wiped {
+			if node := local.NodesByID[id]; node != nil {
+				e.sites.excusedSites[node.Site] = true
+			}
+		}
+	}
+}
+
+func (w *siteWitnesses) addAnswer(machine string) {
+	if w != nil {
+		w.answeredMachines[machine] = true
+	}
+}
+
+func (w *siteWitnesses) isQuorum() bool {
+	if w == nil {
+		return false
+	}
+	witnesses := w.quorums.ListWitnessSites(func(machine string) bool { return w.answeredMachines[machine] })
+	if len(witnesses) >= w.requiredCount {
+		return true
+	}
+	_, siteCount := w.quorums.CountWitnessSites()
+	maps.DeleteFunc(witnesses, func(site string, _ bool) bool { return w.excusedSites[site] })
+	return w.excusedSites != nil && len(witnesses) > 0 && len(witnesses)+len(w.excusedSites) == siteCount
+}

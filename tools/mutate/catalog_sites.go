@@ -1,0 +1,40 @@
+package main
+
+// siteMutations break P12.
+var siteMutations = []mutation{
+	{
+		"replicas-share-site", "Placement takes only machines for failure domains", "internal/model/placement/placement.go",
+		`d.Site != "" && d.Site == other.Site`, "false",
+		"operations/TestRepairStaysInTheSiteOfTheFailedMachine",
+	},
+	{
+		"voters-share-site", "An incoming replica joins the outgoing voter of its site", quorumDirectory + "commit.go",
+		"isVoterPlaced && CanCommitTogether", "CanCommitTogether",
+		"TestIncomingReplicaDoesNotStandInForAnotherSite",
+	},
+	{
+		"unspread-replica-stays-excluded", "A voter that shares its site since before the sites is never included again", quorumDirectory + "commit.go",
+		"isVoterPlaced && CanCommitTogether", "false && CanCommitTogether",
+		"operations/TestClusterInOneSiteWaitsForTheTwoThatItGains",
+	},
+	{
+		"redundant-in-one-site", "A tile with two replicas in one site reports redundancy", replicationDirectory + "status.go",
+		"placement.IsSpread(l.route.Replicas)", "placement.IsSpread(l.route.Replicas[:1])",
+		"operations/TestClusterInOneSiteWaitsForTheTwoThatItGains",
+	},
+	{
+		"machines-witness-for-sites", "A majority of the machines confirms the cluster state's minimum epoch", replicationDirectory + "site_witnesses.go",
+		"if !quorums.HasSites() {", "if true {",
+		"TestSiteOfOldDisksDoesNotElectAController",
+	},
+	{
+		"first-returning-machine-takes-all", "The repair delay does not start again when a site returns", controllerDirectory + "sites.go",
+		"return p.sitesSilentAt[node.Site]", "return 0",
+		"operations/TestFirstMachineOfAReturningSiteGetsNoOtherReplicas",
+	},
+	{
+		"declare-incoming-replica", "The declaration of a site waives its incoming replica instead of its voter", replicationDirectory + "log.go",
+		" || l.keepsDeclarationBeside(node.node)", "",
+		"TestDeclaredSiteIsWaivedDuringAMoveWithinIt",
+	},
+}

@@ -20,9 +20,9 @@ or sent field and applies before an upgrade is finalized. A node of the previous
 | Wait before the minimum epoch check | Not built. An old copy whose voters were replaced and wiped long ago would advise accepting a loss that does not exist. |
 | Store the acceptance in the cluster state | Not built. That log may itself be waiting. |
 
-A running controller is exempt. Making it wait too failed `TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours`, the documented
-recovery from three lost machines. Its minimum epoch check hears from most machines, whose datagrams carry their revisions, and it
-already continues from a later revision or refuses one.
+A running controller was exempt at first, because its minimum epoch check hears from most machines, whose datagrams carry their
+revisions. One of 20,000 seeds refuted that: only the two wiped machines had seen the successor's revision, and the deposed controller
+committed that number again with another content. The recovery from three lost machines therefore needs an acceptance too.
 
 ## Limits
 

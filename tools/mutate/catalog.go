@@ -20,7 +20,8 @@ var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutation
 
 // secondGuards holds, by mutation name, the edits that remove a guard in another file which would mask the bug.
 var secondGuards = map[string][]edit{
-	"replicas-share-machine": {{controllerDirectory + "plan.go", "added != nil && !p.canPlace(added, tile.listOthers(removed))", "false"}},
+	"ignore-minimum-epoch-answer": {{quorumDirectory + "lost_disks.go", "voterCount < 2 && previousCount < 2", "voterCount < 4 && previousCount < 4"}},
+	"replicas-share-machine":      {{controllerDirectory + "plan.go", "added != nil && !p.canPlace(added, tile.listOthers(removed))", "false"}},
 	"late-ack-hides-dead-replica": {
 		{replicationDirectory + "acknowledgement.go", "time.Duration(ack.RequestTime) >= reachTimeout", "time.Duration(ack.RequestTime) >= time.Hour"},
 	},

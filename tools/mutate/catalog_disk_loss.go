@@ -14,7 +14,7 @@ var diskLossMutations = []mutation{
 	},
 	{
 		"running-owner-accepts-data-loss", "An owner that still runs takes its log for complete", replicationDirectory + "data_loss.go",
-		"l.tile == topology.StateTile && l.owner != nil", "l.owner != nil",
+		"return len(loss.nodes) > 0 && ", "return l.owner == nil && len(loss.nodes) > 0 && ",
 		"TestOwnerThatStillRunsMayLackTheWritesOfASuccessor",
 	},
 	{

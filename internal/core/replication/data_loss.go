@@ -47,10 +47,6 @@ func (l *Log) awaitsAcceptance() bool {
 	return len(loss.nodes) > 0 && !loss.isAccepted && l.header.Epoch.Number <= loss.epochNumber && l.getMinEpoch() <= loss.epochNumber
 }
 
-// isRunningController reports an owner of the cluster state. It needs no acceptance after the minimum epoch check: most machines
-// have then shown it their revisions, and it continues from any that a successor has spread, or refuses to.
-func (l *Log) isRunningController() bool { return l.tile == topology.StateTile && l.owner != nil }
-
 // reportsDataLoss is false while a candidate's wait reason says that the minimum epoch check is incomplete. An owner shows no such reason.
 func (l *Log) reportsDataLoss() bool {
 	return l.awaitsAcceptance() && (l.dataLoss.isConfirmed || l.owner != nil)

@@ -255,7 +255,7 @@ func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinE
 	}
 	switch {
 	case e.missingMachineCount > e.countNewWitnesses() && !e.sites.isQuorum():
-	case e.log.awaitsAcceptance() && !e.log.isRunningController():
+	case e.log.awaitsAcceptance():
 		e.log.dataLoss.isConfirmed = true
 		e.round, e.attemptCount = 0, roundAttemptCount
 	default:

@@ -140,11 +140,6 @@ func TestClusterStateWithTwoEmptyReplicasWaitsForTheOperator(t *testing.T) {
 			s := startUnchecked(t, makeGroupFile(1, test.groups, "first@a"), 1)
 			s.writeValue(lossPath, cell.NewText("kept"))
 			s.RunFor(settleTime)
-			if test.groups != "abc" {
-				// A controller that runs on, and that most machines confirm, needs no acceptance.
-				s.GetNode("z").Crash()
-				s.GetNode("z").Start()
-			}
 			s.wipeAndStart(test.wiped)
 			for range 10 {
 				s.RunFor(370 * time.Millisecond)
@@ -156,10 +151,4 @@ func TestClusterStateWithTwoEmptyReplicasWaitsForTheOperator(t *testing.T) {
 			s.requireShownValue(lossPath, "kept")
 		})
 	}
-}
-
-func TestRunningControllerThatMostMachinesConfirmGoesOn(t *testing.T) {
-	s := startUnchecked(t, makeGroupFile(1, "abc xyz", "first@a"), 1)
-	s.wipeAndStart("xy")
-	s.requireRedundancy()
 }

@@ -18,6 +18,11 @@ var diskLossMutations = []mutation{
 		"TestOwnerThatStillRunsMayLackTheWritesOfASuccessor",
 	},
 	{
+		"declaration-misses-new-member", "A declaration does not cover a member whose addition the replica has missed", replicationDirectory + "election.go",
+		"if e.adoptDeclaration(&header) {", "if false {",
+		"TestDeclarationCoversAMemberWhoseAdditionAVoterHasMissed",
+	},
+	{
 		"acceptance-covers-later-loss", "An acceptance also covers the loss of two more disks", replicationDirectory + "data_loss.go",
 		"epochNumber: header.Epoch.Number}", "epochNumber: header.Epoch.Number, isAccepted: loss.isAccepted}",
 		"TestTileWithTwoEmptyReplicasWaitsForTheOperator",

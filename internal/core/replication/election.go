@@ -287,6 +287,9 @@ func (e *election) planEpoch() []stored.Member {
 	l := e.log
 	e.addOwnVote()
 	greatest, header := e.FindGreatest()
+	if e.adoptDeclaration(&header) {
+		return nil
+	}
 	e.resolveDeclarations(&header)
 	switch e.waitReason = e.describeFork(greatest); {
 	case e.waitReason != "":
@@ -312,6 +315,23 @@ func (e *election) planEpoch() []stored.Member {
 		return e.PlanMembers(&header, e.change, l.listPartners(&header))
 	}
 	return nil
+}
+
+// adoptDeclaration applies a declaration that found no replica on its machine to a member of header, whose addition this replica has
+// missed. It reports whether it has, and has therefore begun another round.
+func (e *election) adoptDeclaration(header *stored.Header) bool {
+	l := e.log
+	if l.lost != 0 || e.lostMachine == "" || e.phase != phaseQuery {
+		return false
+	}
+	for _, member := range header.Members {
+		if node := l.host.Topology.NodesByID[member.Node]; node != nil && node.Machine == e.lostMachine && e.isLostMachineSilent() {
+			l.lost, l.lostAt, l.lostProcess = member.Node, max(l.fence.Number, header.Epoch.Number), member.Process
+			e.beginRound()
+			return true
+		}
+	}
+	return false
 }
 
 // resolveDeclarations makes each vote name the member of header that is on its lost machine. A replica that has missed

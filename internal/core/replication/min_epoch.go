@@ -171,12 +171,17 @@ func (e *election) getLostMachine(header *stored.Header) string {
 	if lost := h.Topology.NodesByID[cmp.Or(e.GetWaived(header), e.log.lost)]; lost != nil {
 		return lost.Machine
 	}
-	if slices.ContainsFunc(h.Topology.Nodes, func(node *topology.Peer) bool {
-		return node.Machine == e.lostMachine && h.Link.GetPeer(node.ID).LastHeardAt > e.declaredAt
-	}) {
+	if !e.isLostMachineSilent() {
 		return ""
 	}
 	return e.lostMachine
+}
+
+func (e *election) isLostMachineSilent() bool {
+	h := e.log.host
+	return !slices.ContainsFunc(h.Topology.Nodes, func(node *topology.Peer) bool {
+		return node.Machine == e.lostMachine && h.Link.GetPeer(node.ID).LastHeardAt > e.declaredAt
+	})
 }
 
 // countNewWitnesses returns the number of newMachines that count. An old state cannot show that they have run and been

@@ -100,7 +100,8 @@ func CheckCanStop(status *sheafv1.GetClusterStatusResponse, machine string) erro
 
 // CheckCanRestart returns nil only if every node with a replica is ready, every tile has an owner whose backups are all counted
 // and current, and every tile and the cluster state keep healthy voters on two other machines. It
-// requires no agreement, so the machine must keep its disk. status must come from a request with IncludeNodes. The answer holds for one machine at a time.
+// requires no agreement, so the machine must keep its disk. status must come from a request with IncludeNodes. machine
+// may also name a site. The answer holds for one machine or site at a time.
 func CheckCanRestart(status *sheafv1.GetClusterStatusResponse, machine string) error {
 	if len(status.UnreachableNodes) > len(status.VacantNodes) {
 		return fmt.Errorf("nodes %q did not answer", status.UnreachableNodes)

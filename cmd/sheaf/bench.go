@@ -85,6 +85,7 @@ func (f *benchFlags) registerClusterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.local.Generate.OverlapCount, "overlaps", 0, "local cluster: number of overlaps (default 20 for each tile of a city)")
 	flags.IntVar(&f.local.Generate.NodeCount, "nodes", 0, "local cluster: number of node processes (default one for each tile)")
 	flags.IntVar(&f.local.Generate.MachineCount, "machines", 0, "local cluster: number of failure domains (default one for every 4 nodes, and at least 3)")
+	flags.IntVar(&f.local.Generate.SiteCount, "sites", 0, "local cluster: number of sites, with no delay between them (default none)")
 	flags.StringVar(&f.local.ParentDirectory, "data-dir", "", "local cluster: parent `directory` of its data, on the disk under test (default $TMPDIR)")
 	flags.BoolVar(&f.local.KeepsDirectory, "keep", false, "local cluster: keep its data and logs")
 	flags.BoolVar(&f.local.UsesTLS, "tls", true, "local cluster: create credentials, so that clients use TLS and tokens")

@@ -101,21 +101,27 @@ func newMoveTileCommand() *cobra.Command {
 
 func newDrainCommand() *cobra.Command {
 	return newControlCommand(&cobra.Command{
-		Use:     "drain MACHINE",
-		Short:   "Hand a machine's tiles over and keep new ones away, and wait until it can stop",
+		Use:     "drain {MACHINE | SITE}",
+		Short:   "Hand a machine's or a site's tiles over and keep new ones away, and wait until it can stop",
 		Example: "  sheaf cluster drain m2 && ssh m2 reboot\n  sheaf cluster undrain m2",
 		Args:    checkArgumentCount(1),
-	}, []nameLister{listMachineNames}, func(run *controlRun) (string, error) {
-		return fmt.Sprintf("machine %q is drained and can stop", run.arguments[0]), run.store.Drain(run.ctx, run.arguments[0], run.handleProgress)
+	}, []nameLister{listMachineAndSiteNames}, func(run *controlRun) (string, error) {
+		if err := run.store.Drain(run.ctx, run.arguments[0], run.handleProgress); err != nil {
+			return "", err
+		}
+		return run.describeDomain() + " is drained and can stop", nil
 	})
 }
 
 func newUndrainCommand() *cobra.Command {
 	return newControlCommand(&cobra.Command{
-		Use:   "undrain MACHINE",
-		Short: "Let a drained machine own tiles again",
+		Use:   "undrain {MACHINE | SITE}",
+		Short: "Let a drained machine or site own tiles again",
 		Args:  checkArgumentCount(1),
-	}, []nameLister{listMachineNames}, func(run *controlRun) (string, error) {
-		return fmt.Sprintf("machine %q may own tiles again", run.arguments[0]), run.store.Undrain(run.ctx, run.arguments[0], run.handleProgress)
+	}, []nameLister{listMachineAndSiteNames}, func(run *controlRun) (string, error) {
+		if err := run.store.Undrain(run.ctx, run.arguments[0], run.handleProgress); err != nil {
+			return "", err
+		}
+		return run.describeDomain() + " may own tiles again", nil
 	})
 }

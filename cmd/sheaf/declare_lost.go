@@ -17,7 +17,7 @@ import (
 
 func newDeclareLostCommand() *cobra.Command {
 	return newControlCommand(&cobra.Command{
-		Use:   "declare-lost MACHINE...",
+		Use:   "declare-lost {MACHINE | SITE}...",
 		Short: "Declare that machines' disks will never return, so that the tiles that wait for one go on",
 		Long: "Declare that machines' disks will never return, so that the tiles that wait for one go on. Power the machines\n" +
 			"off first, and bring them back only with empty data directories. No other machine may have an old or empty disk\n" +
@@ -26,19 +26,19 @@ func newDeclareLostCommand() *cobra.Command {
 			"keeps it until the machine returns, for 'sheaf topology apply --abandon-writes'.",
 		Example: "  sheaf cluster declare-lost m2 --topology city.json --credentials credentials",
 		Args:    cobra.MinimumNArgs(1),
-	}, []nameLister{listMachineNames}, declareLost)
+	}, []nameLister{listMachineAndSiteNames}, declareLost)
 }
 
 // declareLost first tells every node that runs, since the controller's own election may wait for a lost machine.
 func declareLost(run *controlRun) (summary string, err error) {
-	machines := slices.Compact(slices.Sorted(slices.Values(run.arguments)))
 	routing, err := run.store.GetTopology(run.ctx)
 	if err != nil {
 		return "", err
 	}
+	machines := expandSites(routing, run.arguments)
 	for _, machine := range machines {
 		if !slices.ContainsFunc(routing.Nodes, func(node *sheafv1.NodeRoute) bool { return node.Machine == machine }) {
-			return "", fmt.Errorf("the topology has no machine %q", machine)
+			return "", fmt.Errorf("the topology has no machine %q, and no such site", machine)
 		}
 	}
 	if err := checkMachinesAreSilent(run.ctx, run.store, routing, machines); err != nil {

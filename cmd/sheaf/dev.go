@@ -35,7 +35,9 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.BasePort, "base-port", dev.DefaultBasePort, "first `port` of the small city, and the client port of its first node")
 	flags.StringVar(&options.DashboardAddress, "dashboard-address", "", "loopback `address` of the dashboard (default "+dev.DefaultDashboardAddress+" or, if that is taken, a free port)")
 	trainCount := flags.Int("trains", 0, "`number` of simulated trains (default one for every 5 overlaps, at most 200)")
+	flags.IntVar(&options.SiteCount, "sites", 0, "`number` of sites of the small city, with no delay between them (default none)")
 	command.MarkFlagsMutuallyExclusive("topology", "base-port")
+	command.MarkFlagsMutuallyExclusive("topology", "sites")
 	listNodeArguments := addNodeFlags(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -58,12 +58,12 @@ func newStatusCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().BoolVar(&flags.waits, "wait", false, "repeat until the cluster is settled with redundancy restored, or until --can-stop or --can-restart holds")
 	command.Flags().DurationVar(&flags.waitTimeout, "timeout", 5*time.Minute, "time after which --wait fails")
-	command.Flags().StringVar(&flags.machine, "can-stop", "", "exit with status 0 only if `MACHINE` can stop, and even lose its disk, while every tile stays writable")
+	command.Flags().StringVar(&flags.machine, "can-stop", "", "exit with status 0 only if `MACHINE`, or a whole site, can stop, and even lose its disk, while every tile stays writable")
 	command.Flags().StringVar(&flags.machine, "can-restart", "", "like --can-stop for a `MACHINE` that keeps its disk")
 	command.Flags().BoolVar(&flags.listsAllNodes, "all-nodes", false, "list healthy nodes too")
 	command.MarkFlagsMutuallyExclusive("can-stop", "can-restart")
 	for _, name := range []string{"can-stop", "can-restart"} {
-		cobra.CheckErr(command.RegisterFlagCompletionFunc(name, flags.completeArguments(listMachineNames)))
+		cobra.CheckErr(command.RegisterFlagCompletionFunc(name, flags.completeArguments(listMachineAndSiteNames)))
 	}
 	return command
 }
@@ -111,7 +111,7 @@ func (f *statusFlags) run(command *cobra.Command) error {
 		return errors.Join(printError, err)
 	}
 	if f.machine != "" {
-		fmt.Fprintf(output, "\nmachine %s can %s\n", escapeText(f.machine), f.getOperationName())
+		fmt.Fprintf(output, "\n%s %s can %s\n", survey.domainKind, escapeText(f.machine), f.getOperationName())
 	}
 	return nil
 }
@@ -138,6 +138,8 @@ type statusSurvey struct {
 	config client.Config
 	flags  *statusFlags
 	store  *client.Client
+	// domainKind says whether flags.machine names a machine or a site.
+	domainKind string
 	// scaledTimeoutMs is 0 until fetchStatus has had to repeat a survey.
 	scaledTimeoutMs uint32
 }
@@ -172,8 +174,9 @@ func (s *statusSurvey) run(ctx context.Context) (status *sheafv1.GetClusterStatu
 		if err != nil {
 			return nil, err
 		}
-		if !slices.Contains(listMachineNames(routing), machine) {
-			return nil, fmt.Errorf("machine %q is not in generation %d of the topology", machine, routing.Generation)
+		s.domainKind = getDomainKind(routing, machine)
+		if !slices.Contains(listMachineAndSiteNames(routing), machine) {
+			return nil, fmt.Errorf("the site or machine %q is not in generation %d of the topology", machine, routing.Generation)
 		}
 		if s.flags.keepsDisk {
 			err = client.CheckCanRestart(status, machine)
@@ -181,7 +184,7 @@ func (s *statusSurvey) run(ctx context.Context) (status *sheafv1.GetClusterStatu
 			err = client.CheckCanStop(status, machine)
 		}
 		if err != nil {
-			return status, unmetConditionError{fmt.Errorf("machine %q must not %s: %w", machine, s.flags.getOperationName(), err)}
+			return status, unmetConditionError{fmt.Errorf("%s %q must not %s: %w", s.domainKind, machine, s.flags.getOperationName(), err)}
 		}
 	} else if s.flags.waits {
 		return status, checkSettled(status)

@@ -51,7 +51,7 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 	if status.Identity != "" {
 		rows = append(rows, []string{"identity", status.Identity})
 	}
-	rows = slices.Concat(rows, listControllerRows(status), listVersionRows(status), listAbandonmentRows(status))
+	rows = slices.Concat(rows, listSiteRows(status), listControllerRows(status), listVersionRows(status), listAbandonmentRows(status))
 	if err := printRows(output, rows); err != nil {
 		return err
 	}

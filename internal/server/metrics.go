@@ -110,7 +110,7 @@ func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	s, local, output := c.server, c.server.owners.Topology(), metricOutput(channel)
 	output.sendGauge("sheaf_node_info", "Identifies the node. Always 1.", 1, "cluster", local.ClusterID,
-		"node", local.Self.Name, "machine", local.Self.Machine, "version", s.softwareVersion)
+		"node", local.Self.Name, "machine", local.Self.Machine, "site", local.Self.Site, "version", s.softwareVersion)
 	output.sendGauge("sheaf_topology_generation", "The generation of the node's topology.", float64(local.Generation))
 	output.sendGauge("sheaf_cluster_state_revision", "The node's revision of the cluster state; 0 while it runs on its file.", float64(local.Revision))
 	output.sendGauge("sheaf_cluster_version", "The version of the node's cluster state; 0 until it has one.", float64(local.ClusterVersion))

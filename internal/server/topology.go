@@ -59,7 +59,7 @@ func (s *Server) encodeTopology() (*codec.Message, error) {
 	response.TopologyDigest, response.FailureTimeoutMs = survey.ComputeTopologyDigest(local), uint32(s.failureTimeout.Milliseconds())
 	for _, peer := range local.Nodes {
 		response.Nodes = append(response.Nodes, &sheafv1.NodeRoute{
-			Name: peer.Name, Machine: peer.Machine, ClientAddress: peer.ClientAddress, Backups: survey.ListNames(peer.Backups),
+			Name: peer.Name, Machine: peer.Machine, Site: peer.Site, ClientAddress: peer.ClientAddress, Backups: survey.ListNames(peer.Backups),
 		})
 	}
 	for index := range local.Routes {

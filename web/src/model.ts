@@ -46,7 +46,8 @@ export interface Graph extends Geometry {
   topologyDigest: bigint;
   /** nodeIndex is the preferred node. */
   tiles: { name: string; nodeIndex: number; replicas: string[]; labels: Record<string, string> }[];
-  nodes: { name: string; machine: string }[];
+  /** A node's site is empty in a cluster without sites. */
+  nodes: { name: string; machine: string; site: string }[];
   overlapNames: string[];
   /** A private strip has a privateTile and no overlaps. */
   strips: { name: string; overlaps: number[]; privateTile: number | undefined }[];

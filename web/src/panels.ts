@@ -142,8 +142,8 @@ export class Panels {
       return `${graph.hasAllNames ? "" : "at least "}${formatAmount(overlaps.length, "overlap")}`;
     }
     if (kind === "node") {
-      const { machine } = graph.nodes[index];
-      return joinParts(`machine ${machine}`, state?.probe.drainStates.get(machine), state?.nodes[index].detail);
+      const { machine, site } = graph.nodes[index];
+      return joinParts(`machine ${machine}`, site !== "" && `site ${site}`, state?.probe.drainStates.get(machine), state?.nodes[index].detail);
     }
     if (kind === "tile") {
       const [{ name, nodeIndex }, { owner, detail } = { owner: undefined, detail: "" }] = [graph.tiles[index], state?.tiles[index]];

@@ -1,4 +1,4 @@
-// Finds tiles, nodes, overlaps and strips by name, tiles also by label, and nodes also by machine.
+// Finds tiles, nodes, overlaps and strips by name, tiles also by label, and nodes also by machine and site.
 
 import type { Graph } from "./model";
 import { listNames, selectionKinds, type Selection } from "./selection";
@@ -37,7 +37,8 @@ export class SearchIndex {
   constructor(readonly graph: Graph) {
     this.entries = selectionKinds.flatMap((kind) =>
       listNames(graph, kind).map((name, index) => {
-        const aliases = kind === "tile" ? Object.values(graph.tiles[index].labels) : kind === "node" ? [graph.nodes[index].machine] : [];
+        const domains = kind === "node" ? [graph.nodes[index].machine, graph.nodes[index].site].filter((domain) => domain !== "") : [];
+        const aliases = kind === "tile" ? Object.values(graph.tiles[index].labels) : domains;
         return { selection: { kind, index }, name, texts: [name, ...aliases].flatMap(listFoldedForms) };
       }),
     );

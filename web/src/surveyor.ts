@@ -131,7 +131,7 @@ export class Surveyor {
       revision,
       topologyDigest,
       tiles: tiles.map(({ name, node, replicas, labels }) => ({ name, replicas, labels, nodeIndex: nodeIndexes.get(node) ?? 0 })),
-      nodes: nodes.map(({ name, machine }) => ({ name, machine })),
+      nodes: nodes.map(({ name, machine, site }) => ({ name, machine, site })),
       overlapNames: [...this.overlapIndexes.keys()],
       endpoints,
       strips: Array.from(this.stripOverlaps, ([name, overlaps]) => ({ name, overlaps, privateTile: this.privateStripTiles.get(name) })),

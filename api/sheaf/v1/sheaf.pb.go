@@ -1882,6 +1882,8 @@ type NodeRoute struct {
 	Machine       string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
 	ClientAddress string                 `protobuf:"bytes,3,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	Backups       []string               `protobuf:"bytes,4,rep,name=backups,proto3" json:"backups,omitempty"`
+	// Empty unless the cluster has at least three sites.
+	Site          string `protobuf:"bytes,31,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1942,6 +1944,13 @@ func (x *NodeRoute) GetBackups() []string {
 		return x.Backups
 	}
 	return nil
+}
+
+func (x *NodeRoute) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type TileRoute struct {
@@ -3151,8 +3160,9 @@ func (x *MoveTileResponse) GetProgress() *CommandProgress {
 }
 
 type DrainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Machine       string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of a machine or of a site.
+	Machine       string `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4375,7 +4385,7 @@ type GetNodeStatusResponse struct {
 	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The latest revision whose tile definitions the node has all compiled.
 	CompiledRevision uint64 `protobuf:"varint,21,opt,name=compiled_revision,json=compiledRevision,proto3" json:"compiled_revision,omitempty"`
-	// By machine, why a tile that the node owns, or the cluster state, would refuse writes without it.
+	// By machine and by site, why a tile that the node owns, or the cluster state, would refuse writes without it.
 	RequiredMachines map[string]string `protobuf:"bytes,22,rep,name=required_machines,json=requiredMachines,proto3" json:"required_machines,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Empty while the node is healthy, and otherwise as in ControllerStatus.unhealthy_nodes.
 	UnhealthyReason string `protobuf:"bytes,23,opt,name=unhealthy_reason,json=unhealthyReason,proto3" json:"unhealthy_reason,omitempty"`
@@ -4710,6 +4720,74 @@ func (x *GetClusterStatusRequest) GetIncludeStrips() bool {
 	return false
 }
 
+type SiteStatus struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Name                 string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	NodeCount            uint32                 `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	UnreachableNodeCount uint32                 `protobuf:"varint,3,opt,name=unreachable_node_count,json=unreachableNodeCount,proto3" json:"unreachable_node_count,omitempty"`
+	OwnedTileCount       uint32                 `protobuf:"varint,4,opt,name=owned_tile_count,json=ownedTileCount,proto3" json:"owned_tile_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SiteStatus) Reset() {
+	*x = SiteStatus{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteStatus) ProtoMessage() {}
+
+func (x *SiteStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
+func (*SiteStatus) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *SiteStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SiteStatus) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetUnreachableNodeCount() uint32 {
+	if x != nil {
+		return x.UnreachableNodeCount
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetOwnedTileCount() uint32 {
+	if x != nil {
+		return x.OwnedTileCount
+	}
+	return 0
+}
+
 type GetClusterStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Two consecutive waves found every overlap agreed at the same version, and every node answered.
@@ -4759,13 +4837,17 @@ type GetClusterStatusResponse struct {
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The nodes that answered and run an executable of the previous release.
 	OutdatedNodes []string `protobuf:"bytes,61,rep,name=outdated_nodes,json=outdatedNodes,proto3" json:"outdated_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Empty unless the cluster has at least three sites.
+	Sites []*SiteStatus `protobuf:"bytes,71,rep,name=sites,proto3" json:"sites,omitempty"`
+	// The tiles, and the cluster state, that have two replicas in one site. They prevent redundancy_restored.
+	UnspreadLogCount uint32 `protobuf:"varint,72,opt,name=unspread_log_count,json=unspreadLogCount,proto3" json:"unspread_log_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4777,7 +4859,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4790,7 +4872,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{62}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetClusterStatusResponse) GetSettled() bool {
@@ -5010,6 +5092,20 @@ func (x *GetClusterStatusResponse) GetOutdatedNodes() []string {
 	return nil
 }
 
+func (x *GetClusterStatusResponse) GetSites() []*SiteStatus {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *GetClusterStatusResponse) GetUnspreadLogCount() uint32 {
+	if x != nil {
+		return x.UnspreadLogCount
+	}
+	return 0
+}
+
 var File_sheaf_v1_sheaf_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_sheaf_proto_rawDesc = "" +
@@ -5159,12 +5255,13 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x14.sheaf.v1.WatchEventR\x06events\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\"\x14\n" +
-	"\x12GetTopologyRequest\"z\n" +
+	"\x12GetTopologyRequest\"\x8e\x01\n" +
 	"\tNodeRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12%\n" +
 	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\x12\x18\n" +
-	"\abackups\x18\x04 \x03(\tR\abackups\"\xd2\x02\n" +
+	"\abackups\x18\x04 \x03(\tR\abackups\x12\x12\n" +
+	"\x04site\x18\x1f \x01(\tR\x04site\"\xd2\x02\n" +
 	"\tTileRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1a\n" +
@@ -5399,8 +5496,14 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\apassive\x18\x04 \x01(\bR\apassive\x12\x1d\n" +
 	"\n" +
 	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\x12%\n" +
-	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\xe5\n" +
+	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\x9f\x01\n" +
 	"\n" +
+	"SiteStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x02 \x01(\rR\tnodeCount\x124\n" +
+	"\x16unreachable_node_count\x18\x03 \x01(\rR\x14unreachableNodeCount\x12(\n" +
+	"\x10owned_tile_count\x18\x04 \x01(\rR\x0eownedTileCount\"\xbf\v\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
@@ -5439,7 +5542,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\brevision\x18\x1a \x01(\x04R\brevision\x12\x1a\n" +
 	"\bidentity\x18\x1b \x01(\tR\bidentity\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12%\n" +
-	"\x0eoutdated_nodes\x18= \x03(\tR\routdatedNodes*\x80\x01\n" +
+	"\x0eoutdated_nodes\x18= \x03(\tR\routdatedNodes\x12*\n" +
+	"\x05sites\x18G \x03(\v2\x14.sheaf.v1.SiteStatusR\x05sites\x12,\n" +
+	"\x12unspread_log_count\x18H \x01(\rR\x10unspreadLogCount*\x80\x01\n" +
 	"\fWriteOutcome\x12\x1d\n" +
 	"\x19WRITE_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WRITE_OUTCOME_COMMITTED\x10\x01\x12\x19\n" +
@@ -5500,7 +5605,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                  // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),                 // 1: sheaf.v1.OverlapStatus
@@ -5568,12 +5673,13 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(*LatencyHistogram)(nil),           // 63: sheaf.v1.LatencyHistogram
 	(*GetNodeStatusResponse)(nil),      // 64: sheaf.v1.GetNodeStatusResponse
 	(*GetClusterStatusRequest)(nil),    // 65: sheaf.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil),   // 66: sheaf.v1.GetClusterStatusResponse
-	nil,                                // 67: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                                // 68: sheaf.v1.TileRoute.LabelsEntry
-	nil,                                // 69: sheaf.v1.ControllerStatus.PendingDrainsEntry
-	nil,                                // 70: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	nil,                                // 71: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	(*SiteStatus)(nil),                 // 66: sheaf.v1.SiteStatus
+	(*GetClusterStatusResponse)(nil),   // 67: sheaf.v1.GetClusterStatusResponse
+	nil,                                // 68: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                                // 69: sheaf.v1.TileRoute.LabelsEntry
+	nil,                                // 70: sheaf.v1.ControllerStatus.PendingDrainsEntry
+	nil,                                // 71: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	nil,                                // 72: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -5600,12 +5706,12 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
 	18, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	67, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	68, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
 	1,  // 25: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
 	2,  // 26: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
 	21, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	68, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	69, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
 	26, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
 	25, // 31: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
 	26, // 32: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
@@ -5619,8 +5725,8 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	40, // 40: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
 	40, // 41: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
 	52, // 42: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
-	69, // 43: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
-	70, // 44: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	70, // 43: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
+	71, // 44: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
 	56, // 45: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
 	57, // 46: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
 	24, // 47: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
@@ -5632,7 +5738,7 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	60, // 53: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
 	62, // 54: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
 	61, // 55: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	71, // 56: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	72, // 56: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 	18, // 57: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
 	64, // 58: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
 	18, // 59: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
@@ -5641,49 +5747,50 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	63, // 62: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
 	26, // 63: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
 	53, // 64: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
-	8,  // 65: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	8,  // 66: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	14, // 67: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	17, // 68: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	20, // 69: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	23, // 70: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	59, // 71: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	65, // 72: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	27, // 73: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	29, // 74: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	33, // 75: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	31, // 76: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	38, // 77: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	41, // 78: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	44, // 79: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	46, // 80: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	48, // 81: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	50, // 82: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
-	35, // 83: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
-	11, // 84: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 85: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 86: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 87: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 88: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	58, // 89: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	64, // 90: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	66, // 91: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	28, // 92: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	30, // 93: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	34, // 94: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	32, // 95: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	39, // 96: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	43, // 97: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	45, // 98: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	47, // 99: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	49, // 100: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	51, // 101: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
-	36, // 102: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
-	84, // [84:103] is the sub-list for method output_type
-	65, // [65:84] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	66, // 65: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
+	8,  // 66: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	8,  // 67: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	14, // 68: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	17, // 69: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	20, // 70: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	23, // 71: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	59, // 72: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	65, // 73: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	27, // 74: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	29, // 75: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	33, // 76: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	31, // 77: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	38, // 78: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	41, // 79: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	44, // 80: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	46, // 81: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	48, // 82: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	50, // 83: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
+	35, // 84: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
+	11, // 85: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	11, // 86: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	15, // 87: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	19, // 88: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	22, // 89: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	58, // 90: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	64, // 91: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	67, // 92: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	28, // 93: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	30, // 94: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	34, // 95: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	32, // 96: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	39, // 97: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	43, // 98: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	45, // 99: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	47, // 100: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	49, // 101: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	51, // 102: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
+	36, // 103: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
+	85, // [85:104] is the sub-list for method output_type
+	66, // [66:85] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -5706,7 +5813,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -6,7 +6,6 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
-	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -75,16 +74,6 @@ func (r *waveResult) isRedundancyRestored() bool {
 		(missingCopies == "" || r.local.StateRoute.MinEpoch == 0) && countUnspreadLogs(r.local) == 0
 }
 
-// countUnspreadLogs returns the number of tiles, and 1 for the cluster state, that have two replicas in one site.
-func countUnspreadLogs(local *topology.Local) (count uint32) {
-	for _, route := range local.RoutesByID {
-		if !placement.IsSpread(route.Replicas) {
-			count++
-		}
-	}
-	return count
-}
-
 // newResponse returns the status that the wave shows, without Settled.
 func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *sheafv1.GetClusterStatusResponse {
 	local, report := r.local, r.report
@@ -102,6 +91,8 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		NodeCount:             uint32(len(local.Nodes)),
 		MachineCount:          uint32(topology.CountMachines(local.Nodes)),
 		UnreachableNodes:      report.UnreachableNodes,
+		Sites:                 r.listSites(),
+		UnspreadLogCount:      countUnspreadLogs(local),
 		VacantNodes:           r.vacantNodes,
 		RedundancyRestored:    r.isRedundancyRestored(),
 		Nodes:                 report.Nodes,

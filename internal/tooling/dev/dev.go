@@ -40,6 +40,8 @@ type Options struct {
 	// TopologyPath defaults to a small city on ports from BasePort, which is saved in DataDirectory.
 	TopologyPath string
 	BasePort     int
+	// SiteCount, unless 0, is the number of sites of that city.
+	SiteCount int
 	// DataDirectory defaults to a temporary directory, which is removed at the end.
 	DataDirectory        string
 	CredentialsDirectory string

@@ -35,7 +35,7 @@ func prepareTopology(options Options) (*topology.Topology, string, error) {
 	path, hint := options.TopologyPath, "change the addresses in "+options.TopologyPath
 	if path == "" {
 		path, hint = filepath.Join(options.DataDirectory, "dev-topology.json"), "choose other ports with --base-port"
-		file, err := loadOrGenerateCity(path, options.BasePort)
+		file, err := loadOrGenerateCity(path, options.BasePort, options.SiteCount)
 		if err != nil {
 			return nil, "", err
 		}
@@ -55,18 +55,26 @@ func prepareTopology(options Options) (*topology.Topology, string, error) {
 }
 
 // loadOrGenerateCity prefers the city of an earlier run, to which the nodes' data belongs.
-func loadOrGenerateCity(path string, basePort int) (*topology.File, error) {
+func loadOrGenerateCity(path string, basePort, siteCount int) (*topology.File, error) {
 	file, err := topology.Load(path)
 	if errors.Is(err, os.ErrNotExist) {
 		file, err = generate.Generate(generate.Options{
 			ClusterID:    "dev",
 			TileCount:    cityTileCount,
 			OverlapCount: cityOverlapCount,
-			Deployment:   generate.Deployment{NodeCount: cityNodeCount, MachineCount: cityMachineCount},
+			Deployment:   generate.Deployment{NodeCount: cityNodeCount, MachineCount: cityMachineCount, SiteCount: siteCount},
 		})
 	}
 	if err != nil {
 		return nil, err
+	}
+	sites := map[string]bool{}
+	for _, node := range file.Nodes {
+		sites[node.Site] = true
+	}
+	delete(sites, "")
+	if siteCount != 0 && siteCount != len(sites) {
+		return nil, fmt.Errorf("--sites is %d, expected %d as in %s, to which the data belongs", siteCount, len(sites), path)
 	}
 	if maxBasePort := math.MaxUint16 + 1 - 2*len(file.Nodes); basePort < 1 || basePort > maxBasePort {
 		return nil, fmt.Errorf("--base-port is %d, expected 1 to %d", basePort, maxBasePort)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -37,22 +38,27 @@ func (r *run) checkDoubleDiskLoss() {
 	r.cluster.Network.Heal()
 	r.startMembers()
 	r.runClientsOf(tile, 3*time.Second)
+	isAdvised := false
+	request := node.SurveyRequest{Timeout: pollInterval, Done: func(survey node.Survey) { isAdvised = isAdvised || advisesAcceptance(&survey, tile.Name) }}
 	r.waitUntilNone("P1: expected "+tile.Name+" to wait for an acceptance of its data loss", func() string {
 		r.startMembers()
-		// If the cluster state has lost two disks too, the advice concerns that.
-		if slices.ContainsFunc(r.listMembers(), advisesAcceptance) {
+		if isAdvised {
 			return ""
+		}
+		for _, n := range r.listMembers() {
+			n.Submit(func(machine *node.Node) { machine.Survey(new(request)) })
 		}
 		return "no node advises it; " + r.describeNodes()
 	})
 }
 
-func advisesAcceptance(n *sim.Node) bool {
-	if !n.IsRunning() {
-		return false
-	}
-	_, detail := n.StateMachine().State()
-	return strings.Contains(detail, "accept-data-loss")
+// advisesAcceptance also accepts the advice for the cluster state, which comes first if that has lost two disks too.
+func advisesAcceptance(survey *node.Survey, tile string) bool {
+	const command = "accept-data-loss"
+	return strings.Contains(survey.Detail, "the cluster state") && strings.Contains(survey.Detail, command) ||
+		slices.ContainsFunc(survey.Tiles, func(state node.TileState) bool {
+			return state.Route.Tile == tile && strings.Contains(state.Detail, command)
+		})
 }
 
 // runClientsOf differs from runClients in that it does not revive the faults which are still scheduled.

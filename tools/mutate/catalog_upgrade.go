@@ -1,6 +1,6 @@
 package main
 
-// upgradeMutations break the rules of the finalization.
+// upgradeMutations break the rules of the finalization and of a rolling restart.
 var upgradeMutations = []mutation{
 	{
 		"finalize-with-outdated-node", "The finalization ignores a node that runs the previous release", controllerDirectory + "finalization.go",
@@ -31,6 +31,11 @@ var upgradeMutations = []mutation{
 		"abandon-finalization", "A latched controller does not propose the finalization again", controllerDirectory + "controller.go",
 		"c.resumeFinalization(); next != nil", "c.resumeFinalization(); false",
 		"TestInterruptedFinalizationCompletesByItself",
+	},
+	{
+		"ready-before-rejoin", "A restarted replica counts as current while it is excluded", replicationDirectory + "rejoin.go",
+		"!l.isPlaced || l.hasRejoined()", "!l.isPlaced || !l.isEmpty()",
+		"TestRestartedBackupHasRejoinedOnlyOnceAnotherReplicaMayStop",
 	},
 	{
 		"emit-sections-early", "A delta has sections before the finalization", "internal/model/clusterstate/delta.go",

@@ -25,7 +25,8 @@ var ReleasedNumbers = [NamespaceCount]Range{MessageTypes: {1, 33}, RecordTypes: 
 type Reservation struct {
 	Feature Feature
 	Numbers [NamespaceCount]Range
-	// ProtoFields is for new fields of the protobuf messages that version Lowest has.
+	// ProtoFields is for new fields of the protobuf messages that version Lowest has. In a message whose released fields
+	// reach that range, such as a status, the numbers are 40 higher.
 	ProtoFields Range
 }
 

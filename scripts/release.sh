@@ -27,8 +27,8 @@ build_binary "$host_architecture"
 for shell in bash zsh fish; do
   "$staging_directory/sheaf" completion "$shell" >"$staging_directory/completions/sheaf.$shell"
 done
-# The go command stamps the tag, or a pseudo-version for an untagged commit. Outside Git there is none.
-version=$("$staging_directory/sheaf" version | cut -d ' ' -f 2 | sed 's/^v//; s/^(devel)$/0.0.0-devel/')
+# The version is the release number, with the commit's time and name inside Git.
+version=$("$staging_directory/sheaf" version | cut -d ' ' -f 2 | sed 's/^v//')
 tar --create --exclude=node_modules --exclude=dist --exclude='.*' --exclude=package-lock.json \
   README.md CHANGELOG.md api/sheaf/v1/sheaf.proto deploy docs examples journal | tar --extract -C "$staging_directory"
 # The dispatcher example depends on the packed TypeScript client instead of its source.
@@ -38,9 +38,8 @@ sed -i "s|client/typescript|client/$client_archive|" "$staging_directory/example
 scripts/print-notices.sh >"$staging_directory/THIRD_PARTY_NOTICES"
 # cp keeps the modes of the checkout, which follow the umask under which it was made.
 chmod -R u=rwX,go=rX "$staging_directory"
-# nfpm writes the first hyphen of a version as a tilde, and the changelog must name the same version.
 cat >"$changelog_path" <<EOF
-- semver: $(echo "$version" | sed 's/-/~/')
+- semver: $version
   date: $(date -u +%Y-%m-%dT%H:%M:%SZ)
   packager: $SHEAF_MAINTAINER
   deb: {urgency: medium, distributions: [stable]}

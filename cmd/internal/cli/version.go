@@ -4,17 +4,41 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 )
 
-// getSoftwareVersion returns the module version that the go command stamps into the binary: the tag
-// of a release, or a pseudo-version that names the commit.
+// releaseNumber is that of the first section of CHANGELOG.md, and of the TypeScript client.
+const releaseNumber = "0.6.0"
+
+// commitPrefixLength is the length of a commit's name in Go's pseudo-versions.
+const commitPrefixLength = 12
+
 func getSoftwareVersion() string {
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
-		return info.Main.Version
+	info, isAvailable := debug.ReadBuildInfo()
+	if !isAvailable {
+		return formatSoftwareVersion(nil)
 	}
-	return "(devel)"
+	return formatSoftwareVersion(info.Settings)
+}
+
+// formatSoftwareVersion returns a semantic version, such as v0.6.0+20270109201500.6f7d7123abcd. The go command records
+// a commit only inside Git. Its time comes first, so that dpkg orders two packages of one release.
+func formatSoftwareVersion(settings []debug.BuildSetting) string {
+	values := map[string]string{}
+	for _, setting := range settings {
+		values[setting.Key] = setting.Value
+	}
+	commitTime, err := time.Parse(time.RFC3339, values["vcs.time"])
+	if err != nil {
+		return "v" + releaseNumber
+	}
+	formatted := fmt.Sprintf("v%s+%s.%.*s", releaseNumber, commitTime.UTC().Format("20060102150405"), commitPrefixLength, values["vcs.revision"])
+	if values["vcs.modified"] == "true" {
+		formatted += ".modified"
+	}
+	return formatted
 }
 
 func newVersionCommand() *cobra.Command {

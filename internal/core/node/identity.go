@@ -16,6 +16,9 @@ func (n *Node) HasCurrentState() bool { return n.reporter.HasCurrentState }
 // DescribeRefusal returns why the node ignores its peers until it restarts, or "".
 func (n *Node) DescribeRefusal() string { return n.judge.Refusal() }
 
+// AfterDurable calls action once the installed cluster state is on the disk, which may be at once.
+func (n *Node) AfterDurable(action func()) { n.disk.AfterDurable(action) }
+
 // HandleForeignPeer reports that the named node, at its address in the topology, has refused this one as part of
 // another cluster. isPeerConfirmed is its HasCurrentState.
 func (n *Node) HandleForeignPeer(name string, isPeerConfirmed bool) {

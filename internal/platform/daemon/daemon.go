@@ -186,7 +186,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		"peer_address", local.Self.PeerAddress, "client_address", local.Self.ClientAddress, "tls", identity.TLSConfig != nil)
 	guardContext, cancelGuard := context.WithCancel(ctx)
 	defer cancelGuard()
-	go d.identityGuard.run(guardContext, d.topology.Load)
+	go d.identityGuard.run(guardContext)
 	return d.supervise(ctx)
 }
 
@@ -286,6 +286,7 @@ func (d *daemon) openTransport(local *topology.Local, identity *credentials.Peer
 	config := transport.Config{
 		Topology: local, FileNodes: d.listFileNodes(), HasPortMapping: d.config.PeerListenAddress != "", Identity: identity, Logger: d.logger,
 		Conflicts: d.loop.node, Finalization: d.config.Node.Finalization,
+		RecordedGeneration: d.identityGuard.getRecordedGeneration(local), IsDiskTrusted: d.config.Node.TrustLocalDisk,
 	}
 	if d.relocation != nil {
 		config.IsRelocated, config.UnmovedPeers = true, d.relocation.unmovedPeers

@@ -16,8 +16,16 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
-// recordFormat holds the identity. The previous release appends a second number, and does without it.
-const recordFormat = "%016x\n"
+// recordFormat holds the identity and a generation. The previous release keeps a hexadecimal digest in place of the generation, and
+// only under the key of the namespace, where this one does not read it.
+const recordFormat = "%016x %d\n"
+
+// hostRecord is the content of a record. The zero value stands for none.
+type hostRecord struct {
+	origin uint64
+	// generation is the latest that the node has stored, or a lower one that a controller has confirmed since.
+	generation uint64
+}
 
 // recordStore keeps a node's host records: files outside its data directory that name the cluster to which the node belonged
 // when it last ran on this host.
@@ -74,41 +82,41 @@ func (s *recordStore) getPaths(peerAddress string) (byNamespace, byDirectory str
 // findOrigin returns the origin that is recorded for peerAddress, or 0. Of two different ones it prefers that which is not actual.
 func (s *recordStore) findOrigin(peerAddress string, actual uint64) uint64 {
 	byNamespace, byDirectory := s.getPaths(peerAddress)
-	first, second := readRecord(byNamespace), readRecord(byDirectory)
+	first, second := readRecord(byNamespace).origin, readRecord(byDirectory).origin
 	if first == actual {
 		first, second = second, first
 	}
 	return cmp.Or(first, second)
 }
 
-// hasDirectoryRun reports that this very directory has served a node of origin at peerAddress.
-func (s *recordStore) hasDirectoryRun(peerAddress string, origin uint64) bool {
+// readOwnRecord returns the record of the node that has last run on this very directory at peerAddress.
+func (s *recordStore) readOwnRecord(peerAddress string) hostRecord {
 	_, byDirectory := s.getPaths(peerAddress)
-	return readRecord(byDirectory) == origin
+	return readRecord(byDirectory)
 }
 
 // write touches only the files that differ, so an ordinary restart writes nothing.
-func (s *recordStore) write(peerAddress string, origin uint64) (err error) {
+func (s *recordStore) write(peerAddress string, record hostRecord) (err error) {
 	byNamespace, byDirectory := s.getPaths(peerAddress)
 	for _, path := range []string{byNamespace, byDirectory} {
-		if path != "" && readRecord(path) != origin {
-			err = errors.Join(err, writeRecord(path, origin))
+		if path != "" && readRecord(path) != record {
+			err = errors.Join(err, writeRecord(path, record))
 		}
 	}
 	return err
 }
 
-// readRecord returns 0 if the record is missing or incomplete.
-func readRecord(path string) (origin uint64) {
+// readRecord returns the zero value if the record is missing or incomplete.
+func readRecord(path string) (record hostRecord) {
 	content, _ := os.ReadFile(path)
 	if strings.HasSuffix(string(content), "\n") {
-		_, _ = fmt.Sscanf(string(content), recordFormat, &origin) // A second number is an error after the first has been read.
+		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.generation) // The origin is read even if the rest fails.
 	}
-	return origin
+	return record
 }
 
 // writeRecord overwrites the file without truncating it first, so that a crash leaves the old or the new identity.
-func writeRecord(path string, origin uint64) error {
+func writeRecord(path string, record hostRecord) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -116,7 +124,7 @@ func writeRecord(path string, origin uint64) error {
 	if err != nil {
 		return err
 	}
-	size, err := fmt.Fprintf(file, recordFormat, origin)
+	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.generation)
 	if err == nil {
 		err = file.Truncate(int64(size))
 	}

@@ -11,7 +11,7 @@ const recordedAddress = "127.0.0.1:7000"
 
 func recordOrigin(t *testing.T, store recordStore, origin uint64) {
 	t.Helper()
-	if err := store.write(recordedAddress, origin); err != nil {
+	if err := store.write(recordedAddress, hostRecord{origin: origin, generation: 5}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -34,7 +34,7 @@ func TestRecordOutlastsAChangeOfTheNamespaceOrOfTheDirectory(t *testing.T) {
 		checkRecord(t, otherDirectory, directoryOrigin, 11)
 		checkRecord(t, otherNode, directoryOrigin, 0)
 	}
-	if !otherNamespace.hasDirectoryRun(recordedAddress, 11) || otherDirectory.hasDirectoryRun(recordedAddress, 11) {
+	if otherNamespace.readOwnRecord(recordedAddress) != (hostRecord{11, 5}) || otherDirectory.readOwnRecord(recordedAddress) != (hostRecord{}) {
 		t.Error("expected only the recorded directory to have run")
 	}
 

@@ -41,8 +41,8 @@ type identityGuard struct {
 	pinnedOrigin uint64
 	records      recordStore
 	isolation    transport.Isolation
-	// topologyChanges wakes run.
-	topologyChanges chan struct{}
+	// generationChanges wakes run.
+	generationChanges chan struct{}
 	// isolationReason is nil unless the node is isolated.
 	isolationReason atomic.Pointer[string]
 }
@@ -50,7 +50,7 @@ type identityGuard struct {
 func newIdentityGuard(loop *eventLoop, config *Config) *identityGuard {
 	g := &identityGuard{
 		loop: loop, logger: config.Node.Logger, file: config.File.Local, pinnedOrigin: config.PinnedOrigin,
-		topologyChanges: make(chan struct{}, 1),
+		generationChanges: make(chan struct{}, 1),
 	}
 	var err error
 	g.records, err = newRecordStore(g.file, config.DataDirectory)
@@ -133,33 +133,68 @@ func (g *identityGuard) checkPeers() {
 		pendingNames[0], topology.FormatIdentity(local.Origin)))
 }
 
-func (g *identityGuard) handleTopologyChange() {
+func (g *identityGuard) handleGenerationChange() {
 	select {
-	case g.topologyChanges <- struct{}{}:
+	case g.generationChanges <- struct{}{}:
 	default:
 	}
 }
 
 // run waits for the end of the isolation, and then keeps the record current.
-func (g *identityGuard) run(ctx context.Context, getTopology func() *topology.Local) {
+func (g *identityGuard) run(ctx context.Context) {
 	for interval := minOriginPollInterval; g.getIsolationReason() != ""; interval = min(2*interval, maxOriginPollInterval) {
 		if wait.Sleep(ctx, interval) != nil {
 			return
 		}
 		g.loop.call(g.checkPeers)
 	}
-	var writtenAddress string
 	for {
-		if local := getTopology(); local.Origin != 0 && local.Self.PeerAddress != writtenAddress {
-			writtenAddress = local.Self.PeerAddress
-			g.logRecordError(g.records.write(writtenAddress, local.Origin))
+		var recheck <-chan time.Time
+		if isCurrent := g.updateRecord(ctx); !isCurrent {
+			recheck = time.After(maxOriginPollInterval)
 		}
 		select {
-		case <-g.topologyChanges:
+		case <-g.generationChanges:
+		case <-recheck:
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// updateRecord writes a generation only once it is durable, so that a crash never looks like a rollback. It lowers the recorded
+// one only after a controller has confirmed the node, and until then returns false.
+func (g *identityGuard) updateRecord(ctx context.Context) (isCurrent bool) {
+	var local *topology.Local
+	var isConfirmed bool
+	isDurable := make(chan struct{})
+	g.loop.call(func() {
+		local, isConfirmed = g.loop.node.Topology(), g.loop.node.HasCurrentState()
+		g.loop.node.AfterDurable(func() { close(isDurable) })
+	})
+	select {
+	case <-isDurable:
+	case <-ctx.Done():
+		return true
+	}
+	if local.Origin == 0 {
+		return true
+	}
+	record, previous := hostRecord{local.Origin, local.Generation}, g.records.readOwnRecord(local.Self.PeerAddress)
+	if previous.origin == record.origin && previous.generation > record.generation && !isConfirmed {
+		return false
+	}
+	g.logRecordError(g.records.write(local.Self.PeerAddress, record))
+	return true
+}
+
+// getRecordedGeneration returns the latest generation that the node of local has stored on this host, or 0.
+func (g *identityGuard) getRecordedGeneration(local *topology.Local) uint64 {
+	record := g.records.readOwnRecord(local.Self.PeerAddress)
+	if record.origin != local.Origin {
+		return 0
+	}
+	return record.generation
 }
 
 // getIsolationReason returns "" unless the node is isolated. Any goroutine may call it.

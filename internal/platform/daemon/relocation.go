@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
@@ -93,7 +95,7 @@ func (d *daemon) chooseAddresses(stored *topology.Local) {
 	// A node that has started empty is at the address of its file.
 	if hasStarted := d.loop.transport != nil; !hasStarted && transport.IsLocalHost(context.Background(), stored.Self.PeerAddress) {
 		d.isFileOfOtherHost = !transport.IsLocalHost(context.Background(), fileAddress)
-		if d.isFileOfOtherHost || d.identityGuard.records.hasDirectoryRun(stored.Self.PeerAddress, stored.Origin) {
+		if d.isFileOfOtherHost || d.identityGuard.records.readOwnRecord(stored.Self.PeerAddress).origin == stored.Origin {
 			return
 		}
 	}
@@ -128,10 +130,10 @@ func (d *daemon) getRefusalReason() string {
 	}
 }
 
-// getIsolationReason returns why the node exchanges no datagrams, or "". Any goroutine may call it.
+// getIsolationReason returns why the node exchanges no datagrams with its peers or with one of them, or "". Any goroutine may call it.
 func (d *daemon) getIsolationReason() string {
 	if reason := d.getRefusalReason(); reason != "" {
 		return reason
 	}
-	return d.identityGuard.getIsolationReason()
+	return cmp.Or(d.identityGuard.getIsolationReason(), d.loop.transport.DescribeLaterPeer(time.Now()))
 }

@@ -81,7 +81,9 @@ func (d *daemon) handleTopologyChange(local *topology.Local) {
 	previous := d.topology.Swap(local)
 	d.owners.SetTopology(local)
 	d.loop.setTopology(local)
-	d.identityGuard.handleTopologyChange()
+	if local.GetOriginGeneration() != previous.GetOriginGeneration() {
+		d.identityGuard.handleGenerationChange()
+	}
 	if previous.Revision == 0 && local.Revision != 0 {
 		d.logIgnoredFile(local)
 	}

@@ -57,6 +57,7 @@ type endpoint struct {
 	conflicts ConflictHandler
 	isolation Isolation
 	ownAddress
+	rollback
 
 	now    time.Time
 	outbox outbox
@@ -232,6 +233,7 @@ func (e *endpoint) adoptSession(p *peer, s *session, address netip.AddrPort) {
 	p.keepOneProcess(s)
 	p.sessions, p.introduction = appendSession(p.sessions, s), s.introduction
 	e.recordAcceptance(p)
+	e.noteRolledBackPeer(p)
 	p.initiation, p.silenceDeadline, p.unansweredSince, p.unansweredCount = nil, time.Time{}, time.Time{}, 0
 	e.counters.sessionCount.Add(1)
 	for _, datagram := range e.stopWaiting(p) {

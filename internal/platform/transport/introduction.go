@@ -13,7 +13,8 @@ import (
 
 // introduction is the payload of a handshake message.
 //
-//	| Origin: 8 | Generation: v | name: bytes | isConfirmed, hasController, supportsFinalization, isReplacement, isReceiverFenced: 1 |
+//	| Origin: 8 | Generation: v | name: bytes |
+//	| isConfirmed, hasController, supportsFinalization, isReplacement, isReceiverFenced, isRolledBack, isDiskTrusted: 1 |
 //	| Revision: v | clusterstate.AppendGaps | certificate ...
 //
 // Invariant: no session connects two nodes with different origins. A handshake between them is refused, and a node
@@ -29,6 +30,8 @@ type introduction struct {
 	isReplacement bool
 	// isReceiverFenced is clusterstate.Losses.IsFenced of a removed node that the sender refuses.
 	isReceiverFenced bool
+	// isRolledBack and isDiskTrusted are explained in rollback.go.
+	isRolledBack, isDiskTrusted bool
 	// history has only the revision and the recent gaps of its cluster state.
 	history     clusterstate.State
 	certificate []byte
@@ -45,7 +48,8 @@ func (e *endpoint) introduceSelfTo(isReceiverFenced bool) []byte {
 		isConfirmed, hasController, state = e.conflicts.HasCurrentState(), e.conflicts.HasController(), cmp.Or(e.conflicts.ClusterState(), state)
 	}
 	payload = codec.AppendBytes(payload, e.topology.Self.Name)
-	payload = codec.AppendFlags(payload, isConfirmed, hasController, e.supportsFinalization, e.hasStartedEmpty && e.isAtOwnAddress, isReceiverFenced)
+	payload = codec.AppendFlags(payload, isConfirmed, hasController, e.supportsFinalization, e.hasStartedEmpty && e.isAtOwnAddress,
+		isReceiverFenced, e.isRolledBack(), e.isDiskTrusted)
 	payload = clusterstate.AppendGaps(codec.AppendVarints(payload, state.Revision), state.ListRecentGaps())
 	return append(payload, e.identity.Certificate...)
 }
@@ -54,7 +58,8 @@ func (e *endpoint) introduceSelfTo(isReceiverFenced bool) []byte {
 func decodeIntroduction(payload []byte) introduction {
 	d := codec.Decoder{Input: payload}
 	decoded := introduction{OriginGeneration: topology.OriginGeneration{Origin: d.ReadFixed(), Generation: d.ReadVarint()}, name: string(d.ReadBytes())}
-	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController, &decoded.supportsFinalization, &decoded.isReplacement, &decoded.isReceiverFenced)
+	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController, &decoded.supportsFinalization, &decoded.isReplacement,
+		&decoded.isReceiverFenced, &decoded.isRolledBack, &decoded.isDiskTrusted)
 	decoded.history.Revision, decoded.history.Gaps, decoded.certificate = d.ReadVarint(), clusterstate.ReadGaps(&d), d.ReadRest()
 	if d.Err != nil {
 		return introduction{}

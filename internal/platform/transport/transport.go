@@ -42,6 +42,10 @@ type Config struct {
 	// which they are equal.
 	IsRelocated  bool
 	UnmovedPeers map[topology.NodeID]bool
+	// RecordedGeneration is the latest that the node has stored on this host, or 0. It needs Conflicts.
+	RecordedGeneration uint64
+	// IsDiskTrusted reports that the operator has declared the node's directory current.
+	IsDiskTrusted bool
 	// HasPortMapping reports that the node's peer_address is forwarded to another port.
 	HasPortMapping bool
 	Identity       *credentials.PeerIdentity
@@ -103,6 +107,7 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 	t.endpoint.getBufferUsage = func() float64 { return t.socket.getBufferUsage() } // t.socket may change.
 	t.endpoint.isListeningAt = func(address netip.AddrPort) bool { return t.isListeningAt(address, config.HasPortMapping) }
 	t.endpoint.isRelocated, t.endpoint.unmovedPeers = config.IsRelocated, config.UnmovedPeers
+	t.endpoint.recordedGeneration, t.endpoint.isDiskTrusted = config.RecordedGeneration, config.IsDiskTrusted
 	t.endpoint.checkOwnAddress()
 	t.endpoint.lookUpAddress(t.endpoint.self)
 	return t, nil

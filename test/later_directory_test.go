@@ -1,0 +1,70 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+)
+
+// The copies are taken during a rolling restart, so that the logs on n0 pass for those of the last copy. Its topology has removed the tile yard.
+func TestDirectoryThatARestoreLeftOutDoesNotSpreadItsTopology(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.applyGeneration(func(file *topology.File) {
+		file.Tiles = append(file.Tiles, topology.TileSpec{Name: "yard", Node: "n1", PrivateStrips: []string{"sidings"}})
+	})
+	f.writeKeys("yard", "sidings", 10)
+	restoresByNode := map[string]func(){}
+	for _, name := range f.Nodes().Names() {
+		f.waitUntilRedundant()
+		checkNoError(t, f.selectNodes(name).Stop())
+		restoresByNode[name] = copyDirectories(t, f.selectNodes(name))
+		f.restart(name)
+	}
+	backupPath := f.TopologyPath()
+	path := f.editGeneration(func(file *topology.File) {
+		file.Tiles = slices.DeleteFunc(file.Tiles, func(tile topology.TileSpec) bool { return tile.Name == "yard" })
+	})
+	f.runCommand("topology", "apply", path, "--delete-data", "--topology", path).checkSuccess("is applied")
+	f.waitUntilRecorded(f.topology.Generation)
+
+	f.Nodes().Kill()
+	checkNoError(t, f.SetTopology(backupPath))
+	restoresByNode["n1"]()
+	restoresByNode["n2"]()
+	checkNoError(t, f.Nodes().Start(f.ctx))
+	f.store = f.connect(client.Config{})
+	for _, name := range []string{"n1", "n2"} {
+		f.waitForNodeStatus(name, func(status *sheafv1.GetNodeStatusResponse) bool {
+			return status.Generation == f.topology.Generation-1 && strings.Contains(status.Detail, `node "n0" is of another history`)
+		})
+	}
+
+	restoresByNode["n0"]()
+	f.restart("n0")
+	f.store = f.connect(client.Config{})
+	f.checkKeys("yard", "sidings", 10)
+	f.waitUntilRecorded(f.topology.Generation - 1)
+}
+
+// waitUntilRecorded waits until every host record has generation.
+func (f *fixture) waitUntilRecorded(generation uint64) {
+	f.t.Helper()
+	waitUntil(f.t, func() error {
+		paths := must(filepath.Glob(filepath.Join(f.options.DataDirectory, "state", "sheaf", "origin-*")))(f.t)
+		checkEqual(f.t, 2*len(f.Nodes()), len(paths))
+		for _, path := range paths {
+			if content := string(must(os.ReadFile(path))(f.t)); !strings.HasSuffix(content, fmt.Sprintf(" %d\n", generation)) {
+				return fmt.Errorf("the record %s is %q, expected generation %d", path, content, generation)
+			}
+		}
+		return nil
+	})
+}

@@ -44,6 +44,26 @@ var recoveryMutations = []mutation{
 		"TestCopyFromBeforeALongHistoryRejoins",
 	},
 	{
+		"keep-unrepeated-notice", "A restored node obeys the removal notice of a stopped peer for ever", nodeDirectory + "notice_expiry.go",
+		"n.noticeTimer.SetAfter(noticeLifetime)", "",
+		"TestRestartedReplicasOfTheStateDropANoticeThatIsNotRepeated",
+	},
+	{
+		"verified-voter-drops-notice", "The replicas of a removed tile serve it again once they are cut off", nodeDirectory + "notice_expiry.go",
+		" || n.host.HasHadOwner()", "",
+		"TestRunningReplicasKeepANoticeThatIsNotRepeated",
+	},
+	{
+		"join-unexpected-cluster", "An empty node joins another cluster than the pinned or recorded one", "internal/core/identity/expectation.go",
+		"if expected.Origin == 0 || ", "if true || ",
+		"TestEmptyNodeJoinsOnlyTheExpectedCluster",
+	},
+	{
+		"pinned-node-founds-cluster", "A node with --identity takes part in the creation of a cluster", nodeDirectory + "creation.go",
+		"n.judge.CheckCreation() == nil && ", "",
+		"TestPinnedNodeCreatesNoClusterButARecordedOneDoes",
+	},
+	{
 		"truncate-finalized-gaps", "The cluster state keeps only 32 gaps after the finalization", "internal/model/clusterstate/history.go",
 		"limit = maxGapCount", "limit = RecentGapCount",
 		"TestStateOfALongDiscardedHistoryDoesNotSpread",

@@ -10,6 +10,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/creation"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/statesync"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -28,6 +29,8 @@ type clusterState struct {
 	// noticeHistory holds that peer's revision and gaps, or is nil. isNoticeOfOtherHistory keeps the notice in force at any generation.
 	noticeHistory          *clusterstate.State
 	isNoticeOfOtherHistory bool
+	// noticeTimer is nil until a notice may expire.
+	noticeTimer *timer.Timer
 
 	syncer      *statesync.Syncer
 	reporter    *controller.Reporter

@@ -68,6 +68,7 @@ func (n *Node) HandleRemovalNotice(generation uint64, history *clusterstate.Stat
 		n.removalGeneration, n.noticeHistory, n.isNoticeOfOtherHistory = generation, history, isOtherHistory
 		n.config.Logger.Error("the node serves no tile any longer", "error", n.describeRemoval())
 	}
+	n.renewNotice()
 }
 
 func (n *Node) hasRemovalNotice() bool {

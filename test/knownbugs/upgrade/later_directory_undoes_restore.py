@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Usage: SCRIPT SHEAF_BINARY [--control]
 
-Five machines are backed up during a rolling restart. Tile t4 is then removed by mistake, and the cluster is restored to undo that.
+Five machines are backed up during a rolling restart. Tile t4 is then removed by mistake, and the cluster is restored to undo that,
+on hosts that have lost their records.
 n0, which holds a replica of the cluster state, keeps its later directory. All machines start together.
 Expected: t4 has its keys, at the latest once n0 has reported 'another history' and has been restored too. The control restores n0 too."""
 import copy
+import os
 import signal
 import time
 from cluster_harness import ARGUMENTS, CallError, Cluster, IS_CONTROL, build_topology, enter_namespace, report_result
@@ -27,6 +29,7 @@ cluster.apply_topology(topology, "--delete-data")
 
 # SIGTERM could exclude n0 as a voter, and the others would then elect without it.
 cluster.stop_nodes(signal.SIGKILL)
+os.environ["XDG_STATE_HOME"] = cluster.directory + "/new-hosts"
 cluster.topology, cluster.topology_path = first_topology, cluster.save_topology(first_topology)
 for node in cluster.list_nodes():
     if IS_CONTROL or node != "n0":

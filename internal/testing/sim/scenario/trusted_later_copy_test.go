@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -60,4 +61,18 @@ func TestAdviceAboutALaterCopyWorksAfterEveryStop(t *testing.T) {
 			s.requireShownValue(restoredPath, "restored")
 		})
 	}
+}
+
+// c stopped first at the backup, so a and b elect without it. Its log would replace a write that they have acknowledged.
+func TestTrustedLaterCopyDoesNotReplaceARestoredClusterThatServes(t *testing.T) {
+	s, _ := restoreAfterHandovers(t, "cab", "")
+	c := s.GetNode("c")
+	c.Crash()
+	s.RunFor(settleTime)
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	s.Options.Configure = withoutBalancing(func(config *node.Config) { config.TrustLocalDisk = true })
+	s.startAndSettle("c")
+	s.RunFor(2 * settleTime)
+	s.requireRefusedHistory("c")
+	s.requireShownValue(restoredPath, "kept")
 }

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
-	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
@@ -40,8 +39,7 @@ func TestFormat1FilesAreUnchanged(t *testing.T) {
 	}
 }
 
-// startFormat1Fixture migrates a copy of the data directories in directory, of which wipedNode's is left
-// out. It returns once format 1 has been deleted.
+// startFormat1Fixture converts and restores a copy of the data directories in directory, of which wipedNode's is left out.
 func startFormat1Fixture(t *testing.T, directory, wipedNode string) *fixture {
 	// The tests compare deleted keys too. Those of the fixture are older than the default delay, and would be purged within seconds.
 	f := newFixture(t, localcluster.Options{TopologyPath: filepath.Join(directory, "topology.json"), NodeFlags: []string{"--purge-delay", "876000h"}})
@@ -50,16 +48,7 @@ func startFormat1Fixture(t *testing.T, directory, wipedNode string) *fixture {
 			copyFormat1Directory(t, directory, node)
 		}
 	}
-	f.restart(f.Nodes().Names()...)
-	f.store = f.connect(client.Config{})
-	f.waitUntilRedundant()
-	for _, node := range f.Nodes() {
-		// A node sets aside the files that it cannot read, and its backups would hide that.
-		checkEqual(t, 0, len(must(filepath.Glob(filepath.Join(node.DataDirectory(), "damaged-*")))(t)))
-		if node.Name() != wipedNode {
-			f.waitForLogText(node.Name(), "migration complete")
-		}
-	}
+	f.convertAndRestore()
 	return f
 }
 
@@ -76,8 +65,6 @@ func TestFormat1DataDirectoriesOpen(t *testing.T) {
 			f.checkFormat1Retries()
 			for _, tile := range f.topology.Tiles {
 				expected := readFormat1Message(t, tile.Name, new(sheafv1.ReadTileResponse))
-				// A wiped tile gets its learned cells back in its first rounds.
-				must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile.Name, TimeoutMs: readTimeoutMs}))(t)
 				actual := must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile.Name, Local: true}))(t)
 				checkEqual(t, expected.Cells, actual.Cells)
 			}
@@ -128,17 +115,20 @@ func (f *fixture) checkRecordedWrite(line []byte) {
 	}
 }
 
-func TestFormat1DirectoryThatReturnsAfterTheMigrationIsOutranked(t *testing.T) {
+func TestNodeRefusesAFormat1DirectoryAndLeavesItUnchanged(t *testing.T) {
 	f := startFormat1Fixture(t, format1Directory, "none")
 	f.writeKeys("west", "west-depot", 100)
-	expected := f.readAgreedCells("west")
+	expectedCells := f.readAgreedCells("west")
 	f.Nodes().Kill()
 	checkNoError(t, f.selectNodes("n0").Wipe())
 	copyFormat1Directory(t, format1Directory, f.Node("n0"))
-	checkNoError(t, os.Remove(f.Node("n0").LogPath()))
+	directory := f.Node("n0").DataDirectory()
+	expectedFiles := hashFiles(t, directory)
+	f.runCommand("node", "--topology", f.TopologyPath(), "--name", "n0", "--data-dir", directory).checkFailure("sheaf snapshot convert --topology")
+	checkEqual(t, expectedFiles, hashFiles(t, directory))
+	checkNoError(t, f.selectNodes("n0").Wipe())
 	f.restart(f.Nodes().Names()...)
-	f.waitForLogText("n0", "migration complete")
-	checkEqual(t, expected, f.readAgreedCells("west"))
+	checkEqual(t, expectedCells, f.readAgreedCells("west"))
 }
 
 // checkFormat1Retries repeats requests of the producer "gateway", whose sequences 1, 3 and 4 committed.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -132,8 +133,9 @@ func (l *recordedLoad) checkWrites(cellsByTile map[string]map[string]*sheafv1.Ce
 	t.Logf("checked %d writes", checkedCount)
 }
 
-// checkProducers requires the receipt and the session of each producer's last acknowledged request to be valid.
-func (l *recordedLoad) checkProducers() {
+// checkProducers requires the receipt of each producer's last acknowledged request to be valid. So must its session
+// be, unless isRestored, which must make it invalid.
+func (l *recordedLoad) checkProducers(isRestored bool) {
 	f := l.f
 	f.t.Helper()
 	service := f.getService(f.topology.Nodes[0].Name)
@@ -143,6 +145,11 @@ func (l *recordedLoad) checkProducers() {
 			last = records[len(records)-2]
 		}
 		checkEqual(f.t, last.response.Results, must(service.Write(f.ctx, last.request))(f.t).Results)
-		must(service.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile, Local: true, Session: last.response.Session}))(f.t)
+		_, err := service.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile, Local: true, Session: last.response.Session})
+		if isRestored && last.response.Session != "" {
+			checkCode(f.t, err, connect.CodeInvalidArgument)
+		} else {
+			checkNoError(f.t, err)
+		}
 	}
 }

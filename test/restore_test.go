@@ -115,13 +115,10 @@ func TestDirectoryOfAFormat1CloneIsNotAdopted(t *testing.T) {
 			checkNoError(t, f.Nodes().Stop())
 			restoreOthers()
 			f.installWorkingTree()
-			checkNoError(t, f.Nodes().Start(f.ctx))
-			f.checkUnsettled("diverges")
+			f.checkConversionIsRefused("diverges")
 
-			checkNoError(t, f.selectNodes("n2").Stop())
 			restoreLast()
-			f.restart("n2")
-			f.waitUntilRedundant()
+			f.convertAndRestore()
 			checkInteger(t, f.readLocalCells("west"), "west-depot/position/key", 1)
 		})
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
@@ -47,9 +48,17 @@ func TestUpgradeOfALoadedClusterKeepsEveryAcknowledgedWrite(t *testing.T) {
 			f.Nodes().Kill()
 			f.interruptMigration()
 		},
+		"killed and converted without one directory": func(f *releaseFixture) {
+			f.Nodes().Kill()
+			checkNoError(f.t, f.Nodes()[:1].Wipe())
+			f.isConverted = true
+		},
 	}
 	for originName, start := range origins {
 		for stopName, stop := range stops {
+			if originName == "format 1" && stopName == "killed with a lost disk" {
+				continue // Format 1 is always converted.
+			}
 			t.Run(originName+", "+stopName, func(t *testing.T) { start(t).checkUpgradeUnderLoad(stop) })
 		}
 	}
@@ -91,7 +100,7 @@ func (f *releaseFixture) checkUpgradeUnderLoad(stop func(*releaseFixture)) {
 	f.startUpgradedNodes()
 	actualCells := f.readSettledCells()
 	load.checkWrites(actualCells)
-	load.checkProducers()
+	load.checkProducers(f.isConverted)
 	for tile, cells := range actualCells {
 		earlier := maps.Clone(cells)
 		maps.DeleteFunc(earlier, func(_ string, cell *sheafv1.Cell) bool { return strings.HasPrefix(cell.Key, recordedKeyPrefix) })
@@ -162,12 +171,17 @@ func (f *fixture) readSettledCells() map[string]map[string]*sheafv1.Cell {
 // interruptMigration starts and kills all nodes repeatedly. The lifetimes range from before a node opens its
 // directory until after the first elections.
 func (f *releaseFixture) interruptMigration() {
+	binaryPath := f.options.BinaryPath
+	if f.commit == format1Commit {
+		// That release converted format 1 in place, so its directories may be in any phase of that.
+		binaryPath = clustertest.BuildRelease(f.t, format5Commit)
+	}
 	for lifetime := 10 * time.Millisecond; lifetime < time.Second; lifetime += lifetime / 3 {
 		ctx, cancel := context.WithTimeout(f.ctx, lifetime)
 		var processes sync.WaitGroup
 		for _, node := range f.Nodes() {
 			processes.Go(func() {
-				command := exec.CommandContext(ctx, f.options.BinaryPath, "node", "--topology", f.TopologyPath(), "--name", node.Name(),
+				command := exec.CommandContext(ctx, binaryPath, "node", "--topology", f.TopologyPath(), "--name", node.Name(),
 					"--data-dir", node.DataDirectory(), "--credentials", f.options.CredentialsDirectory)
 				if output, err := command.CombinedOutput(); ctx.Err() == nil {
 					f.t.Errorf("node %s exited by itself: %v\n%s", node.Name(), err, output)

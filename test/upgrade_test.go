@@ -1,7 +1,6 @@
 package test
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -24,12 +23,15 @@ const (
 	format1Commit = "dc5f4d6"
 	format2Commit = "c8d0076"
 	format3Commit = "94a9312"
+	format5Commit = "6f7d712"
 )
 
 // releaseFixture is a cluster that an earlier release has created.
 type releaseFixture struct {
 	*fixture
 	commit, releasePath string
+	// isConverted makes the upgrade go through a snapshot, as that from format 1 always does.
+	isConverted bool
 }
 
 // startRelease starts the nodes through a symbolic link, so that a later start can use another executable.
@@ -38,20 +40,29 @@ func startRelease(t *testing.T, commit string, options localcluster.Options) *re
 	releasePath := clustertest.BuildRelease(t, commit)
 	options.BinaryPath = filepath.Join(t.TempDir(), "sheaf")
 	checkNoError(t, os.Symlink(releasePath, options.BinaryPath))
-	return &releaseFixture{startFixture(t, options), commit, releasePath}
+	return &releaseFixture{fixture: startFixture(t, options), commit: commit, releasePath: releasePath, isConverted: commit == format1Commit}
 }
 
 // installWorkingTree makes later starts and commands use the executable of the working tree.
 func (f *releaseFixture) installWorkingTree() {
 	f.t.Helper()
-	checkNoError(f.t, errors.Join(os.Remove(f.options.BinaryPath), os.Symlink(clustertest.BuildBinary(f.t), f.options.BinaryPath)))
+	f.installExecutable(clustertest.BuildBinary(f.t))
+}
+
+func (f *releaseFixture) installExecutable(path string) {
+	f.t.Helper()
+	checkNoError(f.t, errors.Join(os.Remove(f.options.BinaryPath), os.Symlink(path, f.options.BinaryPath)))
 }
 
 // startUpgradedNodes starts the stopped cluster. Formats 2 and 3 have an identity but no host records, so if the first node has lost
 // its directory, the others wait until they are restarted with the flag that their status names.
 func (f *releaseFixture) startUpgradedNodes() {
 	f.t.Helper()
-	if f.commit == format1Commit || storage.HoldsStore(f.Nodes()[0].DataDirectory()) {
+	if f.isConverted {
+		f.convertAndRestore()
+		return
+	}
+	if storage.HoldsStore(f.Nodes()[0].DataDirectory()) {
 		f.restart(f.Nodes().Names()...)
 		return
 	}
@@ -79,15 +90,12 @@ func (f *fixture) waitForLogText(node string, expectedParts ...string) {
 
 func TestUpgradeIsRefusedUntilTheWholeClusterStops(t *testing.T) {
 	t.Parallel()
-	for commit, refusal := range map[string]string{
-		format1Commit: "rejected a peer handshake", format2Commit: "needs a stop of the whole cluster", format3Commit: "needs a stop of the whole cluster",
-	} {
-		t.Run(commit, func(t *testing.T) { checkPartialUpgrade(t, startRelease(t, commit, localcluster.Options{}), refusal) })
+	for _, commit := range []string{format2Commit, format3Commit} {
+		t.Run(commit, func(t *testing.T) { checkPartialUpgrade(t, startRelease(t, commit, localcluster.Options{})) })
 	}
 }
 
-// checkPartialUpgrade expects the release's nodes to log refusal about an upgraded peer.
-func checkPartialUpgrade(t *testing.T, f *releaseFixture, refusal string) {
+func checkPartialUpgrade(t *testing.T, f *releaseFixture) {
 	const keyCount = 20_000
 	tiles := map[string]string{"west": "west-depot", "central": "line-a"}
 	for tile, strip := range tiles {
@@ -102,7 +110,7 @@ func checkPartialUpgrade(t *testing.T, f *releaseFixture, refusal string) {
 	checkNoError(t, f.selectNodes("n0").Start(f.ctx))
 	for _, name := range []string{"n1", "n2"} {
 		f.waitForLogText("n0", "needs a stop of the whole cluster", name)
-		f.waitForLogText(name, refusal, "n0")
+		f.waitForLogText(name, "needs a stop of the whole cluster", "n0")
 	}
 	// Every datagram needs a session.
 	request := must(http.NewRequestWithContext(f.ctx, http.MethodGet, f.Node("n0").URL()+"/metrics", nil))(t)
@@ -124,15 +132,8 @@ func checkPartialUpgrade(t *testing.T, f *releaseFixture, refusal string) {
 
 	checkNoError(t, f.Nodes().Stop())
 	directory := f.Node("n0").DataDirectory()
-	readFiles := func() map[string]string {
-		files := map[string]string{}
-		for _, entry := range must(os.ReadDir(directory))(t) {
-			files[entry.Name()] = fmt.Sprintf("%x", sha256.Sum256(must(os.ReadFile(filepath.Join(directory, entry.Name())))(t)))
-		}
-		return files
-	}
-	expected := readFiles()
+	expected := hashFiles(t, directory)
 	runProgram(t, f.releasePath, "node", "--topology", f.TopologyPath(), "--name", "n0", "--data-dir", directory, "--bootstrap").
 		checkFailure("unsupported format", "version 5")
-	checkEqual(t, expected, readFiles())
+	checkEqual(t, expected, hashFiles(t, directory))
 }

@@ -36,6 +36,9 @@ func (r *Replay) Load(records []byte, observe func(*stored.Record, []section.Upd
 // Strips returns the cells and watermarks.
 func (r *Replay) Strips() []*section.Strip { return r.content.section.Strips }
 
+// HasDroppedCells reports that the log has cells which the topology does not define.
+func (r *Replay) HasDroppedCells() bool { return r.content.section.HasDroppedCells }
+
 // GetCutoff returns the timestamp above which the tile writes strip.
 func (r *Replay) GetCutoff(strip *section.Strip) uint64 {
 	return max(r.content.purger.GetMinTimestamp(strip), 1) - 1

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -90,7 +89,7 @@ func (d *diskWrite) countCopiedBytes() (byteCount uint64) {
 // openStore waits, until ctx ends, while the disk has no space for the store's first files. Such a failure replays nothing.
 func openStore(ctx context.Context, config Config, replay func([]byte) error) (*storage.Store, storage.Recovery, error) {
 	identity := storage.Identity{ClusterID: config.Node.Topology.ClusterID, NodeName: config.Node.Topology.Self.Name}
-	options := storage.Options{ConvertFormat1: migration.Convert, Finalization: config.Node.Finalization}
+	options := storage.Options{Finalization: config.Node.Finalization}
 	var damage error
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		store, recovery, err := storage.Open(config.DataDirectory, identity, options, replay)

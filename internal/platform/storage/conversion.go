@@ -2,7 +2,7 @@ package storage
 
 import "slices"
 
-// convertFormat replaces a store of an earlier format with one checkpoint of the converted blocks.
+// convertFormat replaces a store of an earlier format with one checkpoint of its blocks.
 // The rename of the manifest is the only step that counts: before it the previous release can still
 // open the directory, and after it that release refuses the manifest's version.
 func (s *Store) convertFormat(previous *content) (_ *content, err error) {
@@ -12,14 +12,6 @@ func (s *Store) convertFormat(previous *content) (_ *content, err error) {
 		return nil
 	}); err != nil {
 		return nil, err
-	}
-	if previous.version == 1 {
-		if s.options.ConvertFormat1 == nil {
-			return nil, ErrUnsupportedFormat
-		}
-		if blocks, err = s.options.ConvertFormat1(blocks); err != nil {
-			return nil, err
-		}
 	}
 	s.salt = previous.salt
 	start := Position{segment: previous.manifest.lastSegment + 1, offset: s.headerSize, sequence: previous.end.sequence}

@@ -14,31 +14,29 @@ import (
 )
 
 func TestConversionIsAtomicUnderEveryFault(t *testing.T) {
-	t.Run("format 1", func(t *testing.T) { checkConversion(t, 1, storage.Identity{ClusterID: "example", NodeName: "n0"}) })
 	t.Run("format 2", func(t *testing.T) { checkConversion(t, 2, storage.Identity{ClusterID: "line", NodeName: "n003"}) })
 	t.Run("format 3", func(t *testing.T) { checkConversion(t, 3, storage.Identity{ClusterID: "line", NodeName: "n003"}) })
+}
+
+func TestFormat1IsRefusedAndUnchanged(t *testing.T) {
+	disk, err := memdisk.Load(os.DirFS("../../../test/testdata/format-1/nodes/n0"))
+	requireNoError(t, err)
+	expected := readFiles(t, disk)
+	_, _, err = storage.OpenDirectory(disk, storage.Identity{ClusterID: "example", NodeName: "n0"}, storage.Options{}, nil)
+	if !errors.Is(err, storage.ErrUnsupportedFormat) || !maps.EqualFunc(expected, readFiles(t, disk), bytes.Equal) {
+		t.Fatalf("Open returned %v, expected ErrUnsupportedFormat and unchanged files", err)
+	}
 }
 
 func checkConversion(t *testing.T, version int, identity storage.Identity) {
 	original, err := memdisk.Load(os.DirFS(fmt.Sprintf("../../../test/testdata/format-%d/nodes/%s", version, identity.NodeName)))
 	requireNoError(t, err)
 	originalFiles := readFiles(t, original)
-	// The conversion marks each block, so a block that is converted twice or never shows.
-	options := storage.Options{IsSynchronous: true, ConvertFormat1: func(previous [][]byte) (converted [][]byte, _ error) {
-		for _, block := range previous {
-			converted = append(converted, append([]byte("converted "), block...))
-		}
-		return converted, nil
-	}}
+	options := storage.Options{IsSynchronous: true}
 	open := func(disk *memdisk.Disk, options storage.Options) (replayed blocks, recovery storage.Recovery, err error) {
 		defer disk.EndProcess()
 		_, recovery, err = storage.OpenDirectory(disk, identity, options, replayed.replay)
 		return replayed, recovery, err
-	}
-	if version == 1 {
-		if _, _, err := open(original, storage.Options{}); !errors.Is(err, storage.ErrUnsupportedFormat) {
-			t.Fatalf("Open without a conversion returned %v, expected ErrUnsupportedFormat", err)
-		}
 	}
 	original.SetFull(true)
 	if _, _, err := open(original, options); !errors.Is(err, storage.ErrDiskFull) || !maps.EqualFunc(originalFiles, readFiles(t, original), bytes.Equal) {

@@ -11,14 +11,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/format1"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 )
 
 // Options holds the settings of a store. The zero value suits a real disk.
 type Options struct {
-	// ConvertFormat1 returns the blocks that replace those of a format 1 directory. Without it, such a
-	// directory is ErrUnsupportedFormat.
-	ConvertFormat1 func(blocks [][]byte) ([][]byte, error)
 	// MinSegmentBytes is the size of the first segments; 0 selects 64 KiB.
 	MinSegmentBytes uint64
 	// IsSynchronous makes Append allocate the next segment itself, so the store has no goroutine.
@@ -92,10 +90,13 @@ func (s *Store) load(replay func([]byte) error) (recovery Recovery, err error) {
 	var found *content
 	if slices.ContainsFunc(names, isStoreFile) {
 		found, err = readContent(s.directory, s.identity)
-		if errors.Is(err, ErrDamaged) {
+		switch {
+		case errors.Is(err, ErrDamaged):
 			recovery.Damage = err
 			recovery.SetAsidePrefix, err = setFilesAside(s.directory, s.identity, names)
-		} else if err == nil {
+		case err == nil && found.version == 1:
+			err = fmt.Errorf("%w: %w", ErrUnsupportedFormat, format1.ErrNeedsConversion)
+		case err == nil:
 			err = s.adoptFiles(found.manifest, names)
 		}
 		if err != nil {

@@ -6,11 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"runtime"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/core/cut"
@@ -18,13 +14,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/spill"
 	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
-)
-
-const (
-	// progressInterval spaces the calls of Options.OnProgress within one stage.
-	progressInterval = time.Second
-	// maxDecoderCount logs are decoded at once, on at most half of the cores, since the machine may also run nodes.
-	maxDecoderCount = 4
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // Options holds the settings of Save. logcopy.Options documents those that it shares.
@@ -40,12 +30,12 @@ type Options struct {
 
 type saver struct {
 	Options
-	reportedAt time.Time
+	progress *Progress
 }
 
 // Save writes a snapshot to output.
 func Save(ctx context.Context, output io.Writer, options Options) error {
-	s, beganAt := &saver{Options: options}, time.Now()
+	s, beganAt := &saver{options, NewProgress(options.OnProgress)}, time.Now()
 	copier, err := s.copyLogs(ctx)
 	if err != nil {
 		return err
@@ -54,23 +44,12 @@ func Save(ctx context.Context, output io.Writer, options Options) error {
 	if err != nil {
 		return err
 	}
-	err = s.decodeLogs(ctx, copier, merger)
+	readLog := func(definition *topology.LocalTile) (cut.Log, error) { return copier.ReadLog(definition.ID) }
+	err = s.progress.AddLogs(ctx, merger, len(copier.Topology().Routes), readLog)
 	if err != nil {
 		return err
 	}
-	return merger.Write(output, beganAt, func(doneCount, stripCount int) error {
-		if doneCount == 0 || s.isProgressDue() {
-			s.reportProgress("writing strips: %d of %d", doneCount, stripCount)
-		}
-		return context.Cause(ctx)
-	})
-}
-
-func (s *saver) isProgressDue() bool { return time.Since(s.reportedAt) >= progressInterval }
-
-func (s *saver) reportProgress(format string, arguments ...any) {
-	s.reportedAt = time.Now()
-	s.OnProgress(fmt.Sprintf(format, arguments...))
+	return s.progress.WriteSnapshot(ctx, merger, output, beganAt)
 }
 
 // copyLogs is the copier's event loop.
@@ -82,7 +61,6 @@ func (s *saver) copyLogs(ctx context.Context) (*logcopy.Copier, error) {
 		Cluster: cluster, Clock: clock, Store: spill.NewStore(s.TemporaryFile), Reader: rand.Uint64(),
 		Timeout: s.Timeout, PageBytes: tile.MaxLogPageBytes, NodeBytesPerSecond: s.NodeBytesPerSecond,
 	})
-	s.reportedAt = startTime
 	wakeup := time.NewTimer(0)
 	defer wakeup.Stop()
 	for !copier.IsDone {
@@ -100,7 +78,7 @@ func (s *saver) copyLogs(ctx context.Context) (*logcopy.Copier, error) {
 		handleResult()
 		clock.RunDueTimers()
 		wakeup.Reset(min(clock.NextDeadline()-clock.Now, progressInterval))
-		if copier.Err == nil && (copier.IsDone || s.isProgressDue()) {
+		if copier.Err == nil && (copier.IsDone || s.progress.isDue()) {
 			s.reportCopy(copier.GetProgress())
 		}
 	}
@@ -115,32 +93,5 @@ func (s *saver) reportCopy(progress logcopy.Progress) {
 	if progress.Failure != nil {
 		description += fmt.Sprint("; waiting: ", progress.Failure)
 	}
-	s.reportProgress("%s", description)
-}
-
-func (s *saver) decodeLogs(ctx context.Context, copier *logcopy.Copier, merger *cut.Merger) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(min(max(runtime.GOMAXPROCS(0)/2, 1), maxDecoderCount))
-	var doneCount atomic.Int64
-	for definition := range merger.DefineTiles() {
-		if groupContext.Err() != nil {
-			break
-		}
-		if s.isProgressDue() {
-			s.reportProgress("decoding tiles: %d of %d", doneCount.Load(), len(copier.Topology().Routes))
-		}
-		group.Go(func() error {
-			defer doneCount.Add(1)
-			log, err := copier.ReadLog(definition.ID)
-			if err != nil {
-				return err
-			}
-			return merger.AddLog(definition, log)
-		})
-	}
-	err := group.Wait()
-	if err != nil {
-		return err
-	}
-	return context.Cause(ctx)
+	s.progress.report("%s", description)
 }

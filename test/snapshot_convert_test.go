@@ -138,6 +138,30 @@ func TestConversionRefusesMostDirectoriesFromAnAbandonedUpgrade(t *testing.T) {
 	f.checkConversionIsRefused("has stored format 1", conflictAdvice)
 }
 
+// The released executable converts a directory when it starts, but keeps the frozen replicas until the other nodes run.
+func TestUpgradeOfFormat1ThatAnEarlierReleaseHasBegun(t *testing.T) {
+	f := startRelease(t, format1Commit, localcluster.Options{})
+	f.writeToAllTiles("key", 1)
+	checkNoError(t, f.Nodes().Stop())
+	earlierPath := clustertest.BuildRelease(t, format5Commit)
+	f.installExecutable(earlierPath)
+	checkNoError(t, f.selectNodes("n0").Start(f.ctx))
+	checkNoError(t, f.selectNodes("n0").Stop())
+	f.installWorkingTree()
+	f.runCommand("node", "--topology", f.TopologyPath(), "--name", "n0", "--data-dir", f.Node("n0").DataDirectory()).
+		checkFailure("has not completed its upgrade", "sheaf snapshot convert")
+
+	f.installExecutable(earlierPath)
+	f.restartAllNodes()
+	for _, name := range f.Nodes().Names() {
+		f.waitForLogText(name, "migration complete")
+	}
+	checkNoError(t, f.Nodes().Stop())
+	f.installWorkingTree()
+	f.restartAllNodes()
+	checkInteger(t, f.readLocalCells("west"), "west-depot/position/key", 1)
+}
+
 func TestRollingCopyOfFormat1IsConverted(t *testing.T) {
 	f := startRelease(t, format1Commit, localcluster.Options{})
 	copyCount := 0

@@ -1,12 +1,6 @@
 package main
 
-const (
-	migrationDirectory = "internal/core/migration/"
-	// migrationScenarios is the prefix of the scenarios in migrationDirectory, relative to simulatorDirectory.
-	migrationScenarios = "../../core/migration/"
-)
-
-// recoveryMutations break the rules for restored, wiped and format 1 directories, and for copied logs.
+// recoveryMutations break the rules for restored and wiped directories, and for copied logs.
 var recoveryMutations = []mutation{
 	{
 		"accept-forked-answer", "A replica does not compare its history with that of an answer", replicationDirectory + "fork.go",
@@ -117,25 +111,5 @@ var recoveryMutations = []mutation{
 		"stage-without-disk-space", "A copy is staged in the space that a checkpoint needs", replicationDirectory + "splice.go",
 		"plan.isKeptInMemory = true", "plan.isKeptInMemory = false",
 		"TestCopyIsNotStagedOnADiskWithLittleSpace",
-	},
-	{
-		"preferred-node-seeds-tile", "A tile's preferred node seeds it without evidence that it owned it in format 1", migrationDirectory + "former_owner.go",
-		"route.Revision <= 1 && route.Node == m.Topology.Self", "route.Node == m.Topology.Self",
-		migrationScenarios + "TestFormerOwnerSeedsATileThatPrefersAnotherNode",
-	},
-	{
-		"later-file-names-former-owner", "A later generation counts as evidence of a tile's owner in format 1", migrationDirectory + "former_owner.go",
-		"m.Topology.Generation == r.greatest.reply.generation && ", "",
-		migrationScenarios + "TestFormerOwnerSeedsATileThatPrefersAnotherNode",
-	},
-	{
-		"release-log-of-unseeded-tile", "A format 1 log is released once its tiles prefer another node", migrationDirectory + "migrator.go",
-		"!hasMoved && r.mayBeFormerOwner(route)", "!hasMoved && route.Node == m.Topology.Self",
-		migrationScenarios + "TestFormerOwnerSeedsATileThatPrefersAnotherNode",
-	},
-	{
-		"take-state-of-minority", "A node with format 1 data takes a state in which it has already run from a minority of the machines", migrationDirectory + "first_state.go",
-		"slices.Contains(state.NewNodes, m.Topology.Self.ID)", "true",
-		migrationScenarios + "TestStateOfARolledBackUpgradeIsNotTaken",
 	},
 }

@@ -44,8 +44,6 @@ const (
 	idleInterval = 500 * time.Millisecond
 	// maxInitAttemptCount is the number of queries after which Init counts a node as absent.
 	maxInitAttemptCount = 10
-	// searchTimeout is how long a node with Options.FileError looks for an existing state before it fails.
-	searchTimeout = 3 * time.Second
 	// maxNameCount bounds the nodes that a message lists.
 	maxNameCount = 8
 )
@@ -77,8 +75,6 @@ type Options struct {
 	LoadTopology func() (*topology.Topology, error)
 	// Answer is this node's, without a round.
 	Answer wire.CreationAnswer
-	// FileError, unless nil, says why the file must not become the first state. The node then takes no part in a creation.
-	FileError error
 }
 
 // vote is the answer of one process, without its round.
@@ -110,24 +106,11 @@ type Creator struct {
 // Start returns a creator, which begins to ask if its node is the last of the file.
 func Start(options Options) *Creator {
 	c := &Creator{Options: options, hasOtherFile: map[topology.NodeID]bool{}}
-	if c.FileError != nil {
-		c.Clock.Init(&c.timer, c.failIfEmpty)
-		c.timer.SetAfter(searchTimeout)
-		return c
-	}
 	c.Clock.Init(&c.timer, c.sendQueries)
 	if c.isLast() {
 		c.beginRound(0)
 	}
 	return c
-}
-
-func (c *Creator) failIfEmpty() {
-	if c.Host.ConfirmEmpty() {
-		c.Host.Fail(c.FileError)
-	} else {
-		c.timer.SetAfter(searchTimeout)
-	}
 }
 
 // Stop reports that the node has installed a state.
@@ -154,10 +137,6 @@ func (c *Creator) recordFounding(origin uint64, done func()) {
 // Init creates the cluster on the nodes that answer. It fails if one of them comes later in the file, so that
 // nodes which reach each other never have two creators.
 func (c *Creator) Init(done func(error)) {
-	if c.FileError != nil {
-		done(c.FileError)
-		return
-	}
 	c.endInit(errors.New("the command was repeated"))
 	c.finishInit, c.previousVotes = done, nil
 	clear(c.hasOtherFile)
@@ -217,7 +196,7 @@ func (c *Creator) hasVoted(node *topology.Peer) bool {
 // HandleQuery answers if the node is empty.
 func (c *Creator) HandleQuery(message link.Message) error {
 	var query wire.CreationQuery
-	if err := query.Decode(message.Body); err != nil || c.FileError != nil || !c.Host.ConfirmEmpty() {
+	if err := query.Decode(message.Body); err != nil || !c.Host.ConfirmEmpty() {
 		return err
 	}
 	c.deferTo(message.Peer.ID)
@@ -342,8 +321,6 @@ func (c *Creator) prepare() {
 func (c *Creator) DescribeWait() string {
 	waitReason := c.reportedWaitReason
 	switch {
-	case c.FileError != nil:
-		waitReason = c.FileError.Error()
 	case c.isLast():
 		waitReason = c.describeWaitReason()
 	case waitReason == "":

@@ -78,7 +78,6 @@ func (n *eventHandler) HandleTopology(previous *topology.Local) {
 	(*Node)(n).setBudgets()
 	n.tiles.RecordDefinitionTimes()
 	n.directory.SetTopology(local)
-	n.migrator.SetTopology(local)
 	n.host.SetTopology(local)
 	n.host.ForgetRemovedTiles()
 	if !slices.Equal(previous.Tiles, local.Tiles) {

@@ -21,10 +21,9 @@ func (n *Node) startEmpty() error {
 	}
 	n.creator = creation.Start(creation.Options{
 		Host: (*eventHandler)(n), Link: n.link, Clock: &n.clock, Random: n.random, Nonce: n.host.Nonce, Topology: n.installed.Local, LoadTopology: config.LoadTopology,
-		FileError: n.migrator.CheckFile(),
 		Answer: wire.CreationAnswer{
 			FileDigest: config.TopologyDigest, Bootstraps: config.Bootstrap, MaxVersion: config.InitialClusterVersion,
-			HasOldData: n.migrator.HasReplicas() || len(n.host.ListStoredTiles()) > 0,
+			HasOldData: len(n.host.ListStoredTiles()) > 0,
 		},
 	})
 	n.syncer.Search(n.installed.Local)

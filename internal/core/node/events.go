@@ -85,7 +85,7 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	case wire.TypeHealthAnswer:
 		return n.health.HandleAnswer(message)
 	case wire.TypeMigration:
-		return n.migrator.HandleMessage(message)
+		return nil
 	default:
 		return n.host.HandleMessage(message)
 	}

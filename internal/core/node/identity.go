@@ -45,14 +45,14 @@ func (n *eventHandler) HandleRefusal(reason string) {
 }
 
 // MayFetchFirstState implements statesync.Handler.
-func (n *eventHandler) MayFetchFirstState(peer *link.Peer) bool {
-	return n.judge.MayFetchFirstState() && n.migrator.MayFetchState(peer, n.foundedOrigins)
+func (n *eventHandler) MayFetchFirstState() bool {
+	return n.judge.MayFetchFirstState()
 }
 
 // MayTakeFirstState implements statesync.Handler.
 func (n *eventHandler) MayTakeFirstState(state *clusterstate.State) bool {
 	isCreated := n.config.Bootstrap || slices.Contains(n.foundedOrigins, state.Origin)
-	return n.judge.MayJoin(state.Origin, isCreated) && n.migrator.MayTakeState(state, n.foundedOrigins)
+	return n.judge.MayJoin(state.Origin, isCreated)
 }
 
 // IsDirectoryDisputed implements tile.Node.

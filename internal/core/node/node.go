@@ -22,7 +22,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/health"
 	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
-	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/statesync"
@@ -53,7 +52,6 @@ type Node struct {
 	disk        *groupcommit.Writer
 	health      *health.Monitor
 	host        *replication.Host
-	migrator    *migration.Migrator
 	directory   *directory.Directory
 	engine      *agreement.Engine
 	broadcaster *gossip.Broadcaster
@@ -62,7 +60,8 @@ type Node struct {
 	// controller is nil unless the node serves the cluster state.
 	controller *ownedState
 	clusterState
-	judge *identity.Judge
+	judge          *identity.Judge
+	frozenReplicas frozenReplicas
 
 	checkpointer    checkpointer
 	surveys         []*survey
@@ -79,7 +78,7 @@ type Node struct {
 func New(config Config) *Node {
 	local := config.Topology
 	config.Finalization = cmp.Or(config.Finalization, version.NewLatch())
-	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed))}
+	n := &Node{config: config, frozenReplicas: frozenReplicas{}, random: rand.New(rand.NewChaCha8(config.Seed))}
 	n.installed = definitions.NewInstaller(local, (*eventHandler)(n), &n.clock, config.Logger)
 	n.judge = identity.NewJudge((*eventHandler)(n), &n.clock, config.Logger)
 	n.judge.Expect(config.Expectation)
@@ -96,7 +95,6 @@ func New(config Config) *Node {
 		Health: n.health, MinPreloadBytes: config.MinPreloadBytes, FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
 		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups, CoreCount: config.CoreCount,
 	})
-	n.migrator = migration.New(migration.Options{Host: (*eventHandler)(n), Topology: local, Link: n.link, Clock: &n.clock, Disk: n.disk, Logger: config.Logger})
 	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))
 	n.engine = agreement.NewEngine(agreement.Options{
 		Store: n.store, Link: n.link, Sender: n.link, Clock: &n.clock, Directory: n.directory, Random: n.random, ProbeInterval: config.ProbeInterval,
@@ -143,7 +141,7 @@ func (n *Node) Replay(block []byte) error {
 			return nil
 		}
 		if entry.Type == stored.EntryFormat1 {
-			return n.migrator.Replay(&entry)
+			return n.frozenReplicas.replay(&entry)
 		}
 		return n.host.Replay(&entry)
 	})
@@ -151,7 +149,9 @@ func (n *Node) Replay(block []byte) error {
 
 // Start looks for the owners of the node's tiles. It fails if the topology would drop stored data.
 func (n *Node) Start() error {
-	n.migrator.Start()
+	if err := n.frozenReplicas.checkEmpty(); err != nil {
+		return err
+	}
 	n.checkpointer.start()
 	n.tiles.Start()
 	n.clock.Init(&n.compactionTimer, n.compactState)

@@ -19,6 +19,17 @@ import (
 const recreationWaitReason = "the controller must confirm the cluster state before the log is created again; " +
 	"start two replicas of the cluster state"
 
+// GetSeed implements replication.Application.
+func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReason string) {
+	if state := n.installed.State; id == topology.StateTile {
+		return replication.Seed{Records: codec.AppendBytes(nil, state.AppendDelta(nil, 0)), MinNumber: state.ControllerEpoch + 1}, ""
+	}
+	if route := n.installed.Local.RoutesByID[id]; route.IsNew && !n.mayHaveLostFirstLog(route) {
+		return seed, ""
+	}
+	return n.getRecreationSeed(id)
+}
+
 // mayHaveLostFirstLog reports that the operator recreates logs, and that a new tile may have had one. A tile of the first
 // generation serves before the controller has recorded its creation, and only a founder's own disk shows that it has not.
 func (n *eventHandler) mayHaveLostFirstLog(route *topology.Route) bool {

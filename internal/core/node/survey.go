@@ -86,7 +86,7 @@ func (n *Node) advanceSurveys() {
 		s.deadline.Stop()
 		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps.Overlaps, IsRedundant: n.err == nil && n.reporter.HasCurrentState}
 		result.IsRedundant = result.IsRedundant && (n.installed.State == nil || n.installed.State.QuorumMinEpoch == n.installed.Local.StateRoute.MinEpoch)
-		result.IsRedundant = result.IsRedundant && n.migrator.DescribeRefusal() == "" && !n.installed.State.IsRestoring()
+		result.IsRedundant = result.IsRedundant && !n.installed.State.IsRestoring()
 		result.ReturnedNodes = n.abandonment.ListReturnedNodes()
 		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
 		for _, status := range n.host.ListStatuses(s.check) {
@@ -120,9 +120,6 @@ func (s *Survey) addTile(route *topology.Route, owner Ownership, status *replica
 
 // describeMissingState says why the node has no cluster state, and what the operator can do.
 func (n *Node) describeMissingState() string {
-	if waitReason := n.migrator.DescribeStateWait(); waitReason != "" {
-		return waitReason
-	}
 	if waitReason := n.judge.DescribeJoinWait(); waitReason != "" {
 		return waitReason
 	}
@@ -162,7 +159,7 @@ func (n *Node) State() (State, string) {
 
 // describeTiles is State for a node that has a cluster state.
 func (n *Node) describeTiles() (State, string) {
-	local, state, detail := n.installed.Local, StateReady, n.migrator.DescribeRefusal()
+	local, state, detail := n.installed.Local, StateReady, ""
 	for _, route := range n.installed.Placed {
 		log := n.host.GetLog(route.ID)
 		if route.Node != local.Self && !n.tiles.Owns(route.ID) {

@@ -27,12 +27,11 @@ func (e *election) planCreation() []stored.Member {
 			return nil
 		}
 	}
-	// Only one node has a seed that permits the creation, and the controller may prefer another by now.
-	if defersToPreferred && !e.seed.IsPermitted {
+	if defersToPreferred {
 		e.waitReason = creationWaitReason
 		return nil
 	}
-	if !h.RecreateLostLogs && !l.route.IsNew && !e.seed.IsPermitted {
+	if !h.RecreateLostLogs && !l.route.IsNew {
 		e.waitReason = "neither this node nor its backups have a record of its log; check --data-dir here and on its backups, and if all three copies are lost, start this node with --recreate-lost-logs"
 		return nil
 	}

@@ -62,6 +62,3 @@ func (h *Host) Thaw() {
 		}
 	}
 }
-
-// TrimPartialRecord returns the whole records of a FrozenLog's bytes.
-func TrimPartialRecord(records []byte) []byte { return trimPartialRecord(records) }

@@ -47,8 +47,6 @@ type Seed struct {
 	Records []byte
 	// MinNumber is a lower bound for the number of the first epoch.
 	MinNumber uint64
-	// IsPermitted permits the creation although the tile is not new.
-	IsPermitted bool
 }
 
 // Application is the node as replication sees it.
@@ -197,15 +195,6 @@ func (h *Host) Start(isFounder bool) {
 		l.mayHaveGranted = true
 		l.stagingArea = pagedLog{}
 		l.followTopology()
-	}
-}
-
-// ResumeCreations continues the elections that may have waited for Application.GetSeed.
-func (h *Host) ResumeCreations() {
-	for _, l := range h.logs {
-		if l.election != nil && l.isEmpty() {
-			l.election.advance()
-		}
 	}
 }
 

@@ -47,7 +47,7 @@ func (d *loader) loadStep(r *replica, plan *splice, maxBytes int) (byteCount int
 	from := d.getReadEnd()
 	to := min(from+uint64(maxBytes), plan.getEnd())
 	d.partial = r.readSpliced(d.partial, plan, from, to)
-	records := trimPartialRecord(d.partial)
+	records := TrimPartialRecord(d.partial)
 	err = d.machine.Load(records)
 	d.loadedEnd, d.partial = d.loadedEnd+uint64(len(records)), slices.Delete(d.partial, 0, len(records))
 	return int(to - from), err

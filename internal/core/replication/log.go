@@ -261,7 +261,7 @@ func (l *Log) GetCommitEnd() (end uint64, exists bool) {
 // ReadCommitted returns the whole records before GetCommitEnd, and their end.
 func (l *Log) ReadCommitted() (records []byte, end uint64) {
 	end, _ = l.GetCommitEnd()
-	records = trimPartialRecord(l.log.read(nil, l.log.start, end))
+	records = TrimPartialRecord(l.log.read(nil, l.log.start, end))
 	return records, l.log.start + uint64(len(records))
 }
 

@@ -106,7 +106,7 @@ func (e *election) checkMinEpoch() {
 	_, header := e.FindGreatest()
 	e.recordLostDisks(&header)
 	// Replicas that are all empty may be the replaced ones of an old placement.
-	isRecreation := header.Epoch.Number == 0 && e.CountFounders() < 2 && !e.log.awaitsController() && !e.seed.IsPermitted
+	isRecreation := header.Epoch.Number == 0 && e.CountFounders() < 2 && !e.log.awaitsController()
 	if len(e.ListWiped(&header)) == 0 && !isRecreation {
 		e.beginFencing()
 		return

@@ -138,8 +138,8 @@ func listAncestors(parent *stored.Header, length uint64) []stored.Ancestor {
 	return ancestors
 }
 
-// trimPartialRecord drops a last record of which a replica holds only the beginning. It cannot have committed.
-func trimPartialRecord(records []byte) []byte {
+// TrimPartialRecord drops a last record of which a replica holds only the beginning. It cannot have committed.
+func TrimPartialRecord(records []byte) []byte {
 	rest := records
 	for len(rest) > 0 {
 		_, next, err := codec.SplitFrame(rest)

@@ -218,7 +218,7 @@ func (l *Log) DescribeWait() string {
 	missing := e.listAwaited(&header)
 	if len(missing) > 0 && !e.IsBelowMinEpoch(&header) {
 		advice := startAdvice
-		// The conversion of a format 1 log accepts no declaration.
+		// The recreation of a lost log accepts no declaration.
 		if header.Epoch.Number != 0 || l.route != nil && l.route.IsNew {
 			advice += declarationAdvice
 		}

@@ -58,9 +58,6 @@ func (s *StoredReplicas) ReadLog(tile cell.TileID) []byte {
 	return log.read(nil, log.start, log.end)
 }
 
-// TrimPartialRecord returns the whole records at the start of records.
-func TrimPartialRecord(records []byte) []byte { return trimPartialRecord(records) }
-
 // ChooseStoredCopy returns the index of the copy that an election among all of them would adopt after a restart. conflictIndex is
 // -1, unless that election would wait because the headers show the copy with that index to be of another history or time.
 func ChooseStoredCopy(copies []StoredCopy) (greatestIndex, conflictIndex int) {

@@ -126,7 +126,7 @@ func (h *Host) CheckOldLogs() error {
 		case l.route == nil:
 			return fmt.Errorf("node %q holds the log of a tile (ID %x) that is removed or renamed", h.Topology.Self.Name, l.tile)
 		case l.isPlaced:
-			if err := h.Application.NewStateMachine(l.tile).Load(trimPartialRecord(l.log.read(nil, l.log.start, l.log.end))); err != nil {
+			if err := h.Application.NewStateMachine(l.tile).Load(TrimPartialRecord(l.log.read(nil, l.log.start, l.log.end))); err != nil {
 				return err
 			}
 		}

@@ -40,8 +40,8 @@ const (
 type Handler interface {
 	// OfferState passes a state above the last one that was offered.
 	OfferState(*clusterstate.State)
-	// MayFetchFirstState reports whether the node, which has no state, may ask for that of peer, and MayTakeFirstState whether it may use the answer.
-	MayFetchFirstState(peer *link.Peer) bool
+	// MayFetchFirstState reports whether the node, which has no state, may ask for one, and MayTakeFirstState whether it may use the answer.
+	MayFetchFirstState() bool
 	MayTakeFirstState(*clusterstate.State) bool
 	// HasCurrentState reports that a controller has confirmed the node's state since the process started.
 	HasCurrentState() bool
@@ -140,7 +140,7 @@ func (s *Syncer) HandleRevision(peer *link.Peer) {
 	if s.repeatConflict(peer) {
 		return
 	}
-	if s.offered == nil && !s.handler.MayFetchFirstState(peer) {
+	if s.offered == nil && !s.handler.MayFetchFirstState() {
 		s.withheldUntil = s.clock.Now + withheldStateLifetime
 		return
 	}

@@ -26,8 +26,8 @@ const (
 	EntryMinEpoch
 	// EntryClusterState belongs to no tile. Data is a delta of package clusterstate.
 	EntryClusterState
-	// EntryFormat1 holds, in Data, a frozen replica of the format 1 log of the node whose ID is in Tile. Package
-	// migration defines it.
+	// EntryFormat1 holds, in Data, a frozen replica of the format 1 log of the node whose ID is in Tile. Only
+	// earlier releases wrote it; see format1.DecodeFrozen.
 	EntryFormat1
 	// EntryEmpty changes nothing. It lets an idle node begin a checkpoint, which follows a block.
 	EntryEmpty

@@ -40,7 +40,7 @@ const (
 	TypeStateDelta
 	TypeReport
 	TypeReportAck
-	// TypeMigration is followed by a message of package migration.
+	// TypeMigration belongs to the conversion of stored format 1 by earlier releases, and is ignored.
 	TypeMigration
 	TypeCreationQuery
 	TypeCreationAnswer

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -170,7 +169,7 @@ func (n *Node) Start() {
 	p.machine.SetPressure(c.Options.BusyShare)
 	if !c.Options.DiscardsDiskWrites {
 		identity := storage.Identity{ClusterID: n.Local.ClusterID, NodeName: n.Name}
-		options := storage.Options{MinSegmentBytes: segmentBytes, IsSynchronous: true, Finalization: config.Finalization, ConvertFormat1: migration.Convert}
+		options := storage.Options{MinSegmentBytes: segmentBytes, IsSynchronous: true, Finalization: config.Finalization}
 		replay := func(block []byte) error {
 			if c.OnReplay != nil {
 				c.OnReplay(n, block)

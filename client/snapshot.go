@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -12,14 +13,25 @@ import (
 )
 
 // ReadSnapshotState makes one attempt of that method of SnapshotService, at any node that answers. It serves 'sheaf snapshot save'.
+// A node that has missed the finalization of an upgrade refuses the call, so only the refusal of all nodes that answer counts.
 func (c *Client) ReadSnapshotState(ctx context.Context) (*sheafv1.ReadSnapshotStateResponse, error) {
-	address, err := c.router.fetchTopology(ctx, slices.Concat(sampleAddresses(slices.Clone(c.config.Seeds)), c.router.listCandidates()))
-	if err != nil {
-		return nil, err
+	var refusal error
+	candidates := slices.Concat(sampleAddresses(slices.Clone(c.config.Seeds)), c.router.listCandidates())
+	for len(candidates) > 0 {
+		address, err := c.router.fetchTopology(ctx, candidates)
+		if err != nil {
+			return nil, cmp.Or(refusal, err)
+		}
+		service := c.newSnapshotService(addedServiceClient{endpointClient{c.transport, endpoint{address, true}}}, address)
+		response, err := callWithTimeout(ctx, c.config.ResponseTimeout, func(ctx context.Context) (*sheafv1.ReadSnapshotStateResponse, error) {
+			return service.ReadSnapshotState(ctx, &sheafv1.ReadSnapshotStateRequest{})
+		})
+		if code := connect.CodeOf(err); code != connect.CodeUnimplemented && code != connect.CodeFailedPrecondition {
+			return response, err
+		}
+		refusal, candidates = err, slices.DeleteFunc(candidates, func(candidate string) bool { return candidate == address })
 	}
-	return callWithTimeout(ctx, c.config.ResponseTimeout, func(ctx context.Context) (*sheafv1.ReadSnapshotStateResponse, error) {
-		return c.newSnapshotService(endpoint{address, true}).ReadSnapshotState(ctx, &sheafv1.ReadSnapshotStateRequest{})
-	})
+	return nil, refusal
 }
 
 // ReadLog calls that method of SnapshotService at the tile's owner. It serves 'sheaf snapshot save'.
@@ -29,16 +41,16 @@ func (c *Client) ReadLog(ctx context.Context, request *sheafv1.ReadLogRequest) (
 		return nil, err
 	}
 	call := func(ctx context.Context, destination endpoint, _ string) (*sheafv1.ReadLogResponse, error) {
-		return c.newSnapshotService(destination).ReadLog(ctx, request)
+		// The upgrade is finalized, so a node that lacks the service counts as unreachable.
+		return c.newSnapshotService(endpointClient{c.transport, destination}, destination.address).ReadLog(ctx, request)
 	}
 	return callWithRetries(ctx, c, route, func(called *target) (*sheafv1.ReadLogResponse, error) {
 		return callTarget(ctx, route, called, c.config.ResponseTimeout, "", call)
 	})
 }
 
-func (c *Client) newSnapshotService(destination endpoint) sheafv1connect.SnapshotServiceClient {
-	httpClient, url := addedServiceClient{endpointClient{c.transport, destination}}, c.transport.formatBaseURL(destination.address)
-	return sheafv1connect.NewSnapshotServiceClient(httpClient, url, connect.WithAcceptCompression("gzip", nil, nil))
+func (c *Client) newSnapshotService(httpClient connect.HTTPClient, address string) sheafv1connect.SnapshotServiceClient {
+	return sheafv1connect.NewSnapshotServiceClient(httpClient, c.transport.formatBaseURL(address), connect.WithAcceptCompression("gzip", nil, nil))
 }
 
 // addedServiceClient calls a service that the previous release lacks. Its dashboard answers the call with HTTP status 405, which

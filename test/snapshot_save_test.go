@@ -222,3 +222,16 @@ func TestSnapshotIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
 	f.runCommand("cluster", "finalize-upgrade", "--topology", f.TopologyPath()).checkSuccess()
 	f.runSave(path).checkSuccess()
 }
+
+func TestSnapshotIgnoresANodeThatMissedTheFinalization(t *testing.T) {
+	f := startRollingFixture(t)
+	machines := f.MachineNames()
+	outdated, upgraded := f.Machine(machines[0]), f.Machine(machines[1])[0]
+	f.restartWith(f.workingTreePath, machines[1:]...)
+	f.runControlCommand("status", "--wait", "--can-restart", machines[0]).checkSuccess()
+	outdated.Pause()
+	credentials := "--credentials=" + f.options.CredentialsDirectory
+	f.runCommand("cluster", "finalize-upgrade", "--address", upgraded.ClientAddress(), credentials).checkSuccess()
+	outdated.Resume()
+	f.runCommand("snapshot", "save", filepath.Join(t.TempDir(), "snapshot"), "--address", outdated[0].ClientAddress(), credentials).checkSuccess()
+}

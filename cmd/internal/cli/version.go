@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// releaseNumber is that of the first section of CHANGELOG.md, and of the TypeScript client.
+// releaseNumber is also that of the TypeScript client.
 const releaseNumber = "0.6.0"
 
 // commitPrefixLength is the length of a commit's name in Go's pseudo-versions.

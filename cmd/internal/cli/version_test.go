@@ -19,16 +19,12 @@ func TestSoftwareVersionNamesTheReleaseAndTheCommit(t *testing.T) {
 	}
 }
 
-func TestChangelogAndTypeScriptClientHaveTheReleaseNumber(t *testing.T) {
-	for path, pattern := range map[string]string{
-		"../../../client/typescript/package.json": `"version": "(.*)"`,
-	} {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if actual := string(regexp.MustCompile(pattern).FindSubmatch(content)[1]); actual != releaseNumber {
-			t.Errorf("%s has the release %q, expected %q", path, actual, releaseNumber)
-		}
+func TestTypeScriptClientHasTheReleaseNumber(t *testing.T) {
+	content, err := os.ReadFile("../../../client/typescript/package.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual := string(regexp.MustCompile(`"version": "(.*)"`).FindSubmatch(content)[1]); actual != releaseNumber {
+		t.Errorf("the client has the version %q, expected %q", actual, releaseNumber)
 	}
 }

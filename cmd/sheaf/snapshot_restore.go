@@ -25,6 +25,7 @@ const (
 
 func newSnapshotRestoreCommand() *cobra.Command {
 	var source *restorer.Source
+	var replacedOrigin uint64
 	command := newControlCommand(&cobra.Command{
 		Use:   "restore FILE",
 		Short: "Load a snapshot into a newly created cluster, and wait until it is served",
@@ -33,7 +34,12 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			"It serves nothing until the restore is complete. If the command is interrupted, repeat it.",
 		Example: "  sheaf snapshot restore city.snapshot --topology new.json",
 		Args:    checkArgumentCount(1),
-	}, nil, func(run *controlRun) (string, error) { return restoreSnapshot(run, source) })
+	}, nil, func(run *controlRun) (string, error) { return restoreSnapshot(run, source, replacedOrigin) })
+	command.Flags().Func("replace", "`IDENTITY` of a cluster whose nodes then stop serving; it must have the same credentials",
+		func(text string) (err error) {
+			replacedOrigin, err = topology.ParseIdentity(text)
+			return err
+		})
 	connectAndRestore := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		file, err := openSnapshot(arguments[0])
@@ -49,10 +55,10 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	return command
 }
 
-func restoreSnapshot(run *controlRun, source *restorer.Source) (summary string, err error) {
+func restoreSnapshot(run *controlRun, source *restorer.Source, replacedOrigin uint64) (summary string, err error) {
 	var printedStage restorer.Stage
 	var printedAt time.Time
-	options := restorer.Options{Attempt: rand.Uint64() | 1, Random: rand.Uint64(), WorkerCount: restoreWorkerCount}
+	options := restorer.Options{Attempt: rand.Uint64() | 1, Random: rand.Uint64(), ReplacedOrigin: replacedOrigin, WorkerCount: restoreWorkerCount}
 	options.OnProgress = func(progress restorer.Progress) {
 		if progress.Stage != printedStage || time.Since(printedAt) >= restoreProgressInterval {
 			printedStage, printedAt = progress.Stage, time.Now()
@@ -69,6 +75,12 @@ func restoreSnapshot(run *controlRun, source *restorer.Source) (summary string, 
 	}
 	summary = fmt.Sprintf("%s %d keys of cluster %s into %d tiles; this cluster's identity is %s", verb,
 		counts.CellCount-counts.DeletedCellCount, topology.FormatIdentity(source.State.Origin), result.TileCount, topology.FormatIdentity(result.Origin))
+	if replacedOrigin != 0 {
+		summary += "; it replaces cluster " + topology.FormatIdentity(replacedOrigin)
+	}
+	if replacedOrigin != 0 && replacedOrigin != source.State.Origin {
+		summary += ", which is not the snapshot's"
+	}
 	if run.printsJSON {
 		run.handleProgress(&sheafv1.CommandProgress{Complete: true, Detail: summary})
 	}

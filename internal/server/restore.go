@@ -81,6 +81,7 @@ func (s *restoreService) runStep(ctx context.Context, request *sheafv1.StepResto
 	step := &controller.RestoreStep{
 		Next: clusterstate.Restore{
 			Phase: clusterstate.RestorePhase(request.Phase), Attempt: request.Attempt, SourceOrigin: request.SourceOrigin, FileDigest: request.FileDigest,
+			Replaced: clusterstate.ReplacedCluster{Origin: request.ReplacedOrigin, PeerAddresses: request.ReplacedPeerAddresses},
 		},
 		PreviousAttempt: request.PreviousAttempt, BaseRevision: request.BaseRevision,
 	}

@@ -131,7 +131,7 @@ type Server struct {
 	// hasRejoined is set by checkRejoin.
 	hasRejoined atomic.Bool
 
-	// lifetime is cancelled, with errShuttingDown, by Shutdown.
+	// lifetime is cancelled by EndStreams, or with errShuttingDown by Shutdown.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 }
@@ -243,6 +243,9 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return s.httpServer.Close()
 }
 
+// EndStreams ends every present and later stream with cause. The listeners stay open, so the node still shows its status.
+func (s *Server) EndStreams(cause error) { s.endLifetime(cause) }
+
 // waitForStreams returns when no stream is open. http.Server.Shutdown does not wait for upgraded
 // connections, whose submitted requests must still get their responses.
 func (s *Server) waitForStreams(ctx context.Context) error {
@@ -266,10 +269,10 @@ func (s *Server) waitUntilIdle(ctx context.Context) {
 	}
 }
 
-// withLifetime returns a context that Shutdown also cancels, with errShuttingDown.
+// withLifetime returns a context that EndStreams and Shutdown also cancel.
 func (s *Server) withLifetime(parent context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
-	stop := context.AfterFunc(s.lifetime, func() { cancel(errShuttingDown) })
+	stop := context.AfterFunc(s.lifetime, func() { cancel(context.Cause(s.lifetime)) })
 	stopFinalization := s.cancelAtFinalization(ctx, cancel)
 	return ctx, func(cause error) {
 		stop()

@@ -34,7 +34,7 @@ func queryNode[Result any](ctx context.Context, s *Server, query func(*node.Node
 // checkReadiness returns nil if the node has recovered, can commit and is healthy, and the reason otherwise.
 func (s *Server) checkReadiness(ctx context.Context) error {
 	if s.lifetime.Err() != nil {
-		return errShuttingDown
+		return context.Cause(s.lifetime)
 	}
 	if reason := s.selectDetail(""); reason != "" {
 		return errors.New(stateNames[node.StateRecovering] + ": " + reason)

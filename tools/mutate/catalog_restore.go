@@ -34,7 +34,7 @@ var restoreMutations = []mutation{
 	},
 	{
 		"superseded-restore-completes", "A restore that another has taken over opens the tiles", controllerDirectory + "restore.go",
-		"return isOwn && current.Phase == clusterstate.RestoreLoading\n", "return current.Phase == clusterstate.RestoreLoading\n",
+		"return isOwn && current.Phase >= clusterstate.RestoreLoading\n", "return current.Phase >= clusterstate.RestoreLoading\n",
 		"scenario/TestOneOfTwoConcurrentRestoresCompletes",
 	},
 	{

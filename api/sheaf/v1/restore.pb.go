@@ -123,9 +123,12 @@ type StepRestoreRequest struct {
 	SourceOrigin uint64 `protobuf:"fixed64,5,opt,name=source_origin,json=sourceOrigin,proto3" json:"source_origin,omitempty"`
 	FileDigest   uint64 `protobuf:"fixed64,6,opt,name=file_digest,json=fileDigest,proto3" json:"file_digest,omitempty"`
 	// The lineage of the tiles that take the snapshot, in the stored format. Only the step that creates them has it.
-	Lineage       []byte `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lineage []byte `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The cluster whose nodes must stop serving, or 0, and where some of them may run. Only the last step has them.
+	ReplacedOrigin        uint64   `protobuf:"fixed64,8,opt,name=replaced_origin,json=replacedOrigin,proto3" json:"replaced_origin,omitempty"`
+	ReplacedPeerAddresses []string `protobuf:"bytes,9,rep,name=replaced_peer_addresses,json=replacedPeerAddresses,proto3" json:"replaced_peer_addresses,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StepRestoreRequest) Reset() {
@@ -203,6 +206,20 @@ func (x *StepRestoreRequest) GetFileDigest() uint64 {
 func (x *StepRestoreRequest) GetLineage() []byte {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *StepRestoreRequest) GetReplacedOrigin() uint64 {
+	if x != nil {
+		return x.ReplacedOrigin
+	}
+	return 0
+}
+
+func (x *StepRestoreRequest) GetReplacedPeerAddresses() []string {
+	if x != nil {
+		return x.ReplacedPeerAddresses
 	}
 	return nil
 }
@@ -444,7 +461,7 @@ const file_sheaf_v1_restore_proto_rawDesc = "" +
 	"\x17GetRestoreTargetRequest\x122\n" +
 	"\x15include_cluster_state\x18\x01 \x01(\bR\x13includeClusterState\"?\n" +
 	"\x18GetRestoreTargetResponse\x12#\n" +
-	"\rcluster_state\x18\x01 \x01(\fR\fclusterState\"\xf4\x01\n" +
+	"\rcluster_state\x18\x01 \x01(\fR\fclusterState\"\xd5\x02\n" +
 	"\x12StepRestoreRequest\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\rR\x05phase\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12)\n" +
@@ -453,7 +470,9 @@ const file_sheaf_v1_restore_proto_rawDesc = "" +
 	"\rsource_origin\x18\x05 \x01(\x06R\fsourceOrigin\x12\x1f\n" +
 	"\vfile_digest\x18\x06 \x01(\x06R\n" +
 	"fileDigest\x12\x18\n" +
-	"\alineage\x18\a \x01(\fR\alineage\"L\n" +
+	"\alineage\x18\a \x01(\fR\alineage\x12'\n" +
+	"\x0freplaced_origin\x18\b \x01(\x06R\x0ereplacedOrigin\x126\n" +
+	"\x17replaced_peer_addresses\x18\t \x03(\tR\x15replacedPeerAddresses\"L\n" +
 	"\x13StepRestoreResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\"\x8e\x01\n" +
 	"\x12RestoreTileRequest\x12\x17\n" +

@@ -30,7 +30,8 @@ var ErrRestoreSuperseded = fmt.Errorf("%w: another 'sheaf snapshot restore' runs
 
 // IsCommitted reports that state has completed the step.
 func (s *RestoreStep) IsCommitted(state *clusterstate.State) bool {
-	return state.Restore.Attempt == s.Next.Attempt && state.Restore.Phase == s.Next.Phase
+	hasReplaced := s.Next.Replaced.Origin == 0 || s.Next.Replaced.Origin == state.GetReplacedOrigin()
+	return state.Restore.Attempt == s.Next.Attempt && state.Restore.Phase == s.Next.Phase && hasReplaced
 }
 
 // PrepareChange sets Change for the step to RestoreLoading, outside the event loop. It leaves a step that cannot follow state
@@ -53,7 +54,8 @@ func (s *RestoreStep) mayFollow(current *clusterstate.Restore) bool {
 		// The tiles of an incomplete restore have never served, so their successors need no check for writes.
 		return isOwn && current.Phase == clusterstate.RestoreClosing || takesOver && current.Phase == clusterstate.RestoreLoading
 	case clusterstate.RestoreComplete:
-		return isOwn && current.Phase == clusterstate.RestoreLoading
+		// A complete restore can still name the cluster that it replaces.
+		return isOwn && current.Phase >= clusterstate.RestoreLoading
 	default:
 		return (isOwn || takesOver) && current.Phase == clusterstate.RestoreClosing
 	}
@@ -62,6 +64,9 @@ func (s *RestoreStep) mayFollow(current *clusterstate.Restore) bool {
 func (c *Controller) examineRestore(step *RestoreStep) (next *clusterstate.State, detail string, err error) {
 	state := c.state
 	if err := state.ClusterVersion.Require(version.SnapshotRestore); err != nil {
+		return nil, "", fmt.Errorf("%w: %w", ErrImpossible, err)
+	}
+	if err := checkReplacedCluster(state, &step.Next); err != nil {
 		return nil, "", fmt.Errorf("%w: %w", ErrImpossible, err)
 	}
 	switch phase := step.Next.Phase; {
@@ -86,6 +91,20 @@ func (c *Controller) examineRestore(step *RestoreStep) (next *clusterstate.State
 		next.Restore.TileRevision = state.Restore.TileRevision
 	}
 	return next, "", nil
+}
+
+func checkReplacedCluster(state *clusterstate.State, next *clusterstate.Restore) error {
+	switch replaced := &next.Replaced; {
+	case replaced.Origin == 0:
+		return nil
+	case replaced.Origin == state.Origin:
+		return fmt.Errorf("the replaced cluster is %s, expected another than this one", topology.FormatIdentity(replaced.Origin))
+	case next.Phase != clusterstate.RestoreComplete || len(replaced.PeerAddresses) > clusterstate.MaxReplacedAddressCount:
+		return fmt.Errorf("the replaced cluster has %d addresses in phase %d, expected at most %d in phase %d",
+			len(replaced.PeerAddresses), next.Phase, clusterstate.MaxReplacedAddressCount, clusterstate.RestoreComplete)
+	default:
+		return state.ClusterVersion.Require(version.ClusterReplacement)
+	}
 }
 
 // fenceTiles keeps a node that lacks the revision next from owning a tile, once that tile has committed a record with it.

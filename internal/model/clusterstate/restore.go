@@ -31,6 +31,8 @@ type Restore struct {
 	SourceOrigin, FileDigest uint64
 	// TileRevision is the topology.Route.IdentityRevision of the tiles that take the snapshot, or 0 before RestoreLoading.
 	TileRevision uint64
+	// Replaced is set only with RestoreComplete, so that a restore which fails stops no other cluster.
+	Replaced ReplacedCluster
 }
 
 // IsRestoring reports that no tile may serve clients. s may be nil.
@@ -58,7 +60,7 @@ func init() { stateSections.register(restoreTag, appendRestore, readRestore) }
 
 func appendRestore(buffer []byte, s *State) []byte {
 	r := &s.Restore
-	if *r == (Restore{}) {
+	if r.Attempt == 0 {
 		return buffer
 	}
 	buffer = codec.AppendFixed(append(buffer, byte(r.Phase)), r.Attempt)
@@ -69,7 +71,7 @@ func appendRestore(buffer []byte, s *State) []byte {
 func readRestore(d *codec.Decoder, s *State) {
 	s.Restore = Restore{
 		Phase: RestorePhase(d.ReadUint8()), Attempt: d.ReadFixed(), SourceOrigin: d.ReadFixed(), FileDigest: d.ReadFixed(),
-		TileRevision: d.ReadVarint(),
+		TileRevision: d.ReadVarint(), Replaced: s.Restore.Replaced,
 	}
 	if s.Restore.Phase > RestoreComplete {
 		d.Fail()

@@ -78,6 +78,7 @@ type daemon struct {
 	server                 *server.Server
 	owners                 *owners.Table
 	identityGuard          *identityGuard
+	replacementGuard       *replacementGuard
 	peerPorts, clientPorts *portSet
 	// loggedPortError is the last error of updatePorts.
 	loggedPortError string
@@ -102,6 +103,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	d.topology.Store(config.File.Local)
 	d.identityGuard = newIdentityGuard(d.loop, &config)
+	d.replacementGuard = newReplacementGuard(d.loop, &config)
 	err := d.run(ctx)
 	if errors.Is(err, node.ErrRemoved) {
 		return d.retire()
@@ -152,6 +154,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	}
 	defer d.loop.transport.Close()
 	d.identityGuard.checkDirectory(local)
+	if err := d.replacementGuard.checkDirectory(local); err != nil {
+		return err
+	}
 	d.server = server.New(server.Config{
 		Backend:            d.loop,
 		Owners:             d.owners,
@@ -177,6 +182,8 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	go d.loop.run()
 	disk.startChecks()
 	defer d.loop.close()
+	stopReplacementGuard := d.replacementGuard.start(d.server.EndStreams)
+	defer stopReplacementGuard()
 	defer d.shutDown()
 	d.clientPorts = d.newClientPorts()
 	if err := d.clientPorts.start(local, d.config.File.Local); err != nil {

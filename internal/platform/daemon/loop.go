@@ -304,9 +304,14 @@ func (l *eventLoop) stopNode(cause error) {
 	if l.disk == nil {
 		return
 	}
+	l.haltNode(cause)
+	l.stopCauses <- cause
+}
+
+// haltNode is stopNode, except that the process keeps running.
+func (l *eventLoop) haltNode(cause error) {
 	l.disk = nil
 	l.node.Stop(cause)
-	l.stopCauses <- cause
 }
 
 // call runs function on the loop's goroutine, or directly before that has started, and waits for it or for the loop's end.

@@ -113,8 +113,11 @@ func (d *daemon) listFileNodes() topology.FileNodes {
 	return topology.FileNodes{Generation: file.Generation, NodesByID: file.NodesByID}
 }
 
-// getRefusalReason returns why the node's routes may lead to another cluster than its own, or "". Any goroutine may call it.
+// getRefusalReason returns why the node is replaced or its routes may lead to another cluster, or "". Any goroutine may call it.
 func (d *daemon) getRefusalReason() string {
+	if reason := d.replacementGuard.getRefusalReason(); reason != "" {
+		return reason
+	}
 	address, isAccepted := d.topology.Load().Self.PeerAddress, d.loop.transport.IsAccepted()
 	switch {
 	case isAccepted || d.hasMoved.Load():

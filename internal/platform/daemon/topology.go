@@ -84,6 +84,7 @@ func (d *daemon) handleTopologyChange(local *topology.Local) {
 	if local.GetOriginGeneration() != previous.GetOriginGeneration() {
 		d.identityGuard.handleGenerationChange()
 	}
+	d.replacementGuard.changes.Notify()
 	if previous.Revision == 0 && local.Revision != 0 {
 		d.logIgnoredFile(local)
 	}

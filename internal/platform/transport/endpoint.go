@@ -58,6 +58,7 @@ type endpoint struct {
 	isolation Isolation
 	ownAddress
 	rollback
+	replacementState
 
 	now    time.Time
 	outbox outbox
@@ -116,6 +117,7 @@ func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logg
 		getBufferUsage:   func() float64 { return 0 },
 		isListeningAt:    func(netip.AddrPort) bool { return false },
 		ownAddress:       ownAddress{hasStartedEmpty: local.Origin == 0},
+		replacementState: newReplacementState(),
 		self:             &peer{Peer: local.Self, peerAddress: parsePeerAddress(local.Self.PeerAddress)},
 		peers:            map[topology.NodeID]*peer{},
 		reconnectLimiter: rate.NewLimiter(reconnectsPerSecond, reconnectsPerSecond),
@@ -257,6 +259,10 @@ func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topolog
 	}
 	h := parseHeader(packet)
 	switch p := e.getPeer(h.sender); {
+	case e.isReplaced():
+		e.receiveWhileReplaced(h, packet, source)
+	case h.kind == kindReplacement:
+		e.receiveNotice(packet)
 	case p != nil && (h.kind == kindData || h.kind == kindFinalizedData):
 		payload = e.receiveData(p, h, packet, source)
 		if e.isolation != NotIsolated {
@@ -266,10 +272,13 @@ func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topolog
 		e.recordOwnAddress()
 	case h.kind == kindInitiation && h.sender != e.topology.Self.ID:
 		e.receiveInitiation(p, h, packet, source)
+	case h.kind == kindInitiation:
+		e.counters.drop(dropUnauthenticated, 1)
+		e.answerWithNotice(packet, source)
 	case p != nil && h.kind == kindResponse:
 		e.receiveResponse(p, h, packet, source)
 	case p != nil && h.kind == kindRefusal:
-		e.receiveRefusal(p, h, packet)
+		e.receiveRefusal(p, h, packet, source)
 	default:
 		e.counters.drop(dropUnauthenticated, 1)
 	}

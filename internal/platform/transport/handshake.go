@@ -187,6 +187,9 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 	state := e.newHandshakeState(h, e.topology.Self.ID)
 	payload, _, _, err := state.ReadMessage(nil, packet[headerSize:])
 	sender := decodeIntroduction(payload)
+	if err != nil || e.topology.IsForeign(sender.Origin) {
+		e.answerWithNotice(packet, source)
+	}
 	if p != nil && err == nil && !p.expiresAt.IsZero() && e.hasDiscardedHistory(&sender) && e.refuseRemovedPeer(h, state, &sender, source) {
 		// Such a node has no grace period, and would need seconds to notice that its new session is dropped.
 		return

@@ -35,6 +35,8 @@ const (
 	kindRefusal
 	// kindFinalizedData is kindData from a node whose version.Latch is set.
 	kindFinalizedData
+	// kindReplacement is a replacement notice.
+	kindReplacement
 )
 
 const (

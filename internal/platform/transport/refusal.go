@@ -59,7 +59,7 @@ func (e *endpoint) writeRefusal(request header, state *noise.HandshakeState, sou
 	}
 }
 
-func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
+func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte, source netip.AddrPort) {
 	i := p.initiation
 	if i == nil || i.index != h.sessionIndex {
 		e.counters.drop(dropReplayed, 1)
@@ -82,7 +82,12 @@ func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
 		}
 		return
 	}
-	if e.counters.drop(dropOtherCluster, 1); e.conflicts != nil {
+	e.counters.drop(dropOtherCluster, 1)
+	if sender.Origin == e.getReplacedOrigin() {
+		e.sendNotice(source)
+		return
+	}
+	if e.conflicts != nil {
 		e.conflicts.HandleForeignPeer(p.Name, sender.isConfirmed)
 	}
 }

@@ -111,6 +111,7 @@ func (c *RemoteCluster) RunStep(ctx context.Context, step controller.RestoreStep
 	request := &sheafv1.StepRestoreRequest{
 		Phase: uint32(step.Next.Phase), Attempt: step.Next.Attempt, SourceOrigin: step.Next.SourceOrigin, FileDigest: step.Next.FileDigest,
 		PreviousAttempt: step.PreviousAttempt, BaseRevision: step.BaseRevision,
+		ReplacedOrigin: step.Next.Replaced.Origin, ReplacedPeerAddresses: step.Next.Replaced.PeerAddresses,
 	}
 	if lineage != nil {
 		if request.Lineage, err = clusterstate.CompressLineage(*lineage); err != nil {

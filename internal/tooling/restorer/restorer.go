@@ -53,6 +53,8 @@ func (e TransientError) Unwrap() error { return e.Err }
 type Options struct {
 	// Attempt and Random must be random, and Attempt must not be 0.
 	Attempt, Random uint64
+	// ReplacedOrigin, unless 0, is that of the cluster whose nodes stop serving once the restore is complete.
+	ReplacedOrigin uint64
 	// WorkerCount is the number of tiles that are called at once. With 1, Restore starts no goroutine.
 	WorkerCount int
 	// PartBytes, unless 0, replaces defaultPartBytes.
@@ -123,6 +125,10 @@ func (r *run) examineCluster(ctx context.Context) (err error) {
 	if r.state.Origin == r.source.State.Origin {
 		return fmt.Errorf("the snapshot is of this very cluster, %016x; %w", r.state.Origin, ErrHasWrites)
 	}
+	if r.state.Origin == r.options.ReplacedOrigin {
+		return fmt.Errorf("--replace is %016x, which is the cluster that takes the snapshot; expected another, such as the snapshot's, %016x",
+			r.state.Origin, r.source.State.Origin)
+	}
 	if earlier := &r.state.Restore; earlier.Phase == clusterstate.RestoreComplete && earlier.FileDigest != r.source.getDigest() {
 		return fmt.Errorf("the cluster holds another snapshot, of cluster %016x; %w", earlier.SourceOrigin, ErrHasWrites)
 	}
@@ -143,14 +149,19 @@ func describeProblems(problems []string) error {
 	return fmt.Errorf("%w: %s. Create the cluster from the output of 'sheaf snapshot topology'", ErrOtherTopology, listed)
 }
 
-// confirmEarlierRestore completes a command that was interrupted after its last step.
+// confirmEarlierRestore completes a command that was interrupted after its last step, or that lacked Options.ReplacedOrigin.
 func (r *run) confirmEarlierRestore(ctx context.Context) error {
-	return r.inspectTiles(ctx, StageOpening, func(tile string, status restore.Status) error {
+	err := r.inspectTiles(ctx, StageOpening, func(tile string, status restore.Status) error {
 		if status.HasWrites {
 			return fmt.Errorf("this snapshot has been restored already, and tile %q has been written since; %w", tile, ErrHasWrites)
 		}
 		return requireOpen(tile, status)
 	})
+	if err != nil || r.options.ReplacedOrigin == 0 {
+		return err
+	}
+	r.options.Attempt = r.state.Restore.Attempt
+	return r.runStep(ctx, clusterstate.RestoreComplete, nil)
 }
 
 // closeTiles ends all service, unless a tile has a write. It looks for one first, so that a cluster in use is not disturbed.
@@ -220,6 +231,9 @@ func (r *run) runStep(ctx context.Context, phase clusterstate.RestorePhase, line
 	step := controller.RestoreStep{
 		Next:            clusterstate.Restore{Phase: phase, Attempt: r.options.Attempt, SourceOrigin: r.source.State.Origin, FileDigest: r.source.getDigest()},
 		PreviousAttempt: r.state.Restore.Attempt, BaseRevision: r.state.Document.Revision,
+	}
+	if phase == clusterstate.RestoreComplete && r.options.ReplacedOrigin != 0 {
+		step.Next.Replaced = clusterstate.NewReplacedCluster(r.options.ReplacedOrigin, r.source.State, r.source.Topology)
 	}
 	r.attempt = r.options.Attempt
 	return r.callController(ctx, func() (err error) {

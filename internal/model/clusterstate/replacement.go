@@ -1,0 +1,73 @@
+package clusterstate
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// MaxReplacedAddressCount limits ReplacedCluster.PeerAddresses, which every delta carries. A node that has been told of its
+// replacement tells the rest of its cluster.
+const MaxReplacedAddressCount = 32
+
+// ReplacedCluster is the cluster that 'sheaf snapshot restore --replace' has named. It is the zero value if there is none.
+type ReplacedCluster struct {
+	Origin uint64
+	// PeerAddresses lists where some of its nodes may run.
+	PeerAddresses []string
+}
+
+// NewReplacedCluster returns the cluster of origin, with the address of one node on each machine of the snapshot's topology.
+// The replicas of the cluster state come first, since no part of a cluster restarts without them.
+func NewReplacedCluster(origin uint64, state *State, source *topology.Topology) ReplacedCluster {
+	var candidates []*topology.Peer
+	if placement := state.Find(topology.StateTile); placement != nil {
+		for _, id := range placement.Replicas {
+			candidates = append(candidates, source.NodesByID[id])
+		}
+	}
+	replaced, isListed := ReplacedCluster{Origin: origin}, map[string]bool{}
+	for _, node := range slices.Concat(candidates, source.Nodes) {
+		if node != nil && !isListed[node.Machine] && len(replaced.PeerAddresses) < MaxReplacedAddressCount {
+			isListed[node.Machine] = true
+			replaced.PeerAddresses = append(replaced.PeerAddresses, node.PeerAddress)
+		}
+	}
+	return replaced
+}
+
+// GetReplacedOrigin returns 0 unless the cluster replaces another. s may be nil.
+func (s *State) GetReplacedOrigin() uint64 {
+	if s == nil {
+		return 0
+	}
+	return s.Restore.Replaced.Origin
+}
+
+// The section of a delta:
+//
+//	| Origin: 8 | address count: v | peer address: bytes ... |
+const replacedClusterTag SectionTag = 6
+
+func init() { stateSections.register(replacedClusterTag, appendReplacedCluster, readReplacedCluster) }
+
+func appendReplacedCluster(buffer []byte, s *State) []byte {
+	replaced := &s.Restore.Replaced
+	if replaced.Origin == 0 {
+		return buffer
+	}
+	buffer = codec.AppendVarints(codec.AppendFixed(buffer, replaced.Origin), uint64(len(replaced.PeerAddresses)))
+	for _, address := range replaced.PeerAddresses {
+		buffer = codec.AppendBytes(buffer, address)
+	}
+	return buffer
+}
+
+func readReplacedCluster(d *codec.Decoder, s *State) {
+	replaced := ReplacedCluster{Origin: d.ReadFixed()}
+	for range d.ReadCount(1) {
+		replaced.PeerAddresses = append(replaced.PeerAddresses, string(d.ReadBytes()))
+	}
+	s.Restore.Replaced = replaced
+}

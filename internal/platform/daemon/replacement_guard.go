@@ -1,0 +1,195 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+)
+
+const (
+	// noticeInterval bounds how long a reachable node of the replaced cluster runs on without having dialed the new one.
+	noticeInterval = time.Second
+	// restorePollInterval delays only the first notices after a restore.
+	restorePollInterval = 100 * time.Millisecond
+	// The replaced cluster's host names may be gone for good, so a result counts for noticeLookupLifetime even if it is a failure.
+	noticeLookupTimeout  = 2 * time.Second
+	noticeLookupLifetime = 30 * time.Second
+)
+
+// replacementGuard plays both parts of 'sheaf snapshot restore --replace'. Package transport defines the notice.
+//
+//	new cluster: each replica of its state  -> some addresses of the snapshot's nodes   notice, every noticeInterval
+//	replaced node                                                                       stops its state machine, marks its directory
+//	replaced node                           -> some of its own peers                    notice, every noticeInterval
+//
+// A replaced node keeps running, also after a restart, to refuse its clients with the reason and to tell the peers that return.
+// It never changes its store again. Nobody acknowledges a notice, so a node that is cut off serves until one arrives.
+type replacementGuard struct {
+	loop          *eventLoop
+	logger        *slog.Logger
+	dataDirectory string
+	// changes wakes run after a new topology or a notice.
+	changes wait.Signal
+	// replacement is nil unless the node's cluster has been replaced.
+	replacement atomic.Pointer[transport.Replacement]
+	// These fields belong to run.
+	isMarked bool
+	lookups  map[string]*noticeLookup
+}
+
+type noticeLookup struct {
+	addresses []netip.AddrPort
+	expiresAt time.Time
+}
+
+func newReplacementGuard(loop *eventLoop, config *Config) *replacementGuard {
+	return &replacementGuard{
+		loop: loop, logger: config.Node.Logger, dataDirectory: config.DataDirectory, changes: wait.NewSignal(),
+		lookups: map[string]*noticeLookup{},
+	}
+}
+
+// checkDirectory stops the node if the cluster of local, its stored topology, is marked as replaced. The loop must not run yet.
+func (g *replacementGuard) checkDirectory(local *topology.Local) error {
+	g.loop.transport.OnReplaced(g.stopServing)
+	newOrigin, err := storage.ReadReplacementMarker(g.dataDirectory, local.Origin)
+	if newOrigin != 0 {
+		replacement := transport.Replacement{ReplacedOrigin: local.Origin, NewOrigin: newOrigin}
+		g.loop.transport.SetReplaced(replacement)
+		g.stopServing(replacement)
+	}
+	return err
+}
+
+// stopServing runs in the loop. It fails the open requests.
+func (g *replacementGuard) stopServing(replacement transport.Replacement) {
+	g.replacement.Store(&replacement)
+	reason := g.getRefusalReason()
+	g.logger.Error("the node serves nothing any longer", "error", reason,
+		"marker_file", storage.FormatReplacementMarker(replacement.ReplacedOrigin, replacement.NewOrigin))
+	g.loop.haltNode(errors.New(reason))
+	g.changes.Notify()
+}
+
+// getRefusalReason returns "" unless the node's cluster has been replaced. Any goroutine may call it.
+func (g *replacementGuard) getRefusalReason() string {
+	replacement := g.replacement.Load()
+	if replacement == nil {
+		return ""
+	}
+	return fmt.Sprintf("cluster %s has replaced this node's cluster, %s; stop the node, and keep its data directory, "+
+		"which may hold writes that the snapshot lacks",
+		topology.FormatIdentity(replacement.NewOrigin), topology.FormatIdentity(replacement.ReplacedOrigin))
+}
+
+// start runs the guard until stop is called, which waits for the marker. In a cluster that was never restored it has no timer.
+func (g *replacementGuard) start(endStreams func(cause error)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { g.run(ctx, endStreams) })
+	return func() {
+		cancel()
+		group.Wait()
+		g.markDirectory()
+	}
+}
+
+func (g *replacementGuard) run(ctx context.Context, endStreams func(cause error)) {
+	for {
+		if reason := g.getRefusalReason(); reason != "" {
+			// A watch would otherwise wait for the next owner.
+			endStreams(errors.New(reason))
+		}
+		g.markDirectory()
+		var hostPorts []string
+		var delay time.Duration
+		g.loop.call(func() { hostPorts, delay = g.planNotices() })
+		g.sendNotices(ctx, hostPorts)
+		var timeout <-chan time.Time
+		if delay != 0 {
+			timeout = time.After(delay)
+		}
+		select {
+		case <-timeout:
+		case <-g.changes:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *replacementGuard) markDirectory() {
+	replacement := g.replacement.Load()
+	if replacement == nil || g.isMarked {
+		return
+	}
+	err := storage.WriteReplacementMarker(g.dataDirectory, replacement.ReplacedOrigin, replacement.NewOrigin)
+	g.isMarked = err == nil
+	if err != nil {
+		g.logger.Error("cannot mark the data directory as replaced, so a restart serves it until the next notice", "error", err)
+	}
+}
+
+// planNotices runs in the loop. It returns the peer addresses that get a notice now, and the delay until the next call, or 0.
+func (g *replacementGuard) planNotices() (hostPorts []string, delay time.Duration) {
+	state, local := g.loop.node.ClusterState(), g.loop.node.Topology()
+	switch {
+	case g.replacement.Load() != nil:
+		for _, index := range rand.Perm(len(local.Nodes)) {
+			if peer := local.Nodes[index]; peer != local.Self && len(hostPorts) < clusterstate.MaxReplacedAddressCount {
+				hostPorts = append(hostPorts, peer.PeerAddress)
+			}
+		}
+		return hostPorts, noticeInterval
+	case state == nil || state.Restore.Phase == clusterstate.RestoreNone:
+		// The topology changes in each restore.
+		return nil, 0
+	case state.IsRestoring():
+		return nil, restorePollInterval
+	case local.IsPlaced(topology.StateTile):
+		return state.Restore.Replaced.PeerAddresses, noticeInterval
+	default:
+		return nil, noticeInterval
+	}
+}
+
+// sendNotices waits for the lookups, none of which delays the notice to another address.
+func (g *replacementGuard) sendNotices(ctx context.Context, hostPorts []string) {
+	ctx, cancel := context.WithTimeout(ctx, noticeLookupTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	defer group.Wait()
+	send := func(addresses []netip.AddrPort) {
+		g.loop.call(func() { g.loop.transport.SendReplacementNotice(addresses) })
+	}
+	var known []netip.AddrPort
+	for _, hostPort := range slices.Compact(slices.Sorted(slices.Values(hostPorts))) {
+		lookup := g.lookups[hostPort]
+		if lookup != nil && time.Now().Before(lookup.expiresAt) {
+			known = append(known, lookup.addresses...)
+			continue
+		}
+		lookup = &noticeLookup{expiresAt: time.Now().Add(noticeLookupLifetime)}
+		g.lookups[hostPort] = lookup
+		group.Go(func() {
+			lookup.addresses, _ = transport.ResolvePeerAddress(ctx, hostPort) // A failure leaves no address.
+			send(lookup.addresses)
+		})
+	}
+	if len(known) > 0 {
+		send(known)
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -26,11 +27,12 @@ func (c *Checker) recordSubmission(request *Request) {
 	request.earliestCommit = c.tick
 }
 
-// recordCommit runs at the first acknowledgement. The only attempts of a tile's requests are acknowledged in commit order.
+// recordCommit runs at the first acknowledgement. An owner acknowledges first attempts in commit order, but a deposed
+// one may do so after its successor has acknowledged later requests.
 func (c *Checker) recordCommit(request *Request) {
 	c.tick++
 	request.latestCommit = c.tick
-	if len(request.attempts) == 1 {
+	if len(request.attempts) == 1 && request.attempts[0].ownerEpoch == c.GetLatestOwnerEpoch(request.Tile) {
 		request.earliestCommit = c.tick
 	}
 }
@@ -91,9 +93,34 @@ func (c *Checker) checkOrdered(seen observation, coveredKeys []*keyHistory) {
 	if !c.isOrderedSince(seen.start) {
 		return
 	}
+	if cause, missing := c.findMissingWrite(seen.cells, seen.keys, coveredKeys); missing != nil {
+		c.cluster.Failf("P3(d): %s reports version %d of %s with %v, but with %s = %s, which lacks %v from the same or an earlier request",
+			seen.Overlap.Tile.Name, seen.Version, seen.Overlap.Name, cause, missing.Key, c.formatRegister(seen.cells[missing.Key]), missing)
+	}
+}
+
+// AwaitsAbsentWrites reports that a tile of overlap holds a write without one that P3(d) requires beside it, and that the
+// strip has a member which isAbsent selects. The overlap must then be unsettled.
+func (c *Checker) AwaitsAbsentWrites(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
+	for _, strip := range overlap.Strips {
+		if !slices.ContainsFunc(strip.Members, func(member topology.Member) bool { return isAbsent(member.Name) }) {
+			continue
+		}
+		keys := c.listKeys([]*topology.LocalStrip{strip})
+		for _, side := range c.inspectSides(overlap) {
+			if _, missing := c.findMissingWrite(side.cells, keys, keys); missing != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findMissingWrite returns a write of coveredKeys that cells lack, and the listed write of listedKeys that requires it.
+func (c *Checker) findMissingWrite(cells Cells, listedKeys, coveredKeys []*keyHistory) (cause, missing *Write) {
 	latest, listed := map[stripWriter]*Write{}, map[stripRequest]*Write{}
-	for _, history := range listKeysWithField(seen.keys) {
-		for entry := range seen.cells[history.Key].Entries() {
+	for _, history := range listKeysWithField(listedKeys) {
+		for entry := range cells[history.Key].Entries() {
 			write := c.findListedWrite(history, entry)
 			if !entry.IsLive() || write == nil {
 				continue
@@ -113,13 +140,12 @@ func (c *Checker) checkOrdered(seen observation, coveredKeys []*keyHistory) {
 			}
 			// A write of a request that was never acknowledged has a known version only once it has been listed.
 			required := cell.Version{Origin: write.origin, Timestamp: max(write.Version.Timestamp, 1)}
-			if register := seen.cells[history.Key]; cause != nil && !history.covers(register, required) {
-				c.cluster.Failf("P3(d): %s reports version %d of %s with %v, but with %s = %s, which lacks %v from the same or an earlier request",
-					seen.Overlap.Tile.Name, seen.Version, seen.Overlap.Name, cause, history.Key, c.formatRegister(register), write)
-				return
+			if cause != nil && !history.covers(cells[history.Key], required) {
+				return cause, write
 			}
 		}
 	}
+	return nil, nil
 }
 
 func (r *Request) precedes(other *Request) bool {

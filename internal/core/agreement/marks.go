@@ -117,10 +117,15 @@ func (e *Endpoint) applyMarks(groups order.Groups, hasWideChange bool) {
 	}
 }
 
-// skipKnownMarks keeps the marks of a message from the neighbour's present owner from being sent back.
-func (e *Endpoint) skipKnownMarks(groups order.Groups) {
+// followMarks handles those of the latest message from the neighbour's present owner, and keeps them from being sent back.
+// isVerified reports that the tile holds its view, which is as good as equal digests.
+func (e *Endpoint) followMarks(groups order.Groups, isVerified bool) {
 	for _, group := range groups {
-		e.getCursor(slices.Index(e.backlog.Strips, group.Strip)).SkipKnown(e.tile.tracker.Find(group.Strip), group.Marks)
+		sequences := e.tile.tracker.Find(group.Strip)
+		if isVerified && group.NeedsEqualDigest && sequences.RecordComplete(group.Marks) {
+			e.tile.pushMarks(group.Strip, e)
+		}
+		e.getCursor(slices.Index(e.backlog.Strips, group.Strip)).SkipKnown(sequences, group.Marks)
 	}
 }
 

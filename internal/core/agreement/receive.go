@@ -80,8 +80,7 @@ func (m *incomingMessage) apply() {
 	e.applyMarks(m.groups, hasWideChange)
 	e.markDirty()
 	if source != nil && m.ID > e.received.ID {
-		e.skipKnownMarks(m.groups)
-		e.apply(&m.Exchange, m.updates)
+		e.apply(&m.Exchange, m.updates, m.groups)
 	}
 }
 
@@ -95,7 +94,7 @@ func (e *Endpoint) setReceived(message wire.Exchange) {
 }
 
 // apply handles a message whose cells the section has just joined.
-func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update) {
+func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, groups order.Groups) {
 	e.setReceived(*message)
 	e.incoming = max(e.incoming, getRequestState(message))
 	e.contact = contactAnswering
@@ -117,6 +116,7 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update) {
 		}
 	}
 	view, isVerified := e.verify(message, sent, updates)
+	e.followMarks(groups, isVerified)
 	defer e.applyBounds(message.Bounds, isVerified)
 	switch {
 	case isVerified:

@@ -54,8 +54,8 @@ type Relay interface {
 	// LearnBroadcast joins the updates once they have committed and then calls done. It reports whether it accepted them.
 	// If it postpones their commit, it calls done at once.
 	LearnBroadcast(broadcast order.Broadcast, done func()) bool
-	// LearnHint joins updates from the neighbour source once they have committed.
-	LearnHint(strip *section.Strip, updates []section.Update, marks order.Marks, source cell.TileID)
+	// LearnHint joins the updates once they have committed. It reports whether it has begun the commit of one.
+	LearnHint(order.Broadcast) bool
 	// FindReaders reports whether an overlap of strip with a tile of peer is read or watched on this
 	// node's side, and whether on either side. A change of the strip then starts a round on it.
 	FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool)
@@ -78,6 +78,8 @@ type Relay interface {
 type Broadcaster struct {
 	// MaxHopCount is the most hops that a received broadcast had travelled.
 	MaxHopCount uint8
+	// UsesHints makes Flush send hints in place of broadcasts.
+	UsesHints bool
 
 	directory *directory.Directory
 	link      *link.Link
@@ -159,7 +161,11 @@ func (b *Broadcaster) Add(update section.Update) {
 func (b *Broadcaster) Flush() {
 	flushBytes := 0
 	for _, strip := range b.unsentStrips {
-		flushBytes += b.broadcastUpdates(strip, b.unsent[strip], flushBytes)
+		if b.UsesHints {
+			b.beginHint(strip, b.unsent[strip])
+		} else {
+			flushBytes += b.broadcastUpdates(strip, b.unsent[strip], flushBytes)
+		}
 		delete(b.unsent, strip)
 	}
 	clear(b.unsentStrips)
@@ -392,7 +398,7 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 		return err
 	}
 	if message.Kind == wire.BroadcastHint {
-		b.relay.LearnHint(strip, updates, marks, strip.Members[message.Root].Tile)
+		b.handleHint(message, order.Broadcast{Strip: strip, Updates: updates, Marks: marks})
 		return nil
 	}
 	updates, marks = b.withholdContended(&message, updates, marks)

@@ -100,8 +100,9 @@ func (m *testMember) FindReaders(*section.Strip, topology.NodeID) (bool, bool) {
 func (m *testMember) FallBack([]section.Update)                                { m.fallBackCount++ }
 func (m *testMember) CompareDigests(*topology.LocalStrip)                      { m.comparisonCount++ }
 
-func (m *testMember) LearnHint(*section.Strip, []section.Update, order.Marks, cell.TileID) {
+func (m *testMember) LearnHint(order.Broadcast) bool {
 	m.learnedCount++
+	return m.learnedCount == 1 && m.strip.MemberIndex != 0
 }
 
 func (m *testMember) LearnBroadcast(broadcast order.Broadcast, done func()) bool {
@@ -193,13 +194,15 @@ func TestNoticeOfBypassReachesEveryMemberOnce(t *testing.T) {
 	}
 }
 
+// On a ring, the hint leaves its writer in both directions, and every other member passes it on once.
 func TestHintReachesOnlyTheOtherNeighbourAndIsNotAcknowledged(t *testing.T) {
-	l := newTestLine(t, 5)
-	m := l.members[0]
-	m.SendHints([]section.Update{m.makeUpdate()}, nil, m.strip.Overlaps[0].NeighbourID)
-	l.runUntilIdle()
-	if next := l.members[m.strip.MemberIndexes[m.strip.Overlaps[1].NeighbourID]]; next.learnedCount != 1 || l.messageCount != 1 {
-		t.Errorf("the other neighbour learned %d hints from %d messages, expected 1 and 1", next.learnedCount, l.messageCount)
+	const tileCount = 5
+	l := newTestLine(t, tileCount)
+	l.members[0].UsesHints = true
+	l.broadcastWrite()
+	lacksHint := func(m *testMember) bool { return m.learnedCount == 0 }
+	if slices.ContainsFunc(l.members[1:], lacksHint) || l.messageCount != tileCount+1 || !lacksHint(l.members[0]) {
+		t.Errorf("%d messages were sent, expected %d that reach every member but the writer", l.messageCount, tileCount+1)
 	}
 }
 

@@ -1,6 +1,8 @@
 package gossip
 
 import (
+	"slices"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -8,21 +10,48 @@ import (
 )
 
 // Without shortcuts a write travels over the overlaps, and an exchange carries a third tile's cell only after its sender has
-// committed it. Each tile therefore also passes the cell on at once, as a hint. Like a broadcast, a hint is shown only after
-// its receiver's commit, but the commits of all tiles then overlap. A lost hint is repaired by the exchange that follows it.
+// committed it. The writer therefore also sends a hint, which each tile passes on at once. Like a broadcast, a hint is shown only
+// after its receiver's commit, but the commits of all tiles then overlap. A lost hint is repaired by the exchange that follows it.
+//
+// A hint holds whole requests with their interval, so it opens no gap (package order). One that a relay made from an exchange would.
 
-// SendHints sends updates, which the tile is committing and has received with groups, to its neighbours on their strips other than source.
-func (b *Broadcaster) SendHints(updates []section.Update, groups order.Groups, source cell.TileID) {
+// beginHint sends the cells of updates, which are all of the strip's in this Flush, unless they are large.
+func (b *Broadcaster) beginHint(strip *section.Strip, updates []section.Update) {
+	sequences := b.relay.FindSequences(strip)
+	ownMark := sequences.TakeOwnMark()
+	var cells []byte
+	var listed []*section.Cell
 	for _, update := range updates {
-		strip, cells := update.Cell.Strip, section.AppendCell(nil, update.Cell, update.GetJoined())
-		heldMarks := b.relay.FindSequences(strip).ListSeenMarks([]section.Update{update})
-		marks := encodeMarks(strip, order.Merge(heldMarks, groups.Find(strip).DropIntervals()))
-		for _, overlap := range strip.Overlaps {
-			if entry := b.directory.Get(overlap.NeighbourID); overlap.NeighbourID != source && entry != nil && len(cells) <= maxSharedBytes {
-				id := wire.BroadcastID{Strip: strip.Definition, Root: uint32(strip.MemberIndex), Member: uint32(strip.MemberIndexes[overlap.NeighbourID])}
-				b.scratch = (&wire.Broadcast{BroadcastID: id, Kind: wire.BroadcastHint, Marks: marks, Cells: cells}).Append(b.scratch[:0], wire.TypeBroadcast)
-				b.sendMessage(b.link.GetPeer(entry.Node.ID), b.scratch, false)
-			}
+		if slices.Contains(listed, update.Cell) {
+			continue
 		}
+		if len(cells)+section.EstimateCellSize(update.Cell) > maxSharedBytes {
+			return
+		}
+		cells, listed = section.AppendCell(cells, update.Cell, update.Cell.Register()), append(listed, update.Cell)
+	}
+	marks := encodeMarks(strip, order.Merge(ownMark, sequences.ListSeenMarks(updates)))
+	b.sendHint(strip, wire.Broadcast{Kind: wire.BroadcastHint, Marks: marks, Cells: cells}, 0)
+}
+
+// sendHint sends hint to the tile's neighbours on strip other than source.
+func (b *Broadcaster) sendHint(strip *section.Strip, hint wire.Broadcast, source cell.TileID) {
+	for _, overlap := range strip.Overlaps {
+		if entry := b.directory.Get(overlap.NeighbourID); overlap.NeighbourID != source && entry != nil {
+			member := strip.MemberIndexes[overlap.NeighbourID]
+			hint.BroadcastID = wire.BroadcastID{Strip: strip.Definition, Root: uint32(strip.MemberIndex), Member: uint32(member)}
+			b.scratch = hint.Append(b.scratch[:0], wire.TypeBroadcast)
+			b.sendMessage(b.link.GetPeer(entry.Node.ID), b.scratch, false)
+		}
+	}
+}
+
+// handleHint passes a hint on only if it is news, so that it ends on a ring.
+func (b *Broadcaster) handleHint(hint wire.Broadcast, received order.Broadcast) {
+	if index := slices.IndexFunc(received.Marks, func(mark order.Mark) bool { return mark.Complete != 0 }); index >= 0 {
+		received.Origin = received.Marks[index].Origin
+	}
+	if b.relay.LearnHint(received) {
+		b.sendHint(received.Strip, hint, received.Strip.Members[hint.Root].Tile)
 	}
 }

@@ -16,7 +16,7 @@
 //  1. Cells travel with the sender's seen for each origin of their live writes. The receiver raises its own only if it
 //     gains such a write. A write without a mark counts as lower than all that have one.
 //  2. An exchange raises complete to the sender's if the receiver then holds the sender's view of the strip. Either the
-//     digests have matched between these two owners and the message has the strip's whole backlog, or the strip's digests are equal.
+//     digests have matched between these two owners and the message has the strip's whole backlog, or the receiver's digest proves it.
 //  3. A broadcast holds its origin's requests in (After, Complete]. It raises complete if that has reached After.
 //  4. An origin's own complete is the sequence of its last committed request. That covers its writes without a sequence too:
 //     those from before the finalization, from a restore, or from a time when the strip had two tiles.

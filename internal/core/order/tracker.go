@@ -129,10 +129,24 @@ func (t *Tracker) Enable(strip *section.Strip) {
 	s.start()
 	s.own.restate()
 	if t.owner.MayHaveWritten(strip) {
-		s.own.raiseShown(progress{seen: t.getFirstSequence()})
-		// No broadcast has had those writes with a sequence.
-		s.previousOwn, s.broadcastAfter = s.own.shown.seen, s.own.shown.seen
+		s.coverEarlierWrites()
 	}
+}
+
+// CoverLostWrites must run if the log may have lost committed requests. A tile that holds a part of them would otherwise
+// wait for the next request.
+func (t *Tracker) CoverLostWrites() {
+	for _, s := range t.strips {
+		if s != nil && s.isEnabled {
+			s.coverEarlierWrites()
+		}
+	}
+}
+
+// coverEarlierWrites gives all own writes so far one new sequence, which LogMarks completes. No broadcast has them with that.
+func (s *Strip) coverEarlierWrites() {
+	s.own.raiseShown(progress{seen: s.tracker.getFirstSequence()})
+	s.previousOwn, s.broadcastAfter = s.own.shown.seen, s.own.shown.seen
 }
 
 func (s *Strip) enable() {

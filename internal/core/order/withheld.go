@@ -60,6 +60,15 @@ func (t *Tracker) Withhold(b Broadcast) (marks Marks, isWithheld bool) {
 	return nil, true
 }
 
+// AdmitHint reports whether joining b opens no gap. The overlaps follow a hint closely, so none is withheld.
+func (t *Tracker) AdmitHint(b Broadcast) bool {
+	if len(b.Marks) == 0 {
+		return true
+	}
+	t.Enable(b.Strip)
+	return t.Find(b.Strip).isReady(&withheldBroadcast{Broadcast: b})
+}
+
 func (s *Strip) addWithheld(w withheldBroadcast) {
 	mark := w.Marks.Find(w.Origin)
 	index := slices.IndexFunc(s.withheld, func(other *withheldBroadcast) bool {

@@ -99,6 +99,7 @@ func NewHost(options Options) *Host {
 	h := &Host{Options: options, tiles: map[cell.TileID]*ownedTile{}, sharedCells: map[overlapContent][]Cell{}}
 	h.closedTiles = map[cell.TileID]*restore.ClosedTile{}
 	h.Broadcaster = gossip.NewBroadcaster(h.Directory, h.Link, h.Clock, (*relay)(h), h.Random.Uint64())
+	h.Broadcaster.UsesHints = h.DisableShortcuts
 	h.snapshotPacer.queues = map[snapshotQueueKey][]waitingSnapshot{}
 	h.Clock.Init(&h.snapshotPacer.timer, h.admitNextSnapshot)
 	h.auditor.host = h

@@ -8,30 +8,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // Learn implements agreement.Owner.
 func (t *ownedTile) Learn(source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func()) {
-	t.learnFromNeighbour(source.Overlap.NeighbourID, source, updates, groups, done)
-}
-
-// maxHintCount is the size of the largest message whose cells are passed on as hints. A larger one belongs to a repair.
-const maxHintCount = 16
-
-// learnFromNeighbour is learn, and sends hints of the cells whose commit it begins if the node uses no shortcuts.
-func (t *ownedTile) learnFromNeighbour(
-	neighbour cell.TileID, source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func(),
-) {
-	if !t.host.DisableShortcuts || len(updates) > maxHintCount {
-		t.learn(source, updates, groups, done)
-		return
-	}
-	hints := slices.DeleteFunc(slices.Clone(updates), func(update section.Update) bool { return t.findCellCommit(update) != nil })
 	t.learn(source, updates, groups, done)
-	hints = slices.DeleteFunc(hints, func(update section.Update) bool { return t.findCellCommit(update) == nil })
-	t.host.Broadcaster.SendHints(hints, groups, neighbour)
 }
 
 // learn reports whether it has accepted the updates. source is nil for a broadcast. It waits for a cell that is already on its
@@ -172,12 +154,14 @@ func (t *ownedTile) learnReadyBroadcast(updates []section.Update, groups order.G
 	})
 }
 
-func (h *relay) LearnHint(strip *section.Strip, updates []section.Update, marks order.Marks, source cell.TileID) {
-	t, groups := h.getTile(strip), makeGroups(strip, marks)
-	if len(marks) > 0 {
-		t.sequences.Enable(strip)
+func (h *relay) LearnHint(hint order.Broadcast) bool {
+	t, groups := h.getTile(hint.Strip), makeGroups(hint.Strip, hint.Marks)
+	if !t.sequences.AdmitHint(hint) {
+		return false
 	}
-	t.learnFromNeighbour(source, nil, updates, groups, func() { t.endpoints.JoinMarked(updates, groups, agreement.DeliveryByOverlap) })
+	unknown := slices.DeleteFunc(slices.Clone(hint.Updates), func(update section.Update) bool { return t.findCellCommit(update) != nil })
+	t.learn(nil, hint.Updates, groups, func() { t.endpoints.JoinMarked(hint.Updates, groups, agreement.DeliveryByOverlap) })
+	return slices.ContainsFunc(unknown, func(update section.Update) bool { return t.findCellCommit(update) != nil })
 }
 
 func (h *relay) FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool) {

@@ -9,6 +9,14 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 )
 
+func (t *ownedTile) startSequences() {
+	t.sequences.Start(orderOwner{t}, t.host.Clock)
+	t.followClusterVersion()
+	if t.host.Logs.GetLog(t.section.ID).IsDataLossAccepted() {
+		t.sequences.CoverLostWrites()
+	}
+}
+
 // followClusterVersion begins to mark the writes to wide strips once the upgrade is finalized.
 func (t *ownedTile) followClusterVersion() {
 	if t.host.Installed.Local.ClusterVersion.Supports(version.OrderedAgreement) {

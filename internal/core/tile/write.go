@@ -171,10 +171,12 @@ func (w *pendingWrite) notifyWaiters(failure error) {
 // publish joins a committed change of this tile, and sends it to the other tiles of its strip.
 func (t *ownedTile) publish(update section.Update) {
 	update.Resolve()
+	delivery := agreement.DeliveryByOwnBroadcast
 	if !isWide(update.Cell.Strip) || t.host.DisableShortcuts {
-		t.endpoints.Join(update, agreement.DeliveryByOverlap)
-		return
+		delivery = agreement.DeliveryByOverlap
 	}
-	t.endpoints.Join(update, agreement.DeliveryByOwnBroadcast)
-	t.host.Broadcaster.Add(update)
+	t.endpoints.Join(update, delivery)
+	if isWide(update.Cell.Strip) {
+		t.host.Broadcaster.Add(update)
+	}
 }

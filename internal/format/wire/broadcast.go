@@ -25,7 +25,7 @@ const (
 	BroadcastReport
 	// BroadcastMerged is the join of reports. It is always learned and forwarded.
 	BroadcastMerged
-	// BroadcastHint brings cells that Root, a neighbour, has yet to commit. It is not acknowledged.
+	// BroadcastHint brings a tile's committed requests from Root, a neighbour. It is not acknowledged.
 	BroadcastHint
 	// BroadcastNotice has no cells, and comes from Root, a neighbour. Some tile of the strip may have missed a broadcast.
 	BroadcastNotice

@@ -57,6 +57,14 @@ func drawRecord(t *rapid.T) []byte {
 	for range rapid.IntRange(0, 3).Draw(t, "cellCount") {
 		record.Cells = appendCell(record.Cells, ids.Draw(t, "strip"), rapid.StringMatching("[fg]{4}(a{70})?[ab]{0,3}(c{130})?").Draw(t, "key"), drawRegister(t))
 	}
+	for range rapid.IntRange(-2, 2).Draw(t, "markedStripCount") {
+		markCount := rapid.Uint64Range(1, 3).Draw(t, "markCount")
+		record.Marks = codec.AppendVarints(codec.AppendFixed(record.Marks, ids.Draw(t, "markedStrip")), markCount)
+		for range markCount {
+			varints := rapid.SliceOfN(rapid.Uint64(), 4, 4).Draw(t, "varints")
+			record.Marks = codec.AppendVarints(codec.AppendFixed(record.Marks, ids.Draw(t, "markedOrigin")), varints...)
+		}
+	}
 	return record.Append(nil)
 }
 

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,9 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/isolation"
 )
 
 func TestInitCreatesTheClusterWithoutAMissingNode(t *testing.T) {
@@ -282,4 +286,32 @@ func TestEmptyNodeWithAnotherClustersFileWaitsForItsIdentity(t *testing.T) {
 	checkNoError(t, f.selectNodes("n2").Stop())
 	checkNoError(t, f.selectNodes("n2").Start(f.ctx, "--identity", identity))
 	other.waitUntilRedundant()
+}
+
+// The nodes' directories are behind a symbolic link, which stands for a mount point.
+func TestBootstrapBesideMissingMountsCreatesNoCluster(t *testing.T) {
+	dataDirectory, volume := t.TempDir(), isolation.CreateDiskDirectory(t)
+	mountPoint := filepath.Join(dataDirectory, "nodes")
+	checkNoError(t, os.Symlink(volume, mountPoint))
+	f := startFixture(t, localcluster.Options{DataDirectory: dataDirectory})
+	var volumeStatus, hostStatus unix.Statfs_t
+	checkNoError(t, errors.Join(unix.Statfs(volume, &volumeStatus), unix.Statfs(dataDirectory, &hostStatus)))
+	if volumeStatus.Fsid == hostStatus.Fsid {
+		t.Skip("the test has only one file system")
+	}
+	f.writeKeys("west", "west-depot", 10)
+	f.waitUntilRecorded(f.topology.Generation)
+	f.Nodes().Kill()
+
+	checkNoError(t, os.Remove(mountPoint))
+	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	f.waitForNodeStatus("n2", func(status *sheafv1.GetNodeStatusResponse) bool {
+		return strings.Contains(status.Detail, "every node of the file is empty")
+	})
+	f.waitForLogText("n2", "ignoring --bootstrap", "check the mount")
+
+	f.Nodes().Kill()
+	checkNoError(t, errors.Join(os.RemoveAll(mountPoint), os.Symlink(volume, mountPoint)))
+	f.restart(f.Nodes().Names()...)
+	f.checkKeys("west", "west-depot", 10)
 }

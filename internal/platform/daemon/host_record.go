@@ -16,13 +16,15 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
-// recordFormat holds the identity and a generation. The previous release keeps a hexadecimal digest in place of the generation, and
-// only under the key of the namespace, where this one does not read it.
-const recordFormat = "%016x %d\n"
+// recordFormat holds a hostRecord. The previous release keeps a digest in place of all but the origin, and only under the key of the
+// namespace, where this one reads only the origin.
+const recordFormat = "%016x %016x %d\n"
 
 // hostRecord is the content of a record. The zero value stands for none.
 type hostRecord struct {
 	origin uint64
+	// fileSystemID is that of the data directory.
+	fileSystemID uint64
 	// generation is the latest that the node has stored, or a lower one that a controller has confirmed since.
 	generation uint64
 }
@@ -41,9 +43,11 @@ type recordStore struct {
 }
 
 func newRecordStore(file *topology.Local, dataDirectory string) (recordStore, error) {
-	store := recordStore{
-		clusterID: file.ClusterID, nodeName: file.Self.Name, dataDirectory: resolveDirectory(dataDirectory), namespaceID: getNetworkNamespaceID(),
+	absolutePath, err := filepath.Abs(dataDirectory)
+	if err != nil {
+		return recordStore{}, err
 	}
+	store := recordStore{clusterID: file.ClusterID, nodeName: file.Self.Name, dataDirectory: absolutePath, namespaceID: getNetworkNamespaceID()}
 	stateDirectory := os.Getenv("XDG_STATE_HOME")
 	if stateDirectory == "" {
 		homeDirectory, err := os.UserHomeDir()
@@ -110,7 +114,7 @@ func (s *recordStore) write(peerAddress string, record hostRecord) (err error) {
 func readRecord(path string) (record hostRecord) {
 	content, _ := os.ReadFile(path)
 	if strings.HasSuffix(string(content), "\n") {
-		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.generation) // The origin is read even if the rest fails.
+		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.fileSystemID, &record.generation) // The origin is read even if the rest fails.
 	}
 	return record
 }
@@ -124,22 +128,21 @@ func writeRecord(path string, record hostRecord) error {
 	if err != nil {
 		return err
 	}
-	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.generation)
+	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.fileSystemID, record.generation)
 	if err == nil {
 		err = file.Truncate(int64(size))
 	}
 	return errors.Join(err, file.Sync(), file.Close(), storage.SyncDirectory(filepath.Dir(path)))
 }
 
-// resolveDirectory returns one path for all spellings of an existing directory.
-func resolveDirectory(path string) string {
-	absolute, err := filepath.Abs(path)
-	if err != nil {
-		return path
+// getFileSystemID identifies the file system that holds path, or that would hold it. It returns 0 after an error.
+func getFileSystemID(path string) uint64 {
+	var status unix.Statfs_t
+	err := unix.Statfs(path, &status)
+	if parent := filepath.Dir(path); errors.Is(err, os.ErrNotExist) && parent != path {
+		return getFileSystemID(parent)
+	} else if err != nil {
+		return 0
 	}
-	resolved, err := filepath.EvalSymlinks(absolute)
-	if err != nil {
-		return absolute
-	}
-	return resolved
+	return uint64(uint32(status.Fsid.Val[0]))<<32 | uint64(uint32(status.Fsid.Val[1]))
 }

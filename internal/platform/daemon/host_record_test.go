@@ -34,7 +34,7 @@ func TestRecordOutlastsAChangeOfTheNamespaceOrOfTheDirectory(t *testing.T) {
 		checkRecord(t, otherDirectory, directoryOrigin, 11)
 		checkRecord(t, otherNode, directoryOrigin, 0)
 	}
-	if otherNamespace.readOwnRecord(recordedAddress) != (hostRecord{11, 5}) || otherDirectory.readOwnRecord(recordedAddress) != (hostRecord{}) {
+	if otherNamespace.readOwnRecord(recordedAddress) != (hostRecord{origin: 11, generation: 5}) || otherDirectory.readOwnRecord(recordedAddress) != (hostRecord{}) {
 		t.Error("expected only the recorded directory to have run")
 	}
 

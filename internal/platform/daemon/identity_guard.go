@@ -70,6 +70,18 @@ func (g *identityGuard) getExpectation() identity.Expectation {
 	return identity.Expectation{Origin: cmp.Or(g.pinnedOrigin, g.records.findOrigin(g.file.Self.PeerAddress, 0)), IsPinned: g.pinnedOrigin != 0}
 }
 
+// mayBootstrap is false if the data directory has held a cluster and is now on another file system. That is what a missing mount
+// looks like, beside which a forgotten --bootstrap would create an empty cluster.
+func (g *identityGuard) mayBootstrap() bool {
+	record := g.records.readOwnRecord(g.file.Self.PeerAddress)
+	if record.origin == 0 || record.fileSystemID == getFileSystemID(g.records.dataDirectory) {
+		return true
+	}
+	g.logger.Warn("ignoring --bootstrap, because the data directory was on another file system when the node last ran; "+
+		"check the mount, or create a new cluster with 'sheaf cluster init'", "recorded_identity", topology.FormatIdentity(record.origin))
+	return false
+}
+
 // checkDirectory isolates the node unless the origin of local, its stored topology, is the expected one. The loop must not run yet.
 func (g *identityGuard) checkDirectory(local *topology.Local) {
 	// The previous release has kept the record under the address in the file.
@@ -180,7 +192,8 @@ func (g *identityGuard) updateRecord(ctx context.Context) (isCurrent bool) {
 	if local.Origin == 0 {
 		return true
 	}
-	record, previous := hostRecord{local.Origin, local.Generation}, g.records.readOwnRecord(local.Self.PeerAddress)
+	record := hostRecord{origin: local.Origin, fileSystemID: getFileSystemID(g.records.dataDirectory), generation: local.Generation}
+	previous := g.records.readOwnRecord(local.Self.PeerAddress)
 	if previous.origin == record.origin && previous.generation > record.generation && !isConfirmed {
 		return false
 	}

@@ -2834,7 +2834,7 @@ type ApplyTopologyRequest struct {
 	DeleteData bool `protobuf:"varint,3,opt,name=delete_data,json=deleteData,proto3" json:"delete_data,omitempty"`
 	// Goes on without the tiles whose machines RecordLostMachines has all listed. The writes that only they hold leave the cluster.
 	AbandonWrites bool `protobuf:"varint,4,opt,name=abandon_writes,json=abandonWrites,proto3" json:"abandon_writes,omitempty"`
-	// Allows a file that may be outdated: its base_generation is old, or it has none and reverts a change of the current generation.
+	// Allows a file that may be outdated: it changes something that has changed since its base_generation, which defaults to 1.
 	Revert        bool `protobuf:"varint,5,opt,name=revert,proto3" json:"revert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -99,9 +99,6 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	if difference.ChangesFields {
 		fieldVersion++
 	}
-	reversal := topology.Diff(next, previous, true)
-	next.Lineage.PreviousDigest = previous.File.ComputeContentDigest()
-	next.Lineage.Reversals, next.Lineage.LiveChangeCounts = extendReversalHistory(&previous.Lineage, next.File.Generation, difference, reversal)
 	change, err := newChange(next, fieldVersion)
 	if err != nil {
 		return nil, nil, err
@@ -110,7 +107,6 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	change.addedNodes = slices.DeleteFunc(listNodeIDs(next.Nodes), func(node topology.NodeID) bool { return previous.NodesByID[node] != nil })
 	change.addsFields, change.Departure, change.AbandonsWrites = difference.AddsFields, departure, permissions.AbandonsWrites
 	change.RemovedOffsets, change.RemovedNames, change.AddedNames = findRemovedOffsets(previous, next), difference.RemovedNames, difference.AddedNames
-	change.Document.Reversals = hashReversals(reversal.Changes)
 	return change, difference, nil
 }
 

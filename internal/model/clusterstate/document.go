@@ -26,7 +26,7 @@ type Document struct {
 	// Outline is the file without its overlaps, Overlaps a file with nothing else, and Lineage a topology.Lineage.
 	// Each is a gzip stream of JSON.
 	Outline, Overlaps, Lineage []byte
-	// Reversals holds sorted hashes of the changes that would restore the previous generation.
+	// Reversals is empty unless an earlier release has applied the document. It is kept only so that every node encodes the same bytes.
 	Reversals []uint64
 	// MaxIssueTimes raises the ReuseTimes of Lineage, which is earlier. It holds, by the hash of its name, a bound of the issue times
 	// of a tile that the document removes, or unknownIssueTime.

@@ -132,7 +132,6 @@ func PrepareRestore(state *State, lineage topology.Lineage) (change *Change, til
 	change.BaseRevision = current.Revision
 	change.Document.FieldsRevision = current.FieldsRevision
 	change.Document.OwnerEpochOffset = lineage.MinOwnerEpochOffset
-	change.Document.Reversals = current.Reversals
 	for index := range change.Placements {
 		// The controller may have moved the replaced tile away from a node that the file names.
 		if route := next.RoutesByID[change.Placements[index].Tile]; route != nil {

@@ -11,8 +11,6 @@ import (
 type Difference struct {
 	// Changes lists the changes that a running cluster can apply.
 	Changes []string `json:"changes"`
-	// Consequences maps a removal to those that follow from it, each without its ", wh…" clause. Not all of them need be changes.
-	Consequences map[string][]string `json:"-"`
 	// Refusals lists the changes that could lose data or redundancy, each with its reason.
 	Refusals []string `json:"refusals"`
 	// Warnings is the next generation's Topology.ListWarnings.
@@ -60,7 +58,7 @@ func Diff(previous, next *Topology, allowsDataLoss bool) *Difference {
 	} else if limit := max(previous.File.Generation+1, maxGenerationJump); next.File.Generation > limit {
 		d.addRefusal("generation is %d, expected at most %d, so that later generations remain", next.File.Generation, limit)
 	}
-	d.Warnings, d.Consequences = next.ListWarnings(), map[string][]string{}
+	d.Warnings = next.ListWarnings()
 	d.compareNodes()
 	d.compareSites()
 	d.compareFields()
@@ -260,27 +258,13 @@ func (d *differ) compareOverlaps() {
 		case previous == nil:
 			d.addChange("overlap %q is added between tiles %q and %q", name, next.Tiles[0], next.Tiles[1])
 		case next == nil:
-			d.addOverlapRemoval(fmt.Sprintf("overlap %q is removed", name), previous.Tiles, previous.Strips...)
+			d.addChange("overlap %q is removed", name)
 		case !slices.Equal(previous.Tiles, next.Tiles):
 			d.addRefusal("overlap %q: tiles change from %q to %q, which breaks its chain of agreed versions; add an overlap with a new name instead",
 				name, previous.Tiles, next.Tiles)
 		case hashOverlap(previous.Tiles, d.previous.listSharedStrips(previous)) != hashOverlap(next.Tiles, d.next.listSharedStrips(next)):
 			d.RedefinedOverlapCount++
 			d.compareOverlapStrips(previous, next)
-		}
-	}
-}
-
-// addOverlapRemoval adds change, which takes strips off an overlap between tiles.
-func (d *differ) addOverlapRemoval(change string, tiles []string, strips ...StripSpec) {
-	d.Changes = append(d.Changes, change)
-	addConsequence := func(cause, consequence string) { d.Consequences[cause] = append(d.Consequences[cause], consequence) }
-	for _, tile := range tiles {
-		addConsequence(fmt.Sprintf("tile %q is removed", tile), change)
-		for _, strip := range strips {
-			departure := fmt.Sprintf("tile %q loses strip %q", tile, strip.Name)
-			addConsequence(departure, change)
-			addConsequence(change, departure)
 		}
 	}
 }
@@ -300,7 +284,7 @@ func (d *differ) compareOverlapStrips(previous, next *OverlapSpec) {
 		case previousStrips[name] == nil:
 			d.addChange("overlap %q gains strip %q", next.Name, name)
 		case nextStrips[name] == nil:
-			d.addOverlapRemoval(fmt.Sprintf("overlap %q no longer carries strip %q", next.Name, name), previous.Tiles, *previousStrips[name])
+			d.addChange("overlap %q no longer carries strip %q", next.Name, name)
 		default:
 			for _, field := range d.previous.Fields {
 				previousMaps, nextMaps := previousStrips[name].GetRestriction(field), nextStrips[name].GetRestriction(field)

@@ -32,14 +32,8 @@ type Lineage struct {
 	ReuseTimes map[cell.TileID]uint64 `json:"reuse_times,omitempty"`
 	// RemovedOrigins holds the latest ones, the oldest first.
 	RemovedOrigins []RemovedOrigin `json:"removed_origins,omitempty"`
-	// Reversals holds, by generation and not by name, hashes of the changes that would revert it. It affects no identity.
-	Reversals map[uint64][]uint64 `json:"reversals,omitempty"`
-	// LiveChangeCounts holds, by generation, how many of its changes revert no earlier one and are still in effect.
-	LiveChangeCounts map[uint64]int `json:"live_change_counts,omitempty"`
-	// ChangeHistory affects no identity either. It is nil in a first generation.
+	// ChangeHistory affects no identity. It is nil in a first generation.
 	ChangeHistory *ChangeHistory `json:"change_history,omitzero"`
-	// PreviousDigest is the File.ComputeContentDigest of the previous generation.
-	PreviousDigest uint64 `json:"previous_digest,omitzero"`
 	// Format2Revision is the last revision whose topology stored format 2 applied. A membership that began at or
 	// before it keeps the IDs of its tile and its strip.
 	Format2Revision uint64 `json:"format_2_revision,omitzero"`

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -136,4 +137,9 @@ func (d *differ) compareSites() {
 		d.addRefusal("%d of the present sites keep a node, expected at least %d to hold the replicas meanwhile; add the new site, or remove "+
 			"the property \"site\", in a generation of its own", count, placement.MinSiteCount)
 	}
+}
+
+// sortByName returns a sorted copy of entries.
+func sortByName[Entry any](entries []Entry, getName func(Entry) string) []Entry {
+	return slices.SortedFunc(slices.Values(entries), func(a, b Entry) int { return cmp.Compare(getName(a), getName(b)) })
 }

@@ -2,10 +2,8 @@ package topology
 
 import (
 	"bufio"
-	"cmp"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -66,23 +64,6 @@ func (f *File) ComputeDigest() uint64 {
 	hasher := xxh3.New()
 	_ = f.Write(hasher) // A hasher never fails, and a file that has been parsed can be encoded.
 	return hasher.Sum64()
-}
-
-// ComputeContentDigest is ComputeDigest without the generation, the schema and the order of the top-level lists.
-func (f *File) ComputeContentDigest() uint64 {
-	content := File{
-		FormatVersion: f.FormatVersion, ClusterID: f.ClusterID,
-		Nodes:    sortByName(f.Nodes, func(spec NodeSpec) string { return spec.Name }),
-		Fields:   sortByName(f.Fields, func(spec FieldSpec) string { return spec.Name }),
-		Tiles:    sortByName(f.Tiles, func(spec TileSpec) string { return spec.Name }),
-		Overlaps: sortByName(f.Overlaps, func(spec OverlapSpec) string { return spec.Name }),
-	}
-	return content.ComputeDigest()
-}
-
-// sortByName returns a sorted copy of entries.
-func sortByName[Entry any](entries []Entry, getName func(Entry) string) []Entry {
-	return slices.SortedFunc(slices.Values(entries), func(a, b Entry) int { return cmp.Compare(getName(a), getName(b)) })
 }
 
 // documentWriter keeps the first error and writes nothing after it.

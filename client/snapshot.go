@@ -23,9 +23,10 @@ func (c *Client) ReadSnapshotState(ctx context.Context) (*sheafv1.ReadSnapshotSt
 			return nil, cmp.Or(refusal, err)
 		}
 		service := c.newSnapshotService(addedServiceClient{endpointClient{c.transport, endpoint{address, true}}}, address)
-		response, err := callWithTimeout(ctx, c.config.ResponseTimeout, func(ctx context.Context) (*sheafv1.ReadSnapshotStateResponse, error) {
+		call := func(ctx context.Context) (*sheafv1.ReadSnapshotStateResponse, error) {
 			return service.ReadSnapshotState(ctx, &sheafv1.ReadSnapshotStateRequest{})
-		})
+		}
+		response, err := callWithTimeout(ctx, c.config.ResponseTimeout, call)
 		if code := connect.CodeOf(err); code != connect.CodeUnimplemented && code != connect.CodeFailedPrecondition {
 			return response, err
 		}
@@ -50,7 +51,8 @@ func (c *Client) ReadLog(ctx context.Context, request *sheafv1.ReadLogRequest) (
 }
 
 func (c *Client) newSnapshotService(httpClient connect.HTTPClient, address string) sheafv1connect.SnapshotServiceClient {
-	return sheafv1connect.NewSnapshotServiceClient(httpClient, c.transport.formatBaseURL(address), connect.WithAcceptCompression("gzip", nil, nil))
+	withoutCompression := connect.WithAcceptCompression("gzip", nil, nil)
+	return sheafv1connect.NewSnapshotServiceClient(httpClient, c.transport.formatBaseURL(address), withoutCompression)
 }
 
 // addedServiceClient calls a service that the previous release lacks. Its dashboard answers the call with HTTP status 405, which

@@ -173,9 +173,10 @@ func TestFailedSaveNamesTheTilesAndKeepsTheEarlierFile(t *testing.T) {
 func TestSnapshotNeedsTheWriteTokenAndInspectionNamesDamage(t *testing.T) {
 	clusterDirectory, readerDirectory := filepath.Join(t.TempDir(), "credentials"), t.TempDir()
 	f := startFixture(t, localcluster.Options{CredentialsDirectory: clusterDirectory})
-	f.write("west", newPositionWrite("west-tunnel", "kept", 1), newPositionWrite("west-depot", "kept", 2), client.Delete("line-a", "position", "gone"))
+	f.write("west", newPositionWrite("west-tunnel", "kept", 1), newPositionWrite("west-depot", "kept", 2),
+		client.Delete("line-a", "position", "gone"))
 	for _, name := range []string{"ca.crt", "read.token"} {
-		checkNoError(t, os.WriteFile(filepath.Join(readerDirectory, name), must(os.ReadFile(filepath.Join(clusterDirectory, name)))(t), 0o600))
+		checkNoError(t, os.Link(filepath.Join(clusterDirectory, name), filepath.Join(readerDirectory, name)))
 	}
 	path := filepath.Join(t.TempDir(), "snapshot")
 	f.runSave(path, "--credentials", readerDirectory).checkFailure("use the write token")
@@ -202,7 +203,8 @@ func TestSnapshotNeedsTheWriteTokenAndInspectionNamesDamage(t *testing.T) {
 	flipped := bytes.Clone(content)
 	flipped[len(flipped)/2] ^= 1
 	for expected, damaged := range map[string][]byte{
-		"is truncated": content[:len(content)-1], "is damaged: block at byte": flipped, "not a Sheafstore snapshot": []byte(strings.Repeat("{", 99)),
+		"is truncated": content[:len(content)-1], "is damaged: block at byte": flipped,
+		"not a Sheafstore snapshot": []byte(strings.Repeat("{", 99)),
 	} {
 		checkNoError(t, os.WriteFile(path, damaged, 0o600))
 		f.runCommand("snapshot", "inspect", path).checkFailure(expected)
@@ -233,5 +235,6 @@ func TestSnapshotIgnoresANodeThatMissedTheFinalization(t *testing.T) {
 	credentials := "--credentials=" + f.options.CredentialsDirectory
 	f.runCommand("cluster", "finalize-upgrade", "--address", upgraded.ClientAddress(), credentials).checkSuccess()
 	outdated.Resume()
-	f.runCommand("snapshot", "save", filepath.Join(t.TempDir(), "snapshot"), "--address", outdated[0].ClientAddress(), credentials).checkSuccess()
+	path := filepath.Join(t.TempDir(), "snapshot")
+	f.runCommand("snapshot", "save", path, "--address", outdated[0].ClientAddress(), credentials).checkSuccess()
 }

@@ -65,8 +65,8 @@ func (f *snapshotFile) summarize() snapshotSummary {
 	return snapshotSummary{
 		ClusterID: source.ClusterID, Identity: topology.FormatIdentity(f.state.Origin), Generation: source.Generation, Time: f.Header.Time,
 		NodeCount: len(source.Nodes), TileCount: len(source.Tiles), OverlapCount: len(source.Overlaps),
-		KeyCount: f.Counts.CellCount - f.Counts.DeletedCellCount, DeletedKeyCount: f.Counts.DeletedCellCount, ReceiptCount: f.Counts.ReceiptCount,
-		FormatVersion: f.FormatVersion, SizeBytes: f.Size, Checksum: hex.EncodeToString(f.Checksum[:]),
+		KeyCount: f.Counts.CellCount - f.Counts.DeletedCellCount, DeletedKeyCount: f.Counts.DeletedCellCount,
+		ReceiptCount: f.Counts.ReceiptCount, FormatVersion: f.FormatVersion, SizeBytes: f.Size, Checksum: hex.EncodeToString(f.Checksum[:]),
 	}
 }
 

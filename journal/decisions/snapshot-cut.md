@@ -47,6 +47,8 @@ the write token. It is refused before the finalization, like every new feature, 
 | 200 tiles, 1,693,200 keys | 108 MB | 17.2 MB | 13.9 s | 128 MB |
 
 The first cost its six nodes about 2 CPU-s together, or 0.5 ms for each call. The pacer therefore counts a call as 16 KiB of its rate.
+The merge alone, on synthetic logs of 20,000 tiles and 10,562,700 keys, took 66 CPU-s and 808 MB of temporary data. It raised the peak memory
+by 119 MB above the 1,309 MB of generating and compiling that topology.
 
 **A wrong first version.** Retries waited in the same queue as first reads. With 100 tiles on silent nodes, a save with a timeout of 5 s had
 not ended after 10 s, because a tile's timeout was checked only at its next turn. Retries now go first.

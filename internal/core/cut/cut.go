@@ -87,7 +87,8 @@ func (m *Merger) DefineTiles() iter.Seq[*topology.LocalTile] {
 			for _, route := range routes {
 				isSelected[route.ID] = true
 			}
-			for _, tile := range m.compiled.DefineTiles(func(id cell.TileID) bool { return isSelected[id] }, m.state.Document.FieldVersion) {
+			tiles := m.compiled.DefineTiles(func(id cell.TileID) bool { return isSelected[id] }, m.state.Document.FieldVersion)
+			for _, tile := range tiles {
 				if !yield(tile) {
 					return
 				}
@@ -127,7 +128,9 @@ func (m *Merger) Write(output io.Writer, beganAt time.Time, onProgress func(done
 			return fmt.Errorf("the log of tile %q is missing", route.Tile)
 		}
 	}
-	writer := snapshot.NewWriter(output, snapshot.Header{Time: beganAt, MaxOwnerEpoch: m.maxOwnerEpoch, ClusterState: m.state.AppendDelta(nil, 0)})
+	// The state holds no credentials. A part that comes to hold any must be removed here.
+	header := snapshot.Header{Time: beganAt, MaxOwnerEpoch: m.maxOwnerEpoch, ClusterState: m.state.AppendDelta(nil, 0)}
+	writer := snapshot.NewWriter(output, header)
 	for index, id := range slices.Sorted(maps.Keys(m.segments)) {
 		var err error
 		if onProgress != nil {

@@ -221,7 +221,8 @@ func TestReceiptsIncludeTheTail(t *testing.T) {
 		return err
 	})
 	if err != nil || !slices.Equal(sequences, []uint64{1, 2}) || reader.Header.MaxOwnerEpoch != 7 {
-		t.Errorf("the sequences are %v and the owner epoch is %d, with error %v, expected [1 2] and 7", sequences, reader.Header.MaxOwnerEpoch, err)
+		t.Errorf("the sequences are %v and the owner epoch is %d, with error %v, expected [1 2] and 7", sequences,
+			reader.Header.MaxOwnerEpoch, err)
 	}
 }
 

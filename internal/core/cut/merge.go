@@ -76,7 +76,8 @@ func joinCells(output []byte, a, b *cellCursor) []byte {
 		if bytes.Equal(first, second) {
 			output = codec.AppendBytes(output, first)
 		} else {
-			output = codec.AppendBytes(output, cell.Join(cell.Register(first).RaiseFloor(a.watermark), cell.Register(second).RaiseFloor(b.watermark)))
+			joined := cell.Join(cell.Register(first).RaiseFloor(a.watermark), cell.Register(second).RaiseFloor(b.watermark))
+			output = codec.AppendBytes(output, joined)
 		}
 	}
 	return output

@@ -118,7 +118,8 @@ func (t *tileCopy) hasPrefix() bool { return t.cursor != replication.Cursor{} }
 
 func (a *attempt) storePage(t *tileCopy, page replication.Page) error {
 	next, length := page.Next, uint64(len(page.Data))
-	if length > next.Offset || next.Offset > next.CommitEnd || next.Epoch.Number == 0 || t.hasPrefix() && next.Offset-length != t.cursor.Offset {
+	isValid := length <= next.Offset && next.Offset <= next.CommitEnd && next.Epoch.Number != 0
+	if !isValid || t.hasPrefix() && next.Offset-length != t.cursor.Offset {
 		return fmt.Errorf("tile %q: a page of %d bytes with the cursor %+v does not follow the cursor %+v", t.name, length, next, t.cursor)
 	}
 	if !t.hasPrefix() {
@@ -181,7 +182,8 @@ func (a *attempt) handleFailure(t *tileCopy, err error) {
 func (a *attempt) dropPrefix(t *tileCopy, cause error) {
 	t.prefixAttemptCount++
 	if t.prefixAttemptCount == maxAttemptCount {
-		a.copier.finish(fmt.Errorf("%w, %d times; it is written faster than it is copied, or keeps changing its owner", cause, maxAttemptCount))
+		a.copier.finish(fmt.Errorf("%w, %d times; it is written faster than it is copied, or keeps changing its owner", cause,
+			maxAttemptCount))
 		return
 	}
 	t.cursor, t.pages, t.retry = replication.Cursor{}, nil, retry{}

@@ -34,7 +34,8 @@ func (h *Host) ReadLog(request LogRequest, done func(replication.Page, error)) {
 		case isConfirmed && t.isActive:
 			done(t.readLogPage(request))
 		case t.isActive:
-			done(replication.Page{}, NewRefusal(CodeUnavailable, "node %q cannot confirm that it still owns tile %q, because no backup answers",
+			done(replication.Page{}, NewRefusal(CodeUnavailable,
+				"node %q cannot confirm that it still owns tile %q, because no backup answers",
 				h.Installed.Local.Self.Name, request.Tile))
 		default:
 			done(replication.Page{}, h.Node.NewNotOwnerError(t.section.LocalTile))

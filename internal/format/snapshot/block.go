@@ -35,7 +35,8 @@ var crcTable = crc32.MakeTable(crc32.Castagnoli)
 // The constructors fail only for invalid options. Both results are safe for concurrent use.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+			zstd.WithEncoderConcurrency(1))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
@@ -76,7 +77,8 @@ type source struct {
 // readRange names what is missing from a truncated file by description.
 func (s source) readRange(offset, length int64, description string) ([]byte, error) {
 	if offset+length > s.size {
-		return nil, fmt.Errorf("%w: it has %d bytes, but %s at byte %d ends at byte %d", ErrTruncated, s.size, description, offset, offset+length)
+		return nil, fmt.Errorf("%w: it has %d bytes, but %s at byte %d ends at byte %d", ErrTruncated, s.size, description, offset,
+			offset+length)
 	}
 	data := make([]byte, length)
 	count, err := s.input.ReadAt(data, offset)

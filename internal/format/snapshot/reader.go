@@ -90,7 +90,8 @@ func (r *Reader) readPreamble() ([]byte, error) {
 	case r.FormatVersion == 0:
 		return nil, fmt.Errorf("%w: its format version is 0", ErrDamaged)
 	case r.FormatVersion > FormatVersion:
-		return nil, fmt.Errorf("%w, or is damaged: its format version is %d, expected at most %d", ErrNewerFormat, r.FormatVersion, FormatVersion)
+		return nil, fmt.Errorf("%w, or is damaged: its format version is %d, expected at most %d", ErrNewerFormat, r.FormatVersion,
+			FormatVersion)
 	}
 	return preamble, nil
 }

@@ -86,7 +86,8 @@ func (s *saver) copyLogs(ctx context.Context) (*logcopy.Copier, error) {
 }
 
 func (s *saver) reportCopy(progress logcopy.Progress) {
-	description := fmt.Sprintf("copying tiles: %d of %d, %.1f MB", progress.CopiedTileCount, progress.TileCount, float64(progress.CopiedBytes)/1e6)
+	description := fmt.Sprintf("copying tiles: %d of %d, %.1f MB", progress.CopiedTileCount, progress.TileCount,
+		float64(progress.CopiedBytes)/1e6)
 	if progress.TileCount == 0 {
 		description = "reading the topology"
 	}

@@ -61,9 +61,11 @@ func (c *Checker) recordSnapshot(saver *sim.Saver, minRevision uint64) {
 		return
 	}
 	if revision := source.State.Document.Revision; revision < minRevision {
-		c.cluster.Failf("P14: the snapshot of %v has the topology of revision %d, expected at least %d", saver.BeganAt, revision, minRevision)
+		c.cluster.Failf("P14: the snapshot of %v has the topology of revision %d, expected at least %d", saver.BeganAt, revision,
+			minRevision)
 	}
-	saved := &savedSnapshot{Source: source, beganAt: saver.BeganAt, cells: Cells{}, strips: map[string]snapshot.Strip{}, fields: map[string]bool{}}
+	saved := &savedSnapshot{Source: source, beganAt: saver.BeganAt, cells: Cells{}, strips: map[string]snapshot.Strip{},
+		fields: map[string]bool{}}
 	for _, field := range source.Topology.Fields {
 		saved.fields[c.fields.names[field.ID]] = true
 	}
@@ -117,7 +119,8 @@ func (c *Checker) checkSnapshot(saved *savedSnapshot) {
 		}
 		evident = append(evident, request)
 		if !mayHaveReceipt {
-			c.cluster.Failf("P14: the snapshot of %v must include %v, since %s, but would commit its retry again", saved.beganAt, request, reasons[request])
+			c.cluster.Failf("P14: the snapshot of %v must include %v, since %s, but would commit its retry again", saved.beganAt, request,
+				reasons[request])
 		}
 	}
 	for _, request := range requests {
@@ -202,7 +205,9 @@ func (s *savedSnapshot) includes(write *Write, isVisited map[*Write]bool) bool {
 	if s.isLive(write) || write.IsDelete && s.mayHoldOrHavePurged(write) {
 		return true
 	}
-	return slices.ContainsFunc(write.history.writes, func(other *Write) bool { return other.maySupersede(write) && s.includes(other, isVisited) })
+	return slices.ContainsFunc(write.history.writes, func(other *Write) bool {
+		return other.maySupersede(write) && s.includes(other, isVisited)
+	})
 }
 
 // mayHoldOrHavePurged allows for a delete whose version no client has seen.

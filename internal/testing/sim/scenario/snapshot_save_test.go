@@ -26,7 +26,9 @@ func makeSaveFile(generation uint64) *topology.File {
 }
 
 func startSaveScenario(t *testing.T) *saveScenario {
-	s := newScenario(t, makeSaveFile(1), 1, func(config *node.Config) { config.MinRewriteBytes, config.PurgeDelay = 1, 100*time.Millisecond })
+	s := newScenario(t, makeSaveFile(1), 1, func(config *node.Config) {
+		config.MinRewriteBytes, config.PurgeDelay = 1, 100*time.Millisecond
+	})
 	s.startAll()
 	return &saveScenario{scenario: s}
 }
@@ -228,7 +230,8 @@ func TestSnapshotWaitsForADeparture(t *testing.T) {
 	expiring := s.checker.StartSave(1<<20, time.Second, nil)
 	s.beginSave(1 << 20)
 	s.waitUntil("the save with a short timeout to end", func() bool { return expiring.IsDone })
-	s.require(strings.Contains(fmt.Sprint(expiring.Err), "'sheaf topology apply'"), fmt.Sprint("a failure that names it, not: ", expiring.Err))
+	s.require(strings.Contains(fmt.Sprint(expiring.Err), "'sheaf topology apply'"), fmt.Sprint("a failure that names it, not: ",
+		expiring.Err))
 	s.remove(held)
 	s.awaitOperation(apply)
 	s.finishSave()
@@ -242,7 +245,8 @@ func TestSnapshotFailureNamesEachTileWithoutAnOwner(t *testing.T) {
 	}
 	saver := s.checker.StartSave(1<<20, 5*time.Second, nil)
 	s.waitUntil("the save to end", func() bool { return saver.IsDone })
-	s.require(strings.Contains(fmt.Sprint(saver.Err), `no owner serves "p", "q";`), fmt.Sprint("a failure that names them, not: ", saver.Err))
+	s.require(strings.Contains(fmt.Sprint(saver.Err), `no owner serves "p", "q";`), fmt.Sprint("a failure that names them, not: ",
+		saver.Err))
 }
 
 // The cursor's offset exists in the restored log too, in the middle of another record.
@@ -274,5 +278,6 @@ func TestSnapshotFailsInTimeBehindManySilentTiles(t *testing.T) {
 	}
 	saver := s.checker.StartSave(1<<20, 5*time.Second, nil)
 	s.require(s.RunUntil(10*time.Second, func() bool { return saver.IsDone }), "the save to end within 10 s")
-	s.require(strings.Contains(fmt.Sprint(saver.Err), "were not tried"), fmt.Sprint("a failure that counts the other tiles, not: ", saver.Err))
+	s.require(strings.Contains(fmt.Sprint(saver.Err), "were not tried"), fmt.Sprint("a failure that counts the other tiles, not: ",
+		saver.Err))
 }

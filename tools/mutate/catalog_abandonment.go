@@ -37,7 +37,7 @@ var abandonmentMutations = []mutation{
 	{
 		"frozen-replica-answers", "A replica goes on acknowledging while its file is written", replicationDirectory + "removed_tile.go",
 		" || h.isFrozen[tile]", "",
-		"TestReplicaKeepsItsLogUntilTheFileIsDurable",
+		"TestBackupAcknowledgesNothingWhileItsFileIsWritten",
 	},
 	{
 		"acknowledge-fenced-peer", "A backup that has written its file acknowledges an outdated owner", abandonmentDirectory + "guard.go",

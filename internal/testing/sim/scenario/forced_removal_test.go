@@ -227,6 +227,20 @@ func TestBackupThatHasWrittenItsFileAcknowledgesNothingForAnOutdatedOwner(t *tes
 	s.writeValue(eastPrivatePath, cell.NewText("served by e and f"))
 }
 
+func TestBackupAcknowledgesNothingWhileItsFileIsWritten(t *testing.T) {
+	s := startUnchecked(t, makeEastFile(1), 1)
+	s.isolate(s.listNodes("def")...)
+	s.applyAbandoning(makeWestFile(2))
+	s.withholdState(s.GetNode("d"))
+	for _, n := range s.listNodes("ef") {
+		n.FailsAbandonedLogs = true
+	}
+	s.Network.Heal()
+	s.RunFor(2 * settleTime)
+	_, err := s.tryWriteAt(s.GetNode("d"), eastLinePath, cell.NewText("refused"))
+	s.require(err != nil, "the write to fail")
+}
+
 func TestReplicaKeepsItsLogUntilTheFileIsDurable(t *testing.T) {
 	s := startUnchecked(t, makeEastFile(1), 1)
 	s.isolate(s.listNodes("def")...)

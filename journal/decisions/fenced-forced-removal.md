@@ -34,9 +34,13 @@ restored correctly obey a discarded history only if that has a controller and ha
 **Found by the randomized run.** The refusal of a fenced peer's messages first looked redundant, since definition hashes already keep its cells out, and was deleted.
 Seed 32 then showed a tile that had only left a strip: two backups had written their files, and acknowledged a write for an owner that had not yet fetched the state.
 
+**Found on real processes.** With a false declaration in K136's script, removed nodes still acknowledged writes for 7 to 10 s after the heal. They report only every 10 s, and
+needed 4 s more to notice that their session had been dropped. A ping from the node each second left 5 to 7 s, and was not kept. A fenced node now keeps its session for the
+minute after its removal, and the controller pings it: the last acknowledgement came 0.0 to 0.2 s after the heal, in three runs.
+
 **What remains.**
 
-- After a false declaration, the replicas acknowledge writes until their first contact, at most about 4 s after the heal. Those writes are in the files, not in the cluster.
+- After a false declaration, the replicas acknowledge writes until their first contact. That takes about 1 s after the heal, or one interval of its reports, 4 s, for a node that was removed over a minute before. Those writes are in the files, not in the cluster.
 - A tile none of whose writes stays on a strip is still removed while it is cut off, without the flag. P1 ends its writes with their strips, so it keeps no file.
 - [K106](../k106-abandoned-delete.md) now needs the declaration too, but a delete that only destroyed machines held leaves nothing to detect.
 - K122 and K164 are waits of a join, which this does not touch. The name of K144 is freed by a declaration and the flag, without removing the node.

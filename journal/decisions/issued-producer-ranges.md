@@ -32,6 +32,7 @@ for its highest stamp, and gets the limit of its range. A recreation waits for t
 without a report. Each client's first write there takes two attempts. A removal no longer waits for the tile, and saves a revision if that has only private strips.
 
 **Limit.** The cluster state holds the floors. If it is restored from an old copy, or recreated from a node that had missed a recreation, a range can be issued twice.
+A tile that 6f7d712 has added or recreated keeps the bound that it got then, because its running programs rely on the stamps of their clocks.
 
 **Found on the way.** The script of K168 still failed in one of four runs. It loses the log within half a second of the cluster's creation, while the tile
 counts as new, so the log was created without a recreation's records. `--recreate-lost-logs` on a wiped disk now covers such a tile too.

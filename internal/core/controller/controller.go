@@ -106,7 +106,9 @@ type Controller struct {
 	finalizationProbe finalizationProbe
 	// recreationRequests wait for the next plan.
 	recreationRequests map[cell.TileID]wire.RecreationRequest
-	livenessChecks     map[livenessKey]livenessCheck
+	// gracePeriodEnd is topology.RemovalGracePeriod after this controller's latest generation, or 0.
+	gracePeriodEnd time.Duration
+	livenessChecks map[livenessKey]livenessCheck
 }
 
 // nodeRecord is the latest report of a node.
@@ -261,6 +263,7 @@ func (c *Controller) Finish(err error) {
 	}
 	if next.Document != c.state.Document {
 		maps.DeleteFunc(c.tiles, func(tile cell.TileID, _ *tileRecord) bool { return next.Find(tile) == nil })
+		c.gracePeriodEnd = c.Clock.Now + topology.RemovalGracePeriod
 	}
 	c.state, c.isFirstSinceStart = next, false
 	c.recordDrains()

@@ -68,7 +68,8 @@ func (p *plan) followLostNodes() {
 		p.editState().Losses.Nodes = slices.DeleteFunc(slices.Clone(losses.Nodes), hasEnded)
 	}
 	for _, lost := range losses.Nodes {
-		if p.local.NodesByID[lost.ID] != nil {
+		// A removed node is admitted for a while after the generation that removes it.
+		if p.local.NodesByID[lost.ID] != nil || p.Clock.Now < p.gracePeriodEnd {
 			p.sendPing(lost.ID)
 			p.fenceOtherHistory(lost.ID)
 		}

@@ -54,3 +54,17 @@ func TestFirstHandshakeOfADiscardedHistoryIsRefusedDuringTheGracePeriod(t *testi
 		t.Errorf("the initiator got a fence of revision %d, expected %d", initiator.fenceRevision, restored.Revision)
 	}
 }
+
+func TestFencedPeerOfADiscardedHistoryKeepsItsSessionDuringTheGracePeriod(t *testing.T) {
+	n := newTestNetwork(t)
+	id := n.endpoints[1].topology.Self.ID
+	restored := &clusterstate.State{Revision: 3000, Gaps: []clusterstate.Gap{{From: 1, To: 3000}}}
+	restored.Losses = clusterstate.Losses{Nodes: []clusterstate.LostNode{{ID: id, Revision: 1}}, AbandonmentRevision: restored.Revision}
+	n.endpoints[0].conflicts = &conflictRecorder{hasCurrentState: true, hasController: true, state: restored}
+	n.endpoints[1].conflicts = &conflictRecorder{hasCurrentState: true, state: &clusterstate.State{Revision: 5}}
+	n.setAddresses(n.addresses[0].String())
+	for _, payload := range []string{"ping", "fence"} {
+		n.send(0, payload)
+		n.expectReceived(1, payload)
+	}
+}

@@ -54,8 +54,10 @@ func (e *endpoint) updatePeer(p *peer, node *topology.Peer) {
 
 // removeIfExpired forgets a removed node, and its sessions, after topology.RemovalGracePeriod. A node of a discarded
 // history gets no grace period: it refuses the state that lacks it, and stops only at the notice of refuseRemovedPeer.
+// A fenced one keeps it, since the controller stops that over its session.
 func (e *endpoint) removeIfExpired(p *peer) (isRemoved bool) {
-	if p.expiresAt.IsZero() || e.now.Before(p.expiresAt) && (p.introduction == nil || !e.hasDiscardedHistory(p.introduction)) {
+	if p.expiresAt.IsZero() || e.now.Before(p.expiresAt) && (p.introduction == nil || !e.hasDiscardedHistory(p.introduction) ||
+		e.conflicts.ClusterState().Losses.IsFenced(p.ID)) {
 		return false
 	}
 	e.counters.drop(dropNoSession, len(e.stopWaiting(p)))

@@ -29,7 +29,8 @@ func (c *Cluster) DeclareLost(machines ...string) *Operation {
 	return c.Control(controller.Command{Declaration: &controller.Declaration{Machines: machines}})
 }
 
-// fenceRemovedPeer stands for the transport's refusal of a removed node's handshake. A node of a discarded history has no grace period.
+// fenceRemovedPeer stands for the transport's refusal of a removed node's handshake.
+// During its grace period, it refuses only a node of a discarded history.
 func (p *process) fenceRemovedPeer(packet *Packet) {
 	c, peer, local := p.cluster, packet.From, p.node.Local
 	if local.NodesByID[peer.ID] != nil || p.isPaused || packet.OriginGeneration.Origin != local.Origin || !p.machine.HasCurrentState() {

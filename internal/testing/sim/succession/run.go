@@ -1,5 +1,6 @@
 // Package succession derives from one seed a run in which one tile's log is replaced again and again: by a removal, a forced removal
-// whose replicas return, or a recreation. These lose acknowledged writes on the operator's word, so package promise does not apply.
+// whose replicas return, also from a history that a restore has discarded, or a recreation.
+// These lose acknowledged writes on the operator's word, so package promise does not apply.
 // The run checks instead that
 //
 //   - no write is abandoned unless all machines of its tile are declared lost,

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -65,9 +67,14 @@ func (r *run) abandonTile() {
 	nodes, content := r.listNodes(victimNodes), pick(r.random, layoutWithoutMembership, layoutWithoutTile, layoutWithoutNodes)
 	// A restart of the machines that are cut off needs no controller once their disks are confirmed.
 	r.cluster.RunFor(settleTime)
-	r.cluster.Network.Isolate(nodes...)
-	for _, n := range nodes[:pick(r.random, 0, 0, 1, len(nodes))] {
-		n.Machine.LosePower()
+	missesRestore := content != layoutWithoutMembership && r.random.IntN(4) == 0
+	if missesRestore {
+		r.restoreWithout(nodes)
+	} else {
+		r.cluster.Network.Isolate(nodes...)
+		for _, n := range nodes[:pick(r.random, 0, 0, 1, len(nodes))] {
+			n.Machine.LosePower()
+		}
 	}
 	if declaredCount := r.random.IntN(2 * len(nodes)); declaredCount < len(nodes) {
 		r.await("the declaration", r.cluster.DeclareLost(strings.Split(victimNodes[:declaredCount], "")...), false)
@@ -80,10 +87,37 @@ func (r *run) abandonTile() {
 		r.cluster.RunFor(topology.RemovalGracePeriod)
 		r.isWriting = true
 	}
-	r.returnMachines(nodes)
+	if missesRestore {
+		// A node that restarts before its first contact is refused as any other of a discarded history, and keeps its directory.
+		r.cluster.Network.Heal()
+		r.cluster.RunFor(maxStopDelay)
+	} else {
+		r.returnMachines(nodes)
+	}
 	r.checkReplicasHaveStopped(content)
 	r.checkAcknowledgedWrites(nodes)
+	for index := 0; missesRestore && index < len(nodes); index++ {
+		nodes[index].Machine.Wipe()
+		nodes[index].Start()
+	}
 	r.await("the addition", r.beginApply(layoutWhole, false), false)
+}
+
+// restoreWithout restores all other machines from copies, while the nodes run on behind a partition with a later revision.
+func (r *run) restoreWithout(nodes []*sim.Node) {
+	others, images := r.listNodes("abc"+stateNodes), map[*sim.Node]sim.DiskImage{}
+	for _, n := range others {
+		images[n] = n.Machine.TakeImage()
+	}
+	// Without a restart of the controller, the discarded history has the lower revisions, as Cluster.State needs.
+	r.cluster.Control(controller.Command{Drain: stateNodes[:1]})
+	r.cluster.RunFor(settleTime)
+	r.cluster.Network.Isolate(nodes...)
+	for _, n := range others {
+		n.Machine.RollBack(images[n])
+	}
+	r.cluster.StartAll()
+	r.cluster.RunFor(settleTime)
 }
 
 // returnMachines heals the network among power losses and failures to write a file.

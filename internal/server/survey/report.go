@@ -67,7 +67,7 @@ func newReport(result *NodeResult, generation uint64, options *sheafv1.GetCluste
 	status.Tiles = slices.DeleteFunc(status.Tiles, func(tile *sheafv1.TileStatus) bool {
 		return tile.Detail == "" && (!tile.Owned || tile.Writable && tile.Redundant)
 	})
-	if options.GetIncludeNodes() || needsAttention(status, generation) || len(status.AbandonedFiles)+len(status.ReturnedNodes) > 0 {
+	if options.GetIncludeNodes() || needsAttention(status, generation) {
 		report.Nodes = []*sheafv1.GetNodeStatusResponse{status}
 	}
 	truncateLists(report, options)
@@ -77,7 +77,7 @@ func newReport(result *NodeResult, generation uint64, options *sheafv1.GetCluste
 // needsAttention selects the nodes that a wave of the given generation lists in any case.
 func needsAttention(status *sheafv1.GetNodeStatusResponse, generation uint64) bool {
 	return status.State != sheafv1.NodeState_NODE_STATE_READY || status.Detail != "" || status.UnhealthyReason != "" ||
-		status.Generation != generation || !status.RedundancyRestored
+		status.Generation != generation || !status.RedundancyRestored || len(status.AbandonedFiles)+len(status.ReturnedNodes) > 0
 }
 
 func addOverlap(report *sheafv1.SubtreeReport, tile *sheafv1.TileReport, state *node.OverlapState, options *sheafv1.GetClusterStatusRequest) {

@@ -26,6 +26,7 @@ type Result struct {
 	ForeignDiskCount, DoubleDiskLossCount, PurgeCheckCount, RevivalCount, MoveFaultCount               int
 	SiteFailureCount, SiteDiskLossCount                                                                int
 	FinalizationCount                                                                                  int
+	RefusedRetryCount                                                                                  int
 	PacketCount                                                                                        uint64
 	SimulatedTime                                                                                      time.Duration
 }
@@ -76,6 +77,9 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 			err = fmt.Errorf("panic: %v\n%s", recovered, debug.Stack())
 		}
 	}()
+	if seed%successionSeedDivisor == 0 {
+		return runSuccession(seed, trace)
+	}
 	r := &run{random: rand.New(rand.NewPCG(seed, 1)), images: map[*sim.Machine][]sim.DiskImage{}, isRedundant: true, repairedLossCounts: map[*sim.Node]int{}}
 	runFaults, machineCount, hasControllerMachines := r.runMixedFaults, pick(r.random, 2, 3, 3, 3, 4, 4, 5), false
 	r.repairDelay = pick(r.random, 100*time.Millisecond, time.Second, 3*time.Second, time.Minute)

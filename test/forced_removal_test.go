@@ -29,7 +29,8 @@ func TestForcedRemovalNeedsADeclarationAndKeepsLaterWrites(t *testing.T) {
 			if removesNodes {
 				next.Nodes = next.Nodes[3:]
 			}
-			apply := []string{"topology", "apply", "--delete-data", "--revert", "--abandon-writes", "--address", survivor, writeTopologyFile(t, &next)}
+			path := writeTopologyFile(t, &next)
+			apply := []string{"topology", "apply", "--delete-data", "--revert", "--abandon-writes", "--address", survivor, path}
 			declare := []string{"cluster", "declare-lost", "m0", "m1", "m2", "--address", survivor}
 
 			f.Network().Partition(lost.Names(), []string{"n3", "n4", "n5"})
@@ -67,7 +68,8 @@ func (f *fixture) checkAbandonedFiles(nodes localcluster.Group, expectedRow stri
 	var outputs []string
 	var path string
 	for _, name := range nodes.Names() {
-		path = f.waitForNodeStatus(name, func(status *sheafv1.GetNodeStatusResponse) bool { return len(status.AbandonedFiles) == 1 }).AbandonedFiles[0]
+		status := f.waitForNodeStatus(name, func(status *sheafv1.GetNodeStatusResponse) bool { return len(status.AbandonedFiles) == 1 })
+		path = status.AbandonedFiles[0]
 		outputs = append(outputs, collapseSpaces(f.runCommand("abandoned", path).checkSuccess()))
 	}
 	if len(slices.DeleteFunc(slices.Clone(outputs), func(output string) bool { return !strings.Contains(output, expectedRow) })) < 2 {

@@ -79,7 +79,8 @@ func declareLost(run *controlRun) (summary string, err error) {
 	if len(machines) > 1 {
 		subject = fmt.Sprintf("the machines %q are", machines)
 	}
-	return fmt.Sprintf("%s declared lost on %d other nodes; bring a lost machine back only with an empty data directory", subject, toldCount), nil
+	return fmt.Sprintf("%s declared lost on %d other nodes; bring a lost machine back only with an empty data directory",
+		subject, toldCount), nil
 }
 
 // isUnrecordable reports that the cluster has no controller, or has not been finalized.
@@ -150,7 +151,8 @@ func countShared(names, others []string) int {
 }
 
 // tellSurvivors fails if a node refuses the declaration, or if none answers.
-func tellSurvivors(run *controlRun, routing *sheafv1.GetTopologyResponse, machines []string) (toldCount int, silentNodes []string, err error) {
+func tellSurvivors(run *controlRun, routing *sheafv1.GetTopologyResponse,
+	machines []string) (toldCount int, silentNodes []string, err error) {
 	isLost := func(node *sheafv1.NodeRoute) bool { return slices.Contains(machines, node.Machine) }
 	survivors := slices.DeleteFunc(slices.Clone(routing.Nodes), isLost)
 	callErrors := callNodes(run.ctx, survivors, func(ctx context.Context, node *sheafv1.NodeRoute) (err error) {

@@ -70,7 +70,8 @@ func (c *Controller) examineDeparture(change *clusterstate.Change, lost abandonm
 	case len(leaving) > 0:
 		detail = fmt.Sprintf("waiting for the tiles %q to pass their writes to the tiles that keep their strips", c.listFirstTileNames(leaving))
 	default:
-		detail = fmt.Sprintf("waiting for the tiles %q to commit the cells and purges of the neighbours that they lose", c.listFirstTileNames(sealing))
+		detail = fmt.Sprintf("waiting for the tiles %q to commit the cells and purges of the neighbours that they lose",
+			c.listFirstTileNames(sealing))
 	}
 	if !change.AbandonsWrites {
 		detail += "; reconnect their machines, or " + abandonmentAdvice

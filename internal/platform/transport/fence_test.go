@@ -25,7 +25,8 @@ func TestRemovedPeerObeysTheFenceOfAConfirmedNode(t *testing.T) {
 	} {
 		n := newTestNetwork(t)
 		initiator := &conflictRecorder{hasCurrentState: true, hasController: true, state: &clusterstate.State{Revision: test.revision}}
-		responder := &conflictRecorder{hasCurrentState: test.isConfirmed, hasController: test.hasController, fencesPeers: test.isFenced, state: restored}
+		responder := &conflictRecorder{hasCurrentState: test.isConfirmed, hasController: test.hasController, state: restored}
+		responder.fencesPeers = test.isFenced
 		n.endpoints[1].topology.Self.ID = topology.NewNodeID("n1")
 		n.setVersion(0, 7, 2)
 		n.setVersion(1, 7, 1)

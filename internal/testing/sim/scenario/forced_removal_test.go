@@ -218,7 +218,9 @@ func TestBackupThatHasWrittenItsFileAcknowledgesNothingForAnOutdatedOwner(t *tes
 	s.withholdState(owner)
 	elections := s.reserveElection("east", owner)
 	s.Network.Heal()
-	s.waitUntil("e and f to install the generation", func() bool { return s.GetNode("e").Local.Generation+s.GetNode("f").Local.Generation == 4 })
+	s.waitUntil("e and f to install the generation", func() bool {
+		return s.GetNode("e").Local.Generation == 2 && s.GetNode("f").Local.Generation == 2
+	})
 	s.RunFor(settleTime)
 	_, err := s.tryWriteAt(owner, eastLinePath, cell.NewText("refused"))
 	s.require(err != nil, "the write to fail")

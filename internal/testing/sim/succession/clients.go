@@ -38,7 +38,8 @@ type clients struct {
 
 func (r *run) startClients() {
 	for range 3 {
-		r.members = append(r.members, &client{issueTime: uint64(startTime + pick(r.random, 0, -time.Hour, time.Hour, 50*year, 200*year).Milliseconds())})
+		clockOffset := pick(r.random, 0, -time.Hour, time.Hour, 50*year, 200*year)
+		r.members = append(r.members, &client{issueTime: uint64(startTime + clockOffset.Milliseconds())})
 	}
 	r.scheduleWrite()
 }

@@ -179,7 +179,8 @@ func (r *run) checkAcknowledgedWrites(nodes []*sim.Node) {
 		case len(holders[write.key]) >= 2:
 			r.AbandonedWriteCount++
 		default:
-			r.cluster.Failf("P1: the acknowledged write of %s/%s is not in the cluster, and only in the files of %v", write.strip, write.key, holders[write.key])
+			r.cluster.Failf("P1: the acknowledged write of %s/%s is not in the cluster, and only in the files of %v",
+				write.strip, write.key, holders[write.key])
 		}
 	}
 }

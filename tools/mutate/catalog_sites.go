@@ -33,6 +33,11 @@ var siteMutations = []mutation{
 		"operations/TestFirstMachineOfAReturningSiteGetsNoOtherReplicas",
 	},
 	{
+		"second-repair-forgets-intent", "A second repair takes the first one's placement for the intended one", controllerDirectory + "intended_placement.go",
+		"if len(intended) == 0 {", "if true {",
+		"operations/TestReplicasReturnAfterTheRepairOfTwoMachines",
+	},
+	{
 		"declare-incoming-replica", "The declaration of a site waives its incoming replica instead of its voter", replicationDirectory + "log.go",
 		" || l.keepsDeclarationBeside(node.node)", "",
 		"TestDeclaredSiteIsWaivedDuringAMoveWithinIt",

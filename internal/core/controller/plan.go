@@ -248,6 +248,7 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 	}
 	placement := p.edit(tile.Tile)
 	placement.Replicas, placement.Added = slices.DeleteFunc(placement.Replicas, func(node topology.NodeID) bool { return node == removed }), 0
+	placement.IntendedReplicas = nil
 	if removed != 0 {
 		placement.RecordReplicaRemoval(removed)
 		p.nodesByID[removed].replicaCount--

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -47,7 +48,7 @@ func (p *plan) getSiteReturnTime(node *nodeModel) time.Duration {
 
 // spread moves one replica out of a site that holds two, which only a change of the sites causes, and reports whether it has.
 func (p *plan) spread(tile tileModel) bool {
-	if p.local.Self.Site == "" {
+	if placement.IsSpread(p.local.RoutesByID[tile.Tile].Replicas) {
 		return false
 	}
 	colocated := slices.DeleteFunc(slices.Clone(tile.Replicas), func(id topology.NodeID) bool {

@@ -29,7 +29,7 @@ func (p *plan) advanceTiles() {
 			p.note(tile.Tile, kindCopy, "building replicas", 0)
 		case tile.Added != 0:
 			p.edit(tile.Tile).Added = 0
-		case !p.retire(tile) && !p.spread(tile) && !p.replaceDrained(tile):
+		case !p.retire(tile) && !p.spread(tile) && !p.replaceDrained(tile) && !p.returnToIntended(tile):
 			p.approachGoal(tile)
 		}
 		p.release(tile)
@@ -148,7 +148,7 @@ func (p *plan) repair(tile tileModel) {
 		case target == nil:
 			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one%s", failed.Machine, condition, p.formatUndrainAdvice()), 0)
 			return
-		case p.replace(tile, failed.ID, target):
+		case p.replaceFailed(tile, failed, target):
 			p.Logger.Info("replacing a failed replica", "tile", p.local.RoutesByID[tile.Tile].Tile, "node", failed.Name, "condition", condition, "replacement", target.Name)
 		}
 	}

@@ -36,4 +36,6 @@ var (
 
 	// Sites is the node property "site".
 	Sites = Feature{"sites", 6}
+	// IntendedPlacements lets replicas return to the machines from which a repair has moved them.
+	IntendedPlacements = Feature{"intended placements", 6}
 )

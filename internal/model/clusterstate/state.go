@@ -58,6 +58,8 @@ type Placement struct {
 	// FormerReplicas lists the nodes that have left Replicas since RemovalRevision was last 0. They may be voters until it
 	// is 0 again. The list is empty if an earlier stored format set RemovalRevision.
 	FormerReplicas []topology.NodeID
+	// IntendedReplicas, unless empty, is what Replicas was before the repairs that no other move has followed.
+	IntendedReplicas []topology.NodeID
 	// Goal, unless 0, is the node to which the tile is moving. Added, unless 0, is a replica that is being built.
 	Goal, Added topology.NodeID
 	IsNew       bool

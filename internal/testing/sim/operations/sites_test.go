@@ -204,3 +204,20 @@ func TestBalancerFillsNewMachinesWithinTheRule(t *testing.T) {
 	r.requireSpread()
 	r.requireAvailable(maxMovePause)
 }
+
+func TestSitesAreRegroupedAndRemoved(t *testing.T) {
+	r := startRing(t, addSites(makeRingFile(1, 6, 12), 3), nil)
+	regrouped := makeRingFile(2, 6, 12)
+	for index := range regrouped.Nodes {
+		regrouped.Nodes[index].Site = fmt.Sprint("s", index%3)
+	}
+	r.apply(regrouped, false)
+	r.awaitSettled()
+	r.requireSpread()
+	r.requireAvailable(maxMovePause)
+	r.requireSiteLossIsSurvived("s2")
+
+	r.apply(makeRingFile(3, 6, 12), false)
+	r.awaitSettled()
+	r.requireConvergence()
+}

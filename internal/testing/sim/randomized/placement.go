@@ -130,6 +130,8 @@ func (r *run) findUnfinishedPlacement(placement *clusterstate.Placement) string 
 		return "is still being created, copied or moved"
 	case len(placement.Replicas) < min(r.countMachines(), topology.BackupCount+1):
 		return "lacks a third replica"
+	case r.canReturnReplicas(placement):
+		return "has not returned to the machines that it had before a repair"
 	case r.hasSites() && !r.checker.AreAllLogsSpread():
 		return "or another log has two replicas in one site"
 	case pinned != nil && !isDrained(pinned) && !pinned.Machine.IsDisabled && owner != pinned &&
@@ -285,4 +287,15 @@ func (r *run) hasMachineQuorum(isAbsent func(*sim.Node) bool) bool {
 	}
 	writeCount, _ := clusterstate.CountMinEpochQuorums(len(machines))
 	return len(machines)-len(absent) >= writeCount
+}
+
+// canReturnReplicas reports that a repair has changed placement, and that all of its earlier nodes could hold it again.
+func (r *run) canReturnReplicas(placement *clusterstate.Placement) bool {
+	domains := map[string]bool{}
+	for _, n := range r.listMembers() {
+		if slices.Contains(placement.IntendedReplicas, n.ID) && !slices.Contains(r.cluster.State.Drained, n.Machine.Name) {
+			domains[r.getFailureDomain(n.Machine)] = true
+		}
+	}
+	return len(domains) > topology.BackupCount
 }

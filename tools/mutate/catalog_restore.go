@@ -77,4 +77,9 @@ var restoreMutations = []mutation{
 		"command.Change != nil && c.state.IsRestoring():", "false:",
 		"scenario/TestTopologyCannotChangeDuringARestore",
 	},
+	{
+		"repeated-restore-ignores-replace", "A complete restore ignores the --replace of a repeat", controllerDirectory + "restore.go",
+		"s.Next.Phase && hasReplaced", "s.Next.Phase && (hasReplaced || true)",
+		"scenario/TestOnlyACompleteRestoreReplacesACluster",
+	},
 }

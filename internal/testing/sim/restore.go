@@ -2,16 +2,16 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
-	"github.com/sarnhold-transit/sheafstore/internal/core/cut"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
-	"github.com/sarnhold-transit/sheafstore/internal/core/spill"
+	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/format/snapshot"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -178,22 +178,15 @@ func (r *Restorer) Sleep(_ context.Context, duration time.Duration) error {
 	return r.cluster.Err()
 }
 
-// SaveOwnerLogs returns a snapshot of the committed logs of the present owners. All tiles must be served, with one generation.
-func (c *Cluster) SaveOwnerLogs() (*restorer.Source, error) {
-	merger, err := cut.NewMerger(c.State, c.Topology, spill.NewStore(new(spill.MemoryFile)))
-	if err != nil {
-		return nil, err
+// SaveSnapshot runs the simulation until a Saver has ended, and returns its snapshot.
+func (c *Cluster) SaveSnapshot() (*restorer.Source, error) {
+	const saveTimeout = 20 * time.Second
+	saver := c.StartSave(tile.MaxLogPageBytes, saveTimeout)
+	if !c.RunUntil(3*saveTimeout, func() bool { return saver.IsDone }) {
+		return nil, cmp.Or(c.Err(), errors.New("the save does not end"))
 	}
-	for tile := range merger.DefineTiles() {
-		owner := c.GetOwner(tile.Name)
-		committed, _ := owner.StateMachine().InspectTiles().Logs.GetLog(tile.ID).ReadCommitted()
-		if err := merger.AddLog(tile, cut.Log{Prefix: committed, OwnerEpoch: owner.GetOwnerEpoch(tile.Name)}); err != nil {
-			return nil, err
-		}
+	if saver.Err != nil {
+		return nil, saver.Err
 	}
-	var file bytes.Buffer
-	if err := merger.Write(&file, wallClockOrigin.Add(c.now), func(int, int) error { return nil }); err != nil {
-		return nil, err
-	}
-	return OpenSnapshot(file.Bytes())
+	return OpenSnapshot(saver.File)
 }

@@ -59,7 +59,7 @@ func (r *run) checkProgress() {
 		r.checkPurge()
 		r.checkQuiescence()
 	}
-	if r.random.IntN(8) == 0 && r.cluster.Err() == nil {
+	if r.random.IntN(8) == 0 && r.cluster.Err() == nil && !r.isRestoreSource() {
 		r.checkDoubleDiskLoss()
 	}
 }

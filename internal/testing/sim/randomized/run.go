@@ -36,6 +36,7 @@ type run struct {
 	workload
 	messageFaults
 	generations
+	restoration
 	upgrade
 	random  *rand.Rand
 	cluster *sim.Cluster
@@ -80,7 +81,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	if seed%successionSeedDivisor == 0 {
 		return runSuccession(seed, trace)
 	}
-	r := &run{random: rand.New(rand.NewPCG(seed, 1)), images: map[*sim.Machine][]sim.DiskImage{}, isRedundant: true, repairedLossCounts: map[*sim.Node]int{}}
+	r := newRun(rand.New(rand.NewPCG(seed, 1)))
 	runFaults, machineCount, hasControllerMachines := r.runMixedFaults, pick(r.random, 2, 3, 3, 3, 4, 4, 5), false
 	r.repairDelay = pick(r.random, 100*time.Millisecond, time.Second, 3*time.Second, time.Minute)
 	switch r.random.IntN(16) {
@@ -104,16 +105,9 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	}
 	first := drawLayout(r.random, cmp.Or(siteMachineCount, machineCount), hasControllerMachines)
 	first.siteLayout = sites
-	compiled, err := topology.Compile(first.makeFile())
-	if err != nil {
+	if err := r.createCluster(first, r.drawOptions(seed, trace)); err != nil {
 		return result, err
 	}
-	r.cluster = sim.NewCluster(compiled, r.drawOptions(seed, trace))
-	r.checker = promise.NewChecker(r.cluster)
-	r.cluster.OnFatalError, r.cluster.OnRevision, r.cluster.MayStart = r.replaceUnusableFile, r.followRevision, r.mayStart
-	r.wasMember = map[string]bool{}
-	r.addFile(first, compiled)
-	r.adoptGeneration()
 	r.startActivePhase()
 	r.scheduleFinalization()
 	runFaults()
@@ -122,7 +116,27 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	r.isActive = false
 	r.checkProgress()
 	r.awaitFinalization()
-	return r.summarize(), r.cluster.Err()
+	err = r.restoreElsewhere(seed, trace)
+	return r.summarize(), err
+}
+
+func newRun(random *rand.Rand) *run {
+	return &run{random: random, images: map[*sim.Machine][]sim.DiskImage{}, isRedundant: true, repairedLossCounts: map[*sim.Node]int{}}
+}
+
+// createCluster starts no node.
+func (r *run) createCluster(first *layout, options sim.Options) error {
+	compiled, err := topology.Compile(first.makeFile())
+	if err != nil {
+		return err
+	}
+	r.cluster = sim.NewCluster(compiled, options)
+	r.checker = promise.NewChecker(r.cluster)
+	r.cluster.OnFatalError, r.cluster.OnRevision, r.cluster.MayStart = r.replaceUnusableFile, r.followRevision, r.mayStart
+	r.wasMember = map[string]bool{}
+	r.addFile(first, compiled)
+	r.adoptGeneration()
+	return nil
 }
 
 func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {

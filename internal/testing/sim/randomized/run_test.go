@@ -87,6 +87,7 @@ func addResult(totals map[string]int, result Result) {
 		"takeovers": result.TakeoverCount, "deposed_calls": result.DeposedCallCount, "replica_reads": result.ReplicaReadCount,
 		"resumed_watches": result.ResumedWatchCount, "declarations": result.DeclarationCount, "timed_faults": result.TimedFaultCount,
 		"revisions": result.RevisionCount, "operations": result.OperationCount, "repairs": result.RepairCount, "removed_nodes": result.RemovedNodeCount,
+		"restores": result.RestoreCount, "saved_retries": result.SavedRetryCount,
 		"site_failures": result.SiteFailureCount, "site_disk_losses": result.SiteDiskLossCount, "two_site_writes": result.TwoSiteWriteCount,
 		"double_disk_losses": result.DoubleDiskLossCount,
 		"revivals":           result.RevivalCount, "move_faults": result.MoveFaultCount, "finalizations": result.FinalizationCount,

@@ -85,6 +85,12 @@ func (r *run) drawTarget(tile string) promise.Target {
 
 // submitAttempt keeps the session of an acknowledgement. done may be nil.
 func (r *run) submitAttempt(request *promise.Request, done func(*promise.Attempt)) {
+	if !r.mayWrite() {
+		if done != nil {
+			done(&promise.Attempt{Outcome: promise.OutcomeRefused})
+		}
+		return
+	}
 	request.Node = r.pickServer(request.Tile)
 	r.checker.SubmitWrite(request, func(attempt *promise.Attempt) {
 		if attempt.Outcome == promise.OutcomeAcknowledged {

@@ -102,7 +102,7 @@ func saveLine(t *testing.T, seed uint64, keyCount int) savedCluster {
 
 func (s *scenario) saveCluster() savedCluster {
 	s.t.Helper()
-	source, err := s.SaveOwnerLogs()
+	source, err := s.SaveSnapshot()
 	s.require(err == nil, fmt.Sprint("a valid snapshot, but: ", err))
 	return savedCluster{s, source, s.describeCells()}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
@@ -352,5 +353,40 @@ func TestWritesOfASlowClockSupersedeTheRestoredOnes(t *testing.T) {
 		write := request.Writes[0]
 		cells, _ := s.checker.Inspect("t", "line")
 		s.require(slices.Equal(listLiveVersions(cells[write.Key]), []cell.Version{write.Version}), fmt.Sprintf("the far end of the line to show only %v", write))
+	}
+}
+
+func TestOnlyACompleteRestoreReplacesACluster(t *testing.T) {
+	saved := saveLine(t, 1, 3)
+	s := startTarget(t, 2, nil, saved)
+	runCommand := func(replacedOrigin uint64, interruptedCall string) error {
+		command := s.NewRestorer()
+		command.Options.ReplacedOrigin = replacedOrigin
+		command.BeforeCall = func(description string) error {
+			if description == interruptedCall {
+				return errInterrupted
+			}
+			return nil
+		}
+		_, err := command.Run(saved.source)
+		return err
+	}
+	sourceOrigin := saved.source.State.Origin
+	err := runCommand(sourceOrigin, fmt.Sprint("step ", clusterstate.RestoreComplete))
+	s.require(errors.Is(err, errInterrupted) && s.State.GetReplacedOrigin() == 0, fmt.Sprint("an interruption without effect, but: ", err))
+	s.requireRestore(saved)
+	s.require(s.State.GetReplacedOrigin() == 0, "a repeat without --replace to replace no cluster")
+
+	err = runCommand(sourceOrigin, "")
+	s.require(err == nil, fmt.Sprint("a repeat to add --replace, but: ", err))
+	s.requireRestore(saved)
+	s.RunFor(settleTime)
+	s.losePowerEverywhere()
+	s.startAll()
+	expected := clusterstate.NewReplacedCluster(sourceOrigin, saved.source.State, saved.source.Topology)
+	s.require(len(expected.PeerAddresses) >= 3, "an address on each of the saved machines")
+	for _, n := range s.Nodes {
+		actual := n.StateMachine().ClusterState().Restore.Replaced
+		s.require(reflect.DeepEqual(actual, expected), fmt.Sprintf("%s to replace %v, but it replaces %v", n.Name, expected, actual))
 	}
 }

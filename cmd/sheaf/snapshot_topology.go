@@ -49,6 +49,9 @@ func newSnapshotTopologyCommand() *cobra.Command {
 			err = deployment.Deploy(file)
 		case nodesPath != "":
 			err = adoptNodes(file, nodesPath)
+		default:
+			// A later generation may lack the backups that a first one needs.
+			err = topology.Place(file)
 		}
 		if err != nil {
 			return err

@@ -58,6 +58,11 @@ var answerMutations = []mutation{
 		"TestWatchWithinOneNodeNeedsBothLeases",
 	},
 	{
+		"renewal-awaits-overdue-tile", "A renewal waits for a confirmation that has become overdue", agreementDirectory + "renewal_leases.go",
+		"t.isRemoved || t.owner.IsConfirmationOverdue()", "t.isRemoved",
+		"TestTileWithoutBackupsUnsettlesNoOtherWatchOfItsNode",
+	},
+	{
 		"renewal-precedes-event", "A renewal serves a watch although it preceded the last event", agreementDirectory + "renewal.go",
 		" && beganAt > s.reportedAt", "",
 		"TestRenewalFromBeforeAnEventDoesNotServeTheWatch",

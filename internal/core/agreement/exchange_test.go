@@ -73,6 +73,7 @@ func (n *testNode) HandleSuspicion(cell.TileID)                     {}
 func (n *testNode) OwnerEpoch() uint64                              { return 1 }
 func (n *testNode) Confirm(done func(bool))                         { n.confirmations = append(n.confirmations, done) }
 func (n *testNode) IsConfirmedSince(uint64) bool                    { return true }
+func (n *testNode) IsConfirmationOverdue() bool                     { return false }
 func (n *testNode) IsLeasedAt(time.Duration) bool                   { return true }
 func (n *testNode) HasUncommittedCells(*topology.LocalOverlap) bool { return n.hasUncommittedCells }
 func (n *testNode) CommitShownCells(done func(bool))                { n.commits = append(n.commits, done) }

@@ -108,7 +108,7 @@ func (g *Engine) sendRenewals() {
 		}
 		g.renewals[r.ID] = r
 		r.send()
-		renewLeases(r.endpoints, func() {
+		g.renewLeases(r.endpoints, func() {
 			r.hasLeases = true
 			r.finishIfComplete()
 		})
@@ -147,27 +147,6 @@ func (e *Endpoint) isLeasedAt(moment time.Duration) bool {
 	return !e.tile.isRemoved && e.tile.owner.IsLeasedAt(moment)
 }
 
-// renewLeases confirms each tile of endpoints that lacks its lease. It calls done when those have succeeded or failed.
-func renewLeases(endpoints []*Endpoint, done func()) {
-	var tiles []*Tile
-	for _, e := range endpoints {
-		if e != nil && !slices.Contains(tiles, e.tile) && !e.tile.isRemoved && !e.isLeasedAt(e.engine.Clock.Now) {
-			tiles = append(tiles, e.tile)
-		}
-	}
-	pendingCount := len(tiles)
-	for _, t := range tiles {
-		t.owner.Confirm(func(bool) {
-			if pendingCount--; pendingCount == 0 {
-				done()
-			}
-		})
-	}
-	if len(tiles) == 0 {
-		done()
-	}
-}
-
 // HandleRenewal tells the sender which of its overlaps are unchanged.
 func (g *Engine) HandleRenewal(received link.Message) error {
 	request := &g.receivedRenewal
@@ -182,7 +161,7 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 			unchanged[index] = e
 		}
 	}
-	renewLeases(unchanged, func() {
+	g.renewLeases(unchanged, func() {
 		reply := wire.RenewalReply{ID: id, IsDelayed: g.Clock.Now > receivedAt}
 		for index, e := range unchanged {
 			if e != nil && e.isLeasedAt(receivedAt) {

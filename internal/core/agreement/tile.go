@@ -19,12 +19,13 @@ const (
 	lossDuration = 2 * time.Second
 )
 
-// Owner is a tile during one owner epoch, as its endpoints see it. replication.Owner documents the first four methods.
+// Owner is a tile during one owner epoch, as its endpoints see it. replication.Owner documents the first five methods.
 type Owner interface {
 	OwnerEpoch() uint64
 	Confirm(done func(isConfirmed bool))
 	IsConfirmedSince(startTime uint64) bool
 	IsLeasedAt(moment time.Duration) bool
+	IsConfirmationOverdue() bool
 	// Learn calls done once the updates may be joined, which can be at once. It may drop them.
 	Learn(source *Endpoint, updates []section.Update, groups order.Groups, done func())
 	// HasUncommittedCells reports that an overlap has a cell which is only in the log of another neighbour.

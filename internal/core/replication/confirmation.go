@@ -43,6 +43,9 @@ func (o *Owner) Confirm(done func(isConfirmed bool)) {
 	}
 }
 
+// IsConfirmationOverdue reports that a confirmation has timed out at the primary and then at every voter, and that none has succeeded since.
+func (o *Owner) IsConfirmationOverdue() bool { return o.confirmMissCount > 1 }
+
 // IsConfirmedSince reports that this node still owned the tile at some time after startTime.
 func (o *Owner) IsConfirmedSince(startTime uint64) bool {
 	o.collectGrants()
@@ -149,7 +152,7 @@ func (o *Owner) handleConfirmTimeout() {
 		// The backoff must not postpone the failure, which P5 bounds for a write with a precondition.
 		o.confirmTimer.SetNoLaterThan(time.Duration(o.waiters[count].startTime) + confirmTimeout)
 	}
-	if o.confirmMissCount > 1 {
+	if o.IsConfirmationOverdue() {
 		o.finishConfirmations(count, false)
 	}
 }

@@ -263,11 +263,12 @@ func (b *backup) sendRecords() {
 		size := log.end - b.next - min(withheldBytes, log.end-b.next)
 		isUnbudgeted := b.hasUnbudgetedBytes()
 		if isUnbudgeted {
-			size = b.lagLimit.unbudgetedEnd - b.next
+			size = min(b.lagLimit.unbudgetedEnd-b.next, b.lagLimit.unbudgetedAppendBytes)
 		}
 		isProbing := b.progress == backupProbing || b.progress == backupSilent || b.timeoutCount >= silenceMissCount
 		// An empty append has a higher class than a paced one, so it could overtake that and report a gap.
-		if len(b.inFlight) > 0 && (isProbing || b.pacing.isActive && !isUnbudgeted) {
+		isWholeExcess := isUnbudgeted && b.lagLimit.unbudgetedAppendBytes > maxAppendSize
+		if len(b.inFlight) > 0 && (isProbing || b.pacing.isActive && !isWholeExcess) {
 			return
 		}
 		if isProbing {

@@ -1,5 +1,7 @@
 package replication
 
+import "time"
+
 // A catch-up sends the log in order and within the gossip budget, so writes near that budget would keep it from ending.
 // Its lag therefore has a limit, which falls with each budgeted append. The owner sends as many bytes outside the budget
 // as new records have pushed the lag beyond that limit. A current backup gets the same number of bytes at the same time.
@@ -16,6 +18,10 @@ type lagLimit struct {
 	isReached bool
 	// budgetedEnd is the end of the budgeted appends. The bytes from there to unbudgetedEnd need no budget.
 	budgetedEnd, unbudgetedEnd uint64
+	// unbudgetedAppendBytes bounds an append of the latter. One is in flight at a time, unless this exceeds maxAppendSize.
+	unbudgetedAppendBytes uint64
+	// withinLimitAt is the last time at which the lag had no excess, apart from the unbudgeted bytes.
+	withinLimitAt time.Duration
 }
 
 func (b *backup) getLag() uint64 {
@@ -31,6 +37,7 @@ func (b *backup) beginCatchUp() {
 	} else {
 		b.lagLimit = lagLimit{maxBytes: lag + lag/lagSlackDivisor}
 	}
+	b.lagLimit.withinLimitAt = b.host.Clock.Now
 }
 
 // recordBudgetedAppend lowers the limit for an append of the bytes [from, to). Repeated bytes count once.
@@ -48,9 +55,16 @@ func (l *lagLimit) recordBudgetedAppend(from, to, logEnd uint64) {
 // enforceLagLimit exempts the excess over the limit from the budget. It waits until the budgeted appends are
 // acknowledged, so that their repetition is not exempt.
 func (b *backup) enforceLagLimit() {
-	l, end := &b.lagLimit, b.owner.log.log.end
+	l, end, now := &b.lagLimit, b.owner.log.log.end, b.host.Clock.Now
 	if b.next >= l.budgetedEnd && len(b.inFlight) == 0 && end-b.next > l.maxBytes+minCatchUpBytes {
 		l.unbudgetedEnd, l.isReached = end-l.maxBytes, true
+		// The excess leaves at twice the rate at which it has grown. After a stall on a congested link,
+		// one append with all of it would queue in front of the commits of every tile.
+		share := min(2*b.roundTrip.GetExpected().Seconds()/max(now-l.withinLimitAt, 1).Seconds(), 1)
+		l.unbudgetedAppendBytes = max(uint64(share*float64(l.unbudgetedEnd-b.next)), maxLazyBytes)
+	}
+	if end-max(b.next, l.unbudgetedEnd) <= l.maxBytes {
+		l.withinLimitAt = now
 	}
 }
 

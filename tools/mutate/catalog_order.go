@@ -60,6 +60,12 @@ var orderMutations = []mutation{
 		"TestHintOpensNoGap",
 	},
 	{
+		"last-broadcast-without-marks", "A broadcast that leaves after its owner epoch has no marks", "internal/core/gossip/broadcast.go",
+		"\townMark := sequences.TakeOwnMark()",
+		"\tif b.relay.GetStrip(strip.LocalStrip) != strip {\n\t\tsequences = nil\n\t}\n\townMark := sequences.TakeOwnMark()",
+		"TestLastBroadcastOfAnOwnerEpochHasItsMarks",
+	},
+	{
 		"broadcast-without-start", "A broadcast claims all earlier requests of its origin", orderDirectory + "strip.go",
 		"mark.After = s.broadcastAfter", "",
 		"TestOvertakingBroadcastIsWithheldUntilTheEarlierOneArrives",

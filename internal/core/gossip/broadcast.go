@@ -49,8 +49,6 @@ const (
 type Relay interface {
 	// GetStrip returns the cells of a strip, or nil unless the node owns its tile.
 	GetStrip(*topology.LocalStrip) *section.Strip
-	// FindSequences returns nil if the node no longer owns the tile of a strip.
-	FindSequences(*section.Strip) *order.Strip
 	// LearnBroadcast joins the updates once they have committed and then calls done. It reports whether it accepted them.
 	// If it postpones their commit, it calls done at once.
 	LearnBroadcast(broadcast order.Broadcast, done func()) bool
@@ -90,7 +88,7 @@ type Broadcaster struct {
 	serial    uint64
 
 	// unsent collects this step's writes for each strip, in the order of unsentStrips.
-	unsent           map[*section.Strip][]section.Update
+	unsent           map[*section.Strip]unsentWrites
 	unsentStrips     []*section.Strip
 	deliveries       map[wire.BroadcastID]*delivery
 	maxDeliveryCount int
@@ -103,6 +101,12 @@ type Broadcaster struct {
 	contention
 	largeBroadcasts
 	scratch []byte
+}
+
+// unsentWrites keeps the sequences with the writes, because their owner epoch may end before the Flush.
+type unsentWrites struct {
+	updates   []section.Update
+	sequences *order.Strip
 }
 
 type stripAddress struct {
@@ -129,7 +133,7 @@ type delivery struct {
 func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Clock, relay Relay, firstSerial uint64) *Broadcaster {
 	return &Broadcaster{
 		directory: owners, link: l, sender: l, clock: clock, relay: relay, serial: firstSerial,
-		unsent:     map[*section.Strip][]section.Update{},
+		unsent:     map[*section.Strip]unsentWrites{},
 		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
 		timedOutAt: map[topology.NodeID]time.Duration{}, notices: map[noticeKey]*notice{},
 		contention: contention{merges: map[mergeKey]*merge{}},
@@ -148,13 +152,13 @@ func (b *Broadcaster) SetTiles(tiles []*topology.LocalTile) {
 	}
 }
 
-// Add queues a committed write of a wide strip for the next Flush.
-func (b *Broadcaster) Add(update section.Update) {
+// Add queues a committed write of a wide strip for the next Flush. sequences are those of its strip.
+func (b *Broadcaster) Add(update section.Update, sequences *order.Strip) {
 	strip := update.Cell.Strip
-	if b.unsent[strip] == nil {
+	if b.unsent[strip].updates == nil {
 		b.unsentStrips = append(b.unsentStrips, strip)
 	}
-	b.unsent[strip] = append(b.unsent[strip], update)
+	b.unsent[strip] = unsentWrites{append(b.unsent[strip].updates, update), sequences}
 }
 
 // Flush starts the broadcasts of the queued writes.
@@ -189,9 +193,10 @@ func encodeMarks(strip *section.Strip, marks order.Marks) []byte {
 	return marks.Append(nil, strip)
 }
 
-// broadcastUpdates splits the cells of updates into broadcasts, and leaves those beyond its limits to the overlaps.
+// broadcastUpdates splits the cells of writes into broadcasts, and leaves those beyond its limits to the overlaps.
 // flushBytes is what this Flush has broadcast on other strips. It returns the bytes that it adds.
-func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.Update, flushBytes int) int {
+func (b *Broadcaster) broadcastUpdates(strip *section.Strip, writes unsentWrites, flushBytes int) int {
+	updates, sequences := writes.updates, writes.sequences
 	var parts []broadcastPart
 	var omitted []section.Update
 	isListed, totalBytes, limitBytes := map[*section.Cell]bool{}, 0, 0
@@ -222,7 +227,6 @@ func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.U
 		part.cells, part.updates = section.AppendCell(part.cells, update.Cell, update.Cell.Register()), append(part.updates, update)
 		totalBytes += size
 	}
-	sequences := b.relay.FindSequences(strip)
 	ownMark := sequences.TakeOwnMark()
 	if ownMark != nil && slices.ContainsFunc(omitted, func(update section.Update) bool { return !update.Cell.Register().IsEmpty() }) {
 		// A part of the requests would leave every tile with a gap until the overlaps have brought the rest.

@@ -95,7 +95,6 @@ func (m *testMember) Defer(peer *link.Peer, class wire.Class, message []byte, _ 
 }
 
 func (m *testMember) GetStrip(*topology.LocalStrip) *section.Strip             { return m.strip }
-func (m *testMember) FindSequences(*section.Strip) *order.Strip                { return nil }
 func (m *testMember) FindReaders(*section.Strip, topology.NodeID) (bool, bool) { return false, false }
 func (m *testMember) FallBack([]section.Update)                                { m.fallBackCount++ }
 func (m *testMember) CompareDigests(*topology.LocalStrip)                      { m.comparisonCount++ }
@@ -123,7 +122,7 @@ func (l *testLine) broadcastWrite() {
 	root := l.members[0]
 	update := root.makeUpdate()
 	section.NewStore(root.strip.Section.Local, &l.clock).Join(update)
-	root.Add(update)
+	root.Add(update, nil)
 	root.Flush()
 	l.runUntilIdle()
 }
@@ -214,7 +213,7 @@ func TestRepeatedWritesOfLargeCellAllocateAboutOneBroadcast(t *testing.T) {
 	update.Register, _ = update.Register.Write(root.strip.Origin, 2, cell.NewText(strings.Repeat("v", textBytes)))
 	section.NewStore(root.strip.Section.Local, &l.clock).Join(update)
 	for range writeCount {
-		root.Add(update)
+		root.Add(update, nil)
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -236,7 +235,7 @@ func TestLargeBatchIsSplitIntoBroadcasts(t *testing.T) {
 			register, _ := cell.Register("").Write(root.strip.Origin, 1, cell.NewText(strings.Repeat("v", test.textBytes)))
 			update := section.Update{Cell: root.strip.CreateCell(field, section.AppendKey(nil, field, fmt.Sprint(index))), Register: register}
 			store.Join(update)
-			root.Add(update)
+			root.Add(update, nil)
 		}
 		root.Flush()
 		l.runUntilIdle()
@@ -261,7 +260,7 @@ func checkNodeLimit(t *testing.T, expectedFallBackCount int, selectStrip func(*s
 		register, _ := cell.Register("").Write(root.strip.Origin, 1, cell.NewText(strings.Repeat("v", textBytes)))
 		update := section.Update{Cell: selectStrip(store, root).CreateCell(field, section.AppendKey(nil, field, fmt.Sprint(index))), Register: register}
 		store.Join(update)
-		root.Add(update)
+		root.Add(update, nil)
 	}
 	root.Flush()
 	if root.serial != 1 || root.fallBackCount != expectedFallBackCount {

@@ -15,9 +15,9 @@ import (
 //
 // A hint holds whole requests with their interval, so it opens no gap (package order). One that a relay made from an exchange would.
 
-// beginHint sends the cells of updates, which are all of the strip's in this Flush, unless they are large.
-func (b *Broadcaster) beginHint(strip *section.Strip, updates []section.Update) {
-	sequences := b.relay.FindSequences(strip)
+// beginHint sends the cells of writes, which are all of the strip's in this Flush, unless they are large.
+func (b *Broadcaster) beginHint(strip *section.Strip, writes unsentWrites) {
+	updates, sequences := writes.updates, writes.sequences
 	ownMark := sequences.TakeOwnMark()
 	var cells []byte
 	var listed []*section.Cell

@@ -122,13 +122,6 @@ func (h *relay) GetStrip(strip *topology.LocalStrip) *section.Strip {
 	return nil
 }
 
-func (h *relay) FindSequences(strip *section.Strip) *order.Strip {
-	if t := h.getTile(strip); t != nil {
-		return t.sequences.Find(strip)
-	}
-	return nil
-}
-
 func (h *relay) LearnBroadcast(broadcast order.Broadcast, done func()) bool {
 	t := h.getTile(broadcast.Strip)
 	if t.deferBroadcast(broadcast) {

@@ -177,6 +177,6 @@ func (t *ownedTile) publish(update section.Update) {
 	}
 	t.endpoints.Join(update, delivery)
 	if isWide(update.Cell.Strip) {
-		t.host.Broadcaster.Add(update)
+		t.host.Broadcaster.Add(update, t.sequences.Find(update.Cell.Strip))
 	}
 }

@@ -41,6 +41,29 @@ func TestOvertakingBroadcastIsWithheldUntilTheEarlierOneArrives(t *testing.T) {
 	s.requireAgreedCount(2)
 }
 
+// A paused owner reads its backups' acknowledgement and its successor's epoch in one batch, before its broadcast leaves.
+func TestLastBroadcastOfAnOwnerEpochHasItsMarks(t *testing.T) {
+	s := startJunction(t, makeThreeTileFile(1), version.Highest, nil)
+	owner := s.GetNode("a")
+	acks := intercept[wire.AppendAck](s.scenario, nil, owner)
+	s.checker.SubmitWrite(&promise.Request{Tile: "t1", Writes: []*promise.Write{{Key: lineKey}}}, nil)
+	s.RunFor(10 * time.Millisecond)
+	owner.Pause()
+	s.remove(acks)
+	s.deliver(acks)
+	announcements := observe(s.scenario, s.GetNode("b"), nil, func(m *wire.Owner) bool { return m.OwnerEpoch > 1 })
+	s.electFor("t1", s.GetNode("b"))
+	s.waitUntil("the successor's announcement", announcements.hasMatched)
+	announcement := *announcements.packets[0]
+	announcement.To = owner
+	s.Network.Deliver(&announcement)
+	broadcasts := observe(s.scenario, owner, nil, isBroadcastOfWrites)
+	owner.Resume()
+	s.waitUntil("the deposed owner's broadcast", broadcasts.hasMatched)
+	s.require(!isOwner(owner, "t1"), "the owner epoch to have ended")
+	s.require(len(broadcasts.packets[0].DecodeMessage().(*wire.Broadcast).Marks) > 0, "the broadcast to have marks")
+}
+
 func TestWithheldBroadcastIsNeverShownIfItsWriterIsAbandoned(t *testing.T) {
 	s := startJunction(t, makeOverlapsFile(1, "t1-t2", "t2-t3", "t3-t4"), version.Highest, nil)
 	s.overtakeBroadcast()

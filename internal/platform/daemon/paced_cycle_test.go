@@ -95,7 +95,7 @@ func startPacedLoop(t *testing.T, file TopologyFile, disk storage.Directory, pac
 	writer := startDiskWriter(store, loop, config.Logger)
 	loop.disk = writer
 
-	d := &daemon{config: Config{File: file}, logger: config.Logger, loop: loop}
+	d := &daemon{identityGuard: new(identityGuard), config: Config{File: file}, logger: config.Logger, loop: loop}
 	local, err := d.startNode()
 	clustertest.RequireNoError(t, err)
 	identity, err := loadCredentials("", local)

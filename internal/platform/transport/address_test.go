@@ -192,7 +192,7 @@ func TestPacketsLeaveFromTheTopologyAddressWhileTheHostHasIt(t *testing.T) {
 		expectSource(hosts.sender)
 		runIPCommands(t, "address delete "+hosts.sender+hosts.prefixLength+" dev lo")
 		expectSource(hosts.receiver)
-		if sender.socket.canSegment != couldSegment {
+		if sender.socket.canSegment != couldSegment || len(sender.socket.unsegmented) > 0 {
 			t.Errorf("a refused source address %s disabled segmentation", hosts.sender)
 		}
 	}

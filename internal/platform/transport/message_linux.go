@@ -24,8 +24,9 @@ type messageSlot struct {
 	control [88]byte
 	// address also has room for the IPv4 form.
 	address unix.RawSockaddrInet6
-	// packetCount is the number of segments in a message to send.
-	packetCount int
+	// packets holds the segments of a message to send. source is the zero value if the kernel chooses it.
+	packets []outgoingPacket
+	source  netip.Addr
 	// sourceControlSize is the size of the last control message if that sets the source address, or 0.
 	sourceControlSize int
 }

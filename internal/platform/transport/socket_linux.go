@@ -31,6 +31,9 @@ const (
 	// sourceRetryInterval is how long the kernel chooses the source address after it has refused the
 	// topology's. Behind address translation it always refuses, which costs one failed batch per interval.
 	sourceRetryInterval = time.Second
+	// segmentRetryInterval is the longest time for which a destination gets single packets after its route has refused
+	// a segmented message. A route that always refuses costs one failed batch per interval, and no packet.
+	segmentRetryInterval = time.Second
 )
 
 // ClassCodePoints holds the DSCP of each class: EF, CS4 and AF11.
@@ -44,7 +47,10 @@ type socket struct {
 	address    string
 	descriptor uintptr
 	isIPv6     bool
-	canSegment bool
+	// canSegment is set if the kernel has UDP_SEGMENT. unsegmented holds, until segmentRetryAt, the destinations whose routes refuse it.
+	canSegment     bool
+	unsegmented    map[netip.AddrPort]bool
+	segmentRetryAt time.Time
 	// isWildcard is set if the socket is bound to every address, so that each message must name its source.
 	isWildcard bool
 	// sourceRetryAt holds, by family, when the topology's address is next tried as the source.
@@ -186,6 +192,9 @@ func (s *socket) parseControl(control []byte) (segmentSize int) {
 
 // send transmits the outbox from ownAddresses. It drops a message that the kernel refuses, as a network would.
 func (s *socket) send(now time.Time, o *outbox, ownAddresses *addressPair) {
+	if len(s.unsegmented) > 0 && !now.Before(s.segmentRetryAt) {
+		s.unsegmented = nil
+	}
 	for packets := o.packets; len(packets) > 0; {
 		messageCount := 0
 		for ; messageCount < sendBatchSize && len(packets) > 0; messageCount++ {
@@ -193,7 +202,7 @@ func (s *socket) send(now time.Time, o *outbox, ownAddresses *addressPair) {
 			s.prepareMessage(messageCount, o.buffer, packets[:packetCount], s.selectSource(now, ownAddresses, packets[0].address))
 			packets = packets[packetCount:]
 		}
-		s.sendMessages(now, messageCount)
+		s.sendMessages(now, o.buffer, messageCount)
 	}
 }
 
@@ -213,7 +222,8 @@ func (s *socket) selectSource(now time.Time, ownAddresses *addressPair, destinat
 // and class, and one size except that the last may be shorter.
 func (s *socket) countSegments(packets []outgoingPacket) int {
 	first, count := &packets[0], 1
-	for s.canSegment && count < min(len(packets), maxSegmentCount) {
+	canSegment := s.canSegment && !s.unsegmented[first.address]
+	for canSegment && count < min(len(packets), maxSegmentCount) {
 		next, segmentSize := &packets[count], first.end-first.start
 		isAfterFullSegments := next.start-first.start == count*segmentSize
 		if next.address != first.address || next.class != first.class || next.end-next.start > segmentSize || !isAfterFullSegments {
@@ -234,7 +244,7 @@ func (s *socket) prepareMessage(index int, buffer []byte, packets []outgoingPack
 	if len(packets) > 1 {
 		controlSize += putControlMessage(slot.control[controlSize:], unix.SOL_UDP, unix.UDP_SEGMENT, uint16(first.end-first.start))
 	}
-	slot.packetCount, slot.sourceControlSize = len(packets), 0
+	slot.packets, slot.source, slot.sourceControlSize = packets, source, 0
 	if source.IsValid() {
 		slot.sourceControlSize = putSourceAddress(slot.control[controlSize:], source)
 	}
@@ -242,35 +252,66 @@ func (s *socket) prepareMessage(index int, buffer []byte, packets []outgoingPack
 	slot.fillHeader(&s.sendHeaders[index], buffer[first.start:packets[len(packets)-1].end], addressSize, controlSize+slot.sourceControlSize)
 }
 
-func (s *socket) sendMessages(now time.Time, messageCount int) {
+func (s *socket) sendMessages(now time.Time, buffer []byte, messageCount int) {
 	for index := 0; index < messageCount; index++ {
 		sentCount, errno := s.transferMessages(unix.SYS_SENDMMSG, s.sendHeaders[index:messageCount])
 		packetCount := 0
 		for end := index + sentCount; index < end; index++ {
-			packetCount += s.sendSlots[index].packetCount
+			packetCount += len(s.sendSlots[index].packets)
 		}
 		s.counters.sentPackets.Add(uint64(packetCount))
 		if index == messageCount {
 			return
 		}
 		// sendmmsg stops at the first failure, and reports its cause only if it sent nothing.
-		slot := &s.sendSlots[index]
 		if errno == 0 {
 			index-- // send it again, as the first message
 			continue
 		}
-		// These errors can mean that the source is not an address of this host.
-		if slot.sourceControlSize > 0 && (errno == unix.EINVAL || errno == unix.ENETUNREACH) {
-			if errno = s.sendWithoutSource(now, index); errno == 0 {
-				continue
-			}
-		}
-		// These mean that the route cannot segment, for example because its MTU is too small.
-		if slot.packetCount > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE) {
-			s.canSegment = false
-		}
-		s.counters.drop(dropSendError, slot.packetCount)
+		s.retryMessage(now, buffer, index, errno)
 	}
+}
+
+// retryMessage sends a refused message without the options that errno may blame, and reports whether a packet was sent.
+// An errno has many causes, so only the success of such a retry turns an option off, and only for an interval.
+func (s *socket) retryMessage(now time.Time, buffer []byte, index int, errno syscall.Errno) (isSent bool) {
+	slot := &s.sendSlots[index]
+	// These errors can mean that the source is not an address of this host.
+	if slot.sourceControlSize > 0 && (errno == unix.EINVAL || errno == unix.ENETUNREACH) {
+		errno = s.sendWithoutSource(now, index)
+		if errno == 0 {
+			return true
+		}
+	}
+	// These can mean that the route cannot segment, for example because its MTU is too small.
+	if len(slot.packets) > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE) {
+		return s.sendUnsegmented(now, buffer, index)
+	}
+	s.counters.drop(dropSendError, len(slot.packets))
+	return false
+}
+
+// sendUnsegmented sends each packet of a refused message alone, and reports whether one was sent.
+func (s *socket) sendUnsegmented(now time.Time, buffer []byte, index int) (isSent bool) {
+	packets, source := s.sendSlots[index].packets, s.sendSlots[index].source
+	for packetIndex := range packets {
+		s.prepareMessage(index, buffer, packets[packetIndex:packetIndex+1], source)
+		_, errno := s.transferMessages(unix.SYS_SENDMMSG, s.sendHeaders[index:index+1])
+		if errno == 0 {
+			s.counters.sentPackets.Add(1)
+			isSent = true
+		} else if s.retryMessage(now, buffer, index, errno) {
+			isSent = true
+		}
+	}
+	if !isSent {
+		return false
+	}
+	if s.unsegmented == nil {
+		s.unsegmented, s.segmentRetryAt = map[netip.AddrPort]bool{}, now.Add(segmentRetryInterval)
+	}
+	s.unsegmented[packets[0].address] = true
+	return true
 }
 
 // sendWithoutSource sends a refused message again from the kernel's choice of address. Success proves
@@ -281,7 +322,7 @@ func (s *socket) sendWithoutSource(now time.Time, index int) syscall.Errno {
 	_, errno := s.transferMessages(unix.SYS_SENDMMSG, s.sendHeaders[index:index+1])
 	if errno == 0 {
 		s.sourceRetryAt[getFamily(slot.getAddress())] = now.Add(sourceRetryInterval)
-		s.counters.sentPackets.Add(uint64(slot.packetCount))
+		s.counters.sentPackets.Add(uint64(len(slot.packets)))
 	}
 	return errno
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,6 +82,14 @@ func findNewerNode(surveyor *sheafv1.GetTopologyResponse, status *sheafv1.GetClu
 	return ""
 }
 
+// CheckTokenAccepted returns an error if status lacks the reports of nodes that refused the caller's token.
+func CheckTokenAccepted(status *sheafv1.GetClusterStatusResponse) error {
+	if len(status.RefusingNodes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("nodes %q run, but refuse this token; restart them with its hash, or use one that all nodes accept", status.RefusingNodes)
+}
+
 // CheckCanStop returns nil only if CheckCanRestart does and the cluster has its redundancy restored, so
 // that the machine may also lose its disk.
 func CheckCanStop(status *sheafv1.GetClusterStatusResponse, machine string) error {
@@ -104,7 +113,7 @@ func CheckCanStop(status *sheafv1.GetClusterStatusResponse, machine string) erro
 // may also name a site. The answer holds for one machine or site at a time.
 func CheckCanRestart(status *sheafv1.GetClusterStatusResponse, machine string) error {
 	if len(status.UnreachableNodes) > len(status.VacantNodes) {
-		return fmt.Errorf("nodes %q did not answer", status.UnreachableNodes)
+		return cmp.Or(CheckTokenAccepted(status), fmt.Errorf("nodes %q did not answer", status.UnreachableNodes))
 	}
 	if len(status.OwnerlessTiles) > 0 {
 		return fmt.Errorf("%d tiles have no owner, among them %q", len(status.OwnerlessTiles), status.OwnerlessTiles[0])

@@ -213,6 +213,8 @@ func checkSettled(status *sheafv1.GetClusterStatusResponse) error {
 	switch {
 	case status.Settled && status.RedundancyRestored:
 		return nil
+	case len(status.RefusingNodes) > 0:
+		return unmetConditionError{client.CheckTokenAccepted(status)}
 	case status.RedundancyRestored && status.UnsettledOverlapCount == 0:
 		return unmetConditionError{errors.New("every overlap is agreed, but writes continue; under load, use --wait with --can-stop or --can-restart")}
 	default:

@@ -28,8 +28,12 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 		{"energy", energy},
 		{"nodes that answered", fmt.Sprintf("%d of %d", int(status.NodeCount)-len(status.UnreachableNodes), status.NodeCount)},
 	}
-	if len(status.UnreachableNodes) > 0 {
-		rows = append(rows, []string{"no answer from", strings.Join(status.UnreachableNodes, ", ")})
+	isRefusing := func(node string) bool { return slices.Contains(status.RefusingNodes, node) }
+	if silentNodes := slices.DeleteFunc(slices.Clone(status.UnreachableNodes), isRefusing); len(silentNodes) > 0 {
+		rows = append(rows, []string{"no answer from", strings.Join(silentNodes, ", ")})
+	}
+	if len(status.RefusingNodes) > 0 {
+		rows = append(rows, []string{"token refused by", strings.Join(status.RefusingNodes, ", ")})
 	}
 	if len(status.VacantNodes) > 0 {
 		rows = append(rows, []string{"of those, without replicas", strings.Join(status.VacantNodes, ", ")})

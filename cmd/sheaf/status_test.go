@@ -97,3 +97,22 @@ func TestEnergyOfUnsettledOverlapsIsALowerBound(t *testing.T) {
 		t.Errorf("error is %v and output is\n%s\nexpected an energy of at least 9", err, &output)
 	}
 }
+
+// refusingCluster has a dead node, and one that refuses the caller's token.
+type refusingCluster struct{ distantCluster }
+
+func (refusingCluster) GetClusterStatus(context.Context, *sheafv1.GetClusterStatusRequest) (*sheafv1.GetClusterStatusResponse, error) {
+	return &sheafv1.GetClusterStatusResponse{NodeCount: 5, UnreachableNodes: []string{"n1", "n2"}, RefusingNodes: []string{"n2"}}, nil
+}
+
+func TestStatusTellsARefusedTokenFromADeadNode(t *testing.T) {
+	for _, flags := range [][]string{{"--wait", "--timeout", "0s"}, {"--can-restart", "m0"}, {"--can-stop", "m0"}} {
+		output, err := runStatusAgainst(t, refusingCluster{}, flags...)
+		if !regexp.MustCompile(`no answer from +n1\ntoken refused by +n2\n`).MatchString(output) {
+			t.Errorf("status %v printed %s, expected n1 as silent and n2 as refusing", flags, output)
+		}
+		if err == nil || !strings.Contains(err.Error(), `nodes ["n2"] run, but refuse this token`) {
+			t.Errorf("status %v gave error %v, expected the refusal of n2", flags, err)
+		}
+	}
+}

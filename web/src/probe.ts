@@ -11,6 +11,7 @@ export function createProbe(status: GetClusterStatusResponse): Probe {
   const failingTiles: Probe["failingTiles"] = new Map();
   const vacantNodes = new Set(status.vacantNodes);
   for (const name of status.unreachableNodes) failingNodes.set(name, { condition: NodeCondition.Unreachable, detail: vacantNodes.has(name) ? "holds no replica" : "" });
+  for (const name of status.refusingNodes) failingNodes.set(name, { condition: NodeCondition.Unreachable, detail: "runs, but refuses this token" });
   for (const { node, state, detail, tiles, unhealthyReason } of status.nodes) {
     if (unhealthyReason !== "") failingNodes.set(node, { condition: NodeCondition.Unhealthy, detail: unhealthyReason.replaceAll("_", " ") });
     if (state !== NodeState.READY) failingNodes.set(node, { condition: state === NodeState.READ_ONLY ? NodeCondition.ReadOnly : NodeCondition.Recovering, detail });

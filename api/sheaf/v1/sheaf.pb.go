@@ -4841,8 +4841,10 @@ type GetClusterStatusResponse struct {
 	Sites []*SiteStatus `protobuf:"bytes,71,rep,name=sites,proto3" json:"sites,omitempty"`
 	// The tiles, and the cluster state, that have two replicas in one site. They prevent redundancy_restored.
 	UnspreadLogCount uint32 `protobuf:"varint,72,opt,name=unspread_log_count,json=unspreadLogCount,proto3" json:"unspread_log_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of unreachable_nodes that run, but refused the caller's token.
+	RefusingNodes []string `protobuf:"bytes,80,rep,name=refusing_nodes,json=refusingNodes,proto3" json:"refusing_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
@@ -5104,6 +5106,13 @@ func (x *GetClusterStatusResponse) GetUnspreadLogCount() uint32 {
 		return x.UnspreadLogCount
 	}
 	return 0
+}
+
+func (x *GetClusterStatusResponse) GetRefusingNodes() []string {
+	if x != nil {
+		return x.RefusingNodes
+	}
+	return nil
 }
 
 var File_sheaf_v1_sheaf_proto protoreflect.FileDescriptor
@@ -5503,7 +5512,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\x02 \x01(\rR\tnodeCount\x124\n" +
 	"\x16unreachable_node_count\x18\x03 \x01(\rR\x14unreachableNodeCount\x12(\n" +
-	"\x10owned_tile_count\x18\x04 \x01(\rR\x0eownedTileCount\"\xbf\v\n" +
+	"\x10owned_tile_count\x18\x04 \x01(\rR\x0eownedTileCount\"\xe6\v\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
@@ -5544,7 +5553,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0eoutdated_nodes\x18= \x03(\tR\routdatedNodes\x12*\n" +
 	"\x05sites\x18G \x03(\v2\x14.sheaf.v1.SiteStatusR\x05sites\x12,\n" +
-	"\x12unspread_log_count\x18H \x01(\rR\x10unspreadLogCount*\x80\x01\n" +
+	"\x12unspread_log_count\x18H \x01(\rR\x10unspreadLogCount\x12%\n" +
+	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodes*\x80\x01\n" +
 	"\fWriteOutcome\x12\x1d\n" +
 	"\x19WRITE_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WRITE_OUTCOME_COMMITTED\x10\x01\x12\x19\n" +

@@ -174,8 +174,10 @@ type SubtreeReport struct {
 	// Absent if no node answered.
 	LowestRevision   *uint64 `protobuf:"varint,23,opt,name=lowest_revision,json=lowestRevision,proto3,oneof" json:"lowest_revision,omitempty"`
 	LowestGeneration *uint64 `protobuf:"varint,24,opt,name=lowest_generation,json=lowestGeneration,proto3,oneof" json:"lowest_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of unreachable_nodes that run, but refused the caller's token.
+	RefusingNodes []string `protobuf:"bytes,80,rep,name=refusing_nodes,json=refusingNodes,proto3" json:"refusing_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubtreeReport) Reset() {
@@ -341,6 +343,13 @@ func (x *SubtreeReport) GetLowestGeneration() uint64 {
 	return 0
 }
 
+func (x *SubtreeReport) GetRefusingNodes() []string {
+	if x != nil {
+		return x.RefusingNodes
+	}
+	return nil
+}
+
 // TileReport sums the overlaps that one tile coordinates, as one of its owners sees them.
 type TileReport struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -458,7 +467,7 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\x10descendant_count\x18\x04 \x01(\rR\x0fdescendantCount\x12;\n" +
 	"\aoptions\x18\x05 \x01(\v2!.sheaf.v1.GetClusterStatusRequestR\aoptions\"H\n" +
 	"\x15SurveySubtreeResponse\x12/\n" +
-	"\x06report\x18\x01 \x01(\v2\x17.sheaf.v1.SubtreeReportR\x06report\"\xec\a\n" +
+	"\x06report\x18\x01 \x01(\v2\x17.sheaf.v1.SubtreeReportR\x06report\"\x93\b\n" +
 	"\rSubtreeReport\x120\n" +
 	"\x14recovered_node_count\x18\x01 \x01(\rR\x12recoveredNodeCount\x120\n" +
 	"\x14redundant_node_count\x18\x02 \x01(\rR\x12redundantNodeCount\x12+\n" +
@@ -482,7 +491,8 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"controller\x18\x16 \x01(\v2\x1a.sheaf.v1.ControllerStatusR\n" +
 	"controller\x12,\n" +
 	"\x0flowest_revision\x18\x17 \x01(\x04H\x00R\x0elowestRevision\x88\x01\x01\x120\n" +
-	"\x11lowest_generation\x18\x18 \x01(\x04H\x01R\x10lowestGeneration\x88\x01\x01B\x12\n" +
+	"\x11lowest_generation\x18\x18 \x01(\x04H\x01R\x10lowestGeneration\x88\x01\x01\x12%\n" +
+	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodesB\x12\n" +
 	"\x10_lowest_revisionB\x14\n" +
 	"\x12_lowest_generationJ\x04\b\x05\x10\n" +
 	"\"\x98\x02\n" +

@@ -165,3 +165,16 @@ func TestOtherClusterIDIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyFileHasOneValidKeyOnEachLine(t *testing.T) {
+	key, path := strings.Repeat("ab", keySize), filepath.Join(t.TempDir(), "write.sha256")
+	for content, expectedCount := range map[string]int{key: 1, key + "\r\n" + key + "\r\n": 2, "": 0, key + key: 0, key + "\nab\n": 0} {
+		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+		if keys, err := readHexKeys(path); len(keys) != expectedCount || (err == nil) != (expectedCount > 0) {
+			t.Errorf("%q gave %d keys and error %v, expected %d keys", content, len(keys), err, expectedCount)
+		}
+		if _, err := readHexKey(path); (err == nil) != (expectedCount == 1) {
+			t.Errorf("%q as the cluster key gave error %v, expected one unless it has exactly one key", content, err)
+		}
+	}
+}

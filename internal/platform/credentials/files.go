@@ -5,7 +5,7 @@
 //	authority.key          signs certificates                    operator only
 //	ca.crt                 verifies certificates                 nodes and clients
 //	cluster.key            pre-shared key of peer handshakes     nodes
-//	{read,write}.sha256    token hashes                          nodes
+//	{read,write}.sha256    token hashes, one per line            nodes
 //	nodes/NAME/            tls.key, tls.crt, peer.key, peer.crt  node NAME
 //	{read,write}.token     bearer tokens                         clients
 //
@@ -61,16 +61,31 @@ func readText(path string) ([]byte, error) {
 	return bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff"))), err
 }
 
-func readHexKey(path string) ([keySize]byte, error) {
+// readHexKeys reads a file with one key on each line. It returns at least one key, or an error.
+func readHexKeys(path string) (keys [][keySize]byte, _ error) {
 	text, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
+	for index, line := range bytes.Split(text, []byte("\n")) {
+		key, err := hex.AppendDecode(nil, bytes.TrimSpace(line))
+		if err != nil || len(key) != keySize {
+			return nil, fmt.Errorf("%s: expected %d hexadecimal digits on line %d", path, 2*keySize, index+1)
+		}
+		keys = append(keys, [keySize]byte(key))
+	}
+	return keys, nil
+}
+
+func readHexKey(path string) ([keySize]byte, error) {
+	keys, err := readHexKeys(path)
 	if err != nil {
 		return [keySize]byte{}, err
 	}
-	key, err := hex.AppendDecode(nil, text)
-	if err != nil || len(key) != keySize {
-		return [keySize]byte{}, fmt.Errorf("%s: expected %d hexadecimal digits", path, 2*keySize)
+	if len(keys) > 1 {
+		return [keySize]byte{}, fmt.Errorf("%s: has %d keys, expected one", path, len(keys))
 	}
-	return [keySize]byte(key), nil
+	return keys[0], nil
 }
 
 func readPEM(path, blockType string) ([]byte, error) {

@@ -20,7 +20,7 @@ type Node struct {
 	TLSConfig *tls.Config
 
 	roots       *x509.CertPool
-	tokenHashes [accessCount][keySize]byte
+	tokenHashes [accessCount][][keySize]byte
 }
 
 // NewDialTLSConfig returns a configuration that accepts the client listener of any node of the cluster.
@@ -50,8 +50,10 @@ func (n *Node) Authorize(token string) Access {
 	}
 	hash := sha256.Sum256([]byte(token))
 	for access := AccessWrite; access > AccessNone; access-- {
-		if subtle.ConstantTimeCompare(hash[:], n.tokenHashes[access][:]) == 1 {
-			return access
+		for _, accepted := range n.tokenHashes[access] {
+			if subtle.ConstantTimeCompare(hash[:], accepted[:]) == 1 {
+				return access
+			}
 		}
 	}
 	return AccessNone
@@ -77,7 +79,8 @@ func readNode(directory, clusterID, nodeName string) (*Node, error) {
 		return nil, err
 	}
 	for access := AccessRead; access < accessCount; access++ {
-		if node.tokenHashes[access], err = readHexKey(access.getHashPath(directory)); err != nil {
+		node.tokenHashes[access], err = readHexKeys(access.getHashPath(directory))
+		if err != nil {
 			return nil, err
 		}
 	}

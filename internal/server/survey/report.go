@@ -175,6 +175,7 @@ func mergeReports(reports []*sheafv1.SubtreeReport, options *sheafv1.GetClusterS
 		}
 		sum.Tiles = append(sum.Tiles, report.Tiles...)
 		sum.UnreachableNodes = append(sum.UnreachableNodes, report.UnreachableNodes...)
+		sum.RefusingNodes = append(sum.RefusingNodes, report.RefusingNodes...)
 		sum.WorstOverlaps = append(sum.WorstOverlaps, report.WorstOverlaps...)
 		sum.Overlaps = append(sum.Overlaps, report.Overlaps...)
 		sum.FollowerOverlaps = append(sum.FollowerOverlaps, report.FollowerOverlaps...)

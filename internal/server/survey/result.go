@@ -78,6 +78,7 @@ func (r *waveResult) isRedundancyRestored() bool {
 func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *sheafv1.GetClusterStatusResponse {
 	local, report := r.local, r.report
 	slices.Sort(report.UnreachableNodes)
+	slices.Sort(report.RefusingNodes)
 	slices.SortFunc(report.Nodes, func(a, b *sheafv1.GetNodeStatusResponse) int { return strings.Compare(a.Node, b.Node) })
 	overlaps, energy, knownResidualCount := r.combineSides()
 	overlapCount := uint32(local.OverlapCount)
@@ -91,6 +92,7 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		NodeCount:             uint32(len(local.Nodes)),
 		MachineCount:          uint32(topology.CountMachines(local.Nodes)),
 		UnreachableNodes:      report.UnreachableNodes,
+		RefusingNodes:         report.RefusingNodes,
 		Sites:                 r.listSites(),
 		UnspreadLogCount:      countUnspreadLogs(local),
 		VacantNodes:           r.vacantNodes,

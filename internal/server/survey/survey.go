@@ -156,7 +156,7 @@ func (w *wave) surveyCluster(ctx context.Context) *waveResult {
 		}
 		missing = append(missing, member)
 	}
-	report.UnreachableNodes = nil
+	report.UnreachableNodes, report.RefusingNodes = nil, nil
 	return newWaveResult(w.local, w.surveyBelow(ctx, func(context.Context) *sheafv1.SubtreeReport { return report }, missing))
 }
 

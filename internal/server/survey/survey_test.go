@@ -38,6 +38,8 @@ const (
 	faultLostSYN     // every other connection attempt takes as long as TCP's retransmission
 	faultStalledOnce // ignores the first call, while it answers its neighbours
 	faultLongPause   // answers after twice silenceTimeout
+	faultOtherToken  // answers unauthenticated
+	faultForbidden   // answers permission_denied
 )
 
 // testNode is a real Surveyor and HTTP/2 server around a scripted node. It is its own net.Listener,
@@ -147,6 +149,9 @@ func (n *testNode) Addr() net.Addr { return &net.TCPAddr{} }
 func (n *testNode) serveSubtree(ctx context.Context, request *connect.Request[sheafv1.SurveySubtreeRequest], stream *connect.ServerStream[sheafv1.SurveySubtreeResponse]) error {
 	if request.Header().Get("Authorization") != testAuthorization {
 		return connect.NewError(connect.CodeUnauthenticated, errors.New("the token was not forwarded"))
+	}
+	if code, isRefusing := map[fault]connect.Code{faultOtherToken: connect.CodeUnauthenticated, faultForbidden: connect.CodePermissionDenied}[n.fault]; isRefusing {
+		return connect.NewError(code, errors.New("the token is refused"))
 	}
 	if n.fault == faultResuming {
 		time.Sleep(takeoverTimeout + 2*keepAliveInterval)
@@ -290,6 +295,21 @@ func TestOnlySilentNodesAreListed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNodesThatRefuseTheTokenAreToldFromSilentOnes(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
+		for index, injected := range map[int]fault{0: faultOtherToken, 2: faultForbidden, 20: faultOtherToken, 299: faultKilled} {
+			cluster.nodes[index].fault = injected
+		}
+		expected := []string{cluster.nodes[0].local.Self.Name, cluster.nodes[2].local.Self.Name, cluster.nodes[20].local.Self.Name}
+		slices.Sort(expected)
+		status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{})
+		if status.Settled || len(status.UnreachableNodes) != 4 || !slices.Equal(status.RefusingNodes, expected) {
+			t.Errorf("settled %t, unreachable %v, refusing %v; expected false, 4 nodes, %v",
+				status.Settled, status.UnreachableNodes, status.RefusingNodes, expected)
+		}
+	})
 }
 
 func TestSlowNodesCountOnce(t *testing.T) {

@@ -119,10 +119,19 @@ func (w *wave) surveySubtree(ctx context.Context, root *topology.Peer, descendan
 	return w.surveyBelow(ctx, func(ctx context.Context) *sheafv1.SubtreeReport {
 		report, err := w.callPeer(ctx, root, 0, silenceTimeout+max(w.getTimeout()-DefaultTimeout, 0))
 		if err != nil {
-			return &sheafv1.SubtreeReport{UnreachableNodes: []string{root.Name}}
+			return newFailureReport(root.Name, err)
 		}
 		return report
 	}, descendants)
+}
+
+// newFailureReport returns the report of a node whose call failed with err.
+func newFailureReport(node string, err error) *sheafv1.SubtreeReport {
+	report := &sheafv1.SubtreeReport{UnreachableNodes: []string{node}}
+	if code := connect.CodeOf(err); code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied {
+		report.RefusingNodes = []string{node}
+	}
+	return report
 }
 
 func (w *wave) getTimeout() time.Duration {

@@ -95,6 +95,33 @@ func TestUpgradeIsRefusedUntilTheWholeClusterStops(t *testing.T) {
 	}
 }
 
+// A node cannot open a directory of stored format 1, so n0 starts on an empty one.
+func TestNodeHasNoSessionWithANodeOfFormat1(t *testing.T) {
+	f := startRelease(t, format1Commit, localcluster.Options{})
+	f.installWorkingTree()
+	checkNoError(t, f.selectNodes("n0").Stop())
+	checkNoError(t, f.selectNodes("n0").Wipe())
+	checkNoError(t, f.selectNodes("n0").Start(f.ctx))
+	f.checkHandshakesAreRefused("rejected a peer handshake")
+	f.write("east", client.Put("east-bridge", "position", "train", client.Integer(7)))
+}
+
+// checkHandshakesAreRefused expects the release's nodes to log refusal about the upgraded node n0.
+func (f *releaseFixture) checkHandshakesAreRefused(refusal string) {
+	t := f.t
+	t.Helper()
+	for _, name := range []string{"n1", "n2"} {
+		f.waitForLogText("n0", "needs a stop of the whole cluster", name)
+		f.waitForLogText(name, refusal, "n0")
+	}
+	// Every datagram needs a session.
+	request := must(http.NewRequestWithContext(f.ctx, http.MethodGet, f.Node("n0").URL()+"/metrics", nil))(t)
+	response, err := f.Transport().RoundTrip(request)
+	checkNoError(t, err)
+	defer response.Body.Close()
+	checkContains(t, string(must(io.ReadAll(response.Body))(t)), "\nsheaf_transport_sessions_total 0\n")
+}
+
 func checkPartialUpgrade(t *testing.T, f *releaseFixture) {
 	const keyCount = 20_000
 	tiles := map[string]string{"west": "west-depot", "central": "line-a"}
@@ -108,16 +135,7 @@ func checkPartialUpgrade(t *testing.T, f *releaseFixture) {
 
 	checkNoError(t, f.selectNodes("n0").Stop())
 	checkNoError(t, f.selectNodes("n0").Start(f.ctx))
-	for _, name := range []string{"n1", "n2"} {
-		f.waitForLogText("n0", "needs a stop of the whole cluster", name)
-		f.waitForLogText(name, "needs a stop of the whole cluster", "n0")
-	}
-	// Every datagram needs a session.
-	request := must(http.NewRequestWithContext(f.ctx, http.MethodGet, f.Node("n0").URL()+"/metrics", nil))(t)
-	response, err := f.Transport().RoundTrip(request)
-	checkNoError(t, err)
-	defer response.Body.Close()
-	checkContains(t, string(must(io.ReadAll(response.Body))(t)), "\nsheaf_transport_sessions_total 0\n")
+	f.checkHandshakesAreRefused("needs a stop of the whole cluster")
 	// The previous release's nodes still acknowledge writes, which the upgrade must keep.
 	f.write("east", client.Put("east-bridge", "position", "train", client.Integer(7)))
 

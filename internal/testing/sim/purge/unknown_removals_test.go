@@ -62,6 +62,7 @@ func TestAddedTileRefusesProducersFromBeforeTheUpgrade(t *testing.T) {
 		l.requireAdmission(tile, fmt.Sprintf("@%d:gateway", topology.ComputeIssueTimeLimit(0)+1), true)
 	}
 	l.RunFor(11 * time.Minute)
+	l.requireAdmission(4, "gateway", true)
 	l.requireAdmission(5, "gateway", true)
 	l.require(l.GetOwner("t3").Local.TilesByName["t3"].ReuseTime == 0, "no reuse time for the tile that format 3 has added")
 }

@@ -26,6 +26,10 @@ the value and two are asked. Within a site, half of the machines store it and mo
 the reader up to four machines. Using it within a site made one dead machine of two prevent `redundancy restored` for ever, which
 `TestRepairStaysInTheSiteOfTheFailedMachine` showed.
 
+The rule for machines omits a wiped voter from the witnesses. Keeping that for sites left a cluster without a controller in a randomized
+run: a founder that had missed the first epoch looked wiped, a damaged disk was in another site, and with two machines in each, only one
+site was a witness. The quorums of sites do not need the omission, and the model agrees.
+
 ## Model
 
 The bounded model of ownership was extended before the code: sets of voters are restricted to different sites, any machines of one site

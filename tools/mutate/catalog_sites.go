@@ -28,6 +28,11 @@ var siteMutations = []mutation{
 		"TestSiteOfOldDisksDoesNotElectAController",
 	},
 	{
+		"absent-founder-blocks-its-site", "A voter that only looks wiped is no witness for its site", replicationDirectory + "min_epoch.go",
+		"if e.sites != nil && (", "if e.sites != nil && e.pendingMachines[from.Machine] && (",
+		"TestVoterThatOnlyLooksWipedWitnessesForItsSite",
+	},
+	{
 		"first-returning-machine-takes-all", "The repair delay does not start again when a site returns", controllerDirectory + "sites.go",
 		"return p.sitesSilentAt[node.Site]", "return 0",
 		"operations/TestFirstMachineOfAReturningSiteGetsNoOtherReplicas",

@@ -204,7 +204,7 @@ func (e *election) sendMinEpochQueries() {
 		nodes = h.Topology.Nodes
 	}
 	for _, node := range nodes {
-		if !isStateLog || e.pendingMachines[node.Machine] {
+		if !isStateLog || e.pendingMachines[node.Machine] || e.sites != nil && !e.sites.answeredMachines[node.Machine] {
 			h.Link.Send(h.Link.GetPeer(node.ID), wire.ClassCommit, query)
 		}
 	}
@@ -248,13 +248,15 @@ func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinE
 		e.log.dataLoss = dataLoss{}
 		return
 	}
+	if e.sites != nil && (!minEpoch.IsDiskUnconfirmed || e.acceptsAnyDisk) {
+		e.sites.answeredMachines[from.Machine] = true
+	}
 	switch {
 	case !e.pendingMachines[from.Machine]:
 	case !minEpoch.IsDiskUnconfirmed || e.acceptsAnyDisk:
 		delete(e.pendingMachines, from.Machine)
 		delete(e.newMachines, from.Machine)
 		e.missingMachineCount--
-		e.sites.addAnswer(from.Machine)
 	case e.log.host.Application.IsNewNode(from.ID):
 		e.newMachines[from.Machine] = true
 	}

@@ -11,7 +11,8 @@ import (
 // siteWitnesses counts the answers to the minimum epoch check of the cluster state's own log in a cluster with sites.
 type siteWitnesses struct {
 	quorums clusterstate.MinEpochQuorums
-	// answeredMachines holds those whose answer counts.
+	// answeredMachines holds those that have answered from a confirmed disk. That may include a voter which only looks wiped,
+	// since the quorums of sites allow for an old copy without omitting it.
 	answeredMachines map[string]bool
 	requiredCount    int
 	// excusedSites is nil unless a machine is declared lost. That is the one fault, so every other site still has the minimum
@@ -39,12 +40,6 @@ func (e *election) selectSites(header *stored.Header, wiped []topology.NodeID) {
 				e.sites.excusedSites[node.Site] = true
 			}
 		}
-	}
-}
-
-func (w *siteWitnesses) addAnswer(machine string) {
-	if w != nil {
-		w.answeredMachines[machine] = true
 	}
 }
 

@@ -103,3 +103,20 @@ func TestIncomingReplicaDoesNotStandInForAnotherSite(t *testing.T) {
 	s.RunFor(settleTime)
 	s.requireConvergence()
 }
+
+// x has answered no election, so it looks wiped. Its site needs it as a witness, because the one disk fault is in another.
+func TestVoterThatOnlyLooksWipedWitnessesForItsSite(t *testing.T) {
+	s := uncheckedScenario{newScenario(t, makeSiteFile("za xe yg"), 1, nil)}
+	withheld := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
+		return packet.From.Name == "x" && (packet.MessageType() == wire.TypeAnswer || packet.MessageType() == wire.TypeAppendAck)
+	}}
+	s.rules = append(s.rules, withheld)
+	s.StartAll()
+	s.waitUntil("a controller", func() bool { return s.GetController() != nil })
+	s.RunFor(100 * time.Millisecond)
+	s.cutAllPower()
+	s.GetNode("g").Machine.Wipe()
+	s.remove(withheld)
+	s.startAndSettle("zaxeyg")
+	s.requireRedundancy()
+}

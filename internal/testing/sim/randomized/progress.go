@@ -59,9 +59,6 @@ func (r *run) checkProgress() {
 		r.checkPurge()
 		r.checkQuiescence()
 	}
-	if r.random.IntN(8) == 0 && r.cluster.Err() == nil && !r.isRestoreSource() {
-		r.checkDoubleDiskLoss()
-	}
 }
 
 // checkPurge sets the clocks right, and requires that every deleted key then leaves the cluster.

@@ -116,6 +116,9 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	r.isActive = false
 	r.checkProgress()
 	r.awaitFinalization()
+	if r.random.IntN(8) == 0 && r.cluster.Err() == nil && !r.isRestoreSource() {
+		r.checkDoubleDiskLoss()
+	}
 	err = r.restoreElsewhere(seed, trace)
 	return r.summarize(), err
 }

@@ -130,7 +130,7 @@ func (p *plan) repair(tile tileModel) {
 		delay = min(delay, newReplicaTimeout)
 	}
 	if remaining := max(since, p.getSiteReturnTime(failed)) + delay - p.Clock.Now; remaining > 0 {
-		p.note(tile.Tile, kindWait, fmt.Sprintf("machine %q is %s; its replicas are rebuilt elsewhere after the repair delay", failed.Machine, condition), remaining)
+		p.noteRepairDelay(tile, failed, condition, remaining)
 		return
 	}
 	if p.hasCopySlot(tile) && !p.revertMoveWithinDomain(tile, failed.ID) {
@@ -416,7 +416,7 @@ func (p *plan) listActivities() []Activity {
 		p.noted = append(p.noted, Activity{kindWait, "no owner has reported these tiles", p.unreportedCount})
 	}
 	if p.isMassFailure() {
-		p.noted = append(p.noted, Activity{Kind: kindWait, Detail: fmt.Sprintf("%d machines are silent, so repairs are slowed and balancing is paused", p.silentMachineCount)})
+		p.noted = append(p.noted, Activity{Kind: kindWait, Detail: p.describeMassFailure()})
 	}
 	return p.noted
 }

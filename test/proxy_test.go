@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,14 +30,18 @@ func (f *fixture) startNginx(listenOptions string, nodes ...string) string {
 	for _, node := range nodes {
 		upstreams += fmt.Sprintf("server %s;", f.Node(node).ClientAddress())
 	}
+	scheme := "http"
+	if f.options.CredentialsDirectory != "" {
+		scheme = "https"
+	}
 	configPath := filepath.Join(directory, "nginx.conf")
 	checkNoError(f.t, os.WriteFile(configPath, fmt.Appendf(nil, `daemon off; master_process off; pid nginx.pid; events {}
 		http {
 			access_log off; client_body_temp_path body; proxy_temp_path proxy;
 			fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
 			upstream sheaf { %s }
-			server { listen %s %s; location / { proxy_pass http://sheaf; include %q; } }
-		}`, upstreams, address, listenOptions, must(filepath.Abs("../deploy/nginx.conf"))(f.t)), 0o600))
+			server { listen %s %s; location / { proxy_pass %s://sheaf; include %q; } }
+		}`, upstreams, address, listenOptions, scheme, must(filepath.Abs("../deploy/nginx.conf"))(f.t)), 0o600))
 	command := exec.CommandContext(f.ctx, path, "-p", directory, "-c", configPath, "-e", "error.log")
 	checkNoError(f.t, command.Start())
 	f.t.Cleanup(func() { _ = command.Wait() }) // The end of f.ctx kills it.
@@ -48,6 +53,16 @@ func (f *fixture) startNginx(listenOptions string, nodes ...string) string {
 		return connection.Close()
 	})
 	return address
+}
+
+// A node with credentials accepts only TLS 1.3, which nginx offers by default only since 1.23.4.
+func TestNginxReachesNodesWithCredentials(t *testing.T) {
+	f := startFixture(t, localcluster.Options{CredentialsDirectory: t.TempDir()})
+	request := must(http.NewRequestWithContext(f.ctx, http.MethodGet, "http://"+f.startNginx("", "n0")+"/livez", nil))(t)
+	response, err := http.DefaultClient.Do(request)
+	checkNoError(t, err)
+	defer response.Body.Close()
+	checkEqual(t, http.StatusOK, response.StatusCode)
 }
 
 func TestClientWorksThroughNginx(t *testing.T) {

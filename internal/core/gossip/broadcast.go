@@ -52,8 +52,8 @@ type Relay interface {
 	// LearnBroadcast joins the updates once they have committed and then calls done. It reports whether it accepted them.
 	// If it postpones their commit, it calls done at once.
 	LearnBroadcast(broadcast order.Broadcast, done func()) bool
-	// LearnHint joins the updates once they have committed. It reports whether it has begun the commit of one.
-	LearnHint(order.Broadcast) bool
+	// LearnHint joins the updates once they have committed.
+	LearnHint(order.Broadcast)
 	// FindReaders reports whether an overlap of strip with a tile of peer is read or watched on this
 	// node's side, and whether on either side. A change of the strip then starts a round on it.
 	FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool)
@@ -425,14 +425,18 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 	if !delaysAck {
 		b.acknowledge(sender, id, false)
 	}
-	if len(b.seen) >= maxDeliveries {
-		b.seen, b.seenBefore = map[wire.BroadcastID]bool{}, b.seen
-	}
-	b.seen[id] = true
+	b.recordSeen(id)
 	b.MaxHopCount = max(b.MaxHopCount, message.HopCount)
 	message.Cells, message.Marks = bytes.Clone(message.Cells), bytes.Clone(message.Marks)
 	b.forward(strip, message, updates)
 	return nil
+}
+
+func (b *Broadcaster) recordSeen(id wire.BroadcastID) {
+	if len(b.seen) >= maxDeliveries {
+		b.seen, b.seenBefore = map[wire.BroadcastID]bool{}, b.seen
+	}
+	b.seen[id] = true
 }
 
 // HandleAck ends a delivery.

@@ -99,10 +99,7 @@ func (m *testMember) FindReaders(*section.Strip, topology.NodeID) (bool, bool) {
 func (m *testMember) FallBack([]section.Update)                                { m.fallBackCount++ }
 func (m *testMember) CompareDigests(*topology.LocalStrip)                      { m.comparisonCount++ }
 
-func (m *testMember) LearnHint(order.Broadcast) bool {
-	m.learnedCount++
-	return m.learnedCount == 1 && m.strip.MemberIndex != 0
-}
+func (m *testMember) LearnHint(order.Broadcast) { m.learnedCount++ }
 
 func (m *testMember) LearnBroadcast(broadcast order.Broadcast, done func()) bool {
 	m.learnedCount++

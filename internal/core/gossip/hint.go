@@ -31,27 +31,34 @@ func (b *Broadcaster) beginHint(strip *section.Strip, writes unsentWrites) {
 		cells, listed = section.AppendCell(cells, update.Cell, update.Cell.Register()), append(listed, update.Cell)
 	}
 	marks := encodeMarks(strip, order.Merge(ownMark, sequences.ListSeenMarks(updates)))
-	b.sendHint(strip, wire.Broadcast{Kind: wire.BroadcastHint, Marks: marks, Cells: cells}, 0)
+	b.serial++
+	b.sendHint(strip, wire.Broadcast{BroadcastID: wire.BroadcastID{Serial: b.serial}, Kind: wire.BroadcastHint, Marks: marks, Cells: cells}, 0)
 }
 
-// sendHint sends hint to the tile's neighbours on strip other than source.
+// sendHint sends hint to the tile's neighbours on strip other than source. It does so once, which ends the hint on a ring.
 func (b *Broadcaster) sendHint(strip *section.Strip, hint wire.Broadcast, source cell.TileID) {
+	id := wire.BroadcastID{Strip: strip.Definition, Serial: hint.Serial, Root: uint32(strip.MemberIndex), Member: uint32(strip.MemberIndex)}
+	if b.seen[id] || b.seenBefore[id] {
+		return
+	}
+	b.recordSeen(id)
 	for _, overlap := range strip.Overlaps {
 		if entry := b.directory.Get(overlap.NeighbourID); overlap.NeighbourID != source && entry != nil {
-			member := strip.MemberIndexes[overlap.NeighbourID]
-			hint.BroadcastID = wire.BroadcastID{Strip: strip.Definition, Root: uint32(strip.MemberIndex), Member: uint32(member)}
+			hint.BroadcastID = id
+			hint.Member = uint32(strip.MemberIndexes[overlap.NeighbourID])
 			b.scratch = hint.Append(b.scratch[:0], wire.TypeBroadcast)
 			b.sendMessage(b.link.GetPeer(entry.Node.ID), b.scratch, false)
 		}
 	}
 }
 
-// handleHint passes a hint on only if it is news, so that it ends on a ring.
+// handleHint also passes on a hint whose cells an exchange has already brought. One from the previous release has no serial.
 func (b *Broadcaster) handleHint(hint wire.Broadcast, received order.Broadcast) {
 	if index := slices.IndexFunc(received.Marks, func(mark order.Mark) bool { return mark.Complete != 0 }); index >= 0 {
 		received.Origin = received.Marks[index].Origin
 	}
-	if b.relay.LearnHint(received) {
+	b.relay.LearnHint(received)
+	if hint.Serial != 0 {
 		b.sendHint(received.Strip, hint, received.Strip.Members[hint.Root].Tile)
 	}
 }

@@ -147,14 +147,12 @@ func (t *ownedTile) learnReadyBroadcast(updates []section.Update, groups order.G
 	})
 }
 
-func (h *relay) LearnHint(hint order.Broadcast) bool {
+func (h *relay) LearnHint(hint order.Broadcast) {
 	t, groups := h.getTile(hint.Strip), makeGroups(hint.Strip, hint.Marks)
 	if !t.sequences.AdmitHint(hint) {
-		return false
+		return
 	}
-	unknown := slices.DeleteFunc(slices.Clone(hint.Updates), func(update section.Update) bool { return t.findCellCommit(update) != nil })
 	t.learn(nil, hint.Updates, groups, func() { t.endpoints.JoinMarked(hint.Updates, groups, agreement.DeliveryByOverlap) })
-	return slices.ContainsFunc(unknown, func(update section.Update) bool { return t.findCellCommit(update) != nil })
 }
 
 func (h *relay) FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool) {

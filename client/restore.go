@@ -16,5 +16,6 @@ func (c *Client) FindRestoreService(ctx context.Context) (sheafv1connect.Restore
 		return nil, err
 	}
 	httpClient := addedServiceClient{endpointClient{c.transport, endpoint{address, true}}}
-	return sheafv1connect.NewRestoreServiceClient(httpClient, c.transport.formatBaseURL(address), connect.WithAcceptCompression("gzip", nil, nil)), nil
+	return sheafv1connect.NewRestoreServiceClient(httpClient, c.transport.formatBaseURL(address),
+		connect.WithAcceptCompression("gzip", nil, nil)), nil
 }

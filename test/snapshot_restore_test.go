@@ -146,7 +146,8 @@ func TestInterruptedRestoreOutlastsARestartAndTakesAnotherFile(t *testing.T) {
 	laterPath := source.saveSnapshot()
 	target := source.startRestoreTarget(laterPath, localcluster.Options{})
 	later := must(sim.OpenSnapshot(must(os.ReadFile(laterPath))(t)))(t)
-	_, err := restorer.Restore(t.Context(), interruptedCluster{restorer.NewRemoteCluster(target.store)}, later, restorer.Options{Attempt: 1})
+	_, err := restorer.Restore(t.Context(), interruptedCluster{restorer.NewRemoteCluster(target.store)}, later,
+		restorer.Options{Attempt: 1})
 	if !errors.Is(err, errInterrupted) {
 		t.Fatalf("the restore returns %v, expected the interruption", err)
 	}
@@ -180,7 +181,8 @@ func TestNothingOfTheEarlierClusterIsMisreadAfterARestore(t *testing.T) {
 	f.writeKeys("west", "west-depot", 10_001)
 	f.write("west", newPositionWrite("west-tunnel", "train", 1))
 	path, service := f.saveSnapshot(), f.getService("n0")
-	session := must(service.Write(t.Context(), &sheafv1.WriteRequest{Tile: "west", Writes: listPositionWrites("west-tunnel", 1)}))(t).Session
+	session := must(service.Write(t.Context(),
+		&sheafv1.WriteRequest{Tile: "west", Writes: listPositionWrites("west-tunnel", 1)}))(t).Session
 	version := f.readAgreed("west", "west-central").Version
 	pageToken := must(service.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: "west"}))(t).NextPageToken
 	digest := receiveFirstEvent(t, service, 0).Digest

@@ -58,7 +58,9 @@ func newSnapshotRestoreCommand() *cobra.Command {
 func restoreSnapshot(run *controlRun, source *restorer.Source, replacedOrigin uint64) (summary string, err error) {
 	var printedStage restorer.Stage
 	var printedAt time.Time
-	options := restorer.Options{Attempt: rand.Uint64() | 1, Random: rand.Uint64(), ReplacedOrigin: replacedOrigin, WorkerCount: restoreWorkerCount}
+	options := restorer.Options{
+		Attempt: rand.Uint64() | 1, Random: rand.Uint64(), ReplacedOrigin: replacedOrigin, WorkerCount: restoreWorkerCount,
+	}
 	options.OnProgress = func(progress restorer.Progress) {
 		if progress.Stage != printedStage || time.Since(printedAt) >= restoreProgressInterval {
 			printedStage, printedAt = progress.Stage, time.Now()
@@ -74,7 +76,8 @@ func restoreSnapshot(run *controlRun, source *restorer.Source, replacedOrigin ui
 		verb = "an earlier command has restored"
 	}
 	summary = fmt.Sprintf("%s %d keys of cluster %s into %d tiles; this cluster's identity is %s", verb,
-		counts.CellCount-counts.DeletedCellCount, topology.FormatIdentity(source.State.Origin), result.TileCount, topology.FormatIdentity(result.Origin))
+		counts.CellCount-counts.DeletedCellCount, topology.FormatIdentity(source.State.Origin), result.TileCount,
+		topology.FormatIdentity(result.Origin))
 	if replacedOrigin != 0 {
 		summary += "; it replaces cluster " + topology.FormatIdentity(replacedOrigin)
 	}

@@ -30,7 +30,8 @@ func newSnapshotTopologyCommand() *cobra.Command {
 	}
 	addDeploymentFlags(command, &deployment)
 	deploymentFlags := listFlagNames(command)
-	command.Flags().StringVar(&nodesPath, "nodes-from", "", "topology file whose cluster_id and nodes to take, and the node of each tile that it lists")
+	command.Flags().StringVar(&nodesPath, "nodes-from", "",
+		"topology file whose cluster_id and nodes to take, and the node of each tile that it lists")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		saved, err := openSnapshot(arguments[0])
 		if err != nil {

@@ -61,7 +61,8 @@ func (s *restoreService) getCommittedState(ctx context.Context) (*clusterstate.S
 	}
 }
 
-func (s *restoreService) getTarget(ctx context.Context, request *sheafv1.GetRestoreTargetRequest, send func(*sheafv1.GetRestoreTargetResponse) error) error {
+func (s *restoreService) getTarget(ctx context.Context, request *sheafv1.GetRestoreTargetRequest,
+	send func(*sheafv1.GetRestoreTargetResponse) error) error {
 	state, err := s.getCommittedState(ctx)
 	if err != nil {
 		return err
@@ -73,14 +74,17 @@ func (s *restoreService) getTarget(ctx context.Context, request *sheafv1.GetRest
 	return send(response)
 }
 
-func (s *restoreService) runStep(ctx context.Context, request *sheafv1.StepRestoreRequest, send func(*sheafv1.StepRestoreResponse) error) error {
+func (s *restoreService) runStep(ctx context.Context, request *sheafv1.StepRestoreRequest,
+	send func(*sheafv1.StepRestoreResponse) error) error {
 	if request.Attempt == 0 || request.Phase > uint32(clusterstate.RestoreComplete) {
-		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("attempt is %d and phase is %d, expected a nonzero attempt and a phase up to %d",
-			request.Attempt, request.Phase, clusterstate.RestoreComplete))
+		return connect.NewError(connect.CodeInvalidArgument,
+			fmt.Errorf("attempt is %d and phase is %d, expected a nonzero attempt and a phase up to %d",
+				request.Attempt, request.Phase, clusterstate.RestoreComplete))
 	}
 	step := &controller.RestoreStep{
 		Next: clusterstate.Restore{
-			Phase: clusterstate.RestorePhase(request.Phase), Attempt: request.Attempt, SourceOrigin: request.SourceOrigin, FileDigest: request.FileDigest,
+			Phase: clusterstate.RestorePhase(request.Phase), Attempt: request.Attempt,
+			SourceOrigin: request.SourceOrigin, FileDigest: request.FileDigest,
 			Replaced: clusterstate.ReplacedCluster{Origin: request.ReplacedOrigin, PeerAddresses: request.ReplacedPeerAddresses},
 		},
 		PreviousAttempt: request.PreviousAttempt, BaseRevision: request.BaseRevision,
@@ -89,7 +93,8 @@ func (s *restoreService) runStep(ctx context.Context, request *sheafv1.StepResto
 		return err
 	}
 	if step.Next.Phase == clusterstate.RestoreLoading {
-		if err := s.runDocumentTask(ctx, func(state *clusterstate.State) error { return prepareRestoreStep(step, state, request.Lineage) }); err != nil {
+		prepare := func(state *clusterstate.State) error { return prepareRestoreStep(step, state, request.Lineage) }
+		if err := s.runDocumentTask(ctx, prepare); err != nil {
 			return err
 		}
 	}

@@ -132,7 +132,9 @@ func (h *Host) callClosedTile(t *restore.ClosedTile, request *RestoreRequest) {
 		case errors.Is(err, restore.ErrMissingParts):
 			err = NewRefusal(CodeFailedPrecondition, "tile %q: %v; repeat the command", name, err)
 		case err != nil:
-			err = &Error{Code: CodeUnavailable, Message: fmt.Sprintf("tile %q: %v", name, err), IsNotOwner: errors.Is(err, replication.ErrNotOwner)}
+			err = &Error{
+				Code: CodeUnavailable, Message: fmt.Sprintf("tile %q: %v", name, err), IsNotOwner: errors.Is(err, replication.ErrNotOwner),
+			}
 		}
 		request.Done(status, err)
 	}
@@ -155,7 +157,8 @@ func (h *Host) checkLoadable(t *restore.ClosedTile, request *RestoreRequest) *Er
 		exhaustedNode = local.Self
 	}
 	if exhaustedNode != nil {
-		return NewRefusal(CodeResourceExhausted, "node %q has reached its memory limit; raise GOMEMLIMIT, or restore on more machines", exhaustedNode.Name)
+		return NewRefusal(CodeResourceExhausted, "node %q has reached its memory limit; raise GOMEMLIMIT, or restore on more machines",
+			exhaustedNode.Name)
 	}
 	return nil
 }

@@ -88,7 +88,8 @@ const (
 )
 
 // DeriveRestoredLineage returns the argument of PrepareRestore. target and source are the topologies of s and of sourceState.
-func (s *State) DeriveRestoredLineage(target *topology.Topology, sourceState *State, source *topology.Topology, random uint64, now time.Time) topology.Lineage {
+func (s *State) DeriveRestoredLineage(target *topology.Topology, sourceState *State, source *topology.Topology, random uint64,
+	now time.Time) topology.Lineage {
 	skip := minRestoreSkip + random%restoreSkipRange
 	// The skip applies only to the source, so that repeated attempts use up few owner epochs.
 	ownOffset := s.Document.OwnerEpochOffset + s.GetOwnerEpochLimit()
@@ -117,7 +118,8 @@ func PrepareRestore(state *State, lineage topology.Lineage) (change *Change, til
 		return nil, 0, err
 	}
 	if offset := lineage.MinOwnerEpochOffset; offset <= current.OwnerEpochOffset || offset > maxOwnerEpochOffset {
-		return nil, 0, fmt.Errorf("the versions would begin at owner epoch %d, expected %d to %d", offset, current.OwnerEpochOffset+1, maxOwnerEpochOffset)
+		return nil, 0, fmt.Errorf("the versions would begin at owner epoch %d, expected %d to %d",
+			offset, current.OwnerEpochOffset+1, maxOwnerEpochOffset)
 	}
 	if err := previous.CheckRestoredLineage(lineage, current.Revision+1); err != nil {
 		return nil, 0, err

@@ -107,7 +107,9 @@ func (t *Topology) DeriveRestoredLineage(source *Topology, succession Succession
 	}
 	for id, strip := range source.Lineage.Strips {
 		if len(strip.FormerMembers) > 0 {
-			lineage.Strips[id] = StripLineage{Revision: lineage.Strips[id].Revision, FormerMembers: t.convertFormerMembers(source, strip.FormerMembers)}
+			lineage.Strips[id] = StripLineage{
+				Revision: lineage.Strips[id].Revision, FormerMembers: t.convertFormerMembers(source, strip.FormerMembers),
+			}
 		}
 	}
 	// The receipts of the source's producers refer to the rest.
@@ -138,7 +140,8 @@ func (t *Topology) convertFormerMembers(source *Topology, members []FormerMember
 // CheckRestoredLineage refuses a lineage that DeriveRestoredLineage cannot have returned for t and a Succession with revision.
 func (t *Topology) CheckRestoredLineage(lineage Lineage, revision uint64) error {
 	if lineage.RevisionOffset < t.Lineage.RevisionOffset || lineage.RevisionOffset > maxRevisionOffset {
-		return fmt.Errorf("the revision offset is %d, expected %d to %d", lineage.RevisionOffset, t.Lineage.RevisionOffset, maxRevisionOffset)
+		return fmt.Errorf("the revision offset is %d, expected %d to %d",
+			lineage.RevisionOffset, t.Lineage.RevisionOffset, maxRevisionOffset)
 	}
 	if !maps.Equal(lineage.Fields, t.Lineage.Fields) {
 		return errors.New("it changes the IDs of the fields")

@@ -41,16 +41,19 @@ func TestListMissingDefinitions(t *testing.T) {
 		"more of everything": {edit: func(f *File) {
 			f.Fields = append(f.Fields, FieldSpec{Name: "speed", Type: "number"})
 			f.Tiles[0].PrivateStrips = nil
-			f.Overlaps = append(f.Overlaps, OverlapSpec{Name: "bridge", Tiles: []string{"west", "island"}, Strips: []StripSpec{{Name: "depot"}}})
+			f.Overlaps = append(f.Overlaps,
+				OverlapSpec{Name: "bridge", Tiles: []string{"west", "island"}, Strips: []StripSpec{{Name: "depot"}}})
 		}},
-		"no field":         {func(f *File) { f.Fields = f.Fields[:1] }, []string{`field "note" is missing`}},
-		"type":             {func(f *File) { f.Fields[1].Type = "number" }, []string{`field "note" has another type`}},
-		"modulus":          {func(f *File) { f.Fields[0].Modulus = new(int64(9)) }, []string{`field "position" has modulus 9, expected 0`}},
-		"merge":            {func(f *File) { f.Fields[0].Merge = "max" }, []string{`field "position" has another merge rule`}},
-		"no tile":          {func(f *File) { f.Tiles = f.Tiles[:2] }, []string{`tile "island" is missing`}},
-		"no private strip": {func(f *File) { f.Tiles[0].PrivateStrips, f.Tiles[1].PrivateStrips = nil, []string{"depot"} }, []string{`tile "west" lacks strip "depot"`}},
-		"no overlap":       {func(f *File) { f.Overlaps[0].Name = "renamed" }, []string{`overlap "border" is missing`}},
-		"no strip":         {func(f *File) { f.Overlaps[0].Strips = f.Overlaps[0].Strips[:1] }, []string{`overlap "border" lacks strip "siding"`}},
+		"no field": {func(f *File) { f.Fields = f.Fields[:1] }, []string{`field "note" is missing`}},
+		"type":     {func(f *File) { f.Fields[1].Type = "number" }, []string{`field "note" has another type`}},
+		"modulus":  {func(f *File) { f.Fields[0].Modulus = new(int64(9)) }, []string{`field "position" has modulus 9, expected 0`}},
+		"merge":    {func(f *File) { f.Fields[0].Merge = "max" }, []string{`field "position" has another merge rule`}},
+		"no tile":  {func(f *File) { f.Tiles = f.Tiles[:2] }, []string{`tile "island" is missing`}},
+		"no private strip": {func(f *File) { f.Tiles[0].PrivateStrips, f.Tiles[1].PrivateStrips = nil, []string{"depot"} },
+			[]string{`tile "west" lacks strip "depot"`}},
+		"no overlap": {func(f *File) { f.Overlaps[0].Name = "renamed" }, []string{`overlap "border" is missing`}},
+		"no strip": {func(f *File) { f.Overlaps[0].Strips = f.Overlaps[0].Strips[:1] },
+			[]string{`overlap "border" lacks strip "siding"`}},
 		"tiles": {
 			func(f *File) { f.Overlaps[0].Tiles[1] = "island" },
 			[]string{`overlap "border" joins the tiles ["west" "island"], expected ["west" "east"]`},

@@ -38,7 +38,8 @@ func OpenSnapshot(file []byte) (*restorer.Source, error) {
 // they end, so no event may use it.
 type Restorer struct {
 	Options restorer.Options
-	// BeforeCall, unless nil, runs before each call, with a description such as "step 2" or "load west 0". Its error interrupts the command.
+	// BeforeCall, unless nil, runs before each call, with a description such as "step 2" or "load west 0".
+	// Its error interrupts the command.
 	BeforeCall func(description string) error
 	// DelayedCalls makes each call with an effect arrive once more, after the delay that it returns, unless that is 0.
 	DelayedCalls func() time.Duration
@@ -86,7 +87,8 @@ func (r *Restorer) callNode(description string, getNode func() *Node, submit fun
 	if c.Err() != nil {
 		return c.Err()
 	}
-	if refusal, _ := errors.AsType[*node.Error](failure); refusal != nil && (refusal.Code == node.CodeUnavailable || refusal.Code == node.CodeResourceExhausted) {
+	refusal, _ := errors.AsType[*node.Error](failure)
+	if refusal != nil && (refusal.Code == node.CodeUnavailable || refusal.Code == node.CodeResourceExhausted) {
 		return restorer.TransientError{Err: failure}
 	}
 	return failure

@@ -64,7 +64,8 @@ func (c *RemoteCluster) callService(ctx context.Context, call func(sheafv1connec
 	switch code := connect.CodeOf(err); {
 	case code == connect.CodeUnimplemented:
 		return fmt.Errorf("a node runs an earlier release: %w", version.Lowest.Require(version.SnapshotRestore))
-	case connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeResourceExhausted && code != connect.CodeDeadlineExceeded:
+	case connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeResourceExhausted &&
+		code != connect.CodeDeadlineExceeded:
 		return err
 	}
 	c.mutex.Lock()

@@ -93,7 +93,9 @@ func Restore(ctx context.Context, cluster Cluster, source *Source, options Optio
 	if err := r.examineCluster(ctx); err != nil {
 		return Result{}, err
 	}
-	result := Result{Origin: r.state.Origin, TileCount: len(r.target.Routes), WasRestored: r.state.Restore.Phase == clusterstate.RestoreComplete}
+	result := Result{
+		Origin: r.state.Origin, TileCount: len(r.target.Routes), WasRestored: r.state.Restore.Phase == clusterstate.RestoreComplete,
+	}
 	if result.WasRestored {
 		return result, r.confirmEarlierRestore(ctx)
 	}
@@ -126,7 +128,7 @@ func (r *run) examineCluster(ctx context.Context) (err error) {
 		return fmt.Errorf("the snapshot is of this very cluster, %016x; %w", r.state.Origin, ErrHasWrites)
 	}
 	if r.state.Origin == r.options.ReplacedOrigin {
-		return fmt.Errorf("--replace is %016x, which is the cluster that takes the snapshot; expected another, such as the snapshot's, %016x",
+		return fmt.Errorf("--replace is %016x, the cluster that takes the snapshot; expected another, such as the snapshot's, %016x",
 			r.state.Origin, r.source.State.Origin)
 	}
 	if earlier := &r.state.Restore; earlier.Phase == clusterstate.RestoreComplete && earlier.FileDigest != r.source.getDigest() {
@@ -229,7 +231,9 @@ func (r *run) openTiles(ctx context.Context) error {
 
 func (r *run) runStep(ctx context.Context, phase clusterstate.RestorePhase, lineage *topology.Lineage) error {
 	step := controller.RestoreStep{
-		Next:            clusterstate.Restore{Phase: phase, Attempt: r.options.Attempt, SourceOrigin: r.source.State.Origin, FileDigest: r.source.getDigest()},
+		Next: clusterstate.Restore{
+			Phase: phase, Attempt: r.options.Attempt, SourceOrigin: r.source.State.Origin, FileDigest: r.source.getDigest(),
+		},
 		PreviousAttempt: r.state.Restore.Attempt, BaseRevision: r.state.Document.Revision,
 	}
 	if phase == clusterstate.RestoreComplete && r.options.ReplacedOrigin != 0 {

@@ -111,7 +111,8 @@ func (t *translator) addStrip(writer *partWriter, name string) error {
 	if err != nil || saved.Cutoff == 0 {
 		return err
 	}
-	return writer.addRecord((&stored.Record{Type: stored.RecordWatermark, Strip: targetID, Cutoff: saved.Cutoff, Watermark: saved.Watermark}).Append(nil))
+	watermark := stored.Record{Type: stored.RecordWatermark, Strip: targetID, Cutoff: saved.Cutoff, Watermark: saved.Watermark}
+	return writer.addRecord(watermark.Append(nil))
 }
 
 func (t *translator) addCells(writer *partWriter, source *topology.Strip, targetID topology.StripID, part snapshot.StripPart) error {

@@ -97,7 +97,8 @@ func (c *Checker) checkNotReplaced(request *Request) {
 // checkNotReplacedBefore refuses an answer that only a present tile may give, for a read that began at start.
 func (c *Checker) checkNotReplacedBefore(tile *topology.LocalTile, start time.Duration, answer string) {
 	if replacedAt, isReplaced := c.replacedTiles[tile.ID]; isReplaced && replacedAt < start {
-		c.cluster.Failf("P14: %s gives %s for a read that began at %v, but a restore replaced it at %v", tile.Name, answer, start, replacedAt)
+		c.cluster.Failf("P14: %s gives %s for a read that began at %v, but a restore replaced it at %v",
+			tile.Name, answer, start, replacedAt)
 	}
 }
 
@@ -150,7 +151,9 @@ func (c *Checker) readRestoredCell(strip *topology.Strip, key Key, register cell
 }
 
 func (c *Checker) addRestoredWrite(request *Request, key Key, entry cell.Entry) {
-	write := &Write{Key: key, IsDelete: entry.Value == cell.Deleted, Version: entry.Version, request: request, origin: entry.Origin, value: entry.Value}
+	write := &Write{
+		Key: key, IsDelete: entry.Value == cell.Deleted, Version: entry.Version, request: request, origin: entry.Origin, value: entry.Value,
+	}
 	request.Writes, request.tile = []*Write{write}, c.getTileHistory(request.tileID)
 	c.restoredWrites = append(c.restoredWrites, write)
 	if !write.IsDelete {
@@ -202,7 +205,8 @@ func (c *Checker) checkRestoredCells(tile *topology.LocalTile, keys []*keyHistor
 // checkAboveRestoredCutoff requires that a new write follows everything that the saved cluster may have purged.
 func (c *Checker) checkAboveRestoredCutoff(write *Write, version cell.Version) {
 	if cutoff := c.restoredCutoffs[write.Strip]; version.Timestamp <= cutoff {
-		c.cluster.Failf("P14: %v has version %s, expected a timestamp above the restored cutoff %d", write, c.formatVersion(version), cutoff)
+		c.cluster.Failf("P14: %v has version %s, expected a timestamp above the restored cutoff %d",
+			write, c.formatVersion(version), cutoff)
 	}
 }
 

@@ -15,7 +15,8 @@ import (
 func (c *Checker) ListRetriableRequests(maxAge time.Duration) (requests []*Request) {
 	for _, write := range c.writes {
 		request := write.request
-		if request.Producer != "" && write == request.Writes[0] && request.IsAcknowledged() && c.cluster.Now()-request.acknowledgedAt < maxAge &&
+		if request.Producer != "" && write == request.Writes[0] && request.IsAcknowledged() &&
+			c.cluster.Now()-request.acknowledgedAt < maxAge &&
 			c.IsDefined(request) {
 			requests = append(requests, request)
 		}

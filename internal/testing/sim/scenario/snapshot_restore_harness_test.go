@@ -31,7 +31,9 @@ func makeOffsetLineFile(generation uint64, tiles ...string) *topology.File {
 		if index > 0 {
 			offsets := []topology.MapSpec{{Offset: int64(tiles[index-1][0])}, {Offset: int64(tile[0])}}
 			strip := topology.StripSpec{Name: "line", Maps: map[string][]topology.MapSpec{"peak": offsets}}
-			file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: tiles[index-1] + "-" + tile, Tiles: tiles[index-1 : index+1], Strips: []topology.StripSpec{strip}})
+			file.Overlaps = append(file.Overlaps, topology.OverlapSpec{
+				Name: tiles[index-1] + "-" + tile, Tiles: tiles[index-1 : index+1], Strips: []topology.StripSpec{strip},
+			})
 		}
 	}
 	return file
@@ -63,7 +65,8 @@ func (s *scenario) describeCells() map[string]string {
 		owner := s.GetOwner(route.Tile)
 		for _, strip := range owner.Local.TilesByName[route.Tile].Strips {
 			for _, c := range owner.StateMachine().InspectTiles().InspectStrip(strip) {
-				described[strings.Join([]string{route.Tile, strip.Name, c.Field.Name, c.Name}, "/")] = fmt.Sprint(strip.AppendSiblings(nil, c.Field, c.Register))
+				path := strings.Join([]string{route.Tile, strip.Name, c.Field.Name, c.Name}, "/")
+				described[path] = fmt.Sprint(strip.AppendSiblings(nil, c.Field, c.Register))
 			}
 		}
 	}
@@ -78,7 +81,8 @@ func saveLine(t *testing.T, seed uint64, keyCount int) savedCluster {
 	s.Options.Trace = nil
 	s.startAll()
 	s.commitRequests(makeTileRequest("p/line/peak/departed"), makeTileRequest("q/line/peak/rejoined"), makeTileRequest("r/r/note/private"))
-	s.commitRequests(makeTileRequest("p/line/peak/conflict"), makeTileRequest("s/line/peak/conflict"), makeTileRequest("s/line/note/deleted"))
+	s.commitRequests(makeTileRequest("p/line/peak/conflict"), makeTileRequest("s/line/peak/conflict"),
+		makeTileRequest("s/line/note/deleted"))
 	second := makeOffsetLineFile(2, "r", "s")
 	second.Tiles = append(second.Tiles, makeOffsetLineFile(2, "q").Tiles...)
 	s.awaitOperation(s.beginApply(second))
@@ -175,8 +179,11 @@ func (s *scenario) countAnswers() (answerCount int) {
 	for _, n := range s.Nodes {
 		for _, tile := range n.Local.Tiles {
 			for _, target := range []promise.Target{{Node: n}, {Node: n, AllowsStale: true, IsReplicaRead: true}} {
-				reads = append(reads, s.checker.ReadTile(promise.TileQuery{Target: target, Tile: tile.Name, Timeout: 50 * time.Millisecond}, nil))
-				query := promise.OverlapQuery{Target: target, Tile: tile.Name, Overlap: tile.Overlaps[0].Name, Timeout: 50 * time.Millisecond}
+				reads = append(reads,
+					s.checker.ReadTile(promise.TileQuery{Target: target, Tile: tile.Name, Timeout: 50 * time.Millisecond}, nil))
+				query := promise.OverlapQuery{
+					Target: target, Tile: tile.Name, Overlap: tile.Overlaps[0].Name, Timeout: 50 * time.Millisecond,
+				}
 				reads = append(reads, s.checker.ReadOverlap(query, nil))
 			}
 			s.checker.StartWatchAt(n, tile.Name, nil)

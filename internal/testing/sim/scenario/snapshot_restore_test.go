@@ -35,16 +35,19 @@ func listRestoreCalls(t *testing.T, saved savedCluster) (calls []string) {
 		calls = append(calls, description)
 		return nil
 	})
-	s.require(err == nil && strings.Contains(strings.Join(calls, ","), "load r 1"), fmt.Sprintf("a tile with two parts, but the calls are %q: %v", calls, err))
+	s.require(err == nil && strings.Contains(strings.Join(calls, ","), "load r 1"),
+		fmt.Sprintf("a tile with two parts, but the calls are %q: %v", calls, err))
 	return calls
 }
 
 func TestRestoreKeepsEveryCellOnOtherAndFewerMachines(t *testing.T) {
 	saved := saveLine(t, 1, 3)
-	saved.require(strings.Count(saved.shown["q/line/peak/conflict"], "{") == 4, "a conflict, but it is "+saved.shown["q/line/peak/conflict"])
+	saved.require(strings.Count(saved.shown["q/line/peak/conflict"], "{") == 4,
+		"a conflict, but it is "+saved.shown["q/line/peak/conflict"])
 	s := startTarget(t, 2, nil, saved)
 	s.requireRestore(saved)
-	s.require(s.State.Origin != saved.State.Origin && s.State.Document.Generation == 1, "an identity of its own, and the generation of its file")
+	s.require(s.State.Origin != saved.State.Origin && s.State.Document.Generation == 1,
+		"an identity of its own, and the generation of its file")
 	read := s.awaitRead(s.checker.ReadOverlap(promise.OverlapQuery{Tile: "r", Overlap: "q-r", Timeout: time.Second}, nil))
 	s.require(read.Status == node.StatusAgreed, "an agreed read")
 
@@ -80,7 +83,8 @@ func TestRestoreRefusesAClusterWithAWriteAndChangesNothing(t *testing.T) {
 		// The purge of that many keys is followed by a log rewrite, which leaves only a watermark.
 		request := &promise.Request{Tile: "t"}
 		for index := range 100 {
-			request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: "t", Field: "note", Name: fmt.Sprint(index)}, IsDelete: isPurged})
+			request.Writes = append(request.Writes,
+				&promise.Write{Key: promise.Key{Strip: "t", Field: "note", Name: fmt.Sprint(index)}, IsDelete: isPurged})
 		}
 		s.commitRequests(request)
 		s.RunFor(stepTimeout)
@@ -197,11 +201,13 @@ func (s *scenario) requireClosed() {
 	s.require(s.countAnswers() == 0, "no read, watch or write to succeed")
 	for _, n := range s.Nodes {
 		state, detail := n.StateMachine().State()
-		s.require(state == node.StateRecovering && strings.Contains(detail, "sheaf snapshot restore"), n.Name+" to report the restore, but it reports: "+detail)
+		s.require(state == node.StateRecovering && strings.Contains(detail, "sheaf snapshot restore"),
+			n.Name+" to report the restore, but it reports: "+detail)
 	}
 	operation := s.Control(controller.Command{})
 	s.awaitOperation(operation)
-	s.require(len(operation.Progress.Activities) > 0 && operation.Progress.Activities[0].Kind == "restore", "the controller to report the restore")
+	s.require(len(operation.Progress.Activities) > 0 && operation.Progress.Activities[0].Kind == "restore",
+		"the controller to report the restore")
 }
 
 func TestRestoreOutlastsTheFailureOfAnyMachine(t *testing.T) {
@@ -246,7 +252,8 @@ func TestOneOfTwoConcurrentRestoresCompletes(t *testing.T) {
 			case secondErr == nil:
 				s.requireCells(second.shown)
 			default:
-				s.require(isKilled && s.State.IsRestoring(), fmt.Sprintf("one command to succeed, but they return %v, and %v", firstErr, secondErr))
+				s.require(isKilled && s.State.IsRestoring(),
+					fmt.Sprintf("one command to succeed, but they return %v, and %v", firstErr, secondErr))
 				s.requireRestore(first)
 			}
 			s.requireConvergence()
@@ -272,7 +279,8 @@ func TestCompletedRestoreIsNotRepeated(t *testing.T) {
 	s.losePowerEverywhere()
 	s.startAll()
 	err := s.restoreWithHook(saved, nil)
-	s.require(errors.Is(err, restorer.ErrHasWrites) && reflect.DeepEqual(s.State.Restore, completed), fmt.Sprint("a refusal that changes nothing, but: ", err))
+	s.require(errors.Is(err, restorer.ErrHasWrites) && reflect.DeepEqual(s.State.Restore, completed),
+		fmt.Sprint("a refusal that changes nothing, but: ", err))
 	for _, n := range s.Nodes {
 		target := promise.Target{Node: n, AllowsStale: true, IsReplicaRead: true}
 		read := s.awaitRead(s.checker.ReadTile(promise.TileQuery{Target: target, Tile: "t", Timeout: time.Second}, nil))
@@ -294,8 +302,12 @@ func TestReplicaWithPartOfTheSnapshotAnswersNoStaleRead(t *testing.T) {
 		return nil
 	})
 	s.require(err == nil, fmt.Sprint("the restore to succeed, but: ", err))
-	s.waitUntil("the replica's node to learn of the completion", func() bool { return !lagging.StateMachine().ClusterState().IsRestoring() })
-	query := promise.TileQuery{Target: promise.Target{Node: lagging, AllowsStale: true, IsReplicaRead: true}, Tile: "r", Timeout: time.Second}
+	s.waitUntil("the replica's node to learn of the completion", func() bool {
+		return !lagging.StateMachine().ClusterState().IsRestoring()
+	})
+	query := promise.TileQuery{
+		Target: promise.Target{Node: lagging, AllowsStale: true, IsReplicaRead: true}, Tile: "r", Timeout: time.Second,
+	}
 	s.require(s.awaitRead(s.checker.ReadTile(query, nil)).Err != nil, "a refusal")
 	s.remove(appends)
 	s.RunFor(settleTime)
@@ -316,7 +328,8 @@ func TestTopologyCannotChangeDuringARestore(t *testing.T) {
 			}
 			return nil
 		})
-		s.require((err == nil) != (operation.Err == nil), fmt.Sprintf("one to fail before %s, but the restore returns %v and the apply %v", call, err, operation.Err))
+		s.require((err == nil) != (operation.Err == nil),
+			fmt.Sprintf("one to fail before %s, but the restore returns %v and the apply %v", call, err, operation.Err))
 		s.requireRestore(saved)
 	}
 }
@@ -339,7 +352,9 @@ func TestRestoredTileAnswersARetryFromItsReceipt(t *testing.T) {
 
 func TestWritesOfASlowClockSupersedeTheRestoredOnes(t *testing.T) {
 	saved := saveLine(t, 1, 0)
-	saved.require(saved.PollUntil(5*stepTimeout, time.Second, func() bool { return saved.checker.FindUnpurged() == "" }), "the delete to be purged")
+	saved.require(saved.PollUntil(5*stepTimeout, time.Second, func() bool {
+		return saved.checker.FindUnpurged() == ""
+	}), "the delete to be purged")
 	saved = saved.saveCluster()
 	s := startTarget(t, 2, nil, saved)
 	for _, machine := range s.Machines {
@@ -352,7 +367,8 @@ func TestWritesOfASlowClockSupersedeTheRestoredOnes(t *testing.T) {
 	for _, request := range []*promise.Request{purged, conflict} {
 		write := request.Writes[0]
 		cells, _ := s.checker.Inspect("t", "line")
-		s.require(slices.Equal(listLiveVersions(cells[write.Key]), []cell.Version{write.Version}), fmt.Sprintf("the far end of the line to show only %v", write))
+		s.require(slices.Equal(listLiveVersions(cells[write.Key]), []cell.Version{write.Version}),
+			fmt.Sprintf("the far end of the line to show only %v", write))
 	}
 }
 

@@ -107,8 +107,9 @@ func (r *run) runRestore() {
 	if !isDone {
 		r.isActive = false
 		r.repairAll()
+		deadline := r.cluster.Now() + progressTimeout
 		r.waitUntilNone("progress: expected the restore to end", func() string {
-			if r.runRestoreCommand(r.cluster.Now()+progressTimeout/6, false) {
+			if r.runRestoreCommand(deadline, false) {
 				return ""
 			}
 			return "it does not; " + r.describeNodes()
@@ -121,6 +122,10 @@ func (r *run) runRestore() {
 func (r *run) runRestoreCommand(deadline time.Duration, allowsRival bool) bool {
 	command := r.cluster.NewRestorer()
 	command.Options.PartBytes = pick(r.random, 1, 300, 0)
+	if !r.isActive {
+		// One worker needs a round trip for each part, which for single records can add up to progressTimeout.
+		command.Options.PartBytes = 0
+	}
 	eventPeriod := pick(r.random, 10, 50, 1000)
 	command.DelayedCalls = func() time.Duration { return pick(r.random, 0, 0, 0, r.drawFaultDuration()) }
 	command.BeforeCall = func(string) error {

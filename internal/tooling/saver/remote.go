@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
@@ -56,6 +57,10 @@ func convertError(err error) error {
 	failure, isCoded := errors.AsType[*connect.Error](err)
 	if !isCoded {
 		return err
+	}
+	if failure.Meta().Get(sheafv1.NotOwnerHeader) != "" {
+		// The client's retries have ended at a redirection, whose code is failed_precondition.
+		return &node.Error{Code: node.CodeUnavailable, Message: failure.Message()}
 	}
 	switch failure.Code() {
 	case connect.CodeUnimplemented:

@@ -348,7 +348,8 @@ func (c *Creator) describeWaitReason() string {
 	case names != "":
 		return describeAbsence(names)
 	case c.previousVotes != nil && !c.isPermitted():
-		return "every node of the file is empty; if the cluster is new, start it with --bootstrap or run 'sheaf cluster init', and otherwise check --data-dir"
+		return "every node of the file is empty; if the cluster is new, start it with --bootstrap or run 'sheaf cluster init', " +
+			"which also works if the log says that --bootstrap is ignored; otherwise check --data-dir"
 	}
 	return "asking every node whether it is empty"
 }

@@ -1,4 +1,4 @@
-# A virtual machine that is reverted with its memory is outside the fault model
+# K203: a virtual machine that is reverted with its memory can lose an acknowledged write
 
 ## Problem
 
@@ -13,7 +13,10 @@ The simulator cannot copy a process, so the experiment restarted one on an old d
 
 ## Decision
 
-The fault model excludes it. b and c are in the state that they would have if b had only been paused before the write, and then they must elect (P8). Only a holds the difference.
+It is an open bug. The fault model lets one machine come back with an old copy, so the loss breaks P1. The case was first added to what the promises
+do not cover. That narrowed a released promise, and was undone. `simulateRevertWithMemory` in `test/knownbugs` repeats the experiment, with the new nonce as its control.
+
+No fix is built, because the protocol alone cannot tell: b and c are in the state that they would have if b had only been paused before the write, and then they must elect (P8). Only a holds the difference.
 
 | Option | Result |
 |---|---|

@@ -23,6 +23,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"client_port_with_node_down":       withControl(simulateBlockedPortWithNodeDown),
 	"purge_after_bulk_write":           withControl(simulatePurgeAfterBulkWrite),
 	"purge_on_long_strip":              withControl(simulatePurgeOnLongStrip),
+	"revert_with_memory":               withControl(simulateRevertWithMemory),
 	"large_write_to_silent_node":       simulateLargeWriteToSilentNode,
 }
 

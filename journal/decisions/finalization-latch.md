@@ -33,6 +33,19 @@ no copy of the revision survives. A latched controller proposes the revision aga
 - A node may be downgraded between its report and the latch. A test expected two such replicas to go on serving. They do not: both have restarted, so they
   elect only together with the third, which refuses them.
 
+**Machines that are declared lost (K201).** If all machines of a tile were lost before the finalization, that wait never ended, and `--abandon-writes` needs the
+finalization. Only replacements under their names helped, whereas 6f7d712 could remove the tile.
+
+| Option | Result |
+|---|---|
+| Ignore every declared machine | Not built. After a false declaration, replicas of 6f7d712 would acknowledge writes to a removed tile until someone upgrades them, however long after the heal. No message could stop them, and `sheaf status` would list no file. |
+| Store each node's release in the cluster state | Not built. 6f7d712 would drop it. |
+| **Ignore a declared node whose last process has reported version 6** | Chosen. After a false declaration it stops at its first contact and keeps its writes in a file, as in a finalized cluster. |
+
+The controller keeps the declaration in memory until it hears from the node again. K201 stays open for machines that last ran 6f7d712, and for those that have not reported
+to the present controller. On real processes the tile was removed when its machines were killed 2 s or 12 s after a rolling upgrade, but not at once after it.
+Replicas that are falsely declared, and all downgraded while they are cut off, still go on until they are upgraded.
+
 **Who runs which release.** Reports have a trailing field, which 6f7d712 ignores and omits. A report can be 10 s old, and a stopped node's counts for
 24 s, so the controller pings all nodes for up to 2 s, and trusts only a report of the process that answers. The survey's tree cannot sum a new field,
 because a node of 6f7d712 drops it, but that node passes whole statuses on. A survey lists every node until the finalization.

@@ -70,7 +70,12 @@ func compileFile(t *testing.T, file *topology.File) *topology.Topology {
 // startCluster starts generation 1 of makeTopology with the default settings, except that balancing is off.
 func startCluster(t *testing.T, groups string, entries ...string) simulatedCluster {
 	t.Helper()
-	options := sim.NewOptions(1)
+	return startClusterWith(t, sim.NewOptions(1), groups, entries...)
+}
+
+// startClusterWith is startCluster with options, whose Configure it replaces.
+func startClusterWith(t *testing.T, options sim.Options, groups string, entries ...string) simulatedCluster {
+	t.Helper()
 	options.Configure = func(config *node.Config) { config.DisableBalancing = true }
 	c := simulatedCluster{sim.NewCluster(makeTopology(t, 1, groups, entries...), options), t}
 	t.Cleanup(func() {

@@ -24,6 +24,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"purge_after_bulk_write":           withControl(simulatePurgeAfterBulkWrite),
 	"purge_on_long_strip":              withControl(simulatePurgeOnLongStrip),
 	"revert_with_memory":               withControl(simulateRevertWithMemory),
+	"loss_during_upgrade":              withControl(simulateLossDuringUpgrade),
 	"large_write_to_silent_node":       simulateLargeWriteToSilentNode,
 }
 

@@ -18,6 +18,16 @@ var upgradeMutations = []mutation{
 		"TestFinalizationWaitsForOneOfTwoAbsentReplicas",
 	},
 	{
+		"finalize-without-outdated-lost-node", "The finalization ignores a lost node of the previous release",
+		controllerDirectory + "finalization.go", " && record.MaxVersion >= version.Highest", "",
+		"TestFinalizationWaitsForOutdatedMachinesThatAreDeclaredLost",
+	},
+	{
+		"finalize-on-ended-declaration", "The finalization ignores a node that has answered since it was declared lost",
+		controllerDirectory + "finalization.go", "record.declaredLostAt <= peer.LastHeardAt", "record.declaredLostAt == 0",
+		"TestFinalizationIgnoresTheDeclarationOfMachinesThatHaveAnsweredSince",
+	},
+	{
 		"propose-before-latch", "The controller replicates the finalization before it is latched", controllerDirectory + "finalization.go",
 		"c.Finalization.Set()", "",
 		"TestBackupIsMarkedBeforeItHasInstalledTheFinalization",

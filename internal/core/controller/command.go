@@ -62,6 +62,9 @@ func (c *Controller) Execute(command Command, done func(Progress, error)) {
 	if command.FinalizesUpgrade {
 		c.stepFinalization()
 	}
+	if command.Declaration != nil {
+		c.recordDeclarationTime(command.Declaration)
+	}
 	if c.canPropose() {
 		if next, _, err := c.examine(command); next != nil && err == nil {
 			c.propose(next)

@@ -125,6 +125,8 @@ type nodeRecord struct {
 	changedAt time.Duration
 	// unhealthySince is when it began to report a verdict other than wire.Healthy.
 	unhealthySince time.Duration
+	// declaredLostAt is when the operator last declared its machine lost to this controller.
+	declaredLostAt time.Duration
 }
 
 // tileRecord is the latest report of a tile's latest owner.

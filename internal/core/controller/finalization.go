@@ -23,6 +23,10 @@ import (
 //
 // The command also waits while two replicas of one log are absent. With the previous release they could go on serving
 // that tile, and would never learn of a later revision. A node that is downgraded after its answer is cut off.
+//
+// A node that is declared lost does not count as such a replica, if its last process has reported version.Highest. Should the
+// declaration be false, that process learns of the later revisions at its first contact; see abandonment. The cluster state
+// cannot hold the declaration before the finalization, so only this controller knows it, until it hears from the node again.
 
 const (
 	// finalizationProbeTimeout exceeds the pauses of a healthy process. A probe that no command prolongs for as long ends.
@@ -117,11 +121,35 @@ func (c *Controller) checkReleases() (detail string, err error) {
 	return c.describeAbsentQuorum(silent), nil
 }
 
-// describeAbsentQuorum returns "" unless two of absent, on different machines, may be voters of one log.
+// recordDeclarationTime precedes examineDeclaration, which refuses the declaration until the finalization.
+func (c *Controller) recordDeclarationTime(declaration *Declaration) {
+	isDeclared := map[string]bool{}
+	for _, machine := range declaration.Machines {
+		isDeclared[machine] = true
+	}
+	for _, node := range c.Host.Topology().Nodes {
+		if record := c.nodes[node.ID]; record != nil && isDeclared[node.Machine] {
+			record.declaredLostAt = c.Clock.Now
+		}
+	}
+}
+
+// isLostAfterUpgrade reports that node has been silent since it was declared lost, and that its last process was upgraded.
+func (c *Controller) isLostAfterUpgrade(node topology.NodeID) bool {
+	peer, record := c.Link.GetPeer(node), c.nodes[node]
+	if record == nil || record.declaredLostAt <= peer.LastHeardAt {
+		return false
+	}
+	return record.nonce == peer.Nonce() && record.MaxVersion >= version.Highest
+}
+
+// describeAbsentQuorum returns "" unless two of absent, on different machines, may be voters of one log with the previous release.
 func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
 	absentByID := map[topology.NodeID]*topology.Peer{}
 	for _, node := range absent {
-		absentByID[node.ID] = node
+		if !c.isLostAfterUpgrade(node.ID) {
+			absentByID[node.ID] = node
+		}
 	}
 	for _, placement := range c.state.Placements {
 		var holders []*topology.Peer
@@ -136,7 +164,8 @@ func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
 			}
 		}
 		if topology.CountMachines(holders) > 1 {
-			return fmt.Sprintf("%s do not answer, and could serve tile %q with the previous release; start them, or replace those that are lost",
+			return fmt.Sprintf("%s do not answer, and could serve tile %q with the previous release; start them, or name those that are "+
+				"lost in 'sheaf cluster declare-lost', and replace them if the wait continues",
 				describeNodes(holders), c.Host.Topology().RoutesByID[placement.Tile].Tile)
 		}
 	}

@@ -148,15 +148,13 @@ func TestWritesOfARunningTileAreNotAbandoned(t *testing.T) {
 }
 
 func TestWritesAreNotAbandonedBeforeTheFinalization(t *testing.T) {
-	s := uncheckedScenario{newScenario(t, makeEastFile(1), 1, nil)}
-	s.Hooks, s.Options.Trace, s.Options.ClusterVersion = sim.Hooks{}, nil, version.Lowest
-	s.startAndSettle("abcdefxyz")
+	s := startEastBeforeFinalization(t, "")
 	for _, n := range s.listNodes("def") {
 		n.Crash()
 	}
 	s.requireRefusedOperation(s.DeclareLost("d", "e", "f"), "finalize-upgrade")
 	s.requireRefusedOperation(s.beginAbandonment(makeWestFile(2)), "finalize-upgrade")
-	// The finalization needs an answer under the lost machines' names.
+	// Empty replacements let the finalization complete, whichever release the lost machines ran.
 	for _, n := range s.listNodes("def") {
 		n.Machine.Wipe()
 	}
@@ -164,6 +162,68 @@ func TestWritesAreNotAbandonedBeforeTheFinalization(t *testing.T) {
 	s.finalizeUpgrade()
 	s.isolate(s.listNodes("def")...)
 	s.applyAbandoning(makeWestFile(2))
+}
+
+// startEastBeforeFinalization starts makeEastFile at version.Lowest. The nodes of outdatedLetters run the previous release.
+func startEastBeforeFinalization(t *testing.T, outdatedLetters string) uncheckedScenario {
+	s := uncheckedScenario{newScenario(t, makeEastFile(1), 1, nil)}
+	s.Hooks, s.Options.Trace, s.Options.ClusterVersion = sim.Hooks{}, nil, version.Lowest
+	for _, n := range s.listNodes("def") {
+		n.HasPreviousRelease = strings.Contains(outdatedLetters, n.Name)
+	}
+	s.startAndSettle("abcdefxyz")
+	return s
+}
+
+// requireWaitingFinalization requires that the finalization waits for the replicas of east, and cancels it.
+func (s uncheckedScenario) requireWaitingFinalization() {
+	s.t.Helper()
+	operation := s.FinalizeUpgrade()
+	s.RunFor(2 * settleTime)
+	s.require(!operation.IsDone && strings.Contains(operation.Progress.Detail, `could serve tile "east"`),
+		fmt.Sprintf("the finalization to wait for a replica of tile east, but it is %+v", *operation))
+	s.requireNoLatch()
+	operation.Cancel()
+}
+
+// The declaration is false, so the replicas must keep the write that they acknowledge after the removal.
+func TestFinalizationDoesNotWaitForUpgradedMachinesThatAreDeclaredLost(t *testing.T) {
+	for name, file := range listForcedRemovals() {
+		t.Run(name, func(t *testing.T) {
+			s := startEastBeforeFinalization(t, "")
+			s.isolate(s.listNodes("def")...)
+			s.requireWaitingFinalization()
+			s.requireRefusedOperation(s.DeclareLost("d", "e", "f"), "finalize-upgrade")
+			s.awaitOperation(s.FinalizeUpgrade())
+			s.awaitOperation(s.DeclareLost("d", "e", "f"))
+			s.awaitOperation(s.beginAbandonment(file))
+			s.RunFor(settleTime)
+			s.writeValueAt(s.GetNode("d"), eastLinePath, cell.NewText("abandoned"))
+			s.Network.Heal()
+			_, lastDelay := s.writeUntilStopped(eastLinePath, 8*time.Second)
+			s.require(lastDelay < 5*time.Second, fmt.Sprint("the tile to stop at its first contact, but it acknowledged a write after ", lastDelay))
+			s.requireAbandonedValue(eastLinePath, "abandoned")
+		})
+	}
+}
+
+func TestFinalizationWaitsForOutdatedMachinesThatAreDeclaredLost(t *testing.T) {
+	s := startEastBeforeFinalization(t, "de")
+	s.isolate(s.listNodes("def")...)
+	s.RunFor(settleTime)
+	s.requireRefusedOperation(s.DeclareLost("d", "e", "f"), "finalize-upgrade")
+	s.requireWaitingFinalization()
+}
+
+func TestFinalizationIgnoresTheDeclarationOfMachinesThatHaveAnsweredSince(t *testing.T) {
+	s := startEastBeforeFinalization(t, "")
+	s.isolate(s.listNodes("def")...)
+	s.RunFor(settleTime)
+	s.requireRefusedOperation(s.DeclareLost("d", "e", "f"), "finalize-upgrade")
+	s.Network.Heal()
+	s.RunFor(15 * time.Second)
+	s.isolate(s.listNodes("def")...)
+	s.requireWaitingFinalization()
 }
 
 // The declaration is false, and outlasts a restart of the controller's machines.

@@ -177,8 +177,9 @@ func TestRollingCopyOfFormat1IsConverted(t *testing.T) {
 	checkInteger(t, f.readLocalCells("east"), "east-bridge/position/before-copy-1", 1)
 }
 
-// Only two of five machines are copied after the write, and neither has a replica of its tile.
-func TestConversionRefusesAWriteThatItsOwnTileLacks(t *testing.T) {
+// writeSplitTopology returns the path of a file that places west on n0 to n2, and the other tiles on n3 to n5.
+func writeSplitTopology(t *testing.T) string {
+	t.Helper()
 	file := must(topology.Load(exampleTopologyPath))(t)
 	for _, name := range []string{"n3", "n4", "n5"} {
 		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: name, Machine: name, PeerAddress: name + ":1", ClientAddress: name + ":2"})
@@ -188,7 +189,12 @@ func TestConversionRefusesAWriteThatItsOwnTileLacks(t *testing.T) {
 		file.Nodes[index].Backups = []string{file.Nodes[first+(index+1)%3].Name, file.Nodes[first+(index+2)%3].Name}
 	}
 	file.Tiles[1].Node, file.Tiles[2].Node = "n3", "n4"
-	f := startRelease(t, format1Commit, localcluster.Options{TopologyPath: writeTopologyFile(t, file)})
+	return writeTopologyFile(t, file)
+}
+
+// Only the machines without a replica of west are copied after its write.
+func TestConversionRefusesAWriteThatItsOwnTileLacks(t *testing.T) {
+	f := startRelease(t, format1Commit, localcluster.Options{TopologyPath: writeSplitTopology(t)})
 	checkNoError(t, f.Nodes().Stop())
 	restoreWriter := copyDirectories(t, f.selectNodes("n0", "n1", "n2"))
 	f.restartAllNodes()
@@ -198,6 +204,29 @@ func TestConversionRefusesAWriteThatItsOwnTileLacks(t *testing.T) {
 	checkNoError(t, f.Nodes().Stop())
 	restoreWriter()
 	f.checkConversionIsRefused(`a write to strip "line-a" that the log of its writer, tile "west", lacks`)
+}
+
+func TestConversionRefusesAPurgeOfADeleteThatItsOwnTileLacks(t *testing.T) {
+	flags := []string{"--disable-balancing", "--purge-delay", "1s"}
+	f := startFixture(t, localcluster.Options{TopologyPath: writeSplitTopology(t), NodeFlags: flags})
+	f.write("west", newPositionWrite("west-tunnel", "train", 1))
+	checkNoError(t, f.Nodes().Stop())
+	restoreWriter := copyDirectories(t, f.selectNodes("n0", "n1", "n2"))
+	f.restartAllNodes()
+	f.readAgreed("central", "west-central")
+	f.runClientCommand("delete", "west", "west-tunnel", "position", "train").checkSuccess()
+	waitUntil(t, func() error {
+		if cells := f.readLocalCells("central"); len(cells) > 0 {
+			return fmt.Errorf("central lists %v, expected no cell", cells)
+		}
+		return nil
+	})
+	time.Sleep(batchDelay)
+	checkNoError(t, f.Nodes().Stop())
+	_, result := f.runConvert(f.TopologyPath(), f.listDataDirectories()...)
+	result.checkSuccess("verified")
+	restoreWriter()
+	f.checkConversionIsRefused(`has purged a write to strip "west-tunnel" that the log of its writer, tile "west", lacks`)
 }
 
 func TestConversionNamesWhatIsWrongWithItsInput(t *testing.T) {

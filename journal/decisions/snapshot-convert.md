@@ -31,5 +31,8 @@ A directory in which an earlier release had not finished its conversion is refus
 **Found by a test.** A file that lacked a private strip converted without an error, because a log's loader drops the cells of a removed strip. Without a stored
 cluster state that is now a refusal.
 
+**Found by an independent check (K204).** The last rule compared only cells, so it accepted a neighbour that was copied after the purge of a delete, beside a
+writer that was copied before the delete. The rest of that request was then missing. A strip's watermark now counts as a write of each member.
+
 **Tests.** `test/snapshot_convert_test.go` and `test/format_test.go`. `TestUpgradeOfALoadedClusterKeepsEveryAcknowledgedWrite` converts each released format after a kill under load.
 The simulator's disks are in memory and the command reads files, so the randomized simulator does not reach it.

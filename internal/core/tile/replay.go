@@ -39,6 +39,9 @@ func (r *Replay) Strips() []*section.Strip { return r.content.section.Strips }
 // HasDroppedCells reports that the log has cells which the topology does not define.
 func (r *Replay) HasDroppedCells() bool { return r.content.section.HasDroppedCells }
 
+// IsJoining reports that the log may lack the cutoff of strip.
+func (r *Replay) IsJoining(strip *section.Strip) bool { return r.content.purger.IsJoining(strip) }
+
 // GetCutoff returns the timestamp above which the tile writes strip.
 func (r *Replay) GetCutoff(strip *section.Strip) uint64 {
 	return max(r.content.purger.GetMinTimestamp(strip), 1) - 1

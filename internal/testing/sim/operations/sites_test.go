@@ -147,11 +147,12 @@ func TestFirstMachineOfAReturningSiteGetsNoOtherReplicas(t *testing.T) {
 	}
 	r.RunFor(3 * repairDelay)
 	site[0].Start()
+	hasSameReplicas := func(a, b clusterstate.Placement) bool { return slices.Equal(a.Replicas, b.Replicas) }
 	r.RunFor(repairDelay / 2)
+	r.require(slices.EqualFunc(before.Placements, r.State.Placements, hasSameReplicas), "no repair onto the first machine")
 	r.StartAll()
 	r.RunFor(time.Second)
-	r.require(slices.EqualFunc(before.Placements, r.State.Placements, func(a, b clusterstate.Placement) bool { return slices.Equal(a.Replicas, b.Replicas) }),
-		"no placement to change")
+	r.require(slices.EqualFunc(before.Placements, r.State.Placements, hasSameReplicas), "no placement to change")
 	r.awaitSettled()
 }
 

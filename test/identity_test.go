@@ -288,6 +288,32 @@ func TestEmptyNodeWithAnotherClustersFileWaitsForItsIdentity(t *testing.T) {
 	other.waitUntilRedundant()
 }
 
+func TestBootstrapOnWrongDirectoriesCreatesNoCluster(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.writeKeys("west", "west-depot", 10)
+	f.waitUntilRecorded(f.topology.Generation)
+	checkNoError(t, f.Nodes().Stop())
+	startOnWrongDirectories := func() {
+		for _, node := range f.Nodes() {
+			checkNoError(t, f.selectNodes(node.Name()).Start(f.ctx, "--bootstrap", "--data-dir", t.TempDir()))
+		}
+	}
+
+	startOnWrongDirectories()
+	f.waitForNodeStatus("n2", func(status *sheafv1.GetNodeStatusResponse) bool {
+		return strings.Contains(status.Detail, "every node of the file is empty")
+	})
+	f.waitForLogText("n0", "ignoring --bootstrap", f.Node("n0").DataDirectory())
+	f.restart(f.Nodes().Names()...)
+	checkEqual(t, 10, len(f.readLocalCells("west")))
+
+	checkNoError(t, f.Nodes().Stop())
+	checkNoError(t, f.Nodes().Wipe())
+	startOnWrongDirectories()
+	f.store = f.connect(client.Config{})
+	f.waitUntilRedundant()
+}
+
 // The nodes' directories are behind a symbolic link, which stands for a mount point.
 func TestBootstrapBesideMissingMountsCreatesNoCluster(t *testing.T) {
 	dataDirectory, volume := t.TempDir(), isolation.CreateDiskDirectory(t)

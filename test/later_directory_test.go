@@ -61,7 +61,8 @@ func (f *fixture) waitUntilRecorded(generation uint64) {
 		paths := must(filepath.Glob(filepath.Join(f.options.DataDirectory, "state", "sheaf", "origin-*")))(f.t)
 		checkEqual(f.t, 2*len(f.Nodes()), len(paths))
 		for _, path := range paths {
-			if content := string(must(os.ReadFile(path))(f.t)); !strings.HasSuffix(content, fmt.Sprintf(" %d\n", generation)) {
+			content := string(must(os.ReadFile(path))(f.t))
+			if !strings.Contains(content, fmt.Sprintf(` %d "`, generation)) || !strings.HasSuffix(content, "\n") {
 				return fmt.Errorf("the record %s is %q, expected generation %d", path, content, generation)
 			}
 		}

@@ -36,6 +36,7 @@ time_command "save" save city.snapshot --topology city.json
 time_command "inspect" inspect city.snapshot
 stop_cluster
 time_command "convert" convert --topology city.json --output converted.snapshot saved/m*
+rm -r saved
 start_cluster city.json restored
 time_command "restore" restore city.snapshot --topology city.json
 "$sheaf" snapshot inspect city.snapshot

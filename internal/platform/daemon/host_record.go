@@ -18,7 +18,7 @@ import (
 
 // recordFormat holds a hostRecord. The previous release keeps a digest in place of all but the origin, and only under the key of the
 // namespace, where this one reads only the origin.
-const recordFormat = "%016x %016x %d\n"
+const recordFormat = "%016x %016x %d %q\n"
 
 // hostRecord is the content of a record. The zero value stands for none.
 type hostRecord struct {
@@ -27,6 +27,8 @@ type hostRecord struct {
 	fileSystemID uint64
 	// generation is the latest that the node has stored, or a lower one that a controller has confirmed since.
 	generation uint64
+	// dataDirectory is an absolute path.
+	dataDirectory string
 }
 
 // recordStore keeps a node's host records: files outside its data directory that name the cluster to which the node belonged
@@ -99,6 +101,16 @@ func (s *recordStore) readOwnRecord(peerAddress string) hostRecord {
 	return readRecord(byDirectory)
 }
 
+// findOtherDirectory returns the directory on which the node at peerAddress last ran, if that is another one and still holds data, or "".
+func (s *recordStore) findOtherDirectory(peerAddress string) string {
+	byNamespace, _ := s.getPaths(peerAddress)
+	directory := readRecord(byNamespace).dataDirectory
+	if directory == s.dataDirectory || !storage.HoldsStore(directory) {
+		return ""
+	}
+	return directory
+}
+
 // write touches only the files that differ, so an ordinary restart writes nothing.
 func (s *recordStore) write(peerAddress string, record hostRecord) (err error) {
 	byNamespace, byDirectory := s.getPaths(peerAddress)
@@ -114,7 +126,8 @@ func (s *recordStore) write(peerAddress string, record hostRecord) (err error) {
 func readRecord(path string) (record hostRecord) {
 	content, _ := os.ReadFile(path)
 	if strings.HasSuffix(string(content), "\n") {
-		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.fileSystemID, &record.generation) // The origin is read even if the rest fails.
+		// The origin is read even if the rest fails.
+		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.fileSystemID, &record.generation, &record.dataDirectory)
 	}
 	return record
 }
@@ -128,7 +141,7 @@ func writeRecord(path string, record hostRecord) error {
 	if err != nil {
 		return err
 	}
-	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.fileSystemID, record.generation)
+	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.fileSystemID, record.generation, record.dataDirectory)
 	if err == nil {
 		err = file.Truncate(int64(size))
 	}

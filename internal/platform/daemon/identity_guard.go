@@ -70,9 +70,14 @@ func (g *identityGuard) getExpectation() identity.Expectation {
 	return identity.Expectation{Origin: cmp.Or(g.pinnedOrigin, g.records.findOrigin(g.file.Self.PeerAddress, 0)), IsPinned: g.pinnedOrigin != 0}
 }
 
-// mayBootstrap is false if the data directory has held a cluster and is now on another file system. That is what a missing mount
-// looks like, beside which a forgotten --bootstrap would create an empty cluster.
+// mayBootstrap is false if the node's data is in another directory, or if its directory has held a cluster and is now on another file
+// system. That is what a wrong --data-dir and a missing mount look like, beside which a forgotten --bootstrap would create an empty cluster.
 func (g *identityGuard) mayBootstrap() bool {
+	if directory := g.records.findOtherDirectory(g.file.Self.PeerAddress); directory != "" {
+		g.logger.Warn("ignoring --bootstrap, because the node last ran on another directory, which still holds its data; "+
+			"check --data-dir, or create a new cluster with 'sheaf cluster init'", "recorded_directory", directory)
+		return false
+	}
 	record := g.records.readOwnRecord(g.file.Self.PeerAddress)
 	if record.origin == 0 || record.fileSystemID == getFileSystemID(g.records.dataDirectory) {
 		return true
@@ -192,7 +197,8 @@ func (g *identityGuard) updateRecord(ctx context.Context) (isCurrent bool) {
 	if local.Origin == 0 {
 		return true
 	}
-	record := hostRecord{origin: local.Origin, fileSystemID: getFileSystemID(g.records.dataDirectory), generation: local.Generation}
+	directory := g.records.dataDirectory
+	record := hostRecord{origin: local.Origin, fileSystemID: getFileSystemID(directory), generation: local.Generation, dataDirectory: directory}
 	previous := g.records.readOwnRecord(local.Self.PeerAddress)
 	if previous.origin == record.origin && previous.generation > record.generation && !isConfirmed {
 		return false

@@ -59,7 +59,7 @@ The simulator's heap grew by 360 kB for each tile, its three logs included. At 2
 - **A strip of two tiles that became wide** waited for its absent first member, although the second held all of its writes. Hence rule 6.
 - **Two sides with a gap answered each other's rounds in a loop.** A gap now permits one round for each new read.
 - **Hints opened gaps.** A relay made them from an exchange, so they proved nothing, and its failure left healthy overlaps
-  unsettled. The writer now makes the hint.
+  unsettled. The writer now makes the hint. Forwarding it only if its cells were new cost three rounds for each hop, because a watch's round overtakes it, so it has a serial.
 - **A deposed owner's last broadcast had no marks,** because the flush looked the tile up again. This was a wrong answer, in 1 of 15,000 seeds.
 - **A wrong guess:** several seeds failed P8 while a tile waited for a replica, and I blamed the harness. The overlap that
   failed was between two other tiles, which held writes from before the finalization.
@@ -69,9 +69,14 @@ The simulator's heap grew by 360 kB for each tile, its three logs included. At 2
 
 ## What remains
 
-- **Writes without a sequence** (from before the finalization, or restored) are unproved until their writer's mark has arrived. If
+- **Writes without a sequence** (K206: from before the finalization, or restored) are unproved until their writer's mark has arrived. If
   that tile has no quorum then, the strip's overlaps wait for it although they may hold nothing in part. The disks and messages
-  are the same in both cases, so any design either waits or may answer wrongly.
-- **A new owner's first cells** are unproved until the digests match. If it is cut off within that round trip, its neighbour waits too.
+  are the same in both cases, so a design that learns of them only after the finalization either waits or may answer wrongly. A restore could
+  log the marks itself, since all members get the same cells. That is not built.
+- **A new owner's first cells** (K207) are unproved until the digests match. If it is cut off within that round trip, its neighbour waits too.
+  The receiver could defer them once, and answer with the digest that it would have after the join. That is not built either.
+- **The probe of P8 still accepts K206** (`listsUnfinalizedWrite` in `promise/ordered.go`). That exemption hides a bug and should go. Without it, the 20,000 seeds
+  of the last run had no violation of P3(d) and five failures: three of K206 (6600031665, 6600061422, 6600070505), one with an open gap and no finalization,
+  probably K207 (6600022358), and one in which the cluster state lacked replicas (6600012053).
 - **Lost writes.** `--abandon-writes`, `accept-data-loss` and `--recreate-lost-logs` end a gap with what remains. A part that a
   tile has shown cannot be taken back (P1, P4), and the alternative is an overlap that never agrees again.

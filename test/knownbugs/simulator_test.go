@@ -16,6 +16,8 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"heal_on_capped_links":             simulateHealOnCappedLinks,
 	"removal_during_move":              withControl(simulateRemovalDuringMove),
 	"recalibration_after_large_writes": withControl(simulateRecalibration),
+	"finalization_without_writer":      withControl(simulateFinalizationWithoutWriter),
+	"new_owner_cut_off":                withControl(simulateNewOwnerCutOff),
 	"absent_witness":                   withControl(simulateAbsentWitness),
 	"restarts_without_controller":      withControl(simulateRestartsWithoutController),
 	"join_after_abandonment":           withControl(simulateJoinAfterAbandonment),

@@ -49,6 +49,9 @@ may lose their disks together, and the floor of the cluster state's log is count
 ## Other findings
 
 - The first machine of a returning site was the only candidate for every replica whose repair delay had passed. The delay now starts again.
+- Sites that were declared during a move left a tile with two voters for ever in a randomized run. The incoming replica and an excluded one were both in the outgoing
+  voter's site, so neither could join, and the controller changes no placement that has only one ready voter. A replica that shares its site in the placement now
+  joins any voter of another machine. The rule for a spread placement is unchanged. The model was not run again.
 - With a site down, every plan would search all nodes for each tile in vain. The chooser first checks that some usable site is free.
 - `generate --tiles 1920 --nodes 24 --machines 24 --sites 3` leaves 1,309 of 38,400 overlaps between two sites, with no rule beyond
   consecutive machines. The balancer does not know that, and may move an owner to another site.

@@ -9,12 +9,17 @@ var siteMutations = []mutation{
 	},
 	{
 		"voters-share-site", "An incoming replica joins the outgoing voter of its site", quorumDirectory + "commit.go",
-		"isVoterPlaced && CanCommitTogether", "CanCommitTogether",
+		"isSiteShared && CanCommitTogether", "CanCommitTogether",
 		"TestIncomingReplicaDoesNotStandInForAnotherSite",
 	},
 	{
+		"outgoing-voter-blocks-unspread-replicas", "Two placed replicas of one site never join an outgoing voter there", replicationDirectory + "membership.go",
+		"(placed, voter, isSiteShared)", "(placed, voter, isSiteShared && slices.Contains(l.route.Replicas, voter))",
+		"TestMoveEndsIfNewSitesColocateItWithAnExcludedReplica",
+	},
+	{
 		"unspread-replica-stays-excluded", "A voter that shares its site since before the sites is never included again", quorumDirectory + "commit.go",
-		"isVoterPlaced && CanCommitTogether", "false && CanCommitTogether",
+		"isSiteShared && CanCommitTogether", "false && CanCommitTogether",
 		"operations/TestClusterInOneSiteWaitsForTheTwoThatItGains",
 	},
 	{

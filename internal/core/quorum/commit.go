@@ -14,10 +14,11 @@ import (
 // A cluster that has just been given sites has logs whose voters share one. Those keep the guarantees of machines until the
 // controller has moved them, and report no redundancy meanwhile. To refuse their commits would stop them (journal/decisions/sites.md).
 
-// CanVoteTogether reports that the placed node may become a voter beside voter. If both are placed in one site, the placement
-// precedes the sites, and the log needs all of its replicas until that has changed.
-func CanVoteTogether(placed, voter *topology.Peer, isVoterPlaced bool) bool {
-	return !placed.Domain().FailsWith(voter.Domain()) || isVoterPlaced && CanCommitTogether(placed, voter)
+// CanVoteTogether reports that the placed node may become a voter beside voter. If isSiteShared, the placement has another replica
+// in the site of placed. It then precedes the sites, and the log needs all of its replicas until that has changed. That also holds
+// beside an outgoing voter, without which the controller can change nothing.
+func CanVoteTogether(placed, voter *topology.Peer, isSiteShared bool) bool {
+	return !placed.Domain().FailsWith(voter.Domain()) || isSiteShared && CanCommitTogether(placed, voter)
 }
 
 // CanCommitTogether reports that two voters may commit a record without a third.

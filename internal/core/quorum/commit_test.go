@@ -42,16 +42,16 @@ func TestStopLeavesVotersInTwoFailureDomains(t *testing.T) {
 func TestIncomingReplicaDoesNotJoinAVoterOfItsSite(t *testing.T) {
 	placed := &topology.Peer{Machine: "m0", Site: "west"}
 	for _, test := range []struct {
-		name                    string
-		voter                   topology.Peer
-		isVoterPlaced, expected bool
+		name                   string
+		voter                  topology.Peer
+		isSiteShared, expected bool
 	}{
 		{"outgoing voter of another site", topology.Peer{Machine: "m1", Site: "east"}, false, true},
 		{"outgoing voter of its site", topology.Peer{Machine: "m1", Site: "west"}, false, false},
 		{"placement that precedes the sites", topology.Peer{Machine: "m1", Site: "west"}, true, true},
 		{"voter of its machine", topology.Peer{Machine: "m0", Site: "west"}, true, false},
 	} {
-		if actual := CanVoteTogether(placed, &test.voter, test.isVoterPlaced); actual != test.expected {
+		if actual := CanVoteTogether(placed, &test.voter, test.isSiteShared); actual != test.expected {
 			t.Errorf("%s: CanVoteTogether is %t, expected %t", test.name, actual, test.expected)
 		}
 	}

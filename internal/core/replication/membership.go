@@ -142,9 +142,12 @@ func (l *Log) listPartners(header *stored.Header) []topology.NodeID {
 
 // findColocatedVoter returns a voter of header beside which the placed node may not become one, or 0.
 func (l *Log) findColocatedVoter(header *stored.Header, placed *topology.Peer) (colocated topology.NodeID) {
+	isSiteShared := slices.ContainsFunc(l.route.Replicas, func(other *topology.Peer) bool {
+		return other.ID != placed.ID && other.Domain().FailsWith(placed.Domain())
+	})
 	for _, member := range header.Members {
 		voter := l.host.Topology.NodesByID[member.Node]
-		if member.IsVoter && voter != nil && !quorum.CanVoteTogether(placed, voter, slices.Contains(l.route.Replicas, voter)) {
+		if member.IsVoter && voter != nil && !quorum.CanVoteTogether(placed, voter, isSiteShared) {
 			if voter.Machine == placed.Machine {
 				return voter.ID
 			}

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -119,4 +120,31 @@ func TestVoterThatOnlyLooksWipedWitnessesForItsSite(t *testing.T) {
 	s.remove(withheld)
 	s.startAndSettle("zaxeyg")
 	s.requireRedundancy()
+}
+
+// The voters are z and the outgoing replica when the sites are declared. Both other placed replicas are in the outgoing one's site.
+func TestMoveEndsIfNewSitesColocateItWithAnExcludedReplica(t *testing.T) {
+	file := makeGroupFile(1, "zxyef", "first@z")
+	s := startUnchecked(t, file, 1)
+	s.writeValue(lossPath, cell.NewText("kept"))
+	incoming := s.GetNode("e")
+	withheld := intercept[wire.Append](s.scenario, nil, incoming)
+	s.beginTileMove("first", "e")
+	s.waitUntil("the copy to begin", withheld.hasMatched)
+	excluded := s.GetNode("x")
+	if !slices.Contains(s.ListReplicas("first"), excluded) {
+		excluded = s.GetNode("y")
+	}
+	excluded.Crash()
+	s.RunFor(settleTime)
+
+	next := makeSiteFile("z xye f")
+	next.Generation = 2
+	s.beginApply(next)
+	s.waitUntil("z to install the sites", func() bool { return s.GetNode("z").Local.Generation == 2 })
+	s.require(slices.Contains(s.ListReplicas("first"), incoming) && slices.Contains(s.ListReplicas("first"), excluded), "the placement of the move")
+	s.remove(withheld)
+	excluded.Start()
+	s.requireRedundancy()
+	s.requireShownValue(lossPath, "kept")
 }

@@ -29,3 +29,6 @@ committed that number again with another content. The recovery from three lost m
 - An old copy keeps its disk ID, so an old copy beside an empty disk counts as one loss.
 - A voter that no epoch has verified is not counted, since one real loss beside an absent founder is within the fault model. If an epoch
   that the survivor has missed did verify it, and it and the owner are then wiped, the loss is not detected.
+- A directory with the disk ID 0, as format 2 created it, counts as lost while its log is empty. If it was verified but stopped before it stored its first epoch, one
+  real loss needs an acceptance. A randomized run reached this on a new directory: a read created an empty log before the node had a cluster state, a checkpoint
+  stored it, and the next process drew no ID. Such logs are no longer stored.

@@ -204,6 +204,11 @@ var ownershipMutations = []mutation{
 		"",
 	},
 	{
+		"early-checkpoint-keeps-disk-id-0", "A checkpoint before the first cluster state stores empty logs", replicationDirectory + "host.go",
+		"if !hasDiskID {", "if false {",
+		"TestCheckpointBeforeCreationDoesNotMakeADiskLookWiped",
+	},
+	{
 		"empty-log-identifies-wipe", "Only a voter with an empty log counts as wiped", quorumDirectory + "ballot.go",
 		"v.DiskID != member.DiskID || v.DiskID == 0 && ", "",
 		"TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills",

@@ -306,13 +306,18 @@ func (h *Host) CountPendingBytes() uint64 { return h.pendingBytes }
 // Capture returns entries that recreate the present replicas. Any goroutine may iterate over them later.
 // Flush must have run since the last Owner.Append.
 func (h *Host) Capture() iter.Seq[*stored.Entry] {
-	tiles, clones, byteCount := make([]cell.TileID, len(h.logs)), make([]replica, len(h.logs)), h.CountBytes()
-	for index, l := range h.logs {
+	// An empty disk has no ID before Start, and a stored 0 would be that of a format 2 disk.
+	hasDiskID, diskID, isDiskUnconfirmed := h.isStarted || h.hasReplayed, h.diskID, h.isDiskUnconfirmed
+	logs := h.logs
+	if !hasDiskID {
+		// GetLog creates empty logs, as for a refused read. The replay of their entries would also leave the ID 0.
+		logs = slices.DeleteFunc(slices.Clone(logs), func(l *Log) bool { return l.holdsNothing() && l.fence.Number == 0 })
+	}
+	tiles, clones, byteCount := make([]cell.TileID, len(logs)), make([]replica, len(logs)), h.CountBytes()
+	for index, l := range logs {
 		tiles[index], clones[index] = l.tile, l.replica
 		clones[index].log, clones[index].stagingArea = l.log.clone(), l.stagingArea.clone()
 	}
-	// An empty disk has no ID before Start, and a stored 0 would be that of a format 2 disk.
-	hasDiskID, diskID, isDiskUnconfirmed := h.isStarted || h.hasReplayed, h.diskID, h.isDiskUnconfirmed
 	return func(yield func(*stored.Entry) bool) {
 		if hasDiskID && !yield(&stored.Entry{Type: stored.EntryDisk, DiskID: diskID}) ||
 			isDiskUnconfirmed && !yield(&stored.Entry{Type: stored.EntryDiskUnconfirmed}) {

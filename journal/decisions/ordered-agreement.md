@@ -75,7 +75,7 @@ The simulator's heap grew by 360 kB for each tile, its three logs included. At 2
   log the marks itself, since all members get the same cells. That is not built.
 - **A new owner's first cells** (K207) are unproved until the digests match. If it is cut off within that round trip, its neighbour waits too.
   The receiver could defer them once, and answer with the digest that it would have after the join. That is not built either.
-- **The probe of P8 still accepts K206** (`listsUnfinalizedWrite` in `promise/ordered.go`). That exemption hides a bug and should go. Without it, the 20,000 seeds
+- **Random seeds fail on K206 and K207.** The 20,000 seeds
   of the last run had no violation of P3(d) and five failures: three of K206 (6600031665, 6600061422, 6600070505), one with an open gap and no finalization,
   probably K207 (6600022358), and one in which the cluster state lacked replicas (6600012053).
 - **Lost writes.** `--abandon-writes`, `accept-data-loss` and `--recreate-lost-logs` end a gap with what remains. A part that a

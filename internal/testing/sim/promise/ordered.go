@@ -20,15 +20,11 @@ type commitOrder struct {
 }
 
 // commitBounds holds two ticks. A request commits, if it does, no earlier than the first and no later than the second, unless that is 0.
-type commitBounds struct {
-	earliestCommit, latestCommit int
-	// isUnfinalized reports that some node had not installed the finalization at the first attempt.
-	isUnfinalized bool
-}
+type commitBounds struct{ earliestCommit, latestCommit int }
 
 func (c *Checker) recordSubmission(request *Request) {
 	c.tick++
-	request.earliestCommit, request.isUnfinalized = c.tick, len(c.unfinalizedNodes) > 0
+	request.earliestCommit = c.tick
 }
 
 // recordCommit runs at the first acknowledgement. An owner acknowledges first attempts in commit order, but a deposed
@@ -104,8 +100,7 @@ func (c *Checker) checkOrdered(seen observation, coveredKeys []*keyHistory) {
 }
 
 // AwaitsAbsentWrites reports that P3(d) forbids agreement on overlap while the members of a strip that isAbsent selects are away.
-// One of its tiles holds a write without another that P3(d) requires beside it. Or it holds a write that an unfinalized node may have
-// made, which has no sequence: no message or log then tells such a state from a part of a request.
+// One of its tiles holds a write without another that P3(d) requires beside it.
 func (c *Checker) AwaitsAbsentWrites(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
 	for _, strip := range overlap.Strips {
 		if !slices.ContainsFunc(strip.Members, func(member topology.Member) bool { return isAbsent(member.Name) }) {
@@ -113,19 +108,7 @@ func (c *Checker) AwaitsAbsentWrites(overlap *topology.LocalOverlap, isAbsent fu
 		}
 		keys := c.listKeys([]*topology.LocalStrip{strip})
 		for _, side := range c.inspectSides(overlap) {
-			_, missing := c.findMissingWrite(side.cells, keys, keys)
-			if missing != nil || len(strip.Members) > 2 && c.listsUnfinalizedWrite(side.cells, keys) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func (c *Checker) listsUnfinalizedWrite(cells Cells, keys []*keyHistory) bool {
-	for _, history := range keys {
-		for _, write := range history.writes {
-			if findEntry(cells[history.Key], write.origin).Timestamp != 0 && write.request.isUnfinalized {
+			if _, missing := c.findMissingWrite(side.cells, keys, keys); missing != nil {
 				return true
 			}
 		}

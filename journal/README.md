@@ -113,10 +113,39 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [write-path](write-path.md) | A faster write path |
 | [write-stages](write-stages.md) | The stages of a write on a large machine |
 
+## Decisions since 6f7d712
+
+| File | Subject |
+|---|---|
+| [concurrent-ci](decisions/concurrent-ci.md) | CI runs its steps concurrently |
+| [copies-and-names](decisions/copies-and-names.md) | A name belongs to the process at its listed address (K177) |
+| [drain-needs-its-voters-reports](decisions/drain-needs-its-voters-reports.md) | A drain counts only replicas that have reported since it began |
+| [expected-identity](decisions/expected-identity.md) | The identity comes from outside the directory (K13, K96) |
+| [fake-clock-for-server-tests](decisions/fake-clock-for-server-tests.md) | The server's and the client's tests run on a fake clock |
+| [fenced-forced-removal](decisions/fenced-forced-removal.md) | A forced removal needs a declaration, and keeps what it abandons |
+| [finalization-latch](decisions/finalization-latch.md) | The finalization travels ahead of the data that needs it |
+| [gtfs-express-runs](decisions/gtfs-express-runs.md) | Which track an express run uses (K183) |
+| [hedged-writes](decisions/hedged-writes.md) | A gRPC hedging policy cannot be made safe for writes at the server |
+| [intended-placement](decisions/intended-placement.md) | Replicas return after a repair |
+| [issued-producer-ranges](decisions/issued-producer-ranges.md) | Each log of a tile's name has its own range of producer IDs |
+| [long-fork-history](decisions/long-fork-history.md) | 4,096 restarts instead of 32 (K160, K174, K175) |
+| [memory-snapshots](decisions/memory-snapshots.md) | K203: a virtual machine that is reverted with its memory can lose an acknowledged write |
+| [missing-base](decisions/missing-base.md) | A file without a base is an edit of generation 1 (K15) |
+| [ordered-agreement](decisions/ordered-agreement.md) | Agreed versions keep each writer's order (P3(d), K178) |
+| [overdue-confirmations](decisions/overdue-confirmations.md) | A renewal does not wait for an overdue confirmation (K186) |
+| [replacement-notice](decisions/replacement-notice.md) | A replaced cluster is told by a notice, not by a handshake |
+| [restore-into-new-tiles](decisions/restore-into-new-tiles.md) | A restore replaces the new cluster's tiles |
+| [rolled-back-hosts](decisions/rolled-back-hosts.md) | What a restore of directories can still get wrong (K9, K99, K148) |
+| [sites](decisions/sites.md) | Sites change the placement, not the commit rule |
+| [snapshot-convert](decisions/snapshot-convert.md) | Convert stopped directories offline, and delete the migration protocol (K10, K98) |
+| [snapshot-cut](decisions/snapshot-cut.md) | A snapshot is log prefixes, own tails and floors (P14, K179) |
+| [two-lost-disks](decisions/two-lost-disks.md) | Two lost disks wait for an operator (K180) |
+
 ## Records of runs
 
 | File | Subject |
 |---|---|
+| [cost-of-fixes](measurements/cost-of-fixes.md) | The cost of the fixes between 94a9312 and 6f7d712 |
 | [city-layouts](measurements/city-layouts.md) | The dense, sparse and packed city at 7e5aafe, beside earlier releases |
 | [dense-city](measurements/dense-city.md) | The dense city, beside earlier releases |
 | [false-calm](measurements/false-calm.md) | False calm |

@@ -75,6 +75,8 @@ The simulator's heap grew by 360 kB for each tile, its three logs included. At 2
   log the marks itself, since all members get the same cells. That is not built.
 - **A new owner's first cells** (K207) are unproved until the digests match. If it is cut off within that round trip, its neighbour waits too.
   The receiver could defer them once, and answer with the digest that it would have after the join. That is not built either.
+- **The probe of P8 first excused both.** That hid the bugs, so it now excuses neither. Its clause for a tile that truly holds a part
+  of a request was true in none of 20,000 seeds.
 - **Random seeds fail on K206 and K207.** The 20,000 seeds
   of the last run had no violation of P3(d) and five failures: three of K206 (6600031665, 6600061422, 6600070505), one with an open gap and no finalization,
   probably K207 (6600022358), and one in which the cluster state lacked replicas (6600012053).

@@ -6,7 +6,6 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -97,23 +96,6 @@ func (c *Checker) checkOrdered(seen observation, coveredKeys []*keyHistory) {
 		c.cluster.Failf("P3(d): %s reports version %d of %s with %v, but with %s = %s, which lacks %v from the same or an earlier request",
 			seen.Overlap.Tile.Name, seen.Version, seen.Overlap.Name, cause, missing.Key, c.formatRegister(seen.cells[missing.Key]), missing)
 	}
-}
-
-// AwaitsAbsentWrites reports that P3(d) forbids agreement on overlap while the members of a strip that isAbsent selects are away.
-// One of its tiles holds a write without another that P3(d) requires beside it.
-func (c *Checker) AwaitsAbsentWrites(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
-	for _, strip := range overlap.Strips {
-		if !slices.ContainsFunc(strip.Members, func(member topology.Member) bool { return isAbsent(member.Name) }) {
-			continue
-		}
-		keys := c.listKeys([]*topology.LocalStrip{strip})
-		for _, side := range c.inspectSides(overlap) {
-			if _, missing := c.findMissingWrite(side.cells, keys, keys); missing != nil {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // findMissingWrite returns a write of coveredKeys that cells lack, and the listed write of listedKeys that requires it.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -158,8 +157,7 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 	}
 	p.checker.ReadOverlap(query, func(read *promise.Read) {
 		if read.Status == node.StatusAgreed || p.checker.AwaitsAbsentNeighbour(overlap, p.isExempt) || p.checker.AwaitsAbsentMember(overlap, p.isExempt) ||
-			slices.ContainsFunc(overlap.Strips, p.awaitsExemptCells) ||
-			read.Reason == agreement.ReasonBacklog && p.checker.AwaitsAbsentWrites(overlap, p.isExempt) {
+			slices.ContainsFunc(overlap.Strips, p.awaitsExemptCells) {
 			p.readOverlaps(overlaps[1:])
 		} else {
 			p.cluster.Schedule(retryDelay+p.timeout/1000, func() { p.readOverlaps(overlaps) })

@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed  = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount  = flag.Uint64("seed-count", 1500, "the number of seeds that TestSeeds runs, on GOMAXPROCS threads")
+	seedCount  = flag.Uint64("seed-count", 1700, "the number of seeds that TestSeeds runs, on GOMAXPROCS threads")
 	traceSeed  = flag.Uint64("seed", 0, "the seed whose whole trace TestReplay prints")
 	digestPath = flag.String("digest-file", "", "the file to which TestWriteTraceDigests writes a hash of each seed's trace")
 )

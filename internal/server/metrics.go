@@ -16,6 +16,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -225,6 +226,10 @@ func (o metricOutput) sendTiles(result *node.Survey, self *topology.Peer) {
 	o.sendGauge("sheaf_ownerless_tiles", "Hosted tiles of which the node knows no owner.", ownerlessCount)
 	o.sendCounter("sheaf_failovers_total", "Tiles that the node took over without a handover.", result.FailoverCount)
 	o.sendCounter("sheaf_handovers_total", "Tiles that the node received by a handover.", result.HandoverCount)
+	for cause, count := range result.ChangeCounts {
+		const help = "Failovers to the node and handovers from it."
+		o.sendCounter("sheaf_owner_changes_total", help, count, "cause", replication.ChangeCause(cause).String())
+	}
 }
 
 // sendController takes nil at every node but the controller.

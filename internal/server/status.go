@@ -15,6 +15,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -149,6 +150,12 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 	}
 	if verdict := result.Health.Verdict; verdict != wire.Healthy {
 		status.UnhealthyReason = verdict.String()
+	}
+	status.OwnerChangeCounts = map[string]uint64{}
+	for cause, count := range result.ChangeCounts {
+		if count > 0 {
+			status.OwnerChangeCounts[replication.ChangeCause(cause).String()] = count
+		}
 	}
 	status.ReturnedNodes = result.ReturnedNodes
 	if s.listAbandonedFiles != nil {

@@ -4381,6 +4381,8 @@ type GetNodeStatusResponse struct {
 	// The tiles that the node has taken over since it started, without and with a handover.
 	FailoverCount uint64 `protobuf:"varint,18,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
 	HandoverCount uint64 `protobuf:"varint,19,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
+	// By cause, the failovers to this node and the handovers from it, as in the metric sheaf_owner_changes_total.
+	OwnerChangeCounts map[string]uint64 `protobuf:"bytes,132,rep,name=owner_change_counts,json=ownerChangeCounts,proto3" json:"owner_change_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in GetTopologyResponse.
 	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The latest revision whose tile definitions the node has all compiled.
@@ -4564,6 +4566,13 @@ func (x *GetNodeStatusResponse) GetHandoverCount() uint64 {
 		return x.HandoverCount
 	}
 	return 0
+}
+
+func (x *GetNodeStatusResponse) GetOwnerChangeCounts() map[string]uint64 {
+	if x != nil {
+		return x.OwnerChangeCounts
+	}
+	return nil
 }
 
 func (x *GetNodeStatusResponse) GetRevision() uint64 {
@@ -5458,7 +5467,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x19budget_packets_per_second\x18\x05 \x01(\x04R\x16budgetPacketsPerSecond\"\\\n" +
 	"\x10LatencyHistogram\x120\n" +
 	"\x14upper_bounds_seconds\x18\x01 \x03(\x01R\x12upperBoundsSeconds\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xcd\t\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xfc\n" +
+	"\n" +
 	"\x15GetNodeStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12)\n" +
@@ -5484,7 +5494,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05tiles\x18\x10 \x03(\v2\x14.sheaf.v1.TileStatusR\x05tiles\x12(\n" +
 	"\x10owned_tile_count\x18\x11 \x01(\rR\x0eownedTileCount\x12%\n" +
 	"\x0efailover_count\x18\x12 \x01(\x04R\rfailoverCount\x12%\n" +
-	"\x0ehandover_count\x18\x13 \x01(\x04R\rhandoverCount\x12\x1a\n" +
+	"\x0ehandover_count\x18\x13 \x01(\x04R\rhandoverCount\x12g\n" +
+	"\x13owner_change_counts\x18\x84\x01 \x03(\v26.sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntryR\x11ownerChangeCounts\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12+\n" +
 	"\x11compiled_revision\x18\x15 \x01(\x04R\x10compiledRevision\x12b\n" +
 	"\x11required_machines\x18\x16 \x03(\v25.sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntryR\x10requiredMachines\x12)\n" +
@@ -5493,7 +5504,10 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0ereturned_nodes\x18E \x03(\tR\rreturnedNodes\x12\x1a\n" +
 	"\bidentity\x18\x1b \x01(\tR\bidentity\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13max_cluster_version\x18= \x01(\rR\x11maxClusterVersion\x1aC\n" +
+	"\x13max_cluster_version\x18= \x01(\rR\x11maxClusterVersion\x1aD\n" +
+	"\x16OwnerChangeCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15RequiredMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
@@ -5615,7 +5629,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                  // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),                 // 1: sheaf.v1.OverlapStatus
@@ -5689,7 +5703,8 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	nil,                                // 69: sheaf.v1.TileRoute.LabelsEntry
 	nil,                                // 70: sheaf.v1.ControllerStatus.PendingDrainsEntry
 	nil,                                // 71: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	nil,                                // 72: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	nil,                                // 72: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	nil,                                // 73: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -5748,59 +5763,60 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	60, // 53: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
 	62, // 54: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
 	61, // 55: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	72, // 56: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
-	18, // 57: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	64, // 58: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	18, // 59: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	62, // 60: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	63, // 61: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	63, // 62: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	26, // 63: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	53, // 64: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
-	66, // 65: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
-	8,  // 66: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	8,  // 67: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	14, // 68: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	17, // 69: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	20, // 70: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	23, // 71: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	59, // 72: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	65, // 73: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	27, // 74: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	29, // 75: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	33, // 76: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	31, // 77: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	38, // 78: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	41, // 79: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	44, // 80: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	46, // 81: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	48, // 82: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	50, // 83: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
-	35, // 84: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
-	11, // 85: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 86: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 87: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 88: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 89: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	58, // 90: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	64, // 91: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	67, // 92: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	28, // 93: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	30, // 94: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	34, // 95: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	32, // 96: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	39, // 97: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	43, // 98: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	45, // 99: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	47, // 100: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	49, // 101: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	51, // 102: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
-	36, // 103: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
-	85, // [85:104] is the sub-list for method output_type
-	66, // [66:85] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	72, // 56: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	73, // 57: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	18, // 58: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	64, // 59: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	18, // 60: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	62, // 61: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	63, // 62: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	63, // 63: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	26, // 64: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	53, // 65: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
+	66, // 66: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
+	8,  // 67: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	8,  // 68: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	14, // 69: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	17, // 70: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	20, // 71: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	23, // 72: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	59, // 73: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	65, // 74: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	27, // 75: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	29, // 76: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	33, // 77: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	31, // 78: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	38, // 79: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	41, // 80: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	44, // 81: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	46, // 82: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	48, // 83: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	50, // 84: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
+	35, // 85: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
+	11, // 86: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	11, // 87: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	15, // 88: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	19, // 89: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	22, // 90: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	58, // 91: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	64, // 92: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	67, // 93: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	28, // 94: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	30, // 95: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	34, // 96: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	32, // 97: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	39, // 98: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	43, // 99: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	45, // 100: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	47, // 101: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	49, // 102: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	51, // 103: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
+	36, // 104: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
+	86, // [86:105] is the sub-list for method output_type
+	67, // [67:86] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -5823,7 +5839,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

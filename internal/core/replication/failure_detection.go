@@ -202,8 +202,13 @@ func (c *contact) endFollowing(nonce uint64) {
 	if c.followsOtherProcess = false; c.followedCount == 0 {
 		return
 	}
+	cause := FailoverRestarted
+	if nonce == 0 {
+		cause = FailoverSilent
+	}
 	for _, l := range c.host.logs {
 		if l.leader.contact == c && l.leader.nonce != nonce {
+			l.failoverCause = cause
 			l.loseLeader()
 		}
 	}

@@ -185,6 +185,9 @@ func (o *Owner) mayAwaitCommits() bool {
 }
 
 func (o *Owner) resign(successor *topology.Peer) {
+	if o.log.tile != topology.StateTile {
+		o.host.ChangeCounts[o.classifyHandover()]++
+	}
 	if o.isPathHandoverDue() {
 		o.log.pathHandoversExpireAt = max(o.log.pathHandoversExpireAt, o.host.Clock.Now) + pathHandoverInterval
 	}

@@ -95,6 +95,8 @@ type Options struct {
 type Counters struct {
 	// FailoverCount counts the tiles taken from another node without a handover, and HandoverCount those with one.
 	AbortCount, FailoverCount, HandoverCount uint64
+	// ChangeCounts is by ChangeCause.
+	ChangeCounts [ChangeCauseCount]uint64
 	// BackupAppendCount counts the appends that the node has received.
 	BackupAppendCount uint64
 }

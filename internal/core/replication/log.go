@@ -75,6 +75,8 @@ type Log struct {
 	// lostProcess is that node's entry in the header at the time.
 	lostProcess stored.Process
 	dataLoss    dataLoss
+	// failoverCause is why the replica has lost its leader since an epoch last committed.
+	failoverCause ChangeCause
 	// hasHadOwner reports that this process has known an owner of the tile.
 	hasHadOwner bool
 	// arrivalDeadline is arrivalTimeout after the tile came to prefer this node, or 0 if it has done so since the start.
@@ -325,6 +327,7 @@ func (l *Log) noteSender(from sender) {
 // the epoch was begun without this process, and has neither excluded the lost node nor readmitted it.
 func (l *Log) noteCommitted(header *stored.Header) {
 	l.committedEpoch, l.hasHadOwner = header.Epoch, true
+	l.failoverCause = FailoverSteppedDown
 	l.host.releaseHandoverSlot(l)
 	own, lost := header.GetMember(l.host.self.Node), header.GetMember(l.lost)
 	// An empty replica has no lostProcess to compare. But a readmission needs the answers of both other voters, and

@@ -309,6 +309,9 @@ func (o *Owner) commitEpoch() {
 func (o *Owner) beginServing() {
 	l := o.log
 	o.phase, o.servingSince, o.firstPreferred = ownerServing, o.host.Clock.Now, o.log.route.Node.ID
+	if o.takeoverCount == &o.host.FailoverCount {
+		o.host.ChangeCounts[l.failoverCause]++
+	}
 	l.noteCommitted(&l.header)
 	if o.takeoverCount != nil {
 		*o.takeoverCount++

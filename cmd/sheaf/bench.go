@@ -41,7 +41,7 @@ type benchFlags struct {
 // benchLocalFlagNames lists the flags that describe a local cluster, and so exclude --topology.
 var benchLocalFlagNames = []string{
 	"shape", "tiles", "overlaps", "nodes", "machines", "data-dir", "keep", "tls", "node-binary",
-	"loss-percent", "cut-tiles", "cut-scattered", "cut-one-way",
+	"loss-percent", "cut-tiles", "cut-scattered", "cut-one-way", "sites", siteRoundTripsFlagName, "pin-nodes",
 }
 
 func newBenchCommand() *cobra.Command {
@@ -85,7 +85,9 @@ func (f *benchFlags) registerClusterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.local.Generate.OverlapCount, "overlaps", 0, "local cluster: number of overlaps (default 20 for each tile of a city)")
 	flags.IntVar(&f.local.Generate.NodeCount, "nodes", 0, "local cluster: number of node processes (default one for each tile)")
 	flags.IntVar(&f.local.Generate.MachineCount, "machines", 0, "local cluster: number of failure domains (default one for every 4 nodes, and at least 3)")
-	flags.IntVar(&f.local.Generate.SiteCount, "sites", 0, "local cluster: number of sites, with no delay between them (default none)")
+	flags.IntVar(&f.local.Generate.SiteCount, "sites", 0, "local cluster: number of sites (default none)")
+	registerSiteRoundTripsFlag(flags, &f.local.SiteRoundTrips)
+	flags.BoolVar(&f.local.PinsNodes, "pin-nodes", false, "local cluster: give each node a core of its own, and send the load from the others")
 	flags.StringVar(&f.local.ParentDirectory, "data-dir", "", "local cluster: parent `directory` of its data, on the disk under test (default $TMPDIR)")
 	flags.BoolVar(&f.local.KeepsDirectory, "keep", false, "local cluster: keep its data and logs")
 	flags.BoolVar(&f.local.UsesTLS, "tls", true, "local cluster: create credentials, so that clients use TLS and tokens")

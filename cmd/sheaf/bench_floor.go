@@ -11,6 +11,7 @@ import (
 
 func newBenchFloorCommand() *cobra.Command {
 	var topologyPath, machineName, directory string
+	var relayAddresses []string
 	command := &cobra.Command{
 		Use:   "floor --topology FILE --name MACHINE --data-dir DIR",
 		Short: "Answer the probes of 'sheaf bench --floor-rate' on this machine",
@@ -27,6 +28,11 @@ func newBenchFloorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if len(relayAddresses) > 0 {
+				if err := machines.SetRelayAddresses(relayAddresses); err != nil {
+					return err
+				}
+			}
 			debug.FreeOSMemory() // The topology is not to be collected during the measurement.
 			return floor.Respond(command.Context(), machines, machineName, directory)
 		},
@@ -35,6 +41,9 @@ func newBenchFloorCommand() *cobra.Command {
 	flags.StringVar(&topologyPath, "topology", "", "topology `file`")
 	flags.StringVar(&machineName, "name", "", "name of this `machine` in the topology")
 	flags.StringVar(&directory, "data-dir", "", "existing `directory` on the nodes' disk, for a temporary file of 1 MiB")
+	// A local 'sheaf bench' passes the addresses of the relay that delays the datagrams between sites.
+	flags.StringArrayVar(&relayAddresses, "relay-address", nil, "`address` at which to reach the next machine")
+	cobra.CheckErr(flags.MarkHidden("relay-address"))
 	for _, name := range []string{"topology", "name", "data-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

@@ -75,6 +75,7 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 		fmt.Sprintf("number of tiles; with --topology, the most to use, and %d unless set", defaultAttachedTileCount))
 	flags.IntVar(&options.NodeCount, "nodes", options.NodeCount, "number of node processes")
 	flags.IntVar(&options.MachineCount, "machines", options.MachineCount, "number of failure domains")
+	registerSiteRoundTripsFlag(flags, &options.SiteRoundTrips)
 	flags.DurationVar(&options.RepairDelay, "repair-delay", options.RepairDelay, "the nodes' --repair-delay")
 	flags.DurationVar(&options.PurgeDelay, "purge-delay", options.PurgeDelay,
 		"the nodes' --purge-delay; with --topology, set it to require that the deleted keys are purged")
@@ -87,7 +88,7 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 	flags.DurationVar(&options.HealTimeout, "heal-timeout", options.HealTimeout, "how long the cluster may take to recover or converge")
 	flags.StringVar(&options.HistoryPath, "history", "", "save the history in this file")
 	flags.StringVar(&options.TopologyPath, "topology", "", "attach to the running cluster with this topology file")
-	for _, localOnly := range []string{"faults", "binary", "previous-binary", "nodes", "machines", "repair-delay", "busiest-rate"} {
+	for _, localOnly := range []string{"faults", "binary", "previous-binary", "nodes", "machines", "repair-delay", "busiest-rate", siteRoundTripsFlagName} {
 		command.MarkFlagsMutuallyExclusive("topology", localOnly)
 	}
 	command.AddCommand(&cobra.Command{

@@ -38,11 +38,14 @@ type Process struct {
 
 // StartProcess starts command.
 func StartProcess(command *exec.Cmd) (*Process, error) {
-	return StartProcessWith(command, func(command *exec.Cmd) error {
-		started := make(chan error)
-		spawnQueue() <- func() { started <- command.Start() }
-		return <-started
-	})
+	return StartProcessWith(command, func(command *exec.Cmd) error { return RunOnSpawnThread(command.Start) })
+}
+
+// RunOnSpawnThread runs task on a thread that never exits.
+func RunOnSpawnThread(task func() error) error {
+	result := make(chan error)
+	spawnQueue() <- func() { result <- task() }
+	return <-result
 }
 
 // StartProcessWith starts command through start, which must use a thread that outlives the process.

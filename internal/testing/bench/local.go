@@ -7,8 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/affinity"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/bench/floor"
@@ -33,6 +36,10 @@ type LocalOptions struct {
 	LossPercent float64
 	Cut         Cut
 	Faults      []Fault
+	// SiteRoundTrips is that of localcluster.Options. It also applies to the floor probes.
+	SiteRoundTrips []time.Duration
+	// PinsNodes gives each node a core of its own, which this process then leaves.
+	PinsNodes bool
 }
 
 // LocalCluster is a running cluster of node processes.
@@ -100,10 +107,17 @@ func (c *LocalCluster) startNodes(ctx context.Context, file *topology.File, opti
 	for _, fault := range options.Faults {
 		kinds = append(kinds, fault.Kind)
 	}
+	var coresByNode map[string]int
+	if options.PinsNodes {
+		if coresByNode, err = reserveNodeCores(file.Nodes); err != nil {
+			return err
+		}
+	}
 	c.Cluster, err = localcluster.Start(ctx, localcluster.Options{
 		BinaryPath: options.BinaryPath, TopologyPath: topologyPath, DataDirectory: c.Directory, Bootstrap: true,
 		CredentialsDirectory: c.CredentialsDirectory, NodeFlags: options.NodeFlags,
 		RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil, Faults: kinds,
+		SiteRoundTrips: options.SiteRoundTrips, CoresByNode: coresByNode,
 	})
 	if err != nil {
 		return err
@@ -114,18 +128,41 @@ func (c *LocalCluster) startNodes(ctx context.Context, file *topology.File, opti
 	if options.ResponderBinaryPath == "" {
 		return nil
 	}
-	return c.startResponders(options.ResponderBinaryPath, topologyPath)
+	return c.startResponders(options, topologyPath)
 }
 
-func (c *LocalCluster) startResponders(binaryPath, topologyPath string) error {
+func reserveNodeCores(nodes []topology.NodeSpec) (map[string]int, error) {
+	cores, err := affinity.ReserveCores(len(nodes))
+	if err != nil {
+		return nil, fmt.Errorf("--pin-nodes needs a core for each of the %d nodes and one for the load: %w", len(nodes), err)
+	}
+	coresByNode := make(map[string]int, len(nodes))
+	for index, node := range nodes {
+		coresByNode[node.Name] = cores[index]
+	}
+	return coresByNode, nil
+}
+
+// startResponders gives each responder the core and the delays of its machine's first node.
+func (c *LocalCluster) startResponders(options LocalOptions, topologyPath string) error {
 	machines, err := floor.ResolveMachines(c.Topology.File)
 	if err != nil {
 		return err
 	}
-	for _, name := range machines.Names {
-		command := exec.Command(binaryPath, "bench", "floor", "--topology", topologyPath, "--name", name, "--data-dir", c.Directory)
+	arguments := []string{"bench", "floor", "--topology", topologyPath, "--data-dir", c.Directory}
+	if len(options.SiteRoundTrips) > 0 {
+		for index, nodeName := range machines.NodeNames {
+			address, err := c.Network().RelayPort(nodeName, machines.Addresses[index])
+			if err != nil {
+				return err
+			}
+			arguments = append(arguments, "--relay-address", address)
+		}
+	}
+	for index, name := range machines.Names {
+		command := exec.Command(options.ResponderBinaryPath, slices.Concat(arguments, []string{"--name", name})...)
 		command.Stderr = os.Stderr
-		responder, err := supervisor.StartProcess(command)
+		responder, err := c.StartBeside(machines.NodeNames[index], command)
 		if err != nil {
 			return err
 		}

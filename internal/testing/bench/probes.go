@@ -49,6 +49,9 @@ func (r *run) connectProber(ctx context.Context) (*floorProbes, error) {
 	if err != nil {
 		return nil, err
 	}
+	if local := r.options.Local; local != nil && local.Network() != nil {
+		machines.SelectNearestBackups(r.options.Topology.File, local.Network().GetRoundTrip)
+	}
 	f := &floorProbes{run: r}
 	for _, route := range r.routes {
 		var neighbourNode string

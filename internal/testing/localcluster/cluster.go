@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/affinity"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/faultydisk"
 )
@@ -45,6 +46,12 @@ type Options struct {
 	// It adds a hop to each datagram, so it is off for
 	// measurements (journal/local-cluster.md).
 	RelayNetwork bool
+	// SiteRoundTrips delays the datagrams between the sites of the first topology, and implies RelayNetwork. It has one value
+	// for all pairs of sites, or one for each pair in name order: (a, b), (a, c), (b, c). TCP is not delayed, as if each
+	// client were in the site of the node that it calls.
+	SiteRoundTrips []time.Duration
+	// CoresByNode restricts each node that it lists to one core.
+	CoresByNode map[string]int
 	// Faults lists the kinds that BeginFault may get. A kind that drops datagrams implies RelayNetwork. With a fault of
 	// the disk, each write and sync of a node waits for this process.
 	Faults []FaultKind
@@ -60,6 +67,7 @@ type Cluster struct {
 
 	mutex        sync.Mutex
 	topologyPath string
+	entries      []topology.NodeSpec
 	nodes        map[string]*Node
 	disks        []*faultydisk.Disk
 }
@@ -85,10 +93,14 @@ func New(options Options) (*Cluster, error) {
 	// The nodes' origin records belong to this cluster's simulated hosts.
 	options.Environment = append([]string{"XDG_STATE_HOME=" + filepath.Join(options.DataDirectory, "state")}, options.Environment...)
 	c := &Cluster{options: options, nodes: make(map[string]*Node)}
-	if options.RelayNetwork || slices.ContainsFunc(options.Faults, FaultKind.dropsDatagrams) {
+	if options.RelayNetwork || len(options.SiteRoundTrips) > 0 || slices.ContainsFunc(options.Faults, FaultKind.dropsDatagrams) {
 		c.network = newNetwork()
 	}
-	if err := c.SetTopology(options.TopologyPath); err != nil {
+	err := c.SetTopology(options.TopologyPath)
+	if err == nil && len(options.SiteRoundTrips) > 0 {
+		err = c.network.addSiteDelays(c.SiteNames(), options.SiteRoundTrips)
+	}
+	if err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -118,7 +130,7 @@ func (c *Cluster) SetTopology(path string) error {
 		Bootstrap: options.Bootstrap, Machine: options.Machine, NodeFlags: options.NodeFlags, Environment: options.Environment,
 		Output: options.Output, OpenTopology: func(_ string) (*os.File, error) { return os.Open(c.TopologyPath()) },
 		StartProcess: func(name string, command *exec.Cmd) (*supervisor.Process, error) {
-			return c.Node(name).startProcess(command)
+			return c.Node(name).startProcess(command, c.pinStart(name, command.Start))
 		},
 	}, file.Nodes); err != nil {
 		return err
@@ -137,8 +149,22 @@ func (c *Cluster) SetTopology(path string) error {
 			}
 		}
 	}
-	c.topologyPath = path
+	c.topologyPath, c.entries = path, file.Nodes
 	return nil
+}
+
+// StartBeside starts another program, on the core of the named node if that has one. The caller ends it.
+func (c *Cluster) StartBeside(nodeName string, command *exec.Cmd) (*supervisor.Process, error) {
+	return supervisor.StartProcessWith(command, func(*exec.Cmd) error { return supervisor.RunOnSpawnThread(c.pinStart(nodeName, command.Start)) })
+}
+
+// pinStart returns start, changed so that its process inherits the core of the named node, if any.
+func (c *Cluster) pinStart(nodeName string, start func() error) func() error {
+	core, isPinned := c.options.CoresByNode[nodeName]
+	if !isPinned {
+		return start
+	}
+	return func() error { return affinity.RunOnCore(core, start) }
 }
 
 // TopologyPath returns the path of the current topology file.

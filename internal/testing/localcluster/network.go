@@ -44,13 +44,14 @@ type Network struct {
 	endpointsByPeer  map[netip.AddrPort]*endpoint
 	cuts             []*cut
 	conditions       Conditions
+	delayLines       map[siteLink]*delayLine
 	delayedDatagrams atomic.Int64
 	relays           sync.WaitGroup
 }
 
 // endpoint stands in for one node, which listens on listenAddress. socket is that of its latest peer_address.
 type endpoint struct {
-	name          string
+	name, site    string
 	socket        *relaySocket
 	listenAddress netip.AddrPort
 }
@@ -62,10 +63,13 @@ type relaySocket struct {
 }
 
 // cut reports whether datagrams from source to destination are dropped.
-type cut func(source, destination string) bool
+type cut func(source, destination *endpoint) bool
 
 func newNetwork() *Network {
-	return &Network{endpoints: make(map[string]*endpoint), sockets: make(map[netip.AddrPort]*relaySocket), endpointsByPeer: make(map[netip.AddrPort]*endpoint)}
+	return &Network{
+		endpoints: make(map[string]*endpoint), sockets: make(map[netip.AddrPort]*relaySocket),
+		endpointsByPeer: make(map[netip.AddrPort]*endpoint), delayLines: make(map[siteLink]*delayLine),
+	}
 }
 
 // Isolate drops all datagrams between the named nodes and the other nodes. Like every cut, it adds
@@ -74,8 +78,8 @@ func (n *Network) Isolate(names []string) (undo func()) { return n.dropDatagrams
 
 func (n *Network) dropDatagrams(names []string, probability float64) (undo func()) {
 	isInside := newNameSet(names)
-	return n.addCut(func(source, destination string) bool {
-		return isInside[source] != isInside[destination] && rand.Float64() < probability
+	return n.addCut(func(source, destination *endpoint) bool {
+		return isInside[source.name] != isInside[destination.name] && rand.Float64() < probability
 	})
 }
 
@@ -90,7 +94,9 @@ func (n *Network) Partition(sides ...[]string) {
 // CutOneWay drops the datagrams that any of sources sends to any of destinations.
 func (n *Network) CutOneWay(sources, destinations []string) (undo func()) {
 	isSource, isDestination := newNameSet(sources), newNameSet(destinations)
-	return n.addCut(func(source, destination string) bool { return isSource[source] && isDestination[destination] })
+	return n.addCut(func(source, destination *endpoint) bool {
+		return isSource[source.name] && isDestination[destination.name]
+	})
 }
 
 // Heal removes every cut. Conditions stay.
@@ -144,20 +150,42 @@ func (n *Network) addNodes(entries []topology.NodeSpec) error {
 			target = &endpoint{name: entry.Name, listenAddress: netip.MustParseAddrPort(address)}
 			n.endpoints[entry.Name], n.endpointsByPeer[target.listenAddress] = target, target
 		}
-		socket := n.sockets[resolved.AddrPort()]
-		if socket == nil {
-			connection, err := net.ListenUDP("udp4", resolved)
-			if err != nil {
-				return fmt.Errorf("node %s: listen on peer_address: %w", entry.Name, err)
-			}
-			_ = connection.SetReadBuffer(relayBufferBytes) // A smaller buffer only adds loss.
-			socket = &relaySocket{UDPConn: connection}
-			n.sockets[resolved.AddrPort()] = socket
-			n.relays.Go(func() { n.relayFrom(socket) })
+		target.site = entry.Site
+		if err := n.attachSocket(target, resolved.AddrPort()); err != nil {
+			return fmt.Errorf("node %s: listen on peer_address: %w", entry.Name, err)
 		}
-		target.socket, socket.destination = socket, target
 	}
 	return nil
+}
+
+// attachSocket forwards the datagrams for relayAddress to target. The caller holds the mutex.
+func (n *Network) attachSocket(target *endpoint, relayAddress netip.AddrPort) error {
+	socket := n.sockets[relayAddress]
+	if socket == nil {
+		connection, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(relayAddress))
+		if err != nil {
+			return err
+		}
+		_ = connection.SetReadBuffer(relayBufferBytes) // A smaller buffer only adds loss.
+		socket = &relaySocket{UDPConn: connection}
+		n.sockets[relayAddress] = socket
+		n.relays.Go(func() { n.relayFrom(socket) })
+	}
+	target.socket, socket.destination = socket, target
+	return nil
+}
+
+// RelayPort gives another program, which sends and receives at listenAddress, the delays and faults of the named node. Other
+// such programs reach it at the returned address.
+func (n *Network) RelayPort(nodeName string, listenAddress netip.AddrPort) (relayAddress string, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if relayAddress, err = n.ports.allocateAddress(); err != nil {
+		return "", err
+	}
+	target := &endpoint{name: nodeName, site: n.endpoints[nodeName].site, listenAddress: listenAddress}
+	n.endpointsByPeer[listenAddress] = target
+	return relayAddress, n.attachSocket(target, netip.MustParseAddrPort(relayAddress))
 }
 
 // listNodeFlags returns none for a nil Network.
@@ -187,8 +215,9 @@ func (n *Network) forwardDatagram(datagram []byte, sourceAddress netip.AddrPort,
 	n.mutex.RLock()
 	source, destination, conditions := n.endpointsByPeer[sourceAddress], socket.destination, n.conditions
 	var sourceSocket *relaySocket
-	if source != nil && !slices.ContainsFunc(n.cuts, func(isCut *cut) bool { return (*isCut)(source.name, destination.name) }) {
-		sourceSocket = source.socket
+	var line *delayLine
+	if source != nil && !slices.ContainsFunc(n.cuts, func(isCut *cut) bool { return (*isCut)(source, destination) }) {
+		sourceSocket, line = source.socket, n.delayLines[siteLink{source.site, destination.site}]
 	}
 	n.mutex.RUnlock()
 	if sourceSocket == nil || rand.Float64() < conditions.LossProbability {
@@ -196,7 +225,13 @@ func (n *Network) forwardDatagram(datagram []byte, sourceAddress netip.AddrPort,
 	}
 	// Sending from the source's relay socket shows the receiver the address in its topology. A failed
 	// send is a lost datagram.
-	send := func(datagram []byte) { _, _ = sourceSocket.WriteToUDPAddrPort(datagram, destination.listenAddress) }
+	send := func(datagram []byte) {
+		if line != nil {
+			line.addDatagram(datagram, sourceSocket.UDPConn, destination.listenAddress)
+		} else {
+			_, _ = sourceSocket.WriteToUDPAddrPort(datagram, destination.listenAddress)
+		}
+	}
 	copyCount := 1
 	if rand.Float64() < conditions.DuplicateProbability {
 		copyCount = 2
@@ -221,6 +256,10 @@ func (n *Network) close() {
 	for _, socket := range n.sockets {
 		socket.Close()
 	}
+	for _, line := range n.delayLines {
+		line.close()
+	}
+	clear(n.delayLines)
 	n.mutex.Unlock()
 	n.relays.Wait()
 	n.ports.Release()

@@ -46,13 +46,15 @@ type Node struct {
 	runs []*supervisor.Process
 }
 
-func (n *Node) startProcess(command *exec.Cmd) (process *supervisor.Process, err error) {
+// startProcess calls start, which starts command, on a thread that outlives the process.
+func (n *Node) startProcess(command *exec.Cmd, start func() error) (*supervisor.Process, error) {
 	n.selectBinary(command)
-	if command.Args = append(command.Args, n.flags...); n.disk == nil {
-		process, err = supervisor.StartProcess(command)
-	} else {
-		process, err = supervisor.StartProcessWith(command, n.disk.Start)
+	command.Args = append(command.Args, n.flags...)
+	runOnThread := supervisor.RunOnSpawnThread
+	if n.disk != nil {
+		runOnThread = n.disk.RunOnThread
 	}
+	process, err := supervisor.StartProcessWith(command, func(*exec.Cmd) error { return runOnThread(start) })
 	if err == nil {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()

@@ -49,6 +49,8 @@ type Options struct {
 	PreviousBinaryPath string
 	NodeCount          int
 	MachineCount       int
+	// SiteRoundTrips is that of localcluster.Options.
+	SiteRoundTrips []time.Duration
 	// RepairDelay is the nodes' --repair-delay.
 	RepairDelay time.Duration
 	// Faults holds names from ListFaultNames.
@@ -198,6 +200,7 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 		}
 	}
 	options.RelayNetwork, options.Faults = true, r.injector.listFaultKinds()
+	options.SiteRoundTrips = r.options.SiteRoundTrips
 	r.injector.cluster, err = localcluster.New(options)
 	if err != nil {
 		return fmt.Errorf("prepare the cluster: %w", err)

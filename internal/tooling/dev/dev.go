@@ -42,6 +42,8 @@ type Options struct {
 	BasePort     int
 	// SiteCount, unless 0, is the number of sites of that city.
 	SiteCount int
+	// SiteRoundTrips is that of localcluster.Options.
+	SiteRoundTrips []time.Duration
 	// DataDirectory defaults to a temporary directory, which is removed at the end.
 	DataDirectory        string
 	CredentialsDirectory string
@@ -82,6 +84,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 		NodeFlags:            options.NodeFlags,
 		Faults:               listSupportedDegradations(),
 		RelayNetwork:         canRelay(compiled),
+		SiteRoundTrips:       options.SiteRoundTrips,
 	})
 	if err != nil {
 		return err

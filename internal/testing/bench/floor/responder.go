@@ -87,7 +87,7 @@ func (r *responder) handleMessage(m message, source netip.AddrPort) error {
 	case m.Kind == kindWrite && m.OwnerCookie == r.computeCookie(source):
 		m.ProberIP, m.ProberPort = source.Addr().As16(), source.Port()
 		if r.machines.isValidIndex(m.Backup) {
-			r.sendMessage(m, kindAppend, r.machines.Addresses[m.Backup])
+			r.sendMessage(m, kindAppend, r.machines.getResponderAddress(m.Backup))
 			return r.syncPage(m)
 		}
 		if err := r.syncPage(m); err != nil {
@@ -95,7 +95,7 @@ func (r *responder) handleMessage(m message, source netip.AddrPort) error {
 		}
 		r.commitWrite(m)
 	case m.Kind == kindAppend && m.BackupCookie == r.computeCookie(m.getProber()) && r.machines.isValidIndex(m.Owner):
-		return r.syncAndSend(m, kindAppended, r.machines.Addresses[m.Owner])
+		return r.syncAndSend(m, kindAppended, r.machines.getResponderAddress(m.Owner))
 	case m.Kind == kindAppended && m.OwnerCookie == r.computeCookie(m.getProber()):
 		r.commitWrite(m)
 	case m.Kind == kindPush && m.NeighbourCookie == r.computeCookie(m.getProber()):
@@ -109,7 +109,7 @@ func (r *responder) commitWrite(m message) {
 		// The neighbour's disk already has the write.
 		r.sendMessage(m, kindAgreed, m.getProber())
 	} else if r.machines.isValidIndex(m.Neighbour) {
-		r.sendMessage(m, kindPush, r.machines.Addresses[m.Neighbour])
+		r.sendMessage(m, kindPush, r.machines.getResponderAddress(m.Neighbour))
 	}
 	r.sendMessage(m, kindCommitted, m.getProber())
 }

@@ -14,7 +14,6 @@ package faultydisk
 import (
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -87,10 +86,10 @@ func New() (*Disk, error) {
 	return d, nil
 }
 
-// Start starts command on the disk.
-func (d *Disk) Start(command *exec.Cmd) error {
+// RunOnThread runs task on the filtered thread. A process that it starts uses the disk.
+func (d *Disk) RunOnThread(task func() error) error {
 	result := make(chan error)
-	d.tasks <- func() { result <- command.Start() }
+	d.tasks <- func() { result <- task() }
 	return <-result
 }
 

@@ -16,7 +16,7 @@ func TestConditionsApplyToChildren(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	startCommand := func(name string, arguments ...string) *exec.Cmd {
 		command := exec.Command(name, append(arguments, path)...)
-		if err := disk.Start(command); err != nil {
+		if err := disk.RunOnThread(command.Start); err != nil {
 			t.Fatal(err)
 		}
 		return command

@@ -16,7 +16,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/hugepage"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/bench"
-	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
@@ -55,6 +54,7 @@ func newBenchCommand() *cobra.Command {
 		Example: "  sheaf bench --tiles 100 --rate 3000\n" +
 			"  sheaf bench --tiles 2000 --overlaps 40000 --nodes 16 --machines 4 --rate 60000\n" +
 			"  sheaf bench --tiles 48 --fault kill:m0@5s-8s --fault stop:m1@14s-17s\n" +
+			"  sheaf bench --tiles 240 --nodes 6 --machines 6 --sites 3 --fault freeze:s0@3s-6s --fault link-cut:s1,s2@14s-17s\n" +
 			"  sheaf bench --topology city.json --credentials creds --shard 3/50 --start-at 1800000000 --output shard3.json",
 		Args: checkNodeFlagArguments,
 		RunE: f.runBenchmark,
@@ -119,7 +119,14 @@ func (f *benchFlags) registerWorkloadFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&w.Pauses, "pauses", false, "pause each node for 500 ms in every 20 s; with --topology, 'sheaf bench pause' must do it")
 	flags.DurationVar(&w.CutAt, "cut-at", 0, "time in the measured interval at which a partition begins")
 	flags.DurationVar(&w.HealAt, "heal-at", 0, "time in the measured interval at which it heals; with --topology, you make the partition")
-	flags.Func("fault", fmt.Sprintf("time the outage of `KIND:MACHINE@START-END`, where KIND is one of %v; repeatable; with --topology, you inject it", localcluster.FaultKinds), func(text string) error {
+	flags.BoolVar(&w.HasRushHour, "rush-hour", false, "send 40% of --rate to a district of 2% of the tiles, which moves by its size in 10 s")
+	flags.Func("surge", "multiply all rates for a time: `FACTOR@START-END`", func(text string) (err error) {
+		w.Surge, err = bench.ParseSurge(text)
+		return err
+	})
+	faultUsage := fmt.Sprintf("time the outage of `KIND:TARGET@START-END`, where KIND is one of %v, and TARGET a machine or a site, "+
+		"or two for a link; repeatable; with --topology, you inject all but a drain", bench.FaultKinds)
+	flags.Func("fault", faultUsage, func(text string) error {
 		fault, err := bench.ParseFault(text)
 		w.Faults = append(w.Faults, fault)
 		return err
@@ -132,6 +139,7 @@ func (f *benchFlags) registerRunFlags(flags *pflag.FlagSet) {
 		f.options.Shard, err = bench.ParseShard(text)
 		return err
 	})
+	flags.IntVar(&f.options.WatchClientCount, "watch-clients", 0, "number of further clients among which the watches are divided")
 	flags.BoolVar(&f.options.Preload, "preload", true, "write every key once before the run")
 	flags.DurationVar(&f.options.SettleTimeout, "settle-timeout", time.Minute, "longest wait for all tiles to converge, before and after the load")
 	flags.DurationVar(&f.options.RetryTimeout, "retry-timeout", 10*time.Second, "how long a failed call is retried; 0 disables retries")
@@ -171,7 +179,7 @@ func (f *benchFlags) scaleDefaults(flags *pflag.FlagSet, tileCount int) {
 
 func (f *benchFlags) runBenchmark(command *cobra.Command, nodeFlags []string) (err error) {
 	f.workload.Pauses = f.workload.Pauses || f.isDegraded
-	f.options.SamplesEverySecond, f.options.Progress = f.table.IncludesTimeline, command.ErrOrStderr()
+	f.options.SamplesEverySecond, f.options.Progress = f.table.IncludesTimeline || len(f.table.Intervals) > 0, command.ErrOrStderr()
 	if err := f.options.Validate(f.workload); err != nil {
 		return err
 	}

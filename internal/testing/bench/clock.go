@@ -68,7 +68,7 @@ func (r *run) paceArrivals(ctx context.Context, random *rand.Rand, rate float64,
 			}
 			continue
 		}
-		for ; next <= now && next < r.Warmup+r.Duration; next += drawInterval(random, rate) {
+		for ; next <= now && next < r.Warmup+r.Duration; next += drawInterval(random, rate*r.getLoadFactor(next)) {
 			arrive(next)
 		}
 		flush()

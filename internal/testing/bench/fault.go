@@ -5,50 +5,114 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
+// The kinds of fault besides localcluster.FaultKinds.
+const (
+	// FaultWipe kills the nodes and deletes their directories.
+	FaultWipe localcluster.FaultKind = "wipe"
+	// FaultDrain drains the target, and undrains it at the end. The run issues these commands on an existing cluster too.
+	FaultDrain localcluster.FaultKind = "drain"
+	// FaultLinkCut drops the datagrams between two targets, and FaultLinkOneWay those from the first to the second.
+	FaultLinkCut    localcluster.FaultKind = "link-cut"
+	FaultLinkOneWay localcluster.FaultKind = "link-one-way"
+	// FaultLinkFlap cuts and heals that link, for flapInterval each.
+	FaultLinkFlap localcluster.FaultKind = "link-flap"
+)
+
+// flapInterval exceeds the default failure timeout, and is below the delay of a tile's return.
+const flapInterval = 500 * time.Millisecond
+
+var linkFaultKinds = []localcluster.FaultKind{FaultLinkCut, FaultLinkOneWay, FaultLinkFlap}
+
+// FaultKinds lists every valid Fault.Kind.
+var FaultKinds = slices.Concat(localcluster.FaultKinds, []localcluster.FaultKind{FaultWipe, FaultDrain}, linkFaultKinds)
+
 var faultPattern = regexp.MustCompile(`^([^:]+):(.+)@([^-]+)-(.+)$`)
 
-// Fault is the failure of one machine. Its times count from the start of the measured interval.
+// Fault is the failure of a machine, of a site, or of the link between two. Its times count from the start of the measured interval.
 type Fault struct {
-	Kind    localcluster.FaultKind `json:"kind"`
-	Machine string                 `json:"machine"`
-	Start   time.Duration          `json:"start_ns"`
+	Kind localcluster.FaultKind `json:"kind"`
+	// Target names a machine or a site. For a link it names two, with a comma between them.
+	Target string        `json:"target"`
+	Start  time.Duration `json:"start_ns"`
 	// End may lie after the measured interval.
 	End time.Duration `json:"end_ns"`
 }
 
-// ParseFault parses "KIND:MACHINE@START-END", such as "kill:m0@5s-15s".
+// ParseFault parses "KIND:TARGET@START-END", such as "kill:m0@5s-15s" or "link-cut:s0,s1@5s-15s".
 func ParseFault(text string) (Fault, error) {
 	if match := faultPattern.FindStringSubmatch(text); match != nil {
 		start, startError := time.ParseDuration(match[3])
 		end, endError := time.ParseDuration(match[4])
 		if startError == nil && endError == nil {
-			return Fault{Kind: localcluster.FaultKind(match[1]), Machine: match[2], Start: start, End: end}, nil
+			return Fault{Kind: localcluster.FaultKind(match[1]), Target: match[2], Start: start, End: end}, nil
 		}
 	}
-	return Fault{}, fmt.Errorf("fault is %q, expected KIND:MACHINE@START-END, such as kill:m0@5s-15s", text)
+	return Fault{}, fmt.Errorf("fault is %q, expected KIND:TARGET@START-END, such as kill:m0@5s-15s", text)
 }
 
 // String returns the form that ParseFault accepts.
-func (f Fault) String() string { return fmt.Sprintf("%s:%s@%v-%v", f.Kind, f.Machine, f.Start, f.End) }
+func (f Fault) String() string { return fmt.Sprintf("%s:%s@%v-%v", f.Kind, f.Target, f.Start, f.End) }
+
+func (f Fault) isOfLink() bool { return slices.Contains(linkFaultKinds, f.Kind) }
+
+// isAbrupt reports that the fault stops its tiles at its start, and not at some later time of the nodes' choice.
+func (f Fault) isAbrupt() bool {
+	return slices.Contains([]localcluster.FaultKind{localcluster.FaultKill, localcluster.FaultFreeze, localcluster.FaultCut, FaultWipe}, f.Kind)
+}
+
+// listDomains returns the names of the machines or sites in Target.
+func (f Fault) listDomains() []string {
+	if f.isOfLink() {
+		return strings.Split(f.Target, ",")
+	}
+	return []string{f.Target}
+}
+
+func (f Fault) affects(n *node) bool { return slices.ContainsFunc(f.listDomains(), n.isIn) }
+
+// getRequiredKind returns the entry of localcluster.Options.Faults that the fault needs.
+func (f Fault) getRequiredKind() localcluster.FaultKind {
+	if f.isOfLink() {
+		return localcluster.FaultCut
+	}
+	return f.Kind
+}
 
 func (w Workload) validateFaults() error {
 	const earliestStart = outageLead + outageWindow
 	for index, f := range w.Faults {
+		domains := f.listDomains()
 		switch {
-		case !slices.Contains(localcluster.FaultKinds, f.Kind):
-			return fmt.Errorf("--fault %v has the kind %q, expected one of %q", f, f.Kind, localcluster.FaultKinds)
+		case !slices.Contains(FaultKinds, f.Kind):
+			return fmt.Errorf("--fault %v has the kind %q, expected one of %q", f, f.Kind, FaultKinds)
+		case f.isOfLink() && (len(domains) != 2 || domains[0] == domains[1]):
+			return fmt.Errorf("--fault %v has the target %q, expected two different machines or sites, such as s0,s1", f, f.Target)
 		case f.Start < earliestStart || f.Start > w.Duration-outageWindow || f.End <= f.Start:
-			return fmt.Errorf("--fault is %v, expected a start from %v to %v before the end of --duration, and a later end", f, earliestStart, outageWindow)
+			return fmt.Errorf("--fault is %v, expected a start from %v to %v before the end of --duration, and a later end",
+				f, earliestStart, outageWindow)
 		case index > 0 && f.Start < w.Faults[index-1].Start:
 			return fmt.Errorf("--fault %v follows %v, expected the order of their starts", f, w.Faults[index-1])
-		case slices.ContainsFunc(w.Faults[:index], func(earlier Fault) bool { return earlier.Machine == f.Machine && earlier.End >= f.Start }):
-			return fmt.Errorf("--fault %v starts before an earlier fault of machine %q has ended", f, f.Machine)
+		case slices.ContainsFunc(w.Faults[:index], func(earlier Fault) bool { return earlier.Target == f.Target && earlier.End >= f.Start }):
+			return fmt.Errorf("--fault %v starts before an earlier fault of %q has ended", f, f.Target)
+		}
+	}
+	return nil
+}
+
+// checkFaultTargets returns an error if a fault names a machine or a site that the topology lacks.
+func (m *model) checkFaultTargets(faults []Fault) error {
+	for _, f := range faults {
+		for _, domain := range f.listDomains() {
+			if len(m.listNodeNames(domain)) == 0 {
+				return fmt.Errorf("--fault %v names %q, which is no machine or site of the topology", f, domain)
+			}
 		}
 	}
 	return nil
@@ -76,19 +140,62 @@ func (r *run) applyFaults(ctx context.Context) {
 }
 
 func (r *run) applyFault(ctx context.Context, f Fault) error {
-	cluster, origin := r.options.Local, r.startAt.Add(r.Warmup)
-	if cluster == nil {
-		return sleepUntil(ctx, origin.Add(f.End))
+	origin := r.startAt.Add(r.Warmup)
+	endAt := origin.Add(f.End)
+	if isInjected := r.options.Local != nil || f.Kind == FaultDrain && r.options.Shard.Index == 0; !isInjected {
+		return sleepUntil(ctx, endAt)
 	}
 	if err := sleepUntil(ctx, origin.Add(f.Start)); err != nil {
 		return err
 	}
-	end, err := cluster.BeginFault(f.Kind, cluster.Machine(f.Machine))
+	if f.isOfLink() {
+		return r.applyLinkFault(ctx, f, endAt)
+	}
+	end, err := r.beginFault(ctx, f)
 	if err != nil {
 		return err
 	}
-	if err := sleepUntil(ctx, origin.Add(f.End)); err != nil {
+	if err := sleepUntil(ctx, endAt); err != nil {
 		return err
 	}
 	return end(ctx)
+}
+
+func (r *run) beginFault(ctx context.Context, f Fault) (end func(context.Context) error, err error) {
+	if f.Kind == FaultDrain {
+		undrain := func(ctx context.Context) error { return r.watchStore.Undrain(ctx, f.Target, nil) }
+		return undrain, r.watchStore.Drain(ctx, f.Target, nil)
+	}
+	var nodes localcluster.Group
+	for _, name := range r.model.listNodeNames(f.Target) {
+		nodes = append(nodes, r.options.Local.Node(name))
+	}
+	if f.Kind == FaultWipe {
+		return func(ctx context.Context) error { return nodes.Start(ctx) }, nodes.Wipe()
+	}
+	return r.options.Local.BeginFault(f.Kind, nodes)
+}
+
+func (r *run) applyLinkFault(ctx context.Context, f Fault, endAt time.Time) error {
+	domains := f.listDomains()
+	first, second := r.model.listNodeNames(domains[0]), r.model.listNodeNames(domains[1])
+	cutUntil := func(healAt time.Time) error {
+		defer r.options.Local.Network().CutOneWay(first, second)()
+		if f.Kind != FaultLinkOneWay {
+			defer r.options.Local.Network().CutOneWay(second, first)()
+		}
+		return sleepUntil(ctx, healAt)
+	}
+	if f.Kind != FaultLinkFlap {
+		return cutUntil(endAt)
+	}
+	for time.Now().Before(endAt) {
+		if err := cutUntil(time.Now().Add(min(flapInterval, time.Until(endAt)))); err != nil {
+			return err
+		}
+		if err := sleepUntil(ctx, time.Now().Add(min(flapInterval, time.Until(endAt)))); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -105,7 +105,7 @@ func (c *LocalCluster) startNodes(ctx context.Context, file *topology.File, opti
 	}
 	var kinds []localcluster.FaultKind
 	for _, fault := range options.Faults {
-		kinds = append(kinds, fault.Kind)
+		kinds = append(kinds, fault.getRequiredKind())
 	}
 	var coresByNode map[string]int
 	if options.PinsNodes {

@@ -21,7 +21,7 @@ type model struct {
 }
 
 type node struct {
-	name, machine, address string
+	name, machine, site, address string
 	// firstTile is nil for a node that only serves as a backup.
 	firstTile *tile
 }
@@ -60,7 +60,7 @@ func newModel(compiled *topology.Topology) *model {
 	m := &model{fields: compiled.Fields, tilesByName: map[string]*tile{}, nodesByName: map[string]*node{}}
 	machines := map[string]bool{}
 	for _, peer := range compiled.Nodes {
-		m.nodesByName[peer.Name] = &node{name: peer.Name, machine: peer.Machine, address: peer.ClientAddress}
+		m.nodesByName[peer.Name] = &node{name: peer.Name, machine: peer.Machine, site: peer.Site, address: peer.ClientAddress}
 		m.nodes, machines[peer.Machine] = append(m.nodes, m.nodesByName[peer.Name]), true
 	}
 	for index, route := range compiled.Routes {
@@ -104,6 +104,20 @@ func newModel(compiled *topology.Topology) *model {
 		NodeCount: len(m.nodes), MachineCount: len(machines),
 	}
 	return m
+}
+
+// isIn reports whether domain names the node's machine or site.
+func (n *node) isIn(domain string) bool {
+	return n.machine == domain || n.site == domain && domain != ""
+}
+
+func (m *model) listNodeNames(domain string) (names []string) {
+	for _, n := range m.nodes {
+		if n.isIn(domain) {
+			names = append(names, n.name)
+		}
+	}
+	return names
 }
 
 func (s *strip) getMember(t *tile) *member {

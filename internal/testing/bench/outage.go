@@ -12,24 +12,26 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
 
-// A quiet tile gets too few writes of the load to time an outage, so each tile of a failing machine also
-// gets outage probes: writes at a fixed interval around the fault. The probe that meets the fault waits
-// for the whole outage, which is therefore the longest time from a probe's scheduled send until it is both
-// acknowledged and agreed. That needs only the generator's clock, and it also finds an outage that begins
-// some time after a signal.
+// A tile's outage is the longest time that a write to it waited until it was both acknowledged and agreed. A quiet tile
+// may get no write of the load while it is down, so each tile of the target also gets one outage probe, just after the
+// fault. The probe waits for the rest of the outage. After an abrupt fault it is therefore timed from the fault's start.
+//
+// Probes at a fixed interval are the rejected alternative: they multiply the load of the tiles that they time, and so
+// lengthen the outage (journal/decisions/outage-method.md).
 const (
-	// outageProbeInterval is about one healthy write-to-agreed on a real network, so a probe is in flight
-	// at the fault. A shorter one would make the probes the largest load of a one-core machine.
-	outageProbeInterval = 10 * time.Millisecond
-	// minOutageProbeSpacing limits the probes of a machine with many tiles to 10,000 a second.
-	minOutageProbeSpacing = 100 * time.Microsecond
-	// The probes of a fault are scheduled in outageWindow, from outageLead before its declared start. That
-	// covers the clock skew and the delay of an external injector. The window before it is the healthy reference.
+	// The probes are spread over outageProbeSpread, from outageProbeDelay after the fault's start. That covers the
+	// delay of the injection, and precedes the end of a failover with the default timeout.
+	outageProbeDelay  = 30 * time.Millisecond
+	outageProbeSpread = 60 * time.Millisecond
+	// The writes of the load count for the outage if they are scheduled in outageWindow, from outageLead before the
+	// fault's start. That covers the clock skew of an external injector. The window before it is the healthy reference.
 	outageLead   = 200 * time.Millisecond
 	outageWindow = time.Second
+	// evacuationPollInterval is the resolution of FaultResult.Evacuation.
+	evacuationPollInterval = 10 * time.Millisecond
 )
 
-// TileOutage holds the longest latency of one tile's probes, before a fault and during it.
+// TileOutage holds the longest latency of one tile's writes, before a fault and during it.
 type TileOutage struct {
 	Healthy time.Duration `json:"healthy_ns"`
 	Outage  time.Duration `json:"outage_ns"`
@@ -39,17 +41,20 @@ type TileOutage struct {
 
 // FaultResult measures one fault of the workload.
 type FaultResult struct {
-	// Tiles holds the tiles that the topology file puts on the fault's machine.
+	// Tiles holds the tiles that the topology file puts on the fault's target.
 	Tiles map[string]TileOutage `json:"tiles"`
-	// OwnedTileCount is the number of tiles that the machine owned just before the fault. It is below the
+	// OwnedTileCount is the number of tiles that the target owned just before the fault. It is below the
 	// number of Tiles if some had not returned since an earlier fault.
 	OwnedTileCount int `json:"owned_tile_count"`
-	// Evacuation is the time from the fault's start until another machine owned each of Tiles. It is infinite if the fault ended first.
+	// Evacuation is the time from the fault's start until a node outside the target owned each of Tiles. It is infinite if the
+	// fault ended first, and 0 for a link.
 	Evacuation time.Duration `json:"evacuation_ns"`
 	// The rest covers the writes to all tiles, from this fault until the next one. SlowestWrite is the
 	// longest write-to-agreed of the load, with probes and wide strips left out.
 	FailedWriteCount int64         `json:"failed_write_count"`
 	SlowestWrite     time.Duration `json:"slowest_write_ns"`
+	// WatchGap is the longest time in that period for which any watcher had no agreed event. It is at least the heartbeat interval.
+	WatchGap time.Duration `json:"watch_gap_ns"`
 }
 
 func (f *FaultResult) addTile(name string, outage TileOutage) {
@@ -66,10 +71,24 @@ func (f *FaultResult) merge(other FaultResult) {
 	}
 	f.OwnedTileCount, f.Evacuation = f.OwnedTileCount+other.OwnedTileCount, max(f.Evacuation, other.Evacuation)
 	f.FailedWriteCount, f.SlowestWrite = f.FailedWriteCount+other.FailedWriteCount, max(f.SlowestWrite, other.SlowestWrite)
+	f.WatchGap = max(f.WatchGap, other.WatchGap)
 }
 
-// selectOutageRoutes returns one route for each tile of machine: that of its busiest border, if it has one.
-func (c *cityPlan) selectOutageRoutes(machine string) []*route {
+// recordGap takes the times of two consecutive agreed events of a watcher.
+func (t *tileWatch) recordGap(previous, now time.Duration) {
+	for index, f := range t.Faults {
+		start, end := t.Warmup+f.Start, t.Warmup+t.Duration
+		if index+1 < len(t.Faults) && t.Faults[index+1].Start > f.Start {
+			end = t.Warmup + t.Faults[index+1].Start
+		}
+		if previous < end && now > start {
+			t.longestGaps[index] = max(t.longestGaps[index], now-max(previous, start))
+		}
+	}
+}
+
+// selectOutageRoutes returns one route for each tile of the fault's target: that of its busiest border, if it has one.
+func (c *cityPlan) selectOutageRoutes(f Fault) []*route {
 	isPreferred := func(r, other *route) bool {
 		if isBorder := len(r.strip.members) == 2; isBorder != (len(other.strip.members) == 2) {
 			return isBorder
@@ -78,26 +97,28 @@ func (c *cityPlan) selectOutageRoutes(machine string) []*route {
 	}
 	selected := make([]*route, len(c.model.tiles))
 	for _, r := range c.routes {
-		if t := r.member.tile; t.node.machine == machine && (selected[t.index] == nil || isPreferred(r, selected[t.index])) {
+		if t := r.member.tile; f.affects(t.node) && (selected[t.index] == nil || isPreferred(r, selected[t.index])) {
 			selected[t.index] = r
 		}
 	}
 	return slices.DeleteFunc(selected, func(r *route) bool { return r == nil })
 }
 
-// getWindowStart returns the time since the start of the run at which the probes of f count as its outage.
+// getWindowStart returns the time since the start of the run from which writes count for the outage of f.
 func (w Workload) getWindowStart(f Fault) time.Duration { return w.Warmup + f.Start - outageLead }
 
 // sendOutageProbes returns when every probe of every fault has its outcome.
 func (r *run) sendOutageProbes(ctx context.Context) {
 	var group sync.WaitGroup
-	for index := range r.Faults {
+	for index, f := range r.Faults {
 		sender := r.newWriteSender(group.Done)
 		sender.probeNumber = int32(index + 1)
 		group.Go(func() { sender.probeFault(ctx, index, &group) })
 		for _, n := range r.nodes {
-			if n.machine == r.Faults[index].Machine {
+			if f.affects(n) {
 				group.Go(func() { r.countOwnedTiles(ctx, index, n) })
+			}
+			if f.affects(n) && !f.isOfLink() {
 				group.Go(func() { r.timeEvacuation(ctx, index, n) })
 			}
 		}
@@ -129,10 +150,10 @@ func (r *run) timeEvacuation(ctx context.Context, faultIndex int, failed *node) 
 	for _, route := range routing.GetTiles() {
 		knowsNewOwner := func(name string) bool {
 			replica := r.model.nodesByName[name]
-			return replica != nil && replica != failed && r.hasOwnerElsewhere(ctx, replica, route.GetName(), f.Machine)
+			return replica != nil && !f.affects(replica) && r.hasOwnerElsewhere(ctx, replica, route.GetName(), f)
 		}
 		for route.GetNode() == failed.name && ctx.Err() == nil && !slices.ContainsFunc(route.GetReplicas(), knowsNewOwner) {
-			time.Sleep(outageProbeInterval)
+			time.Sleep(evacuationPollInterval)
 		}
 	}
 	if err == nil && ctx.Err() == nil {
@@ -143,21 +164,17 @@ func (r *run) timeEvacuation(ctx context.Context, faultIndex int, failed *node) 
 	r.result.Faults[faultIndex].merge(FaultResult{Evacuation: evacuation})
 }
 
-// hasOwnerElsewhere reports whether replica knows an owner of the tile that is not on machine.
-func (r *run) hasOwnerElsewhere(ctx context.Context, replica *node, tileName, machine string) bool {
+// hasOwnerElsewhere reports whether replica knows an owner of the tile that f does not affect.
+func (r *run) hasOwnerElsewhere(ctx context.Context, replica *node, tileName string, f Fault) bool {
 	response, _ := r.store.Service(replica.address).LocateTile(ctx, &sheafv1.LocateTileRequest{Tile: tileName}) // A failure names no owner.
 	owner := r.model.nodesByName[response.GetOwner().GetNode()]
-	return owner != nil && owner.machine != machine && response.GetOwner().GetEpoch() > 0
+	return owner != nil && !f.affects(owner) && response.GetOwner().GetEpoch() > 0
 }
 
 func (s *writeSender) probeFault(ctx context.Context, faultIndex int, requests *sync.WaitGroup) {
 	routes, random := s.outageRoutes[faultIndex], s.newRandom(streamOutageProbes, faultIndex)
-	if len(routes) == 0 {
-		return
-	}
-	spacing, windowStart := max(outageProbeInterval/time.Duration(len(routes)), minOutageProbeSpacing), s.getWindowStart(s.Faults[faultIndex])
-	for index, at := 0, windowStart-outageWindow; at < windowStart+outageWindow; index, at = index+1, at+spacing {
-		route := routes[index%len(routes)]
+	for index, route := range routes {
+		at := s.Warmup + s.Faults[faultIndex].Start + outageProbeDelay + outageProbeSpread*time.Duration(index)/time.Duration(len(routes))
 		firstKey, isOwned := s.firstKeys[route.strip.name]
 		if !isOwned {
 			continue
@@ -173,16 +190,12 @@ func (s *writeSender) probeFault(ctx context.Context, faultIndex int, requests *
 
 // countFaultWrite adds a probe or a write of the load to the results of the faults.
 func (a *analyzer) countFaultWrite(w *writeRecord, acknowledgedAt, agreedAt time.Duration) {
-	r, latency := a.routes[w.routeIndex], subtractTime(acknowledgedAt, w.scheduledAt)
+	r, completedAt := a.routes[w.routeIndex], acknowledgedAt
 	if r.watcherIndex != noWatcher {
-		latency = max(latency, subtractTime(agreedAt, w.scheduledAt))
+		completedAt = max(completedAt, agreedAt)
 	}
-	if index := int(w.probeNumber) - 1; index >= 0 {
-		outage := TileOutage{Outage: latency, WriteOutage: subtractTime(acknowledgedAt, w.scheduledAt)}
-		if w.scheduledAt < a.getWindowStart(a.Faults[index]) {
-			outage = TileOutage{Healthy: latency}
-		}
-		a.result.Faults[index].addTile(r.member.tile.name, outage)
+	for index := range a.Faults {
+		a.countOutageWrite(index, w, acknowledgedAt, completedAt)
 	}
 	for index, f := range slices.Backward(a.Faults) {
 		if w.scheduledAt < a.getWindowStart(f) {
@@ -193,10 +206,26 @@ func (a *analyzer) countFaultWrite(w *writeRecord, acknowledgedAt, agreedAt time
 			result.FailedWriteCount++
 		}
 		if w.probeNumber == 0 && len(r.strip.members) <= maxJunctionTiles {
-			result.SlowestWrite = max(result.SlowestWrite, latency)
+			result.SlowestWrite = max(result.SlowestWrite, subtractTime(completedAt, w.scheduledAt))
 		}
 		return
 	}
+}
+
+func (a *analyzer) countOutageWrite(faultIndex int, w *writeRecord, acknowledgedAt, completedAt time.Duration) {
+	f, r, beganAt := a.Faults[faultIndex], a.routes[w.routeIndex], w.scheduledAt
+	sinceWindowStart, isProbe := w.scheduledAt-a.getWindowStart(f), int(w.probeNumber) == faultIndex+1
+	if sinceWindowStart.Abs() >= outageWindow || !isProbe && len(r.strip.members) > maxJunctionTiles || !f.affects(r.member.tile.node) {
+		return
+	}
+	if isProbe && f.isAbrupt() {
+		beganAt = a.Warmup + f.Start
+	}
+	outage := TileOutage{Outage: subtractTime(completedAt, beganAt), WriteOutage: subtractTime(acknowledgedAt, beganAt)}
+	if sinceWindowStart < 0 {
+		outage = TileOutage{Healthy: outage.Outage}
+	}
+	a.result.Faults[faultIndex].addTile(r.member.tile.name, outage)
 }
 
 func convertToMilliseconds(latency time.Duration) Figure {
@@ -206,11 +235,22 @@ func convertToMilliseconds(latency time.Duration) Figure {
 	return Figure(latency) / Figure(time.Millisecond)
 }
 
+// computeRestoration returns the time from the end of f until a sample found redundancy restored at every node.
+func (r *Result) computeRestoration(f Fault) time.Duration {
+	for index, second := range r.Timeline {
+		if sampledAt := time.Duration(index+1) * time.Second; sampledAt > f.End && second.UnrestoredNodeCount == 0 {
+			return sampledAt - f.End
+		}
+	}
+	return never
+}
+
 func (r *Result) writeFaults(table io.Writer) {
 	if len(r.Faults) == 0 {
 		return
 	}
-	fmt.Fprintln(table, "\nfault (times in ms)\ttiles\towned\toutage: median tile\tworst tile\tuntil acknowledged\tbefore\tfailed writes\tslowest write\ttiles left after")
+	fmt.Fprintln(table, "\nfault (times in ms)\ttiles\towned\toutage: median tile\tworst tile\tuntil acknowledged\tbefore"+
+		"\tfailed writes\tslowest write\twatch gap\ttiles left after\tredundant after its end")
 	for index, result := range r.Faults {
 		var outages []float64
 		var healthy, writeOutage time.Duration
@@ -218,8 +258,9 @@ func (r *Result) writeFaults(table io.Writer) {
 			outages, healthy, writeOutage = append(outages, float64(convertToMilliseconds(t.Outage))), max(healthy, t.Healthy), max(writeOutage, t.WriteOutage)
 		}
 		median, worst := computeMedianAndMax(outages)
-		fmt.Fprintf(table, "%v\t%d\t%d\t%v\t%v\t%v\t%v\t%d\t%v\t%v\n", r.Workload.Faults[index], len(result.Tiles), result.OwnedTileCount,
+		fmt.Fprintf(table, "%v\t%d\t%d\t%v\t%v\t%v\t%v\t%d\t%v\t%v\t%v\t%v\n", r.Workload.Faults[index], len(result.Tiles), result.OwnedTileCount,
 			median, worst, convertToMilliseconds(writeOutage), convertToMilliseconds(healthy), result.FailedWriteCount, convertToMilliseconds(result.SlowestWrite),
-			convertToMilliseconds(result.Evacuation))
+			convertToMilliseconds(result.WatchGap), convertToMilliseconds(result.Evacuation),
+			convertToMilliseconds(r.computeRestoration(r.Workload.Faults[index])))
 	}
 }

@@ -70,6 +70,7 @@ type plan struct {
 	watchers     []side
 	// outageRoutes holds, for each fault, the routes that the probes of all shards take.
 	outageRoutes [][]*route
+	rush         rushHour
 
 	// busiestOverlaps holds the overlap that is the busiest at first, and the one after each shift.
 	busiestOverlaps []*overlap
@@ -134,11 +135,14 @@ func newPlan(m *model, workload Workload, shard Shard) (*plan, error) {
 			p.nodes = append(p.nodes, n)
 		}
 	}
+	if err := m.checkFaultTargets(workload.Faults); err != nil {
+		return nil, err
+	}
 	for _, f := range workload.Faults {
-		if !slices.ContainsFunc(m.nodes, func(n *node) bool { return n.machine == f.Machine }) {
-			return nil, fmt.Errorf("--fault %v names machine %q, which is not in the topology", f, f.Machine)
-		}
-		p.outageRoutes = append(p.outageRoutes, city.selectOutageRoutes(f.Machine))
+		p.outageRoutes = append(p.outageRoutes, city.selectOutageRoutes(f))
+	}
+	if workload.HasRushHour {
+		p.rush = city.planRushHour()
 	}
 	p.selectLoad(city, isOwned)
 	return p, nil
@@ -236,7 +240,8 @@ func newCityPlan(m *model, workload Workload) *cityPlan {
 	}
 
 	// The share of a kind of strip that the topology lacks goes to the borders.
-	borderRate := c.WriteRate
+	steadyRate := c.WriteRate - c.getRushRate()
+	borderRate := steadyRate
 	addStrips := func(minTiles, maxTiles int, rate float64) {
 		strips := selectStrips(m.strips, minTiles, maxTiles)
 		rate = min(rate, borderRate) / float64(len(strips))
@@ -245,8 +250,8 @@ func newCityPlan(m *model, workload Workload) *cityPlan {
 			borderRate -= rate
 		}
 	}
-	addStrips(1, 1, c.PrivateShare*c.WriteRate)
-	addStrips(3, maxJunctionTiles, c.JunctionShare*c.WriteRate)
+	addStrips(1, 1, c.PrivateShare*steadyRate)
+	addStrips(3, maxJunctionTiles, c.JunctionShare*steadyRate)
 	addStrips(maxJunctionTiles+1, math.MaxInt, c.WideRate)
 	c.addBorderRoutes(borderOverlaps, max(borderRate, 0))
 	c.markBusiestTiles()

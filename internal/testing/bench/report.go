@@ -195,7 +195,11 @@ func (r *Result) writeSummary(table io.Writer) {
 	}
 	fmt.Fprintf(table, "peer traffic\t%v packets/write (%s), %v bytes/write\n", summary.PacketsPerWrite, strings.Join(classes, ", "), summary.PeerBytesPerWrite)
 	fmt.Fprintf(table, "fsyncs\t%v per write\n", summary.FsyncsPerWrite)
-	fmt.Fprintf(table, "failovers\t%d, and %d handovers\n", r.sumUsage().FailoverCount, r.sumUsage().HandoverCount)
+	usage := r.sumUsage()
+	fmt.Fprintf(table, "failovers\t%d, and %d handovers\n", usage.FailoverCount, usage.HandoverCount)
+	for _, cause := range slices.Sorted(maps.Keys(usage.OwnerChangeCounts)) {
+		fmt.Fprintf(table, "  %s\t%d\n", cause, usage.OwnerChangeCounts[cause])
+	}
 	if r.Floor.ProbeCount > 0 {
 		fmt.Fprintf(table, "floor probes\t%d sent, %d lost; their fsyncs are %v%% of the nodes'\n",
 			r.Floor.ProbeCount, r.Floor.LostCount, 100*Figure(r.Floor.FsyncCount)/Figure(r.sumUsage().FsyncCount))

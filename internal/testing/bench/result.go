@@ -11,7 +11,7 @@ import (
 )
 
 // resultFormatVersion is raised when a result file can no longer be merged with older ones.
-const resultFormatVersion = 1
+const resultFormatVersion = 2
 
 // LatencyClass selects the operations that one histogram counts.
 type LatencyClass int
@@ -124,8 +124,10 @@ type Second struct {
 	Acknowledgement   Histogram  `json:"acknowledgement"`
 	Agreed            Histogram  `json:"agreed"`
 	OverlapReads      ReadCounts `json:"overlap_reads"`
-	// Usage is sampled only with Options.SamplesEverySecond or a partition.
+	// Usage is sampled only with Options.SamplesEverySecond or a partition or a fault.
 	Usage Usage `json:"usage,omitzero"`
+	// UnrestoredNodeCount counts the nodes that did not report restored redundancy at the end of the second.
+	UnrestoredNodeCount int `json:"unrestored_node_count,omitempty"`
 }
 
 // Result holds the measurements of one or more shards. Everything in it is a sum or a maximum, so results merge exactly.
@@ -204,6 +206,7 @@ func (s *Second) merge(other Second) {
 	s.Agreed.merge(other.Agreed)
 	s.OverlapReads.merge(other.OverlapReads)
 	s.Usage.add(other.Usage)
+	s.UnrestoredNodeCount += other.UnrestoredNodeCount
 }
 
 // Err returns an error if the run found a wrong answer.

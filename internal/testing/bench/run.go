@@ -25,6 +25,8 @@ const (
 	finalEventTimeout = 10 * time.Second
 	// maxFloorRate rejects a rate at which the probes, which share no fsync, would be the load.
 	maxFloorRate = 20_000
+	// maxWatchClientCount is one for each tile of the largest supported topology.
+	maxWatchClientCount = 20_000
 )
 
 // Options holds the settings of one shard that do not define the load.
@@ -40,6 +42,8 @@ type Options struct {
 	SettleTimeout time.Duration
 	// RetryTimeout is the client's; 0 makes each write and read a single attempt.
 	RetryTimeout time.Duration
+	// WatchClientCount adds clients, among which the tiles' watches are divided.
+	WatchClientCount int
 	// SamplesEverySecond adds the nodes' usage to the timeline, at one status call per node and second.
 	SamplesEverySecond bool
 	// FloorRate is the number of floor probes per second of all shards. Unless it is 0, every machine must
@@ -65,6 +69,8 @@ func (o Options) Validate(workload Workload) error {
 		return fmt.Errorf("--start-at is %v in the past", time.Since(o.StartAt).Round(time.Second))
 	case o.SettleTimeout <= 0 || o.RetryTimeout < 0:
 		return fmt.Errorf("--settle-timeout is %v and --retry-timeout is %v, expected a positive and a non-negative duration", o.SettleTimeout, o.RetryTimeout)
+	case o.WatchClientCount < 0 || o.WatchClientCount > maxWatchClientCount:
+		return fmt.Errorf("--watch-clients is %d, expected 0 to %d", o.WatchClientCount, maxWatchClientCount)
 	case !(o.FloorRate >= 0 && o.FloorRate <= maxFloorRate):
 		return fmt.Errorf("--floor-rate is %g, expected 0 to %d", o.FloorRate, maxFloorRate)
 	default:
@@ -109,10 +115,11 @@ func Run(ctx context.Context, workload Workload, options Options) (*Result, erro
 	if workload.HealAt != 0 && !options.Local.hasCut() && options.OnStart == nil && options.StartAt.IsZero() {
 		return nil, errors.New("--heal-at needs --cut-tiles, or --start-at for a partition that something else makes")
 	}
-	if len(workload.Faults) > 0 && options.Local == nil && options.StartAt.IsZero() {
+	hasExternalFault := slices.ContainsFunc(workload.Faults, func(f Fault) bool { return f.Kind != FaultDrain })
+	if hasExternalFault && options.Local == nil && options.StartAt.IsZero() {
 		return nil, errors.New("--fault on an existing cluster needs --start-at, shared with whatever injects the faults")
 	}
-	options.SamplesEverySecond = options.SamplesEverySecond || workload.HealAt != 0
+	options.SamplesEverySecond = options.SamplesEverySecond || workload.HealAt != 0 || len(workload.Faults) > 0
 	if workload.Pauses && options.Local == nil && options.StartAt.IsZero() {
 		return nil, errors.New("pauses on an existing cluster need --start-at, shared with 'sheaf bench pause' on each machine")
 	}
@@ -185,7 +192,16 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 		return err
 	}
 	r.reportProgress("starting %d watchers", len(r.watchers))
-	watches := r.startWatches(ctx)
+	stores := []*client.Client{r.watchStore}
+	for range r.options.WatchClientCount {
+		store, err := r.connect(ctx, r.options.SettleTimeout, nil)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		stores = append(stores, store)
+	}
+	watches := r.startWatches(ctx, stores)
 	defer watches.stop()
 	if err := watches.waitUntilAgreed(1, r.options.SettleTimeout); err != nil {
 		return err
@@ -213,6 +229,9 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 	for _, watch := range watches.watches {
 		r.history.events = append(r.history.events, &watch.events)
 		r.result.Reads.WatchEvents.merge(watch.counts)
+		for index, gap := range watch.longestGaps {
+			r.result.Faults[index].merge(FaultResult{WatchGap: gap})
+		}
 	}
 	for _, w := range watches.watchers {
 		if w.heal.wasUnsettled {

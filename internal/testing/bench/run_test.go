@@ -89,7 +89,7 @@ func TestRunOnRealNodes(t *testing.T) {
 	t.Run("a killed machine has an outage for each of its tiles", func(t *testing.T) {
 		workload, options := workload, options
 		workload.Duration, options.Local = 3*time.Second, cluster
-		workload.Faults = []Fault{{Kind: localcluster.FaultKill, Machine: "m0", Start: 2 * time.Second, End: 3 * time.Second}}
+		workload.Faults = []Fault{{Kind: localcluster.FaultKill, Target: "m0", Start: 2 * time.Second, End: 3 * time.Second}}
 		result, err := Run(t.Context(), workload, options)
 		if err != nil || result.Err() != nil {
 			t.Fatalf("error is %v, expected a result with no violation: %+v", err, result)
@@ -105,6 +105,17 @@ func TestRunOnRealNodes(t *testing.T) {
 		}
 		if identical := result.Latencies[FaultEndToIdentical]; identical.getCount() != int64(result.Cluster.StripCount) || identical.infiniteCount > 0 {
 			t.Errorf("%d of %d timed strips never converged, expected none of %d", identical.infiniteCount, identical.getCount(), result.Cluster.StripCount)
+		}
+	})
+
+	t.Run("a drain reports the cause of its handovers", func(t *testing.T) {
+		workload, options := workload, options
+		workload.Duration, workload.HasRushHour, options.WatchClientCount = 3*time.Second, true, 2
+		workload.Faults = []Fault{{Kind: FaultDrain, Target: "m1", Start: 1200 * time.Millisecond, End: 3 * time.Second}}
+		result, err := Run(t.Context(), workload, options)
+		checkResult(t, result, err)
+		if counts := reloadResult(t, result).sumUsage().OwnerChangeCounts; counts["handover_drain"] == 0 {
+			t.Errorf("the changes of owner are %v, expected handovers for the drain", counts)
 		}
 	})
 

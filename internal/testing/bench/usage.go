@@ -2,12 +2,14 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
 // Traffic counts datagrams that nodes sent to peers, IP headers included.
@@ -27,6 +29,8 @@ type Usage struct {
 	// FailoverCount and HandoverCount are the tiles that the nodes took over, without and with a handover.
 	FailoverCount uint64 `json:"failover_count"`
 	HandoverCount uint64 `json:"handover_count"`
+	// OwnerChangeCounts is by cause.
+	OwnerChangeCounts map[string]uint64 `json:"owner_change_counts,omitempty"`
 	// Traffic is by class.
 	Traffic map[string]Traffic `json:"traffic"`
 }
@@ -36,12 +40,25 @@ func (u *Usage) add(other Usage) {
 	u.FsyncCount += other.FsyncCount
 	u.FailoverCount += other.FailoverCount
 	u.HandoverCount += other.HandoverCount
+	for cause, count := range other.OwnerChangeCounts {
+		u.addOwnerChanges(cause, count)
+	}
 	for class, traffic := range other.Traffic {
 		if u.Traffic == nil {
 			u.Traffic = map[string]Traffic{}
 		}
 		u.Traffic[class] = u.Traffic[class].add(traffic)
 	}
+}
+
+func (u *Usage) addOwnerChanges(cause string, count uint64) {
+	if count == 0 {
+		return
+	}
+	if u.OwnerChangeCounts == nil {
+		u.OwnerChangeCounts = map[string]uint64{}
+	}
+	u.OwnerChangeCounts[cause] += count
 }
 
 func (u Usage) sumTraffic() (total Traffic) {
@@ -67,6 +84,9 @@ func computeUsage(before, after *sheafv1.GetNodeStatusResponse) Usage {
 	usage := Usage{
 		CPUSeconds: after.CpuSeconds - before.CpuSeconds, FsyncCount: after.FsyncCount - before.FsyncCount, Traffic: map[string]Traffic{},
 		FailoverCount: after.FailoverCount - before.FailoverCount, HandoverCount: after.HandoverCount - before.HandoverCount,
+	}
+	for cause, count := range after.OwnerChangeCounts {
+		usage.addOwnerChanges(cause, count-min(count, before.OwnerChangeCounts[cause]))
 	}
 	for _, current := range after.Traffic {
 		traffic := Traffic{current.SentPackets, current.SentBytes}
@@ -104,6 +124,14 @@ func (r *run) getNodeStatus(ctx context.Context, n *node) *sheafv1.GetNodeStatus
 	return status
 }
 
+// isDown reports that a fault keeps n from answering at the measured time elapsed.
+func (w Workload) isDown(n *node, elapsed time.Duration) bool {
+	silentKinds := []localcluster.FaultKind{localcluster.FaultKill, localcluster.FaultStop, localcluster.FaultFreeze, localcluster.FaultClientPort, FaultWipe}
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool {
+		return f.Start <= elapsed && elapsed <= f.End && slices.Contains(silentKinds, f.Kind) && f.affects(n)
+	})
+}
+
 func (r *run) sampleNode(ctx context.Context, n *node) {
 	interval := r.Duration
 	if r.options.SamplesEverySecond {
@@ -112,7 +140,15 @@ func (r *run) sampleNode(ctx context.Context, n *node) {
 	total := NodeUsage{Name: n.name, Machine: n.machine}
 	var previous *sheafv1.GetNodeStatusResponse
 	for elapsed := time.Duration(0); elapsed <= r.Duration && sleepUntil(ctx, r.startAt.Add(r.Warmup+elapsed)) == nil; elapsed += interval {
-		status := r.getNodeStatus(ctx, n)
+		var status *sheafv1.GetNodeStatusResponse
+		if !r.isDown(n, elapsed) {
+			status = r.getNodeStatus(ctx, n)
+		}
+		if elapsed > 0 && r.options.SamplesEverySecond && !status.GetRedundancyRestored() {
+			r.mutex.Lock()
+			r.result.Timeline[elapsed/time.Second-1].UnrestoredNodeCount++
+			r.mutex.Unlock()
+		}
 		if status == nil {
 			continue
 		}

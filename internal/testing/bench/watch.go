@@ -8,6 +8,7 @@ import (
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
 )
 
 // watchPollInterval is how often the start and the end of a run check the watchers.
@@ -25,6 +26,8 @@ type watcher struct {
 	// agreedEventCount lets other goroutines wait for agreed events.
 	agreedEventCount atomic.Int64
 	heal             healTimer
+	// agreedAt is the time of the latest agreed event.
+	agreedAt time.Duration
 }
 
 // tileWatch is the one Watch call of a tile.
@@ -35,6 +38,8 @@ type tileWatch struct {
 	events   chunkList[observation]
 	counts   ReadCounts
 	siblings []observation
+	// longestGaps holds FaultResult.WatchGap for each fault.
+	longestGaps []time.Duration
 }
 
 // watchGroup is the watches of a shard.
@@ -57,7 +62,7 @@ func (r *run) newWatcher(index int) *watcher {
 	return w
 }
 
-func (r *run) startWatches(ctx context.Context) *watchGroup {
+func (r *run) startWatches(ctx context.Context, stores []*client.Client) *watchGroup {
 	g := &watchGroup{}
 	g.ctx, g.cancel = context.WithCancelCause(ctx)
 	watchesByTile := map[*tile]*tileWatch{}
@@ -65,18 +70,18 @@ func (r *run) startWatches(ctx context.Context) *watchGroup {
 		w := r.newWatcher(index)
 		t := w.side.getTile()
 		if watchesByTile[t] == nil {
-			watchesByTile[t] = &tileWatch{run: r, tile: t, watchers: map[string]*watcher{}}
+			watchesByTile[t] = &tileWatch{run: r, tile: t, watchers: map[string]*watcher{}, longestGaps: make([]time.Duration, len(r.Faults))}
 			g.watches = append(g.watches, watchesByTile[t])
 		}
 		g.watchers, watchesByTile[t].watchers[w.side.overlap.name] = append(g.watchers, w), w
 	}
-	for _, watch := range g.watches {
+	for index, watch := range g.watches {
 		request := &sheafv1.WatchRequest{Tile: watch.tile.name}
 		for name := range watch.watchers {
 			request.Overlaps = append(request.Overlaps, name)
 		}
 		g.group.Go(func() {
-			g.cancel(fmt.Errorf("watch tile %q: %w", watch.tile.name, r.watchStore.Watch(g.ctx, request, watch.handleEvent)))
+			g.cancel(fmt.Errorf("watch tile %q: %w", watch.tile.name, stores[index%len(stores)].Watch(g.ctx, request, watch.handleEvent)))
 		})
 	}
 	return g
@@ -151,6 +156,8 @@ func (t *tileWatch) handleEvent(event *sheafv1.WatchEvent) error {
 			t.recordAgreed(w, siblings, now)
 		}
 		w.unsettled = nil
+		t.recordGap(w.agreedAt, now)
+		w.agreedAt = now
 		w.agreedEventCount.Add(1)
 	}
 	return nil

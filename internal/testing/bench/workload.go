@@ -78,7 +78,10 @@ type Workload struct {
 	HealAt time.Duration `json:"heal_at_ns"`
 	// ShiftTimes lists the times in the measured interval at which the busiest overlap's load moves to another.
 	ShiftTimes []time.Duration `json:"shift_times_ns,omitempty"`
-	// Faults declares the failures of machines, in the order of their starts.
+	// HasRushHour sends a part of WriteRate to a district that moves.
+	HasRushHour bool  `json:"has_rush_hour,omitempty"`
+	Surge       Surge `json:"surge,omitzero"`
+	// Faults declares the failures of machines, sites and links, in the order of their starts.
 	Faults []Fault `json:"faults,omitempty"`
 }
 
@@ -140,7 +143,7 @@ func (w Workload) Validate() error {
 	if w.Watch != WatchOne && w.Watch != WatchBoth && w.Watch != WatchNone {
 		failures = append(failures, fmt.Errorf("--watch is %q, expected one, both or none", w.Watch))
 	}
-	return errors.Join(append(failures, w.validateFaults())...)
+	return errors.Join(append(failures, w.validateRushHour(), w.validateFaults())...)
 }
 
 // getSecond returns the index in the timeline of a time since the start of the run, and whether that

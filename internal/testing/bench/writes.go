@@ -51,9 +51,12 @@ func newWriteSource(p *plan, index int) *writeSource {
 // drawWrites adds one write, and sometimes a racing write to the same key at another tile.
 func (s *writeSource) drawWrites(scheduledAt time.Duration) {
 	r := s.routes[s.routeSampler.drawIndex(s.random)]
-	if s.isIdle(r.border, scheduledAt) {
-		return
+	if !s.isIdle(r.border, scheduledAt) {
+		s.drawRouteWrites(r, scheduledAt)
 	}
+}
+
+func (s *writeSource) drawRouteWrites(r *route, scheduledAt time.Duration) {
 	key := r.firstKey + uint32(s.keyRanks.drawIndex(s.random))
 	s.addWrite(r, key, scheduledAt)
 	if r.racingRoute != nil && s.random.Float64() < s.raceProbability {
@@ -195,24 +198,31 @@ func (r *run) sendOpenLoop(ctx context.Context) {
 		defer runtime.SetDefaultGOMAXPROCS()
 	}
 	for index := range pacerCount {
-		source, sender := newWriteSource(r.plan, index), r.newWriteSender(group.Done)
-		group.Go(func() {
-			var delays Histogram
-			r.paceArrivals(ctx, source.random, rate, source.drawWrites, func() {
-				for _, batch := range source.takeDueBatches() {
-					if _, isMeasured := r.getSecond(batch[0].scheduledAt); isMeasured {
-						delays.Record(r.readClock() - batch[0].scheduledAt)
-					}
-					group.Add(1)
-					sender.sendBatch(ctx, batch)
-				}
-			})
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			r.result.Latencies[SendDelay].merge(delays)
-		})
+		source := newWriteSource(r.plan, index)
+		r.startPacer(ctx, &group, source, rate, source.drawWrites)
 	}
+	r.startRushHour(ctx, &group, pacerCount)
 	group.Wait()
+}
+
+// startPacer calls drawWrites at rate and sends what it adds to source. group also waits for the outcomes.
+func (r *run) startPacer(ctx context.Context, group *sync.WaitGroup, source *writeSource, rate float64, drawWrites func(time.Duration)) {
+	sender := r.newWriteSender(group.Done)
+	group.Go(func() {
+		var delays Histogram
+		r.paceArrivals(ctx, source.random, rate, drawWrites, func() {
+			for _, batch := range source.takeDueBatches() {
+				if _, isMeasured := r.getSecond(batch[0].scheduledAt); isMeasured {
+					delays.Record(r.readClock() - batch[0].scheduledAt)
+				}
+				group.Add(1)
+				sender.sendBatch(ctx, batch)
+			}
+		})
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.result.Latencies[SendDelay].merge(delays)
+	})
 }
 
 // closedLoopSourceCount is the number of goroutines that draw writes, each at most about 800,000 a second.

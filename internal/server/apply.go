@@ -161,8 +161,7 @@ func (r *rollout) check(ctx context.Context) (*sheafv1.CommandProgress, error) {
 // listUnservedTiles returns the tiles that revision has added or changed, and that are not served. The controller creates
 // an added tile elsewhere if one of its nodes is unreachable. Any other unreachable replica may block its tile.
 func (r *rollout) listUnservedTiles(local *topology.Local, revision uint64, ownerless []string) (awaited, blocked []string) {
-	for index := range local.Routes {
-		route := &local.Routes[index]
+	for route := range local.Routes.Values() {
 		if route.DefinitionRevision < revision || !slices.Contains(ownerless, route.Tile) && (!route.IsNew || route.AttemptRevision == 0) {
 			continue
 		}

@@ -113,7 +113,7 @@ func TestNewNameWaitsForItsDefinition(t *testing.T) {
 
 		status, err := west.client.GetClusterStatus(t.Context(), &sheafv1.GetClusterStatusRequest{NodesOnly: true, TimeoutMs: testTimeoutMs})
 		requireNoError(t, err)
-		if revision := west.owners.Topology().RoutesByTile["west"].DefinitionRevision; status.LowestRevision >= revision {
+		if revision := west.owners.Topology().GetRouteByName("west").DefinitionRevision; status.LowestRevision >= revision {
 			t.Errorf("lowest revision is %d, expected less than %d while a node compiles", status.LowestRevision, revision)
 		}
 		west.commitWrites(t, newPositionWrite("train", 1))

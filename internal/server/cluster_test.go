@@ -281,7 +281,7 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 }
 
 func (n *testNode) getTileOwner(tile string) *owners.Tile {
-	return n.owners.Get(n.local.RoutesByTile[tile])
+	return n.owners.Get(n.local.GetRouteByName(tile))
 }
 
 func (n *testNode) waitUntilOwner(t testing.TB, tile string) {

@@ -44,7 +44,7 @@ func (s *Server) watchRelay(ctx context.Context, cancel context.CancelCauseFunc,
 	for wait.Sleep(ctx, relayProbeInterval) == nil {
 		local := s.owners.Topology()
 		relay := local.NodesByName[name]
-		if relay == nil || len(local.Routes) == 0 {
+		if relay == nil || local.Routes.Len() == 0 {
 			return
 		}
 		if unansweredSince.IsZero() {
@@ -52,7 +52,7 @@ func (s *Server) watchRelay(ctx context.Context, cancel context.CancelCauseFunc,
 		}
 		probeContext, cancelProbe := context.WithTimeout(ctx, relayProbeTimeout)
 		call := &peer.Call{Address: relay.ClientAddress, Authorization: authorization}
-		_, err := client.CallUnary(call.Attach(probeContext), connect.NewRequest(&sheafv1.LocateTileRequest{Tile: local.Routes[0].Tile, TimeoutMs: 1}))
+		_, err := client.CallUnary(call.Attach(probeContext), connect.NewRequest(&sheafv1.LocateTileRequest{Tile: local.Routes.At(0).Tile, TimeoutMs: 1}))
 		cancelProbe()
 		isTimeout := connect.CodeOf(err) == connect.CodeDeadlineExceeded
 		if err == nil || connect.IsWireError(err) && !isTimeout {

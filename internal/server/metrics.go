@@ -117,7 +117,7 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	output.sendGauge("sheaf_cluster_version", "The version of the node's cluster state; 0 until it has one.", float64(local.ClusterVersion))
 	output.sendGauge("sheaf_max_cluster_version", "The highest cluster version that the executable supports.", float64(version.Highest))
 	output.sendFlag("sheaf_node_drained", "1 if the node's machine is drained.", local.IsDrained(local.Self))
-	output.sendGauge("sheaf_topology_tiles", "Tiles in the whole cluster.", float64(len(local.Routes)))
+	output.sendGauge("sheaf_topology_tiles", "Tiles in the whole cluster.", float64(local.Routes.Len()))
 	output <- s.metrics.writeLatency.newMetric("sheaf_write_duration_seconds", "Time from submitting a write request to its acknowledgement.")
 	output <- s.metrics.readLatency.newMetric("sheaf_read_duration_seconds", "Time that the node took for a ReadOverlap or ReadTile.")
 	pool := s.limits.connectionPool

@@ -35,7 +35,7 @@ func (s *Server) addRestoreRoutes(handle func(string, callKind, permission, http
 	service := &restoreService{s, semaphore.NewWeighted(maxPendingPartCount)}
 	// A node that lacks the tile tells whether it is behind the command, or the command behind it.
 	getRoute := func(local *topology.Local, request *sheafv1.RestoreTileRequest) *topology.Route {
-		return local.RoutesByID[cell.TileID(request.TileId)]
+		return local.GetRoute(cell.TileID(request.TileId))
 	}
 	handle(path, unaryCall, permissionWrite, newOwnerHandler(s, path, getRoute, service.restoreTile, options))
 	path = sheafv1connect.RestoreServiceGetRestoreTargetProcedure

@@ -27,7 +27,7 @@ func (s *Server) addSnapshotRoutes(handle func(string, callKind, permission, htt
 	handle(path, unaryCall, permissionWrite, newOwnerHandler(s, path, getStateRoute, s.readSnapshotState, options))
 	path = sheafv1connect.SnapshotServiceReadLogProcedure
 	getTileRoute := func(local *topology.Local, request *sheafv1.ReadLogRequest) *topology.Route {
-		return local.RoutesByTile[request.Tile]
+		return local.GetRouteByName(request.Tile)
 	}
 	handle(path, unaryCall, permissionWrite, newOwnerHandler(s, path, getTileRoute, s.readLog, options))
 }

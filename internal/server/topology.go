@@ -62,8 +62,7 @@ func (s *Server) encodeTopology() (*codec.Message, error) {
 			Name: peer.Name, Machine: peer.Machine, Site: peer.Site, ClientAddress: peer.ClientAddress, Backups: survey.ListNames(peer.Backups),
 		})
 	}
-	for index := range local.Routes {
-		route := &local.Routes[index]
+	for route := range local.Routes.Values() {
 		tile, owner := convertPlacement(route), owners.Convert(route.Tile, s.owners.GetOwnership(route))
 		tile.Location, tile.Labels, tile.Owner, tile.Epoch = route.Location, route.Labels, owner.Node, owner.Epoch
 		response.Tiles = append(response.Tiles, tile)

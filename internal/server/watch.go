@@ -59,7 +59,7 @@ func (s *Server) resolveWatchedTile(ctx context.Context, name string) (*owners.T
 func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *sheafv1.WatchRequest, sink *watchSink, send func(node.Ownership, []codec.WatchEvent, int) error) error {
 	local := s.owners.Topology()
 	request, err := codec.ResolveWatch(local, message)
-	if isRemoved := local.RoutesByID[tile.Route.Load().ID] == nil; err != nil && isRemoved {
+	if isRemoved := local.GetRoute(tile.Route.Load().ID) == nil; err != nil && isRemoved {
 		return err
 	} else if err != nil {
 		return s.confirmNotFoundByMajority(ctx, local, getCall(ctx).authorization, tile.Name, err)

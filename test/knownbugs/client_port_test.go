@@ -28,7 +28,7 @@ func simulateBlockedPortWithNodeDown(t *testing.T, hasTrigger bool) string {
 		if c.Now() >= deadline {
 			return fmt.Sprintf("the tile is still behind the blocked port after %v and %d verdicts", stepTimeout, owner.StateMachine().Health().VerdictCount)
 		}
-		forwarder.Submit(func(stateMachine *node.Node) { stateMachine.SuspectOwner(forwarder.Local.RoutesByTile["depot"]) })
+		forwarder.Submit(func(stateMachine *node.Node) { stateMachine.SuspectOwner(forwarder.Local.GetRouteByName("depot")) })
 	}
 	return ""
 }

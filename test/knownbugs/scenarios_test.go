@@ -150,7 +150,7 @@ func simulateBlockedClientPort(t *testing.T, hasTrigger bool) string {
 	blockedAt := c.Now()
 	for c.GetOwner("depot") == owner && c.Now()-blockedAt < stepTimeout {
 		c.RunFor(suspicionInterval)
-		forwarder.Submit(func(stateMachine *node.Node) { stateMachine.SuspectOwner(forwarder.Local.RoutesByTile["depot"]) })
+		forwarder.Submit(func(stateMachine *node.Node) { stateMachine.SuspectOwner(forwarder.Local.GetRouteByName("depot")) })
 	}
 	if outage := c.Now() - blockedAt; outage > maxOutage {
 		return fmt.Sprintf("the tile stayed behind the blocked port for %v", outage)

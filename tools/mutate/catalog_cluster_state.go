@@ -160,7 +160,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"delta-skips-placement", "A delta lacks the placements of its first revision", "internal/model/clusterstate/delta.go",
-		"if p.Revision > from {", "if p.Revision > from+1 || p.Revision == s.Revision {", "",
+		"ListChangedAfter(from)", "ListChangedAfter(min(from+1, s.Revision-1))", "",
 	},
 	{
 		"never-search-state", "A node whose reports get no answer asks no other node", "internal/core/statesync/statesync.go",

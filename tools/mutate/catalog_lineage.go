@@ -146,7 +146,7 @@ var lineageMutations = []mutation{
 	},
 	{
 		"removal-forgets-recreation", "A successor has the range of issue times of a recreated log", controllerDirectory + "removed_tile.go",
-		"next.RetireRecreation(name, &placement)", "",
+		"next.RetireRecreation(name, placement)", "",
 		"TestEachLogOfANameRefusesTheProducersOfAllEarlierOnes",
 	},
 	{

@@ -60,7 +60,7 @@ func (c *Controller) examineAbandonment(change *clusterstate.Change) (lost aband
 		case len(lost.omitNodes(replicas)) == 0:
 			lost.tiles[placement.Tile] = true
 		case err == nil:
-			err = c.refuseAbandonment(c.Host.Topology().RoutesByID[placement.Tile].Tile, answering, silent)
+			err = c.refuseAbandonment(c.Host.Topology().GetRoute(placement.Tile).Tile, answering, silent)
 		}
 	}
 	if detail != "" {
@@ -76,9 +76,8 @@ func (c *Controller) listAffectedTiles(change *clusterstate.Change) (placements 
 		isDeparting[membership.Tile] = true
 	}
 	hasBegun := c.isPreparingDeparture(change)
-	for index := range c.state.Placements {
-		placement := &c.state.Placements[index]
-		isRemoved := placement.Tile != topology.StateTile && !change.TileNames[c.Host.Topology().RoutesByID[placement.Tile].Tile]
+	for placement := range c.state.Placements.Values() {
+		isRemoved := placement.Tile != topology.StateTile && !change.TileNames[c.Host.Topology().GetRoute(placement.Tile).Tile]
 		if isRemoved || isDeparting[placement.Tile] && (!hasBegun || c.findDepartureReport(placement.Tile) == nil) {
 			placements = append(placements, placement)
 		}

@@ -24,7 +24,7 @@ const (
 )
 
 func (b *balancer) isMovable(p *plan, tile tileModel) bool {
-	return tile.Goal == 0 && tile.Added == 0 && tile.isSettled() && !p.isEdited(tile.Tile) && p.local.RoutesByID[tile.Tile].PinnedNode == 0
+	return tile.Goal == 0 && tile.Added == 0 && tile.isSettled() && !p.isEdited(tile.Tile) && p.local.GetRoute(tile.Tile).PinnedNode == 0
 }
 
 // listMovable returns the tiles of machine that may move, the busiest first.
@@ -113,7 +113,7 @@ func (b *balancer) chooseExchanged(p *plan, load float64, donor, target *machine
 func (b *balancer) hasLink(p *plan, owner, backup *machineModel) bool {
 	if b.links == nil {
 		b.links = map[[2]*machineModel]bool{}
-		for _, placement := range p.state.Placements {
+		for placement := range p.state.Placements.Values() {
 			b.links[[2]*machineModel{p.nodesByID[placement.Replicas[0]].machine, p.nodesByID[placement.Replicas[1]].machine}] = true
 		}
 	}
@@ -196,7 +196,7 @@ func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineM
 		donor.load, best.load = donor.load-load, best.predictUtilization(load, donor)*best.capacity
 		b.countMove(p, donor, best)
 		b.addLink(p, owner, best)
-		p.Logger.Info("moving a backup to balance the load", "tile", p.local.RoutesByID[tile.Tile].Tile, "from", donor.name, "to", first.Name, "load_cores", load)
+		p.Logger.Info("moving a backup to balance the load", "tile", p.local.GetRoute(tile.Tile).Tile, "from", donor.name, "to", first.Name, "load_cores", load)
 	}
 }
 
@@ -217,7 +217,7 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 	if target.getUtilization() > (1-largeDeviation)*b.mean || p.Clock.Now < b.getHistory(target).refinesUntil {
 		goal = b.mean / stopRatio
 	}
-	lacksTiles := target.getUtilization() <= (1-largeDeviation)*b.mean && 4*target.ownedCount*len(p.machines) < 3*len(p.local.Routes)
+	lacksTiles := target.getUtilization() <= (1-largeDeviation)*b.mean && 4*target.ownedCount*len(p.machines) < 3*p.local.Routes.Len()
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
 		for _, donor := range donors {
@@ -296,5 +296,5 @@ func (b *balancer) move(p *plan, tile tileModel, donor, target *machineModel) {
 		b.addLink(p, target, first)
 	}
 	b.countMove(p, donor, target)
-	p.Logger.Info("moving a tile to balance the load", "tile", p.local.RoutesByID[tile.Tile].Tile, "from", donor.name, "to", goal.Name, "load_cores", load)
+	p.Logger.Info("moving a tile to balance the load", "tile", p.local.GetRoute(tile.Tile).Tile, "from", donor.name, "to", goal.Name, "load_cores", load)
 }

@@ -51,7 +51,7 @@ func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, request rep
 	candidates := placement.Select(p.nodeList, 0, func(node *nodeModel) bool {
 		return isCandidate(node) && (avoided == nil || node.machine != avoided.machine)
 	})
-	meanCount := float64((topology.BackupCount+1)*len(p.state.Placements)) / float64(len(p.nodeList))
+	meanCount := float64((topology.BackupCount+1)*p.state.Placements.Len()) / float64(len(p.nodeList))
 	partners := p.findPartners(request.near)
 	best, _ := placement.Choose(candidates, kept, func(node *nodeModel) float64 {
 		machineCount := float64(node.machine.replicaCount) / float64(len(node.machine.nodes))

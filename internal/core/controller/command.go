@@ -137,7 +137,7 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 	case command.Declaration != nil:
 		return c.examineDeclaration(command.Declaration)
 	case command.ToNode != 0:
-		return c.examineMove(local.RoutesByID[command.MoveTile], local.NodesByID[command.ToNode])
+		return c.examineMove(local.GetRoute(command.MoveTile), local.NodesByID[command.ToNode])
 	}
 	name := command.Drain + command.Undrain
 	machines := local.ListMachinesIn(name)
@@ -178,7 +178,7 @@ func (c *Controller) describeDrain(name string) (tileCount int, detail string) {
 	// Each running node reports when it learns of a drain.
 	knowsOfDrain := func(id topology.NodeID) bool { return c.nodes[id].revision >= drainRevision }
 	var exhaustedNode *topology.Peer
-	for _, placement := range c.state.Placements {
+	for placement := range c.state.Placements.Values() {
 		report := c.getCurrentReport(placement.Tile)
 		// An owner that did not know of the drain may have handed the tile to the machine after its report.
 		if report != nil && !knowsOfDrain(report.owner) && !isThere(report.owner) {

@@ -224,7 +224,7 @@ func (c *Controller) recordReport(node topology.NodeID, nonce uint64, report wir
 }
 
 func (c *Controller) planSoon() {
-	c.planTimer.SetNoLaterThan(c.Clock.Now + max(minPlanDelay, planDelayPerTile*time.Duration(len(c.state.Placements))))
+	c.planTimer.SetNoLaterThan(c.Clock.Now + max(minPlanDelay, planDelayPerTile*time.Duration(c.state.Placements.Len())))
 }
 
 func (c *Controller) getNodeRecord(node topology.NodeID) *nodeRecord {
@@ -276,9 +276,9 @@ func (c *Controller) Finish(err error) {
 // failed node separates an owner from the tree that spreads revisions, each step would otherwise take a reportInterval.
 func (c *Controller) NotifyOwners(previousRevision uint64) {
 	isNotified := map[topology.NodeID]bool{c.Host.Topology().Self.ID: true}
-	for _, placement := range c.state.Placements {
-		if placement.Revision <= max(previousRevision, c.state.Document.Revision) || len(isNotified) > maxNotifiedOwnerCount {
-			continue
+	for _, placement := range c.state.Placements.ListChangedAfter(max(previousRevision, c.state.Document.Revision)) {
+		if len(isNotified) > maxNotifiedOwnerCount {
+			return
 		}
 		if report := c.getCurrentReport(placement.Tile); report != nil && !isNotified[report.owner] {
 			isNotified[report.owner] = true

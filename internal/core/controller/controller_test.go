@@ -18,13 +18,13 @@ func TestMassFailureIsRepairedAlthoughEveryCopyIsToASilentMachine(t *testing.T) 
 	for f.moveCount == 0 && f.Clock.Now < time.Minute {
 		f.runFor(fleetStep)
 	}
-	for _, placement := range f.state.Placements {
+	for placement := range f.state.Placements.Values() {
 		if placement.Added != 0 {
 			f.silenceMachine(f.local.NodesByID[placement.Added].Machine)
 		}
 	}
 	f.runFor(time.Minute)
-	for _, route := range f.local.Routes {
+	for route := range f.local.Routes.Values() {
 		if running := slices.DeleteFunc(slices.Clone(route.Replicas), f.isSilent); len(running) == topology.BackupCount {
 			t.Fatalf("tile %s has one silent replica after a minute, expected a replacement", route.Tile)
 		}
@@ -46,7 +46,7 @@ func TestLargeClusterEvensItsLoadAndThenRests(t *testing.T) {
 
 func TestEmptyMachineIsFilledAlthoughNoOtherIsOverloaded(t *testing.T) {
 	f := newFleet(t, 20, 20, 2000, 0.3)
-	for _, route := range f.local.Routes {
+	for route := range f.local.Routes.Values() {
 		if f.loads[route.ID] = 0.003; route.Node.Machine == "m7" {
 			f.loads[route.ID] = 0
 		}
@@ -132,7 +132,7 @@ func TestMovesThatGainNothingBackOff(t *testing.T) {
 
 func TestMostlyIdleMachinesKeepTheirTiles(t *testing.T) {
 	f := newEvenFleet(t)
-	for _, route := range f.local.Routes {
+	for route := range f.local.Routes.Values() {
 		f.loads[route.ID] = cmp.Or(map[string]float64{"m3": 0.001, "m7": 0.0045}[route.Node.Machine], 0.003)
 	}
 	f.getBusyShare = func(_ topology.NodeID, load float64) float64 { return 1.8 * load }

@@ -42,8 +42,7 @@ func (p *plan) retryCreations() {
 		placement := p.state.Find(tile)
 		return placement == nil || !placement.IsNew
 	})
-	for index := range p.state.Placements {
-		placement := &p.state.Placements[index]
+	for placement := range p.state.Placements.Values() {
 		if !placement.IsNew || placement.AttemptRevision == 0 || p.isEdited(placement.Tile) {
 			continue
 		}
@@ -91,7 +90,7 @@ func (p *plan) findObstructingReplica(placement *clusterstate.Placement, since t
 	if index := slices.IndexFunc(placement.Replicas, func(id topology.NodeID) bool { return p.nodes[id].Health != wire.Healthy }); index >= 0 && age >= newReplicaTimeout {
 		return placement.Replicas[index]
 	}
-	timeout := max(stalledCreationTimeout+creationTimeoutPerTile*time.Duration(len(p.state.Placements)), since-p.creationsBeganAt[placement.Tile])
+	timeout := max(stalledCreationTimeout+creationTimeoutPerTile*time.Duration(p.state.Placements.Len()), since-p.creationsBeganAt[placement.Tile])
 	if age >= timeout {
 		return placement.Replicas[1]
 	}
@@ -135,7 +134,7 @@ func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time
 		if slices.Contains(expected, placement.Replicas[0]) {
 			next.Goal = placement.Replicas[0]
 		}
-		p.Logger.Info("creating a tile on other nodes", "tile", p.local.RoutesByID[placement.Tile].Tile, "revision", next.Revision)
+		p.Logger.Info("creating a tile on other nodes", "tile", p.local.GetRoute(placement.Tile).Tile, "revision", next.Revision)
 	}
 }
 

@@ -52,7 +52,7 @@ func (c *Controller) listIncompleteTiles(memberships []topology.Membership) (til
 
 func (c *Controller) listFirstTileNames(tiles []cell.TileID) (names []string) {
 	for _, tile := range tiles[:min(len(tiles), maxListedTileCount)] {
-		names = append(names, c.Host.Topology().RoutesByID[tile].Tile)
+		names = append(names, c.Host.Topology().GetRoute(tile).Tile)
 	}
 	return names
 }

@@ -151,7 +151,7 @@ func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
 			absentByID[node.ID] = node
 		}
 	}
-	for _, placement := range c.state.Placements {
+	for placement := range c.state.Placements.Values() {
 		var holders []*topology.Peer
 		for _, id := range placement.Replicas {
 			if node := absentByID[id]; node != nil {
@@ -166,7 +166,7 @@ func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
 		if topology.CountMachines(holders) > 1 {
 			return fmt.Sprintf("%s do not answer, and could serve tile %q with the previous release; start them, or name those that are "+
 				"lost in 'sheaf cluster declare-lost', and replace them if the wait continues",
-				describeNodes(holders), c.Host.Topology().RoutesByID[placement.Tile].Tile)
+				describeNodes(holders), c.Host.Topology().GetRoute(placement.Tile).Tile)
 		}
 	}
 	return ""

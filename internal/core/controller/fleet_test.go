@@ -75,7 +75,7 @@ func newFleet(tb testing.TB, machineCount, nodeCount, tileCount int, utilization
 	total := 0.0
 	for rank, index := range f.random.Perm(tileCount) {
 		load := 1 + 10*math.Pow(1+200*float64(rank)/float64(tileCount), -0.99)
-		f.loads[f.local.Routes[index].ID], total = load, total+load*(1+topology.BackupCount*backupLoadShare)
+		f.loads[f.local.Routes.At(index).ID], total = load, total+load*(1+topology.BackupCount*backupLoadShare)
 	}
 	for tile := range f.loads {
 		f.loads[tile] *= utilization * float64(machineCount) / total
@@ -105,7 +105,12 @@ func (f *fleet) ClusterState() *clusterstate.State { return f.state }
 func (f *fleet) HasCurrentState() bool { return true }
 
 func (f *fleet) OfferState(state *clusterstate.State) {
-	f.state, f.local, f.reports = state, state.Localize(f.local, f.local), nil
+	if f.state == nil {
+		f.local = state.Localize(f.local, f.local)
+	} else {
+		f.local = state.LocalizeChanges(f.state, f.local)
+	}
+	f.state, f.reports = state, nil
 }
 
 // planAndInstall replaces Controller.plan. It commits at once, and encodes the delta for the log and for the disk.
@@ -129,7 +134,7 @@ func (f *fleet) buildReports() {
 	for _, node := range f.local.Nodes {
 		f.reports[node.ID] = &wire.Report{CoreCount: 1}
 	}
-	for _, route := range append(slices.Clip(f.local.Routes), *f.local.StateRoute) {
+	for _, route := range append(f.local.Routes.ToSlice(), f.local.StateRoute) {
 		tile := wire.TileReport{Tile: route.ID, OwnerEpoch: route.Revision, Revision: route.Revision, MinEpoch: route.RemovalRevision, Load: uint64(1e6 * f.loads[route.ID])}
 		var running []*wire.Report
 		for _, node := range route.Replicas {

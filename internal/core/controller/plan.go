@@ -109,8 +109,7 @@ type plan struct {
 
 func (c *Controller) newPlan() *plan {
 	p := &plan{Controller: c, local: c.Host.Topology(), nodesByID: map[topology.NodeID]*nodeModel{}}
-	for index := range c.state.Placements {
-		placement := &c.state.Placements[index]
+	for placement := range c.state.Placements.Values() {
 		if known := c.tiles[placement.Tile]; known != nil && known.Revision < placement.AttemptRevision {
 			// It describes an earlier log of this name, whose owner epoch may exceed those of the present one.
 			delete(c.tiles, placement.Tile)
@@ -126,8 +125,8 @@ func (c *Controller) newPlan() *plan {
 	}
 	p.addNodes()
 	p.recordSites()
-	for index := range c.state.Placements {
-		p.addPlacement(&c.state.Placements[index])
+	for placement := range c.state.Placements.Values() {
+		p.addPlacement(placement)
 	}
 	// A machine whose replicas have all been rebuilt elsewhere may stay silent for ever.
 	for _, machine := range p.machines {
@@ -209,9 +208,7 @@ func (p *plan) editState() *clusterstate.State {
 
 // edit returns the tile's placement in the next revision.
 func (p *plan) edit(tile cell.TileID) *clusterstate.Placement {
-	placement := p.editState().Find(tile)
-	placement.Revision, placement.Replicas = p.next.Revision, slices.Clone(placement.Replicas)
-	return placement
+	return p.editState().Edit(tile)
 }
 
 func (p *plan) isEdited(tile cell.TileID) bool {

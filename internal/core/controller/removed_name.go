@@ -51,12 +51,12 @@ func (c *Controller) findOutdatedTile(entry clusterstate.RemovedNames) *topology
 		}
 		return route.CreatedRevision < entry.Revision && (report == nil || report.Revision < entry.Revision)
 	}
-	if route := local.RoutesByTile[entry.Tile]; route != nil && isOutdated(route) {
+	if route := local.GetRouteByName(entry.Tile); route != nil && isOutdated(route) {
 		return route
 	}
-	for index := 0; entry.Tile == topology.AllTiles && index < len(local.Routes); index++ {
-		if isOutdated(&local.Routes[index]) {
-			return &local.Routes[index]
+	for index := 0; entry.Tile == topology.AllTiles && index < local.Routes.Len(); index++ {
+		if isOutdated(local.Routes.At(index)) {
+			return local.Routes.At(index)
 		}
 	}
 	return nil

@@ -29,13 +29,13 @@ import (
 func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *clusterstate.Change, lost abandonment) {
 	lost.record(next, c.listUnfencedTiles(abandonment{}))
 	next.RemovedTiles = slices.DeleteFunc(c.listUnfencedTiles(lost), func(tile clusterstate.RemovedTile) bool { return change.TileNames[tile.Name] })
-	for _, placement := range c.state.Placements {
+	for placement := range c.state.Placements.Values() {
 		if next.Find(placement.Tile) != nil {
 			continue
 		}
-		name, holders := c.Host.Topology().RoutesByID[placement.Tile].Tile, lost.omitNodes(c.listHolders(&placement))
+		name, holders := c.Host.Topology().GetRoute(placement.Tile).Tile, lost.omitNodes(c.listHolders(placement))
 		next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{Name: name, Revision: next.Revision, Holders: holders})
-		next.RetireRecreation(name, &placement)
+		next.RetireRecreation(name, placement)
 	}
 }
 
@@ -144,9 +144,9 @@ func (c *Controller) examineUnfencedTiles(change *clusterstate.Change, lost aban
 
 // findUnevacuatedTile returns the name of a tile that change removes together with a quorum of its replicas, or "".
 func (c *Controller) findUnevacuatedTile(change *clusterstate.Change, retiring []topology.NodeID, lost abandonment) string {
-	for index := 0; len(retiring) > 0 && index < len(c.state.Placements); index++ {
-		placement := &c.state.Placements[index]
-		name := c.Host.Topology().RoutesByID[placement.Tile].Tile
+	for index := 0; len(retiring) > 0 && index < c.state.Placements.Len(); index++ {
+		placement := c.state.Placements.At(index)
+		name := c.Host.Topology().GetRoute(placement.Tile).Tile
 		if placement.Tile != topology.StateTile && !change.TileNames[name] && countRemovedNodes(change, lost.omitNodes(c.listHolders(placement))) >= 2 {
 			return name
 		}

@@ -109,9 +109,9 @@ func checkReplacedCluster(state *clusterstate.State, next *clusterstate.Restore)
 
 // fenceTiles keeps a node that lacks the revision next from owning a tile, once that tile has committed a record with it.
 func fenceTiles(next *clusterstate.State) {
-	for index := range next.Placements {
-		if placement := &next.Placements[index]; placement.Tile != topology.StateTile {
-			placement.Revision, placement.DefinitionRevision = next.Revision, next.Revision
+	for placement := range next.Placements.Values() {
+		if placement.Tile != topology.StateTile {
+			next.Edit(placement.Tile).DefinitionRevision = next.Revision
 		}
 	}
 }
@@ -121,5 +121,5 @@ func (c *Controller) listRestoreActivities() []Activity {
 	if !c.state.IsRestoring() {
 		return nil
 	}
-	return []Activity{{Kind: kindRestore, Detail: c.state.Restore.Describe(), TileCount: len(c.state.Placements) - 1}}
+	return []Activity{{Kind: kindRestore, Detail: c.state.Restore.Describe(), TileCount: c.state.Placements.Len() - 1}}
 }

@@ -52,8 +52,8 @@ func (p *plan) endDrainsOfRemovedMachines() {
 // preferReportingReplicas lets an owner that cannot reach the controller hand its tile to a replica that can, since
 // nothing is repaired without the owner's reports. It changes no set of replicas, and so needs no report itself.
 func (p *plan) preferReportingReplicas() {
-	for index := 0; p.unreportedCount > 0 && !p.isMassFailure() && index < len(p.state.Placements); index++ {
-		placement, reportedAt := &p.state.Placements[index], p.startedAt
+	for index := 0; p.unreportedCount > 0 && !p.isMassFailure() && index < p.state.Placements.Len(); index++ {
+		placement, reportedAt := p.state.Placements.At(index), p.startedAt
 		if placement.IsNew || placement.Tile == topology.StateTile || p.getCurrentReport(placement.Tile) != nil {
 			continue
 		}
@@ -149,7 +149,7 @@ func (p *plan) repair(tile tileModel) {
 			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one%s", failed.Machine, condition, p.formatUndrainAdvice()), 0)
 			return
 		case p.replaceFailed(tile, failed, target):
-			p.Logger.Info("replacing a failed replica", "tile", p.local.RoutesByID[tile.Tile].Tile, "node", failed.Name, "condition", condition, "replacement", target.Name)
+			p.Logger.Info("replacing a failed replica", "tile", p.local.GetRoute(tile.Tile).Tile, "node", failed.Name, "condition", condition, "replacement", target.Name)
 		}
 	}
 	p.note(tile.Tile, kindRepair, fmt.Sprintf("replacing the replicas of machine %q", failed.Machine), 0)
@@ -292,7 +292,7 @@ func (p *plan) preferAnother(tile tileModel) {
 
 // approachGoal moves a tile towards the node that it is pinned to, or that an operator or the balancer chose.
 func (p *plan) approachGoal(tile tileModel) {
-	goal, owner := p.nodesByID[cmp.Or(p.local.RoutesByID[tile.Tile].PinnedNode, tile.Goal)], p.nodesByID[tile.report.owner]
+	goal, owner := p.nodesByID[cmp.Or(p.local.GetRoute(tile.Tile).PinnedNode, tile.Goal)], p.nodesByID[tile.report.owner]
 	if owner == nil || goal != nil && p.isExpected(goal) {
 		return
 	}

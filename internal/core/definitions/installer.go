@@ -41,8 +41,6 @@ type Installer struct {
 	Local *topology.Local
 	// State is the installed one, and offered a later one that waits for its outline. Each may be nil.
 	State, offered *clusterstate.State
-	// Placed lists the routes of the tiles that Local places on the node.
-	Placed []*topology.Route
 
 	node           Node
 	clock          *timer.Clock
@@ -59,9 +57,7 @@ type Installer struct {
 
 // NewInstaller returns an Installer with no state. file is the topology of the node's file.
 func NewInstaller(file *topology.Local, node Node, clock *timer.Clock, logger *slog.Logger) *Installer {
-	i := &Installer{Local: file, node: node, clock: clock, logger: logger, fileGeneration: file.Generation}
-	i.listPlacedTiles()
-	return i
+	return &Installer{Local: file, node: node, clock: clock, logger: logger, fileGeneration: file.Generation}
 }
 
 // Replay applies a stored delta, before Load.
@@ -72,15 +68,11 @@ func (i *Installer) Replay(delta []byte) (err error) {
 
 // Load installs the replayed state, with all definitions, before the node starts.
 func (i *Installer) Load() error {
-	outline, err := i.State.Document.LocalizeOutline(i.Local.Self.Name)
+	compiled, err := compileState(i.State, i.Local)
 	if err != nil {
 		return err
 	}
-	tiles, err := definePlacedTiles(i.State, outline.Self.ID)
-	if err != nil {
-		return err
-	}
-	i.installState(i.State, outline, tiles)
+	i.installState(i.State, compiled.local, compiled.tiles)
 	return nil
 }
 
@@ -97,7 +89,7 @@ func (i *Installer) Offer(state *clusterstate.State) {
 	switch {
 	case wasWaiting:
 	case i.State != nil && i.State.Document.Revision == state.Document.Revision:
-		i.storeOffered(i.Local, nil)
+		i.storeOffered(state.LocalizeChanges(i.State, i.Local), nil)
 	case i.removalCause != nil && i.removalRevision == state.Document.Revision:
 		i.offered = nil
 		i.node.StopAsRemoved(state, i.removalCause)
@@ -107,14 +99,9 @@ func (i *Installer) Offer(state *clusterstate.State) {
 }
 
 func (i *Installer) compileOutline(state *clusterstate.State) {
-	name, isFirst := i.Local.Self.Name, i.State == nil
+	previous := i.Local
 	i.node.RunTask(func() func() {
-		var tiles []*topology.LocalTile
-		outline, err := state.Document.LocalizeOutline(name)
-		if err == nil && isFirst {
-			// The replicas start with the first state, so its definitions replace those of the file in the same step.
-			tiles, err = definePlacedTiles(state, outline.Self.ID)
-		}
+		compiled, err := compileState(state, previous)
 		var finish func()
 		finish = func() {
 			switch latest := i.offered; {
@@ -129,9 +116,11 @@ func (i *Installer) compileOutline(state *clusterstate.State) {
 				i.node.HandleRemoval(state.Document.Generation)
 			case err != nil:
 				i.node.Fail(err)
-			case i.node.HoldState(latest, outline, finish):
+			case i.node.HoldState(latest, compiled.outline, finish):
 			default:
-				i.storeOffered(outline, tiles)
+				local := latest.LocalizeChanges(state, compiled.local)
+				i.endedStrips = findEndedStrips(i.Local, compiled.outline, local)
+				i.storeOffered(local, compiled.tiles)
 			}
 		}
 		return finish
@@ -139,22 +128,19 @@ func (i *Installer) compileOutline(state *clusterstate.State) {
 }
 
 // storeOffered queues the state for the disk before anything that depends on it.
-func (i *Installer) storeOffered(outline *topology.Local, defined []*topology.LocalTile) {
+func (i *Installer) storeOffered(local *topology.Local, defined []*topology.LocalTile) {
 	state := i.offered
 	i.node.StoreDelta(state.AppendDelta(nil, i.State.GetRevision()))
 	i.offered = nil
-	i.installState(state, outline, defined)
+	i.installState(state, local, defined)
 }
 
-func (i *Installer) installState(state *clusterstate.State, outline *topology.Local, defined []*topology.LocalTile) {
-	previous, local := i.Local, state.Localize(outline, i.Local)
+func (i *Installer) installState(state *clusterstate.State, local *topology.Local, defined []*topology.LocalTile) {
+	previous := i.Local
 	if local.Generation != previous.Generation {
 		i.logger.Info("using the cluster's topology", "generation", local.Generation, "revision", local.Revision, "previous_generation", previous.Generation)
 	}
 	i.State = state
-	if outline != previous && previous.Revision != 0 {
-		i.endedStrips = findEndedStrips(previous.Tiles, outline, local)
-	}
 	i.setTopology(local, defined)
 	i.node.HandleState(previous)
 }

@@ -13,7 +13,7 @@ import (
 // HasDefinition reports that Local has the definition of tile which the installed state prescribes.
 func (i *Installer) HasDefinition(tile cell.TileID) bool {
 	definition := i.Local.TilesByID[tile]
-	return definition != nil && definition.Definition == i.Local.RoutesByID[tile].Definition
+	return definition != nil && definition.Definition == i.Local.GetRoute(tile).Definition
 }
 
 // HasEnded reports that strip belongs to an outdated definition, and that the installed generation has taken it from its tile.
@@ -27,7 +27,7 @@ func (i *Installer) setTopology(local *topology.Local, defined []*topology.Local
 		clear(byID)
 	}
 	for _, tile := range defined {
-		if route := local.RoutesByID[tile.ID]; route != nil && route.Definition == tile.Definition {
+		if route := local.GetRoute(tile.ID); route != nil && route.Definition == tile.Definition {
 			byID[tile.ID] = tile
 		}
 	}
@@ -35,24 +35,14 @@ func (i *Installer) setTopology(local *topology.Local, defined []*topology.Local
 	maps.DeleteFunc(i.endedStrips, func(strip *topology.LocalStrip, _ bool) bool { return byID[strip.Tile.ID] != strip.Tile })
 	local.SetTiles(slices.Collect(maps.Values(byID)))
 	i.Local = local
-	i.listPlacedTiles()
 	i.node.HandleTopology(previous)
 	i.compileMissingDefinitions()
-}
-
-func (i *Installer) listPlacedTiles() {
-	i.Placed = i.Placed[:0]
-	for index := range i.Local.Routes {
-		if route := &i.Local.Routes[index]; slices.Contains(route.Replicas, i.Local.Self) {
-			i.Placed = append(i.Placed, route)
-		}
-	}
 }
 
 // compileMissingDefinitions does nothing if the node lacks no definition, or is already compiling some.
 func (i *Installer) compileMissingDefinitions() {
 	missing := map[cell.TileID]bool{}
-	for _, route := range i.Placed {
+	for _, route := range i.Local.PlacedRoutes {
 		if !i.HasDefinition(route.ID) {
 			missing[route.ID] = true
 		}

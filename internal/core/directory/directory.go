@@ -65,7 +65,7 @@ func New(local *topology.Local, l *link.Link, clock *timer.Clock, handler Handle
 func (d *Directory) SetTopology(local *topology.Local) {
 	d.local = local
 	for tile, entry := range d.entries {
-		route := local.RoutesByID[tile]
+		route := local.GetRoute(tile)
 		if route == nil {
 			delete(d.entries, tile)
 			continue
@@ -82,7 +82,7 @@ func (d *Directory) Get(tile cell.TileID) *Entry {
 	if entry != nil {
 		return entry
 	}
-	if route := d.local.RoutesByID[tile]; route != nil {
+	if route := d.local.GetRoute(tile); route != nil {
 		entry = &Entry{Route: route, Ownership: Ownership{Node: route.Node}}
 		d.entries[tile] = entry
 	}

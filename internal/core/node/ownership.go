@@ -31,7 +31,7 @@ func (n *Node) GetOwner(route *topology.Route) Ownership {
 }
 
 func (n *Node) reportOwner(tile cell.TileID) {
-	if route := n.installed.Local.RoutesByID[tile]; route != nil && n.config.OnOwnerChange != nil {
+	if route := n.installed.Local.GetRoute(tile); route != nil && n.config.OnOwnerChange != nil {
 		n.config.OnOwnerChange(route, n.GetOwner(route))
 	}
 }
@@ -94,9 +94,9 @@ func (n *Node) connectPeers() {
 			}
 		}
 		for _, strip := range tile.Strips {
-			if local.RoutesByID[tile.ID].Node == local.Self && !n.config.DisableShortcuts {
+			if local.GetRoute(tile.ID).Node == local.Self && !n.config.DisableShortcuts {
 				for _, member := range gossip.ListShortcuts(strip) {
-					nodes = append(nodes, local.RoutesByID[member].Node.ID)
+					nodes = append(nodes, local.GetRoute(member).Node.ID)
 				}
 			}
 		}

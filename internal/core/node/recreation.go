@@ -24,7 +24,7 @@ func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReaso
 	if state := n.installed.State; id == topology.StateTile {
 		return replication.Seed{Records: codec.AppendBytes(nil, state.AppendDelta(nil, 0)), MinNumber: state.ControllerEpoch + 1}, ""
 	}
-	if route := n.installed.Local.RoutesByID[id]; route.IsNew && !n.mayHaveLostFirstLog(route) {
+	if route := n.installed.Local.GetRoute(id); route.IsNew && !n.mayHaveLostFirstLog(route) {
 		return seed, ""
 	}
 	return n.getRecreationSeed(id)
@@ -48,7 +48,7 @@ func (n *eventHandler) getRecreationSeed(id cell.TileID) (seed replication.Seed,
 	token := n.host.Nonce + placement.MinEpoch
 	switch err := state.ClusterVersion.Require(version.IssuedProducerIDs); {
 	case placement.Replicas[0] != n.installed.Local.Self.ID:
-		return seed, fmt.Sprintf("no replica has its log; start node %q with --recreate-lost-logs", n.installed.Local.RoutesByID[id].Node.Name)
+		return seed, fmt.Sprintf("no replica has its log; start node %q with --recreate-lost-logs", n.installed.Local.GetRoute(id).Node.Name)
 	case !n.HasCurrentState():
 		return seed, recreationWaitReason
 	case err != nil:

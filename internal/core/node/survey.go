@@ -92,7 +92,7 @@ func (n *Node) advanceSurveys() {
 		for _, status := range n.host.ListStatuses(s.check) {
 			status.IsWritable = status.IsWritable && !n.installed.State.IsRestoring()
 			result.IsRedundant = result.IsRedundant && status.IsRedundant && !n.health.HasFault && !n.installed.Local.LacksReplica(status.Tile)
-			if route := n.installed.Local.RoutesByID[status.Tile]; status.Tile != topology.StateTile && n.installed.Local.IsPlaced(status.Tile) {
+			if route := n.installed.Local.GetRoute(status.Tile); status.Tile != topology.StateTile && n.installed.Local.IsPlaced(status.Tile) {
 				result.addTile(route, n.GetOwner(route), &status)
 			}
 		}
@@ -160,7 +160,7 @@ func (n *Node) State() (State, string) {
 // describeTiles is State for a node that has a cluster state.
 func (n *Node) describeTiles() (State, string) {
 	local, state, detail := n.installed.Local, StateReady, ""
-	for _, route := range n.installed.Placed {
+	for _, route := range n.installed.Local.PlacedRoutes {
 		log := n.host.GetLog(route.ID)
 		if route.Node != local.Self && !n.tiles.Owns(route.ID) {
 			continue

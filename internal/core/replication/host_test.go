@@ -149,7 +149,7 @@ func TestElectionOfAnAbandonedAttemptCreatesNoLog(t *testing.T) {
 	l := c.a.getLog()
 	c.waitUntil("a has won the first election", func() bool { return l.election != nil && l.election.phase == phaseLoad })
 	for _, n := range []*testNode{c.a, c.b} {
-		route := n.local.RoutesByID[l.tile]
+		route := n.local.GetRoute(l.tile)
 		n.local.Revision, route.Revision, route.AttemptRevision, route.IsNew, route.Replicas = 2, 2, 2, true, route.Replicas[:2]
 		n.host.SetTopology(n.local)
 	}

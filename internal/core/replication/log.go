@@ -84,7 +84,7 @@ type Log struct {
 }
 
 func newLog(h *Host, tile cell.TileID) *Log {
-	l := &Log{host: h, tile: tile, isPlaced: h.Topology.IsPlaced(tile), route: h.Topology.RoutesByID[tile]}
+	l := &Log{host: h, tile: tile, isPlaced: h.Topology.IsPlaced(tile), route: h.Topology.GetRoute(tile)}
 	h.Clock.Init(&l.electionTimer, l.campaign)
 	return l
 }

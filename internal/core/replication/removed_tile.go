@@ -10,7 +10,7 @@ import (
 // isUndefined reports that the tile has been removed, or that the node has yet to fetch the revision that adds it.
 // The node ignores every message about such a tile, so it needs no fence for one. A frozen replica does the same.
 func (h *Host) isUndefined(tile cell.TileID) bool {
-	return h.Topology.Revision != 0 && h.Topology.RoutesByID[tile] == nil || h.isFrozen[tile]
+	return h.Topology.Revision != 0 && h.Topology.GetRoute(tile) == nil || h.isFrozen[tile]
 }
 
 // ForgetRemovedTiles frees the replicas that SetTopology has emptied. No later tile has the ID of a removed one.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -31,17 +32,17 @@ func (l *Log) scoreCandidate(node topology.NodeID, criteria ...bool) uint64 {
 func (h *Host) getDesignatedBackup(route *topology.Route) topology.NodeID {
 	if _, isKnown := h.designatedBackups[route.ID]; !isKnown {
 		h.designatedBackups[route.ID] = 0
-		designateBackups(h.Topology.Routes, route.Node, h.designatedBackups)
+		designateBackups(h.Topology.Routes.Values(), route.Node, h.designatedBackups)
 	}
 	return h.designatedBackups[route.ID]
 }
 
 // designateBackups divides the tiles that prefer node about evenly among their backups. Of the tiles with the same two
 // backups, each takes one run, since consecutive tiles are often neighbours. The one that backs up more takes fewer.
-func designateBackups(routes []topology.Route, node *topology.Peer, designated map[cell.TileID]topology.NodeID) {
+func designateBackups(routes iter.Seq[*topology.Route], node *topology.Peer, designated map[cell.TileID]topology.NodeID) {
 	groups, counts := map[[2]topology.NodeID][]cell.TileID{}, map[topology.NodeID]int{}
-	for index := range routes {
-		if route := &routes[index]; route.Node == node && len(route.Replicas) > topology.BackupCount {
+	for route := range routes {
+		if route.Node == node && len(route.Replicas) > topology.BackupCount {
 			pair := [2]topology.NodeID{route.Replicas[1].ID, route.Replicas[2].ID}
 			groups[pair] = append(groups[pair], route.ID)
 			counts[pair[0]]++

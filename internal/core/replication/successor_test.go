@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
@@ -51,12 +52,12 @@ func TestCandidatesAgreeOnTheirOrder(t *testing.T) {
 
 func TestTilesOfANodeAreDividedEvenlyAmongItsBackups(t *testing.T) {
 	for _, seconds := range []string{"C", "CD", "CDE"} {
-		owner, routes := &topology.Peer{ID: 'A'}, make([]topology.Route, 48)
+		owner, routes := &topology.Peer{ID: 'A'}, make([]*topology.Route, 48)
 		for index := range routes {
-			routes[index] = topology.Route{ID: cell.TileID(index), Node: owner, Replicas: []*topology.Peer{owner, {ID: 'B'}, {ID: topology.NodeID(seconds[index%len(seconds)])}}}
+			routes[index] = &topology.Route{ID: cell.TileID(index), Node: owner, Replicas: []*topology.Peer{owner, {ID: 'B'}, {ID: topology.NodeID(seconds[index%len(seconds)])}}}
 		}
 		designated, counts := map[cell.TileID]topology.NodeID{}, map[topology.NodeID]int{}
-		designateBackups(routes, owner, designated)
+		designateBackups(slices.Values(routes), owner, designated)
 		for _, node := range designated {
 			counts[node]++
 		}

@@ -2,10 +2,12 @@ package replication
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -19,7 +21,7 @@ func (l *Log) IsArriving() bool { return !l.hasHadOwner && l.host.Clock.Now < l.
 func (h *Host) SetTopology(local *topology.Local) {
 	previous := h.Topology
 	h.Topology = local
-	clear(h.designatedBackups)
+	h.forgetDesignatedBackups(previous)
 	h.contacts = slices.DeleteFunc(h.contacts, func(c *contact) bool {
 		if node := local.NodesByID[c.node.ID]; node != nil {
 			c.node = node
@@ -32,8 +34,8 @@ func (h *Host) SetTopology(local *topology.Local) {
 	h.addPlacedLogs()
 	affectsAll := !slices.Equal(previous.DrainedMachines, local.DrainedMachines) || previous.Generation != local.Generation
 	for _, l := range h.logs {
-		old := previous.RoutesByID[l.tile]
-		l.route, l.isPlaced = local.RoutesByID[l.tile], local.IsPlaced(l.tile)
+		old := previous.GetRoute(l.tile)
+		l.route, l.isPlaced = local.GetRoute(l.tile), local.IsPlaced(l.tile)
 		if old != nil && l.route == nil {
 			l.recordPairedVoters(old.Tile)
 		}
@@ -51,10 +53,8 @@ func (h *Host) SetTopology(local *topology.Local) {
 }
 
 func (h *Host) addPlacedLogs() {
-	for index := range h.Topology.Routes {
-		if route := &h.Topology.Routes[index]; slices.Contains(route.Replicas, h.Topology.Self) {
-			h.GetLog(route.ID)
-		}
+	for _, route := range h.Topology.PlacedRoutes {
+		h.GetLog(route.ID)
 	}
 	h.GetLog(topology.StateTile)
 }
@@ -132,4 +132,22 @@ func (h *Host) CheckOldLogs() error {
 		}
 	}
 	return nil
+}
+
+// forgetDesignatedBackups keeps them unless a changed route has or had a preferred node for which they were computed, since
+// designateBackups visits every tile of the cluster.
+func (h *Host) forgetDesignatedBackups(previous *topology.Local) {
+	indexes, isComparable := h.Topology.ListChangedRoutes(previous)
+	if !isComparable {
+		clear(h.designatedBackups)
+		return
+	}
+	isAffected := map[*topology.Peer]bool{}
+	for _, index := range indexes {
+		before, after := previous.Routes.At(index), h.Topology.Routes.At(index)
+		if !slices.Equal(before.Replicas, after.Replicas) {
+			isAffected[before.Node], isAffected[after.Node] = true, true
+		}
+	}
+	maps.DeleteFunc(h.designatedBackups, func(tile cell.TileID, _ topology.NodeID) bool { return isAffected[h.Topology.GetRoute(tile).Node] })
 }

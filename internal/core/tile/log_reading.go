@@ -51,7 +51,7 @@ func (h *Host) findLogOwner(request LogRequest) (*ownedTile, *Error) {
 		return nil, h.newRedirection("node %q has not installed the topology of the snapshot", local.Self.Name)
 	case state.Document.Revision > request.DocumentRevision:
 		return nil, NewRefusal(CodeAborted, "the topology has changed to generation %d", local.Generation)
-	case local.RoutesByTile[request.Tile] == nil:
+	case local.GetRouteByName(request.Tile) == nil:
 		return nil, NewRefusal(CodeNotFound, "unknown tile %.80q", request.Tile)
 	case definition == nil:
 		return nil, h.newRedirection("node %q does not own tile %q", local.Self.Name, request.Tile)

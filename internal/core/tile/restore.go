@@ -85,7 +85,7 @@ func (h *Host) Restore(request *RestoreRequest) {
 		request.Done(restore.Status{}, err)
 	case request.Attempt != 0 && request.Attempt != state.Restore.Attempt:
 		request.Done(restore.Status{}, NewRefusal(CodeFailedPrecondition, "%v", controller.ErrRestoreSuperseded))
-	case state.Find(request.Tile) == nil || h.Installed.Local.RoutesByID[request.Tile] == h.Installed.Local.StateRoute:
+	case state.Find(request.Tile) == nil || h.Installed.Local.GetRoute(request.Tile) == h.Installed.Local.StateRoute:
 		request.Done(restore.Status{}, NewRefusal(CodeFailedPrecondition,
 			"another restore or a 'sheaf topology apply' has replaced a tile since this command began; repeat it"))
 	case closed != nil && state.IsRestoring():
@@ -99,7 +99,7 @@ func (h *Host) Restore(request *RestoreRequest) {
 
 func (h *Host) newRestoreOwnerError(request *RestoreRequest) *Error {
 	local := h.Installed.Local
-	err := NewRefusal(CodeUnavailable, "node %q does not own tile %q", local.Self.Name, local.RoutesByID[request.Tile].Tile)
+	err := NewRefusal(CodeUnavailable, "node %q does not own tile %q", local.Self.Name, local.GetRoute(request.Tile).Tile)
 	err.IsNotOwner = true
 	if !local.IsPlaced(request.Tile) || h.Node.IsStopped() {
 		return err
@@ -126,7 +126,7 @@ func (t *ownedTile) inspectForRestore(done func(restore.Status, error)) {
 }
 
 func (h *Host) callClosedTile(t *restore.ClosedTile, request *RestoreRequest) {
-	name := h.Installed.Local.RoutesByID[t.ID].Tile
+	name := h.Installed.Local.GetRoute(t.ID).Tile
 	done := func(status restore.Status, err error) {
 		switch {
 		case errors.Is(err, restore.ErrMissingParts):
@@ -150,7 +150,7 @@ func (h *Host) callClosedTile(t *restore.ClosedTile, request *RestoreRequest) {
 func (h *Host) checkLoadable(t *restore.ClosedTile, request *RestoreRequest) *Error {
 	local := h.Installed.Local
 	if request.Attempt == 0 || !h.Installed.State.IsRestoredTile(local.TilesByID[t.ID]) {
-		return NewRefusal(CodeFailedPrecondition, "tile %q was not created by this restore", local.RoutesByID[t.ID].Tile)
+		return NewRefusal(CodeFailedPrecondition, "tile %q was not created by this restore", local.GetRoute(t.ID).Tile)
 	}
 	exhaustedNode := t.FindVoterOutOfMemory()
 	if h.IsMemoryExhausted {

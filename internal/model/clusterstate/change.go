@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/paged"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -136,25 +137,27 @@ func (s *State) GetOwnerEpochLimit() uint64 { return s.MaxOwnerEpoch + ownerEpoc
 // ApplyChange makes a revision from BeginRevision hold change. The tiles that remain keep their placement, which
 // must name only nodes that remain.
 func (s *State) ApplyChange(change *Change) {
-	document, placements := *change.Document, slices.Clone(change.Placements)
+	document, placements := *change.Document, make([]*Placement, len(change.Placements))
 	if document.Revision = s.Revision; change.addsFields {
 		document.FieldsRevision = s.Revision
 	}
-	for index := range placements {
-		p, old := &placements[index], s.Find(placements[index].Tile)
-		definition := p.Definition
-		if old == nil {
+	for index, next := range change.Placements {
+		p := s.Find(next.Tile)
+		if p == nil {
+			p = new(next)
 			p.Revision, p.DefinitionRevision, p.CreatedRevision, p.AttemptRevision, p.IsNew = s.Revision, s.Revision, s.Revision, s.Revision, true
-			continue
 		}
-		if *p = *old; definition != old.Definition {
-			p.Definition, p.Revision, p.DefinitionRevision = definition, s.Revision, s.Revision
+		if p.Definition != next.Definition {
+			p = s.Edit(p.Tile)
+			p.Definition, p.DefinitionRevision = next.Definition, s.Revision
 		}
-		if !change.Nodes[p.Goal] {
+		if p.Goal != 0 && !change.Nodes[p.Goal] {
+			p = s.Edit(p.Tile)
 			p.Goal = 0
 		}
+		placements[index] = p
 	}
-	s.Document, s.Placements, s.NewNodes = &document, placements, slices.Concat(s.NewNodes, change.addedNodes)
+	s.Document, s.Placements, s.NewNodes = &document, paged.NewList(placements), slices.Concat(s.NewNodes, change.addedNodes)
 	s.EndPreparation()
 }
 
@@ -171,7 +174,7 @@ func (s *State) SetDeparture(departure topology.Departure) {
 	s.Departure, s.DepartureRevision = departure, 0
 	for _, membership := range slices.Concat(departure.Leaving, departure.Sealing) {
 		// Once the tile has committed a record with this DefinitionRevision, no node that lacks it can become its owner.
-		p := s.Find(membership.Tile)
-		p.Revision, p.DefinitionRevision, s.DepartureRevision = s.Revision, s.Revision, s.Revision
+		s.Edit(membership.Tile).DefinitionRevision = s.Revision
+		s.DepartureRevision = s.Revision
 	}
 }

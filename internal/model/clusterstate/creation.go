@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/paged"
 	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -32,8 +33,10 @@ func Create(first *topology.Topology, options CreationOptions) (*State, error) {
 		return nil, err
 	}
 	change.Document.Revision = 1
+	placements := make([]*Placement, len(change.Placements))
 	for index := range change.Placements {
 		p := &change.Placements[index]
+		placements[index] = p
 		if p.IsNew = !options.HasOldData || p.Tile == topology.StateTile; p.IsNew && options.IsAbsent != nil {
 			p.replaceAbsent(first, index, options.IsAbsent)
 		}
@@ -50,7 +53,7 @@ func Create(first *topology.Topology, options CreationOptions) (*State, error) {
 	}
 	return &State{
 		Revision: 1, Origin: options.Origin, ClusterVersion: clusterVersion,
-		Document: change.Document, Placements: change.Placements, NewNodes: newNodes,
+		Document: change.Document, Placements: paged.NewList(placements), NewNodes: newNodes,
 	}, nil
 }
 

@@ -3,11 +3,11 @@ package clusterstate
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/paged"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -73,22 +73,16 @@ func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
 		encodedType = deltaType
 	}
 	buffer = appendHeader(codec.AppendVarints(append(buffer, encodedType), from, s.Revision), s)
-	document, placements := s.Document, s.Placements
-	hasDocument := document.Revision > from
+	var placements []*Placement
+	hasDocument := s.Document.Revision > from
 	if buffer = codec.AppendFlags(buffer, hasDocument); hasDocument {
-		buffer = appendDocument(buffer, document)
+		buffer, placements = appendDocument(buffer, s.Document), s.Placements.ToSlice()
 	} else {
-		placements = nil
-		for _, p := range s.Placements {
-			if p.Revision > from {
-				placements = append(placements, p)
-			}
-		}
+		placements = s.Placements.ListChangedAfter(from)
 	}
 	buffer = codec.AppendVarints(buffer, uint64(len(placements)))
-	for index := range placements {
-		buffer = appendPlacement(buffer, &placements[index])
-		buffer = placementSections.appendSections(buffer, &placements[index], hasSections)
+	for _, p := range placements {
+		buffer = placementSections.appendSections(appendPlacement(buffer, p), p, hasSections)
 	}
 	buffer = appendRemovals(buffer, s.RemovedTiles, s.RemovedNames, !hasSections)
 	if hasSections {
@@ -129,18 +123,17 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 	var hasDocument bool
 	if d.ReadFlags(&hasDocument); hasDocument {
 		next.Document = readDocument(&d)
+		next.Placements = paged.NewList(readPlacements(&d))
 	} else if s == nil {
 		return s, codec.ErrMalformed
 	} else {
-		next.Document, next.Placements = s.Document, slices.Clone(s.Placements)
-	}
-	for range d.ReadCount(37) {
-		if p := readPlacement(&d); hasDocument {
-			next.Placements = append(next.Placements, p)
-		} else if existing := next.Find(p.Tile); existing != nil {
-			*existing = p
-		} else {
-			d.Fail()
+		next.Document, next.Placements = s.Document, s.Placements.Clone()
+		for _, p := range readPlacements(&d) {
+			index, isFound := next.findIndex(p.Tile)
+			if !isFound {
+				return s, codec.ErrMalformed
+			}
+			next.Placements.Set(index, p)
 		}
 	}
 	next.RemovedTiles, next.RemovedNames = readRemovals(&d)
@@ -209,8 +202,16 @@ func appendPlacement(buffer []byte, p *Placement) []byte {
 	return buffer
 }
 
-func readPlacement(d *deltaDecoder) Placement {
-	p := Placement{
+func readPlacements(d *deltaDecoder) []*Placement {
+	placements := make([]*Placement, d.ReadCount(37))
+	for index := range placements {
+		placements[index] = readPlacement(d)
+	}
+	return placements
+}
+
+func readPlacement(d *deltaDecoder) *Placement {
+	p := &Placement{
 		Tile: cell.TileID(d.ReadFixed()), Revision: d.ReadVarint(), DefinitionRevision: d.ReadVarint(), CreatedRevision: d.ReadVarint(),
 		Definition: d.ReadFixed(), Goal: topology.NodeID(d.ReadFixed()), Added: topology.NodeID(d.ReadFixed()),
 	}
@@ -229,7 +230,7 @@ func readPlacement(d *deltaDecoder) Placement {
 		}
 	}
 	if d.hasSections {
-		placementSections.readSections(&d.Decoder, &p)
+		placementSections.readSections(&d.Decoder, p)
 	}
 	return p
 }

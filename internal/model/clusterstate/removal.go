@@ -16,7 +16,7 @@ const ThirdMachineAdvice = "a replica moves only while the tile has two others, 
 func (c *Change) CheckRemoval(state *State, local *topology.Local) error {
 	isRemoved := func(node topology.NodeID) bool { return !c.Nodes[node] }
 	for _, next := range c.Placements {
-		current, route := state.Find(next.Tile), local.RoutesByID[next.Tile]
+		current, route := state.Find(next.Tile), local.GetRoute(next.Tile)
 		if current == nil || route == nil || len(current.Replicas) > topology.BackupCount || !slices.ContainsFunc(current.Replicas, isRemoved) {
 			continue
 		}

@@ -34,7 +34,7 @@ func registerTestSections(t *testing.T) (readValues *[]uint64) {
 
 func TestDeltaCarriesSectionsAndRefusesUnknownOnes(t *testing.T) {
 	state := makeHistory(t)[3]
-	state.MaxOwnerEpoch, state.Placements[1].MinEpoch = 1000, 17
+	state.MaxOwnerEpoch, state.Placements.At(1).MinEpoch = 1000, 17
 	var delta []byte
 	t.Run("registered", func(t *testing.T) {
 		readValues := registerTestSections(t)

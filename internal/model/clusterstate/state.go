@@ -4,11 +4,12 @@ package clusterstate
 
 import (
 	"cmp"
-	"maps"
 	"slices"
+	"sort"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/paged"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -21,7 +22,7 @@ type State struct {
 	ClusterVersion version.Cluster
 	Document       *Document
 	// Placements is in order of Tile, so that of topology.StateTile is first.
-	Placements []Placement
+	Placements paged.List[*Placement]
 	// Controller and ControllerEpoch name the owner of the cluster state that wrote this revision.
 	Controller      topology.NodeID
 	ControllerEpoch uint64
@@ -90,58 +91,38 @@ func (s *State) GetRevision() uint64 {
 	return s.Revision
 }
 
-// Find returns the placement of tile, or nil.
+// GetRevision implements paged.Element.
+func (p *Placement) GetRevision() uint64 { return p.Revision }
+
+func (s *State) findIndex(tile cell.TileID) (index int, isFound bool) {
+	return sort.Find(s.Placements.Len(), func(index int) int { return cmp.Compare(tile, s.Placements.At(index).Tile) })
+}
+
+// Find returns the placement of tile, or nil. Other revisions share it, so only Edit may change it.
 func (s *State) Find(tile cell.TileID) *Placement {
-	if index, isFound := slices.BinarySearchFunc(s.Placements, tile, func(p Placement, tile cell.TileID) int { return cmp.Compare(p.Tile, tile) }); isFound {
-		return &s.Placements[index]
+	if index, isFound := s.findIndex(tile); isFound {
+		return s.Placements.At(index)
 	}
 	return nil
 }
 
-// BeginRevision returns a copy with the next revision. A placement that changes must get that revision and a
-// new slice of replicas.
+// BeginRevision returns a copy with the next revision.
 func (s *State) BeginRevision() *State {
 	next := *s
-	next.Revision, next.Placements = s.Revision+1, slices.Clone(s.Placements)
+	next.Revision, next.Placements = s.Revision+1, s.Placements.Clone()
 	return &next
 }
 
-// Localize returns a node's view of the state, without the definitions of its tiles. outline must come from
-// the state's document. Nodes and fields that previous has alike keep their identity.
-func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
-	local := *outline
-	local.Origin, local.Revision, local.DrainedMachines, local.StripLineages = s.Origin, s.Revision, s.Drained, nil
-	local.ClusterVersion = s.ClusterVersion
-	local.OverlapCount, local.FieldsRevision = int(s.Document.OverlapCount), s.Document.FieldsRevision
-	local.Departure, local.DepartureRevision = s.Departure, s.DepartureRevision
-	if outline != previous {
-		reuseNodes(&local, previous)
+// Edit returns the placement of an existing tile for a revision from BeginRevision to change. It has that revision, and its
+// own slice of replicas.
+func (s *State) Edit(tile cell.TileID) *Placement {
+	index, _ := s.findIndex(tile)
+	placement := s.Placements.At(index)
+	if placement.Revision != s.Revision {
+		placement = new(*placement)
+		placement.Revision = s.Revision
+		s.Placements.Set(index, placement)
 	}
-	routes, stateRoute := slices.Clone(outline.Routes), *outline.StateRoute
-	replicas := make([]*topology.Peer, 0, (topology.BackupCount+1)*len(s.Placements))
-	place := func(route *topology.Route) {
-		p, start := s.Find(route.ID), len(replicas)
-		for _, node := range p.Replicas {
-			replicas = append(replicas, local.NodesByID[node])
-		}
-		route.Node, route.Replicas = replicas[start], slices.Clip(replicas[start:])
-		route.MinEpoch, route.RemovalRevision, route.AttemptRevision, route.SkipsReturnDelay = p.MinEpoch, p.RemovalRevision, p.AttemptRevision, p.SkipsReturnDelay
-		route.Revision, route.DefinitionRevision, route.CreatedRevision, route.Definition, route.IsNew = p.Revision, p.DefinitionRevision, p.CreatedRevision, p.Definition, p.IsNew
-	}
-	for index := range routes {
-		place(&routes[index])
-	}
-	place(&stateRoute)
-	local.SetRoutes(routes, &stateRoute)
-	return &local
-}
-
-func reuseNodes(local, previous *topology.Local) {
-	local.Nodes, local.NodesByID, local.NodesByName = slices.Clone(local.Nodes), maps.Clone(local.NodesByID), maps.Clone(local.NodesByName)
-	for index, node := range local.Nodes {
-		if old := previous.NodesByID[node.ID]; old != nil && old.Domain() == node.Domain() && old.PeerAddress == node.PeerAddress && old.ClientAddress == node.ClientAddress {
-			local.Nodes[index], local.NodesByID[node.ID], local.NodesByName[node.Name] = old, old, old
-		}
-	}
-	local.Self = local.NodesByID[local.Self.ID]
+	placement.Replicas = slices.Clone(placement.Replicas)
+	return placement
 }

@@ -39,8 +39,7 @@ func makeHistory(t testing.TB) []*State {
 		t.Fatal(err)
 	}
 	moved := first.BeginRevision()
-	placement := &moved.Placements[1]
-	placement.Revision, placement.Replicas = moved.Revision, slices.Clone(placement.Replicas)
+	placement := moved.Edit(moved.Placements.At(1).Tile)
 	slices.Reverse(placement.Replicas)
 	change, _, err := PrepareChange(moved, compileCity(t, 2, addField), Permissions{}, time.Time{})
 	if err != nil {
@@ -136,14 +135,14 @@ func TestDeltaKeepsTheReplicasRemovedSinceTheLastRelease(t *testing.T) {
 		"earlier stored format": {1, nil, nil},
 	} {
 		state := makeHistory(t)[0]
-		placement := &state.Placements[1]
+		placement := state.Placements.At(1)
 		placement.Revision, placement.RemovalRevision, placement.FormerReplicas = 2, test.removalRevision, test.former
 		placement.RecordReplicaRemoval(2)
 		decoded, err := (*State)(nil).ApplyDelta(state.AppendDelta(nil, 0))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := decoded.Placements[1]; !reflect.DeepEqual(actual.FormerReplicas, test.expected) || actual.HasUnknownFormerReplicas() != (test.expected == nil) {
+		if actual := decoded.Placements.At(1); !reflect.DeepEqual(actual.FormerReplicas, test.expected) || actual.HasUnknownFormerReplicas() != (test.expected == nil) {
 			t.Errorf("%s: the placement is %+v, expected the former replicas %v", name, actual, test.expected)
 		}
 	}

@@ -3,6 +3,7 @@ package topology
 import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/paged"
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 )
 
@@ -28,8 +29,8 @@ type Local struct {
 	Origin, Revision uint64
 	// ClusterVersion is that of the cluster state, or 0 if Local comes from a file.
 	ClusterVersion version.Cluster
-	// FieldsRevision is the revision that last added a field.
-	FieldsRevision uint64
+	// DocumentRevision is the revision that applied the topology, and FieldsRevision the one that last added a field.
+	DocumentRevision, FieldsRevision uint64
 	// Departure prepares the next generation. DepartureRevision is the revision that began it, or 0 if there is none.
 	Departure         Departure
 	DepartureRevision uint64
@@ -46,11 +47,13 @@ type Local struct {
 	Nodes       []*Peer
 	NodesByID   map[NodeID]*Peer
 	NodesByName map[string]*Peer
-	// Routes lists every tile of the cluster.
-	Routes       []Route
-	RoutesByTile map[string]*Route
-	RoutesByID   map[cell.TileID]*Route
-	// StateRoute is the placement of the cluster state. It is in RoutesByID, but not in Routes.
+	// Routes lists every tile of the cluster, and PlacedRoutes those of which Self should hold a replica.
+	Routes       paged.List[*Route]
+	PlacedRoutes []*Route
+	// All revisions of one document share the indexes into Routes.
+	routeIndexesByID   map[cell.TileID]int
+	routeIndexesByName map[string]int
+	// StateRoute is the placement of the cluster state. GetRoute finds it, but it is not in Routes.
 	StateRoute *Route
 	// OverlapCount is the number of overlaps in the whole cluster.
 	OverlapCount int

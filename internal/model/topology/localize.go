@@ -58,19 +58,6 @@ func (t *Topology) PlaceState() *Route {
 	return &Route{ID: StateTile, Tile: "(cluster state)", Node: node, Replicas: append([]*Peer{node}, node.Backups...)}
 }
 
-// SetRoutes fills in the routes of a Local that is not yet in use.
-func (l *Local) SetRoutes(routes []Route, state *Route) {
-	l.Routes, l.StateRoute, l.PreferredTileCount = routes, state, 0
-	l.RoutesByTile, l.RoutesByID = make(map[string]*Route, len(routes)), make(map[cell.TileID]*Route, len(routes)+1)
-	l.RoutesByID[StateTile] = state
-	for index := range routes {
-		route := &routes[index]
-		if l.RoutesByTile[route.Tile], l.RoutesByID[route.ID] = route, route; route.Node == l.Self {
-			l.PreferredTileCount++
-		}
-	}
-}
-
 // SetTiles fills in the definitions of a Local that is not yet in use.
 func (l *Local) SetTiles(tiles []*LocalTile) {
 	slices.SortFunc(tiles, func(a, b *LocalTile) int { return cmp.Compare(a.Name, b.Name) })
@@ -82,7 +69,7 @@ func (l *Local) SetTiles(tiles []*LocalTile) {
 
 // IsPlaced reports whether the node should hold a replica of tile.
 func (l *Local) IsPlaced(tile cell.TileID) bool {
-	route := l.RoutesByID[tile]
+	route := l.GetRoute(tile)
 	return route != nil && slices.Contains(route.Replicas, l.Self)
 }
 
@@ -91,7 +78,7 @@ func (l *Local) IsDrained(node *Peer) bool { return slices.Contains(l.DrainedMac
 
 // LacksReplica reports that tile has fewer than three replicas, although the cluster has another machine, which may be drained.
 func (l *Local) LacksReplica(tile cell.TileID) bool {
-	replicas := l.RoutesByID[tile].Replicas
+	replicas := l.GetRoute(tile).Replicas
 	return len(replicas) <= BackupCount && slices.ContainsFunc(l.Nodes, func(node *Peer) bool { return placement.CanPlace(node, replicas) })
 }
 

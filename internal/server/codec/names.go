@@ -40,7 +40,7 @@ type name interface{ string | []byte }
 
 // ResolveRoute returns the placement of a tile, whether or not this node hosts it.
 func ResolveRoute[Name name](local *topology.Local, tileName Name) (*topology.Route, error) {
-	if route := local.RoutesByTile[string(tileName)]; route != nil {
+	if route := local.GetRouteByName(string(tileName)); route != nil {
 		return route, nil
 	}
 	return nil, newRefusal(node.CodeNotFound, "unknown tile %.80q", string(tileName))
@@ -70,7 +70,7 @@ func IsOutdated(tile *topology.LocalTile, route *topology.Route) bool {
 
 // refuseUnknownName returns a *NotOwnerError, which causes a retry, if the tile's next definition may have the name.
 func refuseUnknownName(local *topology.Local, tile *topology.LocalTile, kind, unknownName string) error {
-	if route := local.RoutesByID[tile.ID]; IsOutdated(tile, route) {
+	if route := local.GetRoute(tile.ID); IsOutdated(tile, route) {
 		return &NotOwnerError{Route: route, Detail: compilingDetail}
 	}
 	return newRefusal(node.CodeNotFound, "tile %q has no %s %.80q", tile.Name, kind, unknownName)

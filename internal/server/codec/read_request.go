@@ -60,7 +60,7 @@ func ResolveReadOverlap(local *topology.Local, message *sheafv1.ReadOverlapReque
 	if request.Overlap, err = resolveOverlap(local, tile, message.Overlap); err != nil {
 		return nil, err
 	}
-	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.Origin, local.RoutesByID[tile.ID], message); err != nil {
+	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.Origin, local.GetRoute(tile.ID), message); err != nil {
 		return nil, err
 	}
 	return request, nil
@@ -88,7 +88,7 @@ func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.Origin, local.RoutesByID[tile.ID], message); err != nil {
+	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.Origin, local.GetRoute(tile.ID), message); err != nil {
 		return nil, err
 	}
 	read := &TileRead{ReadTileRequest: request}

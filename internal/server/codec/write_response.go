@@ -54,7 +54,7 @@ func findOriginName(local *topology.Local, strip *topology.LocalStrip, origin ce
 	if member := strip.FindOrigin(origin); member != nil {
 		return member.Name
 	}
-	if route := local.RoutesByID[origin]; route != nil {
+	if route := local.GetRoute(origin); route != nil {
 		return route.Tile
 	}
 	return local.OriginNames[origin]

@@ -51,7 +51,7 @@ func newTestCall(t *testing.T, handlersByNode map[string]http.Handler) *testCall
 	requireNoError(t, err)
 	table, c := owners.NewTable(local), &testCall{t: t, handlersByNode: handlersByNode}
 	peers := peer.NewClient(c.dialNode, nil, table.Topology)
-	c.Tile, c.Forwarder = table.Get(local.RoutesByTile["west"]), New(Config{
+	c.Tile, c.Forwarder = table.Get(local.GetRouteByName("west")), New(Config{
 		Owners: table, Peers: peers, WatchPeers: peers, FailureTimeout: testFailureTimeout,
 		Now: func() time.Duration { return time.Since(time.Unix(0, 0)) }, ReportSilence: func(*owners.Tile) {},
 		Calls: quota.NewLimit("calls", 10), Requests: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"kind"}),

@@ -74,12 +74,8 @@ func (t *Table) SetTopology(local *topology.Local) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	next := &Routing{Local: local, Hosted: make(map[cell.TileID]*Tile, len(local.Tiles)), CompiledRevision: local.Revision}
-	for index := range local.Routes {
-		route := &local.Routes[index]
+	for _, route := range local.PlacedRoutes {
 		definition := local.TilesByID[route.ID]
-		if definition == nil && !slices.Contains(route.Replicas, local.Self) {
-			continue
-		}
 		if next.Hosted[route.ID] = t.addEntry(route); definition == nil {
 			next.CompiledRevision = min(next.CompiledRevision, max(route.Revision, 1)-1)
 		} else if codec.IsOutdated(definition, route) {
@@ -88,7 +84,7 @@ func (t *Table) SetTopology(local *topology.Local) {
 	}
 	t.routing.Store(next)
 	for id, tile := range t.byTile {
-		if t.updateEntry(tile, local, local.RoutesByID[id]); local.RoutesByID[id] == nil {
+		if t.updateEntry(tile, local, local.GetRoute(id)); local.GetRoute(id) == nil {
 			delete(t.byTile, id)
 		}
 	}
@@ -103,7 +99,7 @@ func (t *Table) updateEntry(tile *Tile, local *topology.Local, route *topology.R
 	owner := known
 	switch {
 	case route == nil:
-		detached := *previous // previous keeps every route of its revision in memory.
+		detached := *previous // previous may keep every route of its generation in memory.
 		route, owner = &detached, node.Ownership{Node: local.Self}
 	case known.Epoch == 0:
 		owner = node.Ownership{Node: route.Node}
@@ -145,7 +141,7 @@ func (t *Table) Get(route *topology.Route) *Tile {
 	if tile == nil {
 		local := t.Topology()
 		tile = t.addEntry(route)
-		t.updateEntry(tile, local, local.RoutesByID[route.ID])
+		t.updateEntry(tile, local, local.GetRoute(route.ID))
 	}
 	return tile
 }

@@ -23,7 +23,7 @@ func reopenDrains(local *topology.Local, response *sheafv1.GetClusterStatusRespo
 	}
 	isDrained := func(replica *topology.Peer) bool { return slices.Contains(status.DrainedMachines, replica.Machine) }
 	tileCounts := map[string]uint32{}
-	for _, route := range local.RoutesByID {
+	for _, route := range local.ListAllRoutes() {
 		remaining := slices.DeleteFunc(slices.Clone(route.Replicas), isDrained)
 		if !slices.ContainsFunc(remaining, isUnreachable) || quorum.CanCommitWithout(remaining, isUnreachable) {
 			continue

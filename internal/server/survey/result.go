@@ -24,7 +24,7 @@ type waveResult struct {
 func newWaveResult(local *topology.Local, report *sheafv1.SubtreeReport) *waveResult {
 	r := &waveResult{local: local, report: report, owners: make(map[string]*sheafv1.TileReport), total: new(sheafv1.TileReport)}
 	for _, tile := range report.Tiles {
-		if known := r.owners[tile.Tile]; local.RoutesByTile[tile.Tile] != nil && (known == nil || tile.Epoch > known.Epoch) {
+		if known := r.owners[tile.Tile]; local.GetRouteByName(tile.Tile) != nil && (known == nil || tile.Epoch > known.Epoch) {
 			r.owners[tile.Tile] = tile
 		}
 	}
@@ -45,7 +45,7 @@ func newWaveResult(local *topology.Local, report *sheafv1.SubtreeReport) *waveRe
 // selectVacant returns those of nodes, in order, on which local places no replica of a tile or of the cluster state.
 func selectVacant(local *topology.Local, nodes []string) []string {
 	isNeeded := map[string]bool{}
-	for _, route := range local.RoutesByID {
+	for _, route := range local.ListAllRoutes() {
 		for _, replica := range route.Replicas {
 			isNeeded[replica.Name] = true
 		}
@@ -55,7 +55,7 @@ func selectVacant(local *topology.Local, nodes []string) []string {
 
 // isAgreedEverywhere reports whether every node that is not vacant has recovered, every tile has an owner and every overlap is agreed.
 func (r *waveResult) isAgreedEverywhere() bool {
-	return int(r.report.RecoveredNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && len(r.owners) == len(r.local.Routes) &&
+	return int(r.report.RecoveredNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && len(r.owners) == r.local.Routes.Len() &&
 		int(r.total.AgreedOverlapCount) == r.local.OverlapCount
 }
 
@@ -70,7 +70,7 @@ func (r *waveResult) isRedundancyRestored() bool {
 		}
 	}
 	missingCopies := clusterstate.NewMinEpochQuorums(r.local.Nodes).DescribeMissingCopies(func(machine string) bool { return !vacantMachines[machine] })
-	return int(r.report.RedundantNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && len(r.owners) == len(r.local.Routes) &&
+	return int(r.report.RedundantNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && len(r.owners) == r.local.Routes.Len() &&
 		(missingCopies == "" || r.local.StateRoute.MinEpoch == 0) && countUnspreadLogs(r.local) == 0
 }
 
@@ -103,7 +103,7 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		ReadLatency:           &sheafv1.LatencyHistogram{UpperBoundsSeconds: LatencyBoundsSeconds[:], Counts: report.ReadLatencyCounts},
 		CommittedWriteCount:   report.CommittedWriteCount,
 		CpuSeconds:            report.CpuSeconds,
-		TileCount:             uint32(len(local.Routes)),
+		TileCount:             uint32(local.Routes.Len()),
 		FailoverCount:         report.FailoverCount,
 		HandoverCount:         report.HandoverCount,
 		TopologyDigest:        ComputeTopologyDigest(local),
@@ -117,7 +117,7 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 	if response.Controller == nil {
 		response.Controller = NewControllerStatus(local)
 	}
-	for _, route := range local.Routes {
+	for route := range local.Routes.Values() {
 		if owner := r.owners[route.Tile]; owner == nil {
 			response.OwnerlessTiles = append(response.OwnerlessTiles, route.Tile)
 		} else if owner.Node != route.Node.Name {
@@ -174,7 +174,7 @@ func (r *waveResult) combineSides() (overlaps []*sheafv1.OverlapState, energy fl
 				continue
 			}
 			countedResidual, state.Residual, state.ResidualAgeMs = state.Residual, follower.Residual, follower.ResidualAgeMs
-		} else if coordinator := follower.Tiles[0]; r.local.RoutesByTile[coordinator] != nil && r.owners[coordinator] == nil {
+		} else if coordinator := follower.Tiles[0]; r.local.GetRouteByName(coordinator) != nil && r.owners[coordinator] == nil {
 			overlaps = append(overlaps, follower)
 		} else {
 			continue

@@ -84,7 +84,7 @@ func ComputeTopologyDigest(local *topology.Local) uint64 {
 	for _, peer := range local.Nodes {
 		fmt.Fprintln(hasher, peer.Name, peer.Machine)
 	}
-	for _, route := range local.Routes {
+	for route := range local.Routes.Values() {
 		fmt.Fprintln(hasher, route.Tile, route.Location)
 	}
 	return hasher.Sum64()
@@ -145,7 +145,7 @@ func (w *wave) surveyCluster(ctx context.Context) *waveResult {
 	report := w.surveyBelow(ctx, nil, w.local.Nodes)
 	result := newWaveResult(w.local, report)
 	if w.options.GetNodesOnly() || len(report.UnreachableNodes) == 0 || len(report.UnreachableNodes) > fanOut ||
-		len(result.owners) == len(w.local.Routes) || len(report.WorstOverlaps)+len(report.FollowerOverlaps) > 0 {
+		len(result.owners) == w.local.Routes.Len() || len(report.WorstOverlaps)+len(report.FollowerOverlaps) > 0 {
 		return result
 	}
 	var missing []*topology.Peer

@@ -69,7 +69,7 @@ type claim struct {
 
 // takeOver makes the first backup of n's tile claim it in a higher epoch.
 func (n *testNode) takeOver() (successor *testNode) {
-	successor = n.cluster.nodesByAddress[n.local.RoutesByID[n.tile.ID].Replicas[1].ClientAddress]
+	successor = n.cluster.nodesByAddress[n.local.GetRoute(n.tile.ID).Replicas[1].ClientAddress]
 	successor.claims = append(successor.claims, claim{tile: successor.local.TilesByName[n.tile.Name], epoch: 2})
 	return successor
 }
@@ -106,7 +106,7 @@ func startCluster(t testing.TB, nodeCount, overlapCount int) *testCluster {
 			t.Fatal(err)
 		}
 		member := &testNode{cluster: cluster, local: local, connections: make(chan net.Conn)}
-		member.tile = local.Tiles[slices.IndexFunc(local.Tiles, func(tile *topology.LocalTile) bool { return local.RoutesByID[tile.ID].Node == self })]
+		member.tile = local.Tiles[slices.IndexFunc(local.Tiles, func(tile *topology.LocalTile) bool { return local.GetRoute(tile.ID).Node == self })]
 		member.claims = []claim{{tile: member.tile, epoch: 1}}
 		member.Surveyor = NewSurveyor(func() *topology.Local { return member.local }, member.surveyNode, peer.NewClient(cluster.dial, nil, func() *topology.Local { return member.local }))
 		server := &http.Server{Protocols: new(http.Protocols)}
@@ -193,7 +193,7 @@ func (n *testNode) surveyNode(_ context.Context, _ time.Duration, readsOverlaps 
 		result.Status.Tiles = append(result.Status.Tiles, &sheafv1.TileStatus{Tile: owned.tile.Name, Epoch: owned.epoch, Owned: true, Writable: true, Redundant: true})
 		for _, overlap := range owned.tile.Overlaps {
 			state := node.OverlapState{Overlap: overlap, Status: node.StatusAgreed, Version: version, HasResidual: true}
-			if owned.isDeposed || !n.cluster.isServed(n.local.RoutesByID[overlap.NeighbourID]) {
+			if owned.isDeposed || !n.cluster.isServed(n.local.GetRoute(overlap.NeighbourID)) {
 				state = node.OverlapState{Overlap: overlap, Status: node.StatusUnsettled, Reason: agreement.ReasonNeighbourUnreachable}
 			}
 			if n.getResidual != nil {

@@ -195,7 +195,7 @@ func (c *Cluster) GetOwner(tile string) *Node {
 	owner := c.ListReplicas(tile)[0]
 	// A node that is out of date may serve a removed tile with the same name.
 	getOwnerEpoch := func(n *Node) uint64 {
-		if n.GetOwnerEpoch(tile) == 0 || n.Local.RoutesByID[c.GetTileID(tile)] == nil {
+		if n.GetOwnerEpoch(tile) == 0 || n.Local.GetRoute(c.GetTileID(tile)) == nil {
 			return 0
 		}
 		return n.GetOwnerEpoch(tile)

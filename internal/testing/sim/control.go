@@ -147,10 +147,10 @@ func (c *Cluster) recordState(state *clusterstate.State) {
 	if c.State = state; isLoaded || previous != nil && previous.Document.Revision != state.Document.Revision {
 		c.recordDocument(state.Document)
 	}
-	for _, placement := range state.Placements {
+	for placement := range state.Placements.Values() {
 		c.placements[placement.Tile] = placement.Replicas
 		if c.IsTracing() && placement.Revision > previous.GetRevision() {
-			c.Tracef("state", "revision %d %s", state.Revision, c.describePlacement(&placement))
+			c.Tracef("state", "revision %d %s", state.Revision, c.describePlacement(placement))
 		}
 	}
 	c.Tracef("state", "revision %d has generation %d, drained machines %v and retiring nodes %v", state.Revision, state.Document.Generation, state.Drained, c.describeNodes(state.Retiring))

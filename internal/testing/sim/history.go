@@ -7,7 +7,7 @@ import "github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 func (c *Cluster) Rewind(state *clusterstate.State) {
 	c.State = state
 	c.recordDocument(state.Document)
-	for _, placement := range state.Placements {
+	for placement := range state.Placements.Values() {
 		c.placements[placement.Tile] = placement.Replicas
 	}
 	if c.controller != nil && !c.controller.IsRunning() {

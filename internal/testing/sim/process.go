@@ -176,7 +176,7 @@ func (p *process) recordTopology(local *topology.Local) {
 			p.cluster.OnInstall(p.node, p.machine.ClusterState())
 		}
 	}
-	maps.DeleteFunc(p.ownerEpochs, func(tile string, _ uint64) bool { return local.RoutesByID[previous.RoutesByTile[tile].ID] == nil })
+	maps.DeleteFunc(p.ownerEpochs, func(tile string, _ uint64) bool { return local.GetRoute(previous.GetRouteByName(tile).ID) == nil })
 	for index := 0; previous.Revision != 0 && local.Generation != previous.Generation && index < len(previous.Nodes); index++ {
 		if id := previous.Nodes[index].ID; local.NodesByID[id] == nil {
 			p.removedNodes[id] = true

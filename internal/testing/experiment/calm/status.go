@@ -151,8 +151,8 @@ func (r *statusRun) writeAcrossOverlaps(ctx context.Context, paused *topology.Lo
 	for _, tile := range paused.Tiles {
 		read := &sheafv1.ReadTileRequest{Tile: tile.Name, Local: true}
 		for _, strip := range tile.Strips {
-			if len(strip.Members) != 2 || len(strip.Overlaps) != 1 || paused.RoutesByID[tile.ID].Node != paused.Self ||
-				paused.RoutesByID[strip.Overlaps[0].NeighbourID].Node == paused.Self {
+			if len(strip.Members) != 2 || len(strip.Overlaps) != 1 || paused.GetRoute(tile.ID).Node != paused.Self ||
+				paused.GetRoute(strip.Overlaps[0].NeighbourID).Node == paused.Self {
 				continue
 			}
 			read.Keys = append(read.Keys, &sheafv1.CellKey{Strip: strip.Name, Field: generate.FieldPosition, Key: key})
@@ -177,7 +177,7 @@ func (t *StatusTrial) recordPausedStatus(status *sheafv1.GetClusterStatusRespons
 	t.Energy, t.UnknownResidualCount = status.Energy, int(status.UnknownResidualCount)
 	for _, overlap := range status.WorstOverlaps {
 		t.WorstOverlaps.record(slices.ContainsFunc(overlap.Tiles, func(name string) bool {
-			return paused.RoutesByTile[name].Node == paused.Self
+			return paused.GetRouteByName(name).Node == paused.Self
 		}))
 	}
 	return nil

@@ -33,7 +33,7 @@ func TestStartingNodeContactsItsShortcuts(t *testing.T) {
 		// A failover may need any replica of a neighbour of any tile that the node hosts.
 		for _, tile := range restarted.Local.Tiles {
 			for _, overlap := range tile.Overlaps {
-				for _, replica := range restarted.Local.RoutesByID[overlap.NeighbourID].Replicas {
+				for _, replica := range restarted.Local.GetRoute(overlap.NeighbourID).Replicas {
 					ordinaryLinks[nodePair{restarted.Name, replica.Name}] = true
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/paged"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -38,7 +39,10 @@ func CheckState(state *clusterstate.State) error {
 	if state.ClusterVersion != version.Lowest {
 		return fmt.Errorf("the cluster version is %d, expected %d", state.ClusterVersion, version.Lowest)
 	}
-	return checkFields(reflect.ValueOf(state))
+	// A delta has the placements, but not their pages.
+	header := *state
+	header.Placements = paged.List[*clusterstate.Placement]{}
+	return cmp.Or(checkFields(reflect.ValueOf(header)), checkFields(reflect.ValueOf(state.Placements.ToSlice())))
 }
 
 // CheckDocument checks the JSON of a topology and its lineage.

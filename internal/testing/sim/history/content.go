@@ -121,7 +121,7 @@ func (r *run) checkContent() {
 	}
 	r.waitUntil(fmt.Sprintf("generation %d with the tiles %v", r.present.generation, r.present.listTiles()), func() bool {
 		return !slices.ContainsFunc(r.cluster.Nodes, func(n *sim.Node) bool {
-			return n.Local.Generation != r.present.generation || n.Local.RoutesByTile[cmp.Or(r.present.addedTile, permanentTiles[0])] == nil
+			return n.Local.Generation != r.present.generation || n.Local.GetRouteByName(cmp.Or(r.present.addedTile, permanentTiles[0])) == nil
 		})
 	})
 }

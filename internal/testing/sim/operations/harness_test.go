@@ -157,7 +157,7 @@ func (r *ring) requireAvailable(limit time.Duration) {
 func (r *ring) awaitSettled() {
 	r.t.Helper()
 	r.waitUntil("every tile to be at its preferred node", func() bool {
-		return !slices.ContainsFunc(r.State.Placements, func(p clusterstate.Placement) bool { return p.Goal != 0 || p.Added != 0 || p.IsNew }) &&
+		return !slices.ContainsFunc(r.State.Placements.ToSlice(), func(p *clusterstate.Placement) bool { return p.Goal != 0 || p.Added != 0 || p.IsNew }) &&
 			!slices.ContainsFunc(r.Topology.Routes, func(route topology.Route) bool { return r.ListReplicas(route.Tile)[0].GetOwnerEpoch(route.Tile) == 0 })
 	})
 	for _, n := range r.Nodes {
@@ -216,7 +216,7 @@ func (r *ring) apply(file *topology.File, allowsDataLoss bool) {
 }
 
 func (r *ring) countReplicas(n *sim.Node) (count int) {
-	for _, placement := range r.State.Placements {
+	for placement := range r.State.Placements.Values() {
 		if slices.Contains(placement.Replicas, n.ID) {
 			count++
 		}

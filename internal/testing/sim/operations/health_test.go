@@ -23,7 +23,7 @@ func makeSlowDisk(minMilliseconds, maxMilliseconds int) sim.Degradation {
 // startSuspecting makes n suspect the owner of tile, as a forwarding node does, whenever isWaiting.
 func (r *ring) startSuspecting(n *sim.Node, tile string, isWaiting func() bool) {
 	if isWaiting() {
-		n.Submit(func(machine *node.Node) { machine.SuspectOwner(n.Local.RoutesByTile[tile]) })
+		n.Submit(func(machine *node.Node) { machine.SuspectOwner(n.Local.GetRouteByName(tile)) })
 	}
 	r.Schedule(suspicionInterval, func() { r.startSuspecting(n, tile, isWaiting) })
 }

@@ -24,7 +24,7 @@ func (r *ring) awaitRepairOf(n *sim.Node) {
 }
 
 func (r *ring) hasReplicasOf(state *clusterstate.State) bool {
-	return slices.EqualFunc(state.Placements, r.State.Placements, func(a, b clusterstate.Placement) bool {
+	return slices.EqualFunc(state.Placements.ToSlice(), r.State.Placements.ToSlice(), func(a, b *clusterstate.Placement) bool {
 		return slices.Equal(a.Replicas, b.Replicas) && len(b.IntendedReplicas) == 0
 	})
 }

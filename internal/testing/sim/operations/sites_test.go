@@ -122,7 +122,7 @@ func TestRepairStaysInTheSiteOfTheFailedMachine(t *testing.T) {
 	r.Nodes[2].Machine.Wipe()
 	r.waitUntil("the repair", func() bool { return r.countReplicas(r.Nodes[2]) == 0 })
 	r.awaitSettled()
-	r.require(r.countReplicas(r.Nodes[3]) == len(r.State.Placements), "the other machine of its site to hold every log")
+	r.require(r.countReplicas(r.Nodes[3]) == r.State.Placements.Len(), "the other machine of its site to hold every log")
 	r.requireAvailable(maxFailoverPause)
 	r.requireSiteLossIsSurvived("s0")
 }
@@ -147,12 +147,12 @@ func TestFirstMachineOfAReturningSiteGetsNoOtherReplicas(t *testing.T) {
 	}
 	r.RunFor(3 * repairDelay)
 	site[0].Start()
-	hasSameReplicas := func(a, b clusterstate.Placement) bool { return slices.Equal(a.Replicas, b.Replicas) }
+	hasSameReplicas := func(a, b *clusterstate.Placement) bool { return slices.Equal(a.Replicas, b.Replicas) }
 	r.RunFor(repairDelay / 2)
-	r.require(slices.EqualFunc(before.Placements, r.State.Placements, hasSameReplicas), "no repair onto the first machine")
+	r.require(slices.EqualFunc(before.Placements.ToSlice(), r.State.Placements.ToSlice(), hasSameReplicas), "no repair onto the first machine")
 	r.StartAll()
 	r.RunFor(time.Second)
-	r.require(slices.EqualFunc(before.Placements, r.State.Placements, hasSameReplicas), "no placement to change")
+	r.require(slices.EqualFunc(before.Placements.ToSlice(), r.State.Placements.ToSlice(), hasSameReplicas), "no placement to change")
 	r.awaitSettled()
 }
 

@@ -61,8 +61,8 @@ func (c *Checker) checkRevision(n *sim.Node, state *clusterstate.State) {
 	c.latestState = state
 	c.RevisionCount++
 	c.checkSites(state, previous)
-	for index := range state.Placements {
-		c.checkPlacement(&state.Placements[index], previous)
+	for placement := range state.Placements.Values() {
+		c.checkPlacement(placement, previous)
 	}
 	if c.latestTopology != c.cluster.Topology {
 		if previous != nil && !replacesTiles(previous, state) {

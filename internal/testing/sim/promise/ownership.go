@@ -71,7 +71,7 @@ func (c *Checker) countDeposedCall(n *sim.Node, tile string) {
 func (c *Checker) checkNewOwnerEpoch(n *sim.Node, tile *topology.LocalTile, number uint64) {
 	history := c.getTileHistory(tile.ID)
 	latest := history.findOwnerEpochBefore(c.cluster.Now() + 1)
-	if route := n.Local.RoutesByID[tile.ID]; route.IsNew && route.AttemptRevision != 0 {
+	if route := n.Local.GetRoute(tile.ID); route.IsNew && route.AttemptRevision != 0 {
 		c.cluster.Failf("P1: %s serves %s, which the controller may still create again", n, tile.Name)
 	}
 	if history.electees[number] != n || number == latest.number {

@@ -79,7 +79,7 @@ func (c *Checker) recordReplacedTiles(previous *clusterstate.State) {
 	if c.replacedTiles == nil {
 		c.replacedTiles = map[cell.TileID]time.Duration{}
 	}
-	for _, placement := range previous.Placements[1:] {
+	for _, placement := range previous.Placements.ToSlice()[1:] {
 		c.replacedTiles[placement.Tile] = c.cluster.Now()
 	}
 	for _, write := range c.writes {

@@ -31,7 +31,7 @@ type spreadLog struct {
 // checkSites follows a new revision. previous may be nil, or several revisions earlier.
 func (c *Checker) checkSites(state, previous *clusterstate.State) {
 	c.recordSites()
-	for _, placement := range state.Placements {
+	for placement := range state.Placements.Values() {
 		_, wasSpread := c.spreadLogs[placement.Tile]
 		switch isSpread := c.areInDifferentSites(placement.Replicas); {
 		case len(c.sitesByNode) == 0:
@@ -68,7 +68,7 @@ func (c *Checker) areInDifferentSites(nodes []topology.NodeID) bool {
 
 // AreAllLogsSpread reports that P12 holds for every tile and for the cluster state.
 func (c *Checker) AreAllLogsSpread() bool {
-	return c.latestState != nil && !slices.ContainsFunc(c.latestState.Placements, func(placement clusterstate.Placement) bool {
+	return c.latestState != nil && !slices.ContainsFunc(c.latestState.Placements.ToSlice(), func(placement *clusterstate.Placement) bool {
 		_, isSpread := c.spreadLogs[placement.Tile]
 		return !isSpread
 	})

@@ -170,7 +170,7 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 func (r *run) awaitsCreation(tile *topology.LocalTile) bool {
 	return r.checker.GetLatestOwnerEpoch(tile.Name) == 0 && r.files[0].RoutesByID[tile.ID] == nil &&
 		!slices.ContainsFunc(r.listMembers(), func(n *sim.Node) bool {
-			return n.IsRunning() && n.Local.Revision != 0 && n.Local.RoutesByID[tile.ID] != nil && !n.Local.RoutesByID[tile.ID].IsNew
+			return n.IsRunning() && n.Local.Revision != 0 && n.Local.GetRoute(tile.ID) != nil && !n.Local.GetRoute(tile.ID).IsNew
 		})
 }
 

@@ -23,8 +23,8 @@ func (r *run) listBackups(tile *topology.LocalTile) []*sim.Node {
 }
 
 func suspectOwner(n *sim.Node, tile *topology.LocalTile) {
-	if n.IsRunning() && n.Local.RoutesByTile[tile.Name] != nil {
-		route := n.Local.RoutesByTile[tile.Name]
+	if n.IsRunning() && n.Local.GetRouteByName(tile.Name) != nil {
+		route := n.Local.GetRouteByName(tile.Name)
 		n.Submit(func(machine *node.Node) { machine.SuspectOwner(route) })
 	}
 }

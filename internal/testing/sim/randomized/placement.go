@@ -24,7 +24,7 @@ const (
 
 // countMoves counts the moves that no command asked for.
 func (r *run) countMoves(previous *clusterstate.State) {
-	for _, placement := range r.cluster.State.Placements {
+	for placement := range r.cluster.State.Placements.Values() {
 		old := previous.Find(placement.Tile)
 		if old == nil || slices.ContainsFunc(r.operations, func(o *operation) bool { return o.subject == r.cluster.DescribeTile(placement.Tile) }) {
 			continue
@@ -48,12 +48,12 @@ func (r *run) hasThreeReplicas() bool {
 	}
 	remaining := slices.DeleteFunc(slices.Clone(r.cluster.Topology.Nodes), func(peer *topology.Peer) bool { return slices.Contains(state.Retiring, peer.ID) })
 	return topology.CountMachines(remaining) >= 3 && !slices.ContainsFunc(r.operations, func(o *operation) bool { return o.leavesTwoMachines }) &&
-		!slices.ContainsFunc(state.Placements, func(placement clusterstate.Placement) bool { return len(placement.Replicas) < 3 })
+		!slices.ContainsFunc(state.Placements.ToSlice(), func(placement *clusterstate.Placement) bool { return len(placement.Replicas) < 3 })
 }
 
 // findUnrepairedTile describes a log that still has a replica on lost, although a spare machine runs (P10).
 func (r *run) findUnrepairedTile(lost *sim.Machine) string {
-	for _, placement := range r.cluster.State.Placements {
+	for placement := range r.cluster.State.Placements.Values() {
 		var machines []*sim.Machine
 		for _, id := range placement.Replicas {
 			machines = append(machines, r.cluster.GetNodeByID(id).Machine)
@@ -92,9 +92,9 @@ func (r *run) findPlacementDeviation() string {
 			return deviation
 		}
 	}
-	for index := range r.cluster.State.Placements {
-		if deviation := r.findUnfinishedPlacement(&r.cluster.State.Placements[index]); deviation != "" {
-			return r.cluster.DescribeTile(r.cluster.State.Placements[index].Tile) + " " + deviation
+	for placement := range r.cluster.State.Placements.Values() {
+		if deviation := r.findUnfinishedPlacement(placement); deviation != "" {
+			return r.cluster.DescribeTile(placement.Tile) + " " + deviation
 		}
 	}
 	return ""
@@ -111,7 +111,7 @@ func (r *run) findStaleNode(n *sim.Node) string {
 			return fmt.Sprintf("%s has not dropped its replica of %s", n, r.cluster.DescribeTile(tile))
 		}
 	}
-	for _, placement := range r.cluster.State.Placements {
+	for placement := range r.cluster.State.Placements.Values() {
 		if slices.Contains(placement.Replicas, n.ID) && !slices.Contains(held, placement.Tile) {
 			return fmt.Sprintf("%s has no replica of %s", n, r.cluster.DescribeTile(placement.Tile))
 		}

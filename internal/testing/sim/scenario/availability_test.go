@@ -22,7 +22,7 @@ func (s replicaSet) requireWrite(timeout time.Duration, failed *sim.Node) {
 	s.require(s.PollUntil(timeout, 5*time.Millisecond, func() bool {
 		for _, n := range s.Nodes {
 			if n != failed {
-				n.Submit(func(machine *node.Node) { machine.SuspectOwner(n.Local.RoutesByTile[soleTile]) })
+				n.Submit(func(machine *node.Node) { machine.SuspectOwner(n.Local.GetRouteByName(soleTile)) })
 			}
 			if n != failed && isOwner(n, soleTile) {
 				attempts = append(attempts, s.submitAt(n))

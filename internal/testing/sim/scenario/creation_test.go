@@ -383,7 +383,7 @@ func TestRestartedReplicaDoesNotProveThatALogIsNew(t *testing.T) {
 	b.Start()
 	s.deliver(queries)
 	s.RunFor(time.Minute)
-	s.require(b.Local.RoutesByTile["first"].IsNew && !s.hasOwner("first"), "b and c to create no second log")
+	s.require(b.Local.GetRouteByName("first").IsNew && !s.hasOwner("first"), "b and c to create no second log")
 	s.remove(appends)
 	s.startAndSettle("a")
 	s.requireShownValue(firstTilePath, "kept")
@@ -426,7 +426,7 @@ func TestImageOfTheFirstRevisionCreatesNoSecondLog(t *testing.T) {
 	a.Machine.RollBack(image)
 	s.startAndSettle("abc")
 	s.RunFor(time.Minute)
-	s.require(former[2].Local.RoutesByTile["first"].IsNew && !isOwner(a, "first"), "a not to create the tile again")
+	s.require(former[2].Local.GetRouteByName("first").IsNew && !isOwner(a, "first"), "a not to create the tile again")
 	s.requireShownValue(firstTilePath, "kept")
 }
 

@@ -245,7 +245,7 @@ func TestSuspicionOfOneBackupReachesTheOther(t *testing.T) {
 	s.RunFor(20 * time.Millisecond)
 	lostAt := s.Now()
 	suspicion := intercept[wire.Owner](s.scenario, s.b, s.c)
-	s.b.Submit(func(machine *node.Node) { machine.SuspectOwner(s.b.Local.RoutesByTile[soleTile]) })
+	s.b.Submit(func(machine *node.Node) { machine.SuspectOwner(s.b.Local.GetRouteByName(soleTile)) })
 	s.RunFor(20 * time.Millisecond)
 	s.remove(suspicion)
 	s.waitUntil("a failover", func() bool { return isOwner(s.b, soleTile) || isOwner(s.c, soleTile) })

@@ -198,7 +198,7 @@ func TestSwapWithinAMachineDoesNotBlockRepairs(t *testing.T) {
 	s.rules = append(s.rules, copies)
 	s.awaitOperation(s.beginApply(makeSwapFile(2)))
 	s.waitUntil("96 copies to each node", func() bool {
-		return len(slices.DeleteFunc(slices.Clone(s.State.Placements), func(placement clusterstate.Placement) bool { return placement.Added == 0 })) == 2*96
+		return len(slices.DeleteFunc(s.State.Placements.ToSlice(), func(placement *clusterstate.Placement) bool { return placement.Added == 0 })) == 2*96
 	})
 	failed := s.GetNode("c")
 	failed.Crash()

@@ -89,7 +89,7 @@ func TestSuspicionEndsWhenRoundTripNearsTheFailureTimeout(t *testing.T) {
 		}
 	}
 	for range 300 {
-		s.b.Submit(func(machine *node.Node) { machine.SuspectOwner(machine.Topology().RoutesByTile[soleTile]) })
+		s.b.Submit(func(machine *node.Node) { machine.SuspectOwner(machine.Topology().GetRouteByName(soleTile)) })
 		probeCount = 0
 		s.RunFor(time.Second)
 		s.require(probeCount <= maxProbesPerSecond, fmt.Sprintf("at most %d probes in a second, but there are %d", maxProbesPerSecond, probeCount))

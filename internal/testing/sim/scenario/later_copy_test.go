@@ -154,7 +154,7 @@ func TestMissedRemovalSpreadsWithoutAController(t *testing.T) {
 	s.startAndSettle("x")
 	s.RunFor(4 * settleTime)
 	for _, n := range s.listNodes("abc") {
-		s.require(n.Local.RoutesByID[topology.NewTileID("first")] == nil, n.Name+" to have learned of the removal")
+		s.require(n.Local.GetRoute(topology.NewTileID("first")) == nil, n.Name+" to have learned of the removal")
 	}
 }
 

@@ -80,7 +80,7 @@ func TestMinEpochIsAnEpochWithTheRevisionOfTheRemoval(t *testing.T) {
 	s.excludeC()
 	elections := intercept[wire.Query](s.scenario, s.a, nil)
 	s.awaitReplacement(s.c)
-	tile := s.a.Local.RoutesByTile[soleTile].ID
+	tile := s.a.Local.GetRouteByName(soleTile).ID
 	revision := s.State.Find(tile).RemovalRevision
 	s.RunFor(2 * time.Second)
 	s.require(s.State.Find(tile).MinEpoch == 0, "no minimum epoch while the epoch predates the removal")

@@ -35,7 +35,7 @@ func (s replicaSet) replaceBackup(removed, added *sim.Node) {
 
 func (s replicaSet) awaitRelease(n *sim.Node) {
 	s.t.Helper()
-	s.waitUntil(n.Name+" to drop its replica", func() bool { return n.Local.RoutesByTile[soleTile].MinEpoch > 0 && s.disks[n].Epoch.Number == 0 })
+	s.waitUntil(n.Name+" to drop its replica", func() bool { return n.Local.GetRouteByName(soleTile).MinEpoch > 0 && s.disks[n].Epoch.Number == 0 })
 }
 
 func proposesMinEpoch(m *wire.Report) bool {

@@ -47,7 +47,7 @@ func TestTileWithoutBackupsUnsettlesNoOtherWatchOfItsNode(t *testing.T) {
 			})
 			s.RunFor(time.Second)
 			sinks["a"].reasons = nil
-			for _, backup := range watcher.Local.RoutesByTile[test.stoppedTile].Replicas[1:] {
+			for _, backup := range watcher.Local.GetRouteByName(test.stoppedTile).Replicas[1:] {
 				s.GetNode(backup.Name).Crash()
 			}
 			s.RunFor(500 * time.Millisecond)

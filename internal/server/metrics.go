@@ -171,7 +171,7 @@ func (o metricOutput) sendSummary(summary *node.Summary) {
 	o.sendCounter("sheaf_unhealthy_verdicts_total", "Times that the node has become unhealthy.", summary.Health.VerdictCount)
 	o.sendGauge("sheaf_node_incarnation", "The node's incarnation, which grows with each recovery.", float64(summary.Incarnation))
 	o.sendGauge("sheaf_cells", "Cells that the node's tiles hold.", float64(summary.CellCount))
-	o.sendGauge("sheaf_conflicted_cells", "Cells of the node's tiles that have concurrent writes.", float64(summary.ConflictCount))
+	o.sendGauge("sheaf_conflicted_cells", "Cells of the node's tiles that have concurrent writes, or readings beyond their tolerance.", float64(summary.ConflictCount))
 	o.sendGauge("sheaf_log_bytes", "Size of the replicated logs in memory.", float64(summary.LogBytes))
 	o.sendGauge("sheaf_history_bytes", "Size of the superseded cell states that serve atVersion.", float64(summary.HistoryBytes))
 	o.sendGauge("sheaf_uncommitted_bytes", "Size of the writes that wait for their commit.", float64(summary.PendingWriteBytes))

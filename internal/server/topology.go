@@ -68,10 +68,7 @@ func (s *Server) encodeTopology() (*codec.Message, error) {
 		response.Tiles = append(response.Tiles, tile)
 	}
 	for _, field := range local.Fields {
-		response.Fields = append(response.Fields, &sheafv1.FieldDefinition{
-			Name: field.Name, Type: codec.GetTypeName(field.Type), Merge: mergeRuleNames[field.Merge],
-			Modulus: field.Modulus, ResidualUnit: field.ResidualUnit,
-		})
+		response.Fields = append(response.Fields, convertField(field))
 	}
 	for _, tile := range local.Tiles {
 		for _, overlap := range tile.Overlaps {
@@ -85,6 +82,17 @@ func (s *Server) encodeTopology() (*codec.Message, error) {
 	}
 	data, err := proto.Marshal(response)
 	return &codec.Message{Prototype: (*sheafv1.GetTopologyResponse)(nil), Data: data}, err
+}
+
+func convertField(field *topology.Field) *sheafv1.FieldDefinition {
+	definition := &sheafv1.FieldDefinition{
+		Name: field.Name, Type: codec.GetTypeName(field.Type), Merge: mergeRuleNames[field.Merge],
+		Modulus: field.Modulus, ResidualUnit: field.ResidualUnit, Tolerance: field.Tolerance,
+	}
+	if field.SupersedesOwn {
+		definition.Supersedes = topology.SupersedesOwn
+	}
+	return definition
 }
 
 func convertPlacement(route *topology.Route) *sheafv1.TileRoute {

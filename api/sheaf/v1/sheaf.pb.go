@@ -455,10 +455,15 @@ type Write struct {
 	Strip string                 `protobuf:"bytes,1,opt,name=strip,proto3" json:"strip,omitempty"`
 	Field string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
 	Key   string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	// In the tile's coordinates. Exactly one of value and delete is set.
-	Value         *Value        `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
-	Delete        bool          `protobuf:"varint,5,opt,name=delete,proto3" json:"delete,omitempty"`
-	Precondition  *Precondition `protobuf:"bytes,6,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	// In the tile's coordinates. Exactly one of value, delete and check_only is set.
+	Value        *Value        `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	Delete       bool          `protobuf:"varint,5,opt,name=delete,proto3" json:"delete,omitempty"`
+	Precondition *Precondition `protobuf:"bytes,6,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	// When the value was observed, in Unix milliseconds on the writer's clock. The request fails with failed_precondition
+	// if a write that this one would supersede was observed later. 0 is compared with nothing.
+	ObservedAtMs uint64 `protobuf:"varint,100,opt,name=observed_at_ms,json=observedAtMs,proto3" json:"observed_at_ms,omitempty"`
+	// Only checks the precondition, and leaves the key unchanged. Its WriteResult is empty.
+	CheckOnly     bool `protobuf:"varint,101,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +538,20 @@ func (x *Write) GetPrecondition() *Precondition {
 		return x.Precondition
 	}
 	return nil
+}
+
+func (x *Write) GetObservedAtMs() uint64 {
+	if x != nil {
+		return x.ObservedAtMs
+	}
+	return 0
+}
+
+func (x *Write) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
+	}
+	return false
 }
 
 type WriteRequest struct {
@@ -840,7 +859,7 @@ func (x *WriteResponse) GetSession() string {
 	return ""
 }
 
-// Conflict is a concurrent write that the field's merge rule did not choose.
+// Conflict is a concurrent write, or another tile's reading, that the field's merge rule did not choose.
 type Conflict struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Value        *Value                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
@@ -848,7 +867,10 @@ type Conflict struct {
 	Deleted      bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	OverlapValue *Value                 `protobuf:"bytes,4,opt,name=overlap_value,json=overlapValue,proto3" json:"overlap_value,omitempty"`
 	// Watch and ReadTile leave out the values that follow a cell's first 256 KiB of text. ReadOverlap has them all.
-	ValueOmitted  bool `protobuf:"varint,5,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
+	ValueOmitted bool `protobuf:"varint,5,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
+	// As in Cell.
+	Expired       bool   `protobuf:"varint,100,opt,name=expired,proto3" json:"expired,omitempty"`
+	ObservedAtMs  uint64 `protobuf:"varint,101,opt,name=observed_at_ms,json=observedAtMs,proto3" json:"observed_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +940,20 @@ func (x *Conflict) GetValueOmitted() bool {
 	return false
 }
 
+func (x *Conflict) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
+func (x *Conflict) GetObservedAtMs() uint64 {
+	if x != nil {
+		return x.ObservedAtMs
+	}
+	return 0
+}
+
 type Cell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Strip string                 `protobuf:"bytes,1,opt,name=strip,proto3" json:"strip,omitempty"`
@@ -932,7 +968,16 @@ type Cell struct {
 	// ReadOverlap and Watch: the value in the overlap's coordinates.
 	OverlapValue *Value `protobuf:"bytes,8,opt,name=overlap_value,json=overlapValue,proto3" json:"overlap_value,omitempty"`
 	// ReadTile: every overlap of the tile that carries the strip is agreed with exactly this cell.
-	Settled       bool `protobuf:"varint,9,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,9,opt,name=settled,proto3" json:"settled,omitempty"`
+	// If the field supersedes "own": the largest difference between two of the cell's values, in overlap coordinates and
+	// around the circle for a modulus. Unequal texts differ by 1.
+	Spread float64 `protobuf:"fixed64,100,opt,name=spread,proto3" json:"spread,omitempty"`
+	// The cell lists conflicts, but does not count as a conflict, because spread is at most the field's tolerance.
+	WithinTolerance bool `protobuf:"varint,101,opt,name=within_tolerance,json=withinTolerance,proto3" json:"within_tolerance,omitempty"`
+	// The write of value is older than the field's ttl_ms. Each conflict has its own flag.
+	Expired bool `protobuf:"varint,102,opt,name=expired,proto3" json:"expired,omitempty"`
+	// That of the write, or 0.
+	ObservedAtMs  uint64 `protobuf:"varint,103,opt,name=observed_at_ms,json=observedAtMs,proto3" json:"observed_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1073,34 @@ func (x *Cell) GetSettled() bool {
 		return x.Settled
 	}
 	return false
+}
+
+func (x *Cell) GetSpread() float64 {
+	if x != nil {
+		return x.Spread
+	}
+	return 0
+}
+
+func (x *Cell) GetWithinTolerance() bool {
+	if x != nil {
+		return x.WithinTolerance
+	}
+	return false
+}
+
+func (x *Cell) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
+func (x *Cell) GetObservedAtMs() uint64 {
+	if x != nil {
+		return x.ObservedAtMs
+	}
+	return 0
 }
 
 type ReadOverlapRequest struct {
@@ -1136,7 +1209,7 @@ type ReadOverlapResponse struct {
 	// The estimated norm of the coboundary on this overlap. Absent means unknown, not zero.
 	Residual      *float64 `protobuf:"fixed64,4,opt,name=residual,proto3,oneof" json:"residual,omitempty"`
 	ResidualAgeMs uint32   `protobuf:"varint,5,opt,name=residual_age_ms,json=residualAgeMs,proto3" json:"residual_age_ms,omitempty"`
-	// The number of cells that have conflicts.
+	// The number of cells that have conflicts, except those within_tolerance.
 	ConflictCount uint32  `protobuf:"varint,6,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
 	Cells         []*Cell `protobuf:"bytes,7,rep,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3617,9 +3690,15 @@ type FieldDefinition struct {
 	// "integer", "number" or "text".
 	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	// "latest", "min" or "max".
-	Merge         string  `protobuf:"bytes,3,opt,name=merge,proto3" json:"merge,omitempty"`
-	Modulus       int64   `protobuf:"varint,4,opt,name=modulus,proto3" json:"modulus,omitempty"`
-	ResidualUnit  float64 `protobuf:"fixed64,5,opt,name=residual_unit,json=residualUnit,proto3" json:"residual_unit,omitempty"`
+	Merge        string  `protobuf:"bytes,3,opt,name=merge,proto3" json:"merge,omitempty"`
+	Modulus      int64   `protobuf:"varint,4,opt,name=modulus,proto3" json:"modulus,omitempty"`
+	ResidualUnit float64 `protobuf:"fixed64,5,opt,name=residual_unit,json=residualUnit,proto3" json:"residual_unit,omitempty"`
+	// "own" if a write supersedes only its own tile's reading, and otherwise empty.
+	Supersedes string  `protobuf:"bytes,100,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
+	Tolerance  float64 `protobuf:"fixed64,101,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	// 0 if values never expire.
+	TtlMs         uint64 `protobuf:"varint,102,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Exclusive     bool   `protobuf:"varint,103,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3687,6 +3766,34 @@ func (x *FieldDefinition) GetResidualUnit() float64 {
 		return x.ResidualUnit
 	}
 	return 0
+}
+
+func (x *FieldDefinition) GetSupersedes() string {
+	if x != nil {
+		return x.Supersedes
+	}
+	return ""
+}
+
+func (x *FieldDefinition) GetTolerance() float64 {
+	if x != nil {
+		return x.Tolerance
+	}
+	return 0
+}
+
+func (x *FieldDefinition) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *FieldDefinition) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
 }
 
 type OverlapRoute struct {
@@ -5138,14 +5245,17 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\"=\n" +
 	"\fPrecondition\x12-\n" +
-	"\bversions\x18\x01 \x03(\v2\x11.sheaf.v1.VersionR\bversions\"\xc0\x01\n" +
+	"\bversions\x18\x01 \x03(\v2\x11.sheaf.v1.VersionR\bversions\"\x85\x02\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05strip\x18\x01 \x01(\tR\x05strip\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12%\n" +
 	"\x05value\x18\x04 \x01(\v2\x0f.sheaf.v1.ValueR\x05value\x12\x16\n" +
 	"\x06delete\x18\x05 \x01(\bR\x06delete\x12:\n" +
-	"\fprecondition\x18\x06 \x01(\v2\x16.sheaf.v1.PreconditionR\fprecondition\"\xc3\x01\n" +
+	"\fprecondition\x18\x06 \x01(\v2\x16.sheaf.v1.PreconditionR\fprecondition\x12$\n" +
+	"\x0eobserved_at_ms\x18d \x01(\x04R\fobservedAtMs\x12\x1d\n" +
+	"\n" +
+	"check_only\x18e \x01(\bR\tcheckOnly\"\xc3\x01\n" +
 	"\fWriteRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12'\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0f.sheaf.v1.WriteR\x06writes\x12\x1f\n" +
@@ -5173,13 +5283,15 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x15.sheaf.v1.WriteResultR\aresults\x120\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x16.sheaf.v1.WriteOutcomeR\aoutcome\x12*\n" +
 	"\x05error\x18\x03 \x01(\v2\x14.sheaf.v1.WriteErrorR\x05error\x12\x18\n" +
-	"\asession\x18\x04 \x01(\tR\asession\"\xd3\x01\n" +
+	"\asession\x18\x04 \x01(\tR\asession\"\x93\x02\n" +
 	"\bConflict\x12%\n" +
 	"\x05value\x18\x01 \x01(\v2\x0f.sheaf.v1.ValueR\x05value\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.sheaf.v1.VersionR\aversion\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x124\n" +
 	"\roverlap_value\x18\x04 \x01(\v2\x0f.sheaf.v1.ValueR\foverlapValue\x12#\n" +
-	"\rvalue_omitted\x18\x05 \x01(\bR\fvalueOmitted\"\xb4\x02\n" +
+	"\rvalue_omitted\x18\x05 \x01(\bR\fvalueOmitted\x12\x18\n" +
+	"\aexpired\x18d \x01(\bR\aexpired\x12$\n" +
+	"\x0eobserved_at_ms\x18e \x01(\x04R\fobservedAtMs\"\xb7\x03\n" +
 	"\x04Cell\x12\x14\n" +
 	"\x05strip\x18\x01 \x01(\tR\x05strip\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x10\n" +
@@ -5189,7 +5301,11 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x120\n" +
 	"\tconflicts\x18\a \x03(\v2\x12.sheaf.v1.ConflictR\tconflicts\x124\n" +
 	"\roverlap_value\x18\b \x01(\v2\x0f.sheaf.v1.ValueR\foverlapValue\x12\x18\n" +
-	"\asettled\x18\t \x01(\bR\asettled\"\xd5\x01\n" +
+	"\asettled\x18\t \x01(\bR\asettled\x12\x16\n" +
+	"\x06spread\x18d \x01(\x01R\x06spread\x12)\n" +
+	"\x10within_tolerance\x18e \x01(\bR\x0fwithinTolerance\x12\x18\n" +
+	"\aexpired\x18f \x01(\bR\aexpired\x12$\n" +
+	"\x0eobserved_at_ms\x18g \x01(\x04R\fobservedAtMs\"\xd5\x01\n" +
 	"\x12ReadOverlapRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x18\n" +
 	"\aoverlap\x18\x02 \x01(\tR\aoverlap\x12\x1d\n" +
@@ -5407,13 +5523,19 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aA\n" +
 	"\x13UnhealthyNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\x02\n" +
 	"\x0fFieldDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
 	"\x05merge\x18\x03 \x01(\tR\x05merge\x12\x18\n" +
 	"\amodulus\x18\x04 \x01(\x03R\amodulus\x12#\n" +
-	"\rresidual_unit\x18\x05 \x01(\x01R\fresidualUnit\"\x90\x01\n" +
+	"\rresidual_unit\x18\x05 \x01(\x01R\fresidualUnit\x12\x1e\n" +
+	"\n" +
+	"supersedes\x18d \x01(\tR\n" +
+	"supersedes\x12\x1c\n" +
+	"\ttolerance\x18e \x01(\x01R\ttolerance\x12\x15\n" +
+	"\x06ttl_ms\x18f \x01(\x04R\x05ttlMs\x12\x1c\n" +
+	"\texclusive\x18g \x01(\bR\texclusive\"\x90\x01\n" +
 	"\fOverlapRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05tiles\x18\x02 \x03(\tR\x05tiles\x12\x16\n" +

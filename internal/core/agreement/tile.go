@@ -136,8 +136,9 @@ func (t *Tile) join(update section.Update, groups order.Groups, source *Endpoint
 	if isChanged {
 		t.tracker.Find(c.Strip).RecordJoin(c, previous, groups.Find(c.Strip))
 	}
-	if c.Register().GetFloor() > update.Register.GetFloor() {
+	if c.Register().GetFloor() > update.Register.GetFloor() && (previous.IsEmpty() || !c.Field.SupersedesOwn) {
 		// Tiles that have removed the purged cell get no floor from the broadcast, so their register differs from this one.
+		// No reading's delta has a floor, and only the first after a purge needs the overlaps.
 		delivery = DeliveryByOverlap
 	}
 	for _, index := range c.Strip.OverlapIndexes {

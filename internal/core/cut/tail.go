@@ -37,13 +37,17 @@ func (changes tailChanges) observeRecord(record *stored.Record, updates []sectio
 		}
 		changed.earlier = append(changed.earlier, current)
 		if record.Type == stored.RecordWrite {
-			changed.addOwnWrite(update.Register)
+			changed.addOwnWrite(update.Register, update.Cell.Field.SupersedesOwn)
 		}
 	}
 }
 
-func (c *tailCell) addOwnWrite(delta cell.Register) {
+func (c *tailCell) addOwnWrite(delta cell.Register, isReading bool) {
 	c.own = cell.Join(c.own, delta)
+	if isReading && delta.Summarize().EntryCount == 1 {
+		// It supersedes no other tile's write, so it continues no chain.
+		return
+	}
 	for index, register := range slices.Backward(c.earlier) {
 		if joined := cell.Join(c.own, register); joined.Summarize().LiveCount == 1 {
 			c.own, c.earlier = joined, slices.Delete(c.earlier, 0, index+1)

@@ -7,6 +7,9 @@ import (
 // A deleted key leaves the section in two steps. The tile that wrote the delete purges it, by a change that replaces
 // the register with a floor and spreads like a write. The purged cell then has the digest of an absent one. Each tile
 // removes it as soon as its own watermark implies the floor and no view can read an earlier state.
+//
+// No write supersedes the delete with which another tile has withdrawn its reading, so a train's key would gain an entry for each
+// tile that it passes. Such a delete is therefore purged by itself: the change has a floor, and every live entry that remains.
 
 // compactionDivisor bounds the share of removed cells that a strip keeps in memory. A node at its memory limit accepts
 // writes again only once it has freed some.
@@ -67,12 +70,25 @@ func (u *Update) Resolve() {
 	}
 }
 
-// isDeletedHere reports that every live write, if there is any, is a delete, and that the latest write is this tile's.
-// The strip's first member stands in for the former ones.
-func (c *Cell) isDeletedHere(summary *cell.Summary) bool {
-	return summary.DeleteCount == summary.LiveCount && c.Strip.isResponsibleFor(summary.LatestWrite.Origin)
+// findGarbage returns the timestamp that getSweepLimit must reach, and false unless the cell is empty or this tile must purge it.
+// That falls to the tile of the latest write if every live one is a delete, and otherwise to a tile that has withdrawn its reading.
+func (c *Cell) findGarbage() (timestamp uint64, isGarbage bool) {
+	summary := c.register.Summarize()
+	if summary.DeleteCount == summary.LiveCount {
+		return summary.MaxTimestamp, c.register.IsEmpty() || c.Strip.isResponsibleFor(summary.LatestWrite.Origin)
+	}
+	if summary.DeleteCount == 0 || !c.Field.SupersedesOwn {
+		return 0, false
+	}
+	for entry := range c.register.Entries() {
+		if entry.Value == cell.Deleted && c.Strip.isResponsibleFor(entry.Origin) {
+			timestamp = max(timestamp, entry.Timestamp)
+		}
+	}
+	return timestamp, timestamp != 0
 }
 
+// isResponsibleFor lets the strip's first member stand in for the former ones.
 func (s *Strip) isResponsibleFor(origin cell.TileID) bool {
 	if origin == s.Origin || s.MemberIndex != 0 {
 		return origin == s.Origin
@@ -91,14 +107,18 @@ func (c *Cell) getSweepLimit() uint64 {
 
 // QueueIfGarbage makes Sweep look at a cell that is empty, or that this tile has deleted.
 func (c *Cell) QueueIfGarbage() {
-	s, summary := c.Strip, c.Register().Summarize()
-	if c.isGarbage || c.isRemoved || !c.Register().IsEmpty() && !c.isDeletedHere(&summary) {
+	if c.isGarbage || c.isRemoved {
 		return
 	}
+	timestamp, isGarbage := c.findGarbage()
+	if !isGarbage {
+		return
+	}
+	s := c.Strip
 	switch {
 	case c.register.IsEmpty() && c.isQueuedForRemoval:
 		return
-	case summary.MaxTimestamp > c.getSweepLimit():
+	case timestamp > c.getSweepLimit():
 		c.isGarbage, s.waiting = true, append(s.waiting, c)
 	case c.register.IsEmpty():
 		c.isQueuedForRemoval, s.removable = true, append(s.removable, c)
@@ -174,12 +194,12 @@ func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)
 
 func (s *Strip) sweepCell(c *Cell, isInUse func(*Cell) bool, purge func(Update)) {
 	c.isGarbage = false
-	switch summary := c.register.Summarize(); {
+	switch timestamp, isGarbage := c.findGarbage(); {
 	case c.isRemoved: // Its entry in another queue came first.
-	case summary.MaxTimestamp > c.getSweepLimit():
+	case timestamp > c.getSweepLimit():
 		c.QueueIfGarbage()
-	case purge != nil && c.isDeletedHere(&summary):
-		purge(Update{c, cell.NewPurged(summary.MaxTimestamp)})
+	case purge != nil && isGarbage && !c.register.IsEmpty():
+		purge(Update{c, c.register.PurgeDeletes(timestamp)})
 	case !c.register.IsEmpty() || c.hasHistory() || c.PendingCount > 0 || c.IsUnlogged || isInUse(c):
 		c.QueueIfGarbage()
 	default:

@@ -112,10 +112,10 @@ func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 	strip, difference := c.Strip, c.computeDigest(register).Subtract(c.ComputeDigest())
 	strip.Section.LiveBytes += c.estimateSize(register) - c.estimateSize(c.register)
 	strip.recordFloor(c, register)
-	if c.register.HasConflict() {
+	if strip.IsConflict(c.Field, c.register) {
 		strip.ConflictCount--
 	}
-	if register.HasConflict() {
+	if strip.IsConflict(c.Field, register) {
 		strip.ConflictCount++
 	}
 	s.sequence++

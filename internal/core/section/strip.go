@@ -40,7 +40,7 @@ type Strip struct {
 	*topology.LocalStrip
 	garbage
 
-	// ConflictCount is the number of cells that have more than one live write.
+	// ConflictCount is the number of cells that count as conflicts.
 	ConflictCount int
 	// NextSerial is that of the next cell.
 	NextSerial uint32

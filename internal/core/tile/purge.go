@@ -51,6 +51,11 @@ func (t purgeOwner) IsInUse(c *section.Cell) bool {
 }
 
 func (t purgeOwner) PublishPurge(update section.Update) {
+	if !update.Register.IsEmpty() {
+		// A broadcast would bring the remaining readings without their marks' prefixes.
+		t.endpoints.Join(update, agreement.DeliveryByOverlap)
+		return
+	}
 	t.publish(update)
 	t.host.counters.PurgedKeyCount++
 }

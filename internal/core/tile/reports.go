@@ -10,7 +10,7 @@ import (
 // Statistics describes the tiles of a Host. The counts of requests and purges are those since it was created.
 type Statistics struct {
 	OwnedTileCount, CellCount, WatchCount uint64
-	// ConflictCount is the number of those cells that have more than one live write.
+	// ConflictCount is the number of those cells that count as conflicts.
 	ConflictCount uint64
 	// BacklogCellCount is the number of cells that neighbours have not acknowledged.
 	BacklogCellCount uint64

@@ -89,6 +89,24 @@ func (t *ownedTile) getAcceptedRegister(c *section.Cell) cell.Register {
 	return cell.Join(c.Pending, c.Register())
 }
 
+// makeDelta returns the change of c by write, its timestamp, and a register whose live entries it supersedes.
+func (t *ownedTile) makeDelta(c *section.Cell, write *Write) (delta cell.Register, timestamp uint64, superseded cell.Register) {
+	h, previous := t.host, t.getAcceptedRegister(c)
+	timestamp = previous.ComputeNextTimestamp(max(h.Clock.Wall, t.purger.GetMinTimestamp(c.Strip)))
+	written := cell.Entry{Version: cell.Version{Origin: c.Strip.Origin, Timestamp: timestamp}, Value: write.Value}
+	if c.Field.SupersedesOwn && !write.HasPrecondition {
+		// A floor would end the other tiles' readings at a tile that lacks their successors.
+		superseded = c.Strip.SelectSuperseded(c.Field, previous)
+		return superseded.Supersede(written), timestamp, superseded
+	}
+	delta = previous.Supersede(written)
+	if c.IsUnlogged && c.Strip.CountOrigins() > 2 {
+		// The log may list a third origin's write as live, which only the unlogged write has superseded.
+		delta = cell.Join(c.Register(), delta)
+	}
+	return t.purger.AddFloor(c.Strip, previous, delta), timestamp, previous
+}
+
 func (t *ownedTile) appendWrite(request *WriteRequest) {
 	h, w := t.host, &pendingWrite{tile: t, request: request}
 	w.updates = slices.Grow(w.firstUpdate[:0], len(request.Writes))
@@ -99,16 +117,10 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 		if c == nil {
 			c = t.section.Strips[write.Strip.Index].CreateCell(t.findField(write.Key), h.key)
 		}
-		previous := t.getAcceptedRegister(c)
-		delta, version := previous.Write(c.Strip.Origin, max(h.Clock.Wall, t.purger.GetMinTimestamp(c.Strip)), write.Value)
-		if c.IsUnlogged && c.Strip.CountOrigins() > 2 {
-			// The log may list a third origin's write as live, which only the unlogged write has superseded.
-			delta = cell.Join(c.Register(), delta)
-		}
-		delta = t.purger.AddFloor(c.Strip, previous, delta)
+		delta, timestamp, superseded := t.makeDelta(c, write)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++
-		w.updates, h.out = append(w.updates, section.Update{Cell: c, Register: delta}), stored.AppendResult(h.out, version.Timestamp, previous)
+		w.updates, h.out = append(w.updates, section.Update{Cell: c, Register: delta}), stored.AppendResult(h.out, timestamp, superseded)
 	}
 	w.outcome.Results = WriteResults(h.out)
 

@@ -38,4 +38,7 @@ var (
 	Sites = Feature{"sites", 6}
 	// IntendedPlacements lets replicas return to the machines from which a repair has moved them.
 	IntendedPlacements = Feature{"intended placements", 6}
+
+	// Readings is the field properties "supersedes" and "tolerance".
+	Readings = Feature{`the field property "supersedes"`, 6}
 )

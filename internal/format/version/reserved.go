@@ -41,6 +41,7 @@ var Reservations = []Reservation{
 	{UnboundedForkHistory, [...]Range{{45, 47}, {19, 19}, {35, 37}, {7, 8}}, Range{26, 27}},
 	{AcceptedLoss, [...]Range{{48, 50}, {20, 22}, {38, 39}, {9, 11}}, Range{28, 30}},
 	{Sites, [...]Range{{51, 53}, {23, 23}, {40, 40}, {12, 14}}, Range{31, 34}},
+	{Readings, [...]Range{{54, 57}, {24, 28}, {41, 41}, {15, 15}}, Range{100, 109}},
 }
 
 // FindRequiredVersion returns the first version that decodes number, or false if nothing has released or reserved it.

@@ -37,6 +37,11 @@ func (r Register) RaiseFloor(floor uint64) Register {
 	return NewPurged(floor) + r.Filter(func(e Entry) bool { return e.IsLive() || e.Timestamp > floor })
 }
 
+// PurgeDeletes returns r with a floor in place of the deletes at or below it.
+func (r Register) PurgeDeletes(floor uint64) Register {
+	return r.Filter(func(e Entry) bool { return e.Value != Deleted || e.Timestamp > floor }).RaiseFloor(floor)
+}
+
 // Summary describes the entries of a register.
 type Summary struct {
 	EntryCount, LiveCount, DeleteCount int

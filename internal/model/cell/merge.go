@@ -17,7 +17,7 @@ func (rule MergeRule) Compare(a, b Sibling) int {
 		if order := cmp.Compare(b.Value.Kind, a.Value.Kind); order != 0 {
 			return order
 		}
-		order := compareValues(a.Value, b.Value)
+		order := CompareValues(a.Value, b.Value)
 		if rule == MergeMax {
 			order = -order
 		}
@@ -28,7 +28,14 @@ func (rule MergeRule) Compare(a, b Sibling) int {
 	return cmp.Or(cmp.Compare(b.Timestamp, a.Timestamp), cmp.Compare(b.Origin, a.Origin))
 }
 
-func compareValues(a, b Value) int {
+// CompareReadings is Compare for a field with one reading for each tile. A delete only withdraws its tile's reading, so
+// every rule prefers a value to it.
+func (rule MergeRule) CompareReadings(a, b Sibling) int {
+	return cmp.Or(cmp.Compare(b.Value.Kind, a.Value.Kind), rule.Compare(a, b))
+}
+
+// CompareValues orders two values of one kind.
+func CompareValues(a, b Value) int {
 	switch a.Kind {
 	case KindInteger:
 		return cmp.Compare(a.Integer(), b.Integer())

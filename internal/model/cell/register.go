@@ -137,11 +137,22 @@ func appendEntry(buffer []byte, entry Entry) []byte {
 // version of that write. The delta names only the live entries, so it stays small when many tiles
 // have written the key.
 func (r Register) Write(origin TileID, wallClock uint64, value Value) (Register, Version) {
-	written := Entry{Version{origin, max(wallClock, 1)}, value}
-	for rest := r; len(rest) > 0; rest = rest[rest.firstSize():] {
-		written.Timestamp = max(written.Timestamp, rest.firstTimestamp()+1)
+	version := Version{origin, r.ComputeNextTimestamp(wallClock)}
+	return r.Supersede(Entry{version, value}), version
+}
+
+// ComputeNextTimestamp returns wallClock, raised above every timestamp of r.
+func (r Register) ComputeNextTimestamp(wallClock uint64) uint64 {
+	timestamp := max(wallClock, 1)
+	for ; len(r) > 0; r = r[r.firstSize():] {
+		timestamp = max(timestamp, r.firstTimestamp()+1)
 	}
-	buffer, isWritten := make([]byte, 0, 128), false
+	return timestamp
+}
+
+// Supersede returns the delta in which written supersedes every live entry of r. Its timestamp must exceed theirs.
+func (r Register) Supersede(written Entry) Register {
+	buffer, origin, isWritten := make([]byte, 0, 128), written.Origin, false
 	for ; len(r) > 0; r = r[r.firstSize():] {
 		if !isWritten && r.firstOrigin() >= origin {
 			buffer, isWritten = appendEntry(buffer, written), true
@@ -153,12 +164,12 @@ func (r Register) Write(origin TileID, wallClock uint64, value Value) (Register,
 	if !isWritten {
 		buffer = appendEntry(buffer, written)
 	}
-	return Register(buffer), written.Version
+	return Register(buffer)
 }
 
 // Filter returns the register of the entries that are kept.
 func (r Register) Filter(isKept func(Entry) bool) Register {
-	var buffer []byte
+	buffer := make([]byte, 0, 128)
 	for entry := range r.Entries() {
 		if isKept(entry) {
 			buffer = appendEntry(buffer, entry)

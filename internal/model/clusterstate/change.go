@@ -90,7 +90,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	if next.File.Generation == current.Generation && len(difference.Changes) == 0 && len(difference.Refusals) == 1 {
 		return &Change{BaseRevision: current.Revision, Document: current}, &topology.Difference{}, nil
 	}
-	if err := checkSitesSupported(next.File, state.ClusterVersion); err != nil {
+	if err := checkPropertiesSupported(next.File, state.ClusterVersion); err != nil {
 		difference.Refusals = slices.Insert(difference.Refusals, 0, err.Error())
 	}
 	if len(difference.Refusals) > 0 {

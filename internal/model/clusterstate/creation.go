@@ -25,7 +25,7 @@ type CreationOptions struct {
 // Create returns the first revision, which places every tile as the file does, except on absent nodes.
 func Create(first *topology.Topology, options CreationOptions) (*State, error) {
 	clusterVersion := cmp.Or(options.ClusterVersion, version.Highest)
-	if err := checkSitesSupported(first.File, clusterVersion); err != nil {
+	if err := checkPropertiesSupported(first.File, clusterVersion); err != nil {
 		return nil, err
 	}
 	change, err := newChange(first, 0)

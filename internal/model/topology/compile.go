@@ -112,6 +112,7 @@ func (t *Topology) buildFields() {
 	for _, spec := range t.File.Fields {
 		nameID := NewFieldID(spec.Name)
 		field := &Field{ID: deriveID(nameID, t.Lineage.Fields[nameID]), Name: spec.Name, Type: fieldTypes[spec.Type], Merge: mergeRules[spec.Merge], ResidualUnit: 1}
+		field.SupersedesOwn, field.Tolerance = spec.Supersedes == SupersedesOwn, spec.Tolerance
 		if spec.Modulus != nil {
 			field.Modulus = *spec.Modulus
 		}

@@ -157,6 +157,7 @@ func (d *differ) compareFields() {
 			if previous.ResidualUnit != next.ResidualUnit {
 				d.addChange("field %q: residual_unit changes from %g to %g", name, previous.ResidualUnit, next.ResidualUnit)
 			}
+			d.compareReadingProperties(previous, next)
 		}
 	}
 }

@@ -43,6 +43,9 @@ type FieldSpec struct {
 	Merge        string   `json:"merge,omitempty" jsonschema:"Which of several concurrent writes a cell shows. Default latest."`
 	Modulus      *int64   `json:"modulus,omitempty" jsonschema:"Makes an integer field circular, with values from 0 to modulus - 1."`
 	ResidualUnit *float64 `json:"residual_unit,omitempty" jsonschema:"The difference that counts 1 in an overlap's residual. Default 1."`
+	// The rest need cluster version 6.
+	Supersedes string  `json:"supersedes,omitempty" jsonschema:"What a write replaces: all that its tile holds (default), or only its own tile's reading."`
+	Tolerance  float64 `json:"tolerance,omitzero" jsonschema:"The spread of the tiles' readings up to which a cell is no conflict. Default 0."`
 }
 
 // TileSpec declares a tile and its owner.

@@ -124,6 +124,9 @@ type Field struct {
 	Merge        cell.MergeRule
 	Modulus      int64
 	ResidualUnit float64
+	// SupersedesOwn makes a cell keep one reading for each tile. It is a conflict only if their spread exceeds Tolerance.
+	SupersedesOwn bool
+	Tolerance     float64
 }
 
 // FieldMaps holds the restriction maps that are not the identity, in the order of their fields' names.

@@ -30,6 +30,8 @@ func (s FieldSpec) indexProperties() propertyValues {
 	values.addValue(", merge", s.Merge, s.Merge == "" || s.Merge == "latest")
 	values.addValue(", modulus", modulus, modulus == 0)
 	values.addValue(", residual_unit", unit, unit == 1)
+	values.addValue(", supersedes", s.Supersedes, s.Supersedes != SupersedesOwn)
+	values.addValue(", tolerance", s.Tolerance, s.Tolerance == 0)
 	return values
 }
 

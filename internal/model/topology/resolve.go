@@ -60,7 +60,11 @@ func (s *LocalStrip) AppendSiblings(siblings []cell.Sibling, field *Field, regis
 		}
 		siblings = append(siblings, sibling)
 	}
-	if len(siblings) > start+1 {
+	switch {
+	case len(siblings) <= start+1:
+	case field.SupersedesOwn:
+		slices.SortFunc(siblings[start:], field.Merge.CompareReadings)
+	default:
 		slices.SortFunc(siblings[start:], field.Merge.Compare)
 	}
 	return siblings

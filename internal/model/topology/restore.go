@@ -33,6 +33,8 @@ func (t *Topology) ListMissingDefinitions(source *Topology) (problems []string) 
 			addProblem("field %q has modulus %d, expected %d", expected.Name, actual.Modulus, expected.Modulus)
 		case actual.Merge != expected.Merge:
 			addProblem("field %q has another merge rule", expected.Name)
+		case actual.SupersedesOwn != expected.SupersedesOwn:
+			addProblem(`field %q has another "supersedes"`, expected.Name)
 		}
 	}
 	for _, tile := range source.File.Tiles {

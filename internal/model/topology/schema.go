@@ -44,6 +44,8 @@ func BuildSchema() ([]byte, error) {
 	field.Properties["merge"].Enum = []any{"latest", "min", "max"}
 	field.Properties["modulus"].Minimum, field.Properties["modulus"].Maximum = new(2.0), new(float64(MaxOffset))
 	field.Properties["residual_unit"].Minimum = new(MinResidualUnit)
+	field.Properties["supersedes"].Enum = []any{SupersedesAll, SupersedesOwn}
+	field.Properties["tolerance"].Minimum = new(0.0)
 	tile.Properties["location"].Items = nil
 	tile.Properties["location"].PrefixItems = []*jsonschema.Schema{
 		{Type: "number", Minimum: new(-180.0), Maximum: new(180.0)},

@@ -125,6 +125,7 @@ func (v *validator) checkFields() {
 		if unit := field.ResidualUnit; unit != nil && (!(*unit >= MinResidualUnit) || math.IsInf(*unit, 0)) {
 			v.problems.add(subject, ".residual_unit", "residual_unit is %g, expected a positive number (at least %g)", *unit, MinResidualUnit)
 		}
+		v.checkReadingProperties(subject, &field)
 		switch {
 		case field.Modulus == nil:
 		case *field.Modulus < 2 || *field.Modulus > MaxOffset:

@@ -70,7 +70,16 @@ func appendCell(buffer []byte, field tag, content *node.Cell, overlap *topology.
 		}
 		buffer = endMessage(buffer, conflictStart)
 	}
-	return endMessage(appendFlag(buffer, tagCellSettled, content.IsSettled), start), len(siblings) > 1
+	hasConflicts = len(siblings) > 1
+	if hasConflicts && content.Field.SupersedesOwn {
+		spread := content.Field.ComputeSpread(siblings)
+		if spread > 0 {
+			buffer = appendDouble(buffer, tagCellSpread, spread)
+		}
+		hasConflicts = spread > content.Field.Tolerance
+		buffer = appendFlag(buffer, tagCellWithinTolerance, !hasConflicts)
+	}
+	return endMessage(appendFlag(buffer, tagCellSettled, content.IsSettled), start), hasConflicts
 }
 
 func appendSibling(buffer []byte, tags *siblingTags, content *node.Cell, sibling *cell.Sibling, overlap *topology.LocalOverlap) []byte {

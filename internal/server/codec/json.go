@@ -45,8 +45,14 @@ func transcodeJSON(buffer []byte, prototype proto.Message, data []byte) ([]byte,
 	return protojson.MarshalOptions{}.MarshalAppend(buffer, generated)
 }
 
-// jsonSchema holds the fields of a message by number. It leaves out those that are not transcoded.
-type jsonSchema [64]*jsonField
+// maxJSONFieldCount is the number of bits of an exclusionMask.
+const maxJSONFieldCount = 64
+
+// jsonSchema holds the fields of a message. It leaves out those that are not transcoded.
+type jsonSchema struct {
+	fields   []*jsonField
+	byNumber [256]*jsonField
+}
 
 type jsonField struct {
 	// index is the position in the declaration of the message.
@@ -58,7 +64,7 @@ type jsonField struct {
 	wireType protowire.Type
 	// omitsZero is set for a field without presence.
 	isList, omitsZero bool
-	// exclusionMask has a bit for the field's number, and for each other field of its oneof.
+	// exclusionMask has a bit for the field's index, and for each other field of its oneof.
 	exclusionMask uint64
 	enumValues    protoreflect.EnumValueDescriptors
 	message       *jsonSchema
@@ -86,8 +92,10 @@ func getJSONSchema(descriptor protoreflect.MessageDescriptor) *jsonSchema {
 		wireType, isTranscoded := transcodedKinds[field.Kind()]
 		// A message of another file may be a well-known type, which has a JSON form of its own.
 		isForeign := field.Message() != nil && field.Message().ParentFile() != descriptor.ParentFile()
-		if isTranscoded && !isForeign && !field.IsMap() && !field.IsPacked() && int(field.Number()) < len(schema) {
-			schema[field.Number()] = newJSONField(field, wireType)
+		if isTranscoded && !isForeign && !field.IsMap() && !field.IsPacked() && int(field.Number()) < len(schema.byNumber) &&
+			index < maxJSONFieldCount {
+			schema.byNumber[field.Number()] = newJSONField(field, wireType)
+			schema.fields = append(schema.fields, schema.byNumber[field.Number()])
 		}
 	}
 	jsonSchemas.Store(descriptor, schema)
@@ -97,14 +105,14 @@ func getJSONSchema(descriptor protoreflect.MessageDescriptor) *jsonSchema {
 func newJSONField(field protoreflect.FieldDescriptor, wireType protowire.Type) *jsonField {
 	f := &jsonField{
 		index: field.Index(), number: field.Number(), prefix: strconv.Quote(field.JSONName()) + ":", kind: field.Kind(), wireType: wireType,
-		isList: field.IsList(), omitsZero: !field.IsList() && !field.HasPresence(), exclusionMask: 1 << field.Number(),
+		isList: field.IsList(), omitsZero: !field.IsList() && !field.HasPresence(), exclusionMask: 1 << field.Index(),
 	}
 	if f.isList {
 		f.prefix += "["
 	}
 	if oneof := field.ContainingOneof(); oneof != nil {
 		for index := range oneof.Fields().Len() {
-			f.exclusionMask |= 1 << oneof.Fields().Get(index).Number()
+			f.exclusionMask |= 1 << oneof.Fields().Get(index).Index()
 		}
 	}
 	if field.Enum() != nil {
@@ -161,10 +169,10 @@ func (t *transcoder) appendObject(output []byte, schema *jsonSchema, input []byt
 func (t *transcoder) pushValues(schema *jsonSchema, input []byte) error {
 	for seenMask := uint64(0); len(input) > 0; {
 		number, wireType, size := protowire.ConsumeTag(input)
-		if size < 0 || int(number) >= len(schema) || schema[number] == nil || schema[number].wireType != wireType {
+		if size < 0 || int(number) >= len(schema.byNumber) || schema.byNumber[number] == nil || schema.byNumber[number].wireType != wireType {
 			return errNotTranscoded
 		}
-		value := fieldValue{jsonField: schema[number]}
+		value := fieldValue{jsonField: schema.byNumber[number]}
 		switch input = input[size:]; wireType {
 		case protowire.VarintType:
 			value.number, size = protowire.ConsumeVarint(input)

@@ -38,8 +38,8 @@ func skipDelimiter(decoder *jsontext.Decoder, delimiter jsontext.Kind) bool {
 }
 
 func (s *jsonSchema) findField(quotedName []byte) *jsonField {
-	for _, field := range s {
-		if field != nil && len(field.prefix) > len(quotedName) && field.prefix[:len(quotedName)] == string(quotedName) {
+	for _, field := range s.fields {
+		if len(field.prefix) > len(quotedName) && field.prefix[:len(quotedName)] == string(quotedName) {
 			return field
 		}
 	}
@@ -70,7 +70,7 @@ func appendFields(buffer []byte, schema *jsonSchema, decoder *jsontext.Decoder) 
 	return buffer, nil
 }
 
-// appendField appends the decoder's next value. The numbers of a request's fields are below 16, so a tag is one byte.
+// appendField appends the decoder's next value.
 func appendField(buffer []byte, field *jsonField, decoder *jsontext.Decoder) (_ []byte, err error) {
 	fieldTag := tag(protowire.EncodeTag(field.number, field.wireType))
 	if field.message != nil {
@@ -91,7 +91,7 @@ func appendField(buffer []byte, field *jsonField, decoder *jsontext.Decoder) (_ 
 	case err != nil:
 		return nil, err
 	case field.kind == protoreflect.StringKind && kind == '"':
-		return protowire.AppendBytes(append(buffer, byte(fieldTag)), value), nil
+		return protowire.AppendBytes(appendTag(buffer, fieldTag), value), nil
 	case field.kind == protoreflect.BoolKind && (kind == 't' || kind == 'f'):
 		return appendFlag(buffer, fieldTag, kind == 't'), nil
 	case field.kind == protoreflect.DoubleKind && kind == '0':

@@ -22,7 +22,7 @@ const (
 	bytesType   = tag(protowire.BytesType)
 )
 
-// The tags of sheaf.proto. Each fits in one byte.
+// The tags of sheaf.proto.
 const (
 	tagValueInteger = 1<<3 | varintType
 	tagValueNumber  = 2<<3 | fixed64Type
@@ -59,6 +59,9 @@ const (
 	tagCellKey       = 3<<3 | bytesType
 	tagCellConflicts = 7<<3 | bytesType
 	tagCellSettled   = 9<<3 | varintType
+
+	tagCellSpread          = 100<<3 | fixed64Type
+	tagCellWithinTolerance = 101<<3 | varintType
 
 	tagConflictOmitted = 5<<3 | varintType
 
@@ -154,8 +157,10 @@ func (r *fieldReader) refuseField(message string) error {
 	return newInvalidArgument("%s has no field %d of wire type %d", message, r.tag>>3, r.tag&7)
 }
 
+func appendTag(buffer []byte, field tag) []byte { return binary.AppendUvarint(buffer, uint64(field)) }
+
 func appendVarint(buffer []byte, field tag, value uint64) []byte {
-	return binary.AppendUvarint(append(buffer, byte(field)), value)
+	return binary.AppendUvarint(appendTag(buffer, field), value)
 }
 
 // appendUnlessZero appends a varint field with implicit presence.
@@ -175,7 +180,7 @@ func appendDouble(buffer []byte, field tag, value float64) []byte {
 }
 
 func appendFixed64(buffer []byte, field tag, value uint64) []byte {
-	return binary.LittleEndian.AppendUint64(append(buffer, byte(field)), value)
+	return binary.LittleEndian.AppendUint64(appendTag(buffer, field), value)
 }
 
 func appendString(buffer []byte, field tag, value string) []byte {
@@ -184,7 +189,8 @@ func appendString(buffer []byte, field tag, value string) []byte {
 
 // beginMessage starts a nested message, and returns the offset of its content for endMessage.
 func beginMessage(buffer []byte, field tag) ([]byte, int) {
-	return append(buffer, byte(field), 0), len(buffer) + 2
+	buffer = append(appendTag(buffer, field), 0)
+	return buffer, len(buffer)
 }
 
 // endMessage fills in the length. beginMessage left one byte, so content of 128 bytes or more moves.

@@ -15,6 +15,7 @@
 //	P11 identity.go         a strip or a field that is added under a used name begins empty
 //	P14 restore.go          a restore loses no write, and its tiles show all of the snapshot or nothing
 //	P14 snapshot.go         a snapshot holds whole requests, all earlier acknowledged ones among them, and revives nothing
+//	   readings.go          a reading ends only by a write of its own tile, or one whose precondition names it
 //	   cluster_state.go     a revision has one content, places tiles safely, and redefines only what changed
 //
 // A violation ends the simulation through Cluster.Failf. The checks compare the entries of registers
@@ -61,6 +62,7 @@ type keyHistory struct {
 	purgedTimestamp uint64
 	// isFieldRemoved reports that a generation has removed its field, after which each tile may drop it at any time.
 	isFieldRemoved bool
+	hasReadings    bool
 }
 
 // Statistics counts outcomes, which shows that a run exercised the checks.
@@ -108,6 +110,8 @@ type Checker struct {
 	restoreHistory
 	// originsByTile lists the origins of all memberships that tiles with a name have had.
 	originsByTile map[string][]cell.TileID
+	// fieldsByKeyName holds the fields of all generations by their qualified names.
+	fieldsByKeyName map[string]*topology.Field
 }
 
 // nodeRecord holds what the checks know about the running process of a node.
@@ -143,7 +147,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		nodes:        map[*sim.Node]*nodeRecord{},
 	}
 	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, stripsByStoredID: map[topology.StripID]*topology.Strip{}, watermarks: map[topology.StripID]uint64{}}
-	c.originsByTile = map[string][]cell.TileID{}
+	c.originsByTile, c.fieldsByKeyName = map[string][]cell.TileID{}, map[string]*topology.Field{}
 	c.recordGeneration(false)
 	cluster.Hooks = sim.Hooks{
 		OnSend:               c.checkDatagram,
@@ -170,7 +174,7 @@ func (c *Checker) getKey(key Key) *keyHistory {
 	if c.keys[key] == nil {
 		c.keys[key] = &keyHistory{
 			Key: key, writesByVersion: map[cell.Version][]*Write{}, verified: map[cell.Register]bool{},
-			returned: map[cell.TileID][]cell.Version{}, isFieldRemoved: !c.hasField(key.Field),
+			returned: map[cell.TileID][]cell.Version{}, isFieldRemoved: !c.hasField(key.Field), hasReadings: c.getField(key).SupersedesOwn,
 		}
 		c.keysByStrip[key.Strip] = append(c.keysByStrip[key.Strip], c.keys[key])
 	}

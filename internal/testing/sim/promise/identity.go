@@ -55,6 +55,7 @@ func (c *Checker) recordIdentities(previous *topology.Topology, tiles []*topolog
 		if !c.fields.record(field.Name, field.ID, previous == nil || previous.FieldsByName[field.Name] == nil) {
 			c.cluster.Failf("P11: field %s has the ID of a removed field, or has lost its own", field.Name)
 		}
+		c.fieldsByKeyName[c.fields.names[field.ID]] = field
 	}
 	for _, tile := range tiles {
 		if !c.tileNames.record(tile.Name, tile.ID, hasNewTiles || previous == nil || previous.RoutesByTile[tile.Name] == nil) {

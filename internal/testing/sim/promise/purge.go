@@ -24,12 +24,13 @@ func (c *Checker) recordPurges(record *stored.Record) {
 	}
 	for d := (codec.Decoder{Input: record.Cells}); d.HasMore(); {
 		strip, key, register := c.stripsByStoredID[topology.StripID(d.ReadFixed())], d.ReadBytes(), cell.Register(d.ReadBytes())
-		if strip == nil || register == "" || !register.IsEmpty() {
+		if strip == nil || register.GetFloor() == 0 {
 			continue
 		}
 		purged := Key{Strip: c.qualifyStrip(strip), Field: c.fields.names[topology.FieldID(binary.LittleEndian.Uint32(key))], Name: string(key[section.FieldIDSize:])}
 		for _, history := range c.keys {
-			if history.Key == purged {
+			// The purge of a withdrawn reading keeps the other readings.
+			if history.Key == purged && (register.IsEmpty() || history.hasReadings) {
 				history.purgedTimestamp = max(history.purgedTimestamp, register.GetFloor())
 			}
 		}
@@ -66,6 +67,9 @@ func (k *keyHistory) mayBePurged(version cell.Version) bool {
 // covers reports that register lists the write with version, or that the write may be dead in it.
 func (k *keyHistory) covers(register cell.Register, version cell.Version) bool {
 	entry := findEntry(register, version.Origin)
+	if k.hasReadings && !entry.IsLive() && !k.mayEndReading(version) {
+		return false
+	}
 	return entry.Timestamp >= version.Timestamp || !entry.IsLive() && (register.GetFloor() >= version.Timestamp || k.mayBePurged(version))
 }
 
@@ -114,7 +118,8 @@ func (c *Checker) FindUnpurged() string {
 		cells, _ := c.Inspect(route.Tile, listStripNames(tile.Strips)...)
 		cellCounts[owner] += uint64(len(cells))
 		for _, history := range c.listKeys(tile.Strips) {
-			if summary := cells[history.Key].Summarize(); summary.DeleteCount > 0 && summary.DeleteCount == summary.LiveCount {
+			summary := cells[history.Key].Summarize()
+			if summary.DeleteCount > 0 && (summary.DeleteCount == summary.LiveCount || history.hasReadings) {
 				return fmt.Sprintf("tile %s shows %s = %s", route.Tile, history.Key, c.formatRegister(cells[history.Key]))
 			}
 		}

@@ -47,7 +47,7 @@ func (c *Checker) listReturnedVersions(history *keyHistory, tileName string) (ve
 }
 
 // checkSupersedesReturned requires that register, which includes write, lists nothing that the write's
-// tile had returned before it, and nothing older from the same origins.
+// tile had returned before it, and nothing older from the same origins. For a reading, returnedBefore has only the tile's own.
 func (c *Checker) checkSupersedesReturned(write *Write, register cell.Register) {
 	for _, version := range write.returnedBefore {
 		if entry := findEntry(register, version.Origin); entry.IsLive() && entry.Timestamp <= version.Timestamp {

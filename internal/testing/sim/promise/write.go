@@ -184,6 +184,9 @@ func (c *Checker) registerWrites(request *Request) {
 	for _, write := range request.Writes {
 		write.request, write.history, write.serial = request, c.getKey(write.Key), len(c.writes)
 		write.value, write.returnedBefore = cell.Deleted, c.listReturnedVersions(write.history, request.Tile)
+		if c.isReading(write) {
+			write.returnedBefore = slices.DeleteFunc(write.returnedBefore, func(other cell.Version) bool { return !c.isOwnVersion(write, other) })
+		}
 		if !write.IsDelete {
 			write.value = makeValue(write.kind, write.serial, write.TextSize)
 		}
@@ -244,6 +247,7 @@ func (c *Checker) recordAcknowledgement(request *Request, results node.WriteResu
 			version.Origin = write.origin
 		}
 		c.checkResult(write, version, supersedes)
+		c.checkSupersedesOnlyOwn(write, supersedes)
 		c.checkAboveRestoredCutoff(write, version)
 		write.setVersion(version)
 		write.Supersedes = slices.Clone(supersedes)

@@ -104,7 +104,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		runFaults, hasControllerMachines, r.hasDefaultLimits = r.runSiteFailures, false, true
 	}
 	first := drawLayout(r.random, cmp.Or(siteMachineCount, machineCount), hasControllerMachines)
-	first.siteLayout = sites
+	first.siteLayout, first.fields = sites, r.drawFields(seed)
 	if err := r.createCluster(first, r.drawOptions(seed, trace)); err != nil {
 		return result, err
 	}

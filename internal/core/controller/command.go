@@ -8,6 +8,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -26,6 +27,13 @@ type Command struct {
 	Declaration    *Declaration
 	// FinalizesUpgrade raises the cluster version to version.Highest.
 	FinalizesUpgrade bool
+	// CreateToken lacks its Revision and CreatedAt. RevokeToken is a token's name.
+	CreateToken *access.Token
+	RevokeToken string
+	// SpreadRevision asks the nodes to install that revision, and is complete once all have.
+	SpreadRevision uint64
+	// Record, unless nil, is what the audit trail records if the command changes the cluster. By itself it is such a change.
+	Record *AuditRecord
 }
 
 // Progress describes a command and the controller.
@@ -65,8 +73,12 @@ func (c *Controller) Execute(command Command, done func(Progress, error)) {
 	if command.Declaration != nil {
 		c.recordDeclarationTime(command.Declaration)
 	}
+	if command.SpreadRevision != 0 {
+		c.pingLaggingNodes(command.SpreadRevision)
+	}
 	if c.canPropose() {
 		if next, _, err := c.examine(command); next != nil && err == nil {
+			c.recordInAuditTrail(next, command)
 			c.propose(next)
 			c.planSoon()
 		}
@@ -136,6 +148,14 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 		return c.examineFinalization()
 	case command.Declaration != nil:
 		return c.examineDeclaration(command.Declaration)
+	case command.CreateToken != nil:
+		return c.examineTokenCreation(*command.CreateToken)
+	case command.RevokeToken != "":
+		return c.examineRevocation(command.RevokeToken)
+	case command.SpreadRevision != 0:
+		return nil, c.describeSpread(command.SpreadRevision), nil
+	case command == Command{Record: command.Record}:
+		return c.examineRecord(command.Record), "", nil
 	case command.ToNode != 0:
 		return c.examineMove(local.GetRoute(command.MoveTile), local.NodesByID[command.ToNode])
 	}

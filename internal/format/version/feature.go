@@ -34,6 +34,11 @@ var (
 	// IssuedProducerIDs lets a tile issue the range of its producers' IDs.
 	IssuedProducerIDs = Feature{"issued producer IDs", 6}
 
+	// NamedTokens is 'sheaf token'. From then on only a token with the role admin changes the cluster.
+	NamedTokens = Feature{"named tokens", 6}
+	// AuditTrail is 'sheaf topology history'.
+	AuditTrail = Feature{"the history of changes", 6}
+
 	// Sites is the node property "site".
 	Sites = Feature{"sites", 6}
 	// IntendedPlacements lets replicas return to the machines from which a repair has moved them.

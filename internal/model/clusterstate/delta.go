@@ -82,13 +82,13 @@ func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
 	}
 	buffer = codec.AppendVarints(buffer, uint64(len(placements)))
 	for _, p := range placements {
-		buffer = placementSections.appendSections(appendPlacement(buffer, p), p, hasSections)
+		buffer = placementSections.appendSections(appendPlacement(buffer, p), p, 0, hasSections)
 	}
 	buffer = appendRemovals(buffer, s.RemovedTiles, s.RemovedNames, !hasSections)
 	if hasSections {
 		buffer = append(buffer, byte(s.ClusterVersion))
 	}
-	return stateSections.appendSections(buffer, s, hasSections)
+	return stateSections.appendSections(buffer, s, from, hasSections)
 }
 
 // ApplyDelta returns the state after delta, which is s itself if s is as new. s may be nil. It does not retain delta.
@@ -137,7 +137,8 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 		}
 	}
 	next.RemovedTiles, next.RemovedNames = readRemovals(&d)
-	readExtensions(&d, next)
+	s.inheritIncrementalFields(next, from)
+	readExtensions(&d, next, from)
 	if d.Err != nil {
 		return s, d.Err
 	}
@@ -152,7 +153,7 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 }
 
 // readExtensions reads what follows the removals.
-func readExtensions(d *deltaDecoder, s *State) {
+func readExtensions(d *deltaDecoder, s *State, from uint64) {
 	if !d.hasSections {
 		s.ClusterVersion = version.Lowest
 		return
@@ -161,7 +162,7 @@ func readExtensions(d *deltaDecoder, s *State) {
 	if !s.ClusterVersion.Supports(version.Finalization) || s.ClusterVersion > version.Highest {
 		d.Fail()
 	}
-	stateSections.readSections(&d.Decoder, s)
+	stateSections.readSections(&d.Decoder, s, from)
 }
 
 func appendHeader(buffer []byte, s *State) []byte {
@@ -230,7 +231,7 @@ func readPlacement(d *deltaDecoder) *Placement {
 		}
 	}
 	if d.hasSections {
-		placementSections.readSections(&d.Decoder, p)
+		placementSections.readSections(&d.Decoder, p, 0)
 	}
 	return p
 }

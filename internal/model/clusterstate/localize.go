@@ -40,6 +40,7 @@ func (s *State) localizeHeader(base *topology.Local) *topology.Local {
 	local := *base
 	local.Origin, local.Revision, local.DrainedMachines, local.StripLineages = s.Origin, s.Revision, s.Drained, nil
 	local.ClusterVersion, local.DocumentRevision = s.ClusterVersion, s.Document.Revision
+	local.Tokens = s.Tokens
 	local.OverlapCount, local.FieldsRevision = int(s.Document.OverlapCount), s.Document.FieldsRevision
 	local.Departure, local.DepartureRevision = s.Departure, s.DepartureRevision
 	return &local

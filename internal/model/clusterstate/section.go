@@ -18,12 +18,15 @@ type SectionTag byte
 // A section with an empty body is left out, and its fields then have their zero values. A delta holds each section of the
 // state whole, and those of the placements that it lists. An unknown tag is an error: a node that skipped it would drop
 // it from the deltas that it encodes for others.
+//
+// An incremental section holds only what has changed after the delta's From. Its fields begin with the values of the state to
+// which the delta is applied, unless From is 0; see inheritIncrementalFields.
 type section[T State | Placement] struct {
 	tag SectionTag
 	// appendBody appends nothing if the fields have their zero values, as they must until the feature is supported.
-	appendBody func(buffer []byte, source *T) []byte
+	appendBody func(buffer []byte, source *T, from uint64) []byte
 	// readBody must consume its input and retain none of it. It runs after all fields outside sections have been read.
-	readBody func(d *codec.Decoder, target *T)
+	readBody func(d *codec.Decoder, target *T, from uint64)
 }
 
 // sectionTable is in order of tag.
@@ -39,6 +42,21 @@ func (t sectionTable[T]) find(tag SectionTag) (index int, isFound bool) {
 }
 
 func (t *sectionTable[T]) register(tag SectionTag, appendBody func([]byte, *T) []byte, readBody func(*codec.Decoder, *T)) {
+	t.registerIncremental(tag,
+		func(buffer []byte, source *T, _ uint64) []byte { return appendBody(buffer, source) },
+		func(d *codec.Decoder, target *T, _ uint64) { readBody(d, target) })
+}
+
+// inheritIncrementalFields prepares next for the sections of a delta that begins at from and is applied to s.
+func (s *State) inheritIncrementalFields(next *State, from uint64) {
+	if from > 0 {
+		next.Tokens, next.AuditTrail = s.Tokens, s.AuditTrail
+	}
+}
+
+func (t *sectionTable[T]) registerIncremental(
+	tag SectionTag, appendBody func([]byte, *T, uint64) []byte, readBody func(*codec.Decoder, *T, uint64),
+) {
 	index, isTaken := t.find(tag)
 	if isTaken || tag == 0 {
 		panic(fmt.Sprintf("section tag %d is 0 or is registered twice", tag))
@@ -47,9 +65,9 @@ func (t *sectionTable[T]) register(tag SectionTag, appendBody func([]byte, *T) [
 }
 
 // appendSections appends nothing unless isSupported. A field that is set before then would be lost, so it panics.
-func (t sectionTable[T]) appendSections(buffer []byte, source *T, isSupported bool) []byte {
+func (t sectionTable[T]) appendSections(buffer []byte, source *T, from uint64, isSupported bool) []byte {
 	for _, s := range t {
-		body := s.appendBody(nil, source)
+		body := s.appendBody(nil, source, from)
 		if len(body) == 0 {
 			continue
 		}
@@ -64,12 +82,12 @@ func (t sectionTable[T]) appendSections(buffer []byte, source *T, isSupported bo
 	return buffer
 }
 
-func (t sectionTable[T]) readSections(d *codec.Decoder, target *T) {
+func (t sectionTable[T]) readSections(d *codec.Decoder, target *T, from uint64) {
 	for tag := SectionTag(d.ReadUint8()); tag != 0; tag = SectionTag(d.ReadUint8()) {
 		body := codec.Decoder{Input: d.ReadBytes()}
 		index, isKnown := t.find(tag)
 		if isKnown {
-			t[index].readBody(&body, target)
+			t[index].readBody(&body, target, from)
 		}
 		if !isKnown || body.Err != nil || body.HasMore() {
 			d.Fail()

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/paged"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -45,6 +46,9 @@ type State struct {
 	MaxOwnerEpoch uint64
 	Losses        Losses
 	Restore       Restore
+	// Tokens needs version.NamedTokens.
+	Tokens     *access.Set
+	AuditTrail AuditTrail
 }
 
 // Placement says where one tile runs. topology.Route documents the fields that it shares.

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/paged"
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
@@ -31,6 +32,8 @@ type Local struct {
 	ClusterVersion version.Cluster
 	// DocumentRevision is the revision that applied the topology, and FieldsRevision the one that last added a field.
 	DocumentRevision, FieldsRevision uint64
+	// Tokens holds the named tokens of the cluster state.
+	Tokens *access.Set
 	// Departure prepares the next generation. DepartureRevision is the revision that began it, or 0 if there is none.
 	Departure         Departure
 	DepartureRevision uint64

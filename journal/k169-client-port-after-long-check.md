@@ -6,6 +6,8 @@
 
 **Cause.** After a check that took over 90 ms, suspicions start no other for 1 s.
 
-**Failed attempt.** Repeating every check early, except those of loss, made a watch on links near its timeout miss an agreement. The bug is open.
+**Failed attempt.** Repeating every check early, except those of loss, made a watch on links near its timeout miss an agreement.
 
-**Test.** `client_port_after_disk_stall` in `test/knownbugs` is expected to fail.
+**Fix.** Only the previous test of the port limits the next, as only a check of loss limits the next of its kind. A test that took at most 90 ms is repeated after 200 ms, and a longer one after 1 s, whatever else its check has measured. Slow links make the test itself long, so they get no more checks than before.
+
+**Test.** `TestBlockedClientPortIsFoundInTimeAfterAnotherFault` took 1.32 s without the fix.

@@ -133,31 +133,6 @@ func simulateJoinAfterAbandonment(t *testing.T, hasTrigger bool) string {
 	return c.describeWriteFailure(textWrite{tile: "t2", strip: sharedStrip, key: "k"})
 }
 
-// simulateBlockedClientPort expects a tile to leave a node within 1 s of a fault of its client port. The trigger is a disk stall just before,
-// which causes a long health check but no verdict.
-func simulateBlockedClientPort(t *testing.T, hasTrigger bool) string {
-	const stallDuration, suspicionInterval, maxOutage = 300 * time.Millisecond, 25 * time.Millisecond, time.Second
-	c := startCluster(t, "abc", "depot@a")
-	owner, forwarder := c.GetNode("a"), c.GetNode("b")
-	if hasTrigger {
-		owner.StallDisk(stallDuration)
-	}
-	c.commitWrite(textWrite{tile: "depot", strip: "depot", key: "k"})
-	if health := owner.StateMachine().Health(); health.VerdictCount != 0 || c.GetOwner("depot") != owner {
-		t.Fatalf("expected %s to be the healthy owner before the fault, but its health is %+v", owner, health)
-	}
-	owner.IsClientPortBlocked = true
-	blockedAt := c.Now()
-	for c.GetOwner("depot") == owner && c.Now()-blockedAt < stepTimeout {
-		c.RunFor(suspicionInterval)
-		forwarder.Submit(func(stateMachine *node.Node) { stateMachine.SuspectOwner(forwarder.Local.GetRouteByName("depot")) })
-	}
-	if outage := c.Now() - blockedAt; outage > maxOutage {
-		return fmt.Sprintf("the tile stayed behind the blocked port for %v", outage)
-	}
-	return ""
-}
-
 func getRestartCount(hasTrigger bool) int {
 	if hasTrigger {
 		return 40

@@ -22,8 +22,6 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"site_loss_after_addition":         withControl(simulateSiteLossAfterAddition),
 	"restarts_without_controller":      withControl(simulateRestartsWithoutController),
 	"join_after_abandonment":           withControl(simulateJoinAfterAbandonment),
-	"client_port_after_disk_stall":     withControl(simulateBlockedClientPort),
-	"client_port_with_node_down":       withControl(simulateBlockedPortWithNodeDown),
 	"purge_after_bulk_write":           withControl(simulatePurgeAfterBulkWrite),
 	"purge_on_long_strip":              withControl(simulatePurgeOnLongStrip),
 	"revert_with_memory":               withControl(simulateRevertWithMemory),

@@ -28,8 +28,10 @@ type remoteCheck struct {
 	nextRound         uint64
 	nextRoundDeadline time.Duration
 
-	hasTestedDisk, hasTestedClientPort bool
-	answer                             wire.HealthAnswer
+	hasTestedDisk bool
+	// portTest is nil until a query asks for it.
+	portTest *portTest
+	answer   wire.HealthAnswer
 }
 
 // HandleQuery handles a wire.TypeHealthQuery.
@@ -46,9 +48,10 @@ func (m *Monitor) HandleQuery(message link.Message) error {
 		a.hasTestedDisk = true
 		m.testDisk()
 	}
-	if query.TestsClientPort && !a.hasTestedClientPort {
-		a.hasTestedClientPort = true
-		m.testClientPort(message.Peer.ID, &a.answer)
+	if query.TestsClientPort && a.portTest == nil {
+		a.portTest = m.beginPortTest(message.Peer.ID, &a.answer)
+	} else if query.TestsClientPort {
+		a.portTest.advance()
 	}
 	// A query that a later one has overtaken, or that does not closely follow an earlier one, may arrive after its check has ended.
 	if query.Round >= a.nextRound {
@@ -90,15 +93,4 @@ func (m *Monitor) testLinks(answer *wire.HealthAnswer) {
 	} else if m.query.Round >= maxRoundCount/2 {
 		answer.LossPercent, _ = m.measureLoss()
 	}
-}
-
-// testClientPort blames the port of node only if this node reaches another, which is its own for lack of a third machine.
-func (m *Monitor) testClientPort(node topology.NodeID, answer *wire.HealthAnswer) {
-	m.DialClientPort(node, func(isReached bool) {
-		if answer.HasDialed = isReached; isReached {
-			return
-		}
-		others := slices.DeleteFunc(append(m.ListPartners(2), m.Self), func(other topology.NodeID) bool { return other == node })
-		m.DialClientPort(others[0], func(isOtherReached bool) { answer.HasDialed, answer.IsPortUnreachable = true, isOtherReached })
-	})
 }

@@ -67,6 +67,8 @@ type check struct {
 	// hasTestedLinks reports that the check has had a suspicion of loss. Only such a check ends that suspicion, until nextLinkCheckAt.
 	hasTestedLinks  bool
 	nextLinkCheckAt time.Duration
+	// portTestBeganAt belongs to the latest test of the client port, which delays the next until nextPortCheckAt.
+	portTestBeganAt, nextPortCheckAt time.Duration
 }
 
 type partner struct {
@@ -82,14 +84,26 @@ func (m *Monitor) requestCheck() {
 	}
 }
 
-// requestClientPortCheck waits for only minSuspicionDuration after a short check that found nothing, since the port may
-// have failed just after it. A long one has measured loss or crossed slow links, and is not repeated early.
+// requestClientPortCheck is limited only by the previous test of the port, whatever else the previous check has tested.
 func (m *Monitor) requestClientPortCheck() {
-	beganAt, endedAt := time.Duration(m.query.Check), m.nextCheckAt-checkInterval
-	if !m.HasFault && endedAt-beganAt <= maxRoundLag*roundInterval && !m.isChecking && m.Clock.Now >= endedAt+minSuspicionDuration {
+	if !m.HasFault && !m.isChecking && m.Clock.Now >= m.nextPortCheckAt {
 		m.beginCheck()
 	} else {
 		m.requestCheck()
+	}
+}
+
+// timePortTest follows TestsClientPort. The port may fail just after a test, so a short one is soon repeated. A long one
+// has crossed slow links, on which its repetition would delay the tiles' own messages.
+func (m *Monitor) timePortTest(wasTesting bool) {
+	switch now := m.Clock.Now; {
+	case !m.query.TestsClientPort:
+	case !wasTesting || m.query.Round == 0:
+		m.portTestBeganAt, m.nextPortCheckAt = now, now+minSuspicionDuration
+	case now-m.portTestBeganAt < maxRoundLag*roundInterval:
+		m.nextPortCheckAt = now + minSuspicionDuration
+	default:
+		m.nextPortCheckAt = now + checkInterval
 	}
 }
 
@@ -213,8 +227,10 @@ func (m *Monitor) updateSuspicions() {
 	q.TestsLinks = q.TestsLinks || hasSeenLoss || m.lossScore > maxLossScore-timeoutWeight
 	m.hasTestedLinks = m.hasTestedLinks || q.TestsLinks
 	q.TestsLinks = q.TestsLinks && (q.Round < minLossRound || isLossy)
+	wasTestingPort := q.TestsClientPort
 	q.TestsClientPort = (q.TestsClientPort || m.isSuspected()) &&
 		!m.isMajority(func(a *wire.HealthAnswer) bool { return a.HasDialed && !a.IsPortUnreachable })
+	m.timePortTest(wasTestingPort)
 }
 
 func (m *Monitor) findFault() (verdict wire.Health, detail string) {

@@ -101,6 +101,32 @@ func TestClientPortThatFailsJustAfterACheckIsFoundInTime(t *testing.T) {
 	r.require(r.Now()-startedAt <= time.Second, "the tile to leave within 1s, but it took %v", r.Now()-startedAt)
 }
 
+func TestBlockedClientPortIsFoundInTimeAfterAnotherFault(t *testing.T) {
+	for name, injectFault := range map[string]func(r *ring){
+		"a disk stall causes a long check": func(r *ring) {
+			r.Nodes[1].StallDisk(300 * time.Millisecond)
+			r.RunFor(350 * time.Millisecond)
+		},
+		"the third machine is down": func(r *ring) {
+			r.Nodes[2].Crash()
+			r.RunFor(3 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRing(t, makeRingFile(1, 3, 6), nil)
+			degraded := r.Nodes[1]
+			injectFault(r)
+			r.require(r.GetOwner("t1") == degraded && degraded.StateMachine().Health().VerdictCount == 0, "%s to be the healthy owner", degraded)
+			degraded.IsClientPortBlocked = true
+			r.startSuspecting(r.Nodes[0], "t1", func() bool { return r.GetOwner("t1") == degraded })
+			startedAt := r.Now()
+			r.waitUntil("the tile to have another owner", func() bool { return r.GetOwner("t1") != degraded })
+			r.require(r.Now()-startedAt <= time.Second, "the tile to leave within 1s, but it took %v", r.Now()-startedAt)
+		})
+	}
+}
+
 func TestHandoverFromALossyOwnerStopsNoTileForASecond(t *testing.T) {
 	for _, offset := range []uint64{2, 7, 20} {
 		t.Run(strconv.FormatUint(offset, 10), func(t *testing.T) {

@@ -11,9 +11,11 @@ import (
 const (
 	// tolerance is the relative change, or relative residual, at which an iteration has converged.
 	tolerance = 1e-10
-	// In exact arithmetic both iterations end within one step for each vertex. Rounding delays them,
+	// In exact arithmetic the Lanczos iteration ends within one step for each vertex. Rounding delays it,
 	// so the limit is a multiple of that.
 	maxStepsPerVertex = 20
+	// maxSolverStepCount is far above the 20 to 50 steps that solve needs on any graph.
+	maxSolverStepCount = 1000
 )
 
 // Laplacian is L = δᵀδ for one key on a graph whose loops close. In the coordinates of one vertex all
@@ -26,15 +28,20 @@ type Laplacian struct {
 
 // NewLaplacian returns the Laplacian of the graph with the given edges.
 func NewLaplacian(vertexCount int, edges []Edge) *Laplacian {
+	return newWeightedLaplacian(vertexCount, edges, slices.Repeat([]float64{1}, len(edges)))
+}
+
+// newWeightedLaplacian returns δᵀWδ, for positive edgeWeights that are parallel to edges.
+func newWeightedLaplacian(vertexCount int, edges []Edge, edgeWeights []float64) *Laplacian {
 	indexes := make(map[Edge]int, len(edges))
 	var simpleEdges []Edge
 	var weights []float64
-	for _, edge := range edges {
+	for position, edge := range edges {
 		if index, exists := indexes[edge.SortEnds()]; exists {
-			weights[index]++
+			weights[index] += edgeWeights[position]
 		} else if edge.Tail != edge.Head {
 			indexes[edge.SortEnds()] = len(weights)
-			simpleEdges, weights = append(simpleEdges, edge), append(weights, 1)
+			simpleEdges, weights = append(simpleEdges, edge), append(weights, edgeWeights[position])
 		}
 	}
 	return &Laplacian{Simple: NewGraph(vertexCount, simpleEdges), weights: weights}
@@ -50,13 +57,16 @@ func (l *Laplacian) multiply(product, vector []float64) {
 	}
 }
 
-// solve returns x with Lx = target by conjugate gradients. target must add up to 0 on each component.
+// solve returns an x with Lx = target by preconditioned conjugate gradients. target must add up to 0 on each component.
+// The constant that can be added to x on a component is arbitrary.
 func (l *Laplacian) solve(target []float64) []float64 {
-	solution, product := make([]float64, len(target)), make([]float64, len(target))
-	residual, direction := slices.Clone(target), slices.Clone(target)
-	squaredNorm := floats.Dot(residual, residual)
+	factors := l.factorize()
+	solution, product, preconditioned := make([]float64, len(target)), make([]float64, len(target)), make([]float64, len(target))
+	residual := slices.Clone(target)
+	factors.solve(preconditioned, residual)
+	direction, squaredNorm := slices.Clone(preconditioned), floats.Dot(residual, preconditioned)
 	threshold := squaredNorm * tolerance * tolerance
-	for step := 0; squaredNorm > threshold && step < maxStepsPerVertex*len(target); step++ {
+	for step := 0; squaredNorm > threshold && step < maxSolverStepCount; step++ {
 		l.multiply(product, direction)
 		curvature := floats.Dot(direction, product)
 		if curvature <= 0 {
@@ -64,9 +74,10 @@ func (l *Laplacian) solve(target []float64) []float64 {
 		}
 		floats.AddScaled(solution, squaredNorm/curvature, direction)
 		floats.AddScaled(residual, -squaredNorm/curvature, product)
+		factors.solve(preconditioned, residual)
 		previous := squaredNorm
-		squaredNorm = floats.Dot(residual, residual)
-		floats.AddScaledTo(direction, residual, squaredNorm/previous, direction)
+		squaredNorm = floats.Dot(residual, preconditioned)
+		floats.AddScaledTo(direction, preconditioned, squaredNorm/previous, direction)
 	}
 	return solution
 }

@@ -153,3 +153,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been drained for a day"
           description: "Use `sheaf cluster undrain`, or remove it from the topology."
+
+      - alert: SheafTileBiased
+        expr: max by (job, field, tile) (abs(sheaf_tile_bias))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tile {{ $labels.tile }} reads {{ $labels.field }} off by {{ $value | printf \"%.4g\" }}"
+          description: "All of its neighbours differ from it alike. Repair its sensor, or use `sheaf topology calibrate --readings`."
+
+      - alert: SheafReadingsDisagree
+        expr: sum by (job, field) (sheaf_disagreeing_overlaps) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The readings of {{ $labels.field }} differ beyond its tolerance on {{ $value }} overlaps"
+          description: "`sheaf disagreements` ranks them, and names the biased tiles."

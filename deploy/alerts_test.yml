@@ -105,3 +105,18 @@ tests:
       - {series: 'sheaf_controller{job="sheaf", instance="n0"}', values: 1x14}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[7m])', eval_time: 7m, exp_samples: []}
+
+  - name: a biased tile alerts across a change of owner, and one wrong reading does not
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_tile_bias{job="sheaf", instance="n0", field="position", tile="west"}', values: -2500x5 stale}
+      - {series: 'sheaf_tile_bias{job="sheaf", instance="n1", field="position", tile="west"}', values: _x6 -2500x9}
+      - {series: 'sheaf_disagreeing_overlaps{job="sheaf", instance="n1", field="position"}', values: 2x15}
+      - {series: 'sheaf_disagreeing_overlaps{job="sheaf", instance="n1", field="occupancy"}', values: 1x7 0x7}
+      - {series: 'sheaf_controller{job="sheaf", instance="n0"}', values: 1x15}
+    promql_expr_test:
+      - expr: count by (alertname, field, tile) (ALERTS{alertstate="firing", field!=""})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="SheafTileBiased", field="position", tile="west"}', value: 1}
+          - {labels: '{alertname="SheafReadingsDisagree", field="position"}', value: 1}

@@ -135,6 +135,9 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 		output.sendRedundancy(&result)
 		output.sendTiles(&result, local.Self)
 	}
+	if summaries, err := s.collector.SummarizeNode(context.Background()); err == nil {
+		output.sendDisagreements(summaries)
+	}
 	output.sendController(<-controller)
 }
 

@@ -82,6 +82,7 @@ func (s *Server) newHandler() http.Handler {
 	path = sheafv1connect.ForwardServiceTryAddressesProcedure
 	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleTryAddresses, options))
 
+	s.addDisagreementRoutes(handle, options)
 	s.addSnapshotRoutes(handle, options)
 	s.addRestoreRoutes(handle, options)
 

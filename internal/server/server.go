@@ -28,6 +28,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/disagreement"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
@@ -117,6 +118,7 @@ type Server struct {
 	peers, watchPeers *peer.Client
 	forwarder         *forward.Forwarder
 	surveyor          *survey.Surveyor
+	collector         *disagreement.Collector
 	metrics           *metrics
 	limits            limits
 	topologyCache     topologyCache
@@ -197,6 +199,7 @@ func New(config Config) *Server {
 	s.peers.FileNodes, s.peers.Finalization = config.FileNodes, s.finalization
 	s.watchPeers = s.peers.NewPartition(s.limits.watchWindowBytes)
 	s.httpServer.Handler, s.surveyor = s.newHandler(), survey.NewSurveyor(s.owners.Topology, s.surveyNode, s.peers)
+	s.collector = disagreement.NewCollector(s.owners.Topology, s.visitPairs, s.peers)
 	s.forwarder = forward.New(forward.Config{
 		Owners: s.owners, Peers: s.peers, Now: s.backend.Now, ReportSilence: s.reportSilence, FailureTimeout: config.FailureTimeout,
 		WatchPeers: s.watchPeers, WatchWindowBytes: s.limits.watchWindowBytes, Calls: s.limits.forwardedCalls, Requests: s.metrics.forwardedRequests,

@@ -14,6 +14,7 @@ import type { ClusterState, Graph, SurveyResult } from "./model";
 import { OwnerLog } from "./owner_log";
 import { Panels, renderSummary } from "./panels";
 import { Poller } from "./poller";
+import { ReadingsLayer } from "./readings";
 import { SearchBox } from "./search_box";
 import { formatFragment, getTitle, listTiles, parseFragment, type Selection } from "./selection";
 import { escapeText, renderText } from "./text";
@@ -54,8 +55,9 @@ const poller = new Poller({
 });
 const map = new MapView(
   (target) => navigateTo(target && formatFragment(graph!, target), false),
-  (target) => `${escapeText(getTitle(graph!, target))}\n${createPanels().describeSelection(target)}`,
+  (target) => `${escapeText(getTitle(graph!, target))}\n${describeSelection(graph!, target)}`,
 );
+const readingsLayer = new ReadingsLayer(renderCluster);
 const faultControls = new FaultControls(
   () => poller.pollSoon(),
   (token) => tokenDialog.handleRejection(token),
@@ -66,6 +68,10 @@ const searchBox = new SearchBox(
   (match) => navigateTo(formatFragment(graph!, match), true),
 );
 const keyFilter = findElement<HTMLInputElement>("key-filter");
+
+function describeSelection(current: Graph, target: Selection): string {
+  return [createPanels().describeSelection(target), readingsLayer.describeSelection(current, target)].filter(Boolean).join("\n");
+}
 
 function handleSurvey(result: SurveyResult, timing: Timing): void {
   const previous = graph;
@@ -122,7 +128,7 @@ function renderCluster(): void {
   if (graph === undefined) return;
   document.title = `${graph.clusterId} · Sheafstore`;
   findElement("cluster").textContent = `${graph.clusterId} · generation ${graph.generation} · ${formatCount(graph.tiles.length)} tiles`;
-  map.setData(graph, state);
+  map.setData(graph, state, readingsLayer.createMarks(graph));
   renderLists();
 }
 
@@ -135,6 +141,7 @@ function renderLists(): void {
   updateChildren(findElement("failing-tiles"), panels.renderFailingTiles());
   updateChildren(findElement("owner-changes"), panels.renderOwnerChanges(ownerLog.changes));
   updateChildren(findElement("worst-overlaps"), panels.renderWorstOverlaps());
+  readingsLayer.render(graph);
   searchBox.renderMatches();
   renderSelection();
 }
@@ -155,7 +162,7 @@ function renderSelection(): void {
   else if (selection !== undefined) body = panels.renderMembers(selection);
   updateChildren(findElement("selection-kind"), [selection?.kind ?? (graph.hasAllNames ? "Not found" : "Unknown")]);
   updateChildren(findElement("selection-name"), selection ? [renderText(getTitle(graph, selection))] : []);
-  updateChildren(findElement("selection-state"), selection ? [panels.describeSelection(selection)] : []);
+  updateChildren(findElement("selection-state"), selection ? [describeSelection(graph, selection)] : []);
   updateChildren(findElement("selection-body"), body);
 }
 
@@ -209,7 +216,7 @@ function closeSelection(): void {
 
 document.addEventListener("click", (event) => {
   const link = (event.target as HTMLElement).closest("a");
-  if (link === null || event.ctrlKey || event.metaKey || event.shiftKey) return;
+  if (!link?.hash || event.ctrlKey || event.metaKey || event.shiftKey) return;
   event.preventDefault();
   navigateTo(link.hash, true);
   findElement("selection-name").focus();

@@ -3,7 +3,7 @@
 
 import { findElement } from "./dom";
 import { findOverlap, findTile, fitView, interpolateCurve, locateOverlap, locateTile, measureNeighbourDistance, traceCurve, type Point, type View } from "./geometry";
-import { OverlapCondition, type ClusterState, type Graph } from "./model";
+import { OverlapCondition, type ClusterState, type Graph, type ReadingMarks } from "./model";
 import { colours, getOverlapColour } from "./palette";
 import type { RasterRequest } from "./raster.worker";
 import { getTitle, listTiles, type Selection } from "./selection";
@@ -35,6 +35,7 @@ export class MapView {
   private graph?: Graph;
   /** undefined while the page is stale: every overlap is then drawn as unknown. */
   private state?: ClusterState;
+  private readings?: ReadingMarks;
   private selection?: Selection;
   private selectedTiles: number[] = [];
   private tileTitles: string[] = [];
@@ -64,10 +65,10 @@ export class MapView {
     findElement("zoom-fit").onclick = () => this.fitAll();
   }
 
-  setData(graph: Graph, state: ClusterState | undefined): void {
+  setData(graph: Graph, state: ClusterState | undefined, readings?: ReadingMarks): void {
     const hasNewGraph = graph !== this.graph;
-    [this.graph, this.state] = [graph, state];
-    const rates = state?.messageRates ?? new Float32Array();
+    [this.graph, this.state, this.readings] = [graph, state, readings];
+    const rates = state === undefined || readings !== undefined ? new Float32Array() : state.messageRates;
     this.pulses = [...rates.keys()]
       .filter((overlap) => rates[overlap] >= minPulseMessageRate)
       .sort((left, right) => rates[right] - rates[left])
@@ -158,6 +159,7 @@ export class MapView {
       conditions: state?.conditions ?? new Uint8Array(zeros.length).fill(OverlapCondition.Unknown),
       residuals: state?.residuals ?? zeros,
       messageRates: state?.messageRates ?? zeros,
+      readings: this.readings,
       view: this.view,
       pixelRatio: devicePixelRatio,
       ...this.size,

@@ -27,6 +27,22 @@ export enum TileCondition {
   OnPreferredNode,
 }
 
+/** How far the readings of an overlap's tiles differ. */
+export enum ReadingLevel {
+  Unlisted,
+  WithinTolerance,
+  AboveTolerance,
+  FarAboveTolerance,
+}
+
+/** What the map shows of the readings of one field. */
+export interface ReadingMarks {
+  /** A ReadingLevel for each overlap. */
+  levels: Uint8Array;
+  /** The biased tiles, the worst first, and then the undecided ones, which have no label. */
+  tiles: { index: number; label: string | undefined }[];
+}
+
 /** Tile positions and overlap endpoints: all that drawing and hit testing need. */
 export interface Geometry {
   /** x and y of each tile, y pointing down. */

@@ -2,7 +2,7 @@
 // here while the page moves and scales the previous bitmap.
 
 import { isCurveNear, locateOverlap, locateTile, traceCurve, type Curve, type View } from "./geometry";
-import { OverlapCondition, TileCondition, type Geometry, type Survey } from "./model";
+import { OverlapCondition, ReadingLevel, TileCondition, type Geometry, type ReadingMarks, type Survey } from "./model";
 import { colours, getOverlapColour } from "./palette";
 
 export interface RasterRequest extends Pick<Survey, "conditions" | "residuals" | "messageRates"> {
@@ -11,6 +11,8 @@ export interface RasterRequest extends Pick<Survey, "conditions" | "residuals" |
   tileNames: string[];
   /** A TileCondition for each tile; undefined if unknown. */
   tileConditions: Uint8Array | undefined;
+  /** Unless undefined, the overlaps show their readings in place of their agreement. */
+  readings: ReadingMarks | undefined;
   view: View;
   width: number;
   height: number;
@@ -51,6 +53,41 @@ function drawOverlaps(context: Context, request: RasterRequest): void {
   }
   context.setLineDash([]);
   context.globalAlpha = 1;
+}
+
+/** The colour, opacity and width of each ReadingLevel. None is green, which means agreed. */
+const readingStyles = [[colours.label, 0.2, 1], [colours.accent, 0.55, 1.2], [colours.warning, 0.95, 2.2], [colours.failure, 0.95, 3.2]] as const;
+
+function drawReadingLevels(context: Context, request: RasterRequest, { levels }: ReadingMarks): void {
+  for (const [level, [strokeStyle, globalAlpha, lineWidth]] of readingStyles.entries()) {
+    Object.assign(context, { strokeStyle, globalAlpha, lineWidth });
+    for (let overlap = 0; overlap < levels.length; overlap++) {
+      // Parallel overlaps without a finding would cover those with one.
+      if (levels[overlap] !== level || (level === ReadingLevel.Unlisted && request.geometry.parallelIndexes[overlap] > 0)) continue;
+      const curve = locateOverlap(request.geometry, request.view, overlap);
+      if (!isCurveNear(curve, 0, 0, request.width, request.height)) continue;
+      context.beginPath();
+      traceCurve(context, curve);
+      context.stroke();
+    }
+  }
+  context.globalAlpha = 1;
+}
+
+function drawBiases(context: Context, request: RasterRequest, { tiles }: ReadingMarks): void {
+  Object.assign(context, { font: "600 13px system-ui, sans-serif", textAlign: "center", lineJoin: "round", fillStyle: colours.text });
+  for (const [rank, { index, label }] of tiles.entries()) {
+    const { x, y } = locateTile(request.geometry, request.view, index);
+    Object.assign(context, label === undefined ? { strokeStyle: colours.unknown, lineWidth: 1.5 } : { strokeStyle: colours.text, lineWidth: 2.5 });
+    context.setLineDash(label === undefined ? [3, 3] : []);
+    context.beginPath();
+    context.arc(x, y, 10, 0, 2 * Math.PI);
+    context.stroke();
+    if (label === undefined || rank >= maxLabelCount) continue;
+    Object.assign(context, { strokeStyle: colours.background, lineWidth: 5 });
+    context.strokeText(label, x, y + 26);
+    context.fillText(label, x, y + 26);
+  }
 }
 
 function drawTiles(context: Context, request: RasterRequest): void {
@@ -117,8 +154,10 @@ onmessage = ({ data: request }: MessageEvent<RasterRequest>) => {
   // out of the GPU process, where it would delay the page's frames.
   const context = canvas.getContext("2d", { willReadFrequently: true })!;
   context.scale(request.pixelRatio, request.pixelRatio);
-  drawOverlaps(context, request);
+  if (request.readings === undefined) drawOverlaps(context, request);
+  else drawReadingLevels(context, request, request.readings);
   drawTiles(context, request);
+  if (request.readings !== undefined) drawBiases(context, request, request.readings);
   const bitmap = canvas.transferToImageBitmap();
   postMessage(bitmap, { transfer: [bitmap] });
 };

@@ -219,3 +219,25 @@ test("a node with a slow disk is shown as unhealthy", async () => {
   await waitForText("#controller", "unhealthy n1: slow disk");
   await page.click("button[value=heal]");
 });
+
+test("the layer of readings names a biased tile", async () => {
+  const topology = JSON.parse(runSheaf("topology", "get"));
+  topology.generation++;
+  topology.fields.push({ name: markupText, type: "integer", supersedes: "own", tolerance: 200 });
+  const path = join(DATA_DIRECTORY, "generation-2.json");
+  writeFileSync(path, JSON.stringify(topology));
+  runSheaf("topology", "apply", path);
+  await signIn(nodeCount);
+  await page.click("#readings-toggle");
+  await page.selectOption("#readings-field", markupText);
+  await waitForText("#readings-body", "Cannot decide: no key was read by both tiles");
+  await waitForAgreedPixels(false);
+  for (const [tile, strip, value] of [["west", "west-tunnel", "100"], ["central", "west-tunnel", "2600"], ["central", "east-bridge", "2600"], ["east", "east-bridge", "100"]]) {
+    putValue(tile, strip, markupText, "train-7", value);
+  }
+  await waitForText("#readings-body", /1 of 3centralbiasedbias \+2,500.*Overlaps above the tolerance 2 of 2/);
+  await page.click("#readings-body .entry");
+  await waitForText("#selection-state", `${markupText}: bias +2,500`);
+  await page.click("#readings-toggle");
+  await waitForAgreedPixels(true);
+});

@@ -251,6 +251,73 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{3}
 }
 
+// With any verdict but UNBIASED and BIASED, the data cannot decide.
+type BiasVerdict int32
+
+const (
+	BiasVerdict_BIAS_VERDICT_UNSPECIFIED BiasVerdict = 0
+	// Within the noise, the tile agrees with most of the tiles to which pairs connect it.
+	BiasVerdict_BIAS_VERDICT_UNBIASED BiasVerdict = 1
+	BiasVerdict_BIAS_VERDICT_BIASED   BiasVerdict = 2
+	// The noise is unknown and the field has no tolerance, or the bias rests on one pair.
+	BiasVerdict_BIAS_VERDICT_TOO_FEW_READINGS BiasVerdict = 3
+	// No majority of the connected tiles agrees, as with two tiles alone. Only the differences of their biases are known.
+	BiasVerdict_BIAS_VERDICT_NO_MAJORITY BiasVerdict = 4
+	// The tile is one of several with this bias, and fewer wrong maps around them would explain it as well.
+	BiasVerdict_BIAS_VERDICT_SHIFTED_GROUP BiasVerdict = 5
+	// The tile's overlaps contradict each other.
+	BiasVerdict_BIAS_VERDICT_INCONSISTENT BiasVerdict = 6
+)
+
+// Enum value maps for BiasVerdict.
+var (
+	BiasVerdict_name = map[int32]string{
+		0: "BIAS_VERDICT_UNSPECIFIED",
+		1: "BIAS_VERDICT_UNBIASED",
+		2: "BIAS_VERDICT_BIASED",
+		3: "BIAS_VERDICT_TOO_FEW_READINGS",
+		4: "BIAS_VERDICT_NO_MAJORITY",
+		5: "BIAS_VERDICT_SHIFTED_GROUP",
+		6: "BIAS_VERDICT_INCONSISTENT",
+	}
+	BiasVerdict_value = map[string]int32{
+		"BIAS_VERDICT_UNSPECIFIED":      0,
+		"BIAS_VERDICT_UNBIASED":         1,
+		"BIAS_VERDICT_BIASED":           2,
+		"BIAS_VERDICT_TOO_FEW_READINGS": 3,
+		"BIAS_VERDICT_NO_MAJORITY":      4,
+		"BIAS_VERDICT_SHIFTED_GROUP":    5,
+		"BIAS_VERDICT_INCONSISTENT":     6,
+	}
+)
+
+func (x BiasVerdict) Enum() *BiasVerdict {
+	p := new(BiasVerdict)
+	*p = x
+	return p
+}
+
+func (x BiasVerdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BiasVerdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_sheaf_v1_sheaf_proto_enumTypes[4].Descriptor()
+}
+
+func (BiasVerdict) Type() protoreflect.EnumType {
+	return &file_sheaf_v1_sheaf_proto_enumTypes[4]
+}
+
+func (x BiasVerdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BiasVerdict.Descriptor instead.
+func (BiasVerdict) EnumDescriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{4}
+}
+
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -5231,6 +5298,544 @@ func (x *GetClusterStatusResponse) GetRefusingNodes() []string {
 	return nil
 }
 
+// A pair is two readings of one key, one from each tile of an overlap. Each reading is in at most one pair, with the other
+// tile's reading that is nearest in time. A pair's difference is the second tile's reading minus the first's, in overlap coordinates.
+type GetDisagreementsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects the pairs whose older reading is this recent. Default 300,000, from 1,000 to 3,600,000.
+	// The window may reach further back by half its length, or by 1 s.
+	WindowMs uint32 `protobuf:"varint,1,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	// Default: every integer or number field that supersedes "own".
+	Field string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	// The length of each list of a field. Default 20.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Lists every tile and overlap that has a pair.
+	IncludeAll bool `protobuf:"varint,4,opt,name=include_all,json=includeAll,proto3" json:"include_all,omitempty"`
+	// A node that is silent for this long is left out. Default 1,000, at most 10,000.
+	TimeoutMs     uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDisagreementsRequest) Reset() {
+	*x = GetDisagreementsRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDisagreementsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDisagreementsRequest) ProtoMessage() {}
+
+func (x *GetDisagreementsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDisagreementsRequest.ProtoReflect.Descriptor instead.
+func (*GetDisagreementsRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *GetDisagreementsRequest) GetWindowMs() uint32 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+func (x *GetDisagreementsRequest) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *GetDisagreementsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetDisagreementsRequest) GetIncludeAll() bool {
+	if x != nil {
+		return x.IncludeAll
+	}
+	return false
+}
+
+func (x *GetDisagreementsRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type GetDisagreementsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Fields   []*FieldDisagreements  `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty"`
+	WindowMs uint32                 `protobuf:"varint,2,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	// The generation whose restriction maps were applied.
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The nodes that did not answer, or have another generation. Either tile of an overlap can report it.
+	UnreachableNodes []string `protobuf:"bytes,4,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	// The tiles that no node has reported. An overlap between two of them is missing.
+	MissingTileCount uint32 `protobuf:"varint,5,opt,name=missing_tile_count,json=missingTileCount,proto3" json:"missing_tile_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GetDisagreementsResponse) Reset() {
+	*x = GetDisagreementsResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDisagreementsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDisagreementsResponse) ProtoMessage() {}
+
+func (x *GetDisagreementsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDisagreementsResponse.ProtoReflect.Descriptor instead.
+func (*GetDisagreementsResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *GetDisagreementsResponse) GetFields() []*FieldDisagreements {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *GetDisagreementsResponse) GetWindowMs() uint32 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+func (x *GetDisagreementsResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *GetDisagreementsResponse) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *GetDisagreementsResponse) GetMissingTileCount() uint32 {
+	if x != nil {
+		return x.MissingTileCount
+	}
+	return 0
+}
+
+// FieldDisagreements is the coboundary of one field's readings. Its values are in the field's own unit.
+type FieldDisagreements struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Field     string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	Tolerance float64                `protobuf:"fixed64,2,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	// The largest rms first.
+	Overlaps []*OverlapDisagreement `protobuf:"bytes,3,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	// The overlaps that have a remainder, the largest first.
+	UnexplainedOverlaps []*OverlapDisagreement `protobuf:"bytes,4,rep,name=unexplained_overlaps,json=unexplainedOverlaps,proto3" json:"unexplained_overlaps,omitempty"`
+	// The biased tiles, then the undecided ones, then the others, each with the largest bias first.
+	Tiles     []*TileBias `protobuf:"bytes,5,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	PairCount uint64      `protobuf:"varint,6,opt,name=pair_count,json=pairCount,proto3" json:"pair_count,omitempty"`
+	// These count all that have a pair, listed or not. An overlap counts once for each strip.
+	OverlapCount uint32 `protobuf:"varint,7,opt,name=overlap_count,json=overlapCount,proto3" json:"overlap_count,omitempty"`
+	TileCount    uint32 `protobuf:"varint,8,opt,name=tile_count,json=tileCount,proto3" json:"tile_count,omitempty"`
+	// The overlaps whose rms exceeds tolerance.
+	DisagreeingOverlapCount uint32 `protobuf:"varint,9,opt,name=disagreeing_overlap_count,json=disagreeingOverlapCount,proto3" json:"disagreeing_overlap_count,omitempty"`
+	UnexplainedOverlapCount uint32 `protobuf:"varint,10,opt,name=unexplained_overlap_count,json=unexplainedOverlapCount,proto3" json:"unexplained_overlap_count,omitempty"`
+	BiasedTileCount         uint32 `protobuf:"varint,11,opt,name=biased_tile_count,json=biasedTileCount,proto3" json:"biased_tile_count,omitempty"`
+	UndecidedTileCount      uint32 `protobuf:"varint,12,opt,name=undecided_tile_count,json=undecidedTileCount,proto3" json:"undecided_tile_count,omitempty"`
+	// The sums of the squares of the overlaps' rms and unexplained, in residual units.
+	Energy            float64 `protobuf:"fixed64,13,opt,name=energy,proto3" json:"energy,omitempty"`
+	UnexplainedEnergy float64 `protobuf:"fixed64,14,opt,name=unexplained_energy,json=unexplainedEnergy,proto3" json:"unexplained_energy,omitempty"`
+	// The standard deviation of one difference. Absent if there are too few pairs.
+	Noise *float64 `protobuf:"fixed64,15,opt,name=noise,proto3,oneof" json:"noise,omitempty"`
+	// dim H⁰: the sets of connected tiles to which a common bias can be added without changing any difference.
+	GaugeCount uint32 `protobuf:"varint,16,opt,name=gauge_count,json=gaugeCount,proto3" json:"gauge_count,omitempty"`
+	// dim H¹: the independent loops. With none, a bias for each tile can explain any means.
+	LoopCount     uint32 `protobuf:"varint,17,opt,name=loop_count,json=loopCount,proto3" json:"loop_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FieldDisagreements) Reset() {
+	*x = FieldDisagreements{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FieldDisagreements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FieldDisagreements) ProtoMessage() {}
+
+func (x *FieldDisagreements) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FieldDisagreements.ProtoReflect.Descriptor instead.
+func (*FieldDisagreements) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *FieldDisagreements) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *FieldDisagreements) GetTolerance() float64 {
+	if x != nil {
+		return x.Tolerance
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetOverlaps() []*OverlapDisagreement {
+	if x != nil {
+		return x.Overlaps
+	}
+	return nil
+}
+
+func (x *FieldDisagreements) GetUnexplainedOverlaps() []*OverlapDisagreement {
+	if x != nil {
+		return x.UnexplainedOverlaps
+	}
+	return nil
+}
+
+func (x *FieldDisagreements) GetTiles() []*TileBias {
+	if x != nil {
+		return x.Tiles
+	}
+	return nil
+}
+
+func (x *FieldDisagreements) GetPairCount() uint64 {
+	if x != nil {
+		return x.PairCount
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetOverlapCount() uint32 {
+	if x != nil {
+		return x.OverlapCount
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetTileCount() uint32 {
+	if x != nil {
+		return x.TileCount
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetDisagreeingOverlapCount() uint32 {
+	if x != nil {
+		return x.DisagreeingOverlapCount
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetUnexplainedOverlapCount() uint32 {
+	if x != nil {
+		return x.UnexplainedOverlapCount
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetBiasedTileCount() uint32 {
+	if x != nil {
+		return x.BiasedTileCount
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetUndecidedTileCount() uint32 {
+	if x != nil {
+		return x.UndecidedTileCount
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetEnergy() float64 {
+	if x != nil {
+		return x.Energy
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetUnexplainedEnergy() float64 {
+	if x != nil {
+		return x.UnexplainedEnergy
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetNoise() float64 {
+	if x != nil && x.Noise != nil {
+		return *x.Noise
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetGaugeCount() uint32 {
+	if x != nil {
+		return x.GaugeCount
+	}
+	return 0
+}
+
+func (x *FieldDisagreements) GetLoopCount() uint32 {
+	if x != nil {
+		return x.LoopCount
+	}
+	return 0
+}
+
+// OverlapDisagreement summarizes the differences on one strip of an overlap.
+type OverlapDisagreement struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Overlap   string                 `protobuf:"bytes,1,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	Strip     string                 `protobuf:"bytes,2,opt,name=strip,proto3" json:"strip,omitempty"`
+	Tiles     []string               `protobuf:"bytes,3,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	PairCount uint64                 `protobuf:"varint,4,opt,name=pair_count,json=pairCount,proto3" json:"pair_count,omitempty"`
+	Mean      float64                `protobuf:"fixed64,5,opt,name=mean,proto3" json:"mean,omitempty"`
+	// The root mean square.
+	Rms float64 `protobuf:"fixed64,6,opt,name=rms,proto3" json:"rms,omitempty"`
+	// The mean time between the two readings of a pair. A moving train adds its speed times this to a difference.
+	SkewMs float64 `protobuf:"fixed64,7,opt,name=skew_ms,json=skewMs,proto3" json:"skew_ms,omitempty"`
+	// What the unconstrained_bias of the two tiles leaves of mean. Over all overlaps, this represents the class in H¹.
+	Unexplained float64 `protobuf:"fixed64,8,opt,name=unexplained,proto3" json:"unexplained,omitempty"`
+	// What the tiles with the verdict BIASED leave of mean. It is 0 if noise or one wrong reading could cause it.
+	Remainder     float64 `protobuf:"fixed64,9,opt,name=remainder,proto3" json:"remainder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverlapDisagreement) Reset() {
+	*x = OverlapDisagreement{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverlapDisagreement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverlapDisagreement) ProtoMessage() {}
+
+func (x *OverlapDisagreement) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverlapDisagreement.ProtoReflect.Descriptor instead.
+func (*OverlapDisagreement) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *OverlapDisagreement) GetOverlap() string {
+	if x != nil {
+		return x.Overlap
+	}
+	return ""
+}
+
+func (x *OverlapDisagreement) GetStrip() string {
+	if x != nil {
+		return x.Strip
+	}
+	return ""
+}
+
+func (x *OverlapDisagreement) GetTiles() []string {
+	if x != nil {
+		return x.Tiles
+	}
+	return nil
+}
+
+func (x *OverlapDisagreement) GetPairCount() uint64 {
+	if x != nil {
+		return x.PairCount
+	}
+	return 0
+}
+
+func (x *OverlapDisagreement) GetMean() float64 {
+	if x != nil {
+		return x.Mean
+	}
+	return 0
+}
+
+func (x *OverlapDisagreement) GetRms() float64 {
+	if x != nil {
+		return x.Rms
+	}
+	return 0
+}
+
+func (x *OverlapDisagreement) GetSkewMs() float64 {
+	if x != nil {
+		return x.SkewMs
+	}
+	return 0
+}
+
+func (x *OverlapDisagreement) GetUnexplained() float64 {
+	if x != nil {
+		return x.Unexplained
+	}
+	return 0
+}
+
+func (x *OverlapDisagreement) GetRemainder() float64 {
+	if x != nil {
+		return x.Remainder
+	}
+	return 0
+}
+
+// TileBias is how much too high a tile reads, in its own coordinates.
+type TileBias struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tile    string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
+	Verdict BiasVerdict            `protobuf:"varint,2,opt,name=verdict,proto3,enum=sheaf.v1.BiasVerdict" json:"verdict,omitempty"`
+	// The least-squares bias with the unbiased tiles held at 0. If none is known to be unbiased, it equals unconstrained_bias.
+	Bias float64 `protobuf:"fixed64,3,opt,name=bias,proto3" json:"bias,omitempty"`
+	// Set if bias was fitted so. It takes the neighbours' biases as exact.
+	StandardError float64 `protobuf:"fixed64,4,opt,name=standard_error,json=standardError,proto3" json:"standard_error,omitempty"`
+	// The least-squares bias with every tile free, and the median at 0 where the gauge is free. Noise adds up in it along a corridor.
+	UnconstrainedBias float64 `protobuf:"fixed64,5,opt,name=unconstrained_bias,json=unconstrainedBias,proto3" json:"unconstrained_bias,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *TileBias) Reset() {
+	*x = TileBias{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TileBias) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TileBias) ProtoMessage() {}
+
+func (x *TileBias) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TileBias.ProtoReflect.Descriptor instead.
+func (*TileBias) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *TileBias) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *TileBias) GetVerdict() BiasVerdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return BiasVerdict_BIAS_VERDICT_UNSPECIFIED
+}
+
+func (x *TileBias) GetBias() float64 {
+	if x != nil {
+		return x.Bias
+	}
+	return 0
+}
+
+func (x *TileBias) GetStandardError() float64 {
+	if x != nil {
+		return x.StandardError
+	}
+	return 0
+}
+
+func (x *TileBias) GetUnconstrainedBias() float64 {
+	if x != nil {
+		return x.UnconstrainedBias
+	}
+	return 0
+}
+
 var File_sheaf_v1_sheaf_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_sheaf_proto_rawDesc = "" +
@@ -5690,7 +6295,64 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0eoutdated_nodes\x18= \x03(\tR\routdatedNodes\x12*\n" +
 	"\x05sites\x18G \x03(\v2\x14.sheaf.v1.SiteStatusR\x05sites\x12,\n" +
 	"\x12unspread_log_count\x18H \x01(\rR\x10unspreadLogCount\x12%\n" +
-	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodes*\x80\x01\n" +
+	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodes\"\xa2\x01\n" +
+	"\x17GetDisagreementsRequest\x12\x1b\n" +
+	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x12\x14\n" +
+	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vinclude_all\x18\x04 \x01(\bR\n" +
+	"includeAll\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\"\xe8\x01\n" +
+	"\x18GetDisagreementsResponse\x124\n" +
+	"\x06fields\x18\x01 \x03(\v2\x1c.sheaf.v1.FieldDisagreementsR\x06fields\x12\x1b\n" +
+	"\twindow_ms\x18\x02 \x01(\rR\bwindowMs\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12+\n" +
+	"\x11unreachable_nodes\x18\x04 \x03(\tR\x10unreachableNodes\x12,\n" +
+	"\x12missing_tile_count\x18\x05 \x01(\rR\x10missingTileCount\"\xe4\x05\n" +
+	"\x12FieldDisagreements\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1c\n" +
+	"\ttolerance\x18\x02 \x01(\x01R\ttolerance\x129\n" +
+	"\boverlaps\x18\x03 \x03(\v2\x1d.sheaf.v1.OverlapDisagreementR\boverlaps\x12P\n" +
+	"\x14unexplained_overlaps\x18\x04 \x03(\v2\x1d.sheaf.v1.OverlapDisagreementR\x13unexplainedOverlaps\x12(\n" +
+	"\x05tiles\x18\x05 \x03(\v2\x12.sheaf.v1.TileBiasR\x05tiles\x12\x1d\n" +
+	"\n" +
+	"pair_count\x18\x06 \x01(\x04R\tpairCount\x12#\n" +
+	"\roverlap_count\x18\a \x01(\rR\foverlapCount\x12\x1d\n" +
+	"\n" +
+	"tile_count\x18\b \x01(\rR\ttileCount\x12:\n" +
+	"\x19disagreeing_overlap_count\x18\t \x01(\rR\x17disagreeingOverlapCount\x12:\n" +
+	"\x19unexplained_overlap_count\x18\n" +
+	" \x01(\rR\x17unexplainedOverlapCount\x12*\n" +
+	"\x11biased_tile_count\x18\v \x01(\rR\x0fbiasedTileCount\x120\n" +
+	"\x14undecided_tile_count\x18\f \x01(\rR\x12undecidedTileCount\x12\x16\n" +
+	"\x06energy\x18\r \x01(\x01R\x06energy\x12-\n" +
+	"\x12unexplained_energy\x18\x0e \x01(\x01R\x11unexplainedEnergy\x12\x19\n" +
+	"\x05noise\x18\x0f \x01(\x01H\x00R\x05noise\x88\x01\x01\x12\x1f\n" +
+	"\vgauge_count\x18\x10 \x01(\rR\n" +
+	"gaugeCount\x12\x1d\n" +
+	"\n" +
+	"loop_count\x18\x11 \x01(\rR\tloopCountB\b\n" +
+	"\x06_noise\"\xf9\x01\n" +
+	"\x13OverlapDisagreement\x12\x18\n" +
+	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12\x14\n" +
+	"\x05strip\x18\x02 \x01(\tR\x05strip\x12\x14\n" +
+	"\x05tiles\x18\x03 \x03(\tR\x05tiles\x12\x1d\n" +
+	"\n" +
+	"pair_count\x18\x04 \x01(\x04R\tpairCount\x12\x12\n" +
+	"\x04mean\x18\x05 \x01(\x01R\x04mean\x12\x10\n" +
+	"\x03rms\x18\x06 \x01(\x01R\x03rms\x12\x17\n" +
+	"\askew_ms\x18\a \x01(\x01R\x06skewMs\x12 \n" +
+	"\vunexplained\x18\b \x01(\x01R\vunexplained\x12\x1c\n" +
+	"\tremainder\x18\t \x01(\x01R\tremainder\"\xb9\x01\n" +
+	"\bTileBias\x12\x12\n" +
+	"\x04tile\x18\x01 \x01(\tR\x04tile\x12/\n" +
+	"\averdict\x18\x02 \x01(\x0e2\x15.sheaf.v1.BiasVerdictR\averdict\x12\x12\n" +
+	"\x04bias\x18\x03 \x01(\x01R\x04bias\x12%\n" +
+	"\x0estandard_error\x18\x04 \x01(\x01R\rstandardError\x12-\n" +
+	"\x12unconstrained_bias\x18\x05 \x01(\x01R\x11unconstrainedBias*\x80\x01\n" +
 	"\fWriteOutcome\x12\x1d\n" +
 	"\x19WRITE_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WRITE_OUTCOME_COMMITTED\x10\x01\x12\x19\n" +
@@ -5715,7 +6377,15 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x14\n" +
 	"\x10NODE_STATE_READY\x10\x02\x12\x18\n" +
-	"\x14NODE_STATE_READ_ONLY\x10\x032\xab\v\n" +
+	"\x14NODE_STATE_READ_ONLY\x10\x03*\xdf\x01\n" +
+	"\vBiasVerdict\x12\x1c\n" +
+	"\x18BIAS_VERDICT_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15BIAS_VERDICT_UNBIASED\x10\x01\x12\x17\n" +
+	"\x13BIAS_VERDICT_BIASED\x10\x02\x12!\n" +
+	"\x1dBIAS_VERDICT_TOO_FEW_READINGS\x10\x03\x12\x1c\n" +
+	"\x18BIAS_VERDICT_NO_MAJORITY\x10\x04\x12\x1e\n" +
+	"\x1aBIAS_VERDICT_SHIFTED_GROUP\x10\x05\x12\x1d\n" +
+	"\x19BIAS_VERDICT_INCONSISTENT\x10\x062\x86\f\n" +
 	"\fSheafService\x128\n" +
 	"\x05Write\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse\x12B\n" +
 	"\vWriteStream\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse(\x010\x01\x12J\n" +
@@ -5724,7 +6394,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05Watch\x12\x16.sheaf.v1.WatchRequest\x1a\x17.sheaf.v1.WatchResponse0\x01\x12J\n" +
 	"\vGetTopology\x12\x1c.sheaf.v1.GetTopologyRequest\x1a\x1d.sheaf.v1.GetTopologyResponse\x12P\n" +
 	"\rGetNodeStatus\x12\x1e.sheaf.v1.GetNodeStatusRequest\x1a\x1f.sheaf.v1.GetNodeStatusResponse\x12Y\n" +
-	"\x10GetClusterStatus\x12!.sheaf.v1.GetClusterStatusRequest\x1a\".sheaf.v1.GetClusterStatusResponse\x12L\n" +
+	"\x10GetClusterStatus\x12!.sheaf.v1.GetClusterStatusRequest\x1a\".sheaf.v1.GetClusterStatusResponse\x12Y\n" +
+	"\x10GetDisagreements\x12!.sheaf.v1.GetDisagreementsRequest\x1a\".sheaf.v1.GetDisagreementsResponse\x12L\n" +
 	"\vWatchOwners\x12\x1c.sheaf.v1.WatchOwnersRequest\x1a\x1d.sheaf.v1.WatchOwnersResponse0\x01\x12G\n" +
 	"\n" +
 	"LocateTile\x12\x1b.sheaf.v1.LocateTileRequest\x1a\x1c.sheaf.v1.LocateTileResponse\x12J\n" +
@@ -5750,195 +6421,208 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 	return file_sheaf_v1_sheaf_proto_rawDescData
 }
 
-var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                  // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),                 // 1: sheaf.v1.OverlapStatus
 	(UnsettledReason)(0),               // 2: sheaf.v1.UnsettledReason
 	(NodeState)(0),                     // 3: sheaf.v1.NodeState
-	(*Value)(nil),                      // 4: sheaf.v1.Value
-	(*Version)(nil),                    // 5: sheaf.v1.Version
-	(*Precondition)(nil),               // 6: sheaf.v1.Precondition
-	(*Write)(nil),                      // 7: sheaf.v1.Write
-	(*WriteRequest)(nil),               // 8: sheaf.v1.WriteRequest
-	(*WriteResult)(nil),                // 9: sheaf.v1.WriteResult
-	(*WriteError)(nil),                 // 10: sheaf.v1.WriteError
-	(*WriteResponse)(nil),              // 11: sheaf.v1.WriteResponse
-	(*Conflict)(nil),                   // 12: sheaf.v1.Conflict
-	(*Cell)(nil),                       // 13: sheaf.v1.Cell
-	(*ReadOverlapRequest)(nil),         // 14: sheaf.v1.ReadOverlapRequest
-	(*ReadOverlapResponse)(nil),        // 15: sheaf.v1.ReadOverlapResponse
-	(*CellKey)(nil),                    // 16: sheaf.v1.CellKey
-	(*ReadTileRequest)(nil),            // 17: sheaf.v1.ReadTileRequest
-	(*OverlapState)(nil),               // 18: sheaf.v1.OverlapState
-	(*ReadTileResponse)(nil),           // 19: sheaf.v1.ReadTileResponse
-	(*WatchRequest)(nil),               // 20: sheaf.v1.WatchRequest
-	(*WatchEvent)(nil),                 // 21: sheaf.v1.WatchEvent
-	(*WatchResponse)(nil),              // 22: sheaf.v1.WatchResponse
-	(*GetTopologyRequest)(nil),         // 23: sheaf.v1.GetTopologyRequest
-	(*NodeRoute)(nil),                  // 24: sheaf.v1.NodeRoute
-	(*TileRoute)(nil),                  // 25: sheaf.v1.TileRoute
-	(*TileOwner)(nil),                  // 26: sheaf.v1.TileOwner
-	(*WatchOwnersRequest)(nil),         // 27: sheaf.v1.WatchOwnersRequest
-	(*WatchOwnersResponse)(nil),        // 28: sheaf.v1.WatchOwnersResponse
-	(*LocateTileRequest)(nil),          // 29: sheaf.v1.LocateTileRequest
-	(*LocateTileResponse)(nil),         // 30: sheaf.v1.LocateTileResponse
-	(*InitClusterRequest)(nil),         // 31: sheaf.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),        // 32: sheaf.v1.InitClusterResponse
-	(*DeclareLostRequest)(nil),         // 33: sheaf.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 34: sheaf.v1.DeclareLostResponse
-	(*RecordLostMachinesRequest)(nil),  // 35: sheaf.v1.RecordLostMachinesRequest
-	(*RecordLostMachinesResponse)(nil), // 36: sheaf.v1.RecordLostMachinesResponse
-	(*AbandonedTile)(nil),              // 37: sheaf.v1.AbandonedTile
-	(*GetTopologyFileRequest)(nil),     // 38: sheaf.v1.GetTopologyFileRequest
-	(*GetTopologyFileResponse)(nil),    // 39: sheaf.v1.GetTopologyFileResponse
-	(*CommandProgress)(nil),            // 40: sheaf.v1.CommandProgress
-	(*ApplyTopologyRequest)(nil),       // 41: sheaf.v1.ApplyTopologyRequest
-	(*TopologyDifference)(nil),         // 42: sheaf.v1.TopologyDifference
-	(*ApplyTopologyResponse)(nil),      // 43: sheaf.v1.ApplyTopologyResponse
-	(*MoveTileRequest)(nil),            // 44: sheaf.v1.MoveTileRequest
-	(*MoveTileResponse)(nil),           // 45: sheaf.v1.MoveTileResponse
-	(*DrainRequest)(nil),               // 46: sheaf.v1.DrainRequest
-	(*DrainResponse)(nil),              // 47: sheaf.v1.DrainResponse
-	(*UndrainRequest)(nil),             // 48: sheaf.v1.UndrainRequest
-	(*UndrainResponse)(nil),            // 49: sheaf.v1.UndrainResponse
-	(*FinalizeUpgradeRequest)(nil),     // 50: sheaf.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),    // 51: sheaf.v1.FinalizeUpgradeResponse
-	(*ControllerActivity)(nil),         // 52: sheaf.v1.ControllerActivity
-	(*ControllerStatus)(nil),           // 53: sheaf.v1.ControllerStatus
-	(*FieldDefinition)(nil),            // 54: sheaf.v1.FieldDefinition
-	(*OverlapRoute)(nil),               // 55: sheaf.v1.OverlapRoute
-	(*FieldRestriction)(nil),           // 56: sheaf.v1.FieldRestriction
-	(*RestrictionMap)(nil),             // 57: sheaf.v1.RestrictionMap
-	(*GetTopologyResponse)(nil),        // 58: sheaf.v1.GetTopologyResponse
-	(*GetNodeStatusRequest)(nil),       // 59: sheaf.v1.GetNodeStatusRequest
-	(*BackupStatus)(nil),               // 60: sheaf.v1.BackupStatus
-	(*TileStatus)(nil),                 // 61: sheaf.v1.TileStatus
-	(*TrafficStatus)(nil),              // 62: sheaf.v1.TrafficStatus
-	(*LatencyHistogram)(nil),           // 63: sheaf.v1.LatencyHistogram
-	(*GetNodeStatusResponse)(nil),      // 64: sheaf.v1.GetNodeStatusResponse
-	(*GetClusterStatusRequest)(nil),    // 65: sheaf.v1.GetClusterStatusRequest
-	(*SiteStatus)(nil),                 // 66: sheaf.v1.SiteStatus
-	(*GetClusterStatusResponse)(nil),   // 67: sheaf.v1.GetClusterStatusResponse
-	nil,                                // 68: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                                // 69: sheaf.v1.TileRoute.LabelsEntry
-	nil,                                // 70: sheaf.v1.ControllerStatus.PendingDrainsEntry
-	nil,                                // 71: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	nil,                                // 72: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
-	nil,                                // 73: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	(BiasVerdict)(0),                   // 4: sheaf.v1.BiasVerdict
+	(*Value)(nil),                      // 5: sheaf.v1.Value
+	(*Version)(nil),                    // 6: sheaf.v1.Version
+	(*Precondition)(nil),               // 7: sheaf.v1.Precondition
+	(*Write)(nil),                      // 8: sheaf.v1.Write
+	(*WriteRequest)(nil),               // 9: sheaf.v1.WriteRequest
+	(*WriteResult)(nil),                // 10: sheaf.v1.WriteResult
+	(*WriteError)(nil),                 // 11: sheaf.v1.WriteError
+	(*WriteResponse)(nil),              // 12: sheaf.v1.WriteResponse
+	(*Conflict)(nil),                   // 13: sheaf.v1.Conflict
+	(*Cell)(nil),                       // 14: sheaf.v1.Cell
+	(*ReadOverlapRequest)(nil),         // 15: sheaf.v1.ReadOverlapRequest
+	(*ReadOverlapResponse)(nil),        // 16: sheaf.v1.ReadOverlapResponse
+	(*CellKey)(nil),                    // 17: sheaf.v1.CellKey
+	(*ReadTileRequest)(nil),            // 18: sheaf.v1.ReadTileRequest
+	(*OverlapState)(nil),               // 19: sheaf.v1.OverlapState
+	(*ReadTileResponse)(nil),           // 20: sheaf.v1.ReadTileResponse
+	(*WatchRequest)(nil),               // 21: sheaf.v1.WatchRequest
+	(*WatchEvent)(nil),                 // 22: sheaf.v1.WatchEvent
+	(*WatchResponse)(nil),              // 23: sheaf.v1.WatchResponse
+	(*GetTopologyRequest)(nil),         // 24: sheaf.v1.GetTopologyRequest
+	(*NodeRoute)(nil),                  // 25: sheaf.v1.NodeRoute
+	(*TileRoute)(nil),                  // 26: sheaf.v1.TileRoute
+	(*TileOwner)(nil),                  // 27: sheaf.v1.TileOwner
+	(*WatchOwnersRequest)(nil),         // 28: sheaf.v1.WatchOwnersRequest
+	(*WatchOwnersResponse)(nil),        // 29: sheaf.v1.WatchOwnersResponse
+	(*LocateTileRequest)(nil),          // 30: sheaf.v1.LocateTileRequest
+	(*LocateTileResponse)(nil),         // 31: sheaf.v1.LocateTileResponse
+	(*InitClusterRequest)(nil),         // 32: sheaf.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),        // 33: sheaf.v1.InitClusterResponse
+	(*DeclareLostRequest)(nil),         // 34: sheaf.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 35: sheaf.v1.DeclareLostResponse
+	(*RecordLostMachinesRequest)(nil),  // 36: sheaf.v1.RecordLostMachinesRequest
+	(*RecordLostMachinesResponse)(nil), // 37: sheaf.v1.RecordLostMachinesResponse
+	(*AbandonedTile)(nil),              // 38: sheaf.v1.AbandonedTile
+	(*GetTopologyFileRequest)(nil),     // 39: sheaf.v1.GetTopologyFileRequest
+	(*GetTopologyFileResponse)(nil),    // 40: sheaf.v1.GetTopologyFileResponse
+	(*CommandProgress)(nil),            // 41: sheaf.v1.CommandProgress
+	(*ApplyTopologyRequest)(nil),       // 42: sheaf.v1.ApplyTopologyRequest
+	(*TopologyDifference)(nil),         // 43: sheaf.v1.TopologyDifference
+	(*ApplyTopologyResponse)(nil),      // 44: sheaf.v1.ApplyTopologyResponse
+	(*MoveTileRequest)(nil),            // 45: sheaf.v1.MoveTileRequest
+	(*MoveTileResponse)(nil),           // 46: sheaf.v1.MoveTileResponse
+	(*DrainRequest)(nil),               // 47: sheaf.v1.DrainRequest
+	(*DrainResponse)(nil),              // 48: sheaf.v1.DrainResponse
+	(*UndrainRequest)(nil),             // 49: sheaf.v1.UndrainRequest
+	(*UndrainResponse)(nil),            // 50: sheaf.v1.UndrainResponse
+	(*FinalizeUpgradeRequest)(nil),     // 51: sheaf.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),    // 52: sheaf.v1.FinalizeUpgradeResponse
+	(*ControllerActivity)(nil),         // 53: sheaf.v1.ControllerActivity
+	(*ControllerStatus)(nil),           // 54: sheaf.v1.ControllerStatus
+	(*FieldDefinition)(nil),            // 55: sheaf.v1.FieldDefinition
+	(*OverlapRoute)(nil),               // 56: sheaf.v1.OverlapRoute
+	(*FieldRestriction)(nil),           // 57: sheaf.v1.FieldRestriction
+	(*RestrictionMap)(nil),             // 58: sheaf.v1.RestrictionMap
+	(*GetTopologyResponse)(nil),        // 59: sheaf.v1.GetTopologyResponse
+	(*GetNodeStatusRequest)(nil),       // 60: sheaf.v1.GetNodeStatusRequest
+	(*BackupStatus)(nil),               // 61: sheaf.v1.BackupStatus
+	(*TileStatus)(nil),                 // 62: sheaf.v1.TileStatus
+	(*TrafficStatus)(nil),              // 63: sheaf.v1.TrafficStatus
+	(*LatencyHistogram)(nil),           // 64: sheaf.v1.LatencyHistogram
+	(*GetNodeStatusResponse)(nil),      // 65: sheaf.v1.GetNodeStatusResponse
+	(*GetClusterStatusRequest)(nil),    // 66: sheaf.v1.GetClusterStatusRequest
+	(*SiteStatus)(nil),                 // 67: sheaf.v1.SiteStatus
+	(*GetClusterStatusResponse)(nil),   // 68: sheaf.v1.GetClusterStatusResponse
+	(*GetDisagreementsRequest)(nil),    // 69: sheaf.v1.GetDisagreementsRequest
+	(*GetDisagreementsResponse)(nil),   // 70: sheaf.v1.GetDisagreementsResponse
+	(*FieldDisagreements)(nil),         // 71: sheaf.v1.FieldDisagreements
+	(*OverlapDisagreement)(nil),        // 72: sheaf.v1.OverlapDisagreement
+	(*TileBias)(nil),                   // 73: sheaf.v1.TileBias
+	nil,                                // 74: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                                // 75: sheaf.v1.TileRoute.LabelsEntry
+	nil,                                // 76: sheaf.v1.ControllerStatus.PendingDrainsEntry
+	nil,                                // 77: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	nil,                                // 78: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	nil,                                // 79: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
-	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
-	4,  // 1: sheaf.v1.Write.value:type_name -> sheaf.v1.Value
-	6,  // 2: sheaf.v1.Write.precondition:type_name -> sheaf.v1.Precondition
-	7,  // 3: sheaf.v1.WriteRequest.writes:type_name -> sheaf.v1.Write
-	5,  // 4: sheaf.v1.WriteResult.version:type_name -> sheaf.v1.Version
-	5,  // 5: sheaf.v1.WriteResult.supersedes:type_name -> sheaf.v1.Version
-	9,  // 6: sheaf.v1.WriteResponse.results:type_name -> sheaf.v1.WriteResult
+	6,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
+	5,  // 1: sheaf.v1.Write.value:type_name -> sheaf.v1.Value
+	7,  // 2: sheaf.v1.Write.precondition:type_name -> sheaf.v1.Precondition
+	8,  // 3: sheaf.v1.WriteRequest.writes:type_name -> sheaf.v1.Write
+	6,  // 4: sheaf.v1.WriteResult.version:type_name -> sheaf.v1.Version
+	6,  // 5: sheaf.v1.WriteResult.supersedes:type_name -> sheaf.v1.Version
+	10, // 6: sheaf.v1.WriteResponse.results:type_name -> sheaf.v1.WriteResult
 	0,  // 7: sheaf.v1.WriteResponse.outcome:type_name -> sheaf.v1.WriteOutcome
-	10, // 8: sheaf.v1.WriteResponse.error:type_name -> sheaf.v1.WriteError
-	4,  // 9: sheaf.v1.Conflict.value:type_name -> sheaf.v1.Value
-	5,  // 10: sheaf.v1.Conflict.version:type_name -> sheaf.v1.Version
-	4,  // 11: sheaf.v1.Conflict.overlap_value:type_name -> sheaf.v1.Value
-	4,  // 12: sheaf.v1.Cell.value:type_name -> sheaf.v1.Value
-	5,  // 13: sheaf.v1.Cell.version:type_name -> sheaf.v1.Version
-	12, // 14: sheaf.v1.Cell.conflicts:type_name -> sheaf.v1.Conflict
-	4,  // 15: sheaf.v1.Cell.overlap_value:type_name -> sheaf.v1.Value
+	11, // 8: sheaf.v1.WriteResponse.error:type_name -> sheaf.v1.WriteError
+	5,  // 9: sheaf.v1.Conflict.value:type_name -> sheaf.v1.Value
+	6,  // 10: sheaf.v1.Conflict.version:type_name -> sheaf.v1.Version
+	5,  // 11: sheaf.v1.Conflict.overlap_value:type_name -> sheaf.v1.Value
+	5,  // 12: sheaf.v1.Cell.value:type_name -> sheaf.v1.Value
+	6,  // 13: sheaf.v1.Cell.version:type_name -> sheaf.v1.Version
+	13, // 14: sheaf.v1.Cell.conflicts:type_name -> sheaf.v1.Conflict
+	5,  // 15: sheaf.v1.Cell.overlap_value:type_name -> sheaf.v1.Value
 	1,  // 16: sheaf.v1.ReadOverlapResponse.status:type_name -> sheaf.v1.OverlapStatus
 	2,  // 17: sheaf.v1.ReadOverlapResponse.reason:type_name -> sheaf.v1.UnsettledReason
-	13, // 18: sheaf.v1.ReadOverlapResponse.cells:type_name -> sheaf.v1.Cell
-	16, // 19: sheaf.v1.ReadTileRequest.keys:type_name -> sheaf.v1.CellKey
+	14, // 18: sheaf.v1.ReadOverlapResponse.cells:type_name -> sheaf.v1.Cell
+	17, // 19: sheaf.v1.ReadTileRequest.keys:type_name -> sheaf.v1.CellKey
 	1,  // 20: sheaf.v1.OverlapState.status:type_name -> sheaf.v1.OverlapStatus
 	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
-	13, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
-	18, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	68, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	14, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
+	19, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	74, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
 	1,  // 25: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
 	2,  // 26: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
-	13, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
-	21, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	69, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
-	26, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
-	25, // 31: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
-	26, // 32: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
-	25, // 33: sheaf.v1.LocateTileResponse.route:type_name -> sheaf.v1.TileRoute
-	40, // 34: sheaf.v1.RecordLostMachinesResponse.progress:type_name -> sheaf.v1.CommandProgress
-	13, // 35: sheaf.v1.AbandonedTile.cells:type_name -> sheaf.v1.Cell
-	40, // 36: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
-	42, // 37: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
-	40, // 38: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
-	40, // 39: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	40, // 40: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	40, // 41: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
-	52, // 42: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
-	70, // 43: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
-	71, // 44: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	56, // 45: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
-	57, // 46: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
-	24, // 47: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
-	25, // 48: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
-	54, // 49: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
-	55, // 50: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
-	60, // 51: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
+	14, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
+	22, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
+	75, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	27, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
+	26, // 31: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
+	27, // 32: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
+	26, // 33: sheaf.v1.LocateTileResponse.route:type_name -> sheaf.v1.TileRoute
+	41, // 34: sheaf.v1.RecordLostMachinesResponse.progress:type_name -> sheaf.v1.CommandProgress
+	14, // 35: sheaf.v1.AbandonedTile.cells:type_name -> sheaf.v1.Cell
+	41, // 36: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
+	43, // 37: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
+	41, // 38: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
+	41, // 39: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	41, // 40: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	41, // 41: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
+	53, // 42: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
+	76, // 43: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
+	77, // 44: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	57, // 45: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
+	58, // 46: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
+	25, // 47: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
+	26, // 48: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
+	55, // 49: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
+	56, // 50: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	61, // 51: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
 	3,  // 52: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
-	60, // 53: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
-	62, // 54: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	61, // 55: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	72, // 56: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
-	73, // 57: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
-	18, // 58: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	64, // 59: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	18, // 60: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	62, // 61: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	63, // 62: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	63, // 63: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	26, // 64: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	53, // 65: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
-	66, // 66: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
-	8,  // 67: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	8,  // 68: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	14, // 69: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	17, // 70: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	20, // 71: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	23, // 72: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	59, // 73: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	65, // 74: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	27, // 75: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	29, // 76: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	33, // 77: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	31, // 78: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	38, // 79: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	41, // 80: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	44, // 81: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	46, // 82: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	48, // 83: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	50, // 84: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
-	35, // 85: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
-	11, // 86: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 87: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 88: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 89: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 90: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	58, // 91: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	64, // 92: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	67, // 93: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	28, // 94: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	30, // 95: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	34, // 96: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	32, // 97: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	39, // 98: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	43, // 99: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	45, // 100: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	47, // 101: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	49, // 102: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	51, // 103: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
-	36, // 104: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
-	86, // [86:105] is the sub-list for method output_type
-	67, // [67:86] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	61, // 53: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
+	63, // 54: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	62, // 55: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
+	78, // 56: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	79, // 57: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	19, // 58: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	65, // 59: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	19, // 60: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	63, // 61: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	64, // 62: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	64, // 63: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	27, // 64: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	54, // 65: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
+	67, // 66: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
+	71, // 67: sheaf.v1.GetDisagreementsResponse.fields:type_name -> sheaf.v1.FieldDisagreements
+	72, // 68: sheaf.v1.FieldDisagreements.overlaps:type_name -> sheaf.v1.OverlapDisagreement
+	72, // 69: sheaf.v1.FieldDisagreements.unexplained_overlaps:type_name -> sheaf.v1.OverlapDisagreement
+	73, // 70: sheaf.v1.FieldDisagreements.tiles:type_name -> sheaf.v1.TileBias
+	4,  // 71: sheaf.v1.TileBias.verdict:type_name -> sheaf.v1.BiasVerdict
+	9,  // 72: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	9,  // 73: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	15, // 74: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	18, // 75: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	21, // 76: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	24, // 77: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	60, // 78: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	66, // 79: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	69, // 80: sheaf.v1.SheafService.GetDisagreements:input_type -> sheaf.v1.GetDisagreementsRequest
+	28, // 81: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	30, // 82: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	34, // 83: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	32, // 84: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	39, // 85: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	42, // 86: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	45, // 87: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	47, // 88: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	49, // 89: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	51, // 90: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
+	36, // 91: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
+	12, // 92: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	12, // 93: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	16, // 94: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	20, // 95: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	23, // 96: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	59, // 97: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	65, // 98: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	68, // 99: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	70, // 100: sheaf.v1.SheafService.GetDisagreements:output_type -> sheaf.v1.GetDisagreementsResponse
+	29, // 101: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	31, // 102: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	35, // 103: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	33, // 104: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	40, // 105: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	44, // 106: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	46, // 107: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	48, // 108: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	50, // 109: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	52, // 110: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
+	37, // 111: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
+	92, // [92:112] is the sub-list for method output_type
+	72, // [72:92] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -5955,13 +6639,14 @@ func file_sheaf_v1_sheaf_proto_init() {
 	file_sheaf_v1_sheaf_proto_msgTypes[11].OneofWrappers = []any{}
 	file_sheaf_v1_sheaf_proto_msgTypes[14].OneofWrappers = []any{}
 	file_sheaf_v1_sheaf_proto_msgTypes[17].OneofWrappers = []any{}
+	file_sheaf_v1_sheaf_proto_msgTypes[66].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   70,
+			NumEnums:      5,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -452,6 +452,292 @@ func (x *TileReport) GetEnergy() float64 {
 	return 0
 }
 
+type CollectPairsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call fails unless the called node has this generation.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	WindowMs   uint32 `protobuf:"varint,2,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	// Default: all.
+	Field         string `protobuf:"bytes,3,opt,name=field,proto3" json:"field,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectPairsRequest) Reset() {
+	*x = CollectPairsRequest{}
+	mi := &file_sheaf_v1_survey_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectPairsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectPairsRequest) ProtoMessage() {}
+
+func (x *CollectPairsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_survey_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectPairsRequest.ProtoReflect.Descriptor instead.
+func (*CollectPairsRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CollectPairsRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CollectPairsRequest) GetWindowMs() uint32 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+func (x *CollectPairsRequest) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+type CollectPairsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tiles         []*TilePairs           `protobuf:"bytes,1,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectPairsResponse) Reset() {
+	*x = CollectPairsResponse{}
+	mi := &file_sheaf_v1_survey_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectPairsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectPairsResponse) ProtoMessage() {}
+
+func (x *CollectPairsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_survey_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectPairsResponse.ProtoReflect.Descriptor instead.
+func (*CollectPairsResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CollectPairsResponse) GetTiles() []*TilePairs {
+	if x != nil {
+		return x.Tiles
+	}
+	return nil
+}
+
+// TilePairs is what the owner of a tile has seen.
+type TilePairs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tile          string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
+	Summaries     []*PairSummary         `protobuf:"bytes,2,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TilePairs) Reset() {
+	*x = TilePairs{}
+	mi := &file_sheaf_v1_survey_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TilePairs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TilePairs) ProtoMessage() {}
+
+func (x *TilePairs) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_survey_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TilePairs.ProtoReflect.Descriptor instead.
+func (*TilePairs) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TilePairs) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *TilePairs) GetSummaries() []*PairSummary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+// PairSummary describes the pairs of one overlap, strip and field, as in OverlapDisagreement.
+type PairSummary struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Overlap   string                 `protobuf:"bytes,1,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	Strip     string                 `protobuf:"bytes,2,opt,name=strip,proto3" json:"strip,omitempty"`
+	Field     string                 `protobuf:"bytes,3,opt,name=field,proto3" json:"field,omitempty"`
+	Neighbour string                 `protobuf:"bytes,4,opt,name=neighbour,proto3" json:"neighbour,omitempty"`
+	// The reporting tile is the overlap's first.
+	IsFirst bool `protobuf:"varint,5,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	// The scale of that tile's restriction map is -1.
+	IsFirstReversed  bool    `protobuf:"varint,6,opt,name=is_first_reversed,json=isFirstReversed,proto3" json:"is_first_reversed,omitempty"`
+	IsSecondReversed bool    `protobuf:"varint,7,opt,name=is_second_reversed,json=isSecondReversed,proto3" json:"is_second_reversed,omitempty"`
+	Count            uint64  `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"`
+	Mean             float64 `protobuf:"fixed64,9,opt,name=mean,proto3" json:"mean,omitempty"`
+	Variance         float64 `protobuf:"fixed64,10,opt,name=variance,proto3" json:"variance,omitempty"`
+	SkewUs           uint64  `protobuf:"varint,11,opt,name=skew_us,json=skewUs,proto3" json:"skew_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *PairSummary) Reset() {
+	*x = PairSummary{}
+	mi := &file_sheaf_v1_survey_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairSummary) ProtoMessage() {}
+
+func (x *PairSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_survey_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairSummary.ProtoReflect.Descriptor instead.
+func (*PairSummary) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PairSummary) GetOverlap() string {
+	if x != nil {
+		return x.Overlap
+	}
+	return ""
+}
+
+func (x *PairSummary) GetStrip() string {
+	if x != nil {
+		return x.Strip
+	}
+	return ""
+}
+
+func (x *PairSummary) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *PairSummary) GetNeighbour() string {
+	if x != nil {
+		return x.Neighbour
+	}
+	return ""
+}
+
+func (x *PairSummary) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
+}
+
+func (x *PairSummary) GetIsFirstReversed() bool {
+	if x != nil {
+		return x.IsFirstReversed
+	}
+	return false
+}
+
+func (x *PairSummary) GetIsSecondReversed() bool {
+	if x != nil {
+		return x.IsSecondReversed
+	}
+	return false
+}
+
+func (x *PairSummary) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *PairSummary) GetMean() float64 {
+	if x != nil {
+		return x.Mean
+	}
+	return 0
+}
+
+func (x *PairSummary) GetVariance() float64 {
+	if x != nil {
+		return x.Variance
+	}
+	return 0
+}
+
+func (x *PairSummary) GetSkewUs() uint64 {
+	if x != nil {
+		return x.SkewUs
+	}
+	return 0
+}
+
 var File_sheaf_v1_survey_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_survey_proto_rawDesc = "" +
@@ -505,9 +791,34 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\x10version_sum_high\x18\x05 \x01(\x06R\x0eversionSumHigh\x12&\n" +
 	"\x0fversion_sum_low\x18\x06 \x01(\x06R\rversionSumLow\x120\n" +
 	"\x14known_residual_count\x18\a \x01(\rR\x12knownResidualCount\x12\x16\n" +
-	"\x06energy\x18\b \x01(\x01R\x06energy2c\n" +
+	"\x06energy\x18\b \x01(\x01R\x06energy\"h\n" +
+	"\x13CollectPairsRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1b\n" +
+	"\twindow_ms\x18\x02 \x01(\rR\bwindowMs\x12\x14\n" +
+	"\x05field\x18\x03 \x01(\tR\x05field\"A\n" +
+	"\x14CollectPairsResponse\x12)\n" +
+	"\x05tiles\x18\x01 \x03(\v2\x13.sheaf.v1.TilePairsR\x05tiles\"T\n" +
+	"\tTilePairs\x12\x12\n" +
+	"\x04tile\x18\x01 \x01(\tR\x04tile\x123\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.sheaf.v1.PairSummaryR\tsummaries\"\xc5\x02\n" +
+	"\vPairSummary\x12\x18\n" +
+	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12\x14\n" +
+	"\x05strip\x18\x02 \x01(\tR\x05strip\x12\x14\n" +
+	"\x05field\x18\x03 \x01(\tR\x05field\x12\x1c\n" +
+	"\tneighbour\x18\x04 \x01(\tR\tneighbour\x12\x19\n" +
+	"\bis_first\x18\x05 \x01(\bR\aisFirst\x12*\n" +
+	"\x11is_first_reversed\x18\x06 \x01(\bR\x0fisFirstReversed\x12,\n" +
+	"\x12is_second_reversed\x18\a \x01(\bR\x10isSecondReversed\x12\x14\n" +
+	"\x05count\x18\b \x01(\x04R\x05count\x12\x12\n" +
+	"\x04mean\x18\t \x01(\x01R\x04mean\x12\x1a\n" +
+	"\bvariance\x18\n" +
+	" \x01(\x01R\bvariance\x12\x17\n" +
+	"\askew_us\x18\v \x01(\x04R\x06skewUs2\xb4\x01\n" +
 	"\rSurveyService\x12R\n" +
-	"\rSurveySubtree\x12\x1e.sheaf.v1.SurveySubtreeRequest\x1a\x1f.sheaf.v1.SurveySubtreeResponse0\x01B=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
+	"\rSurveySubtree\x12\x1e.sheaf.v1.SurveySubtreeRequest\x1a\x1f.sheaf.v1.SurveySubtreeResponse0\x01\x12O\n" +
+	"\fCollectPairs\x12\x1d.sheaf.v1.CollectPairsRequest\x1a\x1e.sheaf.v1.CollectPairsResponse0\x01B=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
 
 var (
 	file_sheaf_v1_survey_proto_rawDescOnce sync.Once
@@ -521,35 +832,43 @@ func file_sheaf_v1_survey_proto_rawDescGZIP() []byte {
 	return file_sheaf_v1_survey_proto_rawDescData
 }
 
-var file_sheaf_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_sheaf_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_sheaf_v1_survey_proto_goTypes = []any{
 	(*SurveySubtreeRequest)(nil),    // 0: sheaf.v1.SurveySubtreeRequest
 	(*SurveySubtreeResponse)(nil),   // 1: sheaf.v1.SurveySubtreeResponse
 	(*SubtreeReport)(nil),           // 2: sheaf.v1.SubtreeReport
 	(*TileReport)(nil),              // 3: sheaf.v1.TileReport
-	(*GetClusterStatusRequest)(nil), // 4: sheaf.v1.GetClusterStatusRequest
-	(*OverlapState)(nil),            // 5: sheaf.v1.OverlapState
-	(*GetNodeStatusResponse)(nil),   // 6: sheaf.v1.GetNodeStatusResponse
-	(*TrafficStatus)(nil),           // 7: sheaf.v1.TrafficStatus
-	(*ControllerStatus)(nil),        // 8: sheaf.v1.ControllerStatus
+	(*CollectPairsRequest)(nil),     // 4: sheaf.v1.CollectPairsRequest
+	(*CollectPairsResponse)(nil),    // 5: sheaf.v1.CollectPairsResponse
+	(*TilePairs)(nil),               // 6: sheaf.v1.TilePairs
+	(*PairSummary)(nil),             // 7: sheaf.v1.PairSummary
+	(*GetClusterStatusRequest)(nil), // 8: sheaf.v1.GetClusterStatusRequest
+	(*OverlapState)(nil),            // 9: sheaf.v1.OverlapState
+	(*GetNodeStatusResponse)(nil),   // 10: sheaf.v1.GetNodeStatusResponse
+	(*TrafficStatus)(nil),           // 11: sheaf.v1.TrafficStatus
+	(*ControllerStatus)(nil),        // 12: sheaf.v1.ControllerStatus
 }
 var file_sheaf_v1_survey_proto_depIdxs = []int32{
-	4,  // 0: sheaf.v1.SurveySubtreeRequest.options:type_name -> sheaf.v1.GetClusterStatusRequest
+	8,  // 0: sheaf.v1.SurveySubtreeRequest.options:type_name -> sheaf.v1.GetClusterStatusRequest
 	2,  // 1: sheaf.v1.SurveySubtreeResponse.report:type_name -> sheaf.v1.SubtreeReport
 	3,  // 2: sheaf.v1.SubtreeReport.tiles:type_name -> sheaf.v1.TileReport
-	5,  // 3: sheaf.v1.SubtreeReport.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	5,  // 4: sheaf.v1.SubtreeReport.overlaps:type_name -> sheaf.v1.OverlapState
-	5,  // 5: sheaf.v1.SubtreeReport.follower_overlaps:type_name -> sheaf.v1.OverlapState
-	6,  // 6: sheaf.v1.SubtreeReport.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	7,  // 7: sheaf.v1.SubtreeReport.traffic:type_name -> sheaf.v1.TrafficStatus
-	8,  // 8: sheaf.v1.SubtreeReport.controller:type_name -> sheaf.v1.ControllerStatus
-	0,  // 9: sheaf.v1.SurveyService.SurveySubtree:input_type -> sheaf.v1.SurveySubtreeRequest
-	1,  // 10: sheaf.v1.SurveyService.SurveySubtree:output_type -> sheaf.v1.SurveySubtreeResponse
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 3: sheaf.v1.SubtreeReport.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	9,  // 4: sheaf.v1.SubtreeReport.overlaps:type_name -> sheaf.v1.OverlapState
+	9,  // 5: sheaf.v1.SubtreeReport.follower_overlaps:type_name -> sheaf.v1.OverlapState
+	10, // 6: sheaf.v1.SubtreeReport.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	11, // 7: sheaf.v1.SubtreeReport.traffic:type_name -> sheaf.v1.TrafficStatus
+	12, // 8: sheaf.v1.SubtreeReport.controller:type_name -> sheaf.v1.ControllerStatus
+	6,  // 9: sheaf.v1.CollectPairsResponse.tiles:type_name -> sheaf.v1.TilePairs
+	7,  // 10: sheaf.v1.TilePairs.summaries:type_name -> sheaf.v1.PairSummary
+	0,  // 11: sheaf.v1.SurveyService.SurveySubtree:input_type -> sheaf.v1.SurveySubtreeRequest
+	4,  // 12: sheaf.v1.SurveyService.CollectPairs:input_type -> sheaf.v1.CollectPairsRequest
+	1,  // 13: sheaf.v1.SurveyService.SurveySubtree:output_type -> sheaf.v1.SurveySubtreeResponse
+	5,  // 14: sheaf.v1.SurveyService.CollectPairs:output_type -> sheaf.v1.CollectPairsResponse
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_survey_proto_init() }
@@ -565,7 +884,7 @@ func file_sheaf_v1_survey_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_survey_proto_rawDesc), len(file_sheaf_v1_survey_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,8 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { ConnectError } from "@connectrpc/connect";
 import { isSessionRejection, isWireError } from "./errors.js";
 import {
+  GetDisagreementsRequestSchema,
+  type GetDisagreementsResponse,
   type GetTopologyResponse,
   type ReadOverlapRequest,
   ReadOverlapRequestSchema,
@@ -18,6 +20,9 @@ import { type CallOptions, type ClientOptions, Router, copyRequest, rerouteDelay
 import type { Service } from "./transport.js";
 import { Watch, defaultReadTimeoutMs } from "./watch.js";
 import { TileWriter, type WriteInit } from "./write.js";
+
+/** Ample for a busy one-core node to collect and fit 400,000 overlaps. */
+const fitTimeoutMs = 30_000;
 
 /** A client of one cluster. Keep one for the life of the process or page. It needs no closing. */
 export class Client {
@@ -63,6 +68,13 @@ export class Client {
 
   getTopology({ signal }: CallOptions = {}): Promise<GetTopologyResponse> {
     return this.#router.callWithRetries("", (service, options) => service.getTopology({}, options), { signal });
+  }
+
+  /** Ranks the overlaps by how far their tiles' readings differ, and names the biased tiles. */
+  async getDisagreements(init: MessageInitShape<typeof GetDisagreementsRequestSchema> = {}, { signal }: CallOptions = {}): Promise<GetDisagreementsResponse> {
+    const request = copyRequest(GetDisagreementsRequestSchema, init);
+    const serverTimeoutMs = request.timeoutMs + fitTimeoutMs;
+    return this.#router.callWithRetries("", (service, options) => service.getDisagreements(request, options), { signal, serverTimeoutMs });
   }
 
   /** Returns the URL to which the tile's calls go now. */

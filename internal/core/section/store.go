@@ -42,6 +42,8 @@ type Tile struct {
 	LiveBytes int
 	// OnGarbage, unless nil, runs when a strip may have cells to purge or remove.
 	OnGarbage func()
+	// OnReadingChange, unless nil, runs when Join has changed a cell whose field has SupersedesOwn.
+	OnReadingChange func(c *Cell, previous cell.Register)
 	// HasDroppedCells reports that DecodeStoredCells has left out something that the topology no longer defines.
 	HasDroppedCells bool
 
@@ -141,6 +143,9 @@ func (s *Store) Join(update Update) (previous cell.Register, isChanged bool) {
 		replaced := change{strip: c.Strip, replaced: old, sequence: s.sequence, time: s.clock.Now}
 		c.previous = s.history.pushChange(replaced)
 		s.HistoryBytes += replaced.getSize()
+	}
+	if c.Field.SupersedesOwn && c.Strip.Section.OnReadingChange != nil {
+		c.Strip.Section.OnReadingChange(c, old.register)
 	}
 	if s.HistoryBytes > s.HistoryLimit+s.HistoryLimit/trimSlackDivisor {
 		s.TrimHistory()

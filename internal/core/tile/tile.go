@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/pairing"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
@@ -29,6 +30,7 @@ type ownedTile struct {
 	// pendingCells holds the cells of wide strips that wait for their commit.
 	pendingCells map[*section.Cell]pendingCell
 	logRewriter  logRewriter
+	sampler      *pairing.Sampler
 	watches      []*Watch
 	resignTimer  timer.Timer
 	// resumptionTimer ends the time in which watches resume with their changes.
@@ -51,6 +53,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	h.Clock.Init(&t.resignTimer, t.Resign)
 	h.Clock.Init(&t.resumptionTimer, t.section.ForgetChanges)
 	t.resumptionTimer.SetAfter(resumptionDuration)
+	t.sampler = pairing.NewSampler(t.section, h.Clock)
 	t.shown.barriers = make([]uint64, len(tile.Overlaps))
 	t.endpoints = h.Engine.AddTile(t.section, t.sequences, t)
 	t.startSequences()

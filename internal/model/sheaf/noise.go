@@ -30,6 +30,11 @@ type noiseEstimate struct{ variance, degreesOfFreedom float64 }
 
 func (n noiseEstimate) isKnown() bool { return n.degreesOfFreedom > 0 }
 
+// getUpperBound adds four standard errors to the variance.
+func (n noiseEstimate) getUpperBound() float64 {
+	return n.variance * (1 + 4*math.Sqrt(2/n.degreesOfFreedom))
+}
+
 // computeMedian sorts values, which must not be empty.
 func computeMedian(values []float64) float64 {
 	slices.Sort(values)
@@ -83,8 +88,8 @@ func estimateNoise(constraints []constraint, unconstrained []float64, loopCount 
 			residual := current.computeResidual(unconstrained)
 			misclosure.variance += current.weight * residual * residual / float64(loopCount)
 		}
-		if magnitude.isKnown() && outlierVarianceRatio*magnitude.variance < misclosure.variance {
-			misclosure = magnitude
+		if magnitude.isKnown() && magnitude.getUpperBound() < misclosure.variance {
+			misclosure = noiseEstimate{magnitude.getUpperBound(), magnitude.degreesOfFreedom}
 		}
 	}
 	switch {

@@ -17,6 +17,14 @@ type Adjustment struct {
 // closes. It keeps every scale and every fixed map. It changes an overlap with one fixed map only if
 // a loop has no overlap without one. After an error, file may be partly calibrated.
 func Calibrate(file *File) ([]Adjustment, error) {
+	return calibrate(file, func(Border, string) bool { return false })
+}
+
+// measurementTest reports whether readings have confirmed the maps of field on border.
+type measurementTest func(border Border, field string) bool
+
+// calibrate is Calibrate, and trusts the measured overlaps more than the others with as many fixed maps.
+func calibrate(file *File, isMeasured measurementTest) ([]Adjustment, error) {
 	v := newValidator(file)
 	var adjustments []Adjustment
 	v.checkStrips(func(open *fieldSheaf) {
@@ -25,7 +33,7 @@ func Calibrate(file *File) ([]Adjustment, error) {
 		if len(open.obstructions) > 0 {
 			v.reportOpenLoops(open)
 		} else {
-			adjustments = append(adjustments, v.closeLoops(open)...)
+			adjustments = append(adjustments, v.closeLoops(open, isMeasured)...)
 		}
 	})
 	if err := v.problems.asError(); err != nil {
@@ -37,10 +45,10 @@ func Calibrate(file *File) ([]Adjustment, error) {
 	return adjustments, nil
 }
 
-func (v *validator) closeLoops(open *fieldSheaf) []Adjustment {
+func (v *validator) closeLoops(open *fieldSheaf, isMeasured measurementTest) []Adjustment {
 	graph, field := open.graph, open.field
-	// tiers[k] lists the edges with k maps that may move.
-	tiers := make([][]int, 3)
+	// tiers[2k] lists the edges with k maps that may move. Those without a measurement are in tiers[2k+1], unless k is 0.
+	tiers := make([][]int, 6)
 	for index, listing := range graph.Listings {
 		movableCount := 2
 		for _, spec := range v.getStripSpec(listing).Maps[field.Name] {
@@ -48,12 +56,17 @@ func (v *validator) closeLoops(open *fieldSheaf) []Adjustment {
 				movableCount--
 			}
 		}
-		tiers[movableCount] = append(tiers[movableCount], index)
+		tier := 2 * movableCount
+		if tier > 0 && !isMeasured(Border{v.File.Overlaps[listing.Overlap].Name, v.getStripSpec(listing).Name}, field.Name) {
+			tier++
+		}
+		tiers[tier] = append(tiers[tier], index)
 	}
 	if !v.checkFixedLoops(open, tiers[0]) {
 		return nil
 	}
 
+	tiers = slices.DeleteFunc(tiers, func(tier []int) bool { return len(tier) == 0 })
 	frames := graph.CalibrateFrames(open.restrictions, open.toRoots, tiers, field.Modulus)
 	var adjustments []Adjustment
 	for index, edge := range graph.Edges {
@@ -67,22 +80,26 @@ func (v *validator) closeLoops(open *fieldSheaf) []Adjustment {
 		expected := frames[movedVertex].
 			Then(frames[edge.GetOpposite(movedVertex)].Invert(field.Modulus), field.Modulus).
 			Then(open.restrictions[index][1-side], field.Modulus)
-		change := sheaf.ReduceSigned(expected.Offset-pair[side].Offset, field.Modulus)
-		if change == 0 {
-			continue
+		if change := sheaf.ReduceSigned(expected.Offset-pair[side].Offset, field.Modulus); change != 0 {
+			adjustments = append(adjustments, moveOffset(&v.File.Overlaps[graph.Listings[index].Overlap], strip, field, side, change))
 		}
-		overlap := &v.File.Overlaps[graph.Listings[index].Overlap]
-		adjustments = append(adjustments, Adjustment{
-			Overlap: overlap.Name, Strip: strip.Name, Field: field.Name, Tile: overlap.Tiles[side],
-			OldOffset: pair[side].Offset, NewOffset: pair[side].Offset + change,
-		})
-		pair[side].Offset += change
-		if strip.Maps == nil {
-			strip.Maps = map[string][]MapSpec{}
-		}
-		strip.Maps[field.Name] = pair
 	}
 	return adjustments
+}
+
+// moveOffset adds change to the offset of one side of a strip of overlap.
+func moveOffset(overlap *OverlapSpec, strip *StripSpec, field *Field, side int, change int64) Adjustment {
+	pair := make([]MapSpec, 2)
+	copy(pair, strip.Maps[field.Name])
+	pair[side].Offset += change
+	if strip.Maps == nil {
+		strip.Maps = map[string][]MapSpec{}
+	}
+	strip.Maps[field.Name] = pair
+	return Adjustment{
+		Overlap: overlap.Name, Strip: strip.Name, Field: field.Name, Tile: overlap.Tiles[side],
+		OldOffset: pair[side].Offset - change, NewOffset: pair[side].Offset,
+	}
 }
 
 // checkFixedLoops reports the loops that do not close among the edges whose maps are both fixed.

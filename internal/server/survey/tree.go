@@ -149,10 +149,10 @@ func (w *wave) surveySelf(ctx context.Context) *sheafv1.SubtreeReport {
 	return newReport(result, w.generation, w.options)
 }
 
-// watchSilence adds to silence until ctx ends, and calls onTimeout when it reaches maxSilence. It
+// WatchSilence adds to silence until ctx ends, and calls onTimeout when it reaches maxSilence. It
 // counts timer ticks and not elapsed time, so that a pause of this process, or a machine too busy to
 // read the answers, does not count against the peer.
-func watchSilence(ctx context.Context, silence *atomic.Int64, maxSilence time.Duration, onTimeout func()) {
+func WatchSilence(ctx context.Context, silence *atomic.Int64, maxSilence time.Duration, onTimeout func()) {
 	time.AfterFunc(keepAliveInterval, func() {
 		if ctx.Err() != nil {
 			return
@@ -161,7 +161,7 @@ func watchSilence(ctx context.Context, silence *atomic.Int64, maxSilence time.Du
 			onTimeout()
 			return
 		}
-		watchSilence(ctx, silence, maxSilence, onTimeout)
+		WatchSilence(ctx, silence, maxSilence, onTimeout)
 	})
 }
 
@@ -173,7 +173,7 @@ func (w *wave) callPeer(ctx context.Context, root *topology.Peer, descendantCoun
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var silence atomic.Int64
-	watchSilence(ctx, &silence, maxSilence, func() { cancel(errSilent) })
+	WatchSilence(ctx, &silence, maxSilence, func() { cancel(errSilent) })
 
 	// Any byte is a sign of life, because a large report takes a while to arrive and to decode.
 	call := &peer.Call{Address: root.ClientAddress, Authorization: w.authorization, OnBytes: func(int) error {

@@ -46,6 +46,7 @@ func newHandler(faults *faultInjector, credentialsDirectory string) (http.Handle
 	for _, path := range []string{
 		sheafv1connect.SheafServiceGetTopologyProcedure, sheafv1connect.SheafServiceGetTopologyFileProcedure,
 		sheafv1connect.SheafServiceGetClusterStatusProcedure, sheafv1connect.SheafServiceReadOverlapProcedure,
+		sheafv1connect.SheafServiceGetDisagreementsProcedure,
 	} {
 		mux.HandleFunc("POST "+path, faults.handleCall)
 	}

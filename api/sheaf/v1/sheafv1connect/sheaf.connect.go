@@ -54,6 +54,9 @@ const (
 	// SheafServiceGetClusterStatusProcedure is the fully-qualified name of the SheafService's
 	// GetClusterStatus RPC.
 	SheafServiceGetClusterStatusProcedure = "/sheaf.v1.SheafService/GetClusterStatus"
+	// SheafServiceGetDisagreementsProcedure is the fully-qualified name of the SheafService's
+	// GetDisagreements RPC.
+	SheafServiceGetDisagreementsProcedure = "/sheaf.v1.SheafService/GetDisagreements"
 	// SheafServiceWatchOwnersProcedure is the fully-qualified name of the SheafService's WatchOwners
 	// RPC.
 	SheafServiceWatchOwnersProcedure = "/sheaf.v1.SheafService/WatchOwners"
@@ -103,6 +106,8 @@ type SheafServiceClient interface {
 	GetNodeStatus(context.Context, *v1.GetNodeStatusRequest) (*v1.GetNodeStatusResponse, error)
 	// GetClusterStatus surveys every node.
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error)
+	// GetDisagreements ranks the overlaps by how far their tiles' readings differ, and names the biased tiles.
+	GetDisagreements(context.Context, *v1.GetDisagreementsRequest) (*v1.GetDisagreementsResponse, error)
 	// WatchOwners streams the tiles that the called node owns, and then each tile that it gains.
 	WatchOwners(context.Context, *v1.WatchOwnersRequest) (*connect.ServerStreamForClient[v1.WatchOwnersResponse], error)
 	// LocateTile makes the called node check a tile's owner, which starts an election if that is silent.
@@ -189,6 +194,12 @@ func NewSheafServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(sheafServiceMethods.ByName("GetClusterStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		getDisagreements: connect.NewClient[v1.GetDisagreementsRequest, v1.GetDisagreementsResponse](
+			httpClient,
+			baseURL+SheafServiceGetDisagreementsProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("GetDisagreements")),
+			connect.WithClientOptions(opts...),
+		),
 		watchOwners: connect.NewClient[v1.WatchOwnersRequest, v1.WatchOwnersResponse](
 			httpClient,
 			baseURL+SheafServiceWatchOwnersProcedure,
@@ -268,6 +279,7 @@ type sheafServiceClient struct {
 	getTopology        *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
 	getNodeStatus      *connect.Client[v1.GetNodeStatusRequest, v1.GetNodeStatusResponse]
 	getClusterStatus   *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
+	getDisagreements   *connect.Client[v1.GetDisagreementsRequest, v1.GetDisagreementsResponse]
 	watchOwners        *connect.Client[v1.WatchOwnersRequest, v1.WatchOwnersResponse]
 	locateTile         *connect.Client[v1.LocateTileRequest, v1.LocateTileResponse]
 	declareLost        *connect.Client[v1.DeclareLostRequest, v1.DeclareLostResponse]
@@ -339,6 +351,15 @@ func (c *sheafServiceClient) GetNodeStatus(ctx context.Context, req *v1.GetNodeS
 // GetClusterStatus calls sheaf.v1.SheafService.GetClusterStatus.
 func (c *sheafServiceClient) GetClusterStatus(ctx context.Context, req *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error) {
 	response, err := c.getClusterStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetDisagreements calls sheaf.v1.SheafService.GetDisagreements.
+func (c *sheafServiceClient) GetDisagreements(ctx context.Context, req *v1.GetDisagreementsRequest) (*v1.GetDisagreementsResponse, error) {
+	response, err := c.getDisagreements.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -434,6 +455,8 @@ type SheafServiceHandler interface {
 	GetNodeStatus(context.Context, *v1.GetNodeStatusRequest) (*v1.GetNodeStatusResponse, error)
 	// GetClusterStatus surveys every node.
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error)
+	// GetDisagreements ranks the overlaps by how far their tiles' readings differ, and names the biased tiles.
+	GetDisagreements(context.Context, *v1.GetDisagreementsRequest) (*v1.GetDisagreementsResponse, error)
 	// WatchOwners streams the tiles that the called node owns, and then each tile that it gains.
 	WatchOwners(context.Context, *v1.WatchOwnersRequest, *connect.ServerStream[v1.WatchOwnersResponse]) error
 	// LocateTile makes the called node check a tile's owner, which starts an election if that is silent.
@@ -514,6 +537,12 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 		SheafServiceGetClusterStatusProcedure,
 		svc.GetClusterStatus,
 		connect.WithSchema(sheafServiceMethods.ByName("GetClusterStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sheafServiceGetDisagreementsHandler := connect.NewUnaryHandlerSimple(
+		SheafServiceGetDisagreementsProcedure,
+		svc.GetDisagreements,
+		connect.WithSchema(sheafServiceMethods.ByName("GetDisagreements")),
 		connect.WithHandlerOptions(opts...),
 	)
 	sheafServiceWatchOwnersHandler := connect.NewServerStreamHandlerSimple(
@@ -600,6 +629,8 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 			sheafServiceGetNodeStatusHandler.ServeHTTP(w, r)
 		case SheafServiceGetClusterStatusProcedure:
 			sheafServiceGetClusterStatusHandler.ServeHTTP(w, r)
+		case SheafServiceGetDisagreementsProcedure:
+			sheafServiceGetDisagreementsHandler.ServeHTTP(w, r)
 		case SheafServiceWatchOwnersProcedure:
 			sheafServiceWatchOwnersHandler.ServeHTTP(w, r)
 		case SheafServiceLocateTileProcedure:
@@ -661,6 +692,10 @@ func (UnimplementedSheafServiceHandler) GetNodeStatus(context.Context, *v1.GetNo
 
 func (UnimplementedSheafServiceHandler) GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.GetClusterStatus is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) GetDisagreements(context.Context, *v1.GetDisagreementsRequest) (*v1.GetDisagreementsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.GetDisagreements is not implemented"))
 }
 
 func (UnimplementedSheafServiceHandler) WatchOwners(context.Context, *v1.WatchOwnersRequest, *connect.ServerStream[v1.WatchOwnersResponse]) error {

@@ -36,6 +36,9 @@ const (
 	// SurveyServiceSurveySubtreeProcedure is the fully-qualified name of the SurveyService's
 	// SurveySubtree RPC.
 	SurveyServiceSurveySubtreeProcedure = "/sheaf.v1.SurveyService/SurveySubtree"
+	// SurveyServiceCollectPairsProcedure is the fully-qualified name of the SurveyService's
+	// CollectPairs RPC.
+	SurveyServiceCollectPairsProcedure = "/sheaf.v1.SurveyService/CollectPairs"
 )
 
 // SurveyServiceClient is a client for the sheaf.v1.SurveyService service.
@@ -43,6 +46,8 @@ type SurveyServiceClient interface {
 	// SurveySubtree surveys the called node and the nodes below it. It sends responses without a
 	// report as a sign of life, and then one with the report.
 	SurveySubtree(context.Context, *v1.SurveySubtreeRequest) (*connect.ServerStreamForClient[v1.SurveySubtreeResponse], error)
+	// CollectPairs streams the called node's part of GetDisagreements. It may send empty responses as a sign of life.
+	CollectPairs(context.Context, *v1.CollectPairsRequest) (*connect.ServerStreamForClient[v1.CollectPairsResponse], error)
 }
 
 // NewSurveyServiceClient constructs a client for the sheaf.v1.SurveyService service. By default, it
@@ -62,12 +67,19 @@ func NewSurveyServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(surveyServiceMethods.ByName("SurveySubtree")),
 			connect.WithClientOptions(opts...),
 		),
+		collectPairs: connect.NewClient[v1.CollectPairsRequest, v1.CollectPairsResponse](
+			httpClient,
+			baseURL+SurveyServiceCollectPairsProcedure,
+			connect.WithSchema(surveyServiceMethods.ByName("CollectPairs")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // surveyServiceClient implements SurveyServiceClient.
 type surveyServiceClient struct {
 	surveySubtree *connect.Client[v1.SurveySubtreeRequest, v1.SurveySubtreeResponse]
+	collectPairs  *connect.Client[v1.CollectPairsRequest, v1.CollectPairsResponse]
 }
 
 // SurveySubtree calls sheaf.v1.SurveyService.SurveySubtree.
@@ -75,11 +87,18 @@ func (c *surveyServiceClient) SurveySubtree(ctx context.Context, req *v1.SurveyS
 	return c.surveySubtree.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// CollectPairs calls sheaf.v1.SurveyService.CollectPairs.
+func (c *surveyServiceClient) CollectPairs(ctx context.Context, req *v1.CollectPairsRequest) (*connect.ServerStreamForClient[v1.CollectPairsResponse], error) {
+	return c.collectPairs.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // SurveyServiceHandler is an implementation of the sheaf.v1.SurveyService service.
 type SurveyServiceHandler interface {
 	// SurveySubtree surveys the called node and the nodes below it. It sends responses without a
 	// report as a sign of life, and then one with the report.
 	SurveySubtree(context.Context, *v1.SurveySubtreeRequest, *connect.ServerStream[v1.SurveySubtreeResponse]) error
+	// CollectPairs streams the called node's part of GetDisagreements. It may send empty responses as a sign of life.
+	CollectPairs(context.Context, *v1.CollectPairsRequest, *connect.ServerStream[v1.CollectPairsResponse]) error
 }
 
 // NewSurveyServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -95,10 +114,18 @@ func NewSurveyServiceHandler(svc SurveyServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(surveyServiceMethods.ByName("SurveySubtree")),
 		connect.WithHandlerOptions(opts...),
 	)
+	surveyServiceCollectPairsHandler := connect.NewServerStreamHandlerSimple(
+		SurveyServiceCollectPairsProcedure,
+		svc.CollectPairs,
+		connect.WithSchema(surveyServiceMethods.ByName("CollectPairs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sheaf.v1.SurveyService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SurveyServiceSurveySubtreeProcedure:
 			surveyServiceSurveySubtreeHandler.ServeHTTP(w, r)
+		case SurveyServiceCollectPairsProcedure:
+			surveyServiceCollectPairsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -110,4 +137,8 @@ type UnimplementedSurveyServiceHandler struct{}
 
 func (UnimplementedSurveyServiceHandler) SurveySubtree(context.Context, *v1.SurveySubtreeRequest, *connect.ServerStream[v1.SurveySubtreeResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SurveyService.SurveySubtree is not implemented"))
+}
+
+func (UnimplementedSurveyServiceHandler) CollectPairs(context.Context, *v1.CollectPairsRequest, *connect.ServerStream[v1.CollectPairsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SurveyService.CollectPairs is not implemented"))
 }

@@ -1,0 +1,171 @@
+package pairing
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section/sectiontest"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+const (
+	west, central = 0, 1
+	// tunnelLength is the offset of central's reversed map.
+	tunnelLength = 52000
+	startWall    = 1 << 50
+)
+
+// sampledSide is one tile of the overlap of package sectiontest, which receives the readings of both.
+type sampledSide struct {
+	*sectiontest.Side
+	*Sampler
+	origins [2]cell.TileID
+	// clockErrors is added to the timestamps of each tile.
+	clockErrors [2]time.Duration
+}
+
+func newSampledSide(t *testing.T, name string) *sampledSide {
+	s := &sampledSide{Side: sectiontest.NewSide(t, name)}
+	s.Field.SupersedesOwn, s.Clock.Wall = true, startWall
+	s.Sampler = NewSampler(s.Tile, &s.Clock)
+	for _, member := range s.Strip.Members {
+		s.origins[map[string]int{"west": west, "central": central}[member.Name]] = member.Origin
+	}
+	return s
+}
+
+func (s *sampledSide) advanceTime(duration time.Duration) {
+	s.Clock.Now += duration
+	s.Clock.Wall += uint64(duration.Microseconds())
+}
+
+func (s *sampledSide) writeValue(tile int, key string, value cell.Value) {
+	c := s.GetCell(key)
+	timestamp := c.Register().ComputeNextTimestamp(s.Clock.Wall + uint64(s.clockErrors[tile].Microseconds()))
+	entry := cell.Entry{Version: cell.Version{Origin: s.origins[tile], Timestamp: timestamp}, Value: value}
+	s.Store.Join(section.Update{Cell: c, Register: cell.Register("").Supersede(entry)})
+}
+
+// report writes a position that is in overlap coordinates.
+func (s *sampledSide) report(tile int, key string, position int64) {
+	if tile == central {
+		position = tunnelLength - position
+	}
+	s.writeValue(tile, key, cell.NewInteger(position))
+}
+
+func (s *sampledSide) checkPairs(t *testing.T, window time.Duration, expectedCount uint64, expectedMean float64) {
+	t.Helper()
+	s.ContinueScan(math.MaxInt)
+	var actual Statistics
+	for _, summary := range s.Summarize(window) {
+		if actual = summary.Statistics; summary.IsReversed != [2]bool{false, true} {
+			t.Errorf("IsReversed is %v, expected only the second", summary.IsReversed)
+		}
+	}
+	if actual.Count != expectedCount || math.Abs(actual.Mean-expectedMean) > 1e-9 {
+		t.Fatalf("the pairs of %v are %+v, expected %d with the mean %v", window, actual, expectedCount, expectedMean)
+	}
+}
+
+func TestMovingTrainShowsOnlyTheBias(t *testing.T) {
+	const bias, stepLength, interval = 2500, 500, 250 * time.Millisecond
+	for _, name := range []string{"west", "central"} {
+		for _, order := range [][]int{{west, central}, {central, west}} {
+			for _, clockError := range []time.Duration{0, time.Hour, -time.Hour} {
+				s := newSampledSide(t, name)
+				s.clockErrors[map[string]int{"west": central, "central": west}[name]] = clockError
+				for step := range int64(16) {
+					for _, tile := range order {
+						if tile == west && step < 10 || tile == central && step >= 6 {
+							s.report(tile, "train", step*stepLength+int64(tile)*bias)
+						}
+						s.advanceTime(time.Millisecond)
+					}
+					s.advanceTime(interval)
+				}
+				s.writeValue(west, "train", cell.Deleted)
+				s.writeValue(central, "train", cell.Deleted)
+				expectedCount := uint64(4)
+				// A wrong clock at west hides the time of the cell's first reading from central.
+				if name == "central" && clockError != 0 && order[0] == west {
+					expectedCount--
+				}
+				s.checkPairs(t, time.Minute, expectedCount, bias)
+				if len(s.cells) != 0 {
+					t.Errorf("the sampler keeps %d cells, expected none", len(s.cells))
+				}
+			}
+		}
+	}
+}
+
+func TestWindowSelectsPairsByTheirOlderReading(t *testing.T) {
+	s := newSampledSide(t, "west")
+	s.report(west, "signal", 100)
+	s.advanceTime(40 * time.Second)
+	s.report(central, "signal", 400)
+	s.report(west, "train", 100)
+	s.report(central, "train", 200)
+	s.checkPairs(t, 10*time.Second, 1, 100)
+	s.checkPairs(t, time.Minute, 2, 200)
+	if skew := s.Summarize(time.Minute)[0].MeanSkew; skew != 20*time.Second {
+		t.Errorf("the mean skew is %v, expected 20s", skew)
+	}
+	s.advanceTime(MaxWindow + time.Second)
+	s.checkPairs(t, MaxWindow, 0, 0)
+	s.report(west, "signal", 100)
+	s.checkPairs(t, MaxWindow, 0, 0)
+	s.report(central, "signal", 130)
+	s.checkPairs(t, MaxWindow, 1, 30)
+}
+
+func TestNewSamplerPairsEachLoadedCellOnce(t *testing.T) {
+	s := newSampledSide(t, "central")
+	for _, key := range []string{"unchanged", "changed", "deleted"} {
+		s.report(west, key, 100)
+		s.report(central, key, 170)
+	}
+	s.report(west, "alone", 100)
+	s.advanceTime(10 * time.Second)
+	s.Sampler = NewSampler(s.Tile, &s.Clock)
+	s.report(west, "changed", 9000)
+	s.writeValue(west, "deleted", cell.Deleted)
+	s.checkPairs(t, time.Minute, 3, 70)
+	s.checkPairs(t, 5*time.Second, 0, 0)
+}
+
+func TestSeriesIsSmallAndItsWindowNearlyExact(t *testing.T) {
+	var pairs series
+	var times []time.Duration
+	random := rand.New(rand.NewPCG(1, 1))
+	for now := time.Duration(0); now < 2*MaxWindow; now += 100 * time.Millisecond {
+		added := pair{time: now - time.Duration(random.ExpFloat64()*float64(time.Second)), difference: 1}
+		pairs.addPair(added, now)
+		if random.IntN(4) == 0 {
+			pairs.removePair(added)
+		} else {
+			times = append(times, added.time)
+		}
+		if len(pairs) > 40 {
+			t.Fatalf("the series has %d buckets at %v, expected at most 40", len(pairs), now)
+		}
+	}
+	countSince := func(age time.Duration) (count uint64) {
+		for _, pairTime := range times {
+			if pairTime >= 2*MaxWindow-age {
+				count++
+			}
+		}
+		return count
+	}
+	for window := time.Second; window <= MaxWindow; window += window / 3 {
+		lowest, highest := countSince(window), countSince(window+max(window/2, time.Second))
+		if actual := pairs.summarizeSince(2*MaxWindow - window).Count; actual < lowest || actual > highest {
+			t.Errorf("the window of %v has %d pairs, expected %d to %d", window, actual, lowest, highest)
+		}
+	}
+}

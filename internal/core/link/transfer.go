@@ -40,10 +40,17 @@ type Transfer struct {
 	notBefore time.Duration
 	missCount int
 	ackTimer  timer.Timer
+	// progressAt is when received last grew.
+	progressAt time.Duration
 }
 
 // IsActive reports that fragments are still to be sent or acknowledged. It is false for nil.
 func (t *Transfer) IsActive() bool { return t != nil && t.message != nil }
+
+// GetProgress returns about the number of bytes that the peer lacks, and when that last fell. t must be active.
+func (t *Transfer) GetProgress() (missingBytes uint64, progressAt time.Duration) {
+	return uint64(int(t.count)-t.received.Count()) * wire.FragmentSize, t.progressAt
+}
 
 // Cancel abandons the transfer. It does nothing for nil.
 func (t *Transfer) Cancel() {
@@ -135,6 +142,7 @@ func (l *Link) receiveFragmentAck(message Message) error {
 			t.Cancel()
 		case hasProgress:
 			t.received, t.next, t.missCount = ack.FragmentWindow, ack.Base, 0
+			t.progressAt = l.clock.Now
 			t.ackTimer.Stop()
 		case t.missCount > 0 && ack.FragmentWindow == t.received:
 			t.next = ack.Base

@@ -27,13 +27,23 @@ type transferProgress struct {
 
 // recordTransferProgress restarts the commit timeout of such a record and of those behind it, since each retry would
 // otherwise be aborted in turn. The server still ends each call at its deadline, and a retry learns the outcome.
-func (o *Owner) recordTransferProgress(backedEnd uint64) {
+func (o *Owner) recordTransferProgress(backedEnd uint64, ackedAt time.Duration) {
 	if o.pending.Len() == 0 {
 		return
 	}
 	end, previousEnd := o.pending.Oldest().end, max(o.transferProgress.backedEnd, o.commitEnd)
 	if end-o.commitEnd > maxAppendSize && end <= o.durableEnd && backedEnd > previousEnd {
-		o.transferProgress = transferProgress{backedEnd, o.host.Clock.Now}
+		o.transferProgress = transferProgress{backedEnd, max(ackedAt, o.transferProgress.ackedAt)}
+	}
+}
+
+// recordFragmentProgress counts the acknowledged fragments too, since one append can take longer than the commit timeout.
+func (o *Owner) recordFragmentProgress() {
+	for _, b := range o.backups {
+		if b.isVerified() && b.transfer.IsActive() {
+			missingBytes, progressAt := b.transfer.GetProgress()
+			o.recordTransferProgress(b.next-min(missingBytes, b.next), progressAt)
+		}
 	}
 }
 
@@ -42,6 +52,7 @@ func (o *Owner) getCommitDeadline() time.Duration {
 }
 
 func (o *Owner) checkCommitTimeout() {
+	o.recordFragmentProgress()
 	switch {
 	case o.pending.Len() == 0:
 	case o.getCommitDeadline() > o.host.Clock.Now:

@@ -283,7 +283,7 @@ func (o *Owner) advanceCommit() {
 	if o.epoch != epochCommitted {
 		o.commitEpoch()
 	}
-	o.recordTransferProgress(backedEnd)
+	o.recordTransferProgress(backedEnd, o.host.Clock.Now)
 	for o.pending.Len() > 0 && o.pending.Oldest().end <= min(backedEnd, o.durableEnd) {
 		record := o.pending.Pop()
 		o.host.pendingBytes -= record.end - o.commitEnd

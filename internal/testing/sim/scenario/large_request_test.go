@@ -41,8 +41,8 @@ type writeOutcome struct {
 }
 
 // beginSlowRequest submits a request of 2 MB over links of 8 Mbit/s, and a small one 300 ms later.
-func beginSlowRequest(t *testing.T) (s uncheckedScenario, large, small *writeOutcome) {
-	s, large, small = startUnchecked(t, makeGroupFile(1, "abc", "depot@a"), 1), &writeOutcome{}, &writeOutcome{}
+func beginSlowRequest(t *testing.T, seed uint64) (s uncheckedScenario, large, small *writeOutcome) {
+	s, large, small = startUnchecked(t, makeGroupFile(1, "abc", "depot@a"), seed), &writeOutcome{}, &writeOutcome{}
 	s.Network.Intercept, s.Network.BytesPerSecond, s.Network.MaxQueueDelay = nil, 1_000_000, 100*time.Millisecond
 	s.submitTexts(textBatch{"depot", "depot", 0, 2000, 1000}, func(err error) { *large = writeOutcome{true, err} })
 	s.RunFor(300 * time.Millisecond)
@@ -51,13 +51,15 @@ func beginSlowRequest(t *testing.T) (s uncheckedScenario, large, small *writeOut
 }
 
 func TestRequestCommitsWhileItsTransferProgresses(t *testing.T) {
-	s, large, small := beginSlowRequest(t)
-	s.waitUntil("both requests to end", func() bool { return large.isDone && small.isDone })
-	s.require(large.err == nil && small.err == nil, fmt.Sprintf("both requests to commit, but they returned %v and %v", large.err, small.err))
+	for seed := uint64(1); seed <= 40; seed++ {
+		s, large, small := beginSlowRequest(t, seed)
+		s.waitUntil("both requests to end", func() bool { return large.isDone && small.isDone })
+		s.require(large.err == nil && small.err == nil, fmt.Sprintf("both requests to commit with seed %d, but they returned %v and %v", seed, large.err, small.err))
+	}
 }
 
 func TestRequestIsAbortedOnceItsTransferStops(t *testing.T) {
-	s, large, small := beginSlowRequest(t)
+	s, large, small := beginSlowRequest(t, 1)
 	s.RunFor(1200 * time.Millisecond)
 	s.require(!large.isDone, "the request to outlast the commit timeout")
 	s.isolate(s.GetNode("a"))

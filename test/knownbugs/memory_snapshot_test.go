@@ -11,8 +11,7 @@ import (
 )
 
 // simulateRevertWithMemory expects a write that only a and b hold to survive b's return to an earlier disk image while a is down.
-// The trigger is that b also keeps its memory. The simulator cannot copy a process, so b restarts with its earlier seed, which
-// gives it the same nonce.
+// The trigger is that b also keeps its nonce, with no clock that shows the lost time: it restarts with its earlier seed.
 func simulateRevertWithMemory(t *testing.T, hasTrigger bool) string {
 	c := startCluster(t, "abc xyz", "depot@a")
 	write := textWrite{tile: "depot", strip: "depot", key: "k", text: "earlier"}

@@ -8,6 +8,16 @@ var diskLossMutations = []mutation{
 		"TestTileWithTwoEmptyReplicasWaitsForTheOperator",
 	},
 	{
+		"reverted-process-votes", "A node does not notice that its monotonic clock has fallen behind", replicationDirectory + "lost_time.go",
+		"if lostTime > tolerance &&", "if lostTime > tolerance+time.Hour &&",
+		"TestRevertedProcessDoesNotVote",
+	},
+	{
+		"earlier-time-counts", "A process whose clock has gone back takes part in an election", replicationDirectory + "lost_time.go",
+		" && peerTime+lostTimeMargin >= s.baseline.peerTime", "",
+		"TestRevertedProcessDoesNotVoteWithALaterProcess",
+	},
+	{
 		"declaration-accepts-data-loss", "A voter that was declared lost is not counted as a lost disk", quorumDirectory + "lost_disks.go",
 		"member.Node != waived && ", "waived != 1 && ",
 		"TestDeclarationBesideAnEmptyReplicaIsNoAcceptance",

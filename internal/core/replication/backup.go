@@ -180,6 +180,9 @@ func (h *Host) handleQuery(from sender, body []byte) error {
 	if err := query.Decode(body); err != nil || h.isUndefined(query.Tile) || h.Disk.IsStalled() || query.Number != 0 && h.Disk.IsFull() {
 		return err
 	}
+	if !from.checkClock(query.SenderTime) {
+		return nil
+	}
 	l := h.GetLog(query.Tile)
 	if l.noteSender(from); query.Resignation.Number > l.resignation.Number {
 		l.resignation = query.Resignation
@@ -224,7 +227,7 @@ func (l *Log) describe(query *wire.Query) *wire.Answer {
 		IsOwner: l.owner != nil, HasHadOwner: l.hasHadOwner, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase > phaseMinEpoch,
 		CanOwn: l.canOwn() && !h.Topology.IsDrained(h.Topology.Self) && l.isHealthyEnough(), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
 		MinRevision: l.getMinRevision(), Placement: l.listPlacement(), IsFounder: h.isFounder && l.route != nil && l.route.IsNew && l.route.CreatedRevision == 0,
-		Comparison: l.makeComparison(query.Committed), IsDiskTrusted: h.TrustLocalDisk,
+		Comparison: l.makeComparison(query.Committed), IsDiskTrusted: h.TrustLocalDisk, SenderTime: h.getSenderTime(),
 	}
 	if suspect := h.getContact(query.Suspect); suspect != nil {
 		suspect.suspect()

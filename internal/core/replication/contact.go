@@ -42,6 +42,9 @@ type contact struct {
 	// wallClock is its own, from the answer to a probe that arrived at wallClockAt.
 	wallClock   uint64
 	wallClockAt time.Duration
+	// baselineProbeTime is that of the last probe that was sent only to renew baseline.
+	baseline          baseline
+	baselineProbeTime uint64
 	// leavingNonce is that of its process which is shutting down, or 0.
 	leavingNonce uint64
 	// lastRequestTime is that of the latest probe or append, and lastProbeTime that of the latest probe.

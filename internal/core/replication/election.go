@@ -119,6 +119,7 @@ func (e *election) sendQuery(c *contact) {
 	if l.owner != nil && query.Suspect == 0 {
 		query.Suspect = l.owner.findSilentVoter()
 	}
+	query.SenderTime = l.host.getSenderTime()
 	c.send(query.Append(nil))
 }
 
@@ -215,6 +216,9 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 	answer := new(wire.Answer)
 	if err := answer.Decode(body); err != nil || h.isUndefined(answer.Tile) {
 		return err
+	}
+	if !from.checkClock(answer.SenderTime) {
+		return nil
 	}
 	l := h.GetLog(answer.Tile)
 	if l.noteSender(from); answer.Log.Header.Epoch.Number != 0 && l.isRemoved(answer.Log.Header.Revision) {

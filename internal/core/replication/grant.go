@@ -37,7 +37,9 @@ func (s sender) handleProbe(body []byte) error {
 	}
 	s.noteLeaving(probe.IsLeaving)
 	s.leaseExtension = min(probe.RoundTrip, s.host.getMaxLeaseExtension())
-	s.host.message = (&wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.RequestTime), WallClock: s.host.Clock.Wall}).Append(s.host.message[:0])
+	reply := wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.RequestTime), WallClock: s.host.Clock.Wall}
+	s.addTimes(&reply)
+	s.host.message = reply.Append(s.host.message[:0])
 	s.send(s.host.message)
 	return nil
 }
@@ -49,6 +51,11 @@ func (s sender) handleProbeReply(body []byte) error {
 	}
 	if reply.RequestTime > s.host.Clock.LastUniqueTime {
 		return codec.ErrMalformed
+	}
+	s.observeClock(&reply)
+	if reply.RequestTime == s.baselineProbeTime {
+		// Its grant would shift the heartbeat of this node away from those of the others.
+		return nil
 	}
 	s.wallClock, s.wallClockAt = reply.WallClock, s.host.Clock.Now
 	if reply.RequestTime > s.grant.RequestTime && !s.precedesStream(reply.RequestTime) {

@@ -140,6 +140,8 @@ type Host struct {
 	isOwnerMemoryExhausted          bool
 	isOutOfMemory, hasStagedData    bool
 
+	clockCheck
+
 	ownerWrites *groupcommit.Waiters[ownerWrite]
 	pendingAcks *groupcommit.Waiters[pendingAck]
 
@@ -155,6 +157,7 @@ func NewHost(options Options) *Host {
 	}
 	h.ownerWrites, h.pendingAcks = groupcommit.NewWaiters(h.Disk, ownerWrite.complete), groupcommit.NewWaiters(h.Disk, pendingAck.send)
 	h.Clock.Init(&h.preloadTimer, h.advancePreloads)
+	h.initClockCheck()
 	return h
 }
 
@@ -192,6 +195,7 @@ func (h *Host) Start(isFounder bool) {
 		}
 	}
 	h.addPlacedLogs()
+	h.renewBaselinesSoon()
 	for _, l := range h.logs {
 		// The previous process may have granted a lease just before it ended.
 		l.mayHaveGranted = true
@@ -235,6 +239,7 @@ func (h *Host) HandleMessage(message link.Message) error {
 func (h *Host) HandleRestart(node topology.NodeID) {
 	if c := h.contactsByNode[node]; c != nil {
 		c.beginProbing()
+		h.renewBaselinesSoon()
 	}
 }
 

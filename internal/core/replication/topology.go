@@ -32,6 +32,7 @@ func (h *Host) SetTopology(local *topology.Local) {
 		return true
 	})
 	h.addPlacedLogs()
+	h.renewBaselinesSoon()
 	affectsAll := !slices.Equal(previous.DrainedMachines, local.DrainedMachines) || previous.Generation != local.Generation
 	for _, l := range h.logs {
 		old := previous.GetRoute(l.tile)

@@ -39,6 +39,8 @@ var (
 	// AuditTrail is 'sheaf topology history'.
 	AuditTrail = Feature{"the history of changes", 6}
 
+	// ClockComparison puts monotonic times in elections and probes, by which a node notices that it was reverted with its memory.
+	ClockComparison = Feature{"the comparison of clocks", 6}
 	// Sites is the node property "site".
 	Sites = Feature{"sites", 6}
 	// IntendedPlacements lets replicas return to the machines from which a repair has moved them.

@@ -11,7 +11,7 @@ import (
 
 // Query asks a replica for its state. With a Number, it first asks for a fence for the sender.
 //
-//	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Number: v | Suspect: 8 | Resignation | Committed, if flagged |
+//	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Number: v | Suspect: 8 | Resignation | Committed, if flagged | SenderTime: v |
 type Query struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile and needs a new epoch for its voters.
@@ -22,7 +22,8 @@ type Query struct {
 	Suspect     topology.NodeID
 	Resignation Resignation
 	// Committed, unless it is the zero value, is the committed part of the sender's log, and asks for Answer.Comparison.
-	Committed LogRange
+	Committed  LogRange
+	SenderTime time.Duration
 }
 
 // LogRange is the bytes [Start, End) of a log.
@@ -56,7 +57,7 @@ func (m *Query) Append(buffer []byte) []byte {
 	if m.Committed.End != 0 {
 		buffer = codec.AppendVarints(buffer, m.Committed.Start, m.Committed.End)
 	}
-	return buffer
+	return appendOptionalTime(buffer, m.SenderTime)
 }
 
 // Decode reads a message without its type byte.
@@ -70,6 +71,7 @@ func (m *Query) Decode(body []byte) error {
 	if hasRange {
 		m.Committed = LogRange{d.ReadVarint(), d.ReadVarint()}
 	}
+	m.SenderTime = readOptionalTime(&d)
 	return d.Err
 }
 
@@ -88,7 +90,7 @@ type LogState struct {
 // Round 0 it rejects an Append.
 //
 //	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Fence | MinEpoch: v | LogState | LeaseWait in microseconds: v |
-//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... | Comparison, if flagged |
+//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... | Comparison, if flagged | SenderTime: v |
 type Answer struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile. HasLeader means that it follows a node that still
@@ -119,6 +121,7 @@ type Answer struct {
 	// Placement lists the tile's replicas in the sender's cluster state.
 	Placement  []topology.NodeID
 	Comparison Comparison
+	SenderTime time.Duration
 }
 
 // Append appends the encoding of m.
@@ -135,7 +138,7 @@ func (m *Answer) Append(buffer []byte) []byte {
 	if hasComparison {
 		buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Comparison.CommitEnd), m.Comparison.Digest)
 	}
-	return buffer
+	return appendOptionalTime(buffer, m.SenderTime)
 }
 
 // Decode reads a message without its type byte.
@@ -153,6 +156,7 @@ func (m *Answer) Decode(body []byte) error {
 	if hasComparison {
 		m.Comparison = Comparison{d.ReadVarint(), d.ReadFixed()}
 	}
+	m.SenderTime = readOptionalTime(&d)
 	if m.Log.RewriteEnd > m.Log.End {
 		d.Fail()
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -20,6 +21,21 @@ func appendDuration(buffer []byte, duration time.Duration) []byte {
 
 func readDuration(d *codec.Decoder) time.Duration {
 	return time.Duration(uint32(d.ReadVarint())) * time.Microsecond
+}
+
+// appendOptionalTime appends a monotonic time in milliseconds at the end of a message, unless it is 0.
+func appendOptionalTime(buffer []byte, senderTime time.Duration) []byte {
+	if senderTime < time.Millisecond {
+		return buffer
+	}
+	return codec.AppendVarints(buffer, uint64(senderTime.Milliseconds()))
+}
+
+func readOptionalTime(d *codec.Decoder) time.Duration {
+	if len(d.Input) == 0 {
+		return 0
+	}
+	return time.Duration(min(d.ReadVarint(), uint64(math.MaxInt64/time.Millisecond))) * time.Millisecond
 }
 
 // Probe asks a node for a Grant. It is the heartbeat of a pair of nodes, the test of a suspected node, and
@@ -81,18 +97,25 @@ func (g *Grant) read(d *codec.Decoder) {
 
 // ProbeReply answers a Probe without waiting for the disk.
 //
-//	| type: 1 | Nonce: 8 | Grant | WallClock: v |
+//	| type: 1 | Nonce: 8 | Grant | WallClock: v | SenderTime: v | ReceiverTime: v |
 type ProbeReply struct {
 	// Nonce is that of the process which sent the probe.
 	Nonce uint64
 	Grant
 	// WallClock is the sender's, in microseconds.
 	WallClock uint64
+	// SenderTime is its monotonic clock, and ReceiverTime one that the receiver's process has shown it. Either may be 0.
+	SenderTime, ReceiverTime time.Duration
 }
 
 // Append appends the encoding of m.
 func (m *ProbeReply) Append(buffer []byte) []byte {
-	return codec.AppendVarints(m.append(codec.AppendFixed(append(buffer, byte(TypeProbeReply)), m.Nonce)), m.WallClock)
+	buffer = m.append(codec.AppendFixed(append(buffer, byte(TypeProbeReply)), m.Nonce))
+	buffer = appendOptionalTime(codec.AppendVarints(buffer, m.WallClock), m.SenderTime)
+	if m.SenderTime < time.Millisecond {
+		return buffer
+	}
+	return appendOptionalTime(buffer, m.ReceiverTime)
 }
 
 // Decode reads a message without its type byte.
@@ -100,7 +123,11 @@ func (m *ProbeReply) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.Nonce = d.ReadFixed()
 	m.read(&d)
-	m.WallClock = d.ReadVarint()
+	m.WallClock, m.SenderTime = d.ReadVarint(), readOptionalTime(&d)
+	m.ReceiverTime = 0
+	if m.SenderTime != 0 {
+		m.ReceiverTime = readOptionalTime(&d)
+	}
 	return d.Err
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -251,7 +252,7 @@ func (n *Node) handleStop(cause error) {
 	c := n.cluster
 	c.Tracef(n.Name, "stops: %v", cause)
 	switch {
-	case memdisk.IsInjected(cause):
+	case memdisk.IsInjected(cause), errors.Is(cause, replication.ErrLostTime):
 		c.Schedule(restartDelay, n.Start)
 	case errors.Is(cause, node.ErrRemoved):
 		if n.IsRemoved = true; n.wasAlwaysMember && c.Topology.NodesByID[n.ID] != nil {

@@ -151,7 +151,8 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 func (e *Endpoint) transmit(class wire.Class, message *wire.Exchange) {
 	g, isLate := e.engine, e.incoming == requestDeferrable && !message.RequestsReply && message.Bounds == nil
 	isBlocked := e.tile.owner.HasUncommittedCells(e.Overlap)
-	message.IsDelayed = message.IsDelayed || isLate || isBlocked
+	// A repetition may bring the first echo that arrives, and its round trip would then include this side's timeout.
+	message.IsDelayed = message.IsDelayed || isLate || isBlocked || !e.isReplyPending()
 	g.message, e.transfer = message.Append(g.message[:0]), nil
 	e.nextID, e.sentClass = e.nextID+1, class
 	e.MessageCount++

@@ -75,7 +75,7 @@ type Exchange struct {
 	IsPartial bool
 	// IsLeased means that the sender held its tile's lease when it took the view.
 	IsLeased bool
-	// IsDelayed means that the message waited for the sender's replicas, so it does not time the link.
+	// IsDelayed means that the message waited for the sender's replicas or is not its first reply, so it does not time the link.
 	IsDelayed bool
 	// IsSuspended means that the sender is a new owner which numbers no view yet. It sends a message once it does.
 	IsSuspended bool

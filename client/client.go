@@ -48,8 +48,11 @@ type Config struct {
 	// ClusterID is the expected cluster_id. Without it, the client takes that of the first node that answers.
 	ClusterID string
 	// CredentialsDirectory is the output of 'sheaf credentials create', or a copy of its client files.
-	// Without it, the client uses no TLS and no token.
+	// The client follows changes of those files. Without it and GetToken, the client uses no TLS and no token.
 	CredentialsDirectory string
+	// GetToken, unless nil, replaces the directory's token files. The client calls it about once a second while it starts calls or
+	// connections, and after a node has refused the token. Without CredentialsDirectory, the system's authorities apply.
+	GetToken func(context.Context) (string, error)
 	// DisableRetries makes every call a single attempt at the tile's owner. It is off
 	// because a write whose connection fails then stays of unknown outcome. Turn it on to observe every
 	// failure (journal/client-writes.md).

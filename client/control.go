@@ -127,31 +127,41 @@ func adaptCallback[Response commandResponse](onProgress func(*sheafv1.CommandPro
 	}
 }
 
-// findService returns the API of a node that has just answered, and adds it to calledAddresses. It prefers the seeds that
+// findCommandAddress returns the address of a node that has just answered, and adds it to calledAddresses. It prefers the seeds that
 // have not been called: a controller at an address that has not been applied yet may be out of the other nodes' reach.
-func (c *Client) findService(ctx context.Context, calledAddresses map[string]bool) (sheafv1connect.SheafServiceClient, error) {
+func (c *Client) findCommandAddress(ctx context.Context, calledAddresses map[string]bool) (string, error) {
 	seeds := slices.DeleteFunc(slices.Clone(c.config.Seeds), func(seed string) bool { return calledAddresses[seed] })
 	address, err := c.router.fetchTopology(ctx, slices.Concat(sampleAddresses(seeds), c.router.listCandidates()))
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	if !slices.Contains(seeds, address) {
 		clear(calledAddresses) // No other seed answers, so the next attempt starts again.
 	}
 	calledAddresses[address] = true
-	return c.Service(address), nil
+	return address, nil
 }
 
-// runCommand repeats a command until its progress is complete. Each response restarts RetryTimeout.
+// runCommand is repeatCommand for a method of SheafService.
 func runCommand[Request, Response any](ctx context.Context, c *Client, method func(sheafv1connect.SheafServiceClient, context.Context, *Request) (*connect.ServerStreamForClient[Response], error), request *Request, handle func(*Response)) error {
+	start := func(address string) (*connect.ServerStreamForClient[Response], error) {
+		return method(c.Service(address), ctx, request)
+	}
+	return repeatCommand(ctx, c, start, handle)
+}
+
+// repeatCommand repeats a command until its progress is complete. Each response restarts RetryTimeout.
+func repeatCommand[Response any](
+	ctx context.Context, c *Client, start func(address string) (*connect.ServerStreamForClient[Response], error), handle func(*Response),
+) error {
 	deadline, retry := c.computeRetryDeadline(), c.newBackoff()
 	calledAddresses := map[string]bool{}
 	attempt := func() error {
-		service, err := c.findService(ctx, calledAddresses)
+		address, err := c.findCommandAddress(ctx, calledAddresses)
 		if err != nil {
 			return err
 		}
-		stream, err := method(service, ctx, request)
+		stream, err := start(address)
 		if err != nil {
 			return normalizeError(ctx, err)
 		}

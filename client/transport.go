@@ -20,7 +20,6 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
-	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
 
 // maxIdleHTTP1ConnectionCount is the number of concurrent calls through a proxy that need no new connection.
@@ -35,8 +34,8 @@ type transport struct {
 	// upgrader speaks HTTP/1.1, for connections that then switch to another protocol.
 	upgrader *http.Transport
 	scheme   string
-	// authorization is the value of the Authorization header, or "".
-	authorization string
+	// credentials is nil for a cluster without them.
+	credentials *credentialSource
 	// clusterID holds the value of ClusterIDHeader. Without Config.ClusterID, it is nil until the first topology.
 	clusterID atomic.Pointer[string]
 	// clusterOrigin holds the first value of ClusterOriginHeader in a response, or nil.
@@ -56,7 +55,6 @@ func newTransport(config Config) (*transport, error) {
 		codec:       cmp.Or[connect.Codec](config.Codec, responseCodec{}),
 		pool: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: config.ResponseTimeout}).DialContext,
-			TLSHandshakeTimeout: config.ResponseTimeout,
 			DisableCompression:  true,
 			MaxIdleConnsPerHost: maxIdleHTTP1ConnectionCount,
 			Protocols:           new(http.Protocols),
@@ -69,7 +67,6 @@ func newTransport(config Config) (*transport, error) {
 		DialContext: (&net.Dialer{Timeout: config.ResponseTimeout, Control: control, KeepAliveConfig: net.KeepAliveConfig{
 			Enable: true, Idle: config.ResponseTimeout, Interval: time.Second, Count: 3,
 		}}).DialContext,
-		TLSHandshakeTimeout:   config.ResponseTimeout,
 		ResponseHeaderTimeout: config.ResponseTimeout,
 		DisableKeepAlives:     true,
 	}
@@ -80,20 +77,19 @@ func newTransport(config Config) (*transport, error) {
 		t.clusterID.Store(new(url.PathEscape(config.ClusterID)))
 	}
 	t.http1Pool = &http.Transport{DialContext: t.pool.DialContext, DisableCompression: true, MaxIdleConnsPerHost: maxIdleHTTP1ConnectionCount}
-	if config.CredentialsDirectory == "" {
+	if config.CredentialsDirectory == "" && config.GetToken == nil {
 		t.pool.Protocols.SetUnencryptedHTTP2(true)
 		return t, nil
 	}
-	loaded, err := credentials.LoadClient(config.CredentialsDirectory)
+	source, err := newCredentialSource(config)
 	if err != nil {
 		return nil, err
 	}
-	// Any node of the cluster is accepted at any address, because routes may be stale. A node refuses
-	// the tiles that it does not own.
-	t.pool.TLSClientConfig, t.upgrader.TLSClientConfig = loaded.NewTLSConfig(""), loaded.NewTLSConfig("")
+	t.pool.DialTLSContext = source.newTLSDialer(t.pool.DialContext, "h2", "http/1.1")
+	t.upgrader.DialTLSContext = source.newTLSDialer(t.upgrader.DialContext)
 	t.pool.Protocols.SetHTTP2(true)
 	t.pool.Protocols.SetHTTP1(true)
-	t.scheme, t.authorization = "https", "Bearer "+loaded.Token
+	t.scheme, t.credentials = "https", source
 	return t, nil
 }
 
@@ -106,7 +102,7 @@ type endpointClient struct {
 // Do implements connect.HTTPClient.
 func (c endpointClient) Do(request *http.Request) (*http.Response, error) {
 	c.transport.addHeaders(request, c.destination)
-	response, err := c.transport.checkResponse(c.transport.roundTrip(request))
+	response, err := c.transport.checkResponse(c.transport.credentials.send(request, c.transport.roundTrip))
 	if err == nil {
 		response.Body = progressBody{response.Body, request.Context()}
 	}
@@ -207,9 +203,6 @@ func (t *transport) addHeaders(request *http.Request, destination endpoint) {
 	if origin := t.clusterOrigin.Load(); origin != nil {
 		request.Header.Set(sheafv1.ClusterOriginHeader, *origin)
 	}
-	if t.authorization != "" {
-		request.Header.Set("Authorization", t.authorization)
-	}
 }
 
 func (t *transport) formatBaseURL(address string) string {
@@ -231,7 +224,7 @@ func (t *transport) upgrade(ctx context.Context, destination endpoint) (io.ReadW
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", multiplex.Protocol)
 	t.addHeaders(request, destination)
-	response, err := t.checkResponse(t.upgrader.RoundTrip(request))
+	response, err := t.checkResponse(t.credentials.send(request, t.upgrader.RoundTrip))
 	// A proxy that accepts only HTTP/2 answers with a frame, which net/http reports without a type.
 	if err != nil && strings.Contains(err.Error(), "malformed HTTP") {
 		return nil, errUpgradeDeclined
@@ -252,7 +245,7 @@ func (t *transport) getService(destination endpoint) sheafv1connect.SheafService
 		// Compression costs a node more CPU than the read itself.
 		service, _ = t.services.LoadOrStore(destination, sheafv1connect.NewSheafServiceClient(
 			endpointClient{t, destination}, t.formatBaseURL(destination.address), connect.WithAcceptCompression("gzip", nil, nil),
-			connect.WithCodec(t.codec), connect.WithClientOptions(t.callOptions...)))
+			connect.WithCodec(t.codec), connect.WithInterceptors(renewalInterceptor{t.credentials}), connect.WithClientOptions(t.callOptions...)))
 	}
 	return service.(sheafv1connect.SheafServiceClient)
 }

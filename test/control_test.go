@@ -330,7 +330,7 @@ func TestControlCommandsRefuseBadInput(t *testing.T) {
 	checkNoError(t, errors.Join(stream.Err(), stream.Close()))
 	f.runControlCommand("cluster", "move-tile", "west", "n1").checkFailure("failed_precondition", "pinned")
 
-	checkNoError(t, os.Remove(filepath.Join(credentials, "write.token")))
+	checkNoError(t, os.Remove(filepath.Join(credentials, "admin.token")))
 	f.runControlCommand("topology", "get").checkSuccess(`"pinned":true`)
 	for _, arguments := range []string{"cluster drain m0", "cluster undrain m0", "cluster move-tile east n0", "topology apply " + f.TopologyPath()} {
 		f.runControlCommand(strings.Fields(arguments)...).checkFailure("permission_denied")

@@ -46,6 +46,12 @@ func startRollingFixture(t *testing.T) rollingFixture {
 	return f
 }
 
+// createAdminToken follows the changelog.
+func (f rollingFixture) createAdminToken() {
+	f.t.Helper()
+	f.runCommand("credentials", "create", "--topology", f.TopologyPath(), "--output-dir", f.options.CredentialsDirectory).checkSuccess()
+}
+
 // restartWith follows the manual's rolling restart.
 func (f rollingFixture) restartWith(path string, machines ...string) {
 	f.t.Helper()
@@ -142,8 +148,13 @@ func TestRollingUpgradeGoesBackAndIsFinalizedUnderLoad(t *testing.T) {
 
 	f.restartWith(f.workingTreePath, machines...)
 	f.checkStoredFormat(5, f.Nodes())
+	f.runControlCommand("token", "create", "early", "--role", "read").checkFailure("sheaf cluster finalize-upgrade")
 	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("the cluster is at version 6")
 	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("the cluster is at version 6")
+	// The credentials are the previous release's. The running nodes take an admin.token that is created only now.
+	f.runControlCommand("cluster", "drain", machines[0]).checkFailure("needs admin", "sheaf credentials create")
+	f.createAdminToken()
+	f.runControlCommand("topology", "history").checkSuccess("cluster finalize-upgrade")
 	f.checkVersions(6)
 	f.checkStoredFormat(6, f.Nodes())
 	f.changeTopologyAndPlacement(3)
@@ -161,6 +172,10 @@ func TestFinalizedClusterRefusesThePreviousRelease(t *testing.T) {
 	machines := f.MachineNames()
 	outdated, upgraded := f.Machine(machines[0])[0], f.Machine(machines[1])[0]
 	stopAndCheck := f.startCheckedLoad()
+	// No node accepts admin.token yet, so the commands go on with write.token.
+	f.createAdminToken()
+	f.runControlCommand("cluster", "undrain", machines[0]).checkSuccess()
+	f.runControlCommand("token", "list").checkFailure("sheaf cluster finalize-upgrade")
 	f.restartWith(f.workingTreePath, machines[1:]...)
 
 	// The paused node keeps its sessions, and a watch that it forwards.

@@ -82,7 +82,7 @@ func TestRestoreOnOtherAndFewerMachines(t *testing.T) {
 	for _, name := range []string{"ca.crt", "read.token"} {
 		checkNoError(t, os.Link(filepath.Join(credentials, name), filepath.Join(readerDirectory, name)))
 	}
-	target.runRestore(path, "--credentials", readerDirectory).checkFailure("the read token does not permit")
+	target.runRestore(path, "--credentials", readerDirectory).checkFailure("has the role read, and the call needs admin")
 
 	// The target's client has connected before the restore replaces its tiles.
 	target.runRestore(path).checkSuccess("restored 3004 keys", "into 2 tiles")

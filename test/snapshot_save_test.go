@@ -179,7 +179,7 @@ func TestSnapshotNeedsTheWriteTokenAndInspectionNamesDamage(t *testing.T) {
 		checkNoError(t, os.Link(filepath.Join(clusterDirectory, name), filepath.Join(readerDirectory, name)))
 	}
 	path := filepath.Join(t.TempDir(), "snapshot")
-	f.runSave(path, "--credentials", readerDirectory).checkFailure("use the write token")
+	f.runSave(path, "--credentials", readerDirectory).checkFailure("use a write token")
 	saved := f.runSave(path, "--credentials", clusterDirectory, "--json").checkSuccess()
 	if inspected := f.runCommand("snapshot", "inspect", path, "--json").checkSuccess(); inspected != saved {
 		t.Errorf("inspect prints %s, expected what save has printed: %s", inspected, saved)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -65,6 +66,9 @@ func acceptDataLoss(ctx context.Context, store *client.Client, request *sheafv1.
 	for _, tile := range accepted {
 		fmt.Fprintf(output, "%s goes on with its remaining copy\n", escapeText(tile))
 	}
+	if len(accepted) > 0 {
+		recordAcceptedLoss(ctx, store, accepted, output)
+	}
 	if callError != nil {
 		callError = fmt.Errorf("these nodes did not take the acceptance, so their tiles may still wait:\n%w", callError)
 	}
@@ -83,4 +87,11 @@ func acceptDataLoss(ctx context.Context, store *client.Client, request *sheafv1.
 		fmt.Fprintln(output, "some nodes did not answer; check with 'sheaf status' that no tile still waits")
 	}
 	return nil
+}
+
+// recordAcceptedLoss only warns of a failure, since the acceptance has taken effect. A cluster before its finalization has no history.
+func recordAcceptedLoss(ctx context.Context, store *client.Client, tiles []string, output io.Writer) {
+	if err := store.RecordAcceptedLoss(ctx, tiles); err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		printWarnings(output, []string{"'sheaf topology history' may lack this acceptance: " + err.Error()})
+	}
 }

@@ -63,7 +63,7 @@ func newControlCommand(command *cobra.Command, listers []nameLister, execute fun
 		switch {
 		case err != nil && run.ctx.Err() != nil && command.Context().Err() == nil:
 			return fmt.Errorf("--timeout of %v passed: %s; repeat the command to complete it", *timeout, cmp.Or(run.detail, "the controller has not answered"))
-		case err == nil && !run.printsJSON:
+		case err == nil && !run.printsJSON && summary != "":
 			_, err = fmt.Fprintln(run.output, escapeText(summary))
 		}
 		return err

@@ -13,7 +13,7 @@ func init() { commandConstructors = append(commandConstructors, newCredentialsCo
 
 func newCredentialsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "credentials", Short: "Manage keys, certificates and tokens"}
-	command.AddCommand(newCredentialsCreateCommand(), newCredentialsExportCommand())
+	command.AddCommand(newCredentialsCreateCommand(), newCredentialsExportCommand(), newCredentialsRotateCommand())
 	return command
 }
 
@@ -21,8 +21,8 @@ func newCredentialsCreateCommand() *cobra.Command {
 	var topologyPath, outputDirectory string
 	command := &cobra.Command{
 		Use:   "create --topology FILE --output-dir DIR",
-		Short: "Write the cluster key, TLS material, and read and write tokens",
-		Long: "Write the cluster key, TLS material, and read and write tokens.\n" +
+		Short: "Write the cluster key, TLS material, and the read, write and admin tokens",
+		Long: "Write the cluster key, TLS material, and the read, write and admin tokens.\n" +
 			"Run it again after adding or moving nodes: it issues what is missing and changes no existing secret.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -30,18 +30,16 @@ func newCredentialsCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var subjects []credentials.Subject
-			for _, node := range compiled.File.Nodes {
-				subjects = append(subjects, credentials.Subject{Name: node.Name, ClientAddress: node.ClientAddress})
-			}
+			subjects := listSubjects(compiled.File)
 			issuedNames, err := credentials.Create(outputDirectory, compiled.File.ClusterID, subjects)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), `Issued certificates for %d of %d nodes in %s. Pass the directory, or a subset, as --credentials:
-  a machine needs  what 'sheaf credentials export --machine NAME' writes
-  a client needs   ca.crt, and read.token or write.token
-  keep offline     authority.key, which only this command uses
+  a machine needs    what 'sheaf credentials export --machine NAME' writes
+  a client needs     ca.crt, and read.token, write.token or one from 'sheaf token create'
+  an operator needs  ca.crt and admin.token
+  keep offline       authority.key, which only signs certificates
 `, len(issuedNames), len(subjects), outputDirectory)
 			return nil
 		},
@@ -51,4 +49,11 @@ func newCredentialsCreateCommand() *cobra.Command {
 	cobra.CheckErr(command.MarkFlagRequired("topology"))
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
 	return command
+}
+
+func listSubjects(file *topology.File) (subjects []credentials.Subject) {
+	for _, node := range file.Nodes {
+		subjects = append(subjects, credentials.Subject{Name: node.Name, ClientAddress: node.ClientAddress})
+	}
+	return subjects
 }

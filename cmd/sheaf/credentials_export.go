@@ -6,11 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
-
-var exportedTokens = map[string]credentials.Access{"none": credentials.AccessNone, "read": credentials.AccessRead, "write": credentials.AccessWrite}
 
 type exportFlags struct{ topologyPath, machine, outputDirectory, token string }
 
@@ -34,7 +33,7 @@ func newCredentialsExportCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.topologyPath, "topology", "", "topology `file`")
 	command.Flags().StringVar(&flags.machine, "machine", "", "the machine's `name` in the topology")
 	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "`directory` to create or update")
-	command.Flags().StringVar(&flags.token, "token", "none", "the token to include: none, read, or write for a machine that applies its file on SIGHUP")
+	command.Flags().StringVar(&flags.token, "token", "none", "the token to include: none, read, write, or admin for a machine that applies its file on SIGHUP")
 	for _, name := range []string{"topology", "machine", "output-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -42,9 +41,9 @@ func newCredentialsExportCommand() *cobra.Command {
 }
 
 func (f *exportFlags) exportFiles() (nodeCount int, _ error) {
-	access, isKnown := exportedTokens[f.token]
-	if !isKnown {
-		return 0, fmt.Errorf("--token is %q, expected none, read or write", f.token)
+	role, err := access.ParseRole(f.token)
+	if err != nil && f.token != access.RoleNone.String() {
+		return 0, fmt.Errorf("--token is %q, expected none, read, write or admin", f.token)
 	}
 	if credentialsDirectory == "" {
 		return 0, errors.New("--credentials is empty, expected the directory that 'sheaf credentials create' wrote")
@@ -62,5 +61,5 @@ func (f *exportFlags) exportFiles() (nodeCount int, _ error) {
 	if len(nodeNames) == 0 {
 		return 0, fmt.Errorf("%s has no node on machine %q", f.topologyPath, f.machine)
 	}
-	return len(nodeNames), credentials.Export(credentialsDirectory, f.outputDirectory, compiled.File.ClusterID, nodeNames, access)
+	return len(nodeNames), credentials.Export(credentialsDirectory, f.outputDirectory, compiled.File.ClusterID, nodeNames, role)
 }

@@ -8,6 +8,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -23,6 +24,10 @@ func newFinalizeUpgradeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}, nil, func(run *controlRun) (string, error) {
 		clusterVersion, err := run.store.FinalizeUpgrade(run.ctx, run.handleProgress)
+		if err == nil && credentialsDirectory != "" && !credentials.HasAdminToken(credentialsDirectory) {
+			printWarnings(run.errorOutput, []string{"changes of the cluster now need admin.token, which " + credentialsDirectory + " lacks. " +
+				"Unless it exists elsewhere, run 'sheaf credentials create' and give every machine admin.sha256; no restart is needed"})
+		}
 		return fmt.Sprintf("the cluster is at version %d", clusterVersion), err
 	})
 }

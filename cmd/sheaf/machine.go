@@ -60,7 +60,7 @@ func newMachineCommand() *cobra.Command {
 			"those of 'sheaf node' and apply to every node. The nodes log to standard error.\n\n" +
 			"The nodes are those that FILE lists and those that have data in DIR. A restart does not apply a changed FILE.\n" +
 			"SIGHUP starts the nodes that FILE adds to this machine, and submits FILE as 'sheaf topology apply' does, which\n" +
-			"needs the write token. A node that is removed exits and is not restarted. SIGTERM and SIGINT stop the nodes.\n" +
+			"needs admin.token. A node that is removed exits and is not restarted. SIGTERM and SIGINT stop the nodes.\n" +
 			"'sheaf machine reload' does what SIGHUP does, and waits for the result.\n" +
 			"The exit status is 78 if the machine has no node, as after its removal.",
 		Example: "  sheaf machine --topology city.json --name m0 --data-dir /var/lib/sheaf --credentials /etc/sheaf/credentials",

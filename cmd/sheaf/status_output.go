@@ -56,6 +56,7 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 		rows = append(rows, []string{"identity", status.Identity})
 	}
 	rows = slices.Concat(rows, listSiteRows(status), listControllerRows(status), listVersionRows(status), listAbandonmentRows(status))
+	rows = append(rows, listCredentialsRows(status)...)
 	if err := printRows(output, rows); err != nil {
 		return err
 	}

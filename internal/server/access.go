@@ -1,67 +1,16 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
-
-// permission is what a path requires of the caller's token.
-type permission uint8
-
-const (
-	permissionRead permission = iota
-	permissionWrite
-)
-
-// requirePermission refuses a caller whose bearer token lacks the permission, before reading its body.
-func (s *Server) requirePermission(required permission, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		err := s.checkPermission(required, request)
-		if err == nil {
-			next.ServeHTTP(writer, request)
-			return
-		}
-		if errors.Is(err, errUnauthenticated) {
-			writer.Header().Set("WWW-Authenticate", "Bearer")
-		}
-		s.refuseRequest(writer, request, err)
-	})
-}
-
-var (
-	errUnauthenticated = &node.Error{Code: node.Code(connect.CodeUnauthenticated), IsRefused: true,
-		Message: `expected the header "Authorization: Bearer TOKEN" with this cluster's read or write token`}
-	errReadToken = &node.Error{Code: node.Code(connect.CodePermissionDenied), IsRefused: true,
-		Message: "the read token does not permit writes; use the write token"}
-)
-
-func (s *Server) checkPermission(required permission, request *http.Request) error {
-	if s.security == nil {
-		return nil
-	}
-	var canRead, canWrite bool
-	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		canRead, canWrite = s.security.Authorize(strings.TrimSpace(token))
-	}
-	switch {
-	case !canRead && !canWrite:
-		return errUnauthenticated
-	case required == permissionWrite && !canWrite:
-		return errReadToken
-	default:
-		return nil
-	}
-}
 
 // rejectForeignRequests protects a cluster without credentials from web pages: the Origin check
 // stops cross-site requests, and the Host check stops DNS rebinding.

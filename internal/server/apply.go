@@ -61,7 +61,8 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 	sendProgress := func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.ApplyTopologyResponse{Progress: progress})
 	}
-	if _, err := s.waitForCommand(ctx, controller.Command{Change: change}, sendProgress); err != nil {
+	command := controller.Command{Change: change, Record: s.newApplyRecord(ctx, request, difference)}
+	if _, err := s.waitForCommand(ctx, command, sendProgress); err != nil {
 		return s.annotateConflictError(difference.PreviousGeneration, err)
 	}
 	r := &rollout{server: s, generation: change.Document.Generation}

@@ -299,13 +299,11 @@ func (n *testNode) startServer(t testing.TB, listener net.Listener, credentialsD
 		n.url = "http://" + listener.Addr().String()
 		http2.Protocols.SetUnencryptedHTTP2(true)
 	} else {
-		identity, err := credentials.LoadNode(credentialsDirectory, n.local.ClusterID, n.local.Self.Name)
+		reloader, err := credentials.NewReloader(credentialsDirectory, n.local.ClusterID, n.local.Self.Name)
 		requireNoError(t, err)
 		client, err := credentials.LoadClient(credentialsDirectory)
 		requireNoError(t, err)
-		config.Security = &Security{ServerTLS: identity.TLSConfig, ClientTLS: client.NewTLSConfig(""), Authorize: func(token string) (bool, bool) {
-			return identity.Authorize(token) >= credentials.AccessRead, identity.Authorize(token) >= credentials.AccessWrite
-		}}
+		config.Security = reloader
 		n.url, http1.TLSClientConfig, http2.TLSClientConfig = "https://"+listener.Addr().String(), client.NewTLSConfig(""), client.NewTLSConfig("")
 		http2.Protocols.SetHTTP2(true)
 	}

@@ -33,6 +33,7 @@ type relayClient struct{ server *Server }
 func (c relayClient) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set(relayHeader, c.server.owners.Topology().Self.Name)
+	peer.AttestClientAddress(request, getCall(request.Context()).request.RemoteAddr)
 	return c.server.peers.Do(request)
 }
 

@@ -116,7 +116,8 @@ func (s *Server) moveTile(ctx context.Context, request *sheafv1.MoveTileRequest,
 	if target == nil {
 		return connect.NewError(connect.CodeNotFound, fmt.Errorf("unknown node %.80q", request.Node))
 	}
-	return s.runCommand(ctx, controller.Command{MoveTile: route.ID, ToNode: target.ID}, func(progress *sheafv1.CommandProgress) error {
+	record := s.newAuditRecord(ctx, "cluster move-tile", request.Tile+" "+request.Node)
+	return s.runCommand(ctx, controller.Command{MoveTile: route.ID, ToNode: target.ID, Record: record}, func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.MoveTileResponse{Progress: progress})
 	})
 }
@@ -127,7 +128,8 @@ func (s *Server) drainMachine(ctx context.Context, request *sheafv1.DrainRequest
 	if request.Machine == "" {
 		return errEmptyMachine
 	}
-	return s.runCommand(ctx, controller.Command{Drain: request.Machine}, func(progress *sheafv1.CommandProgress) error {
+	command := controller.Command{Drain: request.Machine, Record: s.newAuditRecord(ctx, "cluster drain", request.Machine)}
+	return s.runCommand(ctx, command, func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.DrainResponse{Progress: progress})
 	})
 }
@@ -136,7 +138,8 @@ func (s *Server) undrainMachine(ctx context.Context, request *sheafv1.UndrainReq
 	if request.Machine == "" {
 		return errEmptyMachine
 	}
-	return s.runCommand(ctx, controller.Command{Undrain: request.Machine}, func(progress *sheafv1.CommandProgress) error {
+	command := controller.Command{Undrain: request.Machine, Record: s.newAuditRecord(ctx, "cluster undrain", request.Machine)}
+	return s.runCommand(ctx, command, func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.UndrainResponse{Progress: progress})
 	})
 }

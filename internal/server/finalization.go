@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -20,7 +21,8 @@ type outdatedCallerKey struct{}
 func (s *Server) finalizeUpgrade(
 	ctx context.Context, _ *sheafv1.FinalizeUpgradeRequest, send func(*sheafv1.FinalizeUpgradeResponse) error,
 ) error {
-	return s.runCommand(ctx, controller.Command{FinalizesUpgrade: true}, func(progress *sheafv1.CommandProgress) error {
+	record := s.newAuditRecord(ctx, "cluster finalize-upgrade", fmt.Sprintf("to cluster version %d", version.Highest))
+	return s.runCommand(ctx, controller.Command{FinalizesUpgrade: true, Record: record}, func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.FinalizeUpgradeResponse{Progress: progress, ClusterVersion: uint32(version.Highest)})
 	})
 }

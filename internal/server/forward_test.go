@@ -147,7 +147,7 @@ func TestForwardingUsesTheCallersToken(t *testing.T) {
 		cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true, credentialsDirectory: t.TempDir()})
 		reader, writer := cluster.readAuthorization(t, "read.token"), cluster.readAuthorization(t, "write.token")
 		cluster.spare.callJSON(t, "Write", formatRequest(validWrite), reader...).checkRefusal(t, connect.CodePermissionDenied, "write token")
-		cluster.spare.callJSON(t, "DeclareLost", `{"machine": "m0"}`, reader...).checkRefusal(t, connect.CodePermissionDenied, "write token")
+		cluster.spare.callJSON(t, "DeclareLost", `{"machine": "m0"}`, writer...).checkRefusal(t, connect.CodePermissionDenied, "admin.token")
 		cluster.west.sendHTTP(t, sheafv1connect.ForwardServiceForwardWritesProcedure, "{}", reader...).checkRefusal(t, connect.CodePermissionDenied, "write token")
 		cluster.west.sendHTTP(t, sheafv1connect.ForwardServiceForwardWatchProcedure, "{}").checkRefusal(t, connect.CodeUnauthenticated, "Authorization")
 		checkOwnerHeaders(t, cluster.spare.callJSON(t, "Write", formatRequest(validWrite), writer...).header, cluster.west)

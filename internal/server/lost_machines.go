@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -25,6 +26,7 @@ func (s *Server) recordLostMachines(ctx context.Context, request *sheafv1.Record
 		return err
 	}
 	command := controller.Command{Declaration: &controller.Declaration{Machines: request.Machines}}
+	command.Record = s.newAuditRecord(ctx, "cluster declare-lost", strings.Join(request.Machines, " "))
 	return s.runCommand(ctx, command, func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.RecordLostMachinesResponse{Progress: progress})
 	})

@@ -11,6 +11,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/permission"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
@@ -34,6 +35,7 @@ const finalWriteTimeout = time.Second
 // its own, so that neither its encoding nor its transfer delays a small one.
 type multiplexer struct {
 	server      *Server
+	caller      *caller
 	connection  *upgradedConnection
 	hasOutput   wait.Signal // wakes the sender
 	hasCapacity wait.Signal // wakes the receiver
@@ -67,12 +69,13 @@ type reply struct {
 }
 
 func (s *Server) newMultiplexer(connection *upgradedConnection) *multiplexer {
-	pipeline := s.newWritePipeline(context.Background(), false)
+	pipeline := s.newWritePipeline(connection.request.Context(), false)
 	pipeline.confirmsNotFound, pipeline.authorization = true, connection.request.Header.Get("Authorization")
 	pipeline.isUnordered, pipeline.memory = true, s.limits.responseBytes.NewAccount(connection.progress.Load, connection.disconnect)
 	m := &multiplexer{
-		server: s, connection: connection, hasOutput: pipeline.hasProgress, hasCapacity: pipeline.hasCapacity,
-		writes:  multiplexedWrites{pipeline: pipeline, refusal: s.checkPermission(permissionWrite, connection.request)},
+		server: s, caller: getCaller(connection.request.Context()),
+		connection: connection, hasOutput: pipeline.hasProgress, hasCapacity: pipeline.hasCapacity,
+		writes:  multiplexedWrites{pipeline: pipeline, refusal: checkRequirement(permission.WriteTiles, pipeline.token)},
 		watches: map[uint64]*multiplexedWatch{}, ownerWatches: map[uint64]context.CancelFunc{},
 
 		responseMemory: pipeline.memory,
@@ -82,10 +85,12 @@ func (s *Server) newMultiplexer(connection *upgradedConnection) *multiplexer {
 }
 
 // serve returns when the input has ended and each submitted write has its response. A shutdown ends the input alone.
-// It is reported to the watches; the client repeats its other calls when the connection closes.
+// It is reported to the watches; the client repeats its other calls when the connection closes. After a revocation it repeats
+// all, with a renewed token if it has one.
 func (m *multiplexer) serve(frames *multiplex.Reader) {
 	ctx, cancel := context.WithCancel(m.server.lifetime)
 	context.AfterFunc(ctx, m.connection.interruptInput)
+	defer cancelAtRevocation(m.connection.request.Context(), func(error) { cancel() })()
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		m.sendOutput()
@@ -168,6 +173,9 @@ func (m *multiplexer) handleFrame(ctx context.Context, frame multiplex.Frame) er
 	case multiplex.KindReadTile:
 		return startMultiplexedRead(m, frame, new(sheafv1.ReadTileRequest), m.server.prepareTileRead)
 	case multiplex.KindWatch:
+		if err := m.checkWatchScope(frame); err != nil {
+			return err
+		}
 		return m.startWatch(ctx, frame)
 	case multiplex.KindPauseWatch, multiplex.KindResumeWatch:
 		m.setWatchPaused(frame.CallID, frame.Kind == multiplex.KindPauseWatch)
@@ -213,6 +221,9 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 		return err
 	}
 	s, kind, callID := m.server, frame.Kind, frame.CallID
+	if err := s.checkRead(m.caller, message, false); err != nil {
+		return err
+	}
 	local := s.owners.Topology()
 	start, err := prepare(message, false, false)
 	if tile := message.GetTile(); isNotFound(err) {

@@ -30,22 +30,22 @@ type restoreService struct {
 }
 
 // addRestoreRoutes passes handle the procedures of the service.
-func (s *Server) addRestoreRoutes(handle func(string, callKind, permission, http.Handler), options connect.HandlerOption) {
+func (s *Server) addRestoreRoutes(handle func(string, callKind, http.Handler), options connect.HandlerOption) {
 	path := sheafv1connect.RestoreServiceRestoreTileProcedure
 	service := &restoreService{s, semaphore.NewWeighted(maxPendingPartCount)}
 	// A node that lacks the tile tells whether it is behind the command, or the command behind it.
 	getRoute := func(local *topology.Local, request *sheafv1.RestoreTileRequest) *topology.Route {
 		return local.GetRoute(cell.TileID(request.TileId))
 	}
-	handle(path, unaryCall, permissionWrite, newOwnerHandler(s, path, getRoute, service.restoreTile, options))
+	handle(path, unaryCall, newOwnerHandler(s, path, getRoute, service.restoreTile, options))
 	path = sheafv1connect.RestoreServiceGetRestoreTargetProcedure
-	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, service.getTarget, options))
+	handle(path, serverStreamCall, newCommandHandler(s, path, service.getTarget, options))
 	path = sheafv1connect.RestoreServiceStepRestoreProcedure
-	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, service.runStep, options))
+	handle(path, serverStreamCall, newCommandHandler(s, path, service.runStep, options))
 }
 
 // getCommittedState fails unless the node is the controller, and waits until it has installed what that has committed.
-func (s *restoreService) getCommittedState(ctx context.Context) (*clusterstate.State, error) {
+func (s *Server) getCommittedState(ctx context.Context) (*clusterstate.State, error) {
 	for {
 		progress, err := s.stepCommand(ctx, controller.Command{})
 		if err != nil {
@@ -98,7 +98,8 @@ func (s *restoreService) runStep(ctx context.Context, request *sheafv1.StepResto
 			return err
 		}
 	}
-	return s.runCommand(ctx, controller.Command{Restore: step}, func(progress *sheafv1.CommandProgress) error {
+	command := controller.Command{Restore: step, Record: s.newRestoreRecord(ctx, &step.Next)}
+	return s.runCommand(ctx, command, func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.StepRestoreResponse{Progress: progress})
 	})
 }

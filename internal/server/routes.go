@@ -26,86 +26,92 @@ func (s *Server) newHandler() http.Handler {
 		connect.WithReadMaxBytes(codec.MaxRequestBytes),
 		// Clients offer gzip by default, and it costs more than the rest of a call.
 		connect.WithCompressMinBytes(math.MaxInt),
-		connect.WithInterceptors(errorInterceptor{s.metrics}),
+		connect.WithInterceptors(errorInterceptor{s.metrics}, scopeInterceptor{s}),
 	)
 	mux := http.NewServeMux()
-	handle := func(path string, kind callKind, required permission, handler http.Handler) {
-		mux.Handle(path, s.requirePermission(required, s.rejectOtherClusters(s.rejectOutdatedNodes(s.admitCall(kind, addContentLength(kind, handler))))))
+	// Every route is added here, so one that permission.Routes lacks is refused.
+	addRoute := func(pattern string, isStream bool, handler http.Handler) {
+		mux.Handle(pattern, s.requirePermission(pattern, isStream, handler))
+		s.routePatterns = append(s.routePatterns, pattern)
+	}
+	handle := func(path string, kind callKind, handler http.Handler) {
+		addRoute(path, kind >= serverStreamCall, s.rejectOtherClusters(s.rejectOutdatedNodes(s.admitCall(kind, addContentLength(kind, handler)))))
 	}
 
 	path := sheafv1connect.SheafServiceWriteProcedure
-	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleWrite, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleWrite, options))
 	path = sheafv1connect.SheafServiceWriteStreamProcedure
-	handle(path, bidiStreamCall, permissionWrite, connect.NewBidiStreamHandler(path, s.handleWriteStream, options))
+	handle(path, bidiStreamCall, connect.NewBidiStreamHandler(path, s.handleWriteStream, options))
 	path = sheafv1connect.SheafServiceReadOverlapProcedure
-	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleReadOverlap, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleReadOverlap, options))
 	path = sheafv1connect.SheafServiceReadTileProcedure
-	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleReadTile, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleReadTile, options))
 	path = sheafv1connect.SheafServiceWatchProcedure
-	handle(path, serverStreamCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleWatch, options))
+	handle(path, serverStreamCall, connect.NewServerStreamHandlerSimple(path, s.handleWatch, options))
 	path = sheafv1connect.SheafServiceGetTopologyProcedure
-	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleGetTopology, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleGetTopology, options))
 	path = sheafv1connect.SheafServiceGetNodeStatusProcedure
-	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleGetNodeStatus, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleGetNodeStatus, options))
 	path = sheafv1connect.SheafServiceGetClusterStatusProcedure
-	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleGetClusterStatus, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleGetClusterStatus, options))
 	path = sheafv1connect.SheafServiceWatchOwnersProcedure
-	handle(path, serverStreamCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleWatchOwners, options))
+	handle(path, serverStreamCall, connect.NewServerStreamHandlerSimple(path, s.handleWatchOwners, options))
 	path = sheafv1connect.SheafServiceLocateTileProcedure
-	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleLocateTile, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleLocateTile, options))
 	path = sheafv1connect.SheafServiceDeclareLostProcedure
-	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleDeclareLost, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleDeclareLost, options))
 	path = sheafv1connect.RecoveryServiceAcceptDataLossProcedure
-	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleAcceptDataLoss, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleAcceptDataLoss, options))
 	path = sheafv1connect.SheafServiceInitClusterProcedure
-	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleInitCluster, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleInitCluster, options))
 	path = sheafv1connect.SheafServiceGetTopologyFileProcedure
-	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleGetTopologyFile, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleGetTopologyFile, options))
 	path = sheafv1connect.SheafServiceApplyTopologyProcedure
-	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.applyTopology, options, connect.WithReadMaxBytes(maxTopologyRequestBytes)))
+	handle(path, serverStreamCall, newCommandHandler(s, path, s.applyTopology, options, connect.WithReadMaxBytes(maxTopologyRequestBytes)))
 	path = sheafv1connect.SheafServiceMoveTileProcedure
-	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.moveTile, options))
+	handle(path, serverStreamCall, newCommandHandler(s, path, s.moveTile, options))
 	path = sheafv1connect.SheafServiceDrainProcedure
-	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.drainMachine, options))
+	handle(path, serverStreamCall, newCommandHandler(s, path, s.drainMachine, options))
 	path = sheafv1connect.SheafServiceUndrainProcedure
-	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.undrainMachine, options))
+	handle(path, serverStreamCall, newCommandHandler(s, path, s.undrainMachine, options))
 	path = sheafv1connect.SheafServiceFinalizeUpgradeProcedure
-	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.finalizeUpgrade, options))
+	handle(path, serverStreamCall, newCommandHandler(s, path, s.finalizeUpgrade, options))
 	path = sheafv1connect.SheafServiceRecordLostMachinesProcedure
-	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.recordLostMachines, options))
+	handle(path, serverStreamCall, newCommandHandler(s, path, s.recordLostMachines, options))
 	path = sheafv1connect.SurveyServiceSurveySubtreeProcedure
-	handle(path, surveyCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleSurveySubtree, options))
+	handle(path, surveyCall, connect.NewServerStreamHandlerSimple(path, s.handleSurveySubtree, options))
 	path = sheafv1connect.ForwardServiceForwardWritesProcedure
-	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleForwardWrites, options, connect.WithReadMaxBytes(codec.MaxRequestBytes+envelope.PrefixBytes)))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleForwardWrites, options, connect.WithReadMaxBytes(codec.MaxRequestBytes+envelope.PrefixBytes)))
 	path = sheafv1connect.ForwardServiceForwardWatchProcedure
-	handle(path, bidiStreamCall, permissionRead, connect.NewBidiStreamHandler(path, s.handleForwardWatch, options))
+	handle(path, bidiStreamCall, connect.NewBidiStreamHandler(path, s.handleForwardWatch, options))
 	path = sheafv1connect.ForwardServiceTryAddressesProcedure
-	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleTryAddresses, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleTryAddresses, options))
 
 	s.addDisagreementRoutes(handle, options)
 	s.addSnapshotRoutes(handle, options)
 	s.addRestoreRoutes(handle, options)
+	s.addAccessRoutes(handle, options)
 
 	smallRequests := connect.WithReadMaxBytes(largeMessageBytes)
 	reflector := grpcreflect.NewStaticReflector(sheafv1connect.SheafServiceName, grpchealth.HealthV1ServiceName)
 	path, handler := grpcreflect.NewHandlerV1(reflector, smallRequests)
-	handle(path, bidiStreamCall, permissionRead, handler)
+	handle(path, bidiStreamCall, handler)
 	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, smallRequests)
-	handle(path, bidiStreamCall, permissionRead, handler)
+	handle(path, bidiStreamCall, handler)
 	path, handler = grpchealth.NewHandler(healthChecker{s}, connect.WithReadMaxBytes(maxHealthRequestBytes))
-	mux.Handle(path, s.bufferHealthRequest(handler))
+	addRoute(path, false, s.bufferHealthRequest(handler))
 
 	for _, service := range []string{
 		sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName, sheafv1connect.RecoveryServiceName,
-		sheafv1connect.SnapshotServiceName, sheafv1connect.RestoreServiceName,
+		sheafv1connect.SnapshotServiceName, sheafv1connect.RestoreServiceName, sheafv1connect.AccessServiceName,
 	} {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)
 	}
-	mux.Handle("GET "+multiplex.Path, s.requirePermission(permissionRead, http.HandlerFunc(s.handleUpgrade)))
-	mux.HandleFunc("GET /readyz", s.handleReadiness)
-	mux.HandleFunc("GET /livez", s.handleLiveness)
-	mux.Handle("GET /metrics", s.requirePermission(permissionRead, s.metrics.newHandler()))
-	mux.Handle("/", web.NewHandler())
+	addRoute("GET "+multiplex.Path, true, http.HandlerFunc(s.handleUpgrade))
+	addRoute("GET /readyz", false, http.HandlerFunc(s.handleReadiness))
+	addRoute("GET /livez", false, http.HandlerFunc(s.handleLiveness))
+	addRoute("GET /metrics", false, s.metrics.newHandler())
+	addRoute("/", false, web.NewHandler())
 	return s.countUnadmittedCalls(s.allowCrossOrigin(s.rejectForeignRequests(s.checkClusterID(s.checkClusterOrigin(mux)))))
 }
 

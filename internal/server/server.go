@@ -26,6 +26,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/disagreement"
@@ -49,14 +50,6 @@ type Backend interface {
 	NotifyAfterFlush(signal wait.Signal)
 	// IsMemoryExhausted returns the last argument of Node.SetMemoryExhausted. Any goroutine may call it.
 	IsMemoryExhausted() bool
-}
-
-// Security holds what a cluster with credentials needs.
-type Security struct {
-	// ServerTLS serves the client port. ClientTLS dials the client ports of other nodes.
-	ServerTLS, ClientTLS *tls.Config
-	// Authorize returns the permissions of a bearer token. A write token may also read.
-	Authorize func(token string) (canRead, canWrite bool)
 }
 
 // Config holds the settings of a server.
@@ -87,7 +80,7 @@ type Config struct {
 	Logger      *slog.Logger
 	// Security is nil for a loopback cluster without credentials. The server then speaks cleartext
 	// HTTP/1.1 and HTTP/2, and rejects requests whose Host or Origin is not a loopback address.
-	Security *Security
+	Security *credentials.Reloader
 	// AllowedOrigins are the origins whose pages may call the API, as ParseOrigins returns them.
 	AllowedOrigins []string
 	// SoftwareVersion is reported by GetNodeStatus and the metrics.
@@ -99,7 +92,7 @@ type Config struct {
 // Server is the client API of one node.
 type Server struct {
 	backend            Backend
-	security           *Security
+	security           *credentials.Reloader
 	allowedOrigins     []string
 	softwareVersion    string
 	owners             *owners.Table
@@ -122,6 +115,9 @@ type Server struct {
 	metrics           *metrics
 	limits            limits
 	topologyCache     topologyCache
+	streams           *streamRegistry
+	// routePatterns lists the routes, for the test that compares them with permission.Routes.
+	routePatterns []string
 	// documentSemaphore admits one call at a time to Backend.RunTask, so that calls cannot starve the node's own tasks.
 	documentSemaphore *semaphore.Weighted
 	// decodingSlots limits the large unary requests that are being decoded.
@@ -167,6 +163,7 @@ func New(config Config) *Server {
 		s.dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
+	s.streams = &streamRegistry{server: s, streams: map[*openStream]struct{}{}}
 	s.metrics = newMetrics(s, config.Collectors)
 
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -191,12 +188,15 @@ func New(config Config) *Server {
 	s.httpServer.Protocols.SetUnencryptedHTTP2(config.Security == nil)
 	var clientTLS *tls.Config
 	if config.Security != nil {
-		s.httpServer.TLSConfig, clientTLS = config.Security.ServerTLS.Clone(), config.Security.ClientTLS
+		s.httpServer.TLSConfig, clientTLS = config.Security.NewServerTLSConfig(), config.Security.NewDialTLSConfig()
 		// Each record is a system call, and Go would send a connection's first 128 KiB in small ones.
 		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
 	s.peers = peer.NewClient(s.dialNode, clientTLS, s.owners.Topology)
 	s.peers.FileNodes, s.peers.Finalization = config.FileNodes, s.finalization
+	if config.Security != nil {
+		s.peers.Attest = config.Security.Attest
+	}
 	s.watchPeers = s.peers.NewPartition(s.limits.watchWindowBytes)
 	s.httpServer.Handler, s.surveyor = s.newHandler(), survey.NewSurveyor(s.owners.Topology, s.surveyNode, s.peers)
 	s.collector = disagreement.NewCollector(s.owners.Topology, s.visitPairs, s.peers)
@@ -277,8 +277,10 @@ func (s *Server) withLifetime(parent context.Context) (context.Context, context.
 	ctx, cancel := context.WithCancelCause(parent)
 	stop := context.AfterFunc(s.lifetime, func() { cancel(context.Cause(s.lifetime)) })
 	stopFinalization := s.cancelAtFinalization(ctx, cancel)
+	stopRevocation := cancelAtRevocation(ctx, cancel)
 	return ctx, func(cause error) {
 		stop()
+		stopRevocation()
 		stopFinalization()
 		cancel(cause)
 	}

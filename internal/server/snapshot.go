@@ -16,7 +16,7 @@ import (
 )
 
 // addSnapshotRoutes passes handle the procedures of sheaf.v1.SnapshotService.
-func (s *Server) addSnapshotRoutes(handle func(string, callKind, permission, http.Handler), options connect.HandlerOption) {
+func (s *Server) addSnapshotRoutes(handle func(string, callKind, http.Handler), options connect.HandlerOption) {
 	path := sheafv1connect.SnapshotServiceReadSnapshotStateProcedure
 	getStateRoute := func(local *topology.Local, _ *sheafv1.ReadSnapshotStateRequest) *topology.Route {
 		if !local.ClusterVersion.Supports(version.Snapshots) {
@@ -24,12 +24,12 @@ func (s *Server) addSnapshotRoutes(handle func(string, callKind, permission, htt
 		}
 		return local.StateRoute
 	}
-	handle(path, unaryCall, permissionWrite, newOwnerHandler(s, path, getStateRoute, s.readSnapshotState, options))
+	handle(path, unaryCall, newOwnerHandler(s, path, getStateRoute, s.readSnapshotState, options))
 	path = sheafv1connect.SnapshotServiceReadLogProcedure
 	getTileRoute := func(local *topology.Local, request *sheafv1.ReadLogRequest) *topology.Route {
 		return local.GetRouteByName(request.Tile)
 	}
-	handle(path, unaryCall, permissionWrite, newOwnerHandler(s, path, getTileRoute, s.readLog, options))
+	handle(path, unaryCall, newOwnerHandler(s, path, getTileRoute, s.readLog, options))
 }
 
 // newOwnerHandler returns the handler of an idempotent call, whose function run is called at the owner of the route. If getRoute
@@ -60,7 +60,10 @@ func (s *Server) readSnapshotState(ctx context.Context, _ *sheafv1.ReadSnapshotS
 	if err != nil {
 		return nil, err
 	}
-	response := &sheafv1.ReadSnapshotStateResponse{ClusterState: state.AppendDelta(nil, 0)}
+	// A restore keeps the new cluster's own tokens and history: those of a snapshot would revive every token revoked since.
+	saved := *state
+	saved.Tokens, saved.AuditTrail = nil, nil
+	response := &sheafv1.ReadSnapshotStateResponse{ClusterState: saved.AppendDelta(nil, 0)}
 	return response, s.reserveResponse(ctx, len(response.ClusterState))
 }
 

@@ -158,6 +158,9 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 		}
 	}
 	status.ReturnedNodes = result.ReturnedNodes
+	if s.security != nil {
+		status.CredentialsDigest, status.CredentialsProblem = s.security.Node().Digest, s.security.DescribeProblem()
+	}
 	if s.listAbandonedFiles != nil {
 		status.AbandonedFiles = s.listAbandonedFiles()
 	}
@@ -207,6 +210,7 @@ func (s *Server) handleGetClusterStatus(ctx context.Context, request *sheafv1.Ge
 	if err != nil {
 		return nil, err
 	}
+	response = restrictStatus(response, getCaller(ctx).token, s.owners.Topology())
 	if err := s.reserveResponse(ctx, proto.Size(response)); err != nil {
 		return nil, err
 	}

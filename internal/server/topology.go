@@ -22,6 +22,9 @@ import (
 var mergeRuleNames = map[cell.MergeRule]string{cell.MergeLatest: "latest", cell.MergeMin: "min", cell.MergeMax: "max"}
 
 func (s *Server) handleGetTopology(ctx context.Context, _ *sheafv1.GetTopologyRequest) (*codec.Message, error) {
+	if s.security != nil && s.requiresAdminToken() {
+		getCall(ctx).writer.Header().Set(sheafv1.AdminRoleHeader, "required")
+	}
 	response, err := s.getTopologyResponse()
 	if err != nil {
 		return nil, err

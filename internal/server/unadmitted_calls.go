@@ -22,7 +22,7 @@ const (
 // goroutine for a response that the client does not take, even after the handler has returned. An HTTP/1 connection has one call at a time.
 func (s *Server) countUnadmittedCalls(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		hasToken := s.checkPermission(permissionRead, request) == nil
+		hasToken := s.hasValidToken(request)
 		if hasToken && s.security != nil {
 			getConnection(request.Context()).quota.MarkAuthenticated()
 		}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
@@ -62,6 +63,8 @@ var (
 // released. One goroutine at a time accepts and submits requests. The same or another one takes the results.
 type writePipeline struct {
 	server *Server
+	// token is the caller's. Its Name is empty in a cluster without credentials.
+	token *access.Token
 	// relay is nil if the pipeline refuses the requests for other nodes' tiles.
 	relay *writeRelay
 	// requests is the event loop's buffer in startWrites.
@@ -102,7 +105,7 @@ type writePipeline struct {
 
 // newWritePipeline returns the pipeline of the call whose context is ctx.
 func (s *Server) newWritePipeline(ctx context.Context, mayForward bool) *writePipeline {
-	p := &writePipeline{server: s, hasProgress: wait.NewSignal(), hasCapacity: wait.NewSignal()}
+	p := &writePipeline{server: s, token: getCaller(ctx).token, hasProgress: wait.NewSignal(), hasCapacity: wait.NewSignal()}
 	if mayForward {
 		p.relay = &writeRelay{pipeline: p, ctx: ctx}
 	}
@@ -122,6 +125,9 @@ func (p *writePipeline) acceptRequest(data []byte, refusal error) *pendingWrite 
 		p.routing = p.server.owners.Routing()
 	}
 	write := acquireWrite()
+	if refusal == nil && p.token.Scope != nil {
+		refusal = checkTile(p.token, p.routing.Local, codec.FindWriteTile(data))
+	}
 	if refusal == nil {
 		refusal = p.server.admitWrite(p.routing, write, data, p.relay != nil)
 	}

@@ -23,6 +23,8 @@ const (
 	// ClusterOriginHeader holds the cluster's random ID, which tells apart two clusters with one cluster_id. A node
 	// sends it once a peer has confirmed its cluster state, and refuses a request in which it has another value.
 	ClusterOriginHeader = "Sheaf-Cluster-Origin"
+	// AdminRoleHeader is in the response of GetTopology once changes of the cluster need the role admin.
+	AdminRoleHeader = "Sheaf-Admin-Role"
 	// OutcomeHeader is OutcomeRefused on the error of a request that certainly had no effect.
 	OutcomeHeader = "Sheaf-Outcome"
 	// OutcomeRefused is the only value of OutcomeHeader.

@@ -4569,6 +4569,9 @@ type GetNodeStatusResponse struct {
 	AbandonedFiles []string `protobuf:"bytes,68,rep,name=abandoned_files,json=abandonedFiles,proto3" json:"abandoned_files,omitempty"`
 	// The nodes that a forced removal has removed, and that have tried to reach this one in the last minute. They may have such files too.
 	ReturnedNodes []string `protobuf:"bytes,69,rep,name=returned_nodes,json=returnedNodes,proto3" json:"returned_nodes,omitempty"`
+	// Identifies the credentials in use. credentials_problem is empty unless they differ from the node's files, and then says why.
+	CredentialsDigest  string `protobuf:"bytes,120,opt,name=credentials_digest,json=credentialsDigest,proto3" json:"credentials_digest,omitempty"`
+	CredentialsProblem string `protobuf:"bytes,121,opt,name=credentials_problem,json=credentialsProblem,proto3" json:"credentials_problem,omitempty"`
 	// The identity of the cluster to which the node's directory belongs, or empty.
 	Identity string `protobuf:"bytes,27,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The version of the node's cluster state, or 0 if it has none, and the highest that its executable supports.
@@ -4789,6 +4792,20 @@ func (x *GetNodeStatusResponse) GetReturnedNodes() []string {
 		return x.ReturnedNodes
 	}
 	return nil
+}
+
+func (x *GetNodeStatusResponse) GetCredentialsDigest() string {
+	if x != nil {
+		return x.CredentialsDigest
+	}
+	return ""
+}
+
+func (x *GetNodeStatusResponse) GetCredentialsProblem() string {
+	if x != nil {
+		return x.CredentialsProblem
+	}
+	return ""
 }
 
 func (x *GetNodeStatusResponse) GetIdentity() string {
@@ -6194,8 +6211,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x19budget_packets_per_second\x18\x05 \x01(\x04R\x16budgetPacketsPerSecond\"\\\n" +
 	"\x10LatencyHistogram\x120\n" +
 	"\x14upper_bounds_seconds\x18\x01 \x03(\x01R\x12upperBoundsSeconds\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xfc\n" +
-	"\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xdc\v\n" +
 	"\x15GetNodeStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12)\n" +
@@ -6228,7 +6244,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x11required_machines\x18\x16 \x03(\v25.sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntryR\x10requiredMachines\x12)\n" +
 	"\x10unhealthy_reason\x18\x17 \x01(\tR\x0funhealthyReason\x12'\n" +
 	"\x0fabandoned_files\x18D \x03(\tR\x0eabandonedFiles\x12%\n" +
-	"\x0ereturned_nodes\x18E \x03(\tR\rreturnedNodes\x12\x1a\n" +
+	"\x0ereturned_nodes\x18E \x03(\tR\rreturnedNodes\x12-\n" +
+	"\x12credentials_digest\x18x \x01(\tR\x11credentialsDigest\x12/\n" +
+	"\x13credentials_problem\x18y \x01(\tR\x12credentialsProblem\x12\x1a\n" +
 	"\bidentity\x18\x1b \x01(\tR\bidentity\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18= \x01(\rR\x11maxClusterVersion\x1aD\n" +

@@ -13,6 +13,8 @@ import (
 	"net/netip"
 	"path/filepath"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 )
 
 // Certificates are valid at any plausible time, because a cluster must work under a wrong wall clock.
@@ -40,9 +42,9 @@ func Create(directory, clusterID string, subjects []Subject) (issuedNames []stri
 	if err != nil {
 		return nil, fmt.Errorf("prepare the certificate authority: %w", err)
 	}
-	for access := AccessRead; access < accessCount; access++ {
-		if err := ensureToken(directory, access); err != nil {
-			return nil, fmt.Errorf("create the %s token: %w", access, err)
+	for role := access.RoleRead; role < access.RoleCount; role++ {
+		if err := ensureToken(directory, role); err != nil {
+			return nil, fmt.Errorf("create the %s token: %w", role, err)
 		}
 	}
 	for _, subject := range subjects {
@@ -66,11 +68,24 @@ type authority struct {
 // missing key is an error: a new one would separate new nodes from those already deployed.
 func ensureAuthority(directory, clusterID string) (*authority, error) {
 	if isMissing(filepath.Join(directory, authorityCertificateFile)) {
-		if err := createAuthority(directory, clusterID); err != nil {
+		if err := ensureClusterKey(directory); err != nil {
+			return nil, err
+		}
+		if err := ensureAuthorityFiles(directory, clusterID); err != nil {
 			return nil, err
 		}
 	}
-	certificate, publicKey, err := readAuthorityCertificate(directory, clusterID)
+	issuer, err := loadAuthority(directory, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	_, err = readHexKeys(filepath.Join(directory, clusterKeyFile))
+	return issuer, err
+}
+
+// loadAuthority returns the one of ca.crt to which authority.key belongs.
+func loadAuthority(directory, clusterID string) (*authority, error) {
+	certificates, err := readAuthorityCertificates(directory, clusterID)
 	if err != nil {
 		return nil, err
 	}
@@ -78,28 +93,35 @@ func ensureAuthority(directory, clusterID string) (*authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !key.PublicKey.Equal(publicKey) {
-		return nil, fmt.Errorf("%s: %s does not match %s", directory, authorityKeyFile, authorityCertificateFile)
+	for _, certificate := range certificates {
+		if key.PublicKey.Equal(certificate.PublicKey) {
+			return &authority{key: key, certificate: certificate}, nil
+		}
 	}
-	if _, err := readHexKey(filepath.Join(directory, clusterKeyFile)); err != nil {
-		return nil, err
-	}
-	return &authority{key: key, certificate: certificate}, nil
+	return nil, fmt.Errorf("%s: %s does not match %s", directory, authorityKeyFile, authorityCertificateFile)
 }
 
-// createAuthority writes ca.crt last, so that a later run completes an interrupted one.
-func createAuthority(directory, clusterID string) error {
-	if path := filepath.Join(directory, clusterKeyFile); isMissing(path) {
-		if err := writeHexKey(path, generateKey()); err != nil {
-			return err
-		}
+func ensureClusterKey(directory string) error {
+	path := filepath.Join(directory, clusterKeyFile)
+	if !isMissing(path) {
+		return nil
+	}
+	return writeHexKey(path, [keySize]byte(generateKey()))
+}
+
+// ensureAuthorityFiles writes ca.crt last, so that a later run completes an interrupted one.
+func ensureAuthorityFiles(directory, clusterID string) error {
+	if !isMissing(filepath.Join(directory, authorityCertificateFile)) {
+		return nil
 	}
 	key, err := ensurePrivateKey(filepath.Join(directory, authorityKeyFile), generateSigningKey)
 	if err != nil {
 		return err
 	}
+	// Two authorities of one cluster get different subjects, by which some TLS libraries choose the issuer.
+	serialNumber := rand.Text()[:8]
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Sheafstore authority", OrganizationalUnit: []string{clusterID}},
+		Subject:               pkix.Name{CommonName: authorityName, OrganizationalUnit: []string{clusterID}, SerialNumber: serialNumber},
 		NotBefore:             notBefore,
 		NotAfter:              notAfter,
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -119,7 +141,8 @@ func (a *authority) ensureNode(nodeDirectory string, subject Subject) (isIssued 
 	if ip, err := netip.ParseAddr(host); err == nil {
 		host = ip.WithZone("").String()
 	}
-	if identity := (PeerIdentity{authority: &a.key.PublicKey}); identity.readKeyPair(nodeDirectory, subject.Name) != nil {
+	identity := PeerIdentity{authorities: []*ecdsa.PublicKey{&a.key.PublicKey}}
+	if identity.readKeyPair(nodeDirectory, subject.Name) != nil {
 		isIssued = true
 		if err := a.issuePeerCertificate(nodeDirectory, subject.Name); err != nil {
 			return false, err

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 )
 
 const testClusterID = "city"
@@ -84,7 +86,7 @@ func runTLSHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) error
 
 func TestClientVerifiesNodeIdentityOrHost(t *testing.T) {
 	directory := createDirectory(t)
-	node, err := LoadNode(copyNodeSubset(t, directory, "n0"), testClusterID, "n0")
+	node, err := NewReloader(copyNodeSubset(t, directory, "n0"), testClusterID, "n0")
 	requireNoError(t, err)
 	client, err := LoadClient(copySubset(t, directory, "ca.crt", "read.token"))
 	requireNoError(t, err)
@@ -94,15 +96,17 @@ func TestClientVerifiesNodeIdentityOrHost(t *testing.T) {
 		config     *tls.Config
 		isAccepted bool
 	}{
-		"own name":        {client.NewTLSConfig("n0"), true},
-		"any node":        {client.NewTLSConfig(""), true},
-		"from a node":     {node.NewDialTLSConfig(), true},
-		"own host":        {&tls.Config{RootCAs: client.roots, ServerName: "10.0.0.1"}, true},
-		"other name":      {client.NewTLSConfig("n1"), false},
-		"other host":      {&tls.Config{RootCAs: client.roots, ServerName: "host-b.example"}, false},
-		"other authority": {foreignClient.NewTLSConfig("n0"), false},
+		"own name":                 {client.NewTLSConfig("n0"), true},
+		"any node":                 {client.NewTLSConfig(""), true},
+		"from a node":              {node.NewDialTLSConfig(), true},
+		"own host":                 {&tls.Config{RootCAs: client.roots, ServerName: "10.0.0.1"}, true},
+		"node at a proxy's host":   {client.NewHostTLSConfig("proxy.example"), true},
+		"foreign node at its host": {foreignClient.NewHostTLSConfig("10.0.0.1"), false},
+		"other name":               {client.NewTLSConfig("n1"), false},
+		"other host":               {&tls.Config{RootCAs: client.roots, ServerName: "host-b.example"}, false},
+		"other authority":          {foreignClient.NewTLSConfig("n0"), false},
 	} {
-		if err := runTLSHandshake(t, node.TLSConfig, test.config); (err == nil) != test.isAccepted {
+		if err := runTLSHandshake(t, node.NewServerTLSConfig(), test.config); (err == nil) != test.isAccepted {
 			t.Errorf("%s: handshake error is %v, expected acceptance %t", name, err, test.isAccepted)
 		}
 	}
@@ -117,7 +121,10 @@ func TestTokensGrantTheirAccess(t *testing.T) {
 	writer, err := LoadClient(directory)
 	requireNoError(t, err)
 	writeHash := strings.TrimSpace(readFiles(t, directory)["write.sha256"])
-	for token, expected := range map[string]Access{reader.Token: AccessRead, writer.Token: AccessWrite, "": AccessNone, writeHash: AccessNone} {
+	for token, expected := range map[string]access.Role{
+		reader.Token: access.RoleRead, writer.Token: access.RoleWrite, "": access.RoleNone, writeHash: access.RoleNone,
+		writer.AdminToken: access.RoleAdmin,
+	} {
 		if actual := node.Authorize(token); actual != expected {
 			t.Errorf("token %q has access %s, expected %s", token, actual, expected)
 		}
@@ -140,7 +147,7 @@ func TestNodeSubsetCannotMintOrImpersonate(t *testing.T) {
 
 func TestCreateAgainChangesNoSecret(t *testing.T) {
 	directory := createDirectory(t)
-	requireNoError(t, os.Remove(AccessRead.getTokenPath(directory)))
+	requireNoError(t, os.Remove(getTokenPath(directory, access.RoleRead)))
 	before := readFiles(t, directory)
 	issuedNames, err := Create(directory, testClusterID, []Subject{testSubjects[0], {"n1", "[2001:db8::1]:8000"}, {"..", "10.0.0.3:8000"}})
 	requireNoError(t, err)
@@ -172,9 +179,6 @@ func TestKeyFileHasOneValidKeyOnEachLine(t *testing.T) {
 		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 		if keys, err := readHexKeys(path); len(keys) != expectedCount || (err == nil) != (expectedCount > 0) {
 			t.Errorf("%q gave %d keys and error %v, expected %d keys", content, len(keys), err, expectedCount)
-		}
-		if _, err := readHexKey(path); (err == nil) != (expectedCount == 1) {
-			t.Errorf("%q as the cluster key gave error %v, expected one unless it has exactly one key", content, err)
 		}
 	}
 }

@@ -9,15 +9,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 )
 
-// Export makes outputDirectory hold exactly what the named nodes need of directory, and the token of access unless that is AccessNone.
+// Export makes outputDirectory hold exactly what the named nodes need of directory, and the token of role unless that is RoleNone.
 // It deletes another file only if directory has an equal one, and otherwise fails before it changes anything.
-func Export(directory, outputDirectory, clusterID string, nodeNames []string, access Access) error {
+func Export(directory, outputDirectory, clusterID string, nodeNames []string, role access.Role) error {
 	if outputDirectory == "" {
 		return errors.New("the output directory is empty, expected a path")
 	}
-	contents, err := readMachineFiles(directory, clusterID, nodeNames, access)
+	contents, err := readMachineFiles(directory, clusterID, nodeNames, role)
 	if err != nil {
 		return err
 	}
@@ -38,22 +40,33 @@ func Export(directory, outputDirectory, clusterID string, nodeNames []string, ac
 	return nil
 }
 
-// readMachineFiles returns the contents by relative path.
-func readMachineFiles(directory, clusterID string, nodeNames []string, access Access) (map[string][]byte, error) {
+// listMachinePaths returns the relative paths of the files that the nodes read.
+func listMachinePaths(nodeNames []string) []string {
 	paths := []string{authorityCertificateFile, clusterKeyFile}
-	for level := AccessRead; level < accessCount; level++ {
-		paths = append(paths, level.getHashPath(""))
+	for role := access.RoleRead; role < access.RoleCount; role++ {
+		paths = append(paths, getHashPath("", role))
 	}
-	if access != AccessNone {
-		paths = append(paths, access.getTokenPath(""))
+	for _, nodeName := range nodeNames {
+		for _, fileName := range []string{tlsKeyFile, tlsCertificateFile, peerKeyFile, peerCertificateFile} {
+			paths = append(paths, filepath.Join(getNodeDirectory("", nodeName), fileName))
+		}
 	}
+	return paths
+}
+
+// readMachineFiles returns the contents by relative path.
+func readMachineFiles(directory, clusterID string, nodeNames []string, role access.Role) (map[string][]byte, error) {
 	for _, nodeName := range nodeNames {
 		if _, err := LoadNode(directory, clusterID, nodeName); err != nil {
 			return nil, err
 		}
-		for _, fileName := range []string{tlsKeyFile, tlsCertificateFile, peerKeyFile, peerCertificateFile} {
-			paths = append(paths, filepath.Join(getNodeDirectory("", nodeName), fileName))
-		}
+	}
+	paths := listMachinePaths(nodeNames)
+	if isOptionalHashFile(directory, access.RoleAdmin) {
+		paths = slices.DeleteFunc(paths, func(path string) bool { return path == getHashPath("", access.RoleAdmin) })
+	}
+	if role != access.RoleNone {
+		paths = append(paths, getTokenPath("", role))
 	}
 	contents := map[string][]byte{}
 	for _, path := range paths {

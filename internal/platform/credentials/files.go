@@ -4,12 +4,13 @@
 //
 //	authority.key          signs certificates                    operator only
 //	ca.crt                 verifies certificates                 nodes and clients
-//	cluster.key            pre-shared key of peer handshakes     nodes
-//	{read,write}.sha256    token hashes, one per line            nodes
+//	cluster.key            pre-shared keys of peer handshakes    nodes
+//	ROLE.sha256            token hashes, one per line            nodes
 //	nodes/NAME/            tls.key, tls.crt, peer.key, peer.crt  node NAME
-//	{read,write}.token     bearer tokens                         clients
+//	ROLE.token             bearer tokens: read, write, admin     clients
+//	next/                  the new secrets of a rotation         operator only
 //
-// Of the project the package imports only atomicfile, because the public client depends on it.
+// Of the project the package imports only atomicfile and access, because the public client depends on it.
 package credentials
 
 import (
@@ -77,17 +78,6 @@ func readHexKeys(path string) (keys [][keySize]byte, _ error) {
 	return keys, nil
 }
 
-func readHexKey(path string) ([keySize]byte, error) {
-	keys, err := readHexKeys(path)
-	if err != nil {
-		return [keySize]byte{}, err
-	}
-	if len(keys) > 1 {
-		return [keySize]byte{}, fmt.Errorf("%s: has %d keys, expected one", path, len(keys))
-	}
-	return keys[0], nil
-}
-
 func readPEM(path, blockType string) ([]byte, error) {
 	text, err := readText(path)
 	if err != nil {
@@ -100,16 +90,25 @@ func readPEM(path, blockType string) ([]byte, error) {
 	return block.Bytes, nil
 }
 
-func readCertificate(path string) (*x509.Certificate, error) {
-	encoded, err := readPEM(path, certificateBlockType)
+// readCertificates returns at least one certificate, or an error.
+func readCertificates(path string) (certificates []*x509.Certificate, _ error) {
+	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := x509.ParseCertificate(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	// A file that editors have written may be a concatenation, with a byte order mark before each part.
+	text = bytes.ReplaceAll(text, []byte("\ufeff"), nil)
+	for block, rest := pem.Decode(text); block != nil && block.Type == certificateBlockType; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		certificates = append(certificates, certificate)
 	}
-	return certificate, nil
+	if len(certificates) == 0 {
+		return nil, fmt.Errorf("%s: expected a PEM block of type %q", path, certificateBlockType)
+	}
+	return certificates, nil
 }
 
 func readPrivateKey[Key any](path string) (Key, error) {
@@ -129,7 +128,7 @@ func readPrivateKey[Key any](path string) (Key, error) {
 	return key, nil
 }
 
-func writeHexKey(path string, key []byte) error {
+func writeHexKey(path string, key [keySize]byte) error {
 	return writeFile(path, fmt.Appendf(nil, "%x\n", key))
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,8 @@ import (
 // anyNodeServerName is in every node's certificate. The top-level domain "invalid" never resolves,
 // so neither it nor a node's server name can equal a real host of the topology.
 const anyNodeServerName = "node.sheaf.invalid"
+
+const authorityName = "Sheafstore authority"
 
 // GetServerName returns the DNS name that identifies a node in TLS, whichever host it runs on.
 // It is a hash because a node name need not be a valid DNS label.
@@ -30,19 +33,34 @@ func hashPeerIdentity(nodeName string, publicKey []byte) []byte {
 	return hash[:]
 }
 
-// readAuthorityCertificate reads ca.crt and checks that it was created for clusterID.
-func readAuthorityCertificate(directory, clusterID string) (*x509.Certificate, *ecdsa.PublicKey, error) {
+// readAuthorityCertificates returns those of ca.crt that were created for clusterID: at least one, each with an ECDSA key.
+// The file may also hold the authority of a proxy, which only clients trust.
+func readAuthorityCertificates(directory, clusterID string) ([]*x509.Certificate, error) {
 	path := filepath.Join(directory, authorityCertificateFile)
-	certificate, err := readCertificate(path)
+	certificates, err := readCertificates(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if actual := certificate.Subject.OrganizationalUnit; !slices.Equal(actual, []string{clusterID}) {
-		return nil, nil, fmt.Errorf("%s: created for cluster_id %q, expected %q", path, actual, clusterID)
+	firstID := certificates[0].Subject.OrganizationalUnit
+	certificates = slices.DeleteFunc(certificates, func(certificate *x509.Certificate) bool { return !isAuthorityOf(certificate, clusterID) })
+	if len(certificates) == 0 {
+		return nil, fmt.Errorf("%s: created for cluster_id %q, expected %q", path, firstID, clusterID)
 	}
-	publicKey, isECDSA := certificate.PublicKey.(*ecdsa.PublicKey)
-	if !isECDSA {
-		return nil, nil, fmt.Errorf("%s: key algorithm is %s, expected ECDSA", path, certificate.PublicKeyAlgorithm)
+	return certificates, nil
+}
+
+func isAuthorityOf(certificate *x509.Certificate, clusterID string) bool {
+	_, isECDSA := certificate.PublicKey.(*ecdsa.PublicKey)
+	return isECDSA && certificate.Subject.CommonName == authorityName && slices.Equal(certificate.Subject.OrganizationalUnit, []string{clusterID})
+}
+
+// encodeForeignCertificates returns, in PEM, those of the file that are no authority of the cluster.
+func encodeForeignCertificates(path, clusterID string) (encoded []byte, _ error) {
+	certificates, err := readCertificates(path)
+	for _, certificate := range certificates {
+		if !isAuthorityOf(certificate, clusterID) {
+			encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw})...)
+		}
 	}
-	return certificate, publicKey, nil
+	return encoded, err
 }

@@ -35,7 +35,7 @@ func DeriveLoopbackNode(clusterID, nodeName string) (*Node, error) {
 		ClusterKey:  [keySize]byte(deriveKey("cluster")),
 		PrivateKey:  privateKey,
 		Certificate: certificate,
-		authority:   &authority.PublicKey,
+		authorities: []*ecdsa.PublicKey{&authority.PublicKey},
 	}}, nil
 }
 

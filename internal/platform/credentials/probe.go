@@ -1,20 +1,18 @@
 package credentials
 
-import (
-	"crypto/tls"
-	"crypto/x509"
-	"fmt"
-	"path/filepath"
-)
+import "crypto/tls"
 
-// LoadProbeTLSConfig returns a configuration that accepts any node of the cluster. It reads only
-// ca.crt, so it serves a supervisor, which holds no token and calls only /readyz.
+// LoadProbeTLSConfig returns a configuration that accepts any node of the cluster. It reads only ca.crt, again at each
+// handshake, so it serves a supervisor, which holds no token, calls only /readyz and outlives rotations.
 func LoadProbeTLSConfig(directory string) (*tls.Config, error) {
-	authority, err := readCertificate(filepath.Join(directory, authorityCertificateFile))
-	if err != nil {
-		return nil, fmt.Errorf("load credentials: %w", err)
+	if _, err := LoadAuthorities(directory); err != nil {
+		return nil, err
 	}
-	client := &Client{roots: x509.NewCertPool()}
-	client.roots.AddCert(authority)
-	return client.NewTLSConfig(""), nil
+	return newVerifyingTLSConfig(func(state tls.ConnectionState) error {
+		client, err := LoadAuthorities(directory)
+		if err != nil {
+			return err
+		}
+		return verifyChain(state, client.roots, anyNodeServerName)
+	}), nil
 }

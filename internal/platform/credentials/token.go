@@ -5,39 +5,32 @@ import (
 	"encoding/hex"
 	"fmt"
 	"path/filepath"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 )
 
-// Access is what a token permits. Each level includes the lower ones.
-type Access uint8
-
-// The access levels.
-const (
-	AccessNone Access = iota
-	AccessRead
-	AccessWrite
-	accessCount
-)
-
-// String returns the name of the level, which is also the stem of its file names.
-func (a Access) String() string { return [...]string{"none", "read", "write"}[a] }
-
-func (a Access) getTokenPath(directory string) string {
-	return filepath.Join(directory, a.String()+".token")
+func getTokenPath(directory string, role access.Role) string {
+	return filepath.Join(directory, role.String()+".token")
 }
 
-func (a Access) getHashPath(directory string) string {
-	return filepath.Join(directory, a.String()+".sha256")
+func getHashPath(directory string, role access.Role) string {
+	return filepath.Join(directory, role.String()+".sha256")
 }
 
-// ensureToken creates the token of one level and its hash. A hash with no token is kept: the
+// isOptionalHashFile reports that the file is admin.sha256 and is missing, as in a directory of the release 6f7d712.
+func isOptionalHashFile(directory string, role access.Role) bool {
+	return role == access.RoleAdmin && isMissing(getHashPath(directory, role))
+}
+
+// ensureToken creates the token of one role and its hash. A hash with no token is kept: the
 // operator may have moved the token elsewhere, and a new one would lock its holders out.
-func ensureToken(directory string, access Access) error {
-	tokenPath, hashPath := access.getTokenPath(directory), access.getHashPath(directory)
+func ensureToken(directory string, role access.Role) error {
+	tokenPath, hashPath := getTokenPath(directory, role), getHashPath(directory, role)
 	if !isMissing(hashPath) {
 		return nil
 	}
 	if isMissing(tokenPath) {
-		token := fmt.Appendf(nil, "sheaf_%s_%s\n", access, hex.EncodeToString(generateKey()))
+		token := fmt.Appendf(nil, "sheaf_%s_%s\n", role, hex.EncodeToString(generateKey()))
 		if err := writeFile(tokenPath, token); err != nil {
 			return err
 		}
@@ -46,6 +39,10 @@ func ensureToken(directory string, access Access) error {
 	if err != nil {
 		return err
 	}
-	hash := sha256.Sum256(token)
-	return writeHexKey(hashPath, hash[:])
+	return writeHexKey(hashPath, sha256.Sum256(token))
+}
+
+// HasAdminToken reports whether directory holds admin.token.
+func HasAdminToken(directory string) bool {
+	return !isMissing(getTokenPath(directory, access.RoleAdmin))
 }

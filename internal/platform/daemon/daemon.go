@@ -145,7 +145,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	identity, err := loadCredentials(d.config.CredentialsDirectory, local)
+	identity, reloader, err := loadCredentials(d.config.CredentialsDirectory, local)
 	if err != nil {
 		return err
 	}
@@ -170,7 +170,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		Finalization:       d.config.Node.Finalization,
 		MemoryLimit:        memoryLimit,
 		Logger:             d.logger,
-		Security:           newSecurity(identity),
+		Security:           reloader,
 		AllowedOrigins:     d.config.AllowedOrigins,
 		SoftwareVersion:    d.config.SoftwareVersion,
 		Collectors:         append(d.loop.transport.NewCollectors(), d.loop.metrics.getCollectors()...),
@@ -194,6 +194,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	guardContext, cancelGuard := context.WithCancel(ctx)
 	defer cancelGuard()
 	go d.identityGuard.run(guardContext)
+	if reloader != nil {
+		go d.followCredentials(guardContext, reloader, identity)
+	}
 	return d.supervise(ctx)
 }
 

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
-	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
-	"github.com/sarnhold-transit/sheafstore/internal/server"
 )
 
 // getListenAddress returns a loopback address unchanged, and any other as its port on all interfaces:
@@ -20,36 +18,6 @@ func getListenAddress(address string) string {
 		return address
 	}
 	return ":" + port
-}
-
-func loadCredentials(directory string, local *topology.Local) (*credentials.Node, error) {
-	switch {
-	case directory != "":
-		return credentials.LoadNode(directory, local.ClusterID, local.Self.Name)
-	case local.IsLoopback():
-		return credentials.DeriveLoopbackNode(local.ClusterID, local.Self.Name)
-	default:
-		return nil, newCredentialsRequiredError(local)
-	}
-}
-
-func newCredentialsRequiredError(local *topology.Local) error {
-	return fmt.Errorf("the topology of cluster %q has addresses other than loopback, so --credentials is required; "+
-		"write them with 'sheaf credentials create --topology FILE --output-dir DIR'", local.ClusterID)
-}
-
-func newSecurity(identity *credentials.Node) *server.Security {
-	if identity.TLSConfig == nil {
-		return nil
-	}
-	return &server.Security{
-		ServerTLS: identity.TLSConfig,
-		ClientTLS: identity.NewDialTLSConfig(),
-		Authorize: func(token string) (canRead, canWrite bool) {
-			access := identity.Authorize(token)
-			return access >= credentials.AccessRead, access >= credentials.AccessWrite
-		},
-	}
 }
 
 // startProfileServer serves Go's profiles. They need no token, so only local callers may reach them.

@@ -98,7 +98,7 @@ func startPacedLoop(t *testing.T, file TopologyFile, disk storage.Directory, pac
 	d := &daemon{identityGuard: new(identityGuard), config: Config{File: file}, logger: config.Logger, loop: loop}
 	local, err := d.startNode()
 	clustertest.RequireNoError(t, err)
-	identity, err := loadCredentials("", local)
+	identity, _, err := loadCredentials("", local)
 	clustertest.RequireNoError(t, err)
 	clustertest.RequireNoError(t, d.openTransport(local, &identity.Peer))
 	loop.yielder, err = newYielder()

@@ -200,7 +200,7 @@ func (m *machine) applyTopology(ctx, reloadCtx context.Context) error {
 		nodeNames[entry.Name] = entry.Machine == m.Machine
 	}
 	// An added node waits until the cluster has it. So it starts even if this machine cannot submit the
-	// file, as without the write token.
+	// file, as without admin.token.
 	m.topologyCopy.setCandidate(content, notify.ComputeNodesDigest(compiled.Nodes), nodeNames)
 	m.startAddedNodes(ctx, content, entries)
 	if checkErr == nil {

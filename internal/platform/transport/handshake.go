@@ -75,13 +75,13 @@ type initiation struct {
 }
 
 // newHandshakeState binds the handshake to the initiation's header and to the responder.
-func (e *endpoint) newHandshakeState(request header, responder topology.NodeID) *noise.HandshakeState {
+func (e *endpoint) newHandshakeState(request header, responder topology.NodeID, clusterKey [32]byte) *noise.HandshakeState {
 	state, err := noise.NewHandshakeState(noise.Config{
 		CipherSuite:   cipherSuite,
 		Pattern:       noise.HandshakeIX,
 		Initiator:     request.sender == e.topology.Self.ID,
 		Prologue:      newResponseHeader(request, responder).append(request.append([]byte("sheafstore"))),
-		PresharedKey:  e.identity.ClusterKey[:],
+		PresharedKey:  clusterKey[:],
 		StaticKeypair: noise.DHKey{Private: e.identity.PrivateKey.Bytes(), Public: e.identity.PrivateKey.PublicKey().Bytes()},
 	})
 	if err != nil {
@@ -150,7 +150,7 @@ func (e *endpoint) transmitInitiation(p *peer) time.Time {
 
 func (e *endpoint) newInitiation(p *peer) *initiation {
 	request := header{kind: kindInitiation, sessionIndex: rand.Uint32() & sessionIndexMask, counter: e.getInitiationProtocol(), sender: e.topology.Self.ID}
-	state := e.newHandshakeState(request, p.ID)
+	state := e.newHandshakeState(request, p.ID, e.identity.ClusterKey)
 	packet, _, _, err := state.WriteMessage(request.append(nil), e.introduceSelf())
 	if err != nil {
 		panic(err) // the first message depends on no input from the peer
@@ -184,8 +184,7 @@ func (e *endpoint) reconnect(p *peer) {
 
 // receiveInitiation takes a nil p for a sender that the topology lacks.
 func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source netip.AddrPort) {
-	state := e.newHandshakeState(h, e.topology.Self.ID)
-	payload, _, _, err := state.ReadMessage(nil, packet[headerSize:])
+	state, clusterKey, payload, err := e.readInitiation(h, packet)
 	sender := decodeIntroduction(payload)
 	if err != nil || e.topology.IsForeign(sender.Origin) {
 		e.answerWithNotice(packet, source)
@@ -241,7 +240,8 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 		e.counters.drop(dropRateLimited, 1)
 		return
 	}
-	if !e.identity.VerifyCertificate(p.Name, state.PeerStatic(), sender.certificate) {
+	issuer := e.identity.FindIssuer(p.Name, state.PeerStatic(), sender.certificate)
+	if issuer == nil {
 		e.rejectHandshake(p, source, errInvalidCertificate)
 		return
 	}
@@ -253,6 +253,7 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 	}
 	s := newSession(h.sessionIndex, &sender, toInitiator, fromInitiator, e.now)
 	s.initiatorKey, s.response = initiatorKey, response
+	s.trust = sessionTrust{clusterKey, issuer, e.identity.Certificate}
 	p.unconfirmedSessions = appendSession(p.unconfirmedSessions, s)
 	e.sendResponse(p, s, source)
 }
@@ -270,7 +271,8 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 	// The responder has compared the origins, and setTopology has discarded an initiation with an earlier one.
 	payload, toResponder, fromResponder, err := i.state.ReadMessage(nil, packet[headerSize:])
 	sender := decodeIntroduction(payload)
-	if err == nil && !e.identity.VerifyCertificate(p.Name, i.state.PeerStatic(), sender.certificate) {
+	issuer := e.identity.FindIssuer(p.Name, i.state.PeerStatic(), sender.certificate)
+	if err == nil && issuer == nil {
 		err = errInvalidCertificate
 	}
 	if err != nil {
@@ -284,6 +286,7 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 		return
 	}
 	s := newSession(i.index, &sender, toResponder, fromResponder, e.now)
+	s.trust = sessionTrust{e.identity.ClusterKey, issuer, e.identity.Certificate}
 	// source itself may be another interface of the peer, which no route need reach.
 	e.adoptSession(p, s, p.addresses.selectAddress(getFamily(source)))
 	if s.sentCount == 0 {

@@ -82,7 +82,7 @@ func (e *endpoint) sendNotice(destination netip.AddrPort) {
 	}
 	packet := header{kind: kindReplacement, sender: e.topology.Self.ID}.append(nil)
 	packet = binary.BigEndian.AppendUint64(packet, replacement.NewOrigin)
-	e.outbox.pushHandshake(destination, append(packet, e.computeNoticeTag(replacement)...))
+	e.outbox.pushHandshake(destination, append(packet, computeNoticeTag(e.identity.ClusterKey, replacement)...))
 }
 
 // answerWithNotice answers no packet with a larger one, since its source may be forged.
@@ -92,16 +92,19 @@ func (e *endpoint) answerWithNotice(packet []byte, source netip.AddrPort) {
 	}
 }
 
-func (e *endpoint) computeNoticeTag(replacement Replacement) []byte {
+func computeNoticeTag(clusterKey [32]byte, replacement Replacement) []byte {
 	message := binary.BigEndian.AppendUint64([]byte("sheafstore replacement notice"), replacement.ReplacedOrigin)
-	mac := hmac.New(sha256.New, e.identity.ClusterKey[:])
+	mac := hmac.New(sha256.New, clusterKey[:])
 	mac.Write(binary.BigEndian.AppendUint64(message, replacement.NewOrigin))
 	return mac.Sum(nil)[:tagSize]
 }
 
 func (e *endpoint) receiveNotice(packet []byte) {
 	replacement := Replacement{ReplacedOrigin: e.topology.Origin, NewOrigin: binary.BigEndian.Uint64(packet[headerSize:])}
-	if replacement.ReplacedOrigin == 0 || !hmac.Equal(packet[headerSize+8:], e.computeNoticeTag(replacement)) {
+	matchesTag := func(clusterKey [32]byte) bool {
+		return hmac.Equal(packet[headerSize+8:], computeNoticeTag(clusterKey, replacement))
+	}
+	if replacement.ReplacedOrigin == 0 || !slices.ContainsFunc(e.identity.ListClusterKeys(), matchesTag) {
 		e.counters.drop(dropOtherCluster, 1)
 		return
 	}

@@ -29,6 +29,7 @@ type session struct {
 	createdAt time.Time
 	// introduction is the peer's, from the handshake.
 	introduction *introduction
+	trust        sessionTrust
 	// isClaim reports that the peer has not been reached at its listed address; see name_holder.go.
 	isClaim bool
 	// hasReceived is true once the peer has proved that it uses the session.

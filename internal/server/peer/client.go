@@ -47,6 +47,8 @@ type Client struct {
 	FileNodes topology.FileNodes
 	// Finalization, unless nil, is the node's latch. It may be set then too.
 	Finalization *version.Latch
+	// Attest, unless nil, returns the proof that a node has made a statement. It may be set then too.
+	Attest func(statement string) (proof string)
 
 	dial         DialFunction
 	tlsConfig    *tls.Config
@@ -97,6 +99,8 @@ type Call struct {
 	Authorization string
 	// ForwardMode is the value of sheafv1.ForwardHeader, by default sheafv1.ForwardNever. Calls therefore cannot loop.
 	ForwardMode string
+	// IsAttested adds the proof that a node makes the call.
+	IsAttested bool
 	// IsForJSON sets JSONHeader.
 	IsForJSON bool
 	// OnBytes, unless nil, runs when bytes of the response arrive, and its error ends the call.
@@ -145,6 +149,9 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	}
 	if call.Authorization != "" {
 		request.Header.Set("Authorization", call.Authorization)
+	}
+	if c.Attest != nil && call.IsAttested {
+		request.Header.Set(proofHeader, c.Attest(getAttestedStatement(request.Header)))
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err == nil {

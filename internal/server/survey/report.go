@@ -77,7 +77,8 @@ func newReport(result *NodeResult, generation uint64, options *sheafv1.GetCluste
 // needsAttention selects the nodes that a wave of the given generation lists in any case.
 func needsAttention(status *sheafv1.GetNodeStatusResponse, generation uint64) bool {
 	return status.State != sheafv1.NodeState_NODE_STATE_READY || status.Detail != "" || status.UnhealthyReason != "" ||
-		status.Generation != generation || !status.RedundancyRestored || len(status.AbandonedFiles)+len(status.ReturnedNodes) > 0
+		status.Generation != generation || !status.RedundancyRestored || len(status.AbandonedFiles)+len(status.ReturnedNodes) > 0 ||
+		status.CredentialsProblem != ""
 }
 
 func addOverlap(report *sheafv1.SubtreeReport, tile *sheafv1.TileReport, state *node.OverlapState, options *sheafv1.GetClusterStatusRequest) {

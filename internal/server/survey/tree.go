@@ -176,7 +176,7 @@ func (w *wave) callPeer(ctx context.Context, root *topology.Peer, descendantCoun
 	WatchSilence(ctx, &silence, maxSilence, func() { cancel(errSilent) })
 
 	// Any byte is a sign of life, because a large report takes a while to arrive and to decode.
-	call := &peer.Call{Address: root.ClientAddress, Authorization: w.authorization, OnBytes: func(int) error {
+	call := &peer.Call{Address: root.ClientAddress, Authorization: w.authorization, IsAttested: true, OnBytes: func(int) error {
 		silence.Store(0)
 		return nil
 	}}

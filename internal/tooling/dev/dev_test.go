@@ -257,6 +257,7 @@ func TestFaultsNeedTheWriteTokenEvenIfTheDirectoryLacksIt(t *testing.T) {
 	options := newExampleOptions(t)
 	writeToken := addCredentials(t, &options)
 	requireNoError(t, os.Remove(filepath.Join(options.CredentialsDirectory, "write.token")))
+	requireNoError(t, os.Remove(filepath.Join(options.CredentialsDirectory, "admin.token")))
 	reader, err := credentials.LoadClient(options.CredentialsDirectory)
 	requireNoError(t, err)
 	run := startDev(t, options)

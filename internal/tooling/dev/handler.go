@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
@@ -41,8 +42,8 @@ func newHandler(faults *faultInjector, credentialsDirectory string) (http.Handle
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", web.NewHandler())
-	mux.Handle("GET "+faultsPath, requireAccess(authorizer, credentials.AccessRead, faults.handleActiveFaults))
-	mux.Handle("POST "+faultsPath, requireAccess(authorizer, credentials.AccessWrite, faults.handleFault))
+	mux.Handle("GET "+faultsPath, requireAccess(authorizer, access.RoleRead, faults.handleActiveFaults))
+	mux.Handle("POST "+faultsPath, requireAccess(authorizer, access.RoleWrite, faults.handleFault))
 	for _, path := range []string{
 		sheafv1connect.SheafServiceGetTopologyProcedure, sheafv1connect.SheafServiceGetTopologyFileProcedure,
 		sheafv1connect.SheafServiceGetClusterStatusProcedure, sheafv1connect.SheafServiceReadOverlapProcedure,
@@ -109,12 +110,12 @@ func requireLoopbackHost(next http.Handler) http.Handler {
 	})
 }
 
-func requireAccess(authorizer *credentials.Node, required credentials.Access, next http.HandlerFunc) http.Handler {
+func requireAccess(authorizer *credentials.Node, required access.Role, next http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch access := authorizer.Authorize(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")); {
-		case access >= required:
+		switch role := authorizer.Authorize(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")); {
+		case role >= required:
 			next(writer, request)
-		case required == credentials.AccessRead:
+		case required == access.RoleRead:
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			http.Error(writer, "expected the read or write token", http.StatusUnauthorized)
 		default:

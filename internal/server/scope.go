@@ -1,0 +1,157 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/permission"
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+func isInScope(token *access.Token, local *topology.Local, tile string) bool {
+	var labels map[string]string
+	if route := local.GetRouteByName(tile); route != nil {
+		labels = route.Labels
+	}
+	return token.Scope.Includes(tile, labels)
+}
+
+// checkTile returns a refusal unless the token's scope includes the tile. A tile that local lacks has no labels.
+func checkTile(token *access.Token, local *topology.Local, tile string) error {
+	if token.Scope == nil || isInScope(token, local, tile) {
+		return nil
+	}
+	return newAccessError(connect.CodePermissionDenied, "token %q does not apply to tile %.80q; it is limited to %v",
+		token.Name, tile, token.Scope)
+}
+
+// listRequestedTiles returns the tiles of a request of permission.ReadTiles. If it names none, that is the tile "", which no scope has.
+func listRequestedTiles(message any) (tiles []string) {
+	if request, hasTiles := message.(interface{ GetTiles() []string }); hasTiles {
+		tiles = slices.Clip(request.GetTiles())
+	}
+	if request, hasTile := message.(interface{ GetTile() string }); hasTile && request.GetTile() != "" {
+		tiles = append(tiles, request.GetTile())
+	}
+	if len(tiles) == 0 {
+		return []string{""}
+	}
+	return tiles
+}
+
+// checkRead checks the tiles of a read. With isStream, a tile that later leaves the scope ends the caller's stream.
+func (s *Server) checkRead(current *caller, message any, isStream bool) error {
+	if current.token.Scope == nil {
+		return nil
+	}
+	if forwarded, isForwarded := message.(*sheafv1.ForwardWatchRequest); isForwarded {
+		message = forwarded.Watch
+	}
+	tiles := listRequestedTiles(message)
+	if isStream && current.stream != nil {
+		return current.stream.addTiles(tiles)
+	}
+	return checkTiles(current.token, s.owners.Topology(), tiles)
+}
+
+func checkTiles(token *access.Token, local *topology.Local, tiles []string) error {
+	for _, tile := range tiles {
+		if err := checkTile(token, local, tile); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkWatchScope is checkRead for a multiplexed watch.
+func (m *multiplexer) checkWatchScope(frame multiplex.Frame) error {
+	if m.caller.token.Scope == nil {
+		return nil
+	}
+	message := new(sheafv1.WatchRequest)
+	if err := decodeRequest(frame, message); err != nil {
+		return err
+	}
+	return m.server.checkRead(m.caller, message, true)
+}
+
+// scopeInterceptor applies checkRead to every route of permission.ReadTiles, so that no handler can omit it.
+type scopeInterceptor struct{ server *Server }
+
+func needsScopeCheck(ctx context.Context, spec connect.Spec) bool {
+	return getCaller(ctx).token.Scope != nil && permission.Routes[spec.Procedure] == permission.ReadTiles
+}
+
+func (i scopeInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if needsScopeCheck(ctx, request.Spec()) {
+			if err := i.server.checkRead(getCaller(ctx), request.Any(), false); err != nil {
+				return nil, err
+			}
+		}
+		return next(ctx, request)
+	}
+}
+
+func (i scopeInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, connection connect.StreamingHandlerConn) error {
+		if needsScopeCheck(ctx, connection.Spec()) {
+			connection = &scopedConnection{StreamingHandlerConn: connection, server: i.server, caller: getCaller(ctx)}
+		}
+		return next(ctx, connection)
+	}
+}
+
+func (scopeInterceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+// scopedConnection checks each request of a stream.
+type scopedConnection struct {
+	connect.StreamingHandlerConn
+	server     *Server
+	caller     *caller
+	hasRequest bool
+}
+
+func (c *scopedConnection) Receive(message any) error {
+	if err := c.StreamingHandlerConn.Receive(message); err != nil {
+		return err
+	}
+	// The later messages of ForwardWatch concern the watch of the first.
+	if forwarded, isForwarded := message.(*sheafv1.ForwardWatchRequest); isForwarded && c.hasRequest && forwarded.Watch == nil {
+		return nil
+	}
+	c.hasRequest = true
+	return c.server.checkRead(c.caller, message, true)
+}
+
+// restrictStatus returns the status without the overlaps of which the token's scope has neither tile. Other callers may share status.
+func restrictStatus(status *sheafv1.GetClusterStatusResponse, token *access.Token, local *topology.Local) *sheafv1.GetClusterStatusResponse {
+	if token.Scope == nil {
+		return status
+	}
+	restricted := copyShallowly(status)
+	isHidden := func(overlap *sheafv1.OverlapState) bool {
+		return !slices.ContainsFunc(overlap.Tiles, func(tile string) bool { return isInScope(token, local, tile) })
+	}
+	restricted.Overlaps = slices.DeleteFunc(slices.Clone(status.Overlaps), isHidden)
+	restricted.WorstOverlaps = slices.DeleteFunc(slices.Clone(status.WorstOverlaps), isHidden)
+	return restricted
+}
+
+func copyShallowly[Message proto.Message](message Message) Message {
+	copied := message.ProtoReflect().New()
+	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.Set(field, value)
+		return true
+	})
+	return copied.Interface().(Message)
+}

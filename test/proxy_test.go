@@ -1,10 +1,14 @@
 package test
 
 import (
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +18,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
@@ -63,6 +68,32 @@ func TestNginxReachesNodesWithCredentials(t *testing.T) {
 	checkNoError(t, err)
 	defer response.Body.Close()
 	checkEqual(t, http.StatusOK, response.StatusCode)
+}
+
+// K195: the certificate names only the proxy's host, and is from another authority than the nodes'.
+func TestCommandsWorkThroughAProxyWithItsOwnCertificate(t *testing.T) {
+	f := startFixture(t, localcluster.Options{CredentialsDirectory: t.TempDir()})
+	target := must(url.Parse(f.Node("n0").URL()))(t)
+	handler := httputil.NewSingleHostReverseProxy(target)
+	handler.Transport = &http.Transport{TLSClientConfig: must(credentials.LoadClient(f.options.CredentialsDirectory))(t).NewTLSConfig("n0")}
+	proxy := httptest.NewTLSServer(handler)
+	defer proxy.Close()
+	clientDirectory := t.TempDir()
+	checkNoError(t, os.CopyFS(clientDirectory, os.DirFS(f.options.CredentialsDirectory)))
+	runAt := func(address string, arguments ...string) commandResult {
+		return f.runCommand(append(arguments, "--address", address, "--credentials", clientDirectory)...)
+	}
+	address := proxy.Listener.Addr().String()
+	runAt(address, "status").checkFailure("certificate")
+
+	// Without the cluster's authority the command reaches no node directly, as behind a firewall.
+	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw})
+	checkNoError(t, os.WriteFile(filepath.Join(clientDirectory, "ca.crt"), authority, 0o600))
+	runAt(address, "put", "east", "east-bridge", "note", "k", "proxied").checkSuccess()
+	runAt(address, "get", "east").checkSuccess("proxied")
+	runAt(address, "cluster", "undrain", "m0").checkSuccess()
+	runAt(address, "status").checkSuccess("3 of 3")
+	runAt(strings.Replace(address, "127.0.0.1", "localhost", 1), "status").checkFailure("not localhost")
 }
 
 func TestClientWorksThroughNginx(t *testing.T) {

@@ -46,12 +46,6 @@ func startRollingFixture(t *testing.T) rollingFixture {
 	return f
 }
 
-// createAdminToken follows the changelog.
-func (f rollingFixture) createAdminToken() {
-	f.t.Helper()
-	f.runCommand("credentials", "create", "--topology", f.TopologyPath(), "--output-dir", f.options.CredentialsDirectory).checkSuccess()
-}
-
 // restartWith follows the manual's rolling restart.
 func (f rollingFixture) restartWith(path string, machines ...string) {
 	f.t.Helper()
@@ -130,6 +124,7 @@ func TestRollingUpgradeGoesBackAndIsFinalizedUnderLoad(t *testing.T) {
 	first, second := machines[:2], machines[2:]
 	stopAndCheck := f.startCheckedLoad()
 
+	// Each generation runs the new 'credentials create', so the directory has an admin.token that the previous release refuses.
 	// The cluster state prefers the last node, so the controller has the previous release here, and the new one on the way back.
 	f.restartWith(f.workingTreePath, first...)
 	f.checkVersions(5, second...)
@@ -151,9 +146,6 @@ func TestRollingUpgradeGoesBackAndIsFinalizedUnderLoad(t *testing.T) {
 	f.runControlCommand("token", "create", "early", "--role", "read").checkFailure("sheaf cluster finalize-upgrade")
 	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("the cluster is at version 6")
 	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("the cluster is at version 6")
-	// The credentials are the previous release's. The running nodes take an admin.token that is created only now.
-	f.runControlCommand("cluster", "drain", machines[0]).checkFailure("needs admin", "sheaf credentials create")
-	f.createAdminToken()
 	f.runControlCommand("topology", "history").checkSuccess("cluster finalize-upgrade")
 	f.checkVersions(6)
 	f.checkStoredFormat(6, f.Nodes())
@@ -172,9 +164,6 @@ func TestFinalizedClusterRefusesThePreviousRelease(t *testing.T) {
 	machines := f.MachineNames()
 	outdated, upgraded := f.Machine(machines[0])[0], f.Machine(machines[1])[0]
 	stopAndCheck := f.startCheckedLoad()
-	// No node accepts admin.token yet, so the commands go on with write.token.
-	f.createAdminToken()
-	f.runControlCommand("cluster", "undrain", machines[0]).checkSuccess()
 	f.runControlCommand("token", "list").checkFailure("sheaf cluster finalize-upgrade")
 	f.restartWith(f.workingTreePath, machines[1:]...)
 
@@ -190,6 +179,14 @@ func TestFinalizedClusterRefusesThePreviousRelease(t *testing.T) {
 	f.runCommand("cluster", "finalize-upgrade", "--address", upgraded.ClientAddress(), "--credentials", f.options.CredentialsDirectory).
 		checkSuccess("version 6")
 	localcluster.Group{outdated}.Resume()
+	// The credentials are the previous release's. The running nodes take an admin.token that is created only now.
+	runAtUpgraded := func(arguments ...string) commandResult {
+		return f.runCommand(append(arguments, "--address", upgraded.ClientAddress(), "--credentials", f.options.CredentialsDirectory)...)
+	}
+	runAtUpgraded("cluster", "finalize-upgrade").checkSuccess("version 6")
+	runAtUpgraded("cluster", "undrain", machines[1]).checkFailure("needs admin", "sheaf credentials create")
+	f.createAdminToken()
+	runAtUpgraded("cluster", "undrain", machines[1]).checkSuccess()
 
 	f.waitForLogText(upgraded.Name(), "refused a peer that runs the previous release", outdated.Name())
 	f.waitForLogText(outdated.Name(), "refused a peer that runs a release with another peer protocol")

@@ -47,6 +47,7 @@ func TestTypeScriptClient(t *testing.T) {
 	checkNoError(t, err)
 	setup := must(json.Marshal(map[string]any{
 		"pidsByUrl": pidsByURL, "writeToken": readToken("write.token"), "readToken": readToken("read.token"),
+		"adminToken": readToken("admin.token"),
 		"closedUrl": "https://" + closedAddress, "allowedOrigin": allowedOrigin, "otherOrigin": startPageServer(),
 	}))(t)
 

@@ -49,6 +49,14 @@ func (f *releaseFixture) installWorkingTree() {
 	f.installExecutable(clustertest.BuildBinary(f.t))
 }
 
+// createAdminToken follows the changelog.
+func (f *releaseFixture) createAdminToken() {
+	f.t.Helper()
+	if f.options.CredentialsDirectory != "" {
+		f.runCommand("credentials", "create", "--topology", f.TopologyPath(), "--output-dir", f.options.CredentialsDirectory).checkSuccess()
+	}
+}
+
 func (f *releaseFixture) installExecutable(path string) {
 	f.t.Helper()
 	checkNoError(f.t, errors.Join(os.Remove(f.options.BinaryPath), os.Symlink(path, f.options.BinaryPath)))
@@ -59,6 +67,7 @@ func (f *releaseFixture) installExecutable(path string) {
 func (f *releaseFixture) startUpgradedNodes() {
 	f.t.Helper()
 	if f.isConverted {
+		f.createAdminToken()
 		f.convertAndRestore()
 		return
 	}

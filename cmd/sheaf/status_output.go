@@ -12,7 +12,7 @@ import (
 
 func isNodeHealthy(node *sheafv1.GetNodeStatusResponse) bool {
 	return node.State == sheafv1.NodeState_NODE_STATE_READY && node.RedundancyRestored && node.Detail == "" &&
-		len(node.AbandonedFiles)+len(node.ReturnedNodes) == 0
+		len(node.AbandonedFiles)+len(node.ReturnedNodes) == 0 && node.CredentialsProblem == ""
 }
 
 func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusResponse) error {

@@ -3,12 +3,16 @@
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { SheafService } from "./gen/sheaf/v1/sheaf_pb.js";
+import { createTokenInterceptor } from "./token.js";
 
 export type Service = Client<typeof SheafService>;
 
 export interface TransportOptions {
-  /** The read or write token of a cluster with credentials. */
-  token?: string | undefined;
+  /**
+   * The token of a cluster with credentials, or a function that returns the present one. The function runs before each request, so it
+   * should cache. A call or a watch whose token is refused goes on if the function then returns another.
+   */
+  token?: string | (() => string | Promise<string>) | undefined;
   /** Replaces the global fetch, for example to trust another certificate authority. */
   fetch?: typeof fetch;
 }
@@ -37,9 +41,6 @@ export function createService(url: string, state: TransportState, monitor: Respo
   const { token, fetch: send = fetch } = state;
   const fetchResponse: typeof fetch = async (input, init) => {
     const [headers, signal, byteCount] = [new Headers(init!.headers), init!.signal!, (init!.body as Uint8Array).length];
-    if (token) {
-      headers.set("Authorization", `Bearer ${token}`);
-    }
     for (const [property, header] of identityHeaders) {
       if (state[property]) {
         headers.set(header, state[property]);
@@ -62,7 +63,8 @@ export function createService(url: string, state: TransportState, monitor: Respo
     }
     return new Response(body, response);
   };
-  return createClient(SheafService, createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: fetchResponse }));
+  const interceptors = token ? [createTokenInterceptor(token)] : [];
+  return createClient(SheafService, createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: fetchResponse, interceptors }));
 }
 
 function monitorBody(body: ReadableStream<Uint8Array>, signal: AbortSignal, monitor: ResponseMonitor): ReadableStream<Uint8Array> {

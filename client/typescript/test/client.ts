@@ -15,6 +15,7 @@ import { hangTimeoutMs, waitUntil } from "./wait.js";
 
 const setup = JSON.parse(process.env.SHEAF_TEST_SETUP!) as {
   pidsByUrl: Record<string, number>;
+  adminToken: string;
   writeToken: string;
   readToken: string;
   closedUrl: string;
@@ -290,7 +291,7 @@ test("a browser can call the cluster only from an allowed origin", async (t) => 
 /** Waits until the cluster tolerates another fault, and west is on its preferred node, so that no handover is pending. */
 async function prepareFault(): Promise<void> {
   const service = createService(sheaf.SheafService, createConnectTransport({ baseUrl: seeds[0] }));
-  const options = { headers: { Authorization: `Bearer ${setup.writeToken}` } };
+  const options = { headers: { Authorization: `Bearer ${setup.adminToken}` } };
   await waitUntil(async () => {
     try {
       for await (const _ of service.moveTile({ tile: "west", node: "n0" }, options));

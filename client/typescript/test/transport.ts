@@ -25,6 +25,28 @@ async function collectGarbage(): Promise<void> {
   await sleep(10);
 }
 
+test("a refused token is renewed, and is final if it has not changed", { timeout: hangTimeoutMs }, async (t) => {
+  let [currentToken, acceptedToken] = ["first", "first"];
+  const refusal = encodeEnvelope(2, Buffer.from(JSON.stringify({ error: { code: "unauthenticated", message: "revoked" } })));
+  let openStream: ServerResponse | undefined;
+  const url = await startNode(t, (response) => {
+    const isAccepted = response.req.headers.authorization === `Bearer ${acceptedToken}`;
+    openStream = response;
+    return isAccepted ? response.write(encodeAgreedEvent()) : response.end(refusal);
+  });
+  const events = new Client({ seeds: [url], token: async () => currentToken }).watch({ tile: "west", heartbeatIntervalMs: hangTimeoutMs });
+  const readStatus = async () => (await events.next()).value?.status;
+  assert.equal(await readStatus(), OverlapStatus.AGREED);
+
+  [currentToken, acceptedToken] = ["second", "second"];
+  openStream!.end(refusal);
+  assert.deepEqual([await readStatus(), await readStatus()], [OverlapStatus.UNSETTLED, OverlapStatus.AGREED]);
+
+  openStream!.end(refusal);
+  assert.equal(await readStatus(), OverlapStatus.UNSETTLED);
+  await assert.rejects(readStatus(), { code: Code.Unauthenticated });
+});
+
 test("an event that waited during a suspension is not agreed", async (t) => {
   const url = await startNode(t, (response) => response.write(Buffer.concat([encodeAgreedEvent(), encodeAgreedEvent()])));
   const events = new Client({ seeds: [url] }).watch({ tile: "west", heartbeatIntervalMs: hangTimeoutMs });

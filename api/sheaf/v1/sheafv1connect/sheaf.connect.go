@@ -112,10 +112,10 @@ type SheafServiceClient interface {
 	WatchOwners(context.Context, *v1.WatchOwnersRequest) (*connect.ServerStreamForClient[v1.WatchOwnersResponse], error)
 	// LocateTile makes the called node check a tile's owner, which starts an election if that is silent.
 	LocateTile(context.Context, *v1.LocateTileRequest) (*v1.LocateTileResponse, error)
-	// DeclareLost tells the called node that a machine's disk will never return. It needs the write token,
+	// DeclareLost tells the called node that a machine's disk will never return. It needs the admin token,
 	// must be called on every other node, and holds until the called node restarts.
 	DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error)
-	// InitCluster creates a new cluster without the nodes that do not run. It needs the write token, and must be
+	// InitCluster creates a new cluster without the nodes that do not run. It needs the admin token, and must be
 	// called on the running node with the greatest name.
 	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
 	// GetTopologyFile returns the topology in the called node's copy of the cluster state.
@@ -461,10 +461,10 @@ type SheafServiceHandler interface {
 	WatchOwners(context.Context, *v1.WatchOwnersRequest, *connect.ServerStream[v1.WatchOwnersResponse]) error
 	// LocateTile makes the called node check a tile's owner, which starts an election if that is silent.
 	LocateTile(context.Context, *v1.LocateTileRequest) (*v1.LocateTileResponse, error)
-	// DeclareLost tells the called node that a machine's disk will never return. It needs the write token,
+	// DeclareLost tells the called node that a machine's disk will never return. It needs the admin token,
 	// must be called on every other node, and holds until the called node restarts.
 	DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error)
-	// InitCluster creates a new cluster without the nodes that do not run. It needs the write token, and must be
+	// InitCluster creates a new cluster without the nodes that do not run. It needs the admin token, and must be
 	// called on the running node with the greatest name.
 	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
 	// GetTopologyFile returns the topology in the called node's copy of the cluster state.

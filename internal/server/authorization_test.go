@@ -138,7 +138,8 @@ func TestEachRouteAdmitsOnlyItsRoles(t *testing.T) {
 			"GetTopology", "GetTopologyFile", "GetNodeStatus", "GetClusterStatus", "WatchOwners", "LocateTile", "ReadOverlap", "ReadTile", "Watch",
 			"ForwardWatch", "grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection", getRouteName(multiplex.Path),
 		})
-		wholeReads, writes := []string{"metrics", "GetHistory", "SurveySubtree"}, []string{"Write", "WriteStream", "ForwardWrites"}
+		wholeReads := []string{"metrics", "GetHistory", "SurveySubtree", "GetDisagreements", "CollectPairs"}
+		writes := []string{"Write", "WriteStream", "ForwardWrites"}
 		writer := slices.Concat(limitedReader, wholeReads, writes, []string{"ReadSnapshotState", "ReadLog"})
 		tiles := []string{"west"}
 		for name, test := range map[string]struct{ headers, admitted []string }{

@@ -16,11 +16,11 @@ import (
 )
 
 // addDisagreementRoutes passes handle GetDisagreements and its call between nodes.
-func (s *Server) addDisagreementRoutes(handle func(string, callKind, permission, http.Handler), options connect.HandlerOption) {
+func (s *Server) addDisagreementRoutes(handle func(string, callKind, http.Handler), options connect.HandlerOption) {
 	path := sheafv1connect.SheafServiceGetDisagreementsProcedure
-	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleGetDisagreements, options))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleGetDisagreements, options))
 	path = sheafv1connect.SurveyServiceCollectPairsProcedure
-	handle(path, surveyCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleCollectPairs, options))
+	handle(path, surveyCall, connect.NewServerStreamHandlerSimple(path, s.handleCollectPairs, options))
 }
 
 func (s *Server) handleGetDisagreements(ctx context.Context, request *sheafv1.GetDisagreementsRequest) (*sheafv1.GetDisagreementsResponse, error) {

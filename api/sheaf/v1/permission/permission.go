@@ -56,8 +56,10 @@ var Routes = map[string]Requirement{
 	api.SheafServiceWatchProcedure:          ReadTiles,
 	api.ForwardServiceForwardWatchProcedure: ReadTiles,
 
-	"GET /metrics":                       ReadCluster,
-	api.AccessServiceGetHistoryProcedure: ReadCluster,
+	"GET /metrics": ReadCluster,
+	api.SheafServiceGetDisagreementsProcedure: ReadCluster,
+	api.SurveyServiceCollectPairsProcedure:    ReadCluster,
+	api.AccessServiceGetHistoryProcedure:      ReadCluster,
 
 	api.SurveyServiceSurveySubtreeProcedure: Survey,
 

@@ -48,7 +48,7 @@ func TestTypeScriptClient(t *testing.T) {
 	setup := must(json.Marshal(map[string]any{
 		"pidsByUrl": pidsByURL, "writeToken": readToken("write.token"), "readToken": readToken("read.token"),
 		"adminToken": readToken("admin.token"),
-		"closedUrl": "https://" + closedAddress, "allowedOrigin": allowedOrigin, "otherOrigin": startPageServer(),
+		"closedUrl":  "https://" + closedAddress, "allowedOrigin": allowedOrigin, "otherOrigin": startPageServer(),
 	}))(t)
 
 	command := exec.CommandContext(t.Context(), "npm", "--prefix", typeScriptDirectory, "--silent", "test")

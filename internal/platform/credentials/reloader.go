@@ -30,10 +30,10 @@ type Reloader struct {
 
 	current atomic.Pointer[Node]
 
-	mutex     sync.Mutex
+	mutex sync.Mutex
 	// checkCount checks have begun, the last at checkedAt.
 	checkCount uint64
-	checkedAt time.Time
+	checkedAt  time.Time
 	// content is a hash of the files at the last check.
 	content [sha256.Size]byte
 	// fileHashes are the token hashes of the files that current is from. replacedHashes are the others that it accepts.

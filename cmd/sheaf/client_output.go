@@ -108,14 +108,34 @@ func formatWriteVersion(version *sheafv1.Version) string {
 	return fmt.Sprintf("%d@%s", version.Timestamp, version.Origin)
 }
 
+// sibling is the part that Cell and Conflict have in common.
+type sibling interface {
+	GetValue() *sheafv1.Value
+	GetDeleted() bool
+	GetExpired() bool
+}
+
+func formatSiblingValue(shown sibling) string {
+	if shown.GetExpired() {
+		return formatCellValue(shown.GetValue(), false) + " expired"
+	}
+	return formatCellValue(shown.GetValue(), shown.GetDeleted())
+}
+
 func formatConflicts(cell *sheafv1.Cell) string {
 	conflicts := mapToStrings(cell.Conflicts, func(conflict *sheafv1.Conflict) string {
-		value := formatCellValue(conflict.Value, conflict.Deleted)
+		value := formatSiblingValue(conflict)
 		if conflict.ValueOmitted {
 			value = "omitted"
 		}
 		return fmt.Sprintf("%s (%s)", value, formatWriteVersion(conflict.Version))
 	})
+	switch spread := strconv.FormatFloat(cell.Spread, 'g', 10, 64); {
+	case cell.WithinTolerance:
+		conflicts = append(conflicts, "spread "+spread+" within tolerance")
+	case cell.Spread > 0:
+		conflicts = append(conflicts, "spread "+spread)
+	}
 	return cmp.Or(strings.Join(conflicts, ", "), absentText)
 }
 
@@ -175,7 +195,7 @@ func sortCells(cells []*sheafv1.Cell) {
 func printCells(output io.Writer, cells []*sheafv1.Cell, heading string, formatColumn func(*sheafv1.Cell) string) error {
 	rows := [][]string{{"STRIP", "FIELD", "KEY", "VALUE", heading, "VERSION", "CONFLICTS"}}
 	for _, cell := range cells {
-		rows = append(rows, []string{cell.Strip, cell.Field, cell.Key, formatCellValue(cell.Value, cell.Deleted),
+		rows = append(rows, []string{cell.Strip, cell.Field, cell.Key, formatSiblingValue(cell),
 			formatColumn(cell), formatWriteVersion(cell.Version), formatConflicts(cell)})
 	}
 	return printRows(output, rows)

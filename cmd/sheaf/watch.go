@@ -80,7 +80,7 @@ func newWatchPrinter(output io.Writer) func(*sheafv1.WatchEvent) error {
 		sortCells(event.Cells)
 		var rows [][]string
 		for _, cell := range event.Cells {
-			row := []string{"", cell.Strip, cell.Field, cell.Key, formatCellValue(cell.Value, cell.Deleted), formatWriteVersion(cell.Version)}
+			row := []string{"", cell.Strip, cell.Field, cell.Key, formatSiblingValue(cell), formatWriteVersion(cell.Version)}
 			if cell.Version == nil {
 				row[4] = "purged"
 			}

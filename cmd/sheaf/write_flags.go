@@ -18,6 +18,7 @@ type writeFlags struct {
 	clientFlags
 	expectedVersions []string
 	expectsUnwritten bool
+	observedAtMs     uint64
 }
 
 func (f *writeFlags) register(command *cobra.Command) {
@@ -25,6 +26,8 @@ func (f *writeFlags) register(command *cobra.Command) {
 	command.Flags().StringArrayVar(&f.expectedVersions, "if-version", nil,
 		"write only if the key has exactly this `TIMESTAMP@ORIGIN`; repeat it for each conflict")
 	command.Flags().BoolVar(&f.expectsUnwritten, "if-unwritten", false, "write only if the key was never written, or has been purged")
+	command.Flags().Uint64Var(&f.observedAtMs, "observed-at-ms", 0,
+		"when the value was observed, in Unix `MILLISECONDS`; refused if it would supersede a later observation")
 	command.MarkFlagsMutuallyExclusive("if-version", "if-unwritten")
 	command.ValidArgsFunction = f.completeArguments(listTileNames, nil, listFieldNames)
 }
@@ -34,7 +37,7 @@ type valueSetter func(*client.Client, *sheafv1.Write) error
 
 // prepareWrite connects and builds the write of runWrite. The caller closes the client.
 func (f *writeFlags) prepareWrite(ctx context.Context, arguments []string, setValue valueSetter) (*client.Client, *sheafv1.Write, error) {
-	write := &sheafv1.Write{Strip: arguments[1], Field: arguments[2], Key: arguments[3]}
+	write := &sheafv1.Write{Strip: arguments[1], Field: arguments[2], Key: arguments[3], ObservedAtMs: f.observedAtMs}
 	if f.expectsUnwritten || len(f.expectedVersions) > 0 {
 		write.Precondition = &sheafv1.Precondition{}
 	}

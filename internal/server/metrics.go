@@ -185,6 +185,7 @@ func (o metricOutput) sendSummary(summary *node.Summary) {
 	o.sendGauge("sheaf_broadcast_max_hops", "The most hops that a received broadcast had travelled.", float64(summary.MaxBroadcastHopCount))
 	o.sendCounter("sheaf_committed_writes_total", "Committed writes.", summary.CommittedWriteCount)
 	o.sendCounter("sheaf_purged_keys_total", "Deleted keys that the node's tiles have purged. Each counts at the tile that deleted it.", summary.PurgedKeyCount)
+	o.sendCounter("sheaf_expired_cells_total", "Cells in which the node's tiles have flagged a value as expired.", summary.ExpiredCellCount)
 	o.sendCounter("sheaf_refused_requests_total", "Write requests that the node refused.", summary.RefusedRequestCount)
 	o.sendCounter("sheaf_aborts_total", "Commit timeouts that discarded the uncommitted writes.", summary.AbortCount)
 	o.sendCounter("sheaf_disk_writes_total", "Group commits, each with one fsync.", summary.DiskWriteCount)

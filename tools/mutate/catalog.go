@@ -17,7 +17,8 @@ const (
 // catalog lists the planted bugs. Each breaks one rule that the code relies on.
 var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations, purgeMutations, lineageMutations,
 	recoveryMutations, diskLossMutations, failoverMutations,
-	abandonmentMutations, siteMutations, upgradeMutations, orderMutations, saveMutations, restoreMutations, districtMutations)
+	abandonmentMutations, siteMutations, upgradeMutations, orderMutations, saveMutations, restoreMutations, districtMutations,
+	readingMutations)
 
 // secondGuards holds, by mutation name, the edits that remove a guard in another file which would mask the bug.
 var secondGuards = map[string][]edit{

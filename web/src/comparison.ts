@@ -19,7 +19,7 @@ export function formatValue(value: Value | undefined): string {
 /** Tile coordinates differ by design, so the sides are compared in the overlap's coordinates. */
 function encodeSiblings(cell: Cell | undefined): string {
   const siblings: (Cell | Conflict)[] = cell === undefined ? [] : [cell, ...cell.conflicts];
-  return JSON.stringify(siblings.map(({ version, deleted, overlapValue }) => [`${version?.timestamp}`, version?.origin, deleted, formatValue(overlapValue)]));
+  return JSON.stringify(siblings.map(({ version, deleted, expired, overlapValue }) => [`${version?.timestamp}`, version?.origin, deleted, expired, formatValue(overlapValue)]));
 }
 
 /** A side is undefined if it could not be read. No row differs unless isComparable. Differences come first, then conflicts, and deleted keys last. */
@@ -30,7 +30,7 @@ export function compareSides(sides: (Cell[] | undefined)[], isComparable = true)
       const key = JSON.stringify([cell.strip, cell.field, cell.key]);
       const row = rows.get(key) ?? { identity: cell, cells: [undefined, undefined], differs: false, hasConflict: false };
       row.cells[side] = cell;
-      row.hasConflict ||= cell.conflicts.length > 0;
+      row.hasConflict ||= cell.conflicts.length > 0 && !cell.withinTolerance;
       rows.set(key, row);
     }
   });

@@ -153,15 +153,15 @@ function renderRow({ identity, cells, differs }: Row, results: SideResult[]): HT
     createElement("th", "", renderText(identity.key), createElement("small", "", identity.field), createElement("small", "", identity.strip)),
     ...cells.map((cell, side) => {
       if (cell === undefined) return createElement("td", "note", isFromOwner(results[side]) ? "absent" : "unknown");
-      return createElement("td", "", renderSibling(cell, ""), ...cell.conflicts.map((conflict) => renderSibling(conflict, "conflict")));
+      return createElement("td", "", renderSibling(cell, ""), ...cell.conflicts.map((conflict) => renderSibling(conflict, cell.withinTolerance ? "" : "conflict")));
     }),
   );
 }
 
 /** Text is quoted, which shows an empty one and tells "deleted" from a deletion. */
-function renderSibling({ value, overlapValue, version }: Cell | Conflict, className: string): HTMLElement {
+function renderSibling({ value, overlapValue, version, expired }: Cell | Conflict, className: string): HTMLElement {
   const [text, overlapText] = [formatValue(value), formatValue(overlapValue)];
-  const note = `${text === overlapText ? "" : `overlap ${overlapText} · `}from ${version?.origin ?? "unknown"}`;
+  const note = `${expired ? "expired · " : ""}${text === overlapText ? "" : `overlap ${overlapText} · `}from ${version?.origin ?? "unknown"}`;
   const content = value?.kind.case === "text" ? ["“", renderText(text), "”"] : [text];
   return createElement("div", className, createElement("span", value === undefined ? "note" : "value", ...content), createElement("small", "", note));
 }

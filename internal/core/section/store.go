@@ -44,6 +44,8 @@ type Tile struct {
 	OnGarbage func()
 	// OnReadingChange, unless nil, runs when Join has changed a cell whose field has SupersedesOwn.
 	OnReadingChange func(c *Cell, previous cell.Register)
+	// OnExpiringChange, unless nil, runs after each change of a cell whose field has a TTL.
+	OnExpiringChange func(c *Cell, previous cell.Register)
 	// HasDroppedCells reports that DecodeStoredCells has left out something that the topology no longer defines.
 	HasDroppedCells bool
 
@@ -121,10 +123,14 @@ func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 		strip.ConflictCount++
 	}
 	s.sequence++
+	previous := c.register
 	c.state = state{register: register, sequence: s.sequence}
 	strip.addToDigest(c, difference)
 	strip.changes.recordChange(c.position, s.sequence)
 	c.QueueIfGarbage()
+	if c.Field.TTL != 0 && strip.Section.OnExpiringChange != nil {
+		strip.Section.OnExpiringChange(c, previous)
+	}
 	if strip.Section.recent != nil {
 		strip.Section.recordChange(c, difference)
 	}

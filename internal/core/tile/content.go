@@ -3,6 +3,7 @@ package tile
 import (
 	"math"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/expiry"
 	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/purge"
@@ -23,6 +24,8 @@ type tileContent struct {
 	producers *producer.Table
 	purger    *purge.Purger
 	sequences *order.Tracker
+	// expiry is nil except in an ownedTile.
+	expiry *expiry.Tracker
 	// restoreSummary covers the loaded records, and the writes that have committed since.
 	restoreSummary restore.Summary
 	// strips is parallel to the section's strips.

@@ -239,6 +239,7 @@ func (s *logRewriter) appendCells(maxBytes int) {
 			c := section.GetPrefetched(cells, index)
 			if cursor.serial = c.Serial + 1; c.Register() != "" && !c.IsRemoved() {
 				h.record = section.AppendStoredCell(h.record, c, c.Register())
+				t.expiry.RestateAges(c)
 			}
 		}
 		if t.strips[cursor.strip].state != stripSealed {
@@ -262,7 +263,10 @@ func (s *logRewriter) logMarker(record stored.Record) {
 	s.tile.Append(record.Append(nil), ignoredOutcome{})
 }
 
-func (s *logRewriter) logRecord() { s.tile.Append(s.tile.host.record, ignoredOutcome{}) }
+func (s *logRewriter) logRecord() {
+	s.tile.Append(s.tile.host.record, ignoredOutcome{})
+	s.tile.expiry.LogRestatedAges()
+}
 
 // Finish ends a step. A step that an abort has removed is repeated.
 func (s *logRewriter) Finish(err error) {

@@ -183,7 +183,11 @@ func hashWrites(request *WriteRequest, getIDs func(Key) (topology.StripID, topol
 		for _, version := range write.Precondition {
 			versionSum += uint64(version.Origin) * (2*version.Timestamp + 1)
 		}
-		digest = xxh3.HashStringSeed(write.Value.Text(), xxh3.HashSeed(codec.AppendFixed(buffer, versionSum), digest))
+		buffer = codec.AppendFixed(buffer, versionSum)
+		if write.ObservedAtMs != 0 {
+			buffer = codec.AppendVarints(buffer, write.ObservedAtMs)
+		}
+		digest = xxh3.HashStringSeed(write.Value.Text(), xxh3.HashSeed(buffer, digest))
 	}
 	return max(digest, 1)
 }

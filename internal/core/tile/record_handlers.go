@@ -14,6 +14,7 @@ var recordHandlers = [math.MaxUint8 + 1]func(*tileContent, *stored.Record){
 	stored.RecordForget:         (*tileContent).loadProducerRecord,
 	stored.RecordRetryWindowEnd: (*tileContent).loadProducerRecord,
 	stored.RecordProducersLost:  (*tileContent).loadProducerRecord,
+	stored.RecordAges:           (*tileContent).loadAges,
 	stored.RecordOpen:           forStrip((*tileContent).loadMarker),
 	stored.RecordOpenTowards:    forStrip((*tileContent).loadMarker),
 	stored.RecordSeal:           forStrip((*tileContent).loadMarker),

@@ -20,6 +20,7 @@ type Statistics struct {
 	UnknownResidualCount uint64
 
 	CommittedWriteCount, RefusedRequestCount, PurgedKeyCount uint64
+	ExpiredCellCount                                         uint64
 	AgreedReadCount, UnsettledReadCount                      uint64
 }
 

@@ -24,6 +24,8 @@ type Key struct {
 type Write struct {
 	Key
 	Value cell.Value
+	// ObservedAtMs, unless 0, refuses the request if a write that this one would supersede has a higher one.
+	ObservedAtMs uint64
 	// HasPrecondition requires the cell's siblings, pending writes included, to be exactly Precondition.
 	// Each origin there is the topology.NewTileID of a name.
 	HasPrecondition bool

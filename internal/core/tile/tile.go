@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/expiry"
 	"github.com/sarnhold-transit/sheafstore/internal/core/pairing"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
@@ -43,6 +44,7 @@ type ownedTile struct {
 func (h *Host) newOwnedTile(definition *topology.LocalTile) *ownedTile {
 	t := &ownedTile{tileContent: h.newContent(definition)}
 	t.section.RecordChanges(h.LargeCellCount)
+	t.expiry = expiry.NewTracker(t.section)
 	return t
 }
 
@@ -65,6 +67,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.updateSuspensions()
 	t.purger.IgnoresCommonWatermark = h.IgnoresCommonWatermark
 	t.purger.Start(purgeOwner{t}, h.Clock, h.PurgeDelay)
+	t.expiry.Start(expiryOwner{t}, h.Clock)
 	h.Clock.Init(&t.departure.timer, t.advanceDeparture)
 	t.followDeparture()
 	if !h.Node.ClaimOwnerEpoch(tile.ID, owner.OwnerEpoch()) {
@@ -97,6 +100,7 @@ func (t *ownedTile) PrepareHandover() {
 	t.commitDeferredBroadcasts()
 	t.prepareWideStrips()
 	t.sealStrips()
+	t.expiry.PrepareHandover()
 	t.sequences.LogMarks()
 }
 
@@ -125,6 +129,7 @@ func (t *ownedTile) Deactivate() {
 	t.deferTimer.Stop()
 	t.deferred.timer.Stop()
 	t.purger.Stop()
+	t.expiry.Stop()
 	t.sequences.Stop()
 	t.departure.timer.Stop()
 }

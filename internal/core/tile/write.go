@@ -94,6 +94,7 @@ func (t *ownedTile) makeDelta(c *section.Cell, write *Write) (delta cell.Registe
 	h, previous := t.host, t.getAcceptedRegister(c)
 	timestamp = previous.ComputeNextTimestamp(max(h.Clock.Wall, t.purger.GetMinTimestamp(c.Strip)))
 	written := cell.Entry{Version: cell.Version{Origin: c.Strip.Origin, Timestamp: timestamp}, Value: write.Value}
+	written.ObservedAtMs = write.ObservedAtMs
 	if c.Field.SupersedesOwn && !write.HasPrecondition {
 		// A floor would end the other tiles' readings at a tile that lacks their successors.
 		superseded = c.Strip.SelectSuperseded(c.Field, previous)

@@ -20,6 +20,7 @@ var writeChecks = [...]func(*ownedTile, *WriteRequest) *Error{
 	(*ownedTile).checkProducer,
 	(*ownedTile).checkRepeatedKeys,
 	(*ownedTile).checkPreconditions,
+	(*ownedTile).checkObservationTimes,
 }
 
 func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {

@@ -25,8 +25,10 @@ import (
 //	receipt  | Sequence: v | Digest: 8 | 0 if Results is empty, or else: writes plus 1: v | origin: id | result ...
 //	result   | time | count: v | (origin: id | age: v) ...
 //	cell     | strip: id | field: id | shared: 1 | rest of the name: bytes | time | count: v | entry ...
-//	entry    | origin: id | tag: 1 | age: v, with flagOlder | integer: its low bytes; number: 8; text: bytes |
+//	entry    | origin: id | tag: 1 | the register's tag: 1, with kindEscape | age: v, with flagOlder |
+//	         | integer: its low bytes; number: 8; text: bytes | ObservedAtMs less the timestamp's milliseconds: z, if there is one |
 //	tag      has the kind in 3 bits, then in 4 bits the number of bytes from which an integer is sign-extended, then flagOlder.
+//	         The kind is kindEscape if the entry has a cell.Freshness.
 //	id       | slot: 1 |, or | literalSlot: 1 | ID: 8 |, which stores the ID in the slot ID mod literalSlot
 //	producer | slot: 1 |, or | slot plus producerSlotCount: 1 | name: bytes |, which stores the name there
 //	time     | difference from the previous time: z |. An age counts back from it.
@@ -40,6 +42,7 @@ const (
 	flagReset      = 0x40
 	flagOlder      = 0x80
 	kindBits       = 3
+	kindEscape     = 1<<kindBits - 1
 	// A tile with 20 overlaps uses about 50 IDs. Two that share a slot only cost literals.
 	literalSlot = 255
 	// producerSlotCount allows for the 16 producers over which a client spreads a busy tile's keys.
@@ -176,6 +179,10 @@ func (c *Compressor) appendRegister(output, encoded []byte) []byte {
 	for entry := range register.Entries() {
 		output = append(c.appendID(output, uint64(entry.Origin)), byte(entry.Value.Kind))
 		tagIndex := len(output) - 1
+		if entry.Freshness != (cell.Freshness{}) {
+			output[tagIndex] = kindEscape
+			output = append(output, entry.GetTag())
+		}
 		if entry.Timestamp != c.time {
 			output[tagIndex] |= flagOlder
 			output = binary.AppendUvarint(output, c.time-entry.Timestamp)
@@ -190,6 +197,9 @@ func (c *Compressor) appendRegister(output, encoded []byte) []byte {
 			output = codec.AppendFixed(output, math.Float64bits(entry.Value.Number()))
 		case cell.KindText:
 			output = codec.AppendBytes(output, entry.Value.Text())
+		}
+		if entry.ObservedAtMs != 0 {
+			output = binary.AppendVarint(output, int64(entry.ObservedAtMs-entry.Timestamp/1000))
 		}
 	}
 	return output

@@ -25,7 +25,12 @@ func drawRegister(t *rapid.T) (register cell.Register) {
 		}
 		known := register[:len(register)*rapid.IntRange(0, 1).Draw(t, "supersedes")]
 		delta, _ := known.Write(cell.TileID(ids.Draw(t, "origin")), rapid.Uint64Max(1<<63).Draw(t, "wallClock"), rapid.SampledFrom(values).Draw(t, "value"))
-		register = cell.Join(register, delta)
+		if rapid.Bool().Draw(t, "hasObservationTime") {
+			written := cell.Entry{Version: delta.Summarize().LatestWrite, Value: rapid.SampledFrom(values).Draw(t, "observed")}
+			written.ObservedAtMs = rapid.Uint64().Draw(t, "observedAtMs")
+			delta = known.Supersede(written)
+		}
+		register = cell.Join(register, delta).Expire(func(cell.Version) bool { return rapid.Bool().Draw(t, "isExpired") })
 	}
 	return register.RaiseFloor(rapid.Uint64().Draw(t, "floor"))
 }

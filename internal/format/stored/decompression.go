@@ -123,11 +123,16 @@ func (d *Decompressor) appendRegister(output []byte) []byte {
 	for range d.input.ReadCount(2) {
 		output = codec.AppendFixed(output, d.readID())
 		tag, timestamp := d.input.ReadUint8(), d.time
+		registerTag := tag % (1 << kindBits)
+		if registerTag == kindEscape {
+			registerTag = d.input.ReadUint8()
+		}
 		if tag&flagOlder != 0 {
 			timestamp -= d.input.ReadVarint()
 		}
-		kind := tag % (1 << kindBits)
-		switch output = append(codec.AppendFixed(output, timestamp), kind); cell.Kind(kind) {
+		output = append(codec.AppendFixed(output, timestamp), registerTag)
+		kind, hasObservedAt := cell.ParseTag(registerTag)
+		switch kind {
 		case cell.KindInteger:
 			var integer [8]byte
 			missingBits := 64 - 8*copy(integer[:], d.input.ReadSlice(uint64(tag&^flagOlder>>kindBits)))
@@ -137,6 +142,9 @@ func (d *Decompressor) appendRegister(output []byte) []byte {
 		case cell.KindText:
 			text := d.input.ReadBytes()
 			output = append(binary.LittleEndian.AppendUint32(output, uint32(len(text))), text...)
+		}
+		if hasObservedAt {
+			output = codec.AppendFixed(output, timestamp/1000+uint64(d.input.ReadSignedVarint()))
 		}
 	}
 	return output

@@ -75,6 +75,7 @@ type Record struct {
 	Revision, Cutoff, Watermark uint64
 	Forgotten                   []string
 	Restore                     RestoreProgress
+	Ages                        Ages
 	// Cells is a sequence of section.AppendCell encodings.
 	Cells []byte
 	// Marks is empty unless the record has the prefix RecordMarks.
@@ -98,6 +99,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		}
 	case RecordRestore:
 		buffer = appendRestoreProgress(buffer, r.Restore)
+	case RecordAges:
+		buffer = appendAges(buffer, r.Ages)
 	case RecordOpenTowards:
 		buffer = codec.AppendFixed(codec.AppendFixed(buffer, r.Strip), r.Neighbour)
 	case RecordOpen, RecordSeal:
@@ -128,6 +131,8 @@ func (r *Record) Decode(frame []byte) error {
 		}
 	case RecordRestore:
 		r.Restore = readRestoreProgress(&d)
+	case RecordAges:
+		r.Ages = readAges(&d)
 	case RecordOpenTowards:
 		r.Strip, r.Neighbour = topology.StripID(d.ReadFixed()), cell.TileID(d.ReadFixed())
 	case RecordOpen, RecordSeal:

@@ -48,4 +48,8 @@ var (
 
 	// Readings is the field properties "supersedes" and "tolerance".
 	Readings = Feature{`the field property "supersedes"`, 6}
+	// Expiry is the flag of an expired value, with stored.RecordAges.
+	Expiry = Feature{`the field property "ttl_ms"`, 6}
+	// ObservationTimes stores Write.observed_at_ms with the write.
+	ObservationTimes = Feature{"observedAtMs", 6}
 )

@@ -11,7 +11,7 @@ func drawRegister(random *rand.Rand) Register {
 	for origin := range TileID(3) {
 		entry := Entry{Version: Version{origin + 1, random.Uint64N(6) + 1}}
 		if random.IntN(2) == 0 {
-			entry.Value = NewInteger(int64(entry.Timestamp))
+			entry.Value, entry.Freshness = NewInteger(int64(entry.Timestamp)), Freshness{entry.Timestamp % 3, random.IntN(3) == 0}
 		}
 		if random.IntN(3) > 0 {
 			buffer = appendEntry(buffer, entry)

@@ -47,7 +47,7 @@ func walkJoin(a, b Register, visit func(entry Register, order int)) {
 		if order < 0 {
 			entry, otherFloor = second, aFloor
 		}
-		if order == 0 || otherFloor == 0 || entry.firstTimestamp() > otherFloor {
+		if order == 0 || otherFloor == 0 || entry.firstTimestamp() > otherFloor || isSameLiveWrite(first, second) {
 			visit(entry, order)
 			continue
 		}
@@ -58,9 +58,15 @@ func walkJoin(a, b Register, visit func(entry Register, order int)) {
 	}
 }
 
+// isSameLiveWrite reports that both entries, either of which may be empty, list one write as live. Neither side's floor then
+// removes it, although only one of them may have expired.
+func isSameLiveWrite(a, b Register) bool {
+	return a != "" && b != "" && a.firstTimestamp() == b.firstTimestamp() && a.firstKind() != KindSuperseded && b.firstKind() != KindSuperseded
+}
+
 // compareEntries orders two entries of one origin, either of which may be empty: by timestamp, then
-// superseded above live. One version has one value; comparing the bytes last keeps the join
-// commutative even if a node that lost all three copies of its log reuses a version.
+// superseded above live. Comparing the bytes last puts expired above fresh. One version has one value, but the join
+// stays commutative even if a node that lost all three copies of its log reuses a version.
 func compareEntries(a, b Register) int {
 	switch {
 	case len(a) == 0 || len(b) == 0:

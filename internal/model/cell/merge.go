@@ -7,6 +7,7 @@ type Sibling struct {
 	Timestamp uint64
 	Origin    string
 	Value     Value
+	Freshness
 }
 
 // Compare returns a negative number if the rule prefers a to b. Both values must be in the same

@@ -12,26 +12,45 @@ import (
 // memory, on disk and on the wire. The zero value is the empty register. It is a sequence of
 // entries in increasing order of origin, one for each tile that has written the key:
 //
-//	+-----------+--------------+---------+---------------------------------------------+
-//	| origin: 8 | timestamp: 8 | kind: 1 | integer, number: 8; text: length: 4, bytes  |
-//	+-----------+--------------+---------+---------------------------------------------+
+//	+-----------+--------------+--------+--------------------------------------------+------------------------------------+
+//	| origin: 8 | timestamp: 8 | tag: 1 | integer, number: 8; text: length: 4, bytes | ObservedAtMs: 8, with flagObserved |
+//	+-----------+--------------+--------+--------------------------------------------+------------------------------------+
+//
+// The tag is the Kind, with flagObserved and flagExpired. Both need cluster version 6.
 //
 // Integers are little-endian. An entry holds the origin's highest known timestamp, and the value
 // of that write unless it is superseded. An origin has at most one live write, because each of its
 // writes supersedes its previous one. The join is therefore a maximum per origin, and two
-// registers are equal exactly if their encodings are. min_epoch.go describes an optional first entry.
+// registers are equal exactly if their encodings are. floor.go describes an optional first entry.
 type Register string
 
 // Entry is the latest known write of one origin.
 type Entry struct {
 	Version
 	Value Value
+	Freshness
+}
+
+// Freshness describes the age of a live write.
+type Freshness struct {
+	// ObservedAtMs is what the writer has stated, or 0.
+	ObservedAtMs uint64
+	// IsExpired reports that some tile has held the value for its field's TTL. The flag is part of the register, so that a
+	// version of an overlap has one content. It is set once, and has no version of its own, so it cannot hide a later write.
+	IsExpired bool
 }
 
 const (
 	entryHeaderSize = 17
 	textLengthSize  = 4
 	scalarSize      = 8
+)
+
+// The parts of an entry's tag. flagObserved equals the size that it adds.
+const (
+	kindMask     = 7
+	flagObserved = 8
+	flagExpired  = 16
 )
 
 // ErrMalformed reports bytes that are not a canonical register.
@@ -50,18 +69,32 @@ func readUint64(s Register) uint64 {
 
 func (r Register) firstOrigin() TileID    { return TileID(readUint64(r)) }
 func (r Register) firstTimestamp() uint64 { return readUint64(r[8:]) }
-func (r Register) firstKind() Kind        { return Kind(r[16]) }
+func (r Register) firstKind() Kind        { return Kind(r[16] & kindMask) }
 
 func (r Register) firstSize() int {
-	switch r.firstKind() {
-	case KindInteger, KindNumber:
-		return entryHeaderSize + scalarSize
-	case KindText:
-		return entryHeaderSize + textLengthSize + int(readUint32(r[entryHeaderSize:]))
-	default:
-		return entryHeaderSize
+	if tag := r[16]; tag&kindMask != byte(KindText) {
+		return int(fixedSizes[tag])
 	}
+	return r.firstTextSize()
 }
+
+func (r Register) firstTextSize() int {
+	return int(fixedSizes[r[16]]) + int(readUint32(r[entryHeaderSize:]))
+}
+
+// fixedSizes holds the size of an entry without its text, by its tag. It is 0 for an invalid tag.
+var fixedSizes = func() (sizes [256]uint8) {
+	sizes[KindSuperseded] = entryHeaderSize
+	for _, observed := range []uint8{0, flagObserved} {
+		sizes[uint8(KindDeleted)|observed] = entryHeaderSize + observed
+		for _, flags := range []uint8{observed, observed | flagExpired} {
+			sizes[uint8(KindInteger)|flags] = entryHeaderSize + scalarSize + observed
+			sizes[uint8(KindNumber)|flags] = entryHeaderSize + scalarSize + observed
+			sizes[uint8(KindText)|flags] = entryHeaderSize + textLengthSize + observed
+		}
+	}
+	return sizes
+}()
 
 // HasConflict reports that r has more than one live write.
 func (r Register) HasConflict() bool {
@@ -79,9 +112,9 @@ func (r Register) Validate() error {
 	var previous TileID
 	var floor uint64
 	for isFirst := true; len(r) > 0; isFirst = false {
-		if len(r) < entryHeaderSize || r.firstKind() > KindText ||
-			r.firstKind() == KindText && len(r) < entryHeaderSize+textLengthSize ||
-			r.firstSize() > len(r) || !isFirst && r.firstOrigin() <= previous {
+		if len(r) < entryHeaderSize || fixedSizes[r[16]] == 0 || len(r) < int(fixedSizes[r[16]]) ||
+			r.firstSize() > len(r) || !isFirst && r.firstOrigin() <= previous ||
+			r[16]&flagObserved != 0 && readUint64(r[r.firstSize()-flagObserved:]) == 0 {
 			return ErrMalformed
 		}
 		if isSuperseded := r.firstKind() == KindSuperseded; r.firstOrigin() == floorOrigin {
@@ -101,11 +134,15 @@ func (r Register) Entries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		for len(r) > 0 {
 			size := r.firstSize()
-			entry := Entry{Version{r.firstOrigin(), r.firstTimestamp()}, Value{Kind: r.firstKind()}}
+			valueEnd := size - int(r[16]&flagObserved)
+			entry := Entry{Version{r.firstOrigin(), r.firstTimestamp()}, Value{Kind: r.firstKind()}, Freshness{IsExpired: r[16] >= flagExpired}}
 			if entry.Value.Kind == KindText {
-				entry.Value.text = string(r[entryHeaderSize+textLengthSize : size])
-			} else if size > entryHeaderSize {
+				entry.Value.text = string(r[entryHeaderSize+textLengthSize : valueEnd])
+			} else if valueEnd > entryHeaderSize {
 				entry.Value.bits = readUint64(r[entryHeaderSize:])
+			}
+			if valueEnd < size {
+				entry.ObservedAtMs = readUint64(r[valueEnd:])
 			}
 			if !yield(entry) {
 				return
@@ -121,16 +158,35 @@ func (e Entry) IsLive() bool { return e.Value.Kind != KindSuperseded }
 func appendEntry(buffer []byte, entry Entry) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(entry.Origin))
 	buffer = binary.LittleEndian.AppendUint64(buffer, entry.Timestamp)
-	buffer = append(buffer, byte(entry.Value.Kind))
+	buffer = append(buffer, entry.GetTag())
 	switch entry.Value.Kind {
 	case KindInteger, KindNumber:
-		return binary.LittleEndian.AppendUint64(buffer, entry.Value.bits)
+		buffer = binary.LittleEndian.AppendUint64(buffer, entry.Value.bits)
 	case KindText:
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(entry.Value.text)))
-		return append(buffer, entry.Value.text...)
-	default:
-		return buffer
+		buffer = append(buffer, entry.Value.text...)
 	}
+	if entry.ObservedAtMs != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, entry.ObservedAtMs)
+	}
+	return buffer
+}
+
+// GetTag returns the tag of the entry's encoding.
+func (e *Entry) GetTag() byte {
+	tag := byte(e.Value.Kind)
+	if e.ObservedAtMs != 0 {
+		tag |= flagObserved
+	}
+	if e.IsExpired {
+		tag |= flagExpired
+	}
+	return tag
+}
+
+// ParseTag is the inverse of GetTag, for the layout of the entry.
+func ParseTag(tag byte) (kind Kind, hasObservedAt bool) {
+	return Kind(tag & kindMask), tag&flagObserved != 0
 }
 
 // Write returns the delta of a write by origin that supersedes every live entry of r, and the
@@ -138,7 +194,7 @@ func appendEntry(buffer []byte, entry Entry) []byte {
 // have written the key.
 func (r Register) Write(origin TileID, wallClock uint64, value Value) (Register, Version) {
 	version := Version{origin, r.ComputeNextTimestamp(wallClock)}
-	return r.Supersede(Entry{version, value}), version
+	return r.Supersede(Entry{Version: version, Value: value}), version
 }
 
 // ComputeNextTimestamp returns wallClock, raised above every timestamp of r.

@@ -112,7 +112,7 @@ func (t *Topology) buildFields() {
 	for _, spec := range t.File.Fields {
 		nameID := NewFieldID(spec.Name)
 		field := &Field{ID: deriveID(nameID, t.Lineage.Fields[nameID]), Name: spec.Name, Type: fieldTypes[spec.Type], Merge: mergeRules[spec.Merge], ResidualUnit: 1}
-		field.SupersedesOwn, field.Tolerance = spec.Supersedes == SupersedesOwn, spec.Tolerance
+		field.SupersedesOwn, field.Tolerance, field.TTL = spec.Supersedes == SupersedesOwn, spec.Tolerance, spec.getTTL()
 		if spec.Modulus != nil {
 			field.Modulus = *spec.Modulus
 		}

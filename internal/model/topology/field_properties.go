@@ -2,6 +2,7 @@ package topology
 
 import (
 	"math"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 )
@@ -12,18 +13,35 @@ const (
 	SupersedesOwn = "own"
 )
 
+// maxTTLMs is ten years, which leaves a time.Duration room for any age.
+const maxTTLMs = 10 * 365 * 24 * 60 * 60 * 1000
+
+func (s *FieldSpec) getTTL() time.Duration {
+	if s.TTLMs == nil {
+		return 0
+	}
+	return time.Duration(*s.TTLMs) * time.Millisecond
+}
+
 // CheckSupported refuses the properties that clusterVersion lacks. It includes a default that is spelt out, since any
 // unknown property makes a node of the previous release exit.
 func (s *FieldSpec) CheckSupported(clusterVersion version.Cluster) error {
-	if s.Supersedes != "" {
+	switch {
+	case s.Supersedes != "":
 		return clusterVersion.Require(version.Readings)
+	case s.TTLMs != nil:
+		return clusterVersion.Require(version.Expiry)
+	default:
+		return nil
 	}
-	return nil
 }
 
 func (v *validator) checkReadingProperties(subject entry, field *FieldSpec) {
 	if field.Supersedes != "" && field.Supersedes != SupersedesAll && field.Supersedes != SupersedesOwn {
 		v.problems.add(subject, ".supersedes", "supersedes is %q, expected %q or %q", field.Supersedes, SupersedesAll, SupersedesOwn)
+	}
+	if field.TTLMs != nil && (*field.TTLMs < 1 || *field.TTLMs > maxTTLMs) {
+		v.problems.add(subject, ".ttl_ms", "ttl_ms is %d, expected 1 to %d (ten years); omit it for no expiry", *field.TTLMs, maxTTLMs)
 	}
 	switch {
 	case field.Tolerance == 0:
@@ -45,5 +63,14 @@ func (d *differ) compareReadingProperties(previous, next *Field) {
 	}
 	if previous.Tolerance != next.Tolerance {
 		d.addChange("field %q: tolerance changes from %g to %g", next.Name, previous.Tolerance, next.Tolerance)
+	}
+	switch {
+	case previous.TTL == next.TTL:
+	case previous.TTL == 0:
+		d.addChange("field %q: ttl_ms becomes %d, counted from now for the present values", next.Name, next.TTL.Milliseconds())
+	case next.TTL == 0:
+		d.addChange("field %q: ttl_ms is removed, and expired values stay flagged until they are written", next.Name)
+	default:
+		d.addChange("field %q: ttl_ms changes from %d to %d", next.Name, previous.TTL.Milliseconds(), next.TTL.Milliseconds())
 	}
 }

@@ -46,6 +46,7 @@ type FieldSpec struct {
 	// The rest need cluster version 6.
 	Supersedes string  `json:"supersedes,omitempty" jsonschema:"What a write replaces: all that its tile holds (default), or only its own tile's reading."`
 	Tolerance  float64 `json:"tolerance,omitzero" jsonschema:"The spread of the tiles' readings up to which a cell is no conflict. Default 0."`
+	TTLMs      *int64  `json:"ttl_ms,omitempty" jsonschema:"The milliseconds after which a value is flagged as expired. Default never."`
 }
 
 // TileSpec declares a tile and its owner.

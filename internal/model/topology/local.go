@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"time"
+
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -130,6 +132,8 @@ type Field struct {
 	// SupersedesOwn makes a cell keep one reading for each tile. It is a conflict only if their spread exceeds Tolerance.
 	SupersedesOwn bool
 	Tolerance     float64
+	// TTL is the age at which a value is flagged as expired, or 0.
+	TTL time.Duration
 }
 
 // FieldMaps holds the restriction maps that are not the identity, in the order of their fields' names.

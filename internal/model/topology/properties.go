@@ -32,6 +32,7 @@ func (s FieldSpec) indexProperties() propertyValues {
 	values.addValue(", residual_unit", unit, unit == 1)
 	values.addValue(", supersedes", s.Supersedes, s.Supersedes != SupersedesOwn)
 	values.addValue(", tolerance", s.Tolerance, s.Tolerance == 0)
+	values.addValue(", ttl_ms", s.getTTL(), s.TTLMs == nil)
 	return values
 }
 

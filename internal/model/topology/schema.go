@@ -46,6 +46,7 @@ func BuildSchema() ([]byte, error) {
 	field.Properties["residual_unit"].Minimum = new(MinResidualUnit)
 	field.Properties["supersedes"].Enum = []any{SupersedesAll, SupersedesOwn}
 	field.Properties["tolerance"].Minimum = new(0.0)
+	field.Properties["ttl_ms"].Minimum, field.Properties["ttl_ms"].Maximum = new(1.0), new(float64(maxTTLMs))
 	tile.Properties["location"].Items = nil
 	tile.Properties["location"].PrefixItems = []*jsonschema.Schema{
 		{Type: "number", Minimum: new(-180.0), Maximum: new(180.0)},

@@ -64,7 +64,7 @@ func appendCell(buffer []byte, field tag, content *node.Cell, overlap *topology.
 		var conflictStart int
 		buffer, conflictStart = beginMessage(buffer, tagCellConflicts)
 		if sibling := &siblings[index]; textBytes > textLimit && sibling.Value.Kind == cell.KindText {
-			buffer = appendFlag(appendVersion(buffer, conflictTags.version, sibling.Timestamp, sibling.Origin), tagConflictOmitted, true)
+			buffer = appendFlag(appendSiblingMetadata(buffer, &conflictTags, sibling), tagConflictOmitted, true)
 		} else {
 			buffer = appendSibling(buffer, &conflictTags, content, sibling, overlap)
 		}
@@ -83,7 +83,7 @@ func appendCell(buffer []byte, field tag, content *node.Cell, overlap *topology.
 }
 
 func appendSibling(buffer []byte, tags *siblingTags, content *node.Cell, sibling *cell.Sibling, overlap *topology.LocalOverlap) []byte {
-	buffer = appendVersion(buffer, tags.version, sibling.Timestamp, sibling.Origin)
+	buffer = appendSiblingMetadata(buffer, tags, sibling)
 	if sibling.Value.Kind == cell.KindDeleted {
 		return appendFlag(buffer, tags.deleted, true)
 	}
@@ -92,6 +92,15 @@ func appendSibling(buffer []byte, tags *siblingTags, content *node.Cell, sibling
 		buffer = appendValue(buffer, tags.overlapValue, overlap.Restrict(content.Strip, content.Field, sibling.Value))
 	}
 	return buffer
+}
+
+// appendSiblingMetadata appends the fields that do not depend on the value.
+func appendSiblingMetadata(buffer []byte, tags *siblingTags, sibling *cell.Sibling) []byte {
+	buffer = appendVersion(buffer, tags.version, sibling.Timestamp, sibling.Origin)
+	if sibling.Freshness == (cell.Freshness{}) {
+		return buffer
+	}
+	return appendUnlessZero(appendFlag(buffer, tags.expired, sibling.IsExpired), tags.observedAt, sibling.ObservedAtMs)
 }
 
 func appendValue(buffer []byte, field tag, value cell.Value) []byte {

@@ -21,6 +21,8 @@ const (
 	maxProducerBytes    = 256
 	maxTextBytes        = 64 << 10
 	maxIntegerMagnitude = 1 << 53
+	// maxObservedAtMs refuses a time in microseconds, which would outrank every later write of its key.
+	maxObservedAtMs = 253_402_300_799_999
 )
 
 // ErrRequestTooLarge refuses a request of more than MaxRequestBytes.

@@ -39,6 +39,7 @@ const (
 	tagWriteValue        = 4<<3 | bytesType
 	tagWriteDelete       = 5<<3 | varintType
 	tagWritePrecondition = 6<<3 | bytesType
+	tagWriteObservedAt   = 100<<3 | varintType
 
 	tagRequestTile        = 1<<3 | bytesType
 	tagRequestWrites      = 2<<3 | bytesType
@@ -84,11 +85,17 @@ const (
 )
 
 // siblingTags holds the fields that Cell and Conflict have in common.
-type siblingTags struct{ value, version, deleted, overlapValue tag }
+type siblingTags struct{ value, version, deleted, overlapValue, expired, observedAt tag }
 
 var (
-	cellTags     = siblingTags{4<<3 | bytesType, 5<<3 | bytesType, 6<<3 | varintType, 8<<3 | bytesType}
-	conflictTags = siblingTags{1<<3 | bytesType, 2<<3 | bytesType, 3<<3 | varintType, 4<<3 | bytesType}
+	cellTags = siblingTags{
+		4<<3 | bytesType, 5<<3 | bytesType, 6<<3 | varintType, 8<<3 | bytesType,
+		102<<3 | varintType, 103<<3 | varintType,
+	}
+	conflictTags = siblingTags{
+		1<<3 | bytesType, 2<<3 | bytesType, 3<<3 | varintType, 4<<3 | bytesType,
+		100<<3 | varintType, 101<<3 | varintType,
+	}
 )
 
 // fieldReader iterates over the fields of one encoded message.

@@ -128,6 +128,11 @@ func decodeWrite(local *topology.Local, tile *topology.LocalTile, data []byte, w
 			}
 		case tagWriteDelete:
 			isDelete = reader.scalar != 0
+		case tagWriteObservedAt:
+			if reader.scalar > maxObservedAtMs {
+				return nil, newInvalidArgument("observedAtMs is %d, expected Unix milliseconds up to %d (the year 9999)", reader.scalar, maxObservedAtMs)
+			}
+			write.ObservedAtMs = reader.scalar
 		case tagWritePrecondition:
 			if write.HasPrecondition {
 				return nil, newInvalidArgument("precondition is set twice")

@@ -29,7 +29,9 @@ type Machine struct {
 	monotonicBase, rateChangedAt time.Duration
 	// unboundedUntil is the end of the last period in which clockRate was beyond MaxSlew.
 	unboundedUntil time.Duration
-	transmitEnd    time.Duration
+	// tooFastUntil is the same for a rate above that bound.
+	tooFastUntil time.Duration
+	transmitEnd  time.Duration
 }
 
 // DiskImage is a copy of a machine's disk, with its topology file.
@@ -71,12 +73,20 @@ func (m *Machine) SetClockRate(rate float64) {
 	if !m.IsSlewBoundedSince(m.cluster.now) {
 		m.unboundedUntil = m.cluster.now
 	}
+	if m.clockRate > 1+MaxSlew {
+		m.tooFastUntil = m.cluster.now
+	}
 	m.monotonicBase, m.rateChangedAt, m.clockRate = m.readMonotonicClock(), m.cluster.now, rate
 	for _, n := range m.Nodes {
 		if n.process != nil {
 			n.process.scheduleTimer()
 		}
 	}
+}
+
+// WasTooFastSince reports that the monotonic clock's rate has exceeded 1 + MaxSlew since a time.
+func (m *Machine) WasTooFastSince(since time.Duration) bool {
+	return m.clockRate > 1+MaxSlew || m.tooFastUntil > since
 }
 
 // IsSlewBoundedSince reports that the monotonic clock's rate has been within MaxSlew since a time.

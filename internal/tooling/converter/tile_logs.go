@@ -110,6 +110,8 @@ func holdsAllWrites(content, other *tile.Replay) bool {
 				register = c.Register()
 			}
 			register = register.RaiseFloor(strip.Watermark)
+			// An expiry is no write, and a restored tile makes it again.
+			register = register.Expire(func(cell.Version) bool { return true })
 			if cell.Join(register, otherCell.Register().Filter(cell.Entry.IsLive)) != register {
 				return false
 			}

@@ -16,6 +16,7 @@
 //	P14 restore.go          a restore loses no write, and its tiles show all of the snapshot or nothing
 //	P14 snapshot.go         a snapshot holds whole requests, all earlier acknowledged ones among them, and revives nothing
 //	   readings.go          a reading ends only by a write of its own tile, or one whose precondition names it
+//	   expiry.go            a value expires no earlier than its TTL, and no write supersedes one that was observed later
 //	   cluster_state.go     a revision has one content, places tiles safely, and redefines only what changed
 //
 // A violation ends the simulation through Cluster.Failf. The checks compare the entries of registers
@@ -77,6 +78,8 @@ type Statistics struct {
 	// TwoSiteWriteCount counts the acknowledged writes that were checked against P12.
 	TwoSiteWriteCount                            int
 	RevisionCount, RestoreCount, SavedRetryCount int
+	// ExpiredCount counts the expired values that replicas have synced.
+	ExpiredCount int
 }
 
 // Checker submits requests to a cluster and checks what comes back.
@@ -278,7 +281,7 @@ func (k *keyHistory) includes(upper, lower cell.Register) bool {
 	}
 	for entry := range lower.Entries() {
 		other := findEntry(upper, entry.Origin)
-		if !entry.IsFloor() && (!k.covers(upper, entry.Version) || other.Timestamp == entry.Timestamp && other.IsLive() && other != entry) {
+		if !entry.IsFloor() && (!k.covers(upper, entry.Version) || other.Timestamp == entry.Timestamp && other.IsLive() && !isSameOrExpired(other, entry)) {
 			return false
 		}
 	}
@@ -334,6 +337,9 @@ func (c *Checker) formatRegister(register cell.Register) string {
 			content = "deleted"
 		} else if entry.IsLive() {
 			content = "unknown value"
+		}
+		if entry.IsExpired {
+			content += " expired"
 		}
 		entries = append(entries, c.formatVersion(entry.Version)+"="+content)
 	}

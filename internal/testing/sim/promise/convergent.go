@@ -49,7 +49,7 @@ func (c *Checker) checkProvenance(tile string, history *keyHistory, register cel
 		}
 		write := c.findWriteByValue(entry.Value)
 		switch {
-		case write == nil || write.history != history || write.origin != entry.Origin:
+		case write == nil || write.history != history || write.origin != entry.Origin || write.ObservedAtMs != entry.ObservedAtMs:
 			c.cluster.Failf("P2: %s shows %s = %s, which nobody wrote there", tile, history.Key, c.formatRegister(register))
 		case write.Version != cell.Version{} && write.Version != entry.Version:
 			c.cluster.Failf("P2: %v was applied twice, as %s and %s", write, c.formatVersion(write.Version), c.formatVersion(entry.Version))

@@ -17,17 +17,18 @@ import (
 // history of the key instead: a write may be absent only if a delete can have followed it and a log holds a purge that
 // covers it, and none that an acknowledged write has superseded, directly or not, may be live beside or after that write.
 
-// recordPurges notes the watermark or the purged cells of a record.
+// recordPurges notes the watermark or the purged cells of a record, and checks its expiries.
 func (c *Checker) recordPurges(record *stored.Record) {
 	if record.Type == stored.RecordWatermark || record.Type == stored.RecordJoin {
 		c.watermarks[record.Strip] = max(c.watermarks[record.Strip], record.Watermark)
 	}
 	for d := (codec.Decoder{Input: record.Cells}); d.HasMore(); {
 		strip, key, register := c.stripsByStoredID[topology.StripID(d.ReadFixed())], d.ReadBytes(), cell.Register(d.ReadBytes())
-		if strip == nil || register.GetFloor() == 0 {
+		if strip == nil || register.GetFloor() == 0 && !hasExpiredValue(register) {
 			continue
 		}
 		purged := Key{Strip: c.qualifyStrip(strip), Field: c.fields.names[topology.FieldID(binary.LittleEndian.Uint32(key))], Name: string(key[section.FieldIDSize:])}
+		c.checkNotExpiredEarly(purged, register)
 		for _, history := range c.keys {
 			// The purge of a withdrawn reading keeps the other readings.
 			if history.Key == purged && (register.IsEmpty() || history.hasReadings) {

@@ -153,6 +153,7 @@ func (c *Checker) readRestoredCell(strip *topology.Strip, key Key, register cell
 func (c *Checker) addRestoredWrite(request *Request, key Key, entry cell.Entry) {
 	write := &Write{
 		Key: key, IsDelete: entry.Value == cell.Deleted, Version: entry.Version, request: request, origin: entry.Origin, value: entry.Value,
+		ObservedAtMs: entry.ObservedAtMs,
 	}
 	request.Writes, request.tile = []*Write{write}, c.getTileHistory(request.tileID)
 	c.restoredWrites = append(c.restoredWrites, write)

@@ -21,6 +21,7 @@ type Write struct {
 	TextSize        int
 	HasPrecondition bool
 	Precondition    []cell.Version
+	ObservedAtMs    uint64
 
 	// Version is set once a response or a read has shown it. Supersedes is set by the acknowledgement.
 	Version    cell.Version
@@ -146,6 +147,7 @@ func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
 		outcome := c.classifyResult(attempt, err)
 		if attempt.Err != nil && attempt.Err.Code == node.CodeFailedPrecondition {
 			c.checkNotDeposed(tile, owner.GetOwnerEpoch(tile.Name), attempt.start, "a failed precondition")
+			c.checkFailedPreconditionHasCause(request, attempt)
 		}
 		complete(func() {
 			switch {
@@ -213,7 +215,9 @@ func (c *Checker) resolveRequest(request *Request, local *topology.Local, tile *
 				precondition[index].Origin = topology.NewTileID(member.Name)
 			}
 		}
-		resolved.Writes = append(resolved.Writes, node.Write{Key: key, Value: write.value, HasPrecondition: write.HasPrecondition, Precondition: precondition})
+		resolved.Writes = append(resolved.Writes, node.Write{
+			Key: key, Value: write.value, ObservedAtMs: write.ObservedAtMs, HasPrecondition: write.HasPrecondition, Precondition: precondition,
+		})
 	}
 	return resolved
 }
@@ -248,6 +252,7 @@ func (c *Checker) recordAcknowledgement(request *Request, results node.WriteResu
 		}
 		c.checkResult(write, version, supersedes)
 		c.checkSupersedesOnlyOwn(write, supersedes)
+		c.checkObservationOrder(write, supersedes)
 		c.checkAboveRestoredCutoff(write, version)
 		write.setVersion(version)
 		write.Supersedes = slices.Clone(supersedes)

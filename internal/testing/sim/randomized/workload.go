@@ -146,6 +146,7 @@ func (r *run) drawRequest(tile *topology.LocalTile) *promise.Request {
 			}
 		}
 	}
+	r.drawObservationTimes(request)
 	return request
 }
 

@@ -59,7 +59,9 @@ func TestFieldPropertiesAreRefusedBeforeTheFinalization(t *testing.T) {
 	s := newScenario(t, makeFieldLineFile(), 1, nil)
 	s.Options.ClusterVersion = version.Lowest
 	s.startAll()
-	fields := []topology.FieldSpec{readingField, {Name: "explicit", Type: "text", Supersedes: topology.SupersedesAll}}
+	fields := []topology.FieldSpec{
+		readingField, {Name: "explicit", Type: "text", Supersedes: topology.SupersedesAll}, {Name: "brief", Type: "text", TTLMs: new(int64(1))},
+	}
 	for _, field := range fields {
 		next := makeFieldLineFile(field)
 		next.Generation++

@@ -1,0 +1,44 @@
+package expiry
+
+import "container/heap"
+
+// deadlineHeap holds stamped values, with the earliest deadline first. It implements heap.Interface.
+type deadlineHeap []*heldValue
+
+func (h deadlineHeap) Len() int           { return len(h) }
+func (h deadlineHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
+
+func (h deadlineHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].position, h[j].position = i+1, j+1
+}
+
+func (h *deadlineHeap) Push(value any) {
+	*h = append(*h, value.(*heldValue))
+	value.(*heldValue).position = len(*h)
+}
+
+func (h *deadlineHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex], last.position = nil, 0
+	*h = (*h)[:lastIndex]
+	return last
+}
+
+// schedule adds v, or moves it to the deadline of its present stamp.
+func (h *deadlineHeap) schedule(v *heldValue) {
+	v.deadline = v.stamp + v.cell.Field.TTL + expiryMargin
+	if v.position == 0 {
+		heap.Push(h, v)
+	} else {
+		heap.Fix(h, v.position-1)
+	}
+}
+
+// remove accepts a value that h lacks.
+func (h *deadlineHeap) remove(v *heldValue) {
+	if v.position != 0 {
+		heap.Remove(h, v.position-1)
+	}
+}

@@ -1,0 +1,244 @@
+package expiry
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+const (
+	// stepInterval lets one reading of the clock stamp many values, and one commit expire many. A value can wait for it twice.
+	stepInterval = 100 * time.Millisecond
+	// expiryMargin lets a client count the TTL from its acknowledgement, which follows the commit.
+	expiryMargin = 50 * time.Millisecond
+	// One step stamps maxStampCount values and appends one record of each kind, which takes a few milliseconds.
+	// If more are due, the next step follows after stepPause.
+	maxStampCount = 8192
+	stepPause     = time.Millisecond
+	// A record of expiries grows from minRecordBytes while each commits within stepInterval. On a slow link,
+	// a large one would make the clients' writes miss the commit timeout.
+	minRecordBytes, maxRecordBytes = 16 << 10, 256 << 10
+)
+
+// Owner is a tile during one owner epoch, as its Tracker sees it.
+type Owner interface {
+	// CheckWritable is that of replication.Owner.
+	CheckWritable() error
+	// AppendRecord adds a record to the log. done receives nil if it has committed.
+	AppendRecord(record []byte, done func(error))
+	// PublishExpiry joins a committed expiry, and sends it over the overlaps.
+	PublishExpiry(section.Update)
+}
+
+type valueKey struct {
+	cell   *section.Cell
+	origin cell.TileID
+}
+
+// heldValue is one origin's value in a cell, until it expires or ends. A refresh reuses it.
+type heldValue struct {
+	valueKey
+	// timestamp is that of the write, or 0 once the value has left Tracker.values.
+	timestamp uint64
+	// stamp is the tile time since which the tile holds the write, if isStamped is set.
+	stamp, deadline time.Duration
+	// position is the index in the deadlineHeap plus one, or 0.
+	position  int
+	isStamped bool
+	// isArriving is set while the value is in Tracker.arriving, and isUnlogged while it is in checkpoints.unlogged.
+	isArriving, isUnlogged bool
+}
+
+// Tracker holds the values of one tile that can expire. It follows the load of the log, and between Start and Stop the owner.
+// It costs nothing while the tile has no such value.
+type Tracker struct {
+	values map[valueKey]*heldValue
+	// arriving lists the values that have changed since they were last scheduled.
+	arriving    []*heldValue
+	deadlines   deadlineHeap
+	checkpoints checkpoints
+	// loading finds values by their hash, until Start.
+	loading  map[uint64]*heldValue
+	tileTime tileClock
+
+	// owner is nil unless the tracker runs.
+	owner           Owner
+	clock           *timer.Clock
+	timer           timer.Timer
+	isRecordPending bool
+	// recordBytes limits the next record of expiries.
+	recordBytes int
+}
+
+// NewTracker returns the tracker of a tile whose log is about to be loaded.
+func NewTracker(tile *section.Tile) *Tracker {
+	t := &Tracker{recordBytes: minRecordBytes}
+	tile.OnExpiringChange = t.handleChange
+	return t
+}
+
+// Start continues the tile time of the log.
+func (t *Tracker) Start(owner Owner, clock *timer.Clock) {
+	t.owner, t.clock, t.loading = owner, clock, nil
+	t.tileTime.resume(clock)
+	clock.Init(&t.timer, t.advance)
+	if len(t.arriving) > 0 {
+		t.timer.SetAfter(0)
+	}
+}
+
+// Stop ends the tracker's timer. The outcomes of pending records are then ignored.
+func (t *Tracker) Stop() {
+	t.owner = nil
+	t.timer.Stop()
+}
+
+func (t *Tracker) handleChange(c *section.Cell, previous cell.Register) {
+	c.Register().VisitExpiringChanges(previous, func(version cell.Version) { t.replaceValue(c, version) })
+}
+
+// replaceValue takes a version with timestamp 0 if the origin's value has ended or expired.
+func (t *Tracker) replaceValue(c *section.Cell, version cell.Version) {
+	key := valueKey{c, version.Origin}
+	v := t.values[key]
+	if v == nil {
+		v = &heldValue{valueKey: key}
+		if t.values == nil {
+			t.values = map[valueKey]*heldValue{}
+		}
+		t.values[key] = v
+	}
+	if t.clock == nil {
+		t.reindexLoadedValue(v, version.Timestamp)
+	}
+	v.timestamp, v.isStamped = version.Timestamp, false
+	if v.timestamp == 0 {
+		delete(t.values, key)
+		t.deadlines.remove(v)
+		return
+	}
+	if !v.isArriving {
+		v.isArriving, t.arriving = true, append(t.arriving, v)
+	}
+	if t.owner != nil {
+		t.timer.SetNoLaterThan(t.clock.Now + stepInterval)
+	}
+}
+
+// advance takes one step.
+func (t *Tracker) advance() {
+	now := t.tileTime.advance(t.clock)
+	t.stampArrivals(now)
+	if t.owner.CheckWritable() == nil {
+		t.expireDueValues(now)
+		t.logCheckpointIfDue(now)
+	}
+	switch {
+	case len(t.arriving) > 0:
+		t.timer.SetAfter(stepPause)
+	case len(t.values) == 0:
+		t.releaseMemory()
+	default:
+		next := t.checkpoints.dueAt
+		if len(t.deadlines) > 0 {
+			next = min(next, t.deadlines[0].deadline)
+		}
+		t.timer.SetAfter(max(next-now, stepInterval))
+	}
+}
+
+// releaseMemory drops what a map and a slice keep after their last element has left.
+func (t *Tracker) releaseMemory() { t.values, t.deadlines, t.checkpoints.unlogged = nil, nil, nil }
+
+func (t *Tracker) stampArrivals(now time.Duration) {
+	count := min(len(t.arriving), maxStampCount)
+	for _, v := range t.arriving[:count] {
+		v.isArriving = false
+		if v.timestamp == 0 {
+			continue
+		}
+		if !v.isStamped {
+			v.stamp, v.isStamped = now, true
+			t.checkpoints.addValue(v)
+		}
+		t.deadlines.schedule(v)
+		t.checkpoints.followTTL(v.cell.Field.TTL, now)
+	}
+	t.arriving = dropFirst(t.arriving, count)
+}
+
+// dropFirst returns values without the first count, and frees an array that has become empty.
+func dropFirst(values []*heldValue, count int) []*heldValue {
+	clear(values[:count])
+	if count == len(values) {
+		return nil
+	}
+	return values[count:]
+}
+
+// expireDueValues logs each cell whole. A tile that lacks the write thus also learns what it has superseded.
+func (t *Tracker) expireDueValues(now time.Duration) {
+	var updates []section.Update
+	var due []*heldValue
+	record := []byte{byte(stored.RecordCells)}
+	for !t.isRecordPending && t.hasDueValue(now) && len(record) < t.recordBytes {
+		first := t.deadlines[0]
+		if first.isArriving {
+			// Its deadline is that of the write before.
+			t.deadlines.remove(first)
+			continue
+		}
+		c := first.cell
+		expired := c.Register().Expire(func(version cell.Version) bool {
+			v := t.values[valueKey{c, version.Origin}]
+			isDue := !v.isArriving && v.deadline <= now
+			if isDue {
+				t.deadlines.remove(v)
+				due = append(due, v)
+			}
+			return isDue
+		})
+		updates, record = append(updates, section.Update{Cell: c, Register: expired}), section.AppendStoredCell(record, c, expired)
+	}
+	if len(updates) == 0 {
+		return
+	}
+	t.isRecordPending = true
+	beganAt, byteCount := t.clock.Now, len(record)
+	t.owner.AppendRecord(record, func(err error) {
+		t.recordBytes = minRecordBytes
+		if err == nil && t.clock.Now-beganAt < stepInterval {
+			t.recordBytes = min(max(2*byteCount, minRecordBytes), maxRecordBytes)
+		}
+		t.finishExpiry(updates, due, err)
+	})
+}
+
+func (t *Tracker) hasDueValue(now time.Duration) bool {
+	return len(t.deadlines) > 0 && t.deadlines[0].deadline <= now
+}
+
+func (t *Tracker) finishExpiry(updates []section.Update, due []*heldValue, err error) {
+	t.isRecordPending = false
+	if t.owner == nil {
+		return
+	}
+	if err != nil {
+		for _, v := range due {
+			if v.isStamped {
+				t.deadlines.schedule(v)
+			}
+		}
+		t.timer.SetNoLaterThan(t.clock.Now + stepInterval)
+		return
+	}
+	for _, update := range updates {
+		t.owner.PublishExpiry(update)
+	}
+	if t.hasDueValue(t.tileTime.elapsed) {
+		t.timer.SetNoLaterThan(t.clock.Now + stepPause)
+	}
+}

@@ -70,6 +70,7 @@ func convertAbandonedCell(stored abandonment.Cell) *sheafv1.Cell {
 	shown := convertSibling(stored.Siblings[0])
 	converted := &sheafv1.Cell{
 		Strip: stored.Strip, Field: stored.Field, Key: stored.Key, Value: shown.Value, Version: shown.Version, Deleted: shown.Deleted,
+		Expired: shown.Expired, ObservedAtMs: shown.ObservedAtMs,
 	}
 	for _, sibling := range stored.Siblings[1:] {
 		converted.Conflicts = append(converted.Conflicts, convertSibling(sibling))
@@ -79,6 +80,7 @@ func convertAbandonedCell(stored abandonment.Cell) *sheafv1.Cell {
 
 func convertSibling(sibling cell.Sibling) *sheafv1.Conflict {
 	converted := &sheafv1.Conflict{Version: &sheafv1.Version{Timestamp: sibling.Timestamp, Origin: sibling.Origin}}
+	converted.Expired, converted.ObservedAtMs = sibling.IsExpired, sibling.ObservedAtMs
 	switch sibling.Value.Kind {
 	case cell.KindInteger:
 		converted.Value = client.Integer(sibling.Value.Integer())

@@ -7,7 +7,9 @@ type Sibling struct {
 	Timestamp uint64
 	Origin    string
 	Value     Value
-	Freshness
+	// ObservedAtMs and IsExpired are those of the entry's Freshness.
+	ObservedAtMs uint64
+	IsExpired    bool
 }
 
 // Compare returns a negative number if the rule prefers a to b. Both values must be in the same

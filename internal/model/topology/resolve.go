@@ -50,7 +50,8 @@ func (s *LocalStrip) AppendSiblings(siblings []cell.Sibling, field *Field, regis
 		if !entry.IsLive() {
 			continue
 		}
-		sibling := cell.Sibling{Timestamp: entry.Timestamp, Origin: s.Tile.Name, Value: entry.Value, Freshness: entry.Freshness}
+		sibling := cell.Sibling{Timestamp: entry.Timestamp, Origin: s.Tile.Name, Value: entry.Value}
+		sibling.ObservedAtMs, sibling.IsExpired = entry.ObservedAtMs, entry.IsExpired
 		if entry.Origin != own.Origin {
 			origin := s.FindOrigin(entry.Origin)
 			sibling.Origin = origin.Name

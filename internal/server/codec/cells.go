@@ -97,9 +97,6 @@ func appendSibling(buffer []byte, tags *siblingTags, content *node.Cell, sibling
 // appendSiblingMetadata appends the fields that do not depend on the value.
 func appendSiblingMetadata(buffer []byte, tags *siblingTags, sibling *cell.Sibling) []byte {
 	buffer = appendVersion(buffer, tags.version, sibling.Timestamp, sibling.Origin)
-	if sibling.Freshness == (cell.Freshness{}) {
-		return buffer
-	}
 	return appendUnlessZero(appendFlag(buffer, tags.expired, sibling.IsExpired), tags.observedAt, sibling.ObservedAtMs)
 }
 

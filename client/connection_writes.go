@@ -27,6 +27,10 @@ const (
 	// spare, so waiting would only add delay. If the smaller batches slow it, the wait returns
 	// (journal/write-path.md).
 	minBatchingRoundTrip = 4 * time.Millisecond
+	// A node whose fastest commit takes minDistance or more is remote, or its backups are. That part of the round trip shows no
+	// load, so it spaces the batches by only 1/batchesPerDistance of itself (journal/decisions/site-latency.md).
+	minDistance        = 5 * time.Millisecond
+	batchesPerDistance = 12
 	// maxBatchBytes is the size from which further writes leave in the next socket write, behind any other calls.
 	maxBatchBytes = 64 << 10
 )
@@ -64,12 +68,16 @@ type writeQueue struct {
 	roundTrip    time.Duration
 	sampledAt    time.Time
 	sampledCount uint64
+	// minRoundTrip is the shortest sample that has ended with a commit, or 0.
+	minRoundTrip time.Duration
 }
 
 // writeAttempt has no request once its outcome has been reported, and no size once it has been answered.
 type writeAttempt struct {
 	request *writeRequest
 	size    int
+	// isRepeated reports that the node may answer from a receipt, without a commit.
+	isRepeated bool
 }
 
 func appendWriteFrame(buffer []byte, request *writeRequest) []byte {
@@ -95,7 +103,7 @@ func (c *connection) startWrite(request *writeRequest) {
 	}
 	q := &c.writes
 	size, _ := q.unsent.Write(appendWriteFrame(q.unsent.AvailableBuffer(), request))
-	if q.attempts.push(writeAttempt{request, size}); q.attempts.len() == 1 {
+	if q.attempts.push(writeAttempt{request, size, request.isRepeated}); q.attempts.len() == 1 {
 		c.recordWriteProgress()
 	}
 	if c.scheduleSend(maxBatchDelay); !q.isMonitored {
@@ -107,7 +115,7 @@ func (c *connection) startWrite(request *writeRequest) {
 // scheduleSend makes the unsent frames leave with the next batch, at most maxDelay after the last. It needs the mutex.
 func (c *connection) scheduleSend(maxDelay time.Duration) {
 	q := &c.writes
-	delay := min(q.roundTrip/batchesPerRoundTrip, maxDelay)
+	delay := min(q.computeBatchInterval(), maxDelay)
 	if q.inFlightBytes == 0 || q.unsent.Len() >= maxDelayedBytes || q.roundTrip < minBatchingRoundTrip {
 		c.hasUnsent.Notify()
 	} else if remaining := delay - time.Since(q.sentAt); remaining <= 0 {
@@ -115,6 +123,21 @@ func (c *connection) scheduleSend(maxDelay time.Duration) {
 	} else if q.batchDelay == 0 || delay < q.batchDelay {
 		q.batchDelay = delay
 		c.batchTimer.Reset(remaining)
+	}
+}
+
+func (q *writeQueue) computeBatchInterval() time.Duration {
+	if q.minRoundTrip < minDistance {
+		return q.roundTrip / batchesPerRoundTrip
+	}
+	return q.minRoundTrip/batchesPerDistance + max(q.roundTrip-q.minRoundTrip, 0)/batchesPerRoundTrip
+}
+
+// addSample limits a sample, so that one stall does not start or prolong the batching.
+func (q *writeQueue) addSample(sample time.Duration, isCommit bool) {
+	q.roundTrip += (min(sample, 2*max(q.roundTrip, minBatchingRoundTrip)) - q.roundTrip) / 8
+	if isCommit && (q.minRoundTrip == 0 || sample < q.minRoundTrip) {
+		q.minRoundTrip = sample
 	}
 }
 
@@ -146,7 +169,7 @@ func (c *connection) completeWrite(index uint64, data []byte, response *sheafv1.
 	if err := (responseCodec{}).Unmarshal(data, response); err != nil {
 		return err
 	}
-	request, err := c.removeAttempt(index)
+	request, err := c.removeAttempt(index, response.Outcome == sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED)
 	if request != nil {
 		request.writer.finishAttempt(request, response, decodeWriteError(response), response.Outcome == sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED)
 	}
@@ -154,7 +177,7 @@ func (c *connection) completeWrite(index uint64, data []byte, response *sheafv1.
 }
 
 // removeAttempt returns nil for an attempt that was abandoned.
-func (c *connection) removeAttempt(index uint64) (*writeRequest, error) {
+func (c *connection) removeAttempt(index uint64, isCommitted bool) (*writeRequest, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	q, answered := &c.writes, writeAttempt{}
@@ -170,8 +193,7 @@ func (c *connection) removeAttempt(index uint64) (*writeRequest, error) {
 	}
 	c.recordWriteProgress()
 	if q.answerCount++; q.answerCount == q.sampledCount {
-		// A sample is limited, so that one stall does not start or prolong the batching.
-		q.roundTrip += (min(time.Since(q.sampledAt), 2*max(q.roundTrip, minBatchingRoundTrip)) - q.roundTrip) / 8
+		q.addSample(time.Since(q.sampledAt), isCommitted && !answered.isRepeated)
 	}
 	wasFull := q.inFlightBytes >= multiplex.WriteWindowBytes
 	if q.inFlightBytes -= answered.size; q.unsent.Len() > 0 && (wasFull || q.inFlightBytes == 0) {

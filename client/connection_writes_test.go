@@ -36,6 +36,30 @@ func TestRequestsAreHeldOnlyForASlowNode(t *testing.T) {
 	})
 }
 
+func TestDistanceHoldsRequestsLessThanLoad(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, test := range map[string]struct {
+		firstSample  time.Duration
+		isCommit     bool
+		laterSamples time.Duration
+		expected     time.Duration
+	}{
+		"remote":            {24 * millisecond, true, 24 * millisecond, 2 * millisecond},
+		"remote and busy":   {24 * millisecond, true, 36 * millisecond, 6 * millisecond},
+		"near and busy":     {2 * millisecond, true, 24 * millisecond, 8 * millisecond},
+		"remote, a refusal": {millisecond, false, 24 * millisecond, 2 * millisecond},
+	} {
+		queue := writeQueue{roundTrip: minBatchingRoundTrip}
+		queue.addSample(test.firstSample, test.isCommit)
+		for range 100 {
+			queue.addSample(test.laterSamples, true)
+		}
+		if actual := queue.computeBatchInterval().Round(10 * time.Microsecond); actual != test.expected {
+			t.Errorf("%s: batches are %v apart, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
 func startUnansweredConnection(t *testing.T) *connection {
 	c := newConnection(endpoint{}, time.Hour)
 	t.Cleanup(func() { c.fail(ErrClosed) })
@@ -61,10 +85,10 @@ func TestWritesStayWithinTheWindowAndAreAnsweredInAnyOrder(t *testing.T) {
 			if actual, expected := c.countSentWrites(), uint64(min(4+answerCount, 6)); actual != expected {
 				t.Fatalf("%d requests left after %d responses, expected %d", actual, answerCount, expected)
 			}
-			if request, err := c.removeAttempt(index); request != &requests[index] {
+			if request, err := c.removeAttempt(index, true); request != &requests[index] {
 				t.Fatalf("response %d went to another request, with error %v", index, err)
 			}
-			if _, err := c.removeAttempt(index); err == nil {
+			if _, err := c.removeAttempt(index, true); err == nil {
 				t.Fatalf("a second response to write %d was accepted", index)
 			}
 		}
@@ -76,7 +100,7 @@ func TestSilentWriteFailsAfterOneResponseTimeout(t *testing.T) {
 		c := startUnansweredConnection(t)
 		c.startWrite(&writeRequest{})
 		synctest.Wait()
-		if _, err := c.removeAttempt(0); err != nil {
+		if _, err := c.removeAttempt(0, true); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(c.responseTimeout / 10)

@@ -16,7 +16,7 @@ func TestSingleAttemptAwaitsTheResponseOfAReplacedTarget(t *testing.T) {
 		c.startWrite(request)
 		go writer.abandonAttempts(replaced)
 		time.Sleep(redirectTimeout - 1)
-		if actual, err := c.removeAttempt(0); actual != request {
+		if actual, err := c.removeAttempt(0, true); actual != request {
 			t.Errorf("the attempt was abandoned before redirectTimeout, with error %v", err)
 		}
 	})

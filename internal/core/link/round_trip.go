@@ -54,6 +54,9 @@ func (r *RoundTrip) SetPathDelay(sample time.Duration) {
 // PathDelay returns the round trip to a distant peer, which every timeout must exceed, or 0 for any other.
 func (r *RoundTrip) PathDelay() time.Duration { return r.pathDelay }
 
+// Minimum returns the shortest round trip of about the last minute, or 0 before the first.
+func (r *RoundTrip) Minimum() time.Duration { return r.minimum }
+
 // GetExpected returns the smoothed round trip, or more if the request and its reply may each meet a queue.
 func (r *RoundTrip) GetExpected() time.Duration {
 	return max(r.mean, r.minimum+2*r.link.queueDelay.peak)

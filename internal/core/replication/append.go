@@ -26,6 +26,8 @@ const (
 	maxBusyLazyBytes = 32 << 10
 	// maxHedgeDelay bounds what a paused or lossy primary adds to a typical commit.
 	maxHedgeDelay = 6 * time.Millisecond
+	// minDistanceDifference is what a nearer backup must save a commit to become the primary.
+	minDistanceDifference = 2 * time.Millisecond
 	// maxAppendsInFlight and maxAppendSize bound the bytes that one loss makes the owner send again.
 	maxAppendsInFlight = 2
 	maxAppendSize      = 256 << 10
@@ -225,14 +227,23 @@ func (b *backup) isBetterPrimary() bool {
 	return b.isReliable() && (b.received > max(o.primary.received, o.commitEnd) || b.received >= o.primary.next && b.isPreferredTo(o.primary))
 }
 
-// isPreferredTo follows the order of the placement unless one is unhealthy or b is much slower, so that the load
-// of each backup stays where the balancer has put it.
+// isPreferredTo follows the order of the placement unless one is unhealthy or nearer, or b is much slower, so that the
+// load of each backup stays where the balancer has put it.
 func (b *backup) isPreferredTo(other *backup) bool {
 	if b.isUnhealthy() != other.isUnhealthy() {
 		return other.isUnhealthy()
 	}
+	if b.isNearerThan(other) || other.isNearerThan(b) {
+		return b.isNearerThan(other) && b.roundTrip.GetExpected() <= other.roundTrip.GetExpected()
+	}
 	replicas := b.owner.log.route.Replicas
 	return b.isPlaced && slices.Index(replicas, b.node) < slices.Index(replicas, other.node) && b.roundTrip.GetExpected() <= 2*other.roundTrip.GetExpected()
+}
+
+// isNearerThan reports that other is remote, and that its distance exceeds that of b by an eighth and by more than a disk's jitter.
+func (b *backup) isNearerThan(other *backup) bool {
+	distance, otherDistance := b.roundTrip.Minimum(), other.roundTrip.Minimum()
+	return other.isRemote() && distance > 0 && otherDistance-distance >= max(distance/8, minDistanceDifference)
 }
 
 // choosePrimary replaces a primary that is late or cannot commit.

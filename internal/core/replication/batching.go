@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 )
 
 const (
@@ -13,6 +15,12 @@ const (
 	// commit. Such a node has pipelineFactor times as many batches and appends in flight (journal/write-stages.md).
 	minPipelinedCoreCount = 8
 	pipelineFactor        = 3
+	// A round trip of minRemoteRoundTrip or more, as between two sites, is mostly distance. Waiting for an answer would add up to
+	// half of it to a commit, so further batches leave batchesPerRoundTrip times in each (journal/decisions/site-latency.md).
+	minRemoteRoundTrip  = 5 * time.Millisecond
+	batchesPerRoundTrip = 8
+	// maxPipelinedBytes is the unacknowledged part of a log from which its appends wait for answers even then.
+	maxPipelinedBytes = 64 << 10
 	// distantBatchTimeout bounds the wait for a batch's answer from a distant node. A whole round trip in front of the
 	// record's own could exceed commitTimeout.
 	distantBatchTimeout = 100 * time.Millisecond
@@ -31,9 +39,28 @@ func (h *Host) scaleWindow(messageCount int) int {
 	return messageCount
 }
 
-// getAppendWindow returns the number of appends that one replica may have in flight.
-func (c *contact) getAppendWindow() int {
-	return c.host.scaleWindow(maxAppendsInFlight) * (1 + int(c.roundTrip.PathDelay()/distantBatchTimeout))
+// isRemote reports that even the fastest answers of the node take minRemoteRoundTrip.
+func (c *contact) isRemote() bool { return c.roundTrip.Minimum() >= minRemoteRoundTrip }
+
+// getAppendWindow returns the number of appends that the replica may have in flight.
+func (b *backup) getAppendWindow() int {
+	window := b.host.scaleWindow(maxAppendsInFlight) * (1 + int(b.roundTrip.PathDelay()/distantBatchTimeout))
+	if b.isRemote() && b.progress == backupReplicating && b.next-b.received < maxPipelinedBytes {
+		return window + batchesPerRoundTrip
+	}
+	return window
+}
+
+// getNextBatchTime returns when another batch may leave, unless an answer lets it leave sooner.
+func (c *contact) getNextBatchTime() time.Duration {
+	window := c.host.scaleWindow(maxBatchesInFlight)
+	switch {
+	case len(c.batches) < window:
+		return 0
+	case c.isRemote() && len(c.batches) < window+batchesPerRoundTrip:
+		return time.Duration(c.batches[len(c.batches)-1]) + c.roundTrip.Minimum()/batchesPerRoundTrip
+	}
+	return timer.Never
 }
 
 func (c *contact) getBatchTimeout() time.Duration {
@@ -48,21 +75,41 @@ func (c *contact) beginBatch(b *backup) bool {
 	h := c.host
 	switch {
 	case c.batchFlushCount == h.flushCount:
-	case len(c.batches) < h.scaleWindow(maxBatchesInFlight):
+	case c.getNextBatchTime() <= h.Clock.Now:
 		c.batches, c.batchFlushCount = append(c.batches, h.Clock.TakeUniqueTime()), h.flushCount
 	default:
 		if !b.isBlocked {
 			b.isBlocked, c.blocked = true, append(c.blocked, b)
 		}
-		c.batchTimer.SetNoLaterThan(time.Duration(c.batches[0]) + c.getBatchTimeout())
+		c.setBatchTimer()
 		return false
 	}
 	return true
 }
 
-// endBatches records that the appends up to requestTime are answered or overdue.
+func (c *contact) getBatchDeadline() time.Duration {
+	return time.Duration(c.batches[0]) + c.getBatchTimeout()
+}
+
+func (c *contact) setBatchTimer() {
+	c.batchTimer.SetNoLaterThan(min(c.getNextBatchTime(), c.getBatchDeadline()))
+}
+
+// handleBatchTimeout ends the batches in flight if they are overdue, and otherwise lets one more leave.
+func (c *contact) handleBatchTimeout() {
+	if c.getNextBatchTime() > c.host.Clock.Now {
+		c.batches = c.batches[:0]
+	}
+	c.endBatches(0)
+}
+
+// endBatches records that the appends up to requestTime are answered.
 func (c *contact) endBatches(requestTime uint64) {
-	if c.batches = slices.DeleteFunc(c.batches, func(first uint64) bool { return first <= requestTime }); len(c.batches) == c.host.scaleWindow(maxBatchesInFlight) {
+	c.batches = slices.DeleteFunc(c.batches, func(first uint64) bool { return first <= requestTime })
+	if c.getNextBatchTime() > c.host.Clock.Now {
+		if len(c.blocked) > 0 {
+			c.setBatchTimer()
+		}
 		return
 	}
 	for _, b := range c.blocked {

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"math"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
@@ -99,7 +98,7 @@ func (h *Host) getContact(id topology.NodeID) *contact {
 	h.Clock.Init(&c.linkTestTimer, c.continueLinkTest)
 	h.Clock.Init(&c.streamTimer, c.continueProbeStream)
 	h.Clock.Init(&c.idleTimer, c.checkIdle)
-	h.Clock.Init(&c.batchTimer, func() { c.endBatches(math.MaxUint64) })
+	h.Clock.Init(&c.batchTimer, c.handleBatchTimeout)
 	h.Clock.Init(&c.flushTimer, c.markDirty)
 	h.Clock.Init(&c.lazyTimer, c.sendLazyRecords)
 	// An earlier process of this node may have granted a lease until just before this one started.

@@ -38,10 +38,10 @@ type timedWrite struct {
 type regionalMeter struct {
 	city   *City
 	writes map[cell.Version]*timedWrite
-	// pending holds the writes of each key, in commit order.
+	// byKey holds the writes of each key in commit order, and seenCounts how many of them each watcher has had.
 	byKey      map[keyName][]cell.Version
 	seenCounts map[watchedKey]int
-	// commitTimes and readTimes hold how long each took beyond its floor.
+	// commitDelays holds how long each commit took beyond its floor.
 	commitDelays, readTimes []time.Duration
 	packetCount             int
 }
@@ -80,7 +80,7 @@ func (m *regionalMeter) Deliver(owner *sim.Node, event node.WatchEvent) {
 	if event.Status != node.StatusAgreed {
 		return
 	}
-	neighbour, _ := m.city.Gateways[owner.Local.RoutesByID[event.Overlap.NeighbourID].Tile].GetOwner()
+	neighbour, _ := m.city.Gateways[owner.Local.GetRoute(event.Overlap.NeighbourID).Tile].GetOwner()
 	for _, c := range event.Cells {
 		key := watchedKey{keyName{c.Strip.Name, c.Field.Name, c.Name}, event.Overlap}
 		for _, version := range m.byKey[key.keyName][m.seenCounts[key]:] {
@@ -135,6 +135,8 @@ func runRegionalCity(t testing.TB, seed uint64, tilesPerNode, nodeCount int, dur
 	settings, workload := sim.NewOptions(seed), bench.NewWorkload(40*nodeCount)
 	workload.Seed, workload.WideRate = seed, 0.4*float64(nodeCount)
 	settings.DiskLatency = sim.Latency{Min: diskLatency / 2, Max: diskLatency * 3 / 2}
+	// This applies until the sites' delays do. A shorter one would remain the nodes' minimum round trip for a minute.
+	settings.Network.Latency = sim.Latency{Min: getSiteRoundTrip("s1", "s2") / 2}
 	shape := generate.Options{Shape: generate.ShapeCity, TileCount: tilesPerNode * nodeCount, Seed: seed}
 	shape.Deployment = generate.Deployment{NodeCount: nodeCount, MachineCount: nodeCount, SiteCount: 3, GroupsNeighbours: true}
 	city, err := Start(t.Context(), shape, settings, workload)
@@ -164,6 +166,19 @@ func runRegionalCity(t testing.TB, seed uint64, tilesPerNode, nodeCount int, dur
 	}
 	maps.DeleteFunc(m.writes, func(_ cell.Version, write *timedWrite) bool { return write.sentAt == 0 })
 	return m
+}
+
+func TestCommitsAcrossSitesTakeOneRoundTripToTheNearestBackup(t *testing.T) {
+	t.Parallel()
+	m := runRegionalCity(t, 1, 10, 6, time.Second)
+	// A batch waits at most an eighth of the longest such round trip, 15 ms, and then for the disk write in flight.
+	if actual, limit := getPercentile(m.commitDelays, 99), 3*time.Millisecond; actual > limit {
+		t.Errorf("the p99 commit took %v longer than the floor, expected at most %v", actual, limit)
+	}
+	latencies, floors := m.listSamples("")
+	if actual, floor := getPercentile(latencies, 50), getPercentile(floors, 50); actual > floor*115/100 {
+		t.Errorf("the p50 write-to-agreed is %v, expected at most 1.15 times the floor of %v", actual, floor)
+	}
 }
 
 // BenchmarkRegionalLatency reports simulated milliseconds, beside those of the floor.

@@ -68,8 +68,6 @@ type testNode struct {
 	submitted         []func(*node.Node)
 	// maxIterationCPUTime shows a stall that the product causes, which takes no time on the fake clock.
 	maxIterationCPUTime time.Duration
-
-	isMemoryExhausted atomic.Bool
 }
 
 // Now is the server's clock.
@@ -87,8 +85,6 @@ func (n *testNode) Submit(function func(*node.Node)) {
 }
 
 func (n *testNode) NotifyAfterFlush(signal wait.Signal) { n.signals.Add(signal) }
-
-func (n *testNode) IsMemoryExhausted() bool { return n.isMemoryExhausted.Load() }
 
 func (n *testNode) RunTask(task func()) { task() }
 

@@ -3,8 +3,10 @@ package server
 import (
 	"slices"
 	"testing"
+	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
@@ -17,13 +19,18 @@ func TestStatusListsANodeAtItsMemoryLimitAndRequiresTheOtherMachines(t *testing.
 			requireNoError(t, err)
 			return status.Nodes
 		}
-		cluster.west.isMemoryExhausted.Store(true)
+		// The backups have no spare memory either, so the exhausted node keeps its tiles.
+		for _, backup := range []*testNode{cluster.central, cluster.east} {
+			backup.Submit(func(n *node.Node) { n.SetMemoryLimit(n.CountMemory() * 136 / 100) })
+		}
+		time.Sleep(3 * time.Second)
+		cluster.west.Submit(func(n *node.Node) { n.SetMemoryLimit(n.CountMemory() * 130 / 100) })
 		waitUntil(t, "the status lists only the exhausted node, which needs both other machines and has no writable tile", func() bool {
 			nodes := listNodes()
 			return len(nodes) == 1 && nodes[0].Detail == memoryLimitDetail && len(nodes[0].RequiredMachines) == 2 &&
 				nodes[0].RequiredMachines[nodes[0].Machine] == "" && len(nodes[0].Tiles) > 0 && !slices.ContainsFunc(nodes[0].Tiles, (*sheafv1.TileStatus).GetWritable)
 		})
-		cluster.west.isMemoryExhausted.Store(false)
+		cluster.west.Submit(func(n *node.Node) { n.SetMemoryLimit(0) })
 		waitUntil(t, "the status lists no node", func() bool { return len(listNodes()) == 0 })
 	})
 }

@@ -176,6 +176,8 @@ func (o metricOutput) sendSummary(summary *node.Summary) {
 	o.sendGauge("sheaf_cells", "Cells that the node's tiles hold.", float64(summary.CellCount))
 	o.sendGauge("sheaf_conflicted_cells", "Cells of the node's tiles that have concurrent writes, or readings beyond their tolerance.", float64(summary.ConflictCount))
 	o.sendGauge("sheaf_log_bytes", "Size of the replicated logs in memory.", float64(summary.LogBytes))
+	o.sendGauge("sheaf_memory_capacity_bytes", "Memory for logs, cells and their reservations.", float64(summary.MemoryCapacityBytes))
+	o.sendGauge("sheaf_memory_free_bytes", "Unused part of that capacity. From 0, the node's tiles accept only deletes.", float64(summary.MemoryFreeBytes))
 	o.sendGauge("sheaf_history_bytes", "Size of the superseded cell states that serve atVersion.", float64(summary.HistoryBytes))
 	o.sendGauge("sheaf_uncommitted_bytes", "Size of the writes that wait for their commit.", float64(summary.PendingWriteBytes))
 	o.sendGauge("sheaf_watches", "Open watches.", float64(summary.WatchCount))

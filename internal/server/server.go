@@ -48,8 +48,6 @@ type Backend interface {
 	// NotifyAfterFlush notifies signal once the node has handled its present inputs, so that their results share one wake-up
 	// and one write of each connection (journal/write-stages.md). Only code that runs in the event loop may call it.
 	NotifyAfterFlush(signal wait.Signal)
-	// IsMemoryExhausted returns the last argument of Node.SetMemoryExhausted. Any goroutine may call it.
-	IsMemoryExhausted() bool
 }
 
 // Config holds the settings of a server.

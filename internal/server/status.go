@@ -93,7 +93,7 @@ func (s *Server) runSurvey(ctx context.Context, request *node.SurveyRequest) (no
 	if result.IsRedundant && s.checkStorage != nil {
 		result.IsRedundant = s.checkStorage(ctx) == nil
 	}
-	if s.backend.IsMemoryExhausted() {
+	if result.IsMemoryExhausted() {
 		markMemoryExhausted(&result, s.owners.Topology())
 	}
 	return result, err

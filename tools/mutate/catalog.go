@@ -18,7 +18,7 @@ const (
 var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations, purgeMutations, lineageMutations,
 	recoveryMutations, diskLossMutations, failoverMutations,
 	abandonmentMutations, siteMutations, upgradeMutations, orderMutations, saveMutations, restoreMutations, districtMutations,
-	readingMutations)
+	readingMutations, memoryMutations)
 
 // secondGuards holds, by mutation name, the edits that remove a guard in another file which would mask the bug.
 var secondGuards = map[string][]edit{

@@ -6,7 +6,7 @@ import { formatAmount, formatCount } from "./format";
 import { TileCondition, type Probe, type TileReport } from "./model";
 
 /** The CSS classes of the kinds of activity that make no progress. */
-const waitingClasses: Record<string, string> = { wait: "unsettled", blocked: "failure" };
+const waitingClasses: Record<string, string> = { wait: "unsettled", blocked: "failure", memory: "unsettled" };
 
 const renderBadge = (text: string, className: string) => createElement("span", `badge ${className}`, text);
 

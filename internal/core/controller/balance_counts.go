@@ -24,7 +24,7 @@ func (b *balancer) evenCounts(p *plan, machines, usable []*machineModel) {
 		for target.ownedCount < meanCount && b.canMove(target) {
 			donor := slices.MaxFunc(machines, func(a, b *machineModel) int { return a.ownedCount - b.ownedCount })
 			tiles := b.listMovable(p, donor)
-			if donor.ownedCount <= target.ownedCount+1 || len(tiles) == 0 {
+			if donor.ownedCount <= target.ownedCount+1 || len(tiles) == 0 || !tiles[len(tiles)-1].fitsOnMachine(target) {
 				break
 			}
 			b.move(p, tiles[len(tiles)-1], donor, target)

@@ -99,7 +99,7 @@ func (b *balancer) chooseExchanged(p *plan, load float64, donor, target *machine
 	for _, tile := range b.listMovable(p, target) {
 		movedLoad := b.getMovedLoad(p, tile, donor)
 		exchangedLoad = movedLoad * target.speed / donor.speed
-		if b.hasLeft(tile, donor) || exchangedLoad > load/2 || movedLoad < refinedDeviation*target.load/2 {
+		if b.hasLeft(tile, donor) || !tile.fitsOnMachine(donor) || exchangedLoad > load/2 || movedLoad < refinedDeviation*target.load/2 {
 			continue
 		}
 		if predicted-movedLoad/target.capacity >= b.mean/stopRatio {
@@ -140,7 +140,7 @@ func (b *balancer) chooseTarget(p *plan, tile tileModel, load float64, donor *ma
 				cost -= b.mean / 2
 			}
 		}
-		if target != donor && b.canMove(target) && (best == nil || cost < bestCost) {
+		if target != donor && b.canMove(target) && tile.fitsOnMachine(target) && (best == nil || cost < bestCost) {
 			best, bestCost = target, cost
 		}
 	}
@@ -230,7 +230,8 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 			tiles := b.listMovable(p, donor)
 			index := slices.IndexFunc(tiles, func(tile tileModel) bool {
 				load := float64(tile.report.Load) / 1e6
-				return load >= donor.getMinTileLoad() && !b.hasLeft(tile, target) && target.predictUtilization(load, donor) <= min(b.mean, (donor.load-load)/donor.capacity)
+				return load >= donor.getMinTileLoad() && !b.hasLeft(tile, target) && tile.fitsOnMachine(target) &&
+					target.predictUtilization(load, donor) <= min(b.mean, (donor.load-load)/donor.capacity)
 			})
 			if index >= 0 {
 				b.move(p, tiles[index], donor, target)
@@ -287,6 +288,7 @@ func (b *balancer) move(p *plan, tile tileModel, donor, target *machineModel) {
 	donor.load, donor.ownedCount = donor.load-load, donor.ownedCount-1
 	target.load, target.ownedCount, goal.load, goal.replicaCount = target.load+addedLoad, target.ownedCount+1, goal.load+addedLoad, goal.replicaCount+1
 	p.edit(tile.Tile).Goal = goal.ID
+	goal.spareBytes -= tile.getMoveBytes(goal)
 	p.moveCount++
 	b.movedAt[tile.Tile], b.leftAt[residence{tile.Tile, donor.name}] = p.Clock.Now, p.Clock.Now
 	delete(b.movable, donor)

@@ -14,11 +14,13 @@ type replicaRequest struct {
 	// avoided, unless 0, is a node whose machine must not get it. Its site may.
 	avoided topology.NodeID
 	near    topology.NodeID
+	// byteCount is the memory that it needs.
+	byteCount int64
 }
 
 // requestInsteadOf returns the request for a replica of t on another machine than removed, which may be 0.
 func (t tileModel) requestInsteadOf(removed topology.NodeID) replicaRequest {
-	return replicaRequest{kept: t.listOthers(removed), avoided: removed, near: t.report.owner}
+	return replicaRequest{kept: t.listOthers(removed), avoided: removed, near: t.report.owner, byteCount: t.getReplicaBytes()}
 }
 
 // listOthers returns the replicas of t except excluded.
@@ -49,7 +51,7 @@ func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, request rep
 		return nil
 	}
 	candidates := placement.Select(p.nodeList, 0, func(node *nodeModel) bool {
-		return isCandidate(node) && (avoided == nil || node.machine != avoided.machine)
+		return isCandidate(node) && node.hasSpareBytes(request.byteCount) && (avoided == nil || node.machine != avoided.machine)
 	})
 	meanCount := float64((topology.BackupCount+1)*p.state.Placements.Len()) / float64(len(p.nodeList))
 	partners := p.findPartners(request.near)

@@ -221,7 +221,7 @@ func (c *Controller) describeDrain(name string) (tileCount int, detail string) {
 		case isOwned:
 			ownedCount++
 			for _, voter := range voters {
-				if !voter.IsIn(name) && c.nodes[voter.ID].IsOwnerMemoryExhausted {
+				if !voter.IsIn(name) && (c.nodes[voter.ID].IsOwnerMemoryExhausted || slices.Contains(report.Memory.Lacking, voter.ID)) {
 					exhaustedNode = voter
 				}
 			}
@@ -234,7 +234,7 @@ func (c *Controller) describeDrain(name string) (tileCount int, detail string) {
 	}
 	detail = fmt.Sprintf("%s still owns %d tiles, and %d others lack two ready, healthy replicas on machines that are not drained", subject, ownedCount, neededCount)
 	if exhaustedNode != nil {
-		detail += fmt.Sprintf("; node %q takes no tile, because it has reached its memory limit", exhaustedNode.Name)
+		detail += fmt.Sprintf("; node %q cannot take them within its memory limit", exhaustedNode.Name)
 	}
 	return ownedCount + neededCount, detail
 }
@@ -264,8 +264,8 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 		return nil, fmt.Sprintf("waiting for node %q, which is unhealthy (%v)", node.Name, c.nodes[node.ID].Health), nil
 	case placement.Goal == node.ID && placement.SkipsReturnDelay:
 		return nil, fmt.Sprintf("waiting for node %q to copy the log of tile %q and take it over", node.Name, route.Tile), nil
-	case !target.acceptsTiles():
-		return nil, fmt.Sprintf("waiting for node %q, which has reached its memory limit", node.Name), nil
+	case !target.acceptsTiles() || report != nil && !(tileModel{placement, report}).fitsOn(target):
+		return nil, fmt.Sprintf("waiting for node %q, whose memory limit leaves no room for tile %q", node.Name, route.Tile), nil
 	}
 	placement = p.edit(route.ID)
 	placement.Goal, placement.SkipsReturnDelay = node.ID, true

@@ -48,7 +48,8 @@ func (p *plan) returnToIntended(tile tileModel) bool {
 	}
 	for _, node := range missing {
 		substitutes := slices.DeleteFunc(slices.Clone(tile.Replicas), func(id topology.NodeID) bool {
-			return !node.acceptsTiles() || slices.Contains(tile.IntendedReplicas, id) || !p.canPlace(node, tile.listOthers(id))
+			return !node.acceptsTiles() || !node.hasSpareBytes(tile.getReplicaBytes()) ||
+				slices.Contains(tile.IntendedReplicas, id) || !p.canPlace(node, tile.listOthers(id))
 		})
 		if len(substitutes) > 0 {
 			p.note(tile.Tile, kindMove, "returning replicas to the machines that held them before a repair", 0)

@@ -70,6 +70,8 @@ type nodeModel struct {
 	// retiring, and isEligible that it is not drained either, so that it may get replicas.
 	isAlive, isUsable, isEligible, isRetiring bool
 	isMemoryExhausted                         bool
+	// spareBytes is the memory that the plan may still give it.
+	spareBytes int64
 }
 
 // acceptsTiles reports that the node is eligible, and that its own tiles accept writes.
@@ -128,6 +130,7 @@ func (c *Controller) newPlan() *plan {
 	for placement := range c.state.Placements.Values() {
 		p.addPlacement(placement)
 	}
+	p.reserveRunningMoves()
 	// A machine whose replicas have all been rebuilt elsewhere may stay silent for ever.
 	for _, machine := range p.machines {
 		if machine.isSilent && machine.replicaCount > 0 {
@@ -163,7 +166,7 @@ func (p *plan) addNodes() {
 		node.isAlive = record.receivedAt > record.reportedSilentAt && p.Clock.Now-record.receivedAt <= maxReportAge
 		node.isUsable = node.isAlive && record.Health == wire.Healthy && !node.isRetiring
 		node.isEligible = node.isUsable && !p.local.IsDrained(peer)
-		node.isMemoryExhausted = record.IsOwnerMemoryExhausted
+		node.isMemoryExhausted, node.spareBytes = record.IsOwnerMemoryExhausted, record.getSpareBytes()
 		p.nodeList, p.nodesByID[peer.ID], machine.nodes = append(p.nodeList, node), node, append(machine.nodes, node)
 		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))
 		machine.isSilent = machine.isSilent || !node.isAlive || record.Health != wire.Healthy
@@ -238,6 +241,12 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 	// A ready voter that returns needs no copy.
 	if keptCount < 2 || added != nil && !tile.isReady(added.ID) && (added.copyCount >= maxNodeCopyCount || !p.hasCopySlot(tile)) {
 		return false
+	}
+	if added != nil && !tile.isReady(added.ID) {
+		if !added.hasSpareBytes(tile.getReplicaBytes()) {
+			return false
+		}
+		added.spareBytes -= tile.getReplicaBytes()
 	}
 	if previous := p.nodesByID[tile.Added]; previous != nil {
 		previous.copyCount--

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/memory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -64,8 +65,8 @@ type Reporter struct {
 	// HasCurrentState reports that a confirmed controller has answered this process, and that the node has
 	// stored the revision which it showed then.
 	HasCurrentState bool
-	// IsOwnerMemoryExhausted is the value of wire.Report.IsOwnerMemoryExhausted.
-	IsOwnerMemoryExhausted bool
+	// Memory is the node's ledger.
+	Memory *memory.Ledger
 	// MaxVersion is the value of wire.Report.MaxVersion.
 	MaxVersion version.Cluster
 	// stateMinEpoch and durableRevision are the values of wire.Report.StateMinEpoch and DurableRevision.
@@ -128,7 +129,7 @@ type activity struct {
 func NewReporter(l *link.Link, clock *timer.Clock, owners *directory.Directory, source Source, random *rand.Rand) *Reporter {
 	// Sequences begin at random, so that an answer to an earlier process does not pass for one to this.
 	r := &Reporter{link: l, clock: clock, directory: owners, source: source, random: random, firstSequence: random.Uint64N(1<<48) + 1}
-	r.sent.Sequence = r.firstSequence - 1
+	r.sent.Sequence, r.Memory = r.firstSequence-1, new(memory.Ledger)
 	clock.Init(&r.timer, r.check)
 	return r
 }
@@ -242,8 +243,8 @@ func (r *Reporter) makeReport() wire.Report {
 	report := wire.Report{
 		Load: uint64(r.backupUsage.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed),
 		BusyShare: uint64(r.busyShare.value), StateMinEpoch: r.stateMinEpoch, Health: r.health, Tiles: r.source.ListOwnedTiles(),
-		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.IsOwnerMemoryExhausted, DurableRevision: r.durableRevision, PairedVoters: r.pairedVoters,
-		MaxVersion: r.MaxVersion,
+		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.Memory.IsExhausted(), DurableRevision: r.durableRevision, PairedVoters: r.pairedVoters,
+		MaxVersion: r.MaxVersion, Memory: describeMemory(r.Memory),
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]
@@ -265,7 +266,7 @@ func differsBy(previous, current uint64, fraction float64) bool {
 
 func hasChanged(previous, current *wire.Report) bool {
 	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) || previous.HasCurrentState != current.HasCurrentState ||
-		previous.IsOwnerMemoryExhausted != current.IsOwnerMemoryExhausted ||
+		hasMemoryChanged(previous, current) ||
 		previous.StateMinEpoch != current.StateMinEpoch || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
 		return a.Tile == b.Tile && a.OwnerEpoch == b.OwnerEpoch && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
 			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)

@@ -191,6 +191,9 @@ func (p *plan) findOutgoingVoter(tile tileModel, failed topology.NodeID) *nodeMo
 func (p *plan) findFailedReplica(tile tileModel) (failed *nodeModel, since time.Duration, condition string) {
 	if slices.Contains(tile.Replicas, tile.report.Silent) {
 		failed, since, condition = p.nodesByID[tile.report.Silent], tile.report.silentSince, "silent"
+		if tile.report.Memory.IsSilentSuspended {
+			condition = "out of memory"
+		}
 	}
 	for _, id := range tile.Replicas {
 		// An unhealthy replica that is silent now and then must not restart its delay.
@@ -212,8 +215,11 @@ func (p *plan) retire(tile tileModel) bool {
 	slices.SortStableFunc(retiring, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
 	for _, id := range retiring {
 		others := tile.listOthers(id)
-		target := p.chooseReplica(replicaRequest{kept: others, near: tile.report.owner})
+		target := p.chooseReplica(replicaRequest{kept: others, near: tile.report.owner, byteCount: tile.getReplicaBytes()})
 		if target != nil || len(retiring) == 1 && len(others) >= p.countRemainingMachines() {
+			if id == tile.report.owner && p.addSuccessor(tile) {
+				return true
+			}
 			if id == tile.report.owner {
 				if p.preferAnother(tile); !tile.SkipsReturnDelay {
 					p.edit(tile.Tile).SkipsReturnDelay = true
@@ -281,8 +287,8 @@ func (p *plan) preferAnother(tile tileModel) {
 	isSuitable := func(id topology.NodeID) bool {
 		return id != tile.report.owner && p.nodesByID[id].isEligible && tile.isReady(id)
 	}
-	index := slices.IndexFunc(tile.Replicas, func(id topology.NodeID) bool { return isSuitable(id) && p.nodesByID[id].acceptsTiles() })
-	if index < 0 || tile.SkipsReturnDelay && isSuitable(tile.Replicas[0]) {
+	index := slices.IndexFunc(tile.Replicas, func(id topology.NodeID) bool { return isSuitable(id) && p.canSucceed(tile, id) })
+	if index < 0 {
 		index = slices.IndexFunc(tile.Replicas, isSuitable)
 	}
 	if index > 0 {
@@ -303,6 +309,12 @@ func (p *plan) approachGoal(tile tileModel) {
 	if !p.canEverMove(tile.Placement, goal) {
 		p.note(tile.Tile, kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, clusterstate.ThirdMachineAdvice), 0)
 		p.endMove(tile)
+		return
+	}
+	if p.lacksMemoryForMove(tile, goal) {
+		if !tile.SkipsReturnDelay {
+			p.endMove(tile)
+		}
 		return
 	}
 	goal.machine.isChanging, owner.machine.isChanging = true, true
@@ -373,6 +385,7 @@ const (
 	kindRetire  = "remove"
 	kindWait    = "wait"
 	kindBlocked = "blocked"
+	kindMemory  = "memory"
 )
 
 // Activity is something that the controller does or waits for.
@@ -415,6 +428,7 @@ func (p *plan) listActivities() []Activity {
 	if p.unreportedCount > 0 {
 		p.noted = append(p.noted, Activity{kindWait, "no owner has reported these tiles", p.unreportedCount})
 	}
+	p.noteShortfalls()
 	if p.isMassFailure() {
 		p.noted = append(p.noted, Activity{Kind: kindWait, Detail: p.describeMassFailure()})
 	}

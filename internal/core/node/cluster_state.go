@@ -110,10 +110,9 @@ func (n *eventHandler) HandleState(previous *topology.Local) {
 }
 
 // PrepareDefinition implements definitions.Node. A tile that the node serves first loads its log with the new definition.
-// A node at its memory limit cannot hold both copies, so its tile pauses for the rest of the load instead.
 func (n *eventHandler) PrepareDefinition(definition *topology.LocalTile) bool {
-	if !n.tiles.Owns(definition.ID) || n.installed.Local.GetRoute(definition.ID).Definition != definition.Definition || n.tiles.IsMemoryExhausted {
+	if !n.tiles.Owns(definition.ID) || n.installed.Local.GetRoute(definition.ID).Definition != definition.Definition {
 		return true
 	}
-	return n.host.GetLog(definition.ID).Preload(definition, func() replication.StateMachine { return n.tiles.NewStateMachine(definition) })
+	return n.host.GetLog(definition.ID).PrepareReload(definition, func() replication.StateMachine { return n.tiles.NewStateMachine(definition) })
 }

@@ -96,6 +96,8 @@ type Config struct {
 
 	// HistoryBytes limits the superseded cell states that serve atVersion and rounds in flight.
 	HistoryBytes int
+	// MemoryLimitBytes is the memory of the whole process, or 0 for no limit. Package memory divides it.
+	MemoryLimitBytes int64
 	// ScanCellCount is the number of cells that a read, a watch's snapshot or a search visits before the node does other
 	// work. A larger value ends them a little sooner, and delays the commits and probes behind them.
 	ScanCellCount int

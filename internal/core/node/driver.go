@@ -65,8 +65,15 @@ type Summary struct {
 	tile.Statistics
 	replication.Counters
 	LogBytes, HistoryBytes, PendingWriteBytes, DiskWriteCount uint64
+	// MemoryFreeBytes is the part of MemoryCapacityBytes that the node's tiles may still take. Both are 0 without a limit.
+	MemoryCapacityBytes, MemoryFreeBytes int64
 	// MaxBroadcastHopCount is the most hops that a received broadcast had travelled.
 	MaxBroadcastHopCount uint64
+}
+
+// IsMemoryExhausted reports that the node's tiles accept only deletes.
+func (s *Summary) IsMemoryExhausted() bool {
+	return s.MemoryCapacityBytes != 0 && s.MemoryFreeBytes <= 0
 }
 
 // Traffic counts what one class has sent, with wire.PacketOverhead for each packet.

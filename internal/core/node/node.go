@@ -47,6 +47,7 @@ type Node struct {
 	// err is set once the node has stopped.
 	err error
 
+	memory      memoryAccount
 	store       *section.Store
 	link        *link.Link
 	disk        *groupcommit.Writer
@@ -82,6 +83,7 @@ func New(config Config) *Node {
 	n.installed = definitions.NewInstaller(local, (*eventHandler)(n), &n.clock, config.Logger)
 	n.judge = identity.NewJudge((*eventHandler)(n), &n.clock, config.Logger)
 	n.judge.Expect(config.Expectation)
+	n.memory.SetLimit(config.MemoryLimitBytes)
 	n.store = section.NewStore(local, &n.clock)
 	n.store.HistoryLimit, n.store.ScanCellCount = config.HistoryBytes, config.ScanCellCount
 	nonce := n.random.Uint64() | 1
@@ -94,6 +96,7 @@ func New(config Config) *Node {
 		Topology: local, Logger: config.Logger, Application: (*eventHandler)(n), Clock: &n.clock, Link: n.link, Disk: n.disk, Random: n.random, Nonce: nonce,
 		Health: n.health, MinPreloadBytes: config.MinPreloadBytes, FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
 		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups, CoreCount: config.CoreCount,
+		Memory: &n.memory.Ledger,
 	})
 	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))
 	n.engine = agreement.NewEngine(agreement.Options{
@@ -103,14 +106,14 @@ func New(config Config) *Node {
 	})
 	n.tiles = tile.NewHost(tile.Options{
 		Settings: config.Settings, Node: (*eventHandler)(n), Clock: &n.clock, Random: n.random, Installed: n.installed, Store: n.store, Link: n.link,
-		Logs: n.host, Directory: n.directory, Engine: n.engine, HeartbeatInterval: config.HeartbeatInterval,
+		Logs: n.host, Directory: n.directory, Engine: n.engine, HeartbeatInterval: config.HeartbeatInterval, Memory: &n.memory.Ledger,
 		CheckOffset: time.Duration(nonce % uint64(agreement.MaxCheckInterval)),
 	})
 	n.broadcaster = n.tiles.Broadcaster
 	n.abandonment = n.newAbandonmentGuard()
 	n.syncer = statesync.New(n.link, &n.clock, (*eventHandler)(n), nonce)
 	n.reporter = controller.NewReporter(n.link, &n.clock, n.directory, (*reportSource)(n), n.random)
-	n.reporter.MaxVersion = config.MaxClusterVersion
+	n.reporter.MaxVersion, n.reporter.Memory = config.MaxClusterVersion, &n.memory.Ledger
 	n.setTiles()
 	n.checkpointer.node = n
 	return n
@@ -226,6 +229,7 @@ func (n *Node) flush(defersDatagrams bool) Output {
 func (n *Node) advance() {
 	n.link.SendFragments()
 	n.store.TrimHistory()
+	n.countMemoryIfDue()
 	n.broadcaster.Flush()
 	n.engine.Flush()
 	for pass := 0; pass < maxLoopbackPasses && n.link.HasLoopback(); pass++ {

@@ -184,6 +184,9 @@ func (n *Node) Summarize() Summary {
 	summary.Revision, summary.Generation = n.installed.Local.Revision, n.installed.Local.Generation
 	summary.LogBytes, summary.PendingWriteBytes = n.host.CountBytes(), n.host.CountPendingBytes()
 	summary.Counters, summary.DiskWriteCount = n.host.Counters, n.disk.WriteCount
+	if n.memory.HasLimit() {
+		summary.MemoryCapacityBytes, summary.MemoryFreeBytes = n.memory.GetCapacity(), n.memory.GetFreeBytes()
+	}
 	summary.MaxBroadcastHopCount = uint64(n.broadcaster.MaxHopCount)
 	for class, budget := range n.link.Budgets {
 		summary.Traffic[class] = Traffic{budget.SentBytes, budget.SentPackets, uint64(budget.Bytes.Rate), uint64(budget.Packets.Rate)}

@@ -66,10 +66,11 @@ type backupSummary struct {
 	progress            backupState
 	nonce               uint64
 	isInstalled, canOwn bool
+	memory              wire.ReplicaMemory
 }
 
 func (b *backup) summarize() backupSummary {
-	return backupSummary{b.progress, b.nonce, b.isInstalled, b.canOwn}
+	return backupSummary{b.progress, b.nonce, b.isInstalled, b.canOwn, b.memory}
 }
 
 func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
@@ -80,6 +81,7 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 	}
 	b.nonce, b.ack, b.canOwn, b.isInstalled, b.ackedRequestTime, b.timeoutCount = nonce, ack.Grant, ack.CanOwn, ack.IsInstalled, ack.RequestTime, 0
 	b.isChanging, b.preload.isComplete = ack.IsChanging, ack.IsPreloaded
+	b.recordMemory(ack)
 	if b.hasHeader = !ack.NeedsHeader; ack.NeedsHeader {
 		b.isDue, b.inFlight = true, b.inFlight[:0]
 		if previous != backupSilent {
@@ -92,6 +94,10 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 		b.next, b.rewindTime, b.isDue = ack.Next, b.host.Clock.LastUniqueTime, b.isDue || ack.Next < end
 	}
 	b.received, b.next = ack.Next, max(b.next, ack.Next)
+	if (b.isSuspended || b.memory.LacksLogMemory) && b.updateSuspension(ack.Next) {
+		b.isDue = false
+		return
+	}
 	switch {
 	case previous == backupSilent && b.host.Clock.Now-time.Duration(ack.RequestTime) >= reachTimeout:
 		// A record would miss its commit timeout, so the replica stays silent.

@@ -67,8 +67,11 @@ type backup struct {
 	catchUpEnd                         uint64
 	pacing                             pacing
 	preload                            preloadRequest
-	preloadBackoff                     preloadBackoff
 	lagLimit                           lagLimit
+	// memory is from its latest acknowledgement. isSuspended implies backupSilent; see memory_limit.go.
+	memory       wire.ReplicaMemory
+	isSuspended  bool
+	announcement announcement
 
 	// isDue makes the next Flush send an append even if it is empty or the replica is the secondary.
 	// isBlocked and isLazy mark its membership in the lists of its contact.
@@ -269,6 +272,9 @@ func (b *backup) sendRecords() {
 	}
 	log := &b.owner.log.log
 	b.next = max(b.next, log.start)
+	if b.memory.LacksLogMemory && !b.isSuspended {
+		b.updateSuspension(b.next)
+	}
 	withheldBytes := b.advancePacing()
 	for len(b.inFlight) < b.getAppendWindow() && !b.transfer.IsActive() {
 		size := log.end - b.next - min(withheldBytes, log.end-b.next)

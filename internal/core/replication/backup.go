@@ -78,9 +78,10 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		h.Application.ObserveOwner(l.tile, from.node.ID, header.OwnerEpoch)
 	}
 	ack.CanOwn, ack.IsChanging = l.canOwn(), ack.IsInstalled && l.header.IsChanging()
-	if request.Preloads && ack.CanOwn && ack.IsInstalled {
+	if request.Preloads && ack.CanOwn && ack.IsInstalled && (!l.lacksContentMemory() || from.isLeaving() && l.hasMemoryToLoad()) {
 		ack.IsPreloaded = l.Preload(h.Topology.TilesByID[l.tile], l.newStateMachine)
 	}
+	ack.Memory = l.describeMemory(&request, &ack)
 	h.pendingAcks.Add(pendingAck{from.contact, ack, h.Clock.Now})
 	return nil
 }
@@ -226,6 +227,7 @@ func (l *Log) describe(query *wire.Query) *wire.Answer {
 		Tile: l.tile, Round: query.Round, Fence: l.fence, MinEpoch: l.getMinEpoch(), Log: l.getState(), DiskID: h.diskID, Lost: l.lost,
 		IsOwner: l.owner != nil, HasHadOwner: l.hasHadOwner, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase > phaseMinEpoch,
 		CanOwn: l.canOwn() && !h.Topology.IsDrained(h.Topology.Self) && l.isHealthyEnough(), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
+		Memory:      wire.ReplicaMemory{LacksContentMemory: l.lacksContentMemory()},
 		MinRevision: l.getMinRevision(), Placement: l.listPlacement(), IsFounder: h.isFounder && l.route != nil && l.route.IsNew && l.route.CreatedRevision == 0,
 		Comparison: l.makeComparison(query.Committed), IsDiskTrusted: h.TrustLocalDisk, SenderTime: h.getSenderTime(),
 	}

@@ -17,6 +17,8 @@ const (
 	HandoverShutdown
 	HandoverUnhealthy
 	HandoverCutLink
+	// HandoverMemory gives a tile to a backup because its owner lacks memory.
+	HandoverMemory
 	// HandoverReload keeps the tile on its node, with a new definition.
 	HandoverReload
 	ChangeCauseCount
@@ -26,7 +28,7 @@ var changeCauseNames = [ChangeCauseCount]string{
 	FailoverSteppedDown: "failover_stepped_down", FailoverSilent: "failover_silent", FailoverRestarted: "failover_restarted",
 	HandoverReturn: "handover_return", HandoverMove: "handover_move", HandoverDrain: "handover_drain",
 	HandoverShutdown: "handover_shutdown", HandoverUnhealthy: "handover_unhealthy", HandoverCutLink: "handover_cut_link",
-	HandoverReload: "handover_reload",
+	HandoverMemory: "handover_memory", HandoverReload: "handover_reload",
 }
 
 func (c ChangeCause) String() string { return changeCauseNames[c] }
@@ -45,6 +47,8 @@ func (o *Owner) classifyHandover() ChangeCause {
 		return HandoverReload
 	case h.Topology.IsDrained(h.Topology.Self):
 		return HandoverDrain
+	case o.shouldEvacuate():
+		return HandoverMemory
 	case l.isPlaced && l.route.Node.ID == o.firstPreferred:
 		return HandoverReturn
 	}

@@ -44,6 +44,8 @@ type contact struct {
 	// baselineProbeTime is that of the last probe that was sent only to renew baseline.
 	baseline          baseline
 	baselineProbeTime uint64
+	// hasUnansweredAnnouncement reports that some backup's announcement has a requestTime.
+	hasUnansweredAnnouncement bool
 	// leavingNonce is that of its process which is shutting down, or 0.
 	leavingNonce uint64
 	// lastRequestTime is that of the latest probe or append, and lastProbeTime that of the latest probe.

@@ -432,6 +432,7 @@ func (e *election) defersToOthers() bool {
 		c := l.host.getContact(v.Node)
 		v.CanOwn = v.CanOwn && c.leavingNonce != v.Nonce && !c.isSilent()
 	}
+	passOverVotersWithoutMemory(&e.Ballot)
 	rank := rankCandidate(&e.Ballot, l.scoreCandidate, successor, l.route.Node.ID)
 	if c := l.host.getContact(successor); c != nil && e.FindVote(successor) == nil && !c.isSilent() {
 		c.suspect()

@@ -90,10 +90,17 @@ func (c *contact) sendProbe() {
 // sendUntrackedProbe returns the request time of a probe on whose answer the failure detection does not rely.
 func (c *contact) sendUntrackedProbe() uint64 {
 	h := c.host
-	probe := wire.Probe{IsRepeated: c.missCount >= c.getOverdueMissCount(), IsLeaving: h.isLeaving, RequestTime: h.Clock.TakeUniqueTime(), RoundTrip: c.roundTrip.GetExpected()}
+	probe := c.makeProbe()
 	h.message = probe.Append(h.message[:0])
 	c.send(h.message)
 	return probe.RequestTime
+}
+
+func (c *contact) makeProbe() wire.Probe {
+	return wire.Probe{
+		IsRepeated: c.missCount >= c.getOverdueMissCount(), IsLeaving: c.host.isLeaving, RequestTime: c.host.Clock.TakeUniqueTime(),
+		RoundTrip: c.roundTrip.GetExpected(),
+	}
 }
 
 func (c *contact) handleProbeTimeout() {

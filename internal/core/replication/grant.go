@@ -16,7 +16,7 @@ func (h *Host) getMaxLeaseExtension() time.Duration { return h.FailureTimeout / 
 func (c *contact) makeGrant(requestTime uint64) wire.Grant {
 	h := c.host
 	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), HasFault: h.Health.HasFault, RequestTime: requestTime, ChangeCount: c.ownChangeCount}
-	grant.IsOutOfMemory, grant.IsOwnerMemoryExhausted = h.isOutOfMemory, h.isOwnerMemoryExhausted
+	grant.IsOutOfMemory, grant.IsOwnerMemoryExhausted = h.Memory.IsOutOfMemory(), h.Memory.IsExhausted()
 	// An owner behind such a path can neither count on this node nor return a tile to it.
 	grant.IsUnhealthy = grant.IsUnhealthy || c.dropsLargeDatagrams()
 	if grant.IsDiskSuspected = h.Health.IsDiskSuspected(); c.missCount < leaseMissLimit {
@@ -36,6 +36,7 @@ func (s sender) handleProbe(body []byte) error {
 		s.suspect()
 	}
 	s.noteLeaving(probe.IsLeaving)
+	s.host.storeFootprints(probe.Footprints)
 	s.leaseExtension = min(probe.RoundTrip, s.host.getMaxLeaseExtension())
 	reply := wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.RequestTime), WallClock: s.host.Clock.Wall}
 	s.addTimes(&reply)
@@ -62,6 +63,7 @@ func (s sender) handleProbeReply(body []byte) error {
 		s.roundTrip.SetPathDelay(s.host.Clock.Now - time.Duration(reply.RequestTime))
 	}
 	s.reportLostProbe(reply.RequestTime)
+	s.completeAnnouncements(reply.RequestTime)
 	s.observeGrant(reply.Grant)
 	// Only an append shows whether the disk still stores anything, and an idle log sends none.
 	for index := 0; reply.HasFault && reply.IsDiskSuspected && index < len(s.backups); index++ {

@@ -60,7 +60,6 @@ func (o *Owner) chooseSuccessor() (successor *backup) {
 }
 
 func (o *Owner) beginHandoverIfDue() bool {
-	o.abandonPreloadsWithoutMemory()
 	h, now, successor := o.host, o.host.Clock.Now, o.chooseSuccessor()
 	if o.phase == ownerServing && o.needsReload {
 		o.log.handoverBeganAt = now
@@ -79,7 +78,8 @@ func (o *Owner) beginHandoverIfDue() bool {
 		o.reviewTimer.SetNoLaterThan(now + successor.getProbeInterval()/2)
 	}
 	isReturn = isReturn && successor.isReliable()
-	if !isReturn && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted {
+	isEvacuation := o.shouldEvacuate() && successor.isReliable() && !successor.isUnhealthy()
+	if !isReturn && !isEvacuation && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted {
 		return false
 	}
 	if !h.isLeaving && o.machine.DelayHandover() || !o.prepareSuccessor(successor) || !h.acquireHandoverSlot(o.log) {

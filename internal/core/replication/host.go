@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"iter"
 	"log/slog"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/health"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/memory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -82,6 +84,7 @@ type Options struct {
 	Link        *link.Link
 	Disk        *groupcommit.Writer
 	Health      *health.Monitor
+	Memory      *memory.Ledger
 	Random      *rand.Rand
 	Nonce       uint64
 
@@ -137,8 +140,9 @@ type Host struct {
 	// pendingBytes is the length of the uncommitted records of all owned tiles.
 	pendingBytes                    uint64
 	isStarted, isLeaving, isFounder bool
-	isOwnerMemoryExhausted          bool
-	isOutOfMemory, hasStagedData    bool
+	hasStagedData                   bool
+	// loadingBytes is MemoryCount.LoadingBytes, with the reservations since the count.
+	loadingBytes int64
 
 	clockCheck
 
@@ -151,6 +155,7 @@ type Host struct {
 
 // NewHost returns a host without replicas, which waits for Replay and Start.
 func NewHost(options Options) *Host {
+	options.Memory = cmp.Or(options.Memory, new(memory.Ledger))
 	h := &Host{
 		Options: options, self: stored.Process{Node: options.Topology.Self.ID, Nonce: options.Nonce},
 		logsByTile: map[cell.TileID]*Log{}, contactsByNode: map[topology.NodeID]*contact{}, designatedBackups: map[cell.TileID]topology.NodeID{},

@@ -79,6 +79,9 @@ func (l *Log) newStateMachine() StateMachine { return l.host.Application.NewStat
 func (l *Log) runPreload(definition *topology.LocalTile, newMachine func() StateMachine, duration time.Duration) *preload {
 	h := l.host
 	if p := l.preload; p == nil || p.definition != definition || p.generation != h.Topology.Generation {
+		if p == nil {
+			l.reserveContent()
+		}
 		l.preload = &preload{loader: loader{machine: newMachine(), loadedEnd: l.log.start}, definition: definition, generation: h.Topology.Generation}
 	}
 	l.preload.pausesAt, l.preload.expiresAt = h.Clock.Now+duration, h.Clock.Now+preloadRetention
@@ -91,7 +94,7 @@ func (l *Log) runPreload(definition *topology.LocalTile, newMachine func() State
 func (c *contact) preloadTiles() {
 	h := c.host
 	for _, l := range h.logs {
-		if l.leader.contact == c && l.isFirstCandidate() {
+		if l.leader.contact == c && l.isFirstCandidate() && l.hasMemoryToLoad() {
 			l.runPreload(h.Topology.TilesByID[l.tile], l.newStateMachine, 2*c.getProbeInterval())
 		}
 	}
@@ -145,6 +148,9 @@ func (p *preload) isPrefixOf(plan *splice) bool {
 // takeLoader returns a loader for the log that plan describes, which continues the preload if that is possible.
 func (l *Log) takeLoader(plan *splice) loader {
 	h, p := l.host, l.preload
+	if p == nil {
+		l.reserveContent()
+	}
 	if l.preload = nil; p != nil && !p.hasFailed && p.isPrefixOf(plan) && p.definition == h.Topology.TilesByID[l.tile] && p.generation == h.Topology.Generation {
 		return p.loader
 	}

@@ -75,6 +75,7 @@ type Log struct {
 	// lostProcess is that node's entry in the header at the time.
 	lostProcess stored.Process
 	dataLoss    dataLoss
+	memory      logMemory
 	// failoverCause is why the replica has lost its leader since an epoch last committed.
 	failoverCause ChangeCause
 	// hasHadOwner reports that this process has known an owner of the tile.

@@ -52,6 +52,7 @@ func (o *Owner) review() {
 		return
 	}
 	o.updateMayLeave()
+	o.refreshMemoryAnswers()
 	if _, isDue := o.chooseChange(); l.election == nil && isDue {
 		l.beginElection()
 	} else if l.election == nil && o.beginHandoverIfDue() {
@@ -65,7 +66,7 @@ func (o *Owner) review() {
 // isAsPreferred reports that the preferred node owns the tile, and that the placed nodes are its verified voters.
 func (o *Owner) isAsPreferred() bool {
 	return o.log.route.Node == o.host.Topology.Self && !o.host.isLeaving && !o.host.Topology.IsDrained(o.host.Topology.Self) && !o.needsReload && !o.host.Disk.IsStalled() &&
-		!o.host.Health.HasFault && o.epoch == epochCommitted && !o.needsEpoch() &&
+		!o.host.Health.HasFault && o.epoch == epochCommitted && !o.needsEpoch() && !o.awaitsMemory() &&
 		!slices.ContainsFunc(o.backups, func(b *backup) bool { return !b.isPlaced || !b.isVerified() || !b.isCurrent() || b.isLeaving() })
 }
 

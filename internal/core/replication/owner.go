@@ -95,6 +95,7 @@ type Owner struct {
 	confirmations
 	cutOff                   cutOffEvidence
 	successor                *backup
+	evacuation               evacuation
 	isReviewDue, needsReload bool
 
 	commitTimer, abortTimer, hedgeTimer, reviewTimer timer.Timer

@@ -194,7 +194,7 @@ func (l *Log) DescribeWait() string {
 		if len(nodes) == 1 && o.findBackup(nodes[0]).isSilent() {
 			detail += declarationAdvice
 		}
-		return detail
+		return detail + o.describeSuspension()
 	case e == nil && l.awaitsController():
 		return "waiting for the controller to confirm that the new tile has a log"
 	case e == nil || o != nil:
@@ -248,6 +248,9 @@ func (o *Owner) Describe() wire.TileReport {
 		if b.isPlaced && (b.progress == backupSilent || b.isSilent()) && silentFor >= report.SilentFor {
 			report.Silent, report.SilentFor = b.node.ID, silentFor
 		}
+	}
+	if l.tile != topology.StateTile {
+		report.Memory = o.describeMemory(report.Silent)
 	}
 	return report
 }

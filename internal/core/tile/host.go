@@ -17,6 +17,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/memory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
@@ -54,6 +55,7 @@ type Options struct {
 	Logs      *replication.Host
 	Directory *directory.Directory
 	Engine    *agreement.Engine
+	Memory    *memory.Ledger
 	// HeartbeatInterval is that of replication.Options.
 	HeartbeatInterval time.Duration
 	// CheckOffset shifts the watches' checks. It is random, so that nodes do not check together.
@@ -64,8 +66,6 @@ type Options struct {
 type Host struct {
 	Options
 	Broadcaster *gossip.Broadcaster
-	// IsMemoryExhausted makes the tiles refuse the writes that could enlarge their state.
-	IsMemoryExhausted bool
 
 	tiles map[cell.TileID]*ownedTile
 	// closedTiles takes the place of tiles during a restore.

@@ -66,16 +66,18 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 	h.changedUpdates = changed
 	defer clear(changed)
 	// A neighbour repeats an update that is dropped here, but a broadcast may have been acknowledged.
-	if (needsCommit || hasWideChange) && (t.CheckWritable() != nil || slices.ContainsFunc(changed, t.purger.MayBeDead)) {
+	if (needsCommit || hasWideChange) && (t.CheckWritable() != nil || slices.ContainsFunc(changed, t.purger.MayBeDead)) ||
+		t.lacksMemoryToLearn(changed) {
 		if source == nil {
 			t.suspectLoss(changed)
 		}
 		return false
 	}
+	h.chargeLearnedCells(changed)
 	if !needsCommit && (!hasWideChange || t.CountPendingBytes() <= maxShownPendingBytes) {
 		for _, update := range changed {
 			if !isWide(update.Cell.Strip) {
-				t.markUnlogged(update.Cell)
+				t.markLearned(update)
 			}
 		}
 		if hasWideChange {

@@ -44,7 +44,9 @@ const (
 
 type learnedLog struct {
 	// unlogged lists the cells with IsUnlogged.
-	unlogged           []*section.Cell
+	unlogged []*section.Cell
+	// unloggedBytes estimates their records. It drifts if other changes resize them, until the list is empty.
+	unloggedBytes      int
 	loggedAt, sealedAt time.Duration
 	// loggedCount counts the cells that have left unlogged.
 	loggedCount uint64
@@ -96,8 +98,18 @@ func (t *ownedTile) probeOpenNeighbours() {
 
 func (t *ownedTile) isClosing() bool { return t.isHandingOver || t.host.isLeaving }
 
+// estimateUnloggedBytes allows for the stored ID of the strip, which is longer than that in a message.
+func estimateUnloggedBytes(c *section.Cell) int { return 18 + len(c.Key) + len(c.Register()) }
+
+// markLearned queues the cell of update, which the tile is about to show.
+func (t *ownedTile) markLearned(update section.Update) {
+	t.markUnlogged(update.Cell)
+	t.unloggedBytes += len(update.GetJoined()) - len(update.Cell.Register())
+}
+
 func (t *ownedTile) markUnlogged(c *section.Cell) {
 	if !c.IsUnlogged {
+		t.unloggedBytes += estimateUnloggedBytes(c)
 		c.IsUnlogged, t.unlogged = true, append(t.unlogged, c)
 		t.strips[c.Strip.Index].unloggedCount++
 	}
@@ -130,6 +142,10 @@ func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 		c := section.GetPrefetched(t.unlogged, count)
 		c.IsUnlogged, h.record = false, section.AppendStoredCell(h.record, c, c.Register())
 		t.strips[c.Strip.Index].unloggedCount--
+		t.unloggedBytes -= estimateUnloggedBytes(c)
+	}
+	if count == len(t.unlogged) || t.unloggedBytes < 0 {
+		t.unloggedBytes = 0
 	}
 	t.Append(h.record, &learnedRecord{t, t.unlogged[:count:count]})
 	t.unlogged, t.loggedAt, t.isDraining = t.unlogged[count:], h.Clock.Now, t.isDraining && count < len(t.unlogged)

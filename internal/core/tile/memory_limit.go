@@ -1,11 +1,80 @@
 package tile
 
-import "github.com/sarnhold-transit/sheafstore/internal/model/cell"
+import (
+	"slices"
 
-// checkMemory admits only deletes of existing keys while the memory of a replica is exhausted, since their purge frees it.
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// The memory of a tile beyond the encodings of its cells and receipts. The scenarios of memory_count_test.go compare these with the heap.
+const (
+	cellOverheadBytes    = 150
+	stripOverheadBytes   = 640
+	overlapOverheadBytes = 2304
+	tileOverheadBytes    = 10 << 10
+	// A size class of the allocator wastes up to an eighth.
+	allocationWasteDivisor = 8
+)
+
+// countBytes takes constant time, because the section and the producers keep their sums.
+func (c *tileContent) countBytes() uint64 {
+	encodedBytes := c.estimateRewriteBytes()
+	fixedBytes := tileOverheadBytes + stripOverheadBytes*len(c.strips) + overlapOverheadBytes*len(c.section.Overlaps)
+	return encodedBytes + encodedBytes/allocationWasteDivisor + uint64(cellOverheadBytes*c.section.CellCount+fixedBytes)
+}
+
+// Measure implements replication.Measurable.
+func (t *ownedTile) Measure() wire.Footprint {
+	return wire.Footprint{ContentBytes: t.countBytes(), RewriteBytes: t.estimateRewriteBytes(), RewriteStart: t.logRewriter.startOffset}
+}
+
+func (v *replicaView) countBytes() int64 {
+	if len(v.unloaded) == 0 {
+		return int64(v.tileContent.countBytes())
+	}
+	return max(int64(v.tileContent.countBytes()), v.host.Logs.GetLog(v.section.ID).GetContentBytes()) + int64(cap(v.unloaded))
+}
+
+// CountTransientBytes returns the memory of the reads from replicas, and that which unlogged cells will take in a log and its rewrite.
+func (h *Host) CountTransientBytes() (total int64) {
+	for _, t := range h.tiles {
+		total += 2 * int64(max(t.unloggedBytes, 0))
+	}
+	for _, v := range h.replicaViews {
+		total += v.countBytes()
+	}
+	return total
+}
+
+// EstimateMemory returns about the number of bytes that the owned tiles and the history take.
+func (h *Host) EstimateMemory() uint64 {
+	total := uint64(h.Store.HistoryBytes)
+	for _, t := range h.tiles {
+		total += t.countBytes()
+	}
+	return total
+}
+
+// chargeWrite assumes new keys, whose bytes are in the cells, in the log and in its next rewrite.
+func (h *Host) chargeWrite(recordBytes, cellCount int) {
+	h.Memory.Charge(int64(3*recordBytes + cellOverheadBytes*cellCount))
+}
+
+// chargeLearnedCells is chargeWrite for the changes that the tile takes from other tiles.
+func (h *Host) chargeLearnedCells(changes []section.Update) {
+	byteCount := 0
+	for index := range changes {
+		byteCount += len(changes[index].Cell.Key) + len(changes[index].Register)
+	}
+	h.chargeWrite(byteCount, len(changes))
+}
+
+// checkMemory admits only deletes of existing keys while the owner or its last backup lacks memory, since their purge frees it.
 func (t *ownedTile) checkMemory(request *WriteRequest) *Error {
 	exhaustedNode := t.FindVoterOutOfMemory()
-	if t.host.IsMemoryExhausted {
+	if t.host.Memory.IsExhausted() {
 		exhaustedNode = t.host.Installed.Local.Self
 	} else if exhaustedNode == nil {
 		return nil
@@ -19,7 +88,17 @@ func (t *ownedTile) checkMemory(request *WriteRequest) *Error {
 	return nil
 }
 
-// needsRewriteForMemory reports that a replica's memory is exhausted, and that a log rewrite would free a third of logLength.
+// lacksMemoryToLearn reports that the node or the tile's last backup is out of memory, and that changes of other tiles would add a
+// value under a new key. The overlap is then unsettled until the tile has moved or memory is free.
+func (t *ownedTile) lacksMemoryToLearn(changes []section.Update) bool {
+	isOutOfMemory := t.host.Memory.IsOutOfMemory() || t.FindVoterOutOfMemory() != nil
+	return isOutOfMemory && slices.ContainsFunc(changes, func(change section.Update) bool {
+		summary := change.Register.Summarize()
+		return change.Cell.Register() == "" && summary.LiveCount > summary.DeleteCount
+	})
+}
+
+// needsRewriteForMemory reports that a replica's memory is low, and that a log rewrite would free a third of logLength.
 func (t *ownedTile) needsRewriteForMemory(logLength uint64) bool {
-	return (t.host.IsMemoryExhausted || t.FindVoterOutOfMemory() != nil) && logLength > t.estimateRewriteBytes()*3/2
+	return logLength > t.estimateRewriteBytes()*3/2 && t.IsMemoryLow()
 }

@@ -44,8 +44,13 @@ func (h *Host) readReplica(tile *topology.LocalTile, consistency Consistency, co
 	})
 	if index < 0 {
 		h.dropReplicaViews(func(v *replicaView) bool { return v.section.LocalTile == tile })
+		if log.GetContentBytes() >= h.Memory.GetFreeBytes() {
+			done(nil, NewRefusal(CodeUnavailable, "node %q lacks the memory to read its replica of tile %q", h.Installed.Local.Self.Name, tile.Name))
+			return
+		}
 		v := &replicaView{tileContent: h.newContent(tile), commitEnd: commitEnd}
 		v.unloaded, v.position = log.ReadCommitted()
+		h.Memory.Charge(v.countBytes())
 		h.Clock.Init(&v.timer, v.advance)
 		index, h.replicaViews = len(h.replicaViews), append(h.replicaViews, v)
 	}

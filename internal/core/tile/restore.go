@@ -153,7 +153,7 @@ func (h *Host) checkLoadable(t *restore.ClosedTile, request *RestoreRequest) *Er
 		return NewRefusal(CodeFailedPrecondition, "tile %q was not created by this restore", local.GetRoute(t.ID).Tile)
 	}
 	exhaustedNode := t.FindVoterOutOfMemory()
-	if h.IsMemoryExhausted {
+	if h.Memory.IsExhausted() {
 		exhaustedNode = local.Self
 	}
 	if exhaustedNode != nil {

@@ -138,6 +138,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 	h.pendingWrites.Push(&w.queueEntry, len(h.record), h.Clock.Now)
 	t.sequences.AcceptOwnWrite(w.updates)
 	t.Append(h.record, w)
+	h.chargeWrite(len(h.record), len(w.updates))
 	if t.producers.IsOverLimit() {
 		t.forgetProducers()
 	}

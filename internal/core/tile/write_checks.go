@@ -15,9 +15,9 @@ import (
 var writeChecks = [...]func(*ownedTile, *WriteRequest) *Error{
 	(*ownedTile).checkCapacity,
 	(*ownedTile).checkDefined,
-	(*ownedTile).checkMemory,
 	(*ownedTile).checkSynchronized,
 	(*ownedTile).checkProducer,
+	(*ownedTile).checkMemory,
 	(*ownedTile).checkRepeatedKeys,
 	(*ownedTile).checkPreconditions,
 	(*ownedTile).checkObservationTimes,

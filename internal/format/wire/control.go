@@ -55,7 +55,7 @@ func (m *StateConflict) Decode(body []byte) error {
 //
 //	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateMinEpoch: v | Health: v | count: v | Tiles |
 //	| HasCurrentState, IsOwnerMemoryExhausted: 1 | DurableRevision: v | count: v | PairedVoters: 8 ... |
-//	| MaxVersion: 1, unless version.Lowest |
+//	| MaxVersion: 1, unless version.Lowest | Memory |
 type Report struct {
 	// Sequence rises with each report of a process.
 	Sequence uint64
@@ -77,6 +77,7 @@ type Report struct {
 	PairedVoters []topology.NodeID
 	// MaxVersion is the highest cluster version that the sender supports.
 	MaxVersion version.Cluster
+	Memory     NodeMemory
 }
 
 // TileReport describes a tile as its owner sees it.
@@ -101,6 +102,8 @@ type TileReport struct {
 	MaxIssueTime uint64
 	// Voters includes the owner, and the previous voters during a change.
 	Voters []VoterReport
+	// Memory is encoded with Report.Memory.
+	Memory TileMemory
 }
 
 // VoterReport describes one voter. IsReady means that it is verified and holds the log.
@@ -123,7 +126,7 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 	for _, node := range m.PairedVoters {
 		buffer = codec.AppendFixed(buffer, node)
 	}
-	return appendMaxVersion(buffer, m.MaxVersion)
+	return m.appendMemory(appendMaxVersion(buffer, m.MaxVersion))
 }
 
 // Decode reads a message without its type byte.
@@ -148,5 +151,6 @@ func (m *Report) Decode(body []byte) error {
 		m.PairedVoters = append(m.PairedVoters, readNode(&d))
 	}
 	m.MaxVersion = readMaxVersion(&d)
+	m.readMemory(&d)
 	return d.Err
 }

@@ -90,7 +90,7 @@ type LogState struct {
 // Round 0 it rejects an Append.
 //
 //	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Fence | MinEpoch: v | LogState | LeaseWait in microseconds: v |
-//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... | Comparison, if flagged | SenderTime: v |
+//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... | Comparison, if flagged | SenderTime: v | Memory |
 type Answer struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile. HasLeader means that it follows a node that still
@@ -122,6 +122,7 @@ type Answer struct {
 	Placement  []topology.NodeID
 	Comparison Comparison
 	SenderTime time.Duration
+	Memory     ReplicaMemory
 }
 
 // Append appends the encoding of m.
@@ -137,6 +138,9 @@ func (m *Answer) Append(buffer []byte) []byte {
 	}
 	if hasComparison {
 		buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Comparison.CommitEnd), m.Comparison.Digest)
+	}
+	if m.Memory != (ReplicaMemory{}) {
+		return m.Memory.append(codec.AppendVarints(buffer, uint64(m.SenderTime.Milliseconds())))
 	}
 	return appendOptionalTime(buffer, m.SenderTime)
 }
@@ -157,6 +161,7 @@ func (m *Answer) Decode(body []byte) error {
 		m.Comparison = Comparison{d.ReadVarint(), d.ReadFixed()}
 	}
 	m.SenderTime = readOptionalTime(&d)
+	m.Memory = readReplicaMemory(&d)
 	if m.Log.RewriteEnd > m.Log.End {
 		d.Fail()
 	}

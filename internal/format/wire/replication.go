@@ -41,7 +41,7 @@ func readOptionalTime(d *codec.Decoder) time.Duration {
 // Probe asks a node for a Grant. It is the heartbeat of a pair of nodes, the test of a suspected node, and
 // the confirmation of every tile that the sender owns and the receiver follows.
 //
-//	| type: 1 | flags: 1 | RequestTime: v | RoundTrip in microseconds: v |
+//	| type: 1 | flags: 1 | RequestTime: v | RoundTrip in microseconds: v | count: v | Footprints |
 type Probe struct {
 	// IsRepeated means that the sender's earlier probes got no reply. IsLeaving means that it is shutting down.
 	IsRepeated, IsLeaving bool
@@ -49,11 +49,14 @@ type Probe struct {
 	RequestTime uint64
 	// RoundTrip is the sender's estimate, by which it asks the receiver to lengthen its leases.
 	RoundTrip time.Duration
+	// Footprints describes some tiles that the sender owns.
+	Footprints []Footprint
 }
 
 // Append appends the encoding of m.
 func (m *Probe) Append(buffer []byte) []byte {
-	return appendTime(codec.AppendVarints(codec.AppendFlags(append(buffer, byte(TypeProbe)), m.IsRepeated, m.IsLeaving), m.RequestTime), m.RoundTrip)
+	buffer = codec.AppendVarints(codec.AppendFlags(append(buffer, byte(TypeProbe)), m.IsRepeated, m.IsLeaving), m.RequestTime)
+	return appendFootprints(appendTime(buffer, m.RoundTrip), m.Footprints)
 }
 
 // Decode reads a message without its type byte.
@@ -61,6 +64,7 @@ func (m *Probe) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	d.ReadFlags(&m.IsRepeated, &m.IsLeaving)
 	m.RequestTime, m.RoundTrip = d.ReadVarint(), readTime(&d)
+	m.Footprints = readFootprints(&d)
 	return d.Err
 }
 
@@ -184,7 +188,7 @@ func (m *Append) Decode(body []byte) error {
 
 // AppendAck answers an Append once the replica's disk has caught up with it.
 //
-//	| type: 1 | Tile: 8 | flags: 1 | Epoch | Next: v | Grant |
+//	| type: 1 | Tile: 8 | flags: 1 | Epoch | Next: v | Grant | Memory |
 type AppendAck struct {
 	Tile cell.TileID
 	// NeedsHeader means that the replica does not know the epoch; Next is then meaningless.
@@ -203,12 +207,13 @@ type AppendAck struct {
 	Epoch       stored.Epoch
 	Next        uint64
 	Grant
+	Memory ReplicaMemory
 }
 
 // Append appends the encoding of m.
 func (m *AppendAck) Append(buffer []byte) []byte {
 	buffer = codec.AppendFlags(appendTile(buffer, TypeAppendAck, m.Tile), m.NeedsHeader, m.IsInstalled, m.HasGap, m.IsEmpty, m.CanOwn, m.IsChanging, m.IsPreloaded)
-	return m.append(codec.AppendVarints(stored.AppendEpoch(buffer, m.Epoch), m.Next))
+	return m.Memory.append(m.append(codec.AppendVarints(stored.AppendEpoch(buffer, m.Epoch), m.Next)))
 }
 
 // Decode reads a message without its type byte.
@@ -218,5 +223,6 @@ func (m *AppendAck) Decode(body []byte) error {
 	d.ReadFlags(&m.NeedsHeader, &m.IsInstalled, &m.HasGap, &m.IsEmpty, &m.CanOwn, &m.IsChanging, &m.IsPreloaded)
 	m.Epoch, m.Next = stored.ReadEpoch(&d), d.ReadVarint()
 	m.read(&d)
+	m.Memory = readReplicaMemory(&d)
 	return d.Err
 }

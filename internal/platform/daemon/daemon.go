@@ -128,7 +128,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	}
 	defer d.loop.yielder.close()
 	d.loop.prefaulter = reserveHeap(d.config.File.Local.PreferredTileCount)
-	memoryLimit := applyMemoryLimit()
+	d.config.Node.MemoryLimitBytes = applyMemoryLimit(d.config.File.Local)
 	// The data directory is locked first, so that a second process reports it and not a busy port.
 	disk, err := d.loadNode(ctx)
 	if errors.Is(err, storage.ErrWrongIdentity) && d.config.File.absence != nil {
@@ -168,7 +168,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		GetRefusalReason:   d.getRefusalReason,
 		FailureTimeout:     d.config.Node.FailureTimeout,
 		Finalization:       d.config.Node.Finalization,
-		MemoryLimit:        memoryLimit,
+		MemoryLimit:        d.config.Node.MemoryLimitBytes,
 		Logger:             d.logger,
 		Security:           reloader,
 		AllowedOrigins:     d.config.AllowedOrigins,
@@ -197,6 +197,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	if reloader != nil {
 		go d.followCredentials(guardContext, reloader, identity)
 	}
+	go d.followMemoryLimit(guardContext)
 	return d.supervise(ctx)
 }
 

@@ -40,15 +40,14 @@ const maxWaitDuration = time.Hour
 // The loop sleeps on the peer socket itself; other goroutines queue a function and interrupt that sleep.
 type eventLoop struct {
 	// clock gives the node time. It was 0 at startTime.
-	clock       *bootclock.Clock
-	startTime   time.Time
-	transport   *transport.Transport
-	metrics     *metrics
-	releaser    memoryReleaser
-	memoryGuard memoryGuard
-	prefaulter  *hugepage.Prefaulter
-	tasks       taskRunner
-	yielder     *yielder
+	clock      *bootclock.Clock
+	startTime  time.Time
+	transport  *transport.Transport
+	metrics    *metrics
+	releaser   memoryReleaser
+	prefaulter *hugepage.Prefaulter
+	tasks      taskRunner
+	yielder    *yielder
 	// stopCauses receives the cause when the node stops.
 	stopCauses chan error
 	exited     chan struct{}
@@ -100,9 +99,6 @@ func (l *eventLoop) Submit(function func(*node.Node)) { l.enqueueFunction(&l.sub
 
 // NotifyAfterFlush postpones a notification until the node has flushed. Only the loop may call it.
 func (l *eventLoop) NotifyAfterFlush(signal wait.Signal) { l.signals.Add(signal) }
-
-// IsMemoryExhausted implements server.Backend.
-func (l *eventLoop) IsMemoryExhausted() bool { return l.memoryGuard.isExhausted.Load() }
 
 // RunTask runs a long computation without delaying the loop, and returns when it has. The loop must not call it.
 func (l *eventLoop) RunTask(task func()) { l.tasks.run(task) }
@@ -171,7 +167,6 @@ func (l *eventLoop) run() {
 		}
 		l.metrics.iterationCount.Inc()
 		l.tuner.tune(l.now)
-		l.memoryGuard.check(l.now, l.node)
 		l.releaser.releaseIfDue(l.now, l.node, &l.tasks, l.prefaulter)
 		l.prefaulter.Advance(l.now)
 		l.waitForInput(deadline)

@@ -54,6 +54,8 @@ type Node struct {
 	IsRemoved bool
 	// HasPreviousRelease makes the next process report, refuse and be refused as that release does. Its code is the present one.
 	HasPreviousRelease bool
+	// MemoryLimitBytes, unless 0, replaces that of the configuration.
+	MemoryLimitBytes int64
 	// CPUTime is what the node has reported under Options.DatagramCost.
 	CPUTime time.Duration
 	// Config is the configuration of the latest start.
@@ -229,6 +231,7 @@ func (n *Node) makeConfig() (config node.Config, err error) {
 	if c.Options.Configure != nil {
 		c.Options.Configure(&config)
 	}
+	config.MemoryLimitBytes = cmp.Or(n.MemoryLimitBytes, config.MemoryLimitBytes)
 	return config, nil
 }
 

@@ -13,6 +13,7 @@
 //	P9 ownership.go         an owner epoch has one owner, inherits the log, and ends the answers of earlier ones
 //	P11 purge.go            a deleted key is purged, and its writes stay dead
 //	P11 identity.go         a strip or a field that is added under a used name begins empty
+//	P11 memory.go           a node stays within its memory limit
 //	P14 restore.go          a restore loses no write, and its tiles show all of the snapshot or nothing
 //	P14 snapshot.go         a snapshot holds whole requests, all earlier acknowledged ones among them, and revives nothing
 //	   readings.go          a reading ends only by a write of its own tile, or one whose precondition names it

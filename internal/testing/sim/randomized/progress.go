@@ -149,6 +149,7 @@ func (r *run) repairAll() {
 		n.Disk.CancelFaults()
 		n.StallDisk(0)
 		n.Degradation = sim.Degradation{}
+		n.SetMemoryLimit(ampleMemoryBytes)
 		n.Resume()
 		n.AfterLeave(n.Start)
 	}

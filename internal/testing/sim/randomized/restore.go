@@ -33,7 +33,8 @@ type restoration struct {
 
 // isRestoreSource reports that the run must end with a cluster that can be saved.
 func (r *run) isRestoreSource() bool {
-	return r.source == nil && r.cluster.Options.Seed%restoreSeedInterval == 0
+	// The megabytes of runGrowth would outlast progressTimeout in a cluster with small budgets.
+	return r.source == nil && r.GrowthCount == 0 && r.cluster.Options.Seed%restoreSeedInterval == 0
 }
 
 // restoreElsewhere runs the second cluster, and adds its counts of restores to the result.

@@ -26,6 +26,7 @@ type Result struct {
 	ForeignDiskCount, DoubleDiskLossCount, PurgeCheckCount, RevivalCount, MoveFaultCount               int
 	SiteFailureCount, SiteDiskLossCount                                                                int
 	FinalizationCount                                                                                  int
+	GrowthCount                                                                                        int
 	RefusedRetryCount                                                                                  int
 	PacketCount                                                                                        uint64
 	SimulatedTime                                                                                      time.Duration
@@ -98,6 +99,9 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	case 7:
 		runFaults, machineCount, r.hasDefaultLimits = r.runRepairs, pick(r.random, 4, 5, 6, 7), true
 		r.repairDelay = pick(r.random, 100*time.Millisecond, 3*time.Second)
+	}
+	if seed%growthSeedDivisor == 0 {
+		runFaults, machineCount, hasControllerMachines, r.hasDefaultLimits = r.runGrowth, max(machineCount, 3), false, true
 	}
 	sites, siteMachineCount, isTimed := r.drawSites(seed)
 	if isTimed {
@@ -187,7 +191,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		if options.Seed%2 == 0 {
 			config.CoreCount = 8
 		}
-		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
+		config.HistoryBytes, config.ProbeInterval, config.MemoryLimitBytes = historyBytes, probeInterval, ampleMemoryBytes
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
 		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, r.hasColdBackups
 		// Few runs have a network that is slow enough to open a wide strip, so a fifth of the seeds treat every round trip as slow.

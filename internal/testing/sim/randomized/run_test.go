@@ -90,8 +90,8 @@ func addResult(totals map[string]int, result Result) {
 		"revisions": result.RevisionCount, "operations": result.OperationCount, "repairs": result.RepairCount, "removed_nodes": result.RemovedNodeCount,
 		"restores": result.RestoreCount, "saved_retries": result.SavedRetryCount,
 		"site_failures": result.SiteFailureCount, "site_disk_losses": result.SiteDiskLossCount, "two_site_writes": result.TwoSiteWriteCount,
-		"double_disk_losses": result.DoubleDiskLossCount,
-		"revivals":           result.RevivalCount, "move_faults": result.MoveFaultCount, "finalizations": result.FinalizationCount,
+		"double_disk_losses": result.DoubleDiskLossCount, "growths": result.GrowthCount,
+		"revivals": result.RevivalCount, "move_faults": result.MoveFaultCount, "finalizations": result.FinalizationCount,
 		"foreign_disks": result.ForeignDiskCount, "purge_checks": result.PurgeCheckCount, "deletions": result.DeletionCount, "balanced": result.BalancedCount, "controller_outages": result.ControllerOutageCount,
 	} {
 		totals[name] += count

@@ -3,10 +3,14 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 // checkMemoryLimit requires that the tile "first" accepts only deletes of existing keys between two calls of setExhausted.
@@ -28,24 +32,138 @@ func checkMemoryLimit(t *testing.T, setExhausted func(s uncheckedScenario, isExh
 }
 
 func TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys(t *testing.T) {
-	checkMemoryLimit(t, func(s uncheckedScenario, isExhausted bool) {
-		s.GetNode("a").Submit(func(machine *node.Node) { machine.SetMemoryExhausted(isExhausted) })
-	})
+	checkMemoryLimit(t, func(s uncheckedScenario, isExhausted bool) { s.setMemoryExhausted("abc", isExhausted) })
 }
 
-func TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites(t *testing.T) {
-	for _, backup := range []string{"b", "c"} {
-		for _, isStopped := range []bool{false, true} {
+// setOutOfMemory uses up the replica share of the nodes too.
+func (s uncheckedScenario) setOutOfMemory(letters string) {
+	for _, n := range s.listNodes(letters) {
+		n.SetMemoryLimit(n.StateMachine().CountMemory())
+	}
+	s.RunFor(settleTime)
+}
+
+func TestLastBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites(t *testing.T) {
+	for name, stopped := range map[string]string{"both are full": "", "the other is stopped": "c"} {
+		t.Run(name, func(t *testing.T) {
 			checkMemoryLimit(t, func(s uncheckedScenario, isExhausted bool) {
-				if isStopped && !isExhausted {
-					s.GetNode(backup).Crash()
-				} else {
-					s.GetNode(backup).Submit(func(machine *node.Node) { machine.SetReplicaMemoryExhausted(isExhausted) })
+				if !isExhausted {
+					s.setMemoryExhausted("b", false)
+					return
 				}
+				s.setOutOfMemory("bc")
+				for _, n := range s.listNodes(stopped) {
+					n.Crash()
+				}
+				// Only an acknowledgement tells the owner.
+				_, _ = s.tryWriteAt(s.GetNode("a"), "first/first/note/notice", cell.NewText("any"))
 				s.RunFor(settleTime)
 			})
+		})
+	}
+}
+
+// growDepot adds batchCount times 100 kB of new keys, and requires that limited stays within its limit meanwhile.
+func (s uncheckedScenario) growDepot(batchCount int, limited *sim.Node) {
+	s.t.Helper()
+	for batch := range batchCount {
+		s.commitTexts(textBatch{"depot", "depot", 10 * batch, 10, 10_000})
+		for range 10 {
+			s.RunFor(20 * time.Millisecond)
+			usedBytes := int64(limited.StateMachine().EstimateMemory())
+			s.require(usedBytes < limited.MemoryLimitBytes*9/10, fmt.Sprintf("%s to stay within %d bytes, but it has %d", limited, limited.MemoryLimitBytes, usedBytes))
 		}
 	}
+}
+
+func TestBackupWithoutMemoryIsSuspendedUntilItsLogFits(t *testing.T) {
+	for _, name := range []string{"b", "c"} {
+		s := startWithMemory(t, makeGroupFile(1, "abc", "depot@a"))
+		backup := s.GetNode(name)
+		backup.SetMemoryLimit(4 << 20)
+		s.growDepot(80, backup)
+		s.require(!s.takeSurvey(s.GetNode("a")).IsRedundant, "no report of redundancy")
+		s.RunFor(time.Minute)
+		s.requireActivity("out of memory")
+		for key := 50; key < 800; key++ {
+			s.writeValue(fmt.Sprint("depot/depot/note/", key), cell.Deleted)
+		}
+		s.RunFor(2 * time.Minute)
+		s.requireRedundancy()
+	}
+}
+
+func TestBackupWithoutMemoryIsRepairedOnANodeWhereItsLogFits(t *testing.T) {
+	s := startWithMemory(t, makeGroupFile(1, "abc xyz", "depot@a"))
+	for _, n := range s.listNodes("bxy") {
+		n.SetMemoryLimit(4 << 20)
+	}
+	s.growDepot(50, s.GetNode("b"))
+	s.RunFor(time.Minute + stepTimeout)
+	s.require(slices.Equal(s.ListReplicas("depot"), s.listNodes("acz")), fmt.Sprint("replicas on a, c and z, but they are ", s.ListReplicas("depot")))
+	revision := s.State.Revision
+	s.RunFor(2 * time.Minute)
+	s.require(s.State.Revision == revision, "no return to the node that is too small")
+	s.requireRedundancy()
+}
+
+func TestFailoverNeedsNoMemoryAtASuspendedBackup(t *testing.T) {
+	s := startWithMemory(t, makeGroupFile(1, "abc", "depot@a"))
+	s.GetNode("b").SetMemoryLimit(4 << 20)
+	s.growDepot(30, s.GetNode("b"))
+	s.GetNode("a").Crash()
+	s.waitUntil("c to own the tile", func() bool { return isOwner(s.GetNode("c"), "depot") })
+	s.writeValue("depot/depot/note/0", cell.Deleted)
+}
+
+func TestBackupCopiesNoLogBeyondItsWholeLimit(t *testing.T) {
+	s := startWithMemory(t, makeGroupFile(1, "abc", "depot@a"))
+	backup := s.GetNode("b")
+	backup.SetMemoryLimit(4 << 20)
+	s.growDepot(60, backup)
+	s.GetNode("c").Crash()
+	s.RunFor(stepTimeout)
+	s.require(backup.StateMachine().EstimateMemory() < 4<<20, "the backup to stay within its limit")
+	detail := s.describeWait(s.GetNode("a"), "depot")
+	s.require(strings.Contains(detail, `node "b" lacks the memory`), "the owner to name the cause, but it reports "+detail)
+	backup.SetMemoryLimit(ampleMemoryBytes)
+	s.RunFor(stepTimeout)
+	s.writeValue("depot/depot/note/new", cell.NewText("written"))
+}
+
+func TestOwnerHandsItsTileOverBeforeItRefusesAWrite(t *testing.T) {
+	s := startWithMemory(t, makeGroupFile(1, "abc", "depot@a"))
+	owner := s.GetNode("a")
+	for batch := range 10 {
+		s.commitTexts(textBatch{"depot", "depot", 10 * batch, 10, 10_000})
+	}
+	owner.SetFreeMemory(40_000)
+	s.RunFor(3 * time.Second)
+	epoch := s.GetOwner("depot").GetOwnerEpoch("depot")
+	s.require(!isOwner(owner, "depot"), "a backup to own the tile")
+	s.RunFor(time.Minute)
+	s.require(s.GetOwner("depot").GetOwnerEpoch("depot") == epoch, "the tile to stay there")
+	owner.SetMemoryLimit(ampleMemoryBytes)
+	s.waitUntil("the tile to return", func() bool { return isOwner(owner, "depot") })
+}
+
+func TestTileWithoutMemoryLearnsNoNewKeys(t *testing.T) {
+	s := startWithMemory(t, addOverlaps(makeGroupFile(1, "abc xyz", "depot@a", "yard@x"), "line", "depot-yard"))
+	for _, n := range s.listNodes("xyz") {
+		n.SetMemoryLimit(2 << 20)
+	}
+	for batch := range 50 {
+		s.commitTexts(textBatch{"depot", "line", 10 * batch, 10, 10_000})
+		s.RunFor(300 * time.Millisecond)
+	}
+	for _, n := range s.listNodes("xyz") {
+		usedBytes := n.StateMachine().EstimateMemory()
+		s.require(usedBytes < 2<<20, fmt.Sprintf("%s to stay within its limit, but it has %d bytes", n, usedBytes))
+	}
+	s.require(s.readOverlap("depot", "depot-yard").Status != node.StatusAgreed, "the overlap to be unsettled")
+	s.setMemoryExhausted("xyz", false)
+	s.RunFor(stepTimeout)
+	s.require(s.readOverlap("depot", "depot-yard").Status == node.StatusAgreed, "the overlap to be agreed")
 }
 
 func TestHistoryOmitsStatesThatNoViewIncludes(t *testing.T) {
@@ -64,7 +182,7 @@ func TestLogIsRewrittenEarlyAtTheMemoryLimit(t *testing.T) {
 	s.commitTexts(textBatch{"depot", "depot", 0, keyCount, 20_000})
 	s.RunFor(stepTimeout)
 	initialBytes := s.getDepotLogBytes()
-	s.GetNode("a").Submit(func(machine *node.Node) { machine.SetMemoryExhausted(true) })
+	s.setMemoryExhausted("abc", true)
 	for key := range keyCount * 2 / 5 {
 		s.writeValue(fmt.Sprint("depot/depot/note/", key), cell.Deleted)
 	}

@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,9 +24,33 @@ func makeOneOwnerFile(generation uint64, groups, owner string) *topology.File {
 	return makeGroupFile(generation, groups, tiles...)
 }
 
+// ampleMemoryBytes is a limit that no scenario reaches. An owner without any limit announces no sizes.
+const ampleMemoryBytes = 256 << 20
+
+func startWithMemory(t *testing.T, file *topology.File) uncheckedScenario {
+	t.Helper()
+	return startUncheckedWithConfig(t, file, 1, func(config *node.Config) { config.MemoryLimitBytes = ampleMemoryBytes })
+}
+
+func (s uncheckedScenario) hasActivity(detail string) bool {
+	operation := s.Control(controller.Command{})
+	s.awaitOperation(operation)
+	return slices.ContainsFunc(operation.Progress.Activities, func(a controller.Activity) bool { return strings.Contains(a.Detail, detail) })
+}
+
+func (s uncheckedScenario) requireActivity(detail string) {
+	s.t.Helper()
+	s.require(s.hasActivity(detail), fmt.Sprintf("an activity of the controller with %q", detail))
+}
+
+// setMemoryExhausted leaves most of the replica share free.
 func (s uncheckedScenario) setMemoryExhausted(letters string, isExhausted bool) {
 	for _, n := range s.listNodes(letters) {
-		n.Submit(func(machine *node.Node) { machine.SetMemoryExhausted(isExhausted) })
+		if isExhausted {
+			n.SetFreeMemory(-n.StateMachine().CountMemory() / 64)
+		} else {
+			n.SetMemoryLimit(ampleMemoryBytes)
+		}
 	}
 	s.RunFor(settleTime)
 }

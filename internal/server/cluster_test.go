@@ -62,6 +62,8 @@ type testNode struct {
 	hasWork                            wait.Signal
 	// isIsolated drops the node's datagrams in both directions.
 	isIsolated atomic.Bool
+	// unreachable, unless nil, gets nothing that this node sends as a datagram or on a connection that it has dialed.
+	unreachable atomic.Pointer[testNode]
 	// No task completes while the node runs stalledGeneration.
 	stalledGeneration atomic.Uint64
 	mutex             sync.Mutex
@@ -105,7 +107,7 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 		n.signals.NotifyAll()
 		for _, datagram := range output.Datagrams {
 			if peer, payload := peers[datagram.Peer], slices.Clone(datagram.Payload); peer != nil && !n.isIsolated.Load() && !peer.isIsolated.Load() {
-				peer.Submit(func(receiver *node.Node) { receiver.Receive(n.local.Self.ID, payload) })
+				n.deliver(peer, payload)
 			}
 		}
 		if len(output.DiskWrite) > 0 {
@@ -188,6 +190,8 @@ func requireNoError(t testing.TB, err error) {
 type clusterOptions struct {
 	credentialsDirectory string
 	hasSpare             bool
+	// hasSites makes each node a site.
+	hasSites bool
 	// failsOver gives the nodes their default failure timeout. Otherwise it is so long that no tile moves.
 	failsOver bool
 	// usesRealTime gives the servers real sockets, for a benchmark or a test of the kernel's part. Every other test
@@ -219,6 +223,9 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 			requireNoError(t, err)
 		} else {
 			listeners[index] = memnet.Listen(t, "127.0.0.1:0")
+		}
+		if options.hasSites {
+			file.Nodes[index].Site = file.Nodes[index].Machine
 		}
 		file.Nodes[index].ClientAddress = listeners[index].Addr().String()
 		subjects = append(subjects, credentials.Subject{Name: file.Nodes[index].Name, ClientAddress: file.Nodes[index].ClientAddress})
@@ -289,7 +296,7 @@ func (n *testNode) startServer(t testing.TB, listener net.Listener, credentialsD
 	config := Config{Backend: n, Owners: n.owners, FailureTimeout: testTimeoutMs * time.Millisecond / forward.OwnerTimeoutFactor, SoftwareVersion: "test"}
 	http1, http2 := &http.Transport{}, &http.Transport{Protocols: new(http.Protocols)}
 	if !n.usesRealTime {
-		config.Dial, http1.DialContext, http2.DialContext = memnet.Dial, memnet.Dial, memnet.Dial
+		config.Dial, http1.DialContext, http2.DialContext = n.dialNode, memnet.Dial, memnet.Dial
 	}
 	if credentialsDirectory == "" {
 		n.url = "http://" + listener.Addr().String()

@@ -35,7 +35,8 @@ func (s *Server) newHandler() http.Handler {
 		s.routePatterns = append(s.routePatterns, pattern)
 	}
 	handle := func(path string, kind callKind, handler http.Handler) {
-		addRoute(path, kind >= serverStreamCall, s.rejectOtherClusters(s.rejectOutdatedNodes(s.admitCall(kind, addContentLength(kind, handler)))))
+		handler = s.admitCall(kind, s.relayCall(kind, addContentLength(kind, handler)))
+		addRoute(path, kind >= serverStreamCall, s.rejectOtherClusters(s.rejectOutdatedNodes(handler)))
 	}
 
 	path := sheafv1connect.SheafServiceWriteProcedure

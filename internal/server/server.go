@@ -195,6 +195,7 @@ func New(config Config) *Server {
 	if config.Security != nil {
 		s.peers.Attest = config.Security.Attest
 	}
+	s.peers.Paths.Suspect = s.suspectPath
 	s.watchPeers = s.peers.NewPartition(s.limits.watchWindowBytes)
 	s.httpServer.Handler, s.surveyor = s.newHandler(), survey.NewSurveyor(s.owners.Topology, s.surveyNode, s.peers)
 	s.collector = disagreement.NewCollector(s.owners.Topology, s.visitPairs, s.peers)
@@ -209,6 +210,7 @@ func New(config Config) *Server {
 func (s *Server) Serve(listener net.Listener) error {
 	ctx, cancel := context.WithCancel(s.lifetime)
 	defer cancel()
+	s.followPaths()
 	go s.pollCatchUp(ctx)
 	listener = clientListener{listener, s.limits.connectionPool, s.security != nil}
 	var err error

@@ -3,6 +3,21 @@ package main
 // siteMutations break P12.
 var siteMutations = []mutation{
 	{
+		"one-way-link-is-not-bypassed", "Only the node that hears nothing looks for a relay", "internal/core/relay/path.go",
+		"case relay != 0 || p.relay != 0:", "case false:",
+		"operations/TestFailedLinkIsBypassed",
+	},
+	{
+		"relay-ignores-its-budget", "A relay sends the datagrams of other nodes at once", "internal/core/relay/forward_queue.go",
+		"case q.datagrams.Len() == 0 && q.getReadyTime() <= r.Clock.Now:", "case true:",
+		"operations/TestRelayKeepsItsBudgets",
+	},
+	{
+		"lossy-link-is-not-bypassed", "A link that passes each check is never compared with a relay", "internal/core/relay/loss_comparison.go",
+		"excessLossCount >= minExcessLossCount", "excessLossCount > c.round+minExcessLossCount",
+		"operations/TestLossyLinkIsBypassed",
+	},
+	{
 		"replicas-share-site", "Placement takes only machines for failure domains", "internal/model/placement/placement.go",
 		`d.Site != "" && d.Site == other.Site`, "false",
 		"operations/TestRepairStaysInTheSiteOfTheFailedMachine",

@@ -26,6 +26,9 @@ func (b *Bucket) Charge(now time.Duration, amount int) {
 	}
 }
 
+// ReadyAt returns the time at which the debt is paid.
+func (b *Bucket) ReadyAt() time.Duration { return b.paidAt }
+
 // GetTokens returns the tokens available, which are negative during a debt.
 func (b *Bucket) GetTokens(now time.Duration) int {
 	if b.Rate == 0 {
@@ -58,6 +61,9 @@ func (b *Budget) GetAvailableBytes() int {
 func (b *Budget) GetBurstBytes() int {
 	return min(b.Bytes.GetTokens(timer.Never), b.Packets.GetTokens(timer.Never)*wire.FragmentSize)
 }
+
+// ChargePacket charges a datagram whose payload has payloadSize bytes.
+func (b *Budget) ChargePacket(payloadSize int) { b.charge(wire.PacketOverhead+payloadSize, 1) }
 
 func (b *Budget) charge(byteCount, packetCount int) {
 	b.Bytes.Charge(b.clock.Now, byteCount)

@@ -133,7 +133,7 @@ func (l *Link) pack(peer *Peer, class wire.Class, message []byte) {
 		}
 		header := wire.Header{Nonce: l.nonce, Revision: l.Revision}
 		*datagram = wire.Datagram{Peer: peer.ID, Class: class, Payload: header.Append(datagram.Payload[:0])}
-		l.Budgets[class].charge(wire.PacketOverhead+len(datagram.Payload), 1)
+		l.Budgets[class].ChargePacket(peer.RelayOverhead + len(datagram.Payload))
 		l.outbox[class], peer.open[class], l.openPeers = outbox, position, append(l.openPeers, peer)
 	}
 	datagram := &outbox[position-1]

@@ -25,7 +25,7 @@ func (l *Link) mergeDatagram(target *wire.Datagram, source wire.Datagram) bool {
 	}
 	target.Payload = append(target.Payload, frames...)
 	budget.charge(len(frames), 0)
-	l.Budgets[source.Class].SentBytes -= uint64(wire.PacketOverhead + len(source.Payload))
+	l.Budgets[source.Class].SentBytes -= uint64(wire.PacketOverhead + l.peers[source.Peer].RelayOverhead + len(source.Payload))
 	l.Budgets[source.Class].SentPackets--
 	return true
 }

@@ -12,6 +12,9 @@ const (
 	// silenceMissCount is the number of consecutive timeouts after which a peer gets only pings.
 	// At 2% loss each way, a healthy peer reaches it once in 16,000 exchanges and for one round trip.
 	silenceMissCount = 3
+	// A timeout adds timeoutWeight to the loss score and a reply takes 1 from it, so two timeouts among a few requests reach lossyScore.
+	timeoutWeight = 6
+	lossyScore    = timeoutWeight + 1
 	// smallPayloadSize fits in a packet of 576 bytes, which every IPv4 host accepts.
 	smallPayloadSize = 576 - wire.PacketOverhead
 )
@@ -26,11 +29,16 @@ type Peer struct {
 	RoundTrip RoundTrip
 	// SmallDatagramsUntil is the time until which the path is taken to drop large datagrams.
 	SmallDatagramsUntil time.Duration
+	// RelayOverhead is what package relay adds to each datagram for the peer.
+	RelayOverhead int
 
 	link       *Link
 	nonce      uint64
 	missCount  int
 	lastMissAt time.Duration
+	// lossScore rose last at lossCountedAt.
+	lossScore     int
+	lossCountedAt time.Duration
 	// lateReplyAt is the time of the last reply that took longer than the timeout.
 	lateReplyAt time.Duration
 	probe       probe
@@ -57,7 +65,7 @@ func (p *Peer) IsSilent() bool { return p.missCount >= silenceMissCount }
 // together would otherwise be dropped together each time.
 func (p *Peer) getPackingLimit() int {
 	if p.link.clock.Now < p.SmallDatagramsUntil {
-		return smallPayloadSize
+		return smallPayloadSize - p.RelayOverhead
 	}
 	return wire.MaxPayloadSize
 }
@@ -65,6 +73,9 @@ func (p *Peer) getPackingLimit() int {
 // RecordTimeout notes that a request sent at sentAt got no reply. Requests that were in flight
 // together count once.
 func (p *Peer) RecordTimeout(sentAt time.Duration) {
+	if sentAt >= p.lossCountedAt {
+		p.lossScore, p.lossCountedAt = min(p.lossScore+timeoutWeight, 2*lossyScore), p.link.clock.Now
+	}
 	if p.IsSelf() || p.LastHeardAt > sentAt || p.lastMissAt > sentAt {
 		return
 	}
@@ -81,6 +92,7 @@ func (p *Peer) RecordTimeout(sentAt time.Duration) {
 // timeout, and the next loss would then outlast a read (journal/false-calm.md).
 func (p *Peer) RecordReply(sentAt time.Duration) {
 	now := p.link.clock.Now
+	p.lossScore = max(p.lossScore-1, 0)
 	if !p.IsSelf() {
 		p.link.RecordRoundTrip(sentAt)
 	}
@@ -91,6 +103,15 @@ func (p *Peer) RecordReply(sentAt time.Duration) {
 		p.lateReplyAt = now
 	}
 	p.RoundTrip.AddSample(now - sentAt)
+}
+
+// TakeLossSuspicion reports that several requests have timed out since it last did, whatever else the peer has sent.
+func (p *Peer) TakeLossSuspicion() bool {
+	if p.lossScore < lossyScore {
+		return false
+	}
+	p.lossScore = 0
+	return true
 }
 
 // Nonce returns that of the process that sent the peer's last datagram.

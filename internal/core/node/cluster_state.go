@@ -77,6 +77,7 @@ func (n *eventHandler) HandleTopology(previous *topology.Local) {
 	}
 	(*Node)(n).setBudgets()
 	n.tiles.RecordDefinitionTimes()
+	n.router.SetTopology(local)
 	n.directory.SetTopology(local)
 	n.host.SetTopology(local)
 	n.host.ForgetRemovedTiles()

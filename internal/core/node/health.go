@@ -29,7 +29,8 @@ func (n *Node) newHealthMonitor() *health.Monitor {
 		ListPartners: func(count int) []topology.NodeID { return n.host.ListPartners(count) },
 		DialClientPort: func(id topology.NodeID, done func(isReached bool)) {
 			if peer := n.installed.Local.NodesByID[id]; peer != nil && peer.ClientAddress != "" && n.config.DialClientPort != nil {
-				n.config.DialClientPort(peer, done)
+				// A failed link between two sites says nothing about the port.
+				n.config.DialClientPort(peer, func(isReached bool) { done(isReached || n.router.IsRelayed(id)) })
 			} else {
 				done(true)
 			}

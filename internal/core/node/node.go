@@ -22,6 +22,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/health"
 	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/relay"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/statesync"
@@ -50,6 +51,7 @@ type Node struct {
 	memory      memoryAccount
 	store       *section.Store
 	link        *link.Link
+	router      *relay.Router
 	disk        *groupcommit.Writer
 	health      *health.Monitor
 	host        *replication.Host
@@ -89,6 +91,7 @@ func New(config Config) *Node {
 	nonce := n.random.Uint64() | 1
 	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
 	n.link.SlowRoundTrip = config.SlowRoundTrip
+	n.router = relay.New(relay.Options{Link: n.link, Clock: &n.clock, Logger: config.Logger, Nonce: nonce})
 	n.setBudgets()
 	n.disk = groupcommit.NewWriter(&n.clock)
 	n.health = n.newHealthMonitor()
@@ -196,6 +199,7 @@ func (n *Node) FlushDisk() Output { return n.flush(true) }
 
 func (n *Node) flush(defersDatagrams bool) Output {
 	if n.err == nil {
+		n.router.Flush()
 		n.clock.RunDueTimers()
 	}
 	if n.err == nil {
@@ -207,7 +211,7 @@ func (n *Node) flush(defersDatagrams bool) Output {
 	}
 	output := Output{DiskWrite: n.disk.TakeBlock(), Tasks: n.tasks}
 	if output.DiskWrite == nil || !defersDatagrams {
-		output.Datagrams = n.link.TakeDatagrams()
+		output.Datagrams = n.router.Route(n.link.TakeDatagrams())
 	}
 	if n.judge.IsMuted() {
 		output.Datagrams = nil
@@ -260,7 +264,7 @@ func (n *Node) Receive(peer topology.NodeID, payload []byte) {
 	if n.err != nil || n.judge.Refusal() != "" || peer == n.installed.Local.Self.ID {
 		return
 	}
-	if err := n.link.Receive(peer, payload); err != nil {
+	if err := n.router.Receive(peer, payload); err != nil {
 		n.warnOfDrop(peer, err)
 	}
 }

@@ -125,10 +125,16 @@ func (o *Owner) listHealthPartners() (partners []topology.NodeID) {
 func (h *Host) ListPartners(count int) (partners []topology.NodeID) {
 	contacts := slices.DeleteFunc(slices.Clone(h.contacts), (*contact).isSilent)
 	slices.SortStableFunc(contacts, func(a, b *contact) int { return cmp.Compare(b.peer.LastHeardAt, a.peer.LastHeardAt) })
-	machines := []string{h.Topology.Self.Machine}
+	self := h.Topology.Self
+	domains := []string{self.Machine}
 	addPartner := func(node *topology.Peer) {
-		if len(partners) < count && !slices.Contains(machines, node.Machine) {
-			partners, machines = append(partners, node.ID), append(machines, node.Machine)
+		// Two partners behind one failing link between sites would be a majority.
+		domain := node.Machine
+		if node.Site != self.Site {
+			domain = node.Site
+		}
+		if len(partners) < count && !slices.Contains(domains, domain) {
+			partners, domains = append(partners, node.ID), append(domains, domain)
 		}
 	}
 	for _, c := range contacts {

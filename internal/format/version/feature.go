@@ -43,6 +43,8 @@ var (
 	ClockComparison = Feature{"the comparison of clocks", 6}
 	// Sites is the node property "site".
 	Sites = Feature{"sites", 6}
+	// Relays carry the datagrams between two sites through a third.
+	Relays = Feature{"relays", 6}
 	// IntendedPlacements lets replicas return to the machines from which a repair has moved them.
 	IntendedPlacements = Feature{"intended placements", 6}
 

@@ -43,6 +43,7 @@ var Reservations = []Reservation{
 	{NamedTokens, [...]Range{{60, 61}, {30, 30}, {43, 43}, {17, 20}}, Range{120, 129}},
 	{Sites, [...]Range{{51, 53}, {23, 23}, {40, 40}, {12, 14}}, Range{31, 34}},
 	{Readings, [...]Range{{54, 57}, {24, 28}, {41, 41}, {15, 15}}, Range{100, 109}},
+	{Relays, [...]Range{{76, 80}, {36, 36}, {50, 50}, {23, 25}}, Range{135, 139}},
 }
 
 // FindRequiredVersion returns the first version that decodes number, or false if nothing has released or reserved it.

@@ -163,7 +163,7 @@ func (p *peer) getSendingSession() *session {
 // send encrypts a datagram, or queues it until a handshake completes.
 func (e *endpoint) send(datagram wire.Datagram) {
 	p := e.getPeer(datagram.Peer)
-	if p == nil || e.isolation != NotIsolated || len(datagram.Payload) > wire.MaxPayloadSize {
+	if p == nil || e.isolation != NotIsolated || len(datagram.Payload) > wire.MaxRelayedPayloadSize {
 		e.counters.drop(dropUnsendable, 1)
 		return
 	}
@@ -253,7 +253,7 @@ func appendSession(sessions []*session, s *session) []*session {
 // receive handles one packet, which it may overwrite. The payload is empty unless the packet is an
 // authentic datagram that has not arrived before.
 func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topology.NodeID, payload []byte) {
-	if len(packet) < headerSize+tagSize || len(packet) > wire.MaxDatagramSize {
+	if len(packet) < headerSize+tagSize || len(packet) > wire.MaxDatagramSize+wire.RelayOverhead {
 		e.counters.drop(dropUnauthenticated, 1)
 		return 0, nil
 	}

@@ -49,6 +49,8 @@ type Client struct {
 	Finalization *version.Latch
 	// Attest, unless nil, returns the proof that a node has made a statement. It may be set then too.
 	Attest func(statement string) (proof string)
+	// Paths is shared with the client's partitions.
+	Paths *Paths
 
 	dial         DialFunction
 	tlsConfig    *tls.Config
@@ -61,6 +63,7 @@ type Client struct {
 // NewClient returns a client that speaks cleartext if tlsConfig is nil.
 func NewClient(dial DialFunction, tlsConfig *tls.Config, getTopology func() *topology.Local) *Client {
 	client := &Client{dial: dial, tlsConfig: tlsConfig, scheme: "https", getTopology: getTopology, addressIndex: new(atomic.Pointer[addressIndex])}
+	client.Paths = &Paths{byNode: map[topology.NodeID]path{}}
 	client.transport = &http.Transport{
 		DialContext:        client.dialNode,
 		DialTLSContext:     client.dialNode,
@@ -141,7 +144,6 @@ func (c *Call) ReadCount() uint64 { return c.readCount.Load() }
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	call := request.Context().Value(callKey{}).(*Call)
 	request = request.Clone(request.Context())
-	request.URL.Scheme, request.URL.Host, request.Host = c.scheme, c.getPoolKey(call), call.Address
 	request.Header.Set(sheafv1.ForwardHeader, cmp.Or(call.ForwardMode, sheafv1.ForwardNever))
 	setCluster(request.Header, GetCluster(c.getTopology()), c.Finalization != nil && c.Finalization.IsSet())
 	if call.IsForJSON {
@@ -153,7 +155,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	if c.Attest != nil && call.IsAttested {
 		request.Header.Set(proofHeader, c.Attest(getAttestedStatement(request.Header)))
 	}
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.send(request, call, true)
 	if err == nil {
 		call.body = &responseBody{response.Body, bufio.NewReaderSize(response.Body, envelope.PrefixBytes), call}
 		response.Body = call.body

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"net"
+	"strconv"
 	"strings"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -29,12 +30,12 @@ func (c *Client) getAddressIndex() *addressIndex {
 
 // getPoolKey returns the host of the call's URL, by which net/http pools connections. It holds the node's name
 // too, because an address can pass to another node.
-func (c *Client) getPoolKey(call *Call) string {
+func (c *Client) getPoolKey(call *Call, pathNumber uint64) string {
 	name := call.Node
 	if node := c.getAddressIndex().nodesByAddress[call.Address]; name == "" && node != nil {
 		name = node.Name
 	}
-	return hex.EncodeToString([]byte(name)) + "." + hex.EncodeToString([]byte(call.Address))
+	return hex.EncodeToString([]byte(name)) + "." + hex.EncodeToString([]byte(call.Address)) + "." + strconv.FormatUint(pathNumber, 10)
 }
 
 // dialNode takes a result of getPoolKey with a port. If the node's file gives the node another address than the cluster
@@ -45,8 +46,8 @@ func (c *Client) dialNode(ctx context.Context, network, poolKey string) (net.Con
 		decoded, _ := hex.DecodeString(text) // getPoolKey has encoded it.
 		return string(decoded)
 	}
-	encodedName, encodedAddress, _ := strings.Cut(poolKey, ".")
-	name, address := decode(encodedName), decode(encodedAddress)
+	parts := strings.Split(poolKey, ".")
+	name, address := decode(parts[0]), decode(parts[1])
 
 	index, alternative, isShared := c.getAddressIndex(), address, false
 	if node := index.nodesByAddress[address]; node != nil && node.Name == name {

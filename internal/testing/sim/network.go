@@ -34,6 +34,8 @@ type Network struct {
 	// Intercept, unless nil, sees each packet as it is sent, and returns true to take it out of the
 	// network. It may keep the packet, and pass it to Deliver later.
 	Intercept func(*Packet) bool
+	// GetPathDelay, unless nil, returns what the distance from one node to another adds to Latency.
+	GetPathDelay func(from, to *Node) time.Duration
 	// DroppedCount is the number of datagrams that were lost to LossProbability or MaxQueueDelay.
 	DroppedCount uint64
 
@@ -49,6 +51,17 @@ func (n *Network) Block(senders, receivers []*Node) {
 			if from != to {
 				n.blocked[[2]*Node{from, to}] = true
 			}
+		}
+	}
+	n.cluster.reportReachabilityChange()
+}
+
+// Unblock ends Block for the same pairs.
+func (n *Network) Unblock(senders, receivers []*Node) {
+	n.cluster.Tracef("network", "unblocks %v -> %v", senders, receivers)
+	for _, from := range senders {
+		for _, to := range receivers {
+			delete(n.blocked, [2]*Node{from, to})
 		}
 	}
 	n.cluster.reportReachabilityChange()
@@ -75,8 +88,8 @@ func (n *Network) send(from *Node, datagram wire.Datagram) {
 	c := n.cluster
 	packet := &Packet{From: from, To: c.nodesByID[datagram.Peer], Class: datagram.Class, Payload: slices.Clone(datagram.Payload), OriginGeneration: from.Local.GetOriginGeneration()}
 	packet.IsFinalized, packet.IsOfPreviousRelease = from.IsLatched(), from.runsPreviousRelease()
-	if packet.To == nil || len(packet.Payload) > wire.MaxPayloadSize {
-		c.Failf("%s sent %d bytes to node %d, expected a known node and at most %d bytes", from, len(packet.Payload), datagram.Peer, wire.MaxPayloadSize)
+	if packet.To == nil || len(packet.Payload) > packet.getSizeLimit() {
+		c.Failf("%s sent %d bytes to node %d, expected a known node and at most %d bytes", from, len(packet.Payload), datagram.Peer, packet.getSizeLimit())
 		return
 	}
 	header, _, _ := wire.DecodeHeader(packet.Payload)
@@ -119,6 +132,9 @@ func (n *Network) enqueue(packet *Packet) (delay time.Duration, isQueued bool) {
 
 func (n *Network) scheduleDelivery(packet *Packet, delay time.Duration) {
 	delay += n.Latency.Draw(n.cluster.Random)
+	if n.GetPathDelay != nil {
+		delay += n.GetPathDelay(packet.From, packet.To)
+	}
 	if n.drawEvent(n.DelayProbability) {
 		delay += n.Delay.Draw(n.cluster.Random)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -29,6 +30,34 @@ func (p *Packet) Split() (packets []*Packet) {
 		return nil
 	})
 	return packets
+}
+
+// IsRelayed reports that the packet is one of the two hops of a datagram.
+func (p *Packet) IsRelayed() bool {
+	return p.MessageType() == wire.TypeRelayRequest || p.MessageType() == wire.TypeRelayDelivery
+}
+
+func (p *Packet) getSizeLimit() int {
+	if p.IsRelayed() {
+		return wire.MaxRelayedPayloadSize
+	}
+	return wire.MaxPayloadSize
+}
+
+// Unwrap returns the datagram that a relayed packet carries, with its source and its destination. It returns any other packet itself.
+func (p *Packet) Unwrap() *Packet {
+	var relayed wire.Relayed
+	if !p.IsRelayed() || relayed.Decode(p.getFirstMessage()[1:]) != nil {
+		return p
+	}
+	inner := *p
+	inner.Payload = relayed.Payload
+	if p.MessageType() == wire.TypeRelayRequest {
+		inner.To = p.From.cluster.nodesByID[relayed.Node]
+	} else {
+		inner.From = p.From.cluster.nodesByID[relayed.Node]
+	}
+	return &inner
 }
 
 func (p *Packet) getFirstMessage() []byte {
@@ -103,6 +132,9 @@ func DecodeMessage(frame []byte) any {
 
 // String describes the messages of the packet in a trace.
 func (p *Packet) String() string {
+	if inner := p.Unwrap(); inner != p {
+		return fmt.Sprintf("relayed from %s to %s: %s", inner.From, inner.To, inner)
+	}
 	var descriptions []string
 	for _, part := range p.Split() {
 		descriptions = append(descriptions, p.From.cluster.describeMessage(part.MessageType(), part.DecodeMessage()))

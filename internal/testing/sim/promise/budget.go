@@ -17,6 +17,8 @@ const (
 type budgets struct {
 	isLoaded       bool
 	bytes, packets [wire.ClassCount]meter
+	// relayOverhead is by how much the largest datagram has grown, once the process has sent one to or as a relay.
+	relayOverhead float64
 }
 
 // meter is a leaky bucket. Its level is the largest excess over the rate in any interval that ends now.
@@ -47,7 +49,11 @@ func (c *Checker) checkBudget(from *sim.Node, datagram wire.Datagram) {
 	}
 	burst := burstDuration + time.Duration(float64(c.cluster.Options.BatchLatency.Max)*(1+sim.MaxSlew))
 	now, bytes, packets := from.NodeTime(), &b.bytes[datagram.Class], &b.packets[datagram.Class]
-	if !bytes.add(now, burst, float64(len(datagram.Payload)+wire.PacketOverhead), maxDatagramBytes) {
+	size := float64(len(datagram.Payload) + wire.PacketOverhead)
+	if (&sim.Packet{Payload: datagram.Payload}).IsRelayed() {
+		b.relayOverhead = wire.RelayOverhead
+	}
+	if !bytes.add(now, burst, size, maxDatagramBytes+b.relayOverhead) {
 		c.cluster.Failf("P6: %s is %.0f bytes above its %s budget of %.0f bytes per second", from, bytes.level, datagram.Class, bytes.ratePerSecond)
 	}
 	if !packets.add(now, burst, 1, 1) {

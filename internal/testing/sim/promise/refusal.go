@@ -53,6 +53,9 @@ func (c *Checker) updateIsolation() {
 
 // recordReceipt counts only replies, since other datagrams also cross an outbound-only partition.
 func (c *Checker) recordReceipt(packet *sim.Packet) {
+	if packet.MessageType() == wire.TypeRelayDelivery {
+		packet = packet.Unwrap()
+	}
 	silentSince := c.getRecord(packet.To).silentSince
 	isReply := func(part *sim.Packet) bool {
 		return slices.Contains([]wire.MessageType{wire.TypeAppendAck, wire.TypeProbeReply, wire.TypeAnswer}, part.MessageType())

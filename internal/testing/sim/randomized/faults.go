@@ -37,7 +37,7 @@ func (r *run) pickNode() *sim.Node       { return pick(r.random, r.cluster.Nodes
 func (r *run) pickMachine() *sim.Machine { return pick(r.random, r.cluster.Machines...) }
 
 func (r *run) getRoundTrip() time.Duration {
-	return 2*r.cluster.Options.Network.Latency.Max + r.cluster.Options.DiskLatency.Max
+	return 2*r.cluster.Options.Network.Latency.Max + r.maxSiteRoundTrip + r.cluster.Options.DiskLatency.Max
 }
 
 // scheduleStart restarts nodes one by one. Operations and further faults often meet their recovery.

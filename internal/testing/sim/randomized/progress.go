@@ -139,6 +139,7 @@ func (r *run) measureIdleSecond() (packetCount uint64, isCatchingUp bool) {
 }
 
 func (r *run) repairAll() {
+	r.repairSiteLinks()
 	r.cluster.Tracef("operator", "FAULTS END")
 	r.cluster.Network.Heal()
 	r.cluster.Network.Conditions = r.cluster.Options.Network

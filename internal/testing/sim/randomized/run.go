@@ -24,7 +24,7 @@ type Result struct {
 	// ControllerOutageCount counts the machines of the cluster state that were down during a timed fault.
 	OperationCount, RepairCount, RemovedNodeCount, DeletionCount, BalancedCount, ControllerOutageCount int
 	ForeignDiskCount, DoubleDiskLossCount, PurgeCheckCount, RevivalCount, MoveFaultCount               int
-	SiteFailureCount, SiteDiskLossCount                                                                int
+	SiteFailureCount, SiteDiskLossCount, LinkFailureCount                                              int
 	FinalizationCount                                                                                  int
 	GrowthCount                                                                                        int
 	RefusedRetryCount                                                                                  int
@@ -60,6 +60,9 @@ type run struct {
 	images                      map[*sim.Machine][]sim.DiskImage
 	isRedundant, isTrustingDisk bool
 	siteProtection              siteProtection
+	// maxSiteRoundTrip is what the distance adds to a round trip between the two farthest sites.
+	maxSiteRoundTrip time.Duration
+	linkRepairs      []func()
 	// unconfirmed lists the nodes that have yet to report redundancy.
 	unconfirmed []*sim.Node
 	// repairedLossCounts holds the Node.DiskLossCount of each node that has reported redundancy, as of then.
@@ -112,6 +115,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	if err := r.createCluster(first, r.drawOptions(seed, trace)); err != nil {
 		return result, err
 	}
+	r.drawSiteDelays(seed)
 	r.startActivePhase()
 	r.scheduleFinalization()
 	runFaults()

@@ -19,6 +19,7 @@ import (
 var (
 	firstSeed  = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
 	seedCount  = flag.Uint64("seed-count", 1700, "the number of seeds that TestSeeds runs, on GOMAXPROCS threads")
+	sitesOnly  = flag.Bool("sites-only", false, "makes TestSeeds skip most of the seeds without sites, which are three quarters")
 	traceSeed  = flag.Uint64("seed", 0, "the seed whose whole trace TestReplay prints")
 	digestPath = flag.String("digest-file", "", "the file to which TestWriteTraceDigests writes a hash of each seed's trace")
 )
@@ -51,6 +52,9 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			for index := next.Add(1) - 1; index < *seedCount && failureCount.Load() < maxFailureCount; index = next.Add(1) - 1 {
 				seed := *firstSeed + index
+				if kind, _ := drawSiteKind(seed); *sitesOnly && kind > lastSiteKind {
+					continue
+				}
 				result, err := Run(seed, nil)
 				if err != nil {
 					t.Error(describeFailure(seed, err))
@@ -69,7 +73,7 @@ func TestSeeds(t *testing.T) {
 	workers.Wait()
 	t.Logf("totals: %v", totals)
 	for name, count := range totals {
-		if count == 0 && *seedCount >= 100 {
+		if count == 0 && *seedCount >= 100 && !*sitesOnly {
 			t.Errorf("%s is 0, so the seeds do not exercise that check", name)
 		}
 	}
@@ -90,7 +94,7 @@ func addResult(totals map[string]int, result Result) {
 		"revisions": result.RevisionCount, "operations": result.OperationCount, "repairs": result.RepairCount, "removed_nodes": result.RemovedNodeCount,
 		"restores": result.RestoreCount, "saved_retries": result.SavedRetryCount,
 		"site_failures": result.SiteFailureCount, "site_disk_losses": result.SiteDiskLossCount, "two_site_writes": result.TwoSiteWriteCount,
-		"double_disk_losses": result.DoubleDiskLossCount, "growths": result.GrowthCount,
+		"double_disk_losses": result.DoubleDiskLossCount, "link_failures": result.LinkFailureCount, "growths": result.GrowthCount,
 		"revivals": result.RevivalCount, "move_faults": result.MoveFaultCount, "finalizations": result.FinalizationCount,
 		"foreign_disks": result.ForeignDiskCount, "purge_checks": result.PurgeCheckCount, "deletions": result.DeletionCount, "balanced": result.BalancedCount, "controller_outages": result.ControllerOutageCount,
 	} {

@@ -35,8 +35,10 @@ func (l siteLayout) getSite(machine string) string {
 		return ""
 	}
 	index, _ := strconv.Atoi(machine[1:])
-	return fmt.Sprint("s", index%l.siteCount)
+	return formatSiteName(index % l.siteCount)
 }
+
+func formatSiteName(index int) string { return fmt.Sprint("s", index) }
 
 // declareSites completes file. The first generation must not list a backup in its node's site.
 func (l siteLayout) declareSites(file *topology.File) {
@@ -51,13 +53,21 @@ func (l siteLayout) declareSites(file *topology.File) {
 	}
 }
 
+// A seed whose kind exceeds lastSiteKind has no sites.
+const lastSiteKind = 3
+
+func drawSiteKind(seed uint64) (kind int, _ *rand.Rand) {
+	random := rand.New(rand.NewPCG(seed, 12))
+	return random.IntN(16), random
+}
+
 // drawSites gives sites to about a fifth of the runs, and returns their number of machines, or 0. If isTimed, the run is one
 // of runSiteFailures. Its random source is its own, so that the other runs are those of a cluster without sites.
 func (r *run) drawSites(seed uint64) (sites siteLayout, machineCount int, isTimed bool) {
-	random := rand.New(rand.NewPCG(seed, 12))
-	kind, supportsSites := random.IntN(16), r.drawClusterVersion(seed).Supports(version.Sites)
+	kind, random := drawSiteKind(seed)
+	supportsSites := r.drawClusterVersion(seed).Supports(version.Sites)
 	isTimed = kind == 0 && supportsSites
-	if !isTimed && (kind > 3 || r.hasDefaultLimits) {
+	if !isTimed && (kind > lastSiteKind || r.hasDefaultLimits) {
 		return siteLayout{}, 0, false
 	}
 	sites = siteLayout{siteCount: pick(random, 3, 3, 3, 4), declaresSites: supportsSites && random.IntN(3) != 0}
@@ -100,7 +110,7 @@ func (r *run) listSiteFaults() []func() {
 	if r.layout.siteCount == 0 {
 		return nil
 	}
-	return []func(){r.loseSitePower, r.isolateSite, r.drainSite, r.loseSiteDisks, r.loseSiteDisks, r.loseSiteDisks, r.changeTopology}
+	return []func(){r.loseSitePower, r.isolateSite, r.breakSiteLink, r.breakSiteLink, r.drainSite, r.loseSiteDisks, r.loseSiteDisks, r.loseSiteDisks, r.changeTopology}
 }
 
 func (r *run) loseSitePower() {
@@ -187,6 +197,10 @@ func (r *run) runSiteFailures() {
 		r.runClients(sim.Latency{Max: time.Second}.Draw(r.random))
 		if r.random.IntN(3) != 0 {
 			r.runUntilAnyStepOf(r.moveTile(pick(r.random, r.pickTile().ID, r.pickTile().ID, topology.StateTile), r.pickNode()))
+		}
+		if r.random.IntN(3) == 0 {
+			r.checkLinkFailure()
+			continue
 		}
 		failed := r.listSiteMachines(r.pickMachine())
 		r.failSite(failed)

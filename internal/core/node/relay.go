@@ -1,0 +1,19 @@
+package node
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/relay"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// SuspectPath reports that a call to the client port of node is overdue. A path that has failed is replaced by a relay.
+func (n *Node) SuspectPath(node topology.NodeID) {
+	if n.err == nil {
+		n.router.Suspect(node)
+	}
+}
+
+// RelayStatistics describes the paths of this node that use a relay, and its own work as one.
+func (n *Node) RelayStatistics() relay.Statistics { return n.router.Statistics() }
+
+// ObservePaths passes onChange each path to another node that has a relay now, and every later change. It must not block or call the node.
+func (n *Node) ObservePaths(onChange func(relay.Change)) { n.router.Observe(onChange) }

@@ -1,0 +1,217 @@
+package relay
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+const (
+	// A path's timeout is 1.5 round trips, within these limits. The lower allows for a reply that waits for an fsync.
+	// The upper keeps a detection, which takes about five timeouts, within 1 s.
+	minTimeout = 25 * time.Millisecond
+	maxTimeout = 200 * time.Millisecond
+	// suspicionSendCount sends without a datagram in return start a check. Two may be the replies to one request.
+	suspicionSendCount = 3
+
+	// The direct path is used again once its probes have been answered for the hold time. One lost probe in
+	// minLossInterval is tolerated, since 2% loss would otherwise keep a relay for ever.
+	recoveryProbeInterval = 250 * time.Millisecond
+	minLossInterval       = time.Second
+	// A path that fails again within maxHoldTime doubles its hold time, so a flapping link soon stays unused.
+	minHoldTime = 3 * time.Second
+	maxHoldTime = time.Minute
+)
+
+// path is the way to one node.
+type path struct {
+	router *Router
+	node   topology.NodeID
+	peer   *link.Peer
+	// relay is 0 for the direct path. activeRelay follows it at the end of Route.
+	relay, activeRelay topology.NodeID
+	// roundTrip is the shortest of a direct probe, or 0. The others may have waited for a paused process.
+	roundTrip time.Duration
+	// relayRoundTrip is that of the probe which has found relay, or 0 if the other node has.
+	relayRoundTrip time.Duration
+
+	// unansweredCount counts the sends since the node's last datagram, at most one in each timeout.
+	unansweredCount int
+	countedAt       time.Duration
+
+	check          check
+	lossComparison lossComparison
+
+	// The recovery probes from answeredSince to answeredUntil have been answered, except the one before lostAt.
+	answeredSince, answeredUntil, lostAt time.Duration
+	holdTime, recoveredAt                time.Duration
+	recoveryTimer                        timer.Timer
+}
+
+func newPath(r *Router, node topology.NodeID) *path {
+	p := &path{router: r, node: node, peer: r.Link.GetPeer(node)}
+	p.check.init(p)
+	p.lossComparison.init(p)
+	r.Clock.Init(&p.recoveryTimer, p.probeRecovery)
+	return p
+}
+
+// listNodes returns the nodes on which the path depends. Some may be 0.
+func (p *path) listNodes() []topology.NodeID {
+	return []topology.NodeID{p.node, p.relay, p.check.alternative, p.lossComparison.relay}
+}
+
+func computeTimeout(roundTrip time.Duration) time.Duration {
+	return min(max(roundTrip*3/2, minTimeout), maxTimeout)
+}
+
+func (p *path) getTimeout() time.Duration { return computeTimeout(p.roundTrip) }
+
+func (p *path) noteSend() {
+	now := p.router.Clock.Now
+	if p.peer.TakeLossSuspicion() && !p.peer.IsSilent() {
+		p.lossComparison.begin()
+	}
+	if p.unansweredCount > 0 && now-p.countedAt < p.getTimeout() {
+		return
+	}
+	p.unansweredCount++
+	p.countedAt = now
+	if p.unansweredCount >= suspicionSendCount {
+		p.check.begin(true)
+	}
+}
+
+// chooseCandidate returns a relay to probe, or 0. The order differs for each pair of nodes, which spreads the traffic
+// of a failed link over the third site.
+func (p *path) chooseCandidate(attempt int) topology.NodeID {
+	r := p.router
+	candidates := r.listCandidates(r.local.NodesByID[p.node].Site)
+	start := uint64(p.node^r.local.Self.ID)>>1 + uint64(attempt)
+	for offset := range uint64(len(candidates)) {
+		candidate := candidates[(start+offset)%uint64(len(candidates))]
+		if other := r.paths[candidate]; other == nil || other.relay == 0 && !other.check.isOverdue() {
+			return candidate
+		}
+	}
+	return 0
+}
+
+func (p *path) sendProbe(relay topology.NodeID, purpose wire.ProbePurpose, isRequest bool) {
+	r := p.router
+	probe := wire.PathProbe{Nonce: r.Nonce, SentAt: uint64(r.Clock.Now), Purpose: purpose, IsRequest: isRequest}
+	r.sendProbe(wire.TypePathProbe, probe, p.node, relay)
+}
+
+// handleRequest takes a probe that asks this node to examine its own path. The probe has come directly if relay is 0.
+func (p *path) handleRequest(relay topology.NodeID, purpose wire.ProbePurpose) {
+	switch {
+	case purpose == wire.ProbeForAdoption && relay != 0:
+		p.relayRoundTrip = 0
+		p.setRelay(relay, true)
+	case relay != 0 || p.relay != 0:
+		// Otherwise the reply tests the path that this node uses.
+		p.check.begin(false)
+	}
+}
+
+// handleReply takes the reply to a probe of this process, which has come directly if relay is 0.
+func (p *path) handleReply(relay topology.NodeID, probe wire.PathProbe) {
+	sentAt := time.Duration(probe.SentAt)
+	if relay == 0 {
+		sample := max(p.router.Clock.Now-sentAt, 1)
+		p.roundTrip = min(cmp.Or(p.roundTrip, sample), sample)
+	}
+	switch probe.Purpose {
+	case wire.ProbeForCheck:
+		p.check.handleReply(relay, sentAt)
+	case wire.ProbeForLoss:
+		p.lossComparison.handleReply(relay, sentAt)
+	case wire.ProbeForRecovery:
+		p.recordRecoveryReply(sentAt)
+	case wire.ProbeForAdoption:
+	}
+}
+
+func (p *path) recordRecoveryReply(sentAt time.Duration) {
+	lostCount := (sentAt - p.answeredUntil - recoveryProbeInterval/2) / recoveryProbeInterval
+	if lostCount > 1 || lostCount == 1 && sentAt-p.lostAt <= minLossInterval {
+		p.answeredSince = sentAt - 1
+	}
+	if lostCount > 0 {
+		p.lostAt = sentAt
+	}
+	p.answeredUntil = max(p.answeredUntil, sentAt)
+	if p.relay != 0 && p.answeredUntil-p.answeredSince >= p.holdTime {
+		p.router.Logger.Info("the direct path to a node works again", "peer", p.router.local.NodesByID[p.node].Name)
+		p.setRelay(0, false)
+	}
+}
+
+// isRecovering reports that the latest recovery probes have been answered.
+func (p *path) isRecovering() bool {
+	return p.answeredUntil > p.answeredSince && p.router.Clock.Now-p.answeredUntil <= 2*recoveryProbeInterval+p.roundTrip
+}
+
+func (p *path) probeRecovery() {
+	p.sendProbe(0, wire.ProbeForRecovery, false)
+	p.recoveryTimer.SetAfter(recoveryProbeInterval)
+}
+
+// switchTo takes a path that this node has tested. If only one direction has failed, the other node may not have noticed.
+func (p *path) switchTo(relay topology.NodeID, roundTrip time.Duration) {
+	p.relayRoundTrip = roundTrip
+	p.setRelay(relay, true)
+	if relay != 0 {
+		p.sendProbe(relay, wire.ProbeForAdoption, true)
+	}
+}
+
+// setRelay ends the search for a path.
+func (p *path) setRelay(relay topology.NodeID, hasPreviousFailed bool) {
+	r, previous := p.router, p.relay
+	if relay == previous {
+		return
+	}
+	p.check.end()
+	p.lossComparison.end()
+	p.relay = relay
+	r.changes = append(r.changes, Change{Node: p.node, Relay: relay, HasPreviousFailed: hasPreviousFailed})
+	if hasPreviousFailed {
+		// The link's own pings to a silent peer are up to 500 ms apart.
+		r.message = append(r.message[:0], byte(wire.TypePing))
+		r.sendMessage(p.node, relay)
+	}
+	if relay == 0 {
+		p.recoveredAt = r.Clock.Now
+		p.recoveryTimer.Stop()
+		return
+	}
+	if previous == 0 {
+		p.beginHoldTime()
+		r.suspectSite(r.local.NodesByID[p.node].Site)
+	}
+	node := r.local.NodesByID[p.node]
+	r.Logger.Warn("reaching a node only through a third site", "peer", node.Name, "site", node.Site, "relay", r.local.NodesByID[relay].Name)
+}
+
+func (p *path) beginHoldTime() {
+	now := p.router.Clock.Now
+	if p.holdTime != 0 && now-p.recoveredAt < maxHoldTime {
+		p.holdTime = min(2*p.holdTime, maxHoldTime)
+	} else {
+		p.holdTime = minHoldTime
+	}
+	p.answeredSince, p.answeredUntil = now, now
+	p.recoveryTimer.SetAfter(recoveryProbeInterval)
+}
+
+func (p *path) close() {
+	p.setRelay(0, false)
+	p.check.end()
+	p.lossComparison.end()
+}

@@ -1,0 +1,118 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/relay"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
+)
+
+// relayBufferBytes is the part of a relayed response that is copied at a time.
+const relayBufferBytes = 8 << 10
+
+// followPaths makes the calls to other nodes take the paths of the datagrams; see peer/relay.go.
+func (s *Server) followPaths() {
+	paths := s.peers.Paths
+	s.backend.Submit(func(n *node.Node) {
+		n.ObservePaths(func(change relay.Change) { paths.Set(change.Node, change.Relay, change.HasPreviousFailed) })
+	})
+}
+
+func (s *Server) suspectPath(target topology.NodeID) {
+	if s.limits.nodeCalls.Reserve(1) == nil {
+		s.backend.Submit(func(n *node.Node) {
+			s.limits.nodeCalls.Release(1)
+			n.SuspectPath(target)
+		})
+	}
+}
+
+// relayCall passes an admitted call that names another node on to that node, which checks the caller again.
+func (s *Server) relayCall(kind callKind, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		name := request.Header.Get(peer.RelayHeader)
+		if name == "" {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		// A refusal of this node's own must not pass for one of the target's.
+		if err := s.copyCall(kind, getCall(request.Context()), name); err != nil {
+			clear(writer.Header())
+			writer.Header().Set(peer.RelayFailureHeader, strconv.QuoteToASCII(err.Error()))
+			writer.WriteHeader(http.StatusBadGateway)
+		}
+	})
+}
+
+// copyCall returns an error only if the target has certainly not seen the call. After any other failure it resets the stream.
+func (s *Server) copyCall(kind callKind, current *call, name string) error {
+	request, local := current.request, s.owners.Topology()
+	target := local.NodesByName[name]
+	caller, isNode := peer.ReadCluster(request.Header)
+	switch {
+	case target == nil || target == local.Self || local.Self.Site == "":
+		return fmt.Errorf("header %s is %.80q, expected another node of a cluster with sites", peer.RelayHeader, name)
+	case !isNode || caller.Origin == 0 || isGRPC(request) || current.gzipBody != nil:
+		return fmt.Errorf("header %s is only for the calls of nodes", peer.RelayHeader)
+	}
+	ctx, client, body := request.Context(), s.peers, request.Body
+	if kind != unaryCall {
+		streamContext, cancel := s.withLifetime(ctx)
+		defer cancel(nil)
+		ctx, client = streamContext, s.watchPeers
+		if err := current.reserveBytes(relayBufferBytes + relayOverheadBytes + s.limits.countedWindowBytes); err != nil {
+			return err
+		}
+	}
+	// The target times the messages of a stream. Nothing of them is kept here.
+	current.body.stopDeadline()
+	if body == current.body {
+		body = current.body.source
+	}
+	current.writer.endDecoding()
+	s.metrics.forwardedRequests.With(prometheus.Labels{"kind": "relayed"}).Inc()
+	response, mayHaveArrived, err := client.Relay(ctx, request, body, target)
+	if err != nil && !mayHaveArrived {
+		return err
+	}
+	if err == nil {
+		defer response.Body.Close()
+		err = copyResponse(current.writer, response)
+	}
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}
+
+func copyResponse(writer *corkedWriter, response *http.Response) error {
+	clear(writer.Header())
+	maps.Copy(writer.Header(), response.Header)
+	writer.WriteHeader(response.StatusCode)
+	if response.ContentLength < 0 {
+		writer.Flush()
+	}
+	buffer := make([]byte, relayBufferBytes)
+	for {
+		size, readErr := response.Body.Read(buffer)
+		if _, err := writer.Write(buffer[:size]); err != nil {
+			return err
+		}
+		if errors.Is(readErr, io.EOF) {
+			return nil
+		}
+		if readErr != nil {
+			return readErr
+		}
+		writer.Flush()
+	}
+}

@@ -1,0 +1,137 @@
+package server
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
+)
+
+func (n *testNode) deliver(destination *testNode, payload []byte) {
+	if n.unreachable.Load() != destination {
+		destination.Submit(func(receiver *node.Node) { receiver.Receive(n.local.Self.ID, payload) })
+	}
+}
+
+func (n *testNode) isUnreachable(address string) bool {
+	unreachable := n.unreachable.Load()
+	return unreachable != nil && unreachable.local.Self.ClientAddress == address
+}
+
+// cuttableConnection loses all that is written from the first cut on, like one that is in TCP's backoff afterwards.
+type cuttableConnection struct {
+	net.Conn
+	isCut  func() bool
+	wasCut bool
+}
+
+func (c *cuttableConnection) Write(data []byte) (int, error) {
+	c.wasCut = c.wasCut || c.isCut()
+	if c.wasCut {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (n *testNode) dialNode(ctx context.Context, network, address string) (net.Conn, error) {
+	if n.isUnreachable(address) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(dialTimeout):
+		}
+		return nil, context.DeadlineExceeded
+	}
+	connection, err := memnet.Dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &cuttableConnection{Conn: connection, isCut: func() bool { return n.isUnreachable(address) }}, nil
+}
+
+func requireWithin(t *testing.T, limit time.Duration, description string, action func()) {
+	t.Helper()
+	start := time.Now()
+	action()
+	if elapsed := time.Since(start); elapsed > limit {
+		t.Errorf("%s took %v, expected at most %v", description, elapsed, limit)
+	}
+}
+
+// receiveAgreedPosition accepts a snapshot, with which a watch may resume.
+func receiveAgreedPosition(t *testing.T, stream *watchStream, expected int64) {
+	t.Helper()
+	var actual int64
+	for stream.Receive() {
+		for _, event := range stream.Msg().Events {
+			for _, received := range event.Cells {
+				actual = received.Value.GetInteger()
+			}
+			if actual == expected && isAgreed(event) {
+				return
+			}
+		}
+	}
+	t.Fatalf("the watch ended with %v at position %d, expected an agreed event with %d", stream.Err(), actual, expected)
+}
+
+func TestForwardedCallsCrossTheThirdSite(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startClusterWithOptions(t, clusterOptions{hasSites: true, failsOver: true})
+		entry, owner := cluster.east, cluster.west
+		epoch := owner.getTileOwner("west").View.Load().Epoch
+		stream := entry.watchWest(t, &sheafv1.WatchRequest{})
+		var sequence uint64
+		checkCalls := func() {
+			sequence++
+			_, err := entry.client.Write(t.Context(), newSequencedRequest(sequence, newPositionWrite("train", int64(sequence))))
+			requireNoError(t, err)
+			if cells := entry.readWestCells(t, &sheafv1.ReadTileRequest{}); len(cells) != 1 || cells[0].Value.GetInteger() != int64(sequence) {
+				t.Errorf("cells are %v, expected position %d", cells, sequence)
+			}
+			receiveAgreedPosition(t, stream, int64(sequence))
+			status, err := entry.client.GetClusterStatus(t.Context(), &sheafv1.GetClusterStatusRequest{})
+			requireNoError(t, err)
+			if len(status.UnreachableNodes) > 0 {
+				t.Errorf("unreachable nodes are %v, expected none", status.UnreachableNodes)
+			}
+		}
+		checkCalls()
+		entry.unreachable.Store(owner)
+		owner.unreachable.Store(entry)
+		requireWithin(t, time.Second, "the calls after the cut", checkCalls)
+		time.Sleep(transferTimeout + time.Second)
+		requireWithin(t, 100*time.Millisecond, "the calls during the cut", checkCalls)
+
+		entry.unreachable.Store(nil)
+		owner.unreachable.Store(nil)
+		time.Sleep(4 * time.Second)
+		cluster.central.unreachable.Store(owner)
+		requireWithin(t, time.Second, "the calls after the cut of the former relay's link", checkCalls)
+		if actual := owner.getTileOwner("west").View.Load().Epoch; actual != epoch {
+			t.Errorf("owner epoch is %d, expected still %d", actual, epoch)
+		}
+	})
+}
+
+func TestRelayRefusesCallsThatItCannotPassOn(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startClusterWithOptions(t, clusterOptions{hasSites: true})
+		nodeHeader := peer.GetCluster(cluster.central.owners.Topology()).String()
+		for _, headers := range [][]string{
+			{peer.RelayHeader, "n0"},
+			{peer.RelayHeader, "n1", "Sheaf-Cluster", nodeHeader, "Sheaf-Max-Cluster-Version", "6"},
+			{peer.RelayHeader, "unknown", "Sheaf-Cluster", nodeHeader, "Sheaf-Max-Cluster-Version", "6"},
+		} {
+			result := cluster.central.callJSON(t, "GetNodeStatus", "{}", headers...)
+			if result.status != http.StatusBadGateway || result.header.Get(peer.RelayFailureHeader) == "" {
+				t.Errorf("headers %q get status %d and %v, expected the failure of a relay", headers, result.status, result.header)
+			}
+		}
+	})
+}

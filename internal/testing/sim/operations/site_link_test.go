@@ -1,0 +1,212 @@
+package operations
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+// siteRoundTrips are those of the national layout.
+var siteRoundTrips = map[string]time.Duration{"s0s1": 7 * time.Millisecond, "s0s2": 15 * time.Millisecond, "s1s2": 20 * time.Millisecond}
+
+// distantRing is a ring in three sites that are siteRoundTrips apart. It reads each overlap continually.
+type distantRing struct {
+	*ring
+	agreedAt        map[string]time.Duration
+	longestUnagreed time.Duration
+	// relayPacketCount counts the datagrams of package relay.
+	relayPacketCount int
+}
+
+func (r *ring) setSiteDelays() {
+	r.Network.GetPathDelay = func(from, to *sim.Node) time.Duration {
+		a, b := r.Topology.NodesByID[from.ID].Site, r.Topology.NodesByID[to.ID].Site
+		return siteRoundTrips[min(a, b)+max(a, b)] / 2
+	}
+}
+
+func startDistantRing(t *testing.T, configure func(*sim.Options)) *distantRing {
+	r := &distantRing{ring: startRing(t, addSites(makeRingFile(1, 9, 9), 3), configure), agreedAt: map[string]time.Duration{}}
+	r.setSiteDelays()
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		if wire.TypeRelayRequest <= packet.MessageType() && packet.MessageType() <= wire.TypePathProbeReply {
+			r.relayPacketCount++
+		}
+		return false
+	}
+	for _, overlap := range r.Topology.File.Overlaps {
+		r.pollOverlap(overlap.Tiles[0], overlap.Name)
+	}
+	r.RunFor(time.Second)
+	r.longestUnagreed = 0
+	clear(r.longestGap)
+	return r
+}
+
+func (r *distantRing) pollOverlap(tile, overlap string) {
+	r.checker.ReadOverlap(promise.OverlapQuery{Tile: tile, Overlap: overlap, Timeout: 100 * time.Millisecond}, func(read *promise.Read) {
+		r.longestUnagreed = max(r.longestUnagreed, r.Now()-r.agreedAt[overlap])
+		if read.Status == node.StatusAgreed {
+			r.agreedAt[overlap] = r.Now()
+		}
+		if !r.isStopping {
+			r.Schedule(50*time.Millisecond, func() { r.pollOverlap(tile, overlap) })
+		}
+	})
+}
+
+func (r *distantRing) requireAgreed(limit time.Duration) {
+	r.t.Helper()
+	r.t.Logf("the longest time without agreement was %v", r.longestUnagreed)
+	r.require(r.longestUnagreed <= limit, "each overlap to be agreed each %v, but one took %v", limit, r.longestUnagreed)
+	r.longestUnagreed = 0
+}
+
+func (r *distantRing) requireNoFailover() {
+	r.t.Helper()
+	for _, route := range r.Topology.Routes {
+		epoch := r.GetOwner(route.Tile).GetOwnerEpoch(route.Tile)
+		r.require(epoch == 1, "%s to keep its first owner, but it has owner epoch %d", route.Tile, epoch)
+	}
+}
+
+func (r *distantRing) requireNoRelayTraffic() {
+	r.t.Helper()
+	r.relayPacketCount = 0
+	r.RunFor(2 * time.Second)
+	r.require(r.relayPacketCount == 0, "a healthy network to cost nothing, but it has had %d probes and relayed datagrams", r.relayPacketCount)
+}
+
+func (r *distantRing) cutLink(first, second string) {
+	r.Network.Block(r.listSiteNodes(first), r.listSiteNodes(second))
+	r.Network.Block(r.listSiteNodes(second), r.listSiteNodes(first))
+}
+
+func TestFailedLinkIsBypassed(t *testing.T) {
+	for _, sites := range [][2]string{{"s0", "s1"}, {"s1", "s2"}, {"s2", "s0"}} {
+		for _, isOneWay := range []bool{false, true} {
+			t.Run(fmt.Sprint(sites, isOneWay), func(t *testing.T) {
+				t.Parallel()
+				r := startDistantRing(t, nil)
+				r.requireNoRelayTraffic()
+				r.Network.Block(r.listSiteNodes(sites[0]), r.listSiteNodes(sites[1]))
+				if !isOneWay {
+					r.cutLink(sites[0], sites[1])
+				}
+				revision := r.State.Revision
+				r.RunFor(repairDelay + time.Second)
+				r.Network.Heal()
+				r.RunFor(4 * time.Second)
+				r.requireNoRelayTraffic()
+				r.requireAgreed(time.Second)
+				r.requireAvailable(200 * time.Millisecond)
+				r.requireNoFailover()
+				r.require(r.State.Revision == revision, "no repair, but the revision went from %d to %d", revision, r.State.Revision)
+				r.requireConvergence()
+			})
+		}
+	}
+}
+
+func TestFlappingLinkIsBypassed(t *testing.T) {
+	for _, period := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, time.Second, 2 * time.Second} {
+		t.Run(period.String(), func(t *testing.T) {
+			t.Parallel()
+			r := startDistantRing(t, nil)
+			flap := func(duration time.Duration) {
+				for end := r.Now() + duration; r.Now() < end; {
+					r.cutLink("s1", "s2")
+					r.RunFor(sim.Latency{Min: period / 2, Max: period}.Draw(r.Random))
+					r.Network.Heal()
+					r.RunFor(sim.Latency{Min: period / 2, Max: period}.Draw(r.Random))
+				}
+			}
+			flap(max(3*time.Second, 4*period))
+			r.requireAgreed(2 * time.Second)
+			flap(max(3*time.Second, period))
+			r.requireAgreed(350 * time.Millisecond)
+			r.requireNoFailover()
+		})
+	}
+}
+
+func TestLossyLinkIsBypassed(t *testing.T) {
+	r := startDistantRing(t, nil)
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		from, to := packet.From.Local.Self.Site, packet.To.Local.Self.Site
+		return from != to && from != "s0" && to != "s0" && r.Random.Float64() < 0.3
+	}
+	r.RunFor(3 * time.Second)
+	r.requireAgreed(2 * time.Second)
+	lostCount := 0
+	intercept := r.Network.Intercept
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		isLost := intercept(packet)
+		if isLost && packet.Class == wire.ClassAgreement {
+			lostCount++
+		}
+		return isLost
+	}
+	r.RunFor(2 * time.Second)
+	r.require(lostCount == 0, "no round to use the lossy link, but it has lost %d datagrams", lostCount)
+	r.requireNoFailover()
+}
+
+func TestFailedRelayIsReplaced(t *testing.T) {
+	r := startDistantRing(t, nil)
+	r.cutLink("s1", "s2")
+	r.RunFor(time.Second)
+	for _, n := range r.listSiteNodes("s0")[:2] {
+		n.Machine.LosePower()
+		r.RunFor(3 * time.Second)
+		r.requireAgreed(time.Second)
+	}
+}
+
+func TestWipedNodeIsReachedDirectly(t *testing.T) {
+	r := startDistantRing(t, nil)
+	r.cutLink("s1", "s2")
+	r.Network.Block(r.Nodes[8:], r.Nodes[:2])
+	r.RunFor(time.Second)
+	r.Nodes[8].Machine.Wipe()
+	r.Network.Heal()
+	r.StartAll()
+	r.RunFor(time.Second)
+	r.awaitSettled()
+	for _, n := range r.Nodes {
+		r.require(n.Local.Revision != 0, "%s to have the cluster state", n)
+	}
+}
+
+func TestSiteOfTheRelaysFailsJustAfterTheLinkHasHealed(t *testing.T) {
+	r := startDistantRing(t, nil)
+	r.cutLink("s1", "s2")
+	r.RunFor(time.Second)
+	r.Network.Heal()
+	r.RunFor(time.Second)
+	r.Network.Isolate(r.listSiteNodes("s0")...)
+	r.RunFor(2 * time.Second)
+	for _, tile := range r.Topology.File.Tiles {
+		if preferred := r.GetNode(tile.Node); preferred.Local.Self.Site != "s0" {
+			r.require(preferred.GetOwnerEpoch(tile.Name) == 1, "%s to keep its owner, whose site is healthy", tile.Name)
+		}
+	}
+	r.requireAvailable(maxFailoverPause)
+}
+
+// The checker meters the budget of every node. The link between s1 and s2 carries more than one node may send.
+func TestRelayKeepsItsBudgets(t *testing.T) {
+	r := startDistantRing(t, func(options *sim.Options) {
+		options.Configure = func(config *node.Config) {
+			config.GossipBytesPerSecond, config.GossipPacketsPerSecond, config.AgreementBytesPerSecond = 10_000, 60, 20_000
+		}
+	})
+	r.cutLink("s1", "s2")
+	r.RunFor(10 * time.Second)
+	r.requireConvergence()
+}

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/klauspost/compress/gzip"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
@@ -84,6 +86,7 @@ type ApplyOptions struct {
 // Like MoveTile, Drain and Undrain, it is idempotent, follows a change of controller, and fails with unavailable
 // after RetryTimeout without one. The command may then still take effect.
 func (c *Client) ApplyTopology(ctx context.Context, file []byte, options ApplyOptions, onProgress func(*sheafv1.ApplyTopologyResponse)) error {
+	file = compressLargeFile(file)
 	request, hasDifference := &sheafv1.ApplyTopologyRequest{File: file, DryRun: options.DryRun, DeleteData: options.DeleteData, AbandonWrites: options.AbandonWrites, Revert: options.Revert}, false
 	err := runCommand(ctx, c, sheafv1connect.SheafServiceClient.ApplyTopology, request, func(response *sheafv1.ApplyTopologyResponse) {
 		// A later controller compares the file again, possibly with itself.
@@ -98,6 +101,21 @@ func (c *Client) ApplyTopology(ctx context.Context, file []byte, options ApplyOp
 		_ = c.router.refresh(ctx) // After a failure, the owner watches or the next unknown tile cause another.
 	}
 	return err
+}
+
+// maxPlainFileBytes is just below a node's limit on the request. The previous release reads only plain files.
+const maxPlainFileBytes = 48<<20 - 1<<10
+
+func compressLargeFile(file []byte) []byte {
+	if len(file) <= maxPlainFileBytes {
+		return file
+	}
+	// The level is valid, and a bytes.Buffer never fails.
+	var compressed bytes.Buffer
+	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
+	_, _ = writer.Write(file)
+	_ = writer.Close()
+	return compressed.Bytes()
 }
 
 // MoveTile makes node the preferred owner of tile, and returns once it owns it. onProgress may be nil.

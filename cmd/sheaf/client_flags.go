@@ -47,7 +47,7 @@ func (f *clientFlags) buildConfig() (client.Config, error) {
 		}
 		return config, nil
 	}
-	compiled, err := topology.LoadTopology(f.topologyPath)
+	compiled, err := topology.CompileScanned(f.topologyPath, topology.ScanNodes)
 	if err != nil {
 		return config, err
 	}

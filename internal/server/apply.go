@@ -1,17 +1,21 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/klauspost/compress/gzip"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/indexed"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -21,6 +25,8 @@ const (
 	// Once no further node has taken the generation for rolloutStallTimeout, the others count as unreachable:
 	// their client ports answer, but they are cut off from their peers.
 	rolloutStallTimeout = 10 * time.Second
+	// gzipMagic begins a gzip stream, and no JSON.
+	gzipMagic = "\x1f\x8b"
 )
 
 func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopologyRequest, send func(*sheafv1.ApplyTopologyResponse) error) error {
@@ -36,10 +42,10 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 	var nodes []*topology.Peer
 	var difference *sheafv1.TopologyDifference
 	err = s.runDocumentTask(ctx, func(state *clusterstate.State) error {
-		next, err := s.compileFile(request.File)
+		comparison, err := s.compareFile(state.Document, request)
 		if err == nil {
-			nodes = next.Nodes
-			change, difference, err = s.prepareChange(state, next, request)
+			nodes = comparison.Next.Nodes
+			change, difference, err = s.prepareChange(state, comparison, request)
 		}
 		return err
 	})
@@ -73,35 +79,41 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 	return send(&sheafv1.ApplyTopologyResponse{Progress: progress, UnreachableNodes: r.unreachableNodes})
 }
 
-func (s *Server) compileFile(content []byte) (*topology.Topology, error) {
-	var next *topology.Topology
-	file, err := topology.Parse(content)
-	if err == nil {
-		next, err = topology.Compile(file)
+func (s *Server) compareFile(current *clusterstate.Document, request *sheafv1.ApplyTopologyRequest) (*indexed.Comparison, error) {
+	source := topology.NewSource(request.File)
+	if bytes.HasPrefix(request.File, []byte(gzipMagic)) {
+		source = func() (io.Reader, error) { return gzip.NewReader(bytes.NewReader(request.File)) }
 	}
-	if err == nil && s.security == nil && !next.IsLoopback() {
-		err = errors.New("it has addresses other than loopback, but the cluster runs without credentials")
+	comparison, err := current.Compare(source)
+	if err == nil && s.security == nil && !comparison.Next.IsLoopback() {
+		err = indexed.InvalidFileError{Cause: errors.New("it has addresses other than loopback, but the cluster runs without credentials")}
 	}
 	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the topology file is invalid: %w", err))
+		return nil, convertPreparationError(err)
 	}
-	return next, nil
+	return comparison, nil
+}
+
+func convertPreparationError(err error) error {
+	if _, isInvalid := errors.AsType[indexed.InvalidFileError](err); isInvalid {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return connect.NewError(connect.CodeInternal, err)
 }
 
 // prepareChange returns no change if the difference has refusals.
-func (s *Server) prepareChange(state *clusterstate.State, next *topology.Topology, request *sheafv1.ApplyTopologyRequest) (*clusterstate.Change, *sheafv1.TopologyDifference, error) {
-	change, difference, err := clusterstate.PrepareChange(state, next, clusterstate.Permissions{DeletesData: request.DeleteData, AbandonsWrites: request.AbandonWrites}, time.Now())
+func (s *Server) prepareChange(state *clusterstate.State, comparison *indexed.Comparison, request *sheafv1.ApplyTopologyRequest) (*clusterstate.Change, *sheafv1.TopologyDifference, error) {
+	change, difference, err := clusterstate.PrepareComparedChange(state, comparison, clusterstate.Permissions{DeletesData: request.DeleteData, AbandonsWrites: request.AbandonWrites}, time.Now())
 	if err != nil {
-		return nil, nil, connect.NewError(connect.CodeInternal, err)
+		return nil, nil, convertPreparationError(err)
 	}
 	if change != nil {
 		if err := change.CheckRemoval(state, s.owners.Topology()); err != nil {
 			difference.Refusals = append(difference.Refusals, err.Error())
 		}
 	}
-	if err := checkBase(state.Document, next.File, request.Revert, difference); err != nil {
-		return nil, nil, connect.NewError(connect.CodeInternal, err)
-	}
+	next := comparison.Next
+	checkBase(comparison.Previous, next.File, request.Revert, difference)
 	return change, &sheafv1.TopologyDifference{
 		PreviousGeneration: state.Document.Generation, Generation: next.File.Generation, Changes: difference.Changes, Refusals: difference.Refusals,
 		RedefinedOverlapCount: uint32(difference.RedefinedOverlapCount), DeletesData: difference.DeletesData, Warnings: difference.Warnings,

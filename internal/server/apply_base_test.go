@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -155,12 +156,16 @@ func checkConcurrentEdits(t *testing.T, seed uint64, oldBaseCounts map[bool]int)
 		if err != nil {
 			continue
 		}
-		change, difference, err := clusterstate.PrepareChange(state, next, clusterstate.Permissions{DeletesData: true}, time.Now())
+		var content bytes.Buffer
+		requireNoError(t, next.File.WriteWithBase(&content))
+		comparison, err := state.Document.Compare(topology.NewSource(content.Bytes()))
+		requireNoError(t, err)
+		change, difference, err := clusterstate.PrepareComparedChange(state, comparison, clusterstate.Permissions{DeletesData: true}, time.Now())
 		if requireNoError(t, err); change == nil {
 			continue
 		}
 		isConfirmed := random.IntN(10) == 0
-		requireNoError(t, checkBase(state.Document, file, isConfirmed, difference))
+		checkBase(comparison.Previous, comparison.Next.File, isConfirmed, difference)
 		// Comparing with each later generation also finds a change that restored the value of the base.
 		expected := !isConfirmed && slices.ContainsFunc(generations[bases[operator]-1:], func(base fileModel) bool { return hasThreeWayConflict(base, current, model) })
 		if actual := len(difference.Refusals) > 0; actual != expected {

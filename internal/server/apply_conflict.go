@@ -16,7 +16,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
@@ -29,17 +28,14 @@ const (
 
 // checkBase adds to difference a warning for each change after the base of file that file would revert or replace. It then adds a
 // refusal too, unless isConfirmed. An old base alone is harmless, as when one operator edits and applies a file repeatedly.
-func checkBase(current *clusterstate.Document, file *topology.File, isConfirmed bool, difference *topology.Difference) error {
-	if cmp.Or(file.BaseGeneration, 1) == current.Generation && file.BaseDigest == "" {
-		return nil
+func checkBase(current *topology.Topology, file *topology.File, isConfirmed bool, difference *topology.Difference) {
+	generation := current.File.Generation
+	if cmp.Or(file.BaseGeneration, 1) == generation && file.BaseDigest == "" {
+		return
 	}
-	compiled, err := current.Compile()
-	if err != nil {
-		return err
-	}
-	conflicts, isExact := compiled.ListBaseConflicts(file)
+	conflicts, isExact := current.ListBaseConflicts(file)
 	if len(conflicts) == 0 {
-		return nil
+		return
 	}
 	for _, conflict := range conflicts[:min(len(conflicts), maxListedConflictCount)] {
 		if conflict.Generation != 0 {
@@ -49,17 +45,16 @@ func checkBase(current *clusterstate.Document, file *topology.File, isConfirmed 
 	}
 	var refusal string
 	switch {
-	case file.Generation <= current.Generation && (isExact || file.BaseGeneration != 0):
+	case file.Generation <= generation && (isExact || file.BaseGeneration != 0):
 		refusal = fmt.Sprintf("another file has been applied as generation %d, and this one lacks its changes; do not only raise the number: %s",
-			current.Generation, rebaseAdvice)
+			generation, rebaseAdvice)
 	case isConfirmed:
-		return nil
+		return
 	default:
 		refusal = fmt.Sprintf("%s; %s, or pass the file that you edited as --base; to replace the later changes on purpose, pass --revert",
-			describeBaseConflicts(compiled, file, conflicts, isExact), rebaseAdvice)
+			describeBaseConflicts(current, file, conflicts, isExact), rebaseAdvice)
 	}
 	difference.Refusals = append([]string{refusal}, difference.Refusals...)
-	return nil
 }
 
 func describeBaseConflicts(current *topology.Topology, file *topology.File, conflicts []topology.BaseConflict, isExact bool) string {

@@ -108,10 +108,7 @@ func (s *Server) handleGetTopologyFile(ctx context.Context, _ *sheafv1.GetTopolo
 	response := new(sheafv1.GetTopologyFileResponse)
 	err := s.runDocumentTask(ctx, func(state *clusterstate.State) error {
 		var text bytes.Buffer
-		file, err := state.Document.ReadFile()
-		if err == nil {
-			err = file.Write(&text)
-		}
+		err := state.Document.WriteFile(&text)
 		response.File, response.Generation, response.Revision = text.Bytes(), state.Document.Generation, state.Revision
 		return err
 	})

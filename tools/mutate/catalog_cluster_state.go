@@ -156,7 +156,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"added-field-redefines-all", "Adding a field redefines every overlap", "internal/model/clusterstate/change.go",
-		"if difference.ChangesFields {", "if difference.ChangesFields || difference.AddsFields {", "",
+		"next, difference.ChangesFields)", "next, difference.ChangesFields || difference.AddsFields)", "",
 	},
 	{
 		"delta-skips-placement", "A delta lacks the placements of its first revision", "internal/model/clusterstate/delta.go",

@@ -136,7 +136,7 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 			return daemon.Config{}, fmt.Errorf("--identity: %w", err)
 		}
 	}
-	file, err := daemon.ReadTopologyFile(f.topologyPath, f.name)
+	file, err := daemon.ReadTopologyFileFor(f.topologyPath, f.name, f.dataDirectory)
 	if err != nil {
 		return daemon.Config{}, err
 	}

@@ -65,14 +65,15 @@ func NewGuard(options Options) *Guard {
 	return &Guard{Options: options, contactTimes: map[topology.NodeID]time.Duration{}}
 }
 
-// HoldState reports that the node must not install next, whose topology has outline, before the guard has called resume.
-func (g *Guard) HoldState(next *clusterstate.State, outline *topology.Local, resume func()) bool {
+// HoldState reports that the node must not install next, which takes endedStrips from its tiles, before the guard has called resume.
+func (g *Guard) HoldState(next *clusterstate.State, endedStrips map[*topology.LocalStrip]bool, resume func()) bool {
 	state, revision := g.Installed.State, next.Losses.AbandonmentRevision
 	if state != nil && !state.Includes(revision) {
+		hasEnded := func(strip *topology.LocalStrip) bool { return endedStrips[strip] }
 		g.setLogsAside(func(tile cell.TileID) bool {
 			placement, definition := next.Find(tile), g.Installed.Local.TilesByID[tile]
 			isRedefined := placement != nil && placement.Definition != state.Find(tile).Definition
-			return placement == nil || isRedefined && (definition == nil || slices.ContainsFunc(definition.Strips, outline.HasEnded))
+			return placement == nil || isRedefined && (definition == nil || slices.ContainsFunc(definition.Strips, hasEnded))
 		})
 	}
 	if g.pendingFileCount == 0 {

@@ -1,13 +1,14 @@
 // Package definitions compiles and installs a node's copy of the cluster state.
 //
 // A revision that only moves tiles is installed at once. A new topology first has its outline compiled in a
-// task. The definitions of tiles that are new here or have changed come from a second, slower task; until
+// task. The definitions of tiles that are new here or have changed come from a second task; until
 // then the node keeps serving a tile with its old definition, and cannot take one over.
 package definitions
 
 import (
 	"errors"
 	"log/slog"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -25,8 +26,9 @@ type Node interface {
 	HandleState(previous *topology.Local)
 	// PrepareDefinition reports whether the node can switch to definition now. If not, it is asked again.
 	PrepareDefinition(definition *topology.LocalTile) bool
-	// HoldState reports that next, whose topology has outline, must not be stored yet. The node then calls resume, and is asked again.
-	HoldState(next *clusterstate.State, outline *topology.Local, resume func()) bool
+	// HoldState reports that next, which takes endedStrips from their tiles, must not be stored yet. The node then calls resume,
+	// and is asked again.
+	HoldState(next *clusterstate.State, endedStrips map[*topology.LocalStrip]bool, resume func()) bool
 	// HandleRemoval reports that generation lacks the node. If a state with that document is offered again, StopAsRemoved follows.
 	HandleRemoval(generation uint64)
 	StopAsRemoved(state *clusterstate.State, cause error)
@@ -48,6 +50,8 @@ type Installer struct {
 	fileGeneration uint64
 	// endedStrips holds the strips of outdated definitions that the installed generation has taken from their tiles.
 	endedStrips map[*topology.LocalStrip]bool
+	// successors holds the definitions that were compiled for endedStrips, until compileMissingDefinitions takes them.
+	successors []*topology.LocalTile
 	// removalCause, unless nil, is the clusterstate.ErrRemoved that compiling the document of removalRevision gave.
 	removalCause    error
 	removalRevision uint64
@@ -105,7 +109,7 @@ func (i *Installer) compileOutline(state *clusterstate.State) {
 		var finish func()
 		finish = func() {
 			switch latest := i.offered; {
-			case latest.Document.Revision != state.Document.Revision:
+			case latest.Document.Revision != state.Document.Revision, !slices.Equal(i.Local.Tiles, previous.Tiles):
 				i.offered = nil
 				i.Offer(latest)
 			case errors.Is(err, clusterstate.ErrRemoved) && state.Document.Generation < i.fileGeneration:
@@ -116,11 +120,13 @@ func (i *Installer) compileOutline(state *clusterstate.State) {
 				i.node.HandleRemoval(state.Document.Generation)
 			case err != nil:
 				i.node.Fail(err)
-			case i.node.HoldState(latest, compiled.outline, finish):
+			case i.node.HoldState(latest, compiled.endedStrips, finish):
+			case previous.Revision == 0:
+				// The replicas start with the first state, so its definitions replace those of the file in the same step.
+				i.storeOffered(latest.LocalizeChanges(state, compiled.local), compiled.tiles)
 			default:
-				local := latest.LocalizeChanges(state, compiled.local)
-				i.endedStrips = findEndedStrips(i.Local, compiled.outline, local)
-				i.storeOffered(local, compiled.tiles)
+				i.endedStrips, i.successors = compiled.endedStrips, compiled.tiles
+				i.storeOffered(latest.LocalizeChanges(state, compiled.local), nil)
 			}
 		}
 		return finish

@@ -21,10 +21,10 @@ func (i *Installer) HasEnded(strip *topology.LocalStrip) bool { return i.endedSt
 
 // setTopology completes local with the definitions that the node has, and with those of defined that are current.
 func (i *Installer) setTopology(local *topology.Local, defined []*topology.LocalTile) {
-	previous, byID := i.Local, maps.Clone(i.Local.TilesByID)
-	if previous.Revision == 0 {
-		// These come from the node's file. A hash distinguishes only the definitions of one cluster's generations.
-		clear(byID)
+	previous, byID := i.Local, map[cell.TileID]*topology.LocalTile{}
+	// The definitions of the node's file do not count. A hash distinguishes only those of one cluster's generations.
+	if previous.Revision != 0 {
+		maps.Copy(byID, previous.TilesByID)
 	}
 	for _, tile := range defined {
 		if route := local.GetRoute(tile.ID); route != nil && route.Definition == tile.Definition {
@@ -41,10 +41,10 @@ func (i *Installer) setTopology(local *topology.Local, defined []*topology.Local
 
 // compileMissingDefinitions does nothing if the node lacks no definition, or is already compiling some.
 func (i *Installer) compileMissingDefinitions() {
-	missing := map[cell.TileID]bool{}
+	missing := map[string]bool{}
 	for _, route := range i.Local.PlacedRoutes {
 		if !i.HasDefinition(route.ID) {
-			missing[route.ID] = true
+			missing[route.Tile] = true
 		}
 	}
 	if len(missing) == 0 || i.isDefining {
@@ -52,13 +52,18 @@ func (i *Installer) compileMissingDefinitions() {
 	}
 	i.isDefining = true
 	document := i.State.Document
+	compiled := slices.DeleteFunc(i.successors, func(tile *topology.LocalTile) bool { return !missing[tile.Name] })
+	i.successors = nil
+	for _, tile := range compiled {
+		delete(missing, tile.Name)
+	}
 	i.node.RunTask(func() func() {
-		tiles, err := defineTiles(document, missing)
+		tiles, err := document.DefineTiles(slices.Collect(maps.Keys(missing)))
 		return func() {
 			if err != nil {
 				i.node.Fail(err)
 			}
-			i.installDefinitions(tiles)
+			i.installDefinitions(append(compiled, tiles...))
 		}
 	})
 }

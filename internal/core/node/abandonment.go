@@ -17,8 +17,8 @@ func (n *Node) newAbandonmentGuard() *abandonment.Guard {
 }
 
 // HoldState implements definitions.Node.
-func (n *eventHandler) HoldState(next *clusterstate.State, outline *topology.Local, resume func()) bool {
-	return n.abandonment.HoldState(next, outline, resume)
+func (n *eventHandler) HoldState(next *clusterstate.State, endedStrips map[*topology.LocalStrip]bool, resume func()) bool {
+	return n.abandonment.HoldState(next, endedStrips, resume)
 }
 
 // HandleFence reports that a peer's cluster state of revision, which a controller has confirmed, fences the node.

@@ -11,7 +11,16 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
+
+// CompleteFile adds the definitions and the digest to a Config that lacks them, before Start. Only a node without a cluster
+// state needs them.
+func (n *Node) CompleteFile(tiles []*topology.LocalTile, digest uint64) {
+	n.config.TopologyDigest = digest
+	n.installed.Local.SetTiles(tiles)
+	n.setTiles()
+}
 
 // startEmpty starts a node that has no cluster state. Until it has fetched or created one, it runs no replica.
 func (n *Node) startEmpty() error {

@@ -41,6 +41,9 @@ var (
 
 	// ClockComparison puts monotonic times in elections and probes, by which a node notices that it was reverted with its memory.
 	ClockComparison = Feature{"the comparison of clocks", 6}
+	// IndexedTopology stores the topology as blocks, and sends only those that a generation changes.
+	IndexedTopology = Feature{"an indexed topology", 6}
+
 	// Sites is the node property "site".
 	Sites = Feature{"sites", 6}
 	// Relays carry the datagrams between two sites through a third.

@@ -1,11 +1,15 @@
 package clusterstate
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/indexed"
 	"github.com/sarnhold-transit/sheafstore/internal/model/paged"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -40,49 +44,126 @@ type Change struct {
 	AbandonsWrites bool
 	// RemovedOffsets holds, for each coordinator of overlaps that the change removes, the highest of their owner epoch offsets.
 	RemovedOffsets map[cell.TileID]uint64
-	addsFields     bool
-	addedNodes     []topology.NodeID
+	// ReversePatch is an argument of Document.WriteEarlierFile. It is nil unless Document is indexed and has a new generation.
+	ReversePatch []byte
+	addsFields   bool
+	addedNodes   []topology.NodeID
 }
 
-func newChange(next *topology.Topology, fieldVersion uint64) (*Change, error) {
-	document, err := newDocument(next)
+// definitionBatchSize bounds the tiles that are defined at once, with about 100 kB each.
+const definitionBatchSize = 500
+
+// computeDefinitions returns the LocalTile.Definition of the tiles with names.
+func computeDefinitions(names []string, define func([]string) ([]*topology.LocalTile, error)) (map[cell.TileID]uint64, error) {
+	definitions := make(map[cell.TileID]uint64, len(names))
+	for batch := range slices.Chunk(names, definitionBatchSize) {
+		tiles, err := define(batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, tile := range tiles {
+			definitions[tile.ID] = tile.Definition
+		}
+	}
+	return definitions, nil
+}
+
+func listTileNames(file *topology.File) []string {
+	names := make([]string, len(file.Tiles))
+	for index, tile := range file.Tiles {
+		names[index] = tile.Name
+	}
+	return names
+}
+
+// newWholeChange returns a change that defines every tile of next, a whole topology, anew.
+func newWholeChange(next *topology.Topology, fieldVersion uint64, isIndexed bool) (*Change, error) {
+	document, err := newDocument(next, isIndexed)
 	if err != nil {
 		return nil, err
 	}
 	document.FieldVersion = fieldVersion
-	change := &Change{Document: document, Nodes: map[topology.NodeID]bool{}, TileNames: map[string]bool{}}
+	definitions, err := computeDefinitions(listTileNames(next.File), func(names []string) ([]*topology.LocalTile, error) {
+		return next.DefineNamedTiles(names, fieldVersion), nil
+	})
+	return newChange(document, next, definitions), err
+}
+
+// newChange takes the nodes and routes of next.
+func newChange(document *Document, next *topology.Topology, definitions map[cell.TileID]uint64) *Change {
+	change := &Change{Document: document, Nodes: map[topology.NodeID]bool{}, TileNames: make(map[string]bool, len(next.Routes))}
 	for _, node := range next.Nodes {
 		change.Nodes[node.ID] = true
 	}
-	add := func(route *topology.Route, definition uint64) {
-		p := Placement{Tile: route.ID, Definition: definition}
-		for _, node := range route.Replicas {
-			p.Replicas = append(p.Replicas, node.ID)
+	routes := []*topology.Route{next.PlaceState()}
+	for index := range next.Routes {
+		routes = append(routes, &next.Routes[index])
+		change.TileNames[next.Routes[index].Tile] = true
+	}
+	slices.SortFunc(routes, func(a, b *topology.Route) int { return cmp.Compare(a.ID, b.ID) })
+	change.Placements = make([]Placement, len(routes))
+	for index, route := range routes {
+		change.Placements[index] = Placement{Tile: route.ID, Definition: definitions[route.ID], Replicas: listNodeIDs(route.Replicas)}
+	}
+	return change
+}
+
+// newComparedChange defines only the tiles that the comparison affects. next is its Next with the lineage.
+func newComparedChange(state *State, comparison *indexed.Comparison, next *topology.Topology, changesFields bool) (*Change, error) {
+	successor, err := comparison.BuildSuccessor(next.Lineage)
+	if err != nil {
+		return nil, err
+	}
+	document := &Document{
+		Generation: next.File.Generation, OverlapCount: uint64(comparison.OverlapCount), FieldVersion: state.Document.FieldVersion, Indexed: successor,
+	}
+	names := comparison.ListAffectedTiles()
+	if changesFields {
+		document.FieldVersion++
+		names = listTileNames(next.File)
+	}
+	definitions, err := computeDefinitions(names, document.DefineTiles)
+	if invalid, isInvalid := errors.AsType[*topology.ValidationError](err); isInvalid {
+		return nil, indexed.InvalidFileError{Cause: invalid}
+	} else if err != nil {
+		return nil, err
+	}
+	for placement := range state.Placements.Values() {
+		if _, isAffected := definitions[placement.Tile]; !isAffected {
+			definitions[placement.Tile] = placement.Definition
 		}
-		change.Placements = append(change.Placements, p)
 	}
-	add(next.PlaceState(), 0)
-	for _, tile := range next.DefineTiles(func(cell.TileID) bool { return true }, fieldVersion) {
-		add(next.RoutesByID[tile.ID], tile.Definition)
-		change.TileNames[tile.Name] = true
+	change := newChange(document, next, definitions)
+	if !state.ClusterVersion.Supports(version.IndexedTopology) {
+		return change, document.convertToStreams()
 	}
-	slices.SortFunc(change.Placements, func(a, b Placement) int { return cmp.Compare(a.Tile, b.Tile) })
+	change.ReversePatch = comparison.MakeReversePatch(successor)
 	return change, nil
 }
 
-// PrepareChange checks next against the state's topology. It returns no change if the difference has refusals.
-// The state's own generation with equal content gives an empty difference, so that a command can be repeated.
+// PrepareChange is PrepareComparedChange for the file of next.
 func PrepareChange(state *State, next *topology.Topology, permissions Permissions, now time.Time) (*Change, *topology.Difference, error) {
-	current := state.Document
-	previous, err := current.Compile()
+	var content bytes.Buffer
+	if err := next.File.Write(&content); err != nil {
+		return nil, nil, err
+	}
+	comparison, err := state.Document.Compare(topology.NewSource(content.Bytes()))
 	if err != nil {
 		return nil, nil, err
 	}
+	return PrepareComparedChange(state, comparison, permissions, now)
+}
+
+// PrepareComparedChange takes the result of state.Document.Compare. It returns no change if the difference has refusals.
+// The state's own generation with equal content gives an empty difference, so that a command can be repeated.
+func PrepareComparedChange(state *State, comparison *indexed.Comparison, permissions Permissions,
+	now time.Time) (*Change, *topology.Difference, error) {
+	current, previous := state.Document, comparison.Previous
 	// The hash of a tile covers the offsets of its overlaps but not their names, so an added overlap needs an unused offset.
 	succession := topology.Succession{
 		Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, Time: uint64(max(now.UnixMilli(), 1)),
 	}
-	next, departure, err := previous.DeriveSuccessor(next, succession)
+	next, departure, err := previous.DeriveSuccessor(comparison.Next, succession)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -96,11 +177,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	if len(difference.Refusals) > 0 {
 		return nil, difference, nil
 	}
-	fieldVersion := current.FieldVersion
-	if difference.ChangesFields {
-		fieldVersion++
-	}
-	change, err := newChange(next, fieldVersion)
+	change, err := newComparedChange(state, comparison, next, difference.ChangesFields)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -137,6 +214,8 @@ func (s *State) GetOwnerEpochLimit() uint64 { return s.MaxOwnerEpoch + ownerEpoc
 // ApplyChange makes a revision from BeginRevision hold change. The tiles that remain keep their placement, which
 // must name only nodes that remain.
 func (s *State) ApplyChange(change *Change) {
+	// Edit changes the pages of s, but not which tiles they have.
+	previous := *s
 	document, placements := *change.Document, make([]*Placement, len(change.Placements))
 	if document.Revision = s.Revision; change.addsFields {
 		document.FieldsRevision = s.Revision
@@ -158,6 +237,10 @@ func (s *State) ApplyChange(change *Change) {
 		placements[index] = p
 	}
 	s.Document, s.Placements, s.NewNodes = &document, paged.NewList(placements), slices.Concat(s.NewNodes, change.addedNodes)
+	if document.Indexed != nil {
+		document.Indexed = document.Indexed.Stamp(previous.Document.Indexed, s.Revision)
+		s.recordRemovals(&previous)
+	}
 	s.EndPreparation()
 }
 

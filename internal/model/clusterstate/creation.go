@@ -28,11 +28,14 @@ func Create(first *topology.Topology, options CreationOptions) (*State, error) {
 	if err := checkPropertiesSupported(first.File, clusterVersion); err != nil {
 		return nil, err
 	}
-	change, err := newChange(first, 0)
+	change, err := newWholeChange(first, 0, clusterVersion.Supports(version.IndexedTopology))
 	if err != nil {
 		return nil, err
 	}
 	change.Document.Revision = 1
+	if document := change.Document; document.Indexed != nil {
+		document.Indexed = document.Indexed.Stamp(nil, document.Revision)
+	}
 	placements := make([]*Placement, len(change.Placements))
 	for index := range change.Placements {
 		p := &change.Placements[index]

@@ -14,7 +14,7 @@ import (
 // A delta takes a state from any revision at or above From to Revision. The same encoding is a record of the
 // cluster state's log, an entry on each node's disk, and a peer message. It is part of stored format 6.
 //
-//	| deltaType: 1 | From: v | Revision: v | Header | has document: 1 | Document, if flagged | count: v | Placements |
+//	| deltaType: 1 | From: v | Revision: v | Header | flags: 1 | Document, if flagged | count: v | Placements |
 //	| RemovedTiles and RemovedNames | ClusterVersion+: 1 | Sections+ |
 //
 //	Header:    | Origin: 8 | Controller: 8 | ControllerEpoch: v | count: v | Drained: bytes ... | count: v | Retiring: 8 ... |
@@ -26,7 +26,8 @@ import (
 //	           | count: v | FormerReplicas: 8 ... |, if flagged; then | Sections+ |
 //	Sections:  see section.
 //
-// With a document it lists every placement, and otherwise those that changed after From.
+// The flags are: it has a document; that is indexed+; it lists only the placements that changed after From although it has
+// a document+. Without a document it lists only those too.
 const (
 	deltaType = 5
 	// format5DeltaType is written until the finalization. It lacks the fields that are marked with + above, and the removals
@@ -73,10 +74,16 @@ func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
 		encodedType = deltaType
 	}
 	buffer = appendHeader(codec.AppendVarints(append(buffer, encodedType), from, s.Revision), s)
-	var placements []*Placement
 	hasDocument := s.Document.Revision > from
-	if buffer = codec.AppendFlags(buffer, hasDocument); hasDocument {
-		buffer, placements = appendDocument(buffer, s.Document), s.Placements.ToSlice()
+	isIndexed := hasDocument && s.Document.Indexed != nil
+	isPartial := isIndexed && from != 0 && from >= s.Document.RemovalsSince
+	buffer = codec.AppendFlags(buffer, hasDocument, isIndexed, isPartial)
+	if hasDocument {
+		buffer = appendDocument(buffer, s.Document, from)
+	}
+	var placements []*Placement
+	if hasDocument && !isPartial {
+		placements = s.Placements.ToSlice()
 	} else {
 		placements = s.Placements.ListChangedAfter(from)
 	}
@@ -120,22 +127,7 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 	case from > s.GetRevision():
 		return s, ErrGap
 	}
-	var hasDocument bool
-	if d.ReadFlags(&hasDocument); hasDocument {
-		next.Document = readDocument(&d)
-		next.Placements = paged.NewList(readPlacements(&d))
-	} else if s == nil {
-		return s, codec.ErrMalformed
-	} else {
-		next.Document, next.Placements = s.Document, s.Placements.Clone()
-		for _, p := range readPlacements(&d) {
-			index, isFound := next.findIndex(p.Tile)
-			if !isFound {
-				return s, codec.ErrMalformed
-			}
-			next.Placements.Set(index, p)
-		}
-	}
+	readDocumentAndPlacements(&d, next, s)
 	next.RemovedTiles, next.RemovedNames = readRemovals(&d)
 	s.inheritIncrementalFields(next, from)
 	readExtensions(&d, next, from)
@@ -150,6 +142,37 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 		next.Document = s.Document
 	}
 	return next, nil
+}
+
+// readDocumentAndPlacements sets those of next. base is the receiver's state, or nil.
+func readDocumentAndPlacements(d *deltaDecoder, next, base *State) {
+	var hasDocument, isIndexed, isPartial bool
+	d.ReadFlags(&hasDocument, &isIndexed, &isPartial)
+	if base == nil && (!hasDocument || isPartial) {
+		d.Fail()
+		return
+	}
+	if !hasDocument {
+		next.Document, next.Placements = base.Document, base.Placements.Clone()
+		for _, p := range readPlacements(d) {
+			index, isFound := next.findIndex(p.Tile)
+			if !isFound {
+				d.Fail()
+				return
+			}
+			next.Placements.Set(index, p)
+		}
+		return
+	}
+	next.Document = readDocument(d)
+	if isIndexed {
+		readIndexedPart(d, next.Document, base)
+	}
+	if isPartial {
+		next.Placements = mergePlacements(base.Placements, next.Document.Removals, readPlacements(d))
+	} else {
+		next.Placements = paged.NewList(readPlacements(d))
+	}
 }
 
 // readExtensions reads what follows the removals.

@@ -7,15 +7,13 @@ import (
 	"io"
 	"math"
 
-	"github.com/go-json-experiment/json"
-	"github.com/klauspost/compress/gzip"
-
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/indexed"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// Document is a topology file as the cluster state holds it. The overlaps are nearly all of it, and only a node
-// that needs the definition of a tile decodes them.
+// Document is a topology file as the cluster state holds it.
 type Document struct {
 	// Revision is the one that applied it.
 	Revision, Generation, OverlapCount uint64
@@ -23,8 +21,13 @@ type Document struct {
 	FieldVersion, FieldsRevision uint64
 	// OwnerEpochOffset is 1 below the topology.LocalOverlap.OwnerEpochOffset of the overlaps that the next generation adds.
 	OwnerEpochOffset uint64
-	// Outline is the file without its overlaps, Overlaps a file with nothing else, and Lineage a topology.Lineage.
-	// Each is a gzip stream of JSON.
+	// Indexed is the file with its lineage. It is nil if the document was applied without version.IndexedTopology.
+	Indexed *indexed.Topology
+	// Removals lists every tile that was removed after RemovalsSince. Both are set only with Indexed.
+	Removals      []TileRemoval
+	RemovalsSince uint64
+	// Without Indexed, Outline is the file without its overlaps, Overlaps a file with nothing else, and Lineage a topology.Lineage.
+	// Each is a gzip stream of JSON, and can only be decoded whole.
 	Outline, Overlaps, Lineage []byte
 	// Reversals is empty unless an earlier release has applied the document. It is kept only so that every node encodes the same bytes.
 	Reversals []uint64
@@ -36,66 +39,8 @@ type Document struct {
 // unknownIssueTime stands for the limit of the tile's range. Only a controller of cluster version 5 stores it.
 const unknownIssueTime = math.MaxUint64
 
-func compressOutput(write func(io.Writer) error) ([]byte, error) {
-	var buffer bytes.Buffer
-	writer := gzip.NewWriter(&buffer)
-	err := errors.Join(write(writer), writer.Close())
-	return bytes.Clone(buffer.Bytes()), err
-}
-
-func decompressData(data []byte) ([]byte, error) {
-	reader, err := gzip.NewReader(bytes.NewReader(data))
-	if err == nil {
-		data, err = io.ReadAll(io.LimitReader(reader, topology.MaxFileBytes+1))
-	}
-	if err != nil {
-		return nil, fmt.Errorf("decompress the stored topology: %w", err)
-	}
-	return data, nil
-}
-
-func decompressFile(data []byte) (*topology.File, error) {
-	data, err := decompressData(data)
-	if err != nil {
-		return nil, err
-	}
-	return topology.Parse(data)
-}
-
-// DecompressLineage decodes a Document.Lineage.
-func DecompressLineage(data []byte) (lineage topology.Lineage, err error) {
-	if data, err = decompressData(data); err != nil {
-		return lineage, err
-	}
-	if err := json.Unmarshal(data, &lineage); err != nil {
-		return lineage, fmt.Errorf("decode the stored topology's lineage: %w", err)
-	}
-	return lineage, nil
-}
-
-// CompressLineage encodes a Document.Lineage.
-func CompressLineage(lineage topology.Lineage) ([]byte, error) {
-	return compressOutput(func(output io.Writer) error { return json.MarshalWrite(output, lineage, json.Deterministic(true)) })
-}
-
-func newDocument(compiled *topology.Topology) (*Document, error) {
-	file := compiled.File
-	outline := *file
-	outline.Overlaps = nil
-	document := &Document{Generation: file.Generation, OverlapCount: uint64(len(file.Overlaps))}
-	var outlineErr, overlapsErr, lineageErr error
-	document.Outline, outlineErr = compressOutput(outline.Write)
-	document.Overlaps, overlapsErr = compressOutput((&topology.File{FormatVersion: file.FormatVersion, Overlaps: file.Overlaps}).Write)
-	document.Lineage, lineageErr = CompressLineage(compiled.Lineage)
-	return document, errors.Join(outlineErr, overlapsErr, lineageErr)
-}
-
-// compileFile returns the topology of the document's file, or of its outline, with the document's lineage.
-func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) {
-	lineage, err := DecompressLineage(d.Lineage)
-	if err != nil {
-		return nil, err
-	}
+// adjustLineage applies MaxIssueTimes.
+func (d *Document) adjustLineage(lineage *topology.Lineage) {
 	for tile, reuseTime := range lineage.ReuseTimes {
 		maxIssueTime := d.MaxIssueTimes[tile]
 		if maxIssueTime == unknownIssueTime {
@@ -103,6 +48,61 @@ func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) 
 		}
 		lineage.ReuseTimes[tile] = max(reuseTime, maxIssueTime)
 	}
+}
+
+// newDocument returns the document of a whole topology, without its revisions.
+func newDocument(compiled *topology.Topology, isIndexed bool) (document *Document, err error) {
+	document = &Document{Generation: compiled.File.Generation, OverlapCount: uint64(len(compiled.File.Overlaps))}
+	if !isIndexed {
+		return document, document.setStreams(compiled.File, compiled.Lineage)
+	}
+	document.Indexed, err = indexed.New(compiled)
+	return document, err
+}
+
+// ReadFile returns the whole file.
+func (d *Document) ReadFile() (*topology.File, error) {
+	if d.Indexed == nil {
+		return d.readStreamedFile()
+	}
+	return d.Indexed.ReadFile()
+}
+
+// WriteFile has the output of File.Write.
+func (d *Document) WriteFile(output io.Writer) error {
+	if d.Indexed != nil {
+		return d.Indexed.Write(output)
+	}
+	file, err := d.readStreamedFile()
+	if err != nil {
+		return err
+	}
+	return file.Write(output)
+}
+
+func (d *Document) readLineage() (topology.Lineage, error) {
+	if d.Indexed == nil {
+		return DecompressLineage(d.Lineage)
+	}
+	return d.Indexed.ReadLineage()
+}
+
+// Compile returns the whole topology, which takes about 1.3 kB and 10 µs for each overlap.
+func (d *Document) Compile() (*topology.Topology, error) {
+	file, err := d.ReadFile()
+	if err != nil {
+		return nil, err
+	}
+	return d.compileFile(file)
+}
+
+// compileFile returns the topology of the document's file, or of its outline, with the document's lineage.
+func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) {
+	lineage, err := d.readLineage()
+	if err != nil {
+		return nil, err
+	}
+	d.adjustLineage(&lineage)
 	compiled, err := topology.Compile(file)
 	if err != nil {
 		return nil, err
@@ -110,23 +110,11 @@ func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) 
 	return compiled.WithLineage(lineage)
 }
 
-// ReadFile returns the whole file.
-func (d *Document) ReadFile() (*topology.File, error) {
+func (d *Document) compileOutline() (*topology.Topology, error) {
+	if d.Indexed != nil {
+		return d.Indexed.CompileOutline(d.adjustLineage)
+	}
 	file, err := decompressFile(d.Outline)
-	if err != nil {
-		return nil, err
-	}
-	overlaps, err := decompressFile(d.Overlaps)
-	if err != nil {
-		return nil, err
-	}
-	file.Overlaps = overlaps.Overlaps
-	return file, nil
-}
-
-// Compile returns the whole topology.
-func (d *Document) Compile() (*topology.Topology, error) {
-	file, err := d.ReadFile()
 	if err != nil {
 		return nil, err
 	}
@@ -138,11 +126,7 @@ var ErrRemoved = errors.New("the cluster's topology no longer has this node")
 
 // LocalizeOutline returns the argument of State.Localize.
 func (d *Document) LocalizeOutline(node string) (*topology.Local, error) {
-	file, err := decompressFile(d.Outline)
-	if err != nil {
-		return nil, err
-	}
-	compiled, err := d.compileFile(file)
+	compiled, err := d.compileOutline()
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +136,60 @@ func (d *Document) LocalizeOutline(node string) (*topology.Local, error) {
 	return compiled.LocalizeOutline(node)
 }
 
-// HasContentOf reports whether both documents hold the same file.
+// DefineTiles returns the definitions of the tiles with names, in no particular order.
+func (d *Document) DefineTiles(names []string) (tiles []*topology.LocalTile, err error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	var compiled *topology.Topology
+	if d.Indexed == nil {
+		compiled, err = d.Compile()
+	} else {
+		compiled, err = d.Indexed.CompileTiles(names, d.adjustLineage)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("compile generation %d of the stored topology: %w", d.Generation, err)
+	}
+	return compiled.DefineNamedTiles(names, d.FieldVersion), nil
+}
+
+// Compare reads the file of source as the document's successor.
+func (d *Document) Compare(source topology.Source) (*indexed.Comparison, error) {
+	if d.Indexed != nil {
+		return d.Indexed.Compare(source, d.adjustLineage)
+	}
+	compiled, err := d.Compile()
+	if err != nil {
+		return nil, err
+	}
+	converted, err := indexed.New(compiled)
+	if err != nil {
+		return nil, err
+	}
+	return converted.Compare(source, func(*topology.Lineage) {})
+}
+
+// HasContentOf reports whether both documents hold the same file in the same form.
 func (d *Document) HasContentOf(other *Document) bool {
+	if d.Indexed != nil && other.Indexed != nil {
+		return d.Indexed.HasContentOf(other.Indexed)
+	}
 	return bytes.Equal(d.Outline, other.Outline) && bytes.Equal(d.Overlaps, other.Overlaps)
+}
+
+// WriteEarlierFile is WriteFile for an earlier generation. patches holds the Change.ReversePatch of the document's generation,
+// and then those of the ones before it.
+func (d *Document) WriteEarlierFile(output io.Writer, patches ...[]byte) error {
+	if len(patches) == 0 {
+		return d.WriteFile(output)
+	}
+	earlier := d.Indexed
+	for _, patch := range patches {
+		decoder := codec.Decoder{Input: patch}
+		earlier = indexed.ReadDelta(&decoder, earlier)
+		if decoder.Err != nil {
+			return fmt.Errorf("apply a reverse patch to generation %d: %w", d.Generation, decoder.Err)
+		}
+	}
+	return earlier.Write(output)
 }

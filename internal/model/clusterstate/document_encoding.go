@@ -7,6 +7,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/indexed"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -15,13 +16,14 @@ import (
 //	| Revision: v | Generation: v | OverlapCount: v | FieldVersion: v | FieldsRevision: v | OwnerEpochOffset: v |
 //	| Outline: bytes | Overlaps: bytes | Lineage: bytes | count: v | Reversals: 8 ... |
 //	| count: v | MaxIssueTimes: (tile: 8, issue time: v) ... |
+//	| Indexed, see its AppendDelta | RemovalsSince: v | count: v | Removals: (Tile: 8, Revision: v) ... |, if the delta flags it
 //
 // Stored formats before 5 lack MaxIssueTimes.
 // Stored format 2 has 1 in place of OwnerEpochOffset if a generation had deleted data, and otherwise 0. In place of Lineage
 // and Reversals it lists the joins of tiles to strips:
 //
 //	| count: v | (Tile: 8, Strip: 8, revision: v) ... |
-func appendDocument(buffer []byte, document *Document) []byte {
+func appendDocument(buffer []byte, document *Document, from uint64) []byte {
 	buffer = codec.AppendVarints(buffer, document.Revision, document.Generation, document.OverlapCount, document.FieldVersion, document.FieldsRevision, document.OwnerEpochOffset)
 	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, document.Outline), document.Overlaps), document.Lineage)
 	buffer = codec.AppendVarints(buffer, uint64(len(document.Reversals)))
@@ -32,7 +34,28 @@ func appendDocument(buffer []byte, document *Document) []byte {
 	for _, tile := range slices.Sorted(maps.Keys(document.MaxIssueTimes)) {
 		buffer = codec.AppendVarints(codec.AppendFixed(buffer, tile), document.MaxIssueTimes[tile])
 	}
+	if document.Indexed == nil {
+		return buffer
+	}
+	buffer = codec.AppendVarints(document.Indexed.AppendDelta(buffer, from), document.RemovalsSince, uint64(len(document.Removals)))
+	for _, removal := range document.Removals {
+		buffer = codec.AppendVarints(codec.AppendFixed(buffer, removal.Tile), removal.Revision)
+	}
 	return buffer
+}
+
+// readIndexedPart follows readDocument. base is the receiver's state, or nil.
+func readIndexedPart(d *deltaDecoder, document *Document, base *State) {
+	var baseTopology *indexed.Topology
+	if base != nil {
+		baseTopology = base.Document.Indexed
+	}
+	document.Outline, document.Overlaps, document.Lineage = nil, nil, nil
+	document.Indexed = indexed.ReadDelta(&d.Decoder, baseTopology)
+	document.RemovalsSince = d.ReadVarint()
+	for range d.ReadCount(9) {
+		document.Removals = append(document.Removals, TileRemoval{cell.TileID(d.ReadFixed()), d.ReadVarint()})
+	}
 }
 
 func readDocument(d *deltaDecoder) *Document {

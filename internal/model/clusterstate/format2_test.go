@@ -5,13 +5,17 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // Stored format 2 gave a tile that was added again the ID of the removed one, whose log a node may still hold.
 func TestRemovalsOfFormat2OutliveLaterGenerations(t *testing.T) {
 	for _, hasRemovals := range []bool{false, true} {
-		state := makeHistory(t)[0]
+		state, err := Create(compileCity(t, 1, nil), CreationOptions{Origin: 7, HasOldData: true, ClusterVersion: version.Lowest})
+		if err != nil {
+			t.Fatal(err)
+		}
 		old := state.Document
 		encoded := codec.AppendFlags(codec.AppendVarints(nil, old.Revision, old.Generation, old.OverlapCount, 0, 0), hasRemovals)
 		encoded = codec.AppendVarints(codec.AppendBytes(codec.AppendBytes(encoded, old.Outline), old.Overlaps), 0)

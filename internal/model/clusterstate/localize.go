@@ -38,7 +38,7 @@ func (s *State) LocalizeChanges(base *State, baseLocal *topology.Local) *topolog
 // localizeHeader returns a copy of base with all that does not belong to one tile.
 func (s *State) localizeHeader(base *topology.Local) *topology.Local {
 	local := *base
-	local.Origin, local.Revision, local.DrainedMachines, local.StripLineages = s.Origin, s.Revision, s.Drained, nil
+	local.Origin, local.Revision, local.DrainedMachines = s.Origin, s.Revision, s.Drained
 	local.ClusterVersion, local.DocumentRevision = s.ClusterVersion, s.Document.Revision
 	local.Tokens = s.Tokens
 	local.OverlapCount, local.FieldsRevision = int(s.Document.OverlapCount), s.Document.FieldsRevision

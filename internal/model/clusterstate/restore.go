@@ -128,7 +128,7 @@ func PrepareRestore(state *State, lineage topology.Lineage) (change *Change, til
 	if err != nil {
 		return nil, 0, err
 	}
-	if change, err = newChange(next, current.FieldVersion); err != nil {
+	if change, err = newWholeChange(next, current.FieldVersion, current.Indexed != nil); err != nil {
 		return nil, 0, err
 	}
 	change.BaseRevision = current.Revision

@@ -39,7 +39,7 @@ func (t *Topology) getChangeHistory() ChangeHistory {
 func (t *Topology) deriveChangeHistory(next *File) *ChangeHistory {
 	previous := t.getChangeHistory()
 	history := &ChangeHistory{StartGeneration: previous.StartGeneration, Generations: map[uint64]uint64{}}
-	history.Digests = append(slices.Clone(previous.Digests[max(len(previous.Digests)+1-maxHistoryDigestCount, 0):]), t.File.ComputeDigest())
+	history.Digests = append(slices.Clone(previous.Digests[max(len(previous.Digests)+1-maxHistoryDigestCount, 0):]), t.computeDigest())
 	maps.Copy(history.Generations, previous.Generations)
 	for _, property := range listChangedProperties(t.File, next) {
 		history.Generations[xxh3.HashString(property)] = next.Generation
@@ -54,7 +54,7 @@ func (t *Topology) deriveChangeHistory(next *File) *ChangeHistory {
 // HasUnknownBase reports that file.BaseDigest is that of no recorded generation, as when a restore has discarded the base.
 func (t *Topology) HasUnknownBase(file *File) bool {
 	isBase := func(digest uint64) bool { return formatDigest(digest) == file.BaseDigest }
-	return file.BaseGeneration != 0 && file.BaseDigest != "" && !slices.ContainsFunc(t.getChangeHistory().Digests, isBase) && !isBase(t.File.ComputeDigest())
+	return file.BaseGeneration != 0 && file.BaseDigest != "" && !slices.ContainsFunc(t.getChangeHistory().Digests, isBase) && !isBase(t.computeDigest())
 }
 
 // BaseConflict is an entry or a property in which a file differs from the cluster, and which may have changed after the file's base.

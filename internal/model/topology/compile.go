@@ -27,6 +27,8 @@ type Topology struct {
 	FieldsByID   map[FieldID]*Field
 	FieldsByName map[string]*Field
 
+	// part is nil if File is whole.
+	part *Part
 	// tileIndexes and overlapTiles hold indexes into File.Tiles.
 	tileIndexes  nameIndex[cell.TileID]
 	overlapTiles [][2]int
@@ -70,6 +72,9 @@ func ParseTopology(data []byte) (*Topology, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := file.checkLimits(); err != nil {
+		return nil, err
+	}
 	// Compile accepts any generation, because it also reads what a cluster has stored.
 	if file.Generation > maxFileGeneration {
 		var problems problemList
@@ -85,6 +90,11 @@ func newValidator(file *File) *validator {
 		File:   file,
 		strips: make(map[StripID]*stripRecord, len(file.Tiles)+len(file.Overlaps)),
 	}}
+	v.checkEntries()
+	return v
+}
+
+func (v *validator) checkEntries() {
 	v.checkHeader()
 	v.replaceUndeclaredNodes()
 	v.ignoreColocatedBackups()
@@ -94,7 +104,6 @@ func newValidator(file *File) *validator {
 	v.checkTiles()
 	v.checkOverlaps()
 	v.buildFields()
-	return v
 }
 
 func (v *validator) finish() (*Topology, error) {
@@ -140,7 +149,7 @@ func (t *Topology) buildNodes() {
 	placed := *t.File
 	if slices.ContainsFunc(placed.Nodes, func(spec NodeSpec) bool { return len(spec.Backups) < BackupCount }) {
 		placed.Nodes = slices.Clone(placed.Nodes)
-		fillBackups(&placed, nil)
+		fillBackups(&placed, t.listTilePairs(), nil)
 	}
 	for index, spec := range placed.Nodes {
 		for _, name := range spec.Backups[:min(len(spec.Backups), BackupCount)] {

@@ -73,12 +73,10 @@ type FormerMember struct {
 	ToAnchor map[FieldID]sheaf.Map `json:"to_anchor,omitempty"`
 }
 
-// HasEnded reports that the generation of outline l has removed strip, or its tile from it. strip must be of an earlier generation.
-func (l *Local) HasEnded(strip *LocalStrip) bool {
-	nameID := NewStripID(strip.Name)
-	lineage, isPresent := l.StripLineages[nameID]
-	return !isPresent || deriveID(nameID, lineage.Revision) != strip.ID ||
-		slices.ContainsFunc(lineage.FormerMembers, func(former FormerMember) bool { return former.Origin == strip.GetMember().Origin })
+// Continues reports that t, a later definition of the tile of strip, still has that membership of it.
+func (t *LocalTile) Continues(strip *LocalStrip) bool {
+	successor := t.StripsByName[strip.Name]
+	return successor != nil && successor.ID == strip.ID && successor.GetMember().Origin == strip.GetMember().Origin
 }
 
 // deriveID returns the ID of what revision has created, given the ID that revision 0 would have. Logs store the result,

@@ -39,8 +39,6 @@ type Local struct {
 	// Departure prepares the next generation. DepartureRevision is the revision that began it, or 0 if there is none.
 	Departure         Departure
 	DepartureRevision uint64
-	// StripLineages is set only in an outline; see HasEnded.
-	StripLineages map[StripID]StripLineage
 	// OriginNames holds the tile of each membership that began after its strip or has ended, on any strip, and of each RemovedOrigin.
 	OriginNames map[cell.TileID]string
 	// Format3Names is that of the Lineage.

@@ -42,7 +42,7 @@ func (t *Topology) LocalizeOutline(node string) (*Local, error) {
 		ClusterID: t.File.ClusterID, Generation: t.File.Generation, OverlapCount: len(t.File.Overlaps),
 		Self: self, Nodes: t.Nodes, NodesByID: t.NodesByID, NodesByName: t.NodesByName,
 		OriginNames: t.indexOriginNames(),
-		Fields:      t.Fields, FieldsByID: t.FieldsByID, FieldsByName: t.FieldsByName, StripLineages: t.Lineage.Strips, Format3Names: t.Lineage.Format3Names,
+		Fields:      t.Fields, FieldsByID: t.FieldsByID, FieldsByName: t.FieldsByName, Format3Names: t.Lineage.Format3Names,
 	}
 	local.SetRoutes(t.Routes, t.PlaceState())
 	return local, nil
@@ -144,14 +144,18 @@ func (t *Topology) addOverlap(tile *LocalTile, spec *OverlapSpec, side int) *Loc
 
 // listSharedStrips returns the strips of an overlap in name order.
 func (t *Topology) listSharedStrips(spec *OverlapSpec) []sharedStrip {
-	strips := make([]sharedStrip, len(spec.Strips))
+	strips := make([]sharedStrip, 0, len(spec.Strips))
 	for index := range spec.Strips {
-		strips[index].Strip = t.GetStrip(spec.Strips[index].Name)
+		strip := sharedStrip{Strip: t.GetStrip(spec.Strips[index].Name)}
+		if strip.Strip == nil {
+			continue // t is a part that ignores it.
+		}
 		for _, field := range t.Fields {
 			for side, restriction := range spec.Strips[index].GetRestriction(field) {
-				strips[index].toOverlap[side] = strips[index].toOverlap[side].Add(field, restriction)
+				strip.toOverlap[side] = strip.toOverlap[side].Add(field, restriction)
 			}
 		}
+		strips = append(strips, strip)
 	}
 	slices.SortFunc(strips, func(a, b sharedStrip) int { return cmp.Compare(a.Name, b.Name) })
 	return strips
@@ -171,4 +175,13 @@ func (t *LocalTile) buildLists() {
 			strip.Overlaps = append(strip.Overlaps, overlap)
 		}
 	}
+}
+
+// DefineNamedTiles is DefineTiles for the tiles with names, which t must have.
+func (t *Topology) DefineNamedTiles(names []string, fieldVersion uint64) []*LocalTile {
+	isSelected := make(map[cell.TileID]bool, len(names))
+	for _, name := range names {
+		isSelected[t.RoutesByTile[name].ID] = true
+	}
+	return t.DefineTiles(func(tile cell.TileID) bool { return isSelected[tile] }, fieldVersion)
 }

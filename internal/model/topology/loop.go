@@ -62,8 +62,7 @@ func (v *validator) reportOpenLoops(open *fieldSheaf) {
 }
 
 func (v *validator) addStripProblem(listing stripListing, format string, arguments ...any) {
-	subject := entry{"overlap", listing.Overlap, v.File.Overlaps[listing.Overlap].Name}
-	v.problems.add(subject, fmt.Sprintf(".strips[%d]", listing.Strip), format, arguments...)
+	v.problems.add(v.describeOverlap(listing.Overlap), fmt.Sprintf(".strips[%d]", listing.Strip), format, arguments...)
 }
 
 func (t *Topology) formatLoop(graph *stripGraph, loop []int) string {

@@ -15,9 +15,6 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// MaxFileBytes limits a topology file: about 25 times a city of 2,000 tiles and 40,000 overlaps.
-const MaxFileBytes = 256 << 20
-
 // Load reads and parses the topology file at path. It does not validate it.
 func Load(path string) (*File, error) {
 	data, err := ReadFile(path)
@@ -86,17 +83,22 @@ func Parse(data []byte) (*File, error) {
 
 // listParseErrors reads the document again to list every error, since json.Unmarshal stops at first, which may be nil.
 func listParseErrors(data []byte, first error) *ValidationError {
-	checker := &shapeChecker{data: data, decoder: jsontext.NewDecoder(bytes.NewReader(data)), line: 1}
-	if err := checker.checkValue(reflect.TypeFor[File](), ""); err != nil {
-		checker.addSyntaxError(err)
-	} else if len(checker.problems) == 0 && first != nil {
-		checker.addSyntaxError(first)
-	}
-	result := &ValidationError{Problems: checker.problems}
+	result := &ValidationError{Problems: checkShape(data, reflect.TypeFor[File](), first)}
 	if file := (&File{}); json.Unmarshal(data, file, acceptWholeNumbers) == nil {
 		result.knownProperties = file
 	}
 	return result
+}
+
+// checkShape compares data with target. It returns first, unless that is nil, if it finds no problem itself.
+func checkShape(data []byte, target reflect.Type, first error) []Problem {
+	checker := &shapeChecker{data: data, decoder: jsontext.NewDecoder(bytes.NewReader(data)), line: 1}
+	if err := checker.checkValue(target, ""); err != nil {
+		checker.addSyntaxError(err)
+	} else if len(checker.problems) == 0 && first != nil {
+		checker.addSyntaxError(first)
+	}
+	return checker.problems
 }
 
 // shapeChecker compares a JSON document with a Go type.

@@ -38,7 +38,7 @@ func Place(file *File) error {
 	for _, node := range file.Nodes {
 		isSpread[node.Name] = len(node.Backups) == 0 && tileCounts[node.Name] >= minSpreadTileCount
 	}
-	fillBackups(file, isSpread)
+	fillBackups(file, file.listTilePairs(), isSpread)
 	_, err := Compile(file)
 	return err
 }
@@ -71,8 +71,8 @@ func listSecondBackups(file *File) iter.Seq2[int, string] {
 }
 
 // fillBackups gives each node BackupCount backups, and those in isSpread more if there are enough machines.
-func fillBackups(file *File, isSpread map[string]bool) {
-	machines := orderMachines(file)
+func fillBackups(file *File, tilePairs iter.Seq2[string, string], isSpread map[string]bool) {
+	machines := orderMachines(file, tilePairs)
 	sites := groupBySite(file, machines)
 	machinesByNode, backupCounts := map[string]*machine{}, map[string]int{}
 	maxNodeCount := 0
@@ -186,7 +186,7 @@ func (rings siteRings) listCounterparts(host *machine, slot int, used []*machine
 
 // orderMachines lists the machines so that consecutive ones are near each other: by the locations
 // of their tiles if every machine has one, and otherwise by the overlaps between them.
-func orderMachines(file *File) []*machine {
+func orderMachines(file *File, tilePairs iter.Seq2[string, string]) []*machine {
 	nodesByMachine := map[string][]*NodeSpec{}
 	for index, node := range file.Nodes {
 		nodesByMachine[node.Machine] = append(nodesByMachine[node.Machine], &file.Nodes[index])
@@ -219,10 +219,8 @@ func orderMachines(file *File) []*machine {
 	var order []int
 	if slices.Contains(locationCounts, 0) {
 		var edges []sheaf.Edge
-		for _, overlap := range file.Overlaps {
-			if len(overlap.Tiles) == 2 {
-				edges = append(edges, sheaf.Edge{Tail: machinesByTile[overlap.Tiles[0]], Head: machinesByTile[overlap.Tiles[1]]})
-			}
+		for tail, head := range tilePairs {
+			edges = append(edges, sheaf.Edge{Tail: machinesByTile[tail], Head: machinesByTile[head]})
 		}
 		order = sheaf.NewGraph(len(names), edges).OrderByLocality()
 	} else {

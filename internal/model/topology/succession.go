@@ -64,6 +64,7 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 		Format2Revision: t.Lineage.Format2Revision, HasFormat2Removals: t.Lineage.HasFormat2Removals,
 		Format3Names: t.Lineage.deriveFormat3Names(), ChangeHistory: t.deriveChangeHistory(next.File), UnknownRemovals: t.Lineage.deriveUnknownRemovals(succession),
 	}
+	t.inheritIgnoredLineage(&lineage)
 	lineage.ReuseTimes = t.deriveReuseTimes(next, lineage.UnknownRemovals != nil)
 	for name := range next.RoutesByTile {
 		inheritEntry(lineage.Tiles, t.Lineage.Tiles, NewTileID(name), t.RoutesByTile[name] != nil, succession.Revision)

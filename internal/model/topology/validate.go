@@ -155,6 +155,9 @@ func (v *validator) checkTiles() {
 			}
 		}
 		for stripIndex, name := range tile.PrivateStrips {
+			if v.isStripIgnored(NewStripID(name)) {
+				continue
+			}
 			if _, err := v.declareStrip(name, index); err != nil {
 				v.problems.add(subject, fmt.Sprintf(".private_strips[%d]", stripIndex), "%v", err)
 			}
@@ -191,14 +194,17 @@ func (v *validator) checkOverlaps() {
 	v.overlapTiles = make([][2]int, len(v.File.Overlaps))
 	for index := range v.File.Overlaps {
 		overlap := &v.File.Overlaps[index]
-		subject := entry{"overlap", index, overlap.Name}
+		subject := v.describeOverlap(index)
 		overlaps.declare(&v.problems, subject, checkName)
-		hasValidTiles := v.checkOverlapTiles(subject, overlap)
+		hasValidTiles := v.checkOverlapTiles(subject, overlap, &v.overlapTiles[index])
 		if len(overlap.Strips) == 0 {
 			v.problems.add(subject, ".strips", "strips is empty, expected at least one strip")
 		}
 		for stripIndex := range overlap.Strips {
 			strip := &overlap.Strips[stripIndex]
+			if v.isStripIgnored(NewStripID(strip.Name)) {
+				continue
+			}
 			hasValidMaps := v.checkMaps(subject, stripIndex, strip)
 			record, err := v.declareStrip(strip.Name, -1)
 			if err == nil && len(record.listings) > 0 && record.listings[len(record.listings)-1].Overlap == index {
@@ -214,7 +220,7 @@ func (v *validator) checkOverlaps() {
 	}
 }
 
-func (v *validator) checkOverlapTiles(subject entry, overlap *OverlapSpec) (isValid bool) {
+func (v *validator) checkOverlapTiles(subject entry, overlap *OverlapSpec, tileIndexes *[2]int) (isValid bool) {
 	problemCount := len(v.problems)
 	switch {
 	case len(overlap.Tiles) != 2:
@@ -224,7 +230,7 @@ func (v *validator) checkOverlapTiles(subject entry, overlap *OverlapSpec) (isVa
 	default:
 		for side, name := range overlap.Tiles {
 			var exists bool
-			if v.overlapTiles[subject.index][side], exists = v.tileIndexes.find(name); !exists {
+			if tileIndexes[side], exists = v.tileIndexes.find(name); !exists {
 				v.problems.add(subject, fmt.Sprintf(".tiles[%d]", side), "tile %q is not declared", name)
 			}
 		}

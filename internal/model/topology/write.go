@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -12,10 +13,40 @@ import (
 
 // Write prints the file as JSON with one node, field, tile or overlap on each line, so that line
 // tools and version control work on it.
-func (f *File) Write(output io.Writer) error { return f.writeDocument(output, false) }
+func (f *File) Write(output io.Writer) error { return f.writeDocument(output, false, f.listEntries()) }
 
 // WriteWithBase also prints BaseGeneration and BaseDigest, for a file that an operator will apply.
-func (f *File) WriteWithBase(output io.Writer) error { return f.writeDocument(output, true) }
+func (f *File) WriteWithBase(output io.Writer) error {
+	return f.writeDocument(output, true, f.listEntries())
+}
+
+// EntryTexts passes write the FormatEntry of each entry of one list.
+type EntryTexts func(write func(text []byte)) error
+
+// WriteWithEntries is Write with other nodes, fields, tiles and overlaps.
+func (f *File) WriteWithEntries(output io.Writer, lists [4]EntryTexts) error {
+	return f.writeDocument(output, false, lists)
+}
+
+// FormatEntry returns the line of a node, a field, a tile or an overlap in the output of Write.
+func FormatEntry(spec any) ([]byte, error) { return json.Marshal(spec, json.Deterministic(true)) }
+
+func (f *File) listEntries() [4]EntryTexts {
+	return [...]EntryTexts{formatEntries(f.Nodes), formatEntries(f.Fields), formatEntries(f.Tiles), formatEntries(f.Overlaps)}
+}
+
+func formatEntries[Spec any](specs []Spec) EntryTexts {
+	return func(write func([]byte)) error {
+		for index := range specs {
+			text, err := FormatEntry(&specs[index])
+			if err != nil {
+				return err
+			}
+			write(text)
+		}
+		return nil
+	}
+}
 
 // InsertBase returns content, which is the output of Write for generation, as a file that has itself as its base.
 func InsertBase(content []byte, generation uint64) string {
@@ -31,7 +62,7 @@ func (f *File) SetBase(base *File) {
 
 func formatDigest(digest uint64) string { return fmt.Sprintf("%016x", digest) }
 
-func (f *File) writeDocument(output io.Writer, includesBase bool) error {
+func (f *File) writeDocument(output io.Writer, includesBase bool, lists [4]EntryTexts) error {
 	writer := &documentWriter{output: bufio.NewWriter(output)}
 	writer.writeText("{\n")
 	if f.Schema != "" {
@@ -46,10 +77,10 @@ func (f *File) writeDocument(output io.Writer, includesBase bool) error {
 	if includesBase && f.BaseDigest != "" {
 		writer.writeProperty("base_digest", f.BaseDigest)
 	}
-	writeList(writer, "nodes", f.Nodes, ",\n")
-	writeList(writer, "fields", f.Fields, ",\n")
-	writeList(writer, "tiles", f.Tiles, ",\n")
-	writeList(writer, "overlaps", f.Overlaps, "\n}\n")
+	writer.writeList("nodes", lists[0], ",\n")
+	writer.writeList("fields", lists[1], ",\n")
+	writer.writeList("tiles", lists[2], ",\n")
+	writer.writeList("overlaps", lists[3], "\n}\n")
 	if writer.err == nil {
 		writer.err = writer.output.Flush()
 	}
@@ -92,14 +123,16 @@ func (w *documentWriter) writeProperty(name string, value any) {
 	w.writeText(",\n")
 }
 
-func writeList[Entry any](writer *documentWriter, name string, entries []Entry, suffix string) {
-	writer.writeText(`  "` + name + `": [`)
-	for index := range entries {
-		if index > 0 {
-			writer.writeText(",")
+func (w *documentWriter) writeList(name string, entries EntryTexts, suffix string) {
+	w.writeText(`  "` + name + `": [`)
+	separator := "\n    "
+	err := entries(func(text []byte) {
+		w.writeText(separator)
+		if w.err == nil {
+			_, w.err = w.output.Write(text)
 		}
-		writer.writeText("\n    ")
-		writer.writeValue(&entries[index])
-	}
-	writer.writeText("\n  ]" + suffix)
+		separator = ",\n    "
+	})
+	w.err = cmp.Or(w.err, err)
+	w.writeText("\n  ]" + suffix)
 }

@@ -138,6 +138,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.close()) }()
+	if err := d.completeFile(); err != nil {
+		return err
+	}
 	if err := d.checkRemovalMarker(); err != nil {
 		return err
 	}

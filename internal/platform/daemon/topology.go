@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -19,6 +20,8 @@ type TopologyFile struct {
 	// Load returns the whole file, which takes far more memory than a node keeps.
 	Load   func() (*topology.Topology, error)
 	digest uint64
+	// outline is nil unless only the file's outline has been read. digest and the definitions in Local are then missing.
+	outline *topology.File
 	// absence, unless nil, says that the file lacks the node. Local.Self then has only its name.
 	absence error
 }
@@ -37,16 +40,59 @@ func ReadTopologyFile(path, nodeName string) (TopologyFile, error) {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // a pipe can be read only once
 		file.Load = func() (*topology.Topology, error) { return topology.ParseTopology(content) }
 	}
-	if file.Local, err = compiled.Localize(nodeName); err == nil {
-		return file, nil
+	return file, file.localize(compiled, path, nodeName)
+}
+
+// ReadTopologyFileFor is ReadTopologyFile for the node of dataDirectory. If that may hold a cluster state, it skips the overlaps,
+// which are nearly all of the file.
+func ReadTopologyFileFor(path, nodeName, dataDirectory string) (TopologyFile, error) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || !storage.HoldsStore(dataDirectory) {
+		return ReadTopologyFile(path, nodeName)
 	}
-	file.absence = fmt.Errorf("%s: %w", path, err)
+	compiled, err := topology.CompileScanned(path, topology.ScanOutline)
+	if err != nil {
+		return TopologyFile{}, err
+	}
+	file := TopologyFile{outline: compiled.File, Load: func() (*topology.Topology, error) { return topology.LoadTopology(path) }}
+	return file, file.localize(compiled, path, nodeName)
+}
+
+func (f *TopologyFile) localize(compiled *topology.Topology, path, nodeName string) (err error) {
+	localize := (*topology.Topology).Localize
+	if f.outline != nil {
+		localize = (*topology.Topology).LocalizeOutline
+	}
+	f.Local, err = localize(compiled, nodeName)
+	if err == nil {
+		return nil
+	}
+	f.absence = fmt.Errorf("%s: %w", path, err)
 	self, extended := &topology.Peer{ID: topology.NewNodeID(nodeName), Name: nodeName}, *compiled
 	extended.Nodes = append([]*topology.Peer{self}, compiled.Nodes...)
 	extended.NodesByID, extended.NodesByName = maps.Clone(compiled.NodesByID), maps.Clone(compiled.NodesByName)
 	extended.NodesByID[self.ID], extended.NodesByName[self.Name] = self, self
-	file.Local, err = extended.Localize(nodeName)
-	return file, err
+	f.Local, err = localize(&extended, nodeName)
+	return err
+}
+
+// completeFile reads the rest of the file if the replay has found no cluster state, since the file may then create one.
+func (d *daemon) completeFile() error {
+	file := &d.config.File
+	if file.outline != nil && d.loop.node.ClusterState() == nil {
+		compiled, err := file.Load()
+		if err != nil {
+			return err
+		}
+		outline := *compiled.File
+		outline.Schema, outline.Overlaps = "", nil
+		if outline.ComputeDigest() != file.outline.ComputeDigest() {
+			return errors.New("the topology file has changed since the node started")
+		}
+		d.loop.node.CompleteFile(compiled.DefineTiles(file.Local.IsPlaced, 0), compiled.File.ComputeDigest())
+		d.owners.SetTopology(file.Local)
+	}
+	file.outline = nil
+	return nil
 }
 
 // checkMembership returns why the node must not run with the topology that it has after its start.

@@ -129,12 +129,22 @@ func (m *machine) runReload(ctx, reloadCtx context.Context) error {
 	return err
 }
 
-// readTopology returns the operator's file, which is valid.
+// maxValidatedBytes takes about half a second and 60 MB to validate.
+const maxValidatedBytes = 10 << 20
+
+// readTopology returns the operator's file, whose nodes are valid. It leaves the rest of a large file to those that use it:
+// a node without a cluster state, and the controller.
 func (m *machine) readTopology() (content []byte, compiled *topology.Topology, err error) {
-	if content, err = topology.ReadFile(m.TopologyPath); err != nil {
+	content, err = topology.ReadFile(m.TopologyPath)
+	if err != nil {
 		return nil, nil, err
 	}
-	if compiled, err = topology.ParseTopology(content); err != nil {
+	if len(content) <= maxValidatedBytes {
+		compiled, err = topology.ParseTopology(content)
+	} else {
+		compiled, err = topology.CompileSource(topology.NewSource(content), topology.ScanNodes)
+	}
+	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", m.TopologyPath, err)
 	}
 	return content, compiled, nil

@@ -92,8 +92,8 @@ func (d Deployment) applyDefaults(tileCount int) (Deployment, error) {
 	d.NodeCount = cmp.Or(d.NodeCount, max(tileCount, d.MachineCount, d.SiteCount, 2))
 	d.MachineCount = cmp.Or(d.MachineCount, min(d.NodeCount, max(d.NodeCount/defaultNodesPerMachine, topology.BackupCount+1, d.SiteCount)))
 	switch {
-	case d.NodeCount < 2 || d.NodeCount > MaxTileCount:
-		return d, fmt.Errorf("node count is %d, expected 2 to %d", d.NodeCount, MaxTileCount)
+	case d.NodeCount < 2 || d.NodeCount > topology.MaxNodeCount:
+		return d, fmt.Errorf("node count is %d, expected 2 to %d", d.NodeCount, topology.MaxNodeCount)
 	case d.MachineCount < 2 || d.MachineCount > d.NodeCount:
 		return d, fmt.Errorf("machine count is %d, expected 2 to %d (the node count)", d.MachineCount, d.NodeCount)
 	case d.SiteCount < 0 || d.SiteCount > d.MachineCount:

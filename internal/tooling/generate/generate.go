@@ -24,10 +24,10 @@ const (
 )
 
 const (
-	// MaxTileCount is ten times the city that Sheafstore is designed for.
-	MaxTileCount = 20_000
-	// MaxOverlapCount keeps the file within topology.MaxFileBytes.
-	MaxOverlapCount = 800_000
+	// MaxTileCount is the limit of a cluster.
+	MaxTileCount = topology.MaxTileCount
+	// MaxOverlapCount is the limit of a cluster.
+	MaxOverlapCount = topology.MaxOverlapCount
 	// defaultOverlapsPerTile is the ratio in a city of 2,000 tiles and 40,000 overlaps.
 	defaultOverlapsPerTile = 20
 )

@@ -224,7 +224,7 @@ func TestPortsRestartOnEachHost(t *testing.T) {
 func TestGenerateRefusesImpossibleOptions(t *testing.T) {
 	for expected, options := range map[string]Options{
 		`shape is "star"`:     {Shape: "star", TileCount: 5},
-		"tile count is 20001": {TileCount: MaxTileCount + 1},
+		"tile count is 40001": {TileCount: MaxTileCount + 1},
 		"overlap count is 3":  {TileCount: 5, OverlapCount: 3},
 		"node count is 1":     {TileCount: 5, Deployment: Deployment{NodeCount: 1}},
 		"machine count is 4":  {TileCount: 5, Deployment: Deployment{NodeCount: 3, MachineCount: 4}},
@@ -238,7 +238,7 @@ func TestGenerateRefusesImpossibleOptions(t *testing.T) {
 }
 
 func BenchmarkLoadLocal(b *testing.B) {
-	for _, tileCount := range []int{2000, MaxTileCount} {
+	for _, tileCount := range []int{2000, 20_000} {
 		b.Run(fmt.Sprint(tileCount), func(b *testing.B) {
 			var data bytes.Buffer
 			path := filepath.Join(b.TempDir(), "city.json")

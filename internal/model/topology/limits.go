@@ -1,0 +1,55 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+)
+
+// The limits of a file that creates a cluster or is applied: twice a national network. Each node holds every tile's route,
+// and the whole file in compressed form. A stored topology is not checked against them.
+const (
+	MaxNodeCount    = 4_096
+	MaxTileCount    = 40_000
+	MaxOverlapCount = 800_000
+	// MaxFileBytes allows for 330 bytes of each overlap.
+	MaxFileBytes = 256 << 20
+)
+
+// LimitError refuses a file for its size.
+type LimitError struct{ message string }
+
+func (e *LimitError) Error() string { return e.message }
+
+func checkCount(kind string, count, limit int) error {
+	if count <= limit {
+		return nil
+	}
+	return &LimitError{fmt.Sprintf("the topology has more than the limit of %d %ss", limit, kind)}
+}
+
+// CheckCounts refuses a topology that exceeds a limit.
+func CheckCounts(nodeCount, tileCount, overlapCount int) error {
+	return cmp.Or(
+		checkCount("node", nodeCount, MaxNodeCount),
+		checkCount("tile", tileCount, MaxTileCount),
+		checkCount("overlap", overlapCount, MaxOverlapCount),
+	)
+}
+
+func (f *File) checkLimits() error { return CheckCounts(len(f.Nodes), len(f.Tiles), len(f.Overlaps)) }
+
+// sizeLimiter fails once its input has exceeded MaxFileBytes.
+type sizeLimiter struct {
+	input          io.Reader
+	remainingBytes int
+}
+
+func (l *sizeLimiter) Read(buffer []byte) (int, error) {
+	size, err := l.input.Read(buffer)
+	l.remainingBytes -= size
+	if l.remainingBytes < 0 {
+		return 0, &LimitError{fmt.Sprintf("the topology is larger than the limit of %d MiB", MaxFileBytes>>20)}
+	}
+	return size, err
+}

@@ -114,8 +114,11 @@ func TestLeavingTileRepeatsAcknowledgedFloorsToNewOwner(t *testing.T) {
 	s.waitUntil("a final bound with the floor", floors.hasMatched)
 	s.RunFor(settleTime)
 
+	previousEpoch := receiver.GetOwnerEpoch("t4")
 	receiver.Crash()
-	finalBounds := observe(s.scenario, sender, receiver, hasFinalBound)
+	// The sender goes on addressing the previous owner until it learns of the new one.
+	isForNewOwner := func(exchange *wire.Exchange) bool { return exchange.ReceiverEpoch > previousEpoch }
+	finalBounds := observe(s.scenario, sender, receiver, hasFinalBound, isForNewOwner)
 	receiver.Start()
 	s.electFor("t4", receiver)
 	s.waitUntil("a final bound for the new owner", finalBounds.hasMatched)

@@ -56,6 +56,36 @@ groups:
           summary: "{{ $labels.instance }} gives its tiles away: {{ $labels.reason }}"
           description: Its /readyz and its log have the measurements. Its replicas are rebuilt elsewhere after the repair delay.
 
+      # A checkpoint is written before the files that it replaces are deleted, so the disk needs a large reserve.
+      - alert: SheafDiskFilling
+        expr: |
+          sheaf_disk_free_bytes / sheaf_disk_capacity_bytes < 0.2
+            or sheaf_disk_free_bytes / sheaf_disk_capacity_bytes < 0.5 and predict_linear(sheaf_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} left"
+          description: Less than a fifth is free, or it will be full within 6 hours. Enlarge it, or add a machine.
+
+      # A node without a memory limit has the capacity 0.
+      - alert: SheafMemoryFilling
+        expr: |
+          sheaf_memory_free_bytes / (sheaf_memory_capacity_bytes > 0) < 0.2
+            or sheaf_memory_free_bytes / (sheaf_memory_capacity_bytes > 0) < 0.5 and predict_linear(sheaf_memory_free_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its memory left"
+          description: Less than a fifth is free, or it will be full within 6 hours. It may be unable to take a failed machine's tiles. Raise its limit, or add a machine.
+
+      - alert: SheafMemoryFull
+        expr: sheaf_memory_free_bytes <= 0 and sheaf_memory_capacity_bytes > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The tiles of {{ $labels.instance }} accept only deletes"
+          description: Raise its memory limit, add a machine, or delete keys.
+
       - alert: SheafDiskFull
         expr: sheaf_disk_full == 1
         labels: {severity: critical}

@@ -58,6 +58,33 @@ tests:
         eval_time: 24h1m
         exp_samples: [{labels: "{}", value: 1}]
 
+  - name: a disk or the memory alerts while it fills, and not while it is steady or has no limit
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_disk_capacity_bytes{instance="low"}', values: 1000x90}
+      - {series: 'sheaf_disk_free_bytes{instance="low"}', values: 150x90}
+      - {series: 'sheaf_disk_capacity_bytes{instance="falling"}', values: 1000x90}
+      - {series: 'sheaf_disk_free_bytes{instance="falling"}', values: 550-2x90}
+      - {series: 'sheaf_disk_capacity_bytes{instance="steady"}', values: 1000x90}
+      - {series: 'sheaf_disk_free_bytes{instance="steady"}', values: 300x90}
+      - {series: 'sheaf_memory_capacity_bytes{instance="falling"}', values: 1000x90}
+      - {series: 'sheaf_memory_free_bytes{instance="falling"}', values: 550-2x90}
+      - {series: 'sheaf_memory_capacity_bytes{instance="full"}', values: 1000x90}
+      - {series: 'sheaf_memory_free_bytes{instance="full"}', values: 0x90}
+      - {series: 'sheaf_memory_capacity_bytes{instance="steady"}', values: 1000x90}
+      - {series: 'sheaf_memory_free_bytes{instance="steady"}', values: 300x90}
+      - {series: 'sheaf_memory_capacity_bytes{instance="unlimited"}', values: 0x90}
+      - {series: 'sheaf_memory_free_bytes{instance="unlimited"}', values: 0x90}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", alertname=~"Sheaf(Disk|Memory).*"})
+        eval_time: 80m
+        exp_samples:
+          - {labels: '{alertname="SheafDiskFilling", instance="low"}', value: 1}
+          - {labels: '{alertname="SheafDiskFilling", instance="falling"}', value: 1}
+          - {labels: '{alertname="SheafMemoryFilling", instance="falling"}', value: 1}
+          - {labels: '{alertname="SheafMemoryFilling", instance="full"}', value: 1}
+          - {labels: '{alertname="SheafMemoryFull", instance="full"}', value: 1}
+
   - name: no alert fires for a healthy node with one short burst of load
     interval: 61s
     input_series:

@@ -73,8 +73,6 @@ const (
 	transferTimeout = 30 * time.Second
 	idleTimeout     = 2 * time.Minute
 	pingInterval    = 30 * time.Second
-	// dialTimeout is short so that the kernel's backoff does not hide a healed network.
-	dialTimeout = 2 * time.Second
 	// lingerDuration lets the last responses leave before a shutdown closes the connections.
 	lingerDuration = 100 * time.Millisecond
 	// streamPollInterval is the delay that waitForStreams may add to a shutdown.

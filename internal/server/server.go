@@ -158,7 +158,7 @@ func New(config Config) *Server {
 		decodingSlots:     make(chan struct{}, codec.MaxConversionCount),
 	}
 	if s.dial == nil {
-		s.dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+		s.dial = peer.DialTCP
 	}
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
 	s.streams = &streamRegistry{server: s, streams: map[*openStream]struct{}{}}

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"net"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -18,7 +17,7 @@ func (d *daemon) dialClientPort(target *topology.Peer, done func(isReached bool)
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), clientPortTimeout)
 		defer cancel()
-		connection, err := peer.DialFunction(new(net.Dialer).DialContext).DialHedged(ctx, "tcp", target.ClientAddress)
+		connection, err := peer.DialFunction(d.resolver.Dial).DialHedged(ctx, "tcp", target.ClientAddress)
 		if err == nil {
 			_ = connection.Close() // Nothing was sent on it.
 		}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
 	"github.com/sarnhold-transit/sheafstore/internal/server"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 )
 
 const (
@@ -77,6 +79,7 @@ type daemon struct {
 	loop                   *eventLoop
 	server                 *server.Server
 	owners                 *owners.Table
+	resolver               *peer.Resolver
 	identityGuard          *identityGuard
 	replacementGuard       *replacementGuard
 	peerPorts, clientPorts *portSet
@@ -102,6 +105,7 @@ func Run(ctx context.Context, config Config) error {
 		topologyChanges: make(chan struct{}, 1), serveErrors: make(chan error, 1),
 	}
 	d.topology.Store(config.File.Local)
+	d.resolver = peer.NewResolver(peer.DialTCP, net.DefaultResolver.LookupIPAddr)
 	d.identityGuard = newIdentityGuard(d.loop, &config)
 	d.replacementGuard = newReplacementGuard(d.loop, &config)
 	err := d.run(ctx)
@@ -164,6 +168,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		Backend:            d.loop,
 		Owners:             d.owners,
 		FileNodes:          d.listFileNodes(),
+		Dial:               d.resolver.Dial,
 		TryAddresses:       d.tryAddresses,
 		CheckStorage:       disk.checkStorage,
 		ListAbandonedFiles: d.listAbandonedFiles,
@@ -183,7 +188,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 
 	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks)
 	go d.loop.run()
-	disk.startChecks()
+	disk.startChecks(d.config.DataDirectory)
 	defer d.loop.close()
 	stopReplacementGuard := d.replacementGuard.start(d.server.EndStreams)
 	defer stopReplacementGuard()
@@ -197,6 +202,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	guardContext, cancelGuard := context.WithCancel(ctx)
 	defer cancelGuard()
 	go d.identityGuard.run(guardContext)
+	go d.resolver.Refresh(guardContext, d.topology.Load)
 	if reloader != nil {
 		go d.followCredentials(guardContext, reloader, identity)
 	}

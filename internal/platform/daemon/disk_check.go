@@ -21,9 +21,9 @@ const (
 	uncachedScrubBytesPerSecond = 64 << 10
 )
 
-// startChecks makes the node notice the loss of its files. The event loop must be running.
-func (w *diskWriter) startChecks() {
-	w.goroutines.Go(w.runFileChecks)
+// startChecks makes the node notice the loss of its files, and measure its free space. The event loop must be running.
+func (w *diskWriter) startChecks(dataDirectory string) {
+	w.goroutines.Go(func() { w.runFileChecks(dataDirectory) })
 	w.goroutines.Go(w.runScrubs)
 }
 
@@ -42,7 +42,8 @@ func (w *diskWriter) checkStorage(ctx context.Context) error {
 	}
 }
 
-func (w *diskWriter) runFileChecks() {
+func (w *diskWriter) runFileChecks(dataDirectory string) {
+	w.loop.metrics.measureSpace(dataDirectory)
 	ticker := time.NewTicker(fileCheckInterval)
 	defer ticker.Stop()
 	for {
@@ -50,6 +51,7 @@ func (w *diskWriter) runFileChecks() {
 		case <-w.closing:
 			return
 		case <-ticker.C:
+			w.loop.metrics.measureSpace(dataDirectory)
 			w.handleCheckResult(w.store.CheckFiles())
 		case result := <-w.checkRequests:
 			err := w.store.CheckFiles()

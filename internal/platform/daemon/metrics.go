@@ -2,12 +2,15 @@ package daemon
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
 )
 
 type metrics struct {
 	iterationCount prometheus.Counter
 	appendSeconds  prometheus.Histogram
 	isDiskFull     prometheus.Gauge
+
+	diskCapacityBytes, diskFreeBytes prometheus.Gauge
 }
 
 func newMetrics() *metrics {
@@ -22,9 +25,24 @@ func newMetrics() *metrics {
 		isDiskFull: prometheus.NewGauge(prometheus.GaugeOpts{
 			Name: "sheaf_disk_full", Help: "1 while the node waits for free disk space.",
 		}),
+		diskCapacityBytes: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: "sheaf_disk_capacity_bytes", Help: "Size of the data directory's file system.",
+		}),
+		diskFreeBytes: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: "sheaf_disk_free_bytes", Help: "Space of that file system that is available to unprivileged users.",
+		}),
 	}
 }
 
 func (m *metrics) getCollectors() []prometheus.Collector {
-	return []prometheus.Collector{m.iterationCount, m.appendSeconds, m.isDiskFull}
+	return []prometheus.Collector{m.iterationCount, m.appendSeconds, m.isDiskFull, m.diskCapacityBytes, m.diskFreeBytes}
+}
+
+// measureSpace sets the gauges of the data directory's file system. It keeps their values after a failure, which CheckFiles reports.
+func (m *metrics) measureSpace(dataDirectory string) {
+	var status unix.Statfs_t
+	if unix.Statfs(dataDirectory, &status) == nil {
+		m.diskCapacityBytes.Set(float64(status.Blocks) * float64(status.Frsize))
+		m.diskFreeBytes.Set(float64(status.Bavail) * float64(status.Frsize))
+	}
 }

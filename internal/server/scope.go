@@ -134,7 +134,9 @@ func (c *scopedConnection) Receive(message any) error {
 }
 
 // restrictStatus returns the status without the overlaps of which the token's scope has neither tile. Other callers may share status.
-func restrictStatus(status *sheafv1.GetClusterStatusResponse, token *access.Token, local *topology.Local) *sheafv1.GetClusterStatusResponse {
+func restrictStatus(
+	status *sheafv1.GetClusterStatusResponse, listsTiles bool, token *access.Token, local *topology.Local,
+) *sheafv1.GetClusterStatusResponse {
 	if token.Scope == nil {
 		return status
 	}
@@ -144,6 +146,14 @@ func restrictStatus(status *sheafv1.GetClusterStatusResponse, token *access.Toke
 	}
 	restricted.Overlaps = slices.DeleteFunc(slices.Clone(status.Overlaps), isHidden)
 	restricted.WorstOverlaps = slices.DeleteFunc(slices.Clone(status.WorstOverlaps), isHidden)
+	restricted.TokenScope = new(sheafv1.TokenScope)
+	if listsTiles {
+		for route := range local.Routes.Values() {
+			if token.Scope.Includes(route.Tile, route.Labels) {
+				restricted.TokenScope.Tiles = append(restricted.TokenScope.Tiles, route.Tile)
+			}
+		}
+	}
 	return restricted
 }
 

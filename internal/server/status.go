@@ -210,7 +210,7 @@ func (s *Server) handleGetClusterStatus(ctx context.Context, request *sheafv1.Ge
 	if err != nil {
 		return nil, err
 	}
-	response = restrictStatus(response, getCaller(ctx).token, s.owners.Topology())
+	response = restrictStatus(response, request.IncludeOverlaps, getCaller(ctx).token, s.owners.Topology())
 	if err := s.reserveResponse(ctx, proto.Size(response)); err != nil {
 		return nil, err
 	}

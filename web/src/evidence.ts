@@ -151,6 +151,7 @@ export class Evidence {
       if (conditions[overlap] === OverlapCondition.Agreed) agreedCount++;
     });
     const nodes = graph.nodes.map(({ name }) => probe.failingNodes.get(name) ?? { condition: NodeCondition.Ready, detail: "" });
-    return { ...survey, probe, conditions, reasons, residuals, nodes, tiles: this.describeTiles(probe), agreedCount, overlapCount: Math.max(probe.overlapCount, size) };
+    const overlapCount = graph.permittedTiles && graph.hasAllNames ? size : Math.max(probe.overlapCount, size);
+    return { ...survey, probe, conditions, reasons, residuals, nodes, tiles: this.describeTiles(probe), agreedCount, overlapCount };
   }
 }

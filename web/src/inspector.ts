@@ -29,6 +29,8 @@ export interface InspectionListener {
 }
 
 const refreshIntervalMs = 1000;
+/** The result of a side that is not read. It says nothing about the overlap, whose other side confirms an agreement by itself. */
+const forbiddenSide = "the token does not apply to this tile";
 
 /** A later survey may find the overlap agreed, but not with the cells of an expired reading, such as one from before a suspension. */
 export function hasExpired(reading: Reading | undefined): boolean {
@@ -42,7 +44,7 @@ function describeResult(result: SideResult): Observation {
 
 /** Returns what the first side that is not agreed reported, if there is one. */
 export function findFailure(reading: Reading | undefined): Observation | undefined {
-  return reading?.results.map(describeResult).find((observation) => !observation.isAgreed);
+  return reading?.results.filter((result) => result !== forbiddenSide).map(describeResult).find((observation) => !observation.isAgreed);
 }
 
 /** Reads both sides until signal is aborted. A failure is reported at once, and an agreement when both sides have confirmed it. */
@@ -62,12 +64,14 @@ export async function inspectOverlap(graph: Graph, overlap: number, listener: In
     };
     const results = await Promise.all(
       sides.map(async (side) => {
+        if (graph.permittedTiles?.has(side) === false) return forbiddenSide;
         const result = await readSide(side);
         if (!isAgreed(result)) reportResult(result);
         return result;
       }),
     );
     const [first, second] = results;
+    if (results.includes(forbiddenSide)) results.filter(isAgreed).forEach(reportResult);
     if (!isAgreed(first) || !isAgreed(second)) return results;
     reportResult(first);
     if (first.version === second.version) return results;
@@ -137,6 +141,7 @@ export function renderComparison(graph: Graph, state: ClusterState | undefined, 
 
 /** A side is agreed only while the whole overlap is. */
 function renderStatus(state: ClusterState, overlap: number, result: SideResult, reading: Reading): Child[] {
+  if (result === forbiddenSide) return [createElement("span", "badge unknown", "hidden"), createElement("small", "", result)];
   if (typeof result === "string") return [createElement("span", "badge failure", "no answer"), createElement("small", "", result)];
   const { version, reason } = result;
   if (isAgreed(result) && hasExpired(reading)) return [createElement("span", "badge unknown", "stale"), createElement("small", "", "reading again")];

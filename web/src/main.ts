@@ -38,6 +38,7 @@ let agreementAge = "";
 /** What describeReadingAge returned when the selection was rendered. */
 let displayedReadingAge = "";
 
+const describeScope = ({ permittedTiles }: Graph) => (permittedTiles ? `${formatCount(permittedTiles.size)} of ` : "");
 const createPanels = () => new Panels(graph!, state, agreementAge);
 const describeReadingAge = () => (reading === undefined ? "" : hasExpired(reading) ? "expired" : formatAgreementAge(readClockMs() - reading.requestMs));
 const controllerPanel = new ControllerPanel();
@@ -127,7 +128,7 @@ function refreshState(): void {
 function renderCluster(): void {
   if (graph === undefined) return;
   document.title = `${graph.clusterId} · Sheafstore`;
-  findElement("cluster").textContent = `${graph.clusterId} · generation ${graph.generation} · ${formatCount(graph.tiles.length)} tiles`;
+  findElement("cluster").textContent = `${graph.clusterId} · generation ${graph.generation} · ${describeScope(graph)}${formatCount(graph.tiles.length)} tiles`;
   map.setData(graph, state, readingsLayer.createMarks(graph));
   renderLists();
 }
@@ -182,7 +183,9 @@ function scrollToSelection(): void {
 function applyFragment(revealsSelection: boolean): void {
   if (graph === undefined) return;
   const target = parseFragment(graph, location.hash);
-  [selection, reading, keyFilter.value] = [target, undefined, ""];
+  [selection, reading] = [target, undefined];
+  // A new generation selects the same fragment again.
+  if (location.hash !== scrolledFragment) keyFilter.value = "";
   inspection.abort();
   evidence?.setDisplayedFailure(undefined);
   resetPage("selection");

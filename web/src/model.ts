@@ -69,6 +69,8 @@ export interface Graph extends Geometry {
   strips: { name: string; overlaps: number[]; privateTile: number | undefined }[];
   /** Until the topology file has arrived, overlapNames and strips hold only what nodes have reported. */
   hasAllNames: boolean;
+  /** The names of the tiles to which a limited token applies. The graph then has only their overlaps. */
+  permittedTiles?: Set<string>;
 }
 
 export interface NodeReport {

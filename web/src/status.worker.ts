@@ -33,7 +33,7 @@ async function surveyCluster({ token, timeoutMs, roundTimeoutMs }: SurveyRequest
   if (surveyor === undefined || surveyor.revision !== status.revision) {
     const topology = await service.getTopology({}, options);
     if (topology.topologyDigest !== status.topologyDigest) throw new Error("the topology changed during the survey");
-    if (surveyor === undefined) surveyor = new Surveyor(topology);
+    if (surveyor === undefined) surveyor = new Surveyor(topology, status.tokenScope && new Set(status.tokenScope.tiles));
     else surveyor.updatePlacements(topology);
   }
   if (surveyor.needsFile && !isFileInFlight) await Promise.race([loadFile(service, surveyor), new Promise((resolve) => setTimeout(resolve, maxFileWaitMs))]);

@@ -25,7 +25,10 @@ export class Surveyor {
   private isGraphCurrent = false;
   private previous?: { status: GetClusterStatusResponse; timeMs: number; messageCounts: Float64Array };
 
-  constructor(public topology: GetTopologyResponse) {
+  constructor(
+    public topology: GetTopologyResponse,
+    private readonly permittedTiles?: Set<string>,
+  ) {
     this.tileIndexes = new Map(topology.tiles.map((tile, index) => [tile.name, index]));
   }
 
@@ -61,6 +64,8 @@ export class Surveyor {
   /** The digest covers only the number of overlaps, so their names and tiles are compared here. */
   isSameCluster(status: GetClusterStatusResponse): boolean {
     if (status.topologyDigest !== this.topology.topologyDigest) return false;
+    const scope = status.tokenScope?.tiles;
+    if (scope?.length !== this.permittedTiles?.size || scope?.some((tile) => !this.permittedTiles!.has(tile))) return false;
     let overlapCount = this.reportedOverlaps.size;
     for (const { overlap, tiles } of status.overlaps) {
       const index = this.overlapIndexes.get(overlap);
@@ -105,6 +110,7 @@ export class Surveyor {
     if (index === this.overlapIndexes.size) {
       const endpoints = tiles.flatMap((tile) => this.tileIndexes.get(tile) ?? []);
       if (endpoints.length !== 2) return; // A node of a later generation reported it.
+      if (!tiles.some((tile) => this.permittedTiles?.has(tile) ?? true)) return;
       this.overlapIndexes.set(overlap, index);
       this.endpoints.push(...endpoints);
       this.overlapsWithoutStrips.add(index);
@@ -136,6 +142,7 @@ export class Surveyor {
       endpoints,
       strips: Array.from(this.stripOverlaps, ([name, overlaps]) => ({ name, overlaps, privateTile: this.privateStripTiles.get(name) })),
       hasAllNames: this.hasAllNames,
+      permittedTiles: this.permittedTiles,
       positions: this.positions,
       parallelIndexes: Uint16Array.from({ length: this.overlapIndexes.size }, (_, overlap) => {
         const [first, second] = endpoints.subarray(2 * overlap);

@@ -181,6 +181,36 @@ test("an open page follows a drain and a new generation", async () => {
   await waitForText("#owner-changes", "east from n2 to");
 });
 
+test("a new generation keeps the key filter, and another selection clears it", async () => {
+  await signIn(nodeCount);
+  await showTrain();
+  await page.fill("#key-filter", "train");
+  addAirport();
+  await waitForText("#cluster", "generation 2 · 4 tiles");
+  await waitForText("#selection-body", "1 match the filter");
+  await submitInput(page, "#search", "central-east");
+  await waitForText("#selection-name", "central-east");
+  assert.equal(await page.inputValue("#key-filter"), "");
+});
+
+test("a limited token shows only the values of its tiles, and its revocation asks for another", async () => {
+  await signIn(nodeCount);
+  await page.evaluate(() => sessionStorage.clear());
+  putValue("west", "west-tunnel", "position", "train-7", "2000");
+  putValue("east", "east-bridge", "note", "secret-key", "secret-value");
+  await page.goto(`https://${API_ADDRESS}/`);
+  await submitInput(page, "#token", runSheaf("token", "create", "west", "--role", "read", "--tiles", "west").trim());
+  await submitInput(page, "#search", "west-central");
+  await waitForText(".sides tr", /train-7.*2000/);
+  await waitForText(".sides thead", /weston n0agreed.*centralon n1hidden/);
+  await waitForText("#summary", /^1of 1 overlaps agreed/);
+  await page.evaluate(() => (location.hash = "overlap=central-east"));
+  await waitForText("#selection-kind", "Not found");
+  assert.doesNotMatch(await page.innerText("body"), /secret-/);
+  runSheaf("token", "revoke", "west");
+  await page.locator("#token-error").waitFor();
+});
+
 test("faults work on a tile that a new generation added", async () => {
   await signIn(nodeCount);
   addAirport();

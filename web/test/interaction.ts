@@ -169,6 +169,34 @@ for (const [width, height] of [[1280, 720], [600, 960], [960, 600], [390, 700]])
   });
 }
 
+/** Reports whether no ancestor and no edge of the viewport clips the element. */
+const isWhollyVisible = (page: Page, selector: string) =>
+  page.locator(selector).first().evaluate(
+    (element) =>
+      new Promise<boolean>((resolve) => new IntersectionObserver(([entry]) => resolve(entry.intersectionRatio > 0.99)).observe(element)),
+  );
+
+test("a phone shows whole rows of values", async (context) => {
+  const cluster = Object.assign(createDistrict(), { cells: createNotes("x"), faultMessage: "" });
+  const { page, waitForText } = await openDashboard(context, cluster, { viewport: { width: 390, height: 664 }, hasTouch: true });
+  await submitInput(page, "#search", "o0");
+  await waitForText(".sides", "key-139");
+  assert.ok(await isWhollyVisible(page, "#selection-name"));
+  assert.ok(await isWhollyVisible(page, ".sides tbody tr:nth-child(3)"));
+});
+
+test("the countdown to a repair stays in view beside many failed nodes", async (context) => {
+  const cluster = Object.assign(new MockCluster(8, 7, 8), { unreachableNodes: ["n1", "n2", "n3", "n4"], faultMessage: "Killed machine m1." });
+  const activities = [{ kind: "wait", detail: `machine "m1" is silent; its replicas are rebuilt elsewhere after the repair delay, in 56s`, tileCount: 12 }];
+  cluster.status = { controller: { node: "n0", activities } };
+  const { page, waitForText } = await openDashboard(context, cluster, { viewport: { width: 1280, height: 680 } });
+  await page.click("text=Kill machine");
+  await waitForText("#fault-message", "Killed");
+  await waitForText("#controller", "in 56s");
+  assert.ok(await isWhollyVisible(page, "#controller .activity"));
+  assert.ok(await isWhollyVisible(page, "#failing-nodes .entry"));
+});
+
 test("a long text leaves the next key in view", async (context) => {
   const { page, waitForText } = await openDashboard(context, Object.assign(new MockCluster(), { cells: createNotes("closed ".repeat(8000)) }));
   await submitInput(page, "#search", "o0");

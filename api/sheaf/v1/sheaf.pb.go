@@ -5043,6 +5043,8 @@ type GetClusterStatusResponse struct {
 	UnspreadLogCount uint32 `protobuf:"varint,72,opt,name=unspread_log_count,json=unspreadLogCount,proto3" json:"unspread_log_count,omitempty"`
 	// Those of unreachable_nodes that run, but refused the caller's token.
 	RefusingNodes []string `protobuf:"bytes,80,rep,name=refusing_nodes,json=refusingNodes,proto3" json:"refusing_nodes,omitempty"`
+	// Set if the caller's token is limited to some tiles. overlaps and worst_overlaps then list only the overlaps of those.
+	TokenScope    *TokenScope `protobuf:"bytes,120,opt,name=token_scope,json=tokenScope,proto3" json:"token_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5311,6 +5313,13 @@ func (x *GetClusterStatusResponse) GetUnspreadLogCount() uint32 {
 func (x *GetClusterStatusResponse) GetRefusingNodes() []string {
 	if x != nil {
 		return x.RefusingNodes
+	}
+	return nil
+}
+
+func (x *GetClusterStatusResponse) GetTokenScope() *TokenScope {
+	if x != nil {
+		return x.TokenScope
 	}
 	return nil
 }
@@ -5853,6 +5862,51 @@ func (x *TileBias) GetUnconstrainedBias() float64 {
 	return 0
 }
 
+type TokenScope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tiles to which the token applies now. It is empty without include_overlaps.
+	Tiles         []string `protobuf:"bytes,1,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenScope) Reset() {
+	*x = TokenScope{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenScope) ProtoMessage() {}
+
+func (x *TokenScope) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenScope.ProtoReflect.Descriptor instead.
+func (*TokenScope) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *TokenScope) GetTiles() []string {
+	if x != nil {
+		return x.Tiles
+	}
+	return nil
+}
+
 var File_sheaf_v1_sheaf_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_sheaf_proto_rawDesc = "" +
@@ -6271,7 +6325,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\x02 \x01(\rR\tnodeCount\x124\n" +
 	"\x16unreachable_node_count\x18\x03 \x01(\rR\x14unreachableNodeCount\x12(\n" +
-	"\x10owned_tile_count\x18\x04 \x01(\rR\x0eownedTileCount\"\xe6\v\n" +
+	"\x10owned_tile_count\x18\x04 \x01(\rR\x0eownedTileCount\"\x9d\f\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
@@ -6313,7 +6367,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0eoutdated_nodes\x18= \x03(\tR\routdatedNodes\x12*\n" +
 	"\x05sites\x18G \x03(\v2\x14.sheaf.v1.SiteStatusR\x05sites\x12,\n" +
 	"\x12unspread_log_count\x18H \x01(\rR\x10unspreadLogCount\x12%\n" +
-	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodes\"\xa2\x01\n" +
+	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodes\x125\n" +
+	"\vtoken_scope\x18x \x01(\v2\x14.sheaf.v1.TokenScopeR\n" +
+	"tokenScope\"\xa2\x01\n" +
 	"\x17GetDisagreementsRequest\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
@@ -6370,7 +6426,10 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\averdict\x18\x02 \x01(\x0e2\x15.sheaf.v1.BiasVerdictR\averdict\x12\x12\n" +
 	"\x04bias\x18\x03 \x01(\x01R\x04bias\x12%\n" +
 	"\x0estandard_error\x18\x04 \x01(\x01R\rstandardError\x12-\n" +
-	"\x12unconstrained_bias\x18\x05 \x01(\x01R\x11unconstrainedBias*\x80\x01\n" +
+	"\x12unconstrained_bias\x18\x05 \x01(\x01R\x11unconstrainedBias\"\"\n" +
+	"\n" +
+	"TokenScope\x12\x14\n" +
+	"\x05tiles\x18\x01 \x03(\tR\x05tiles*\x80\x01\n" +
 	"\fWriteOutcome\x12\x1d\n" +
 	"\x19WRITE_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WRITE_OUTCOME_COMMITTED\x10\x01\x12\x19\n" +
@@ -6440,7 +6499,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                  // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),                 // 1: sheaf.v1.OverlapStatus
@@ -6516,12 +6575,13 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(*FieldDisagreements)(nil),         // 71: sheaf.v1.FieldDisagreements
 	(*OverlapDisagreement)(nil),        // 72: sheaf.v1.OverlapDisagreement
 	(*TileBias)(nil),                   // 73: sheaf.v1.TileBias
-	nil,                                // 74: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                                // 75: sheaf.v1.TileRoute.LabelsEntry
-	nil,                                // 76: sheaf.v1.ControllerStatus.PendingDrainsEntry
-	nil,                                // 77: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	nil,                                // 78: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
-	nil,                                // 79: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	(*TokenScope)(nil),                 // 74: sheaf.v1.TokenScope
+	nil,                                // 75: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                                // 76: sheaf.v1.TileRoute.LabelsEntry
+	nil,                                // 77: sheaf.v1.ControllerStatus.PendingDrainsEntry
+	nil,                                // 78: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	nil,                                // 79: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	nil,                                // 80: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	6,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -6548,12 +6608,12 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
 	14, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
 	19, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	74, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	75, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
 	1,  // 25: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
 	2,  // 26: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
 	14, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
 	22, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	75, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	76, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
 	27, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
 	26, // 31: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
 	27, // 32: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
@@ -6567,8 +6627,8 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	41, // 40: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
 	41, // 41: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
 	53, // 42: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
-	76, // 43: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
-	77, // 44: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	77, // 43: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
+	78, // 44: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
 	57, // 45: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
 	58, // 46: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
 	25, // 47: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
@@ -6580,8 +6640,8 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	61, // 53: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
 	63, // 54: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
 	62, // 55: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	78, // 56: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
-	79, // 57: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	79, // 56: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	80, // 57: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 	19, // 58: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
 	65, // 59: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
 	19, // 60: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
@@ -6591,56 +6651,57 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	27, // 64: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
 	54, // 65: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
 	67, // 66: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
-	71, // 67: sheaf.v1.GetDisagreementsResponse.fields:type_name -> sheaf.v1.FieldDisagreements
-	72, // 68: sheaf.v1.FieldDisagreements.overlaps:type_name -> sheaf.v1.OverlapDisagreement
-	72, // 69: sheaf.v1.FieldDisagreements.unexplained_overlaps:type_name -> sheaf.v1.OverlapDisagreement
-	73, // 70: sheaf.v1.FieldDisagreements.tiles:type_name -> sheaf.v1.TileBias
-	4,  // 71: sheaf.v1.TileBias.verdict:type_name -> sheaf.v1.BiasVerdict
-	9,  // 72: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	9,  // 73: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	15, // 74: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	18, // 75: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	21, // 76: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	24, // 77: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	60, // 78: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	66, // 79: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	69, // 80: sheaf.v1.SheafService.GetDisagreements:input_type -> sheaf.v1.GetDisagreementsRequest
-	28, // 81: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	30, // 82: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	34, // 83: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	32, // 84: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	39, // 85: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	42, // 86: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	45, // 87: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	47, // 88: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	49, // 89: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	51, // 90: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
-	36, // 91: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
-	12, // 92: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	12, // 93: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	16, // 94: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	20, // 95: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	23, // 96: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	59, // 97: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	65, // 98: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	68, // 99: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	70, // 100: sheaf.v1.SheafService.GetDisagreements:output_type -> sheaf.v1.GetDisagreementsResponse
-	29, // 101: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	31, // 102: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	35, // 103: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	33, // 104: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	40, // 105: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	44, // 106: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	46, // 107: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	48, // 108: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	50, // 109: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	52, // 110: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
-	37, // 111: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
-	92, // [92:112] is the sub-list for method output_type
-	72, // [72:92] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	74, // 67: sheaf.v1.GetClusterStatusResponse.token_scope:type_name -> sheaf.v1.TokenScope
+	71, // 68: sheaf.v1.GetDisagreementsResponse.fields:type_name -> sheaf.v1.FieldDisagreements
+	72, // 69: sheaf.v1.FieldDisagreements.overlaps:type_name -> sheaf.v1.OverlapDisagreement
+	72, // 70: sheaf.v1.FieldDisagreements.unexplained_overlaps:type_name -> sheaf.v1.OverlapDisagreement
+	73, // 71: sheaf.v1.FieldDisagreements.tiles:type_name -> sheaf.v1.TileBias
+	4,  // 72: sheaf.v1.TileBias.verdict:type_name -> sheaf.v1.BiasVerdict
+	9,  // 73: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	9,  // 74: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	15, // 75: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	18, // 76: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	21, // 77: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	24, // 78: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	60, // 79: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	66, // 80: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	69, // 81: sheaf.v1.SheafService.GetDisagreements:input_type -> sheaf.v1.GetDisagreementsRequest
+	28, // 82: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	30, // 83: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	34, // 84: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	32, // 85: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	39, // 86: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	42, // 87: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	45, // 88: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	47, // 89: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	49, // 90: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	51, // 91: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
+	36, // 92: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
+	12, // 93: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	12, // 94: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	16, // 95: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	20, // 96: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	23, // 97: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	59, // 98: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	65, // 99: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	68, // 100: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	70, // 101: sheaf.v1.SheafService.GetDisagreements:output_type -> sheaf.v1.GetDisagreementsResponse
+	29, // 102: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	31, // 103: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	35, // 104: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	33, // 105: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	40, // 106: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	44, // 107: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	46, // 108: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	48, // 109: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	50, // 110: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	52, // 111: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
+	37, // 112: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
+	93, // [93:113] is the sub-list for method output_type
+	73, // [73:93] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -6664,7 +6725,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   75,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// releaseNumber is also that of the TypeScript client.
+// releaseNumber is also in CHANGELOG.md, the TypeScript client and the Kubernetes manifest, which tests compare.
 const releaseNumber = "0.6.0"
 
 // commitPrefixLength is the length of a commit's name in Go's pseudo-versions.

@@ -28,3 +28,15 @@ func TestTypeScriptClientHasTheReleaseNumber(t *testing.T) {
 		t.Errorf("the client has the version %q, expected %q", actual, releaseNumber)
 	}
 }
+
+func TestChangelogAndManifestHaveTheReleaseNumber(t *testing.T) {
+	for path, pattern := range map[string]string{"CHANGELOG.md": `(?m)^## (.*)`, "deploy/kubernetes/sheaf.yaml": `image: sheafstore:(.*)`} {
+		content, err := os.ReadFile("../../../" + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := string(regexp.MustCompile(pattern).FindSubmatch(content)[1]); actual != releaseNumber {
+			t.Errorf("%s has the version %q, expected %q", path, actual, releaseNumber)
+		}
+	}
+}

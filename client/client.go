@@ -50,8 +50,8 @@ type Config struct {
 	// CredentialsDirectory is the output of 'sheaf credentials create', or a copy of its client files.
 	// The client follows changes of those files. Without it and GetToken, the client uses no TLS and no token.
 	CredentialsDirectory string
-	// GetToken, unless nil, replaces the directory's token files. The client calls it about once a second while it starts calls or
-	// connections, and after a node has refused the token. Without CredentialsDirectory, the system's authorities apply.
+	// GetToken, unless nil, replaces the directory's token files. The client calls it once a second, so it should
+	// cache, and after a node has refused the token. Without CredentialsDirectory, the system's authorities apply.
 	GetToken func(context.Context) (string, error)
 	// DisableRetries makes every call a single attempt at the tile's owner. It is off
 	// because a write whose connection fails then stays of unknown outcome. Turn it on to observe every
@@ -127,6 +127,9 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.router = newRouter(c)
+	if transport.credentials != nil {
+		go c.followCredentials()
+	}
 	if len(config.Routes) == 0 {
 		if err := c.router.refresh(ctx); err != nil {
 			c.Close()

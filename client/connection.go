@@ -50,7 +50,9 @@ type connection struct {
 	unsent     []byte
 	calls      map[uint64]*multiplexedCall
 	lastCallID uint64
-	writes     writeQueue
+	// token is the one that the node has accepted for the upgraded connection, or "".
+	token  string
+	writes writeQueue
 	// silentSince is the time of the last input, or of the first call after an idle time.
 	silentSince time.Time
 	// isAwaitingInput is set from the start of a call until the next input, even if the call ends first.
@@ -88,7 +90,8 @@ func (c *connection) fail(cause error) { c.cancel(convertConnectionError(c.addre
 // run carries the calls until the connection fails or clientContext ends.
 func (c *connection) run(clientContext context.Context, transport *transport) {
 	defer context.AfterFunc(clientContext, func() { c.fail(context.Cause(clientContext)) })()
-	socket, err := transport.upgrade(c.ctx, c.endpoint)
+	socket, token, err := transport.upgrade(c.ctx, c.endpoint)
+	c.setToken(token)
 	isRefused := err != nil
 	if c.isDeclined.Store(errors.Is(err, errUpgradeDeclined)); err == nil || c.isDeclined.Load() {
 		close(c.opened)
@@ -187,6 +190,8 @@ func (c *connection) receiveFrames(socket io.Reader) error {
 		frame, err := frames.ReadResponse()
 		if err == nil && frame.Kind == multiplex.KindWrite {
 			err = c.completeWrite(frame.CallID, frame.Payload, &response)
+		} else if err == nil && frame.Kind == multiplex.KindToken {
+			c.setToken(string(frame.Payload))
 		} else if err == nil {
 			c.deliverFrame(frame)
 		}

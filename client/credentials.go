@@ -18,11 +18,11 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
 
-// maxCredentialsAge is how long new calls and connections use the files or the result of Config.GetToken.
-const maxCredentialsAge = time.Second
+// credentialsCheckInterval is how often the client reads its files or calls Config.GetToken.
+const credentialsCheckInterval = time.Second
 
-// credentialSource holds the client's authorities and tokens, and follows their changes. An open connection keeps its token until
-// the node ends it, which the client then treats as any lost connection.
+// credentialSource holds the client's authorities and tokens, and follows their changes. If a node ends a connection or a stream
+// whose token it no longer accepts, the client treats that as any lost connection.
 type credentialSource struct {
 	directory string
 	getToken  func(context.Context) (string, error)
@@ -42,13 +42,12 @@ type loadedCredentials struct {
 	*credentials.Client
 	// previous is the last that had other tokens, or nil. A node that lacks the new token's hash still accepts those.
 	previous *credentials.Client
-	loadedAt time.Time
 }
 
 func newCredentialSource(config Config) (*credentialSource, error) {
 	s := &credentialSource{directory: config.CredentialsDirectory, getToken: config.GetToken, timeout: config.ResponseTimeout}
 	loaded, err := s.load()
-	s.current.Store(&loadedCredentials{Client: loaded, loadedAt: time.Now()})
+	s.current.Store(&loadedCredentials{Client: loaded})
 	return s, err
 }
 
@@ -68,18 +67,6 @@ func (s *credentialSource) load() (*credentials.Client, error) {
 	}
 	loaded.AdminToken = loaded.Token
 	return loaded, nil
-}
-
-// get returns credentials that may be outdated, and has them renewed in the background once they are.
-func (s *credentialSource) get() *loadedCredentials {
-	current := s.current.Load()
-	if time.Since(current.loadedAt) >= maxCredentialsAge && s.mutex.TryLock() {
-		go func() {
-			defer s.mutex.Unlock()
-			s.reload()
-		}()
-	}
-	return current
 }
 
 // renew returns credentials from after its call, unless they cannot be loaded. Concurrent callers share one load.
@@ -103,7 +90,6 @@ func (s *credentialSource) reload() {
 		}
 		next.Client = loaded
 	}
-	next.loadedAt = time.Now()
 	s.current.Store(&next)
 }
 
@@ -122,7 +108,7 @@ func (s *credentialSource) send(request *http.Request, roundTrip func(*http.Requ
 		return roundTrip(request)
 	}
 	path := request.URL.Path
-	firstToken := s.selectToken(s.get().Client, path)
+	firstToken := s.selectToken(s.current.Load().Client, path)
 	request.Header.Set("Authorization", "Bearer "+firstToken)
 	response, err := roundTrip(request)
 	if err == nil && isTokenRefused(response) && (request.Body == nil || request.GetBody != nil) {
@@ -205,7 +191,7 @@ func (s *credentialSource) newTLSDialer(dial dialFunction, protocols ...string) 
 			return nil, err
 		}
 		host, _, _ := net.SplitHostPort(address) // dial has parsed it.
-		config := s.get().NewHostTLSConfig(host)
+		config := s.current.Load().NewHostTLSConfig(host)
 		verify := config.VerifyConnection
 		config.NextProtos, config.VerifyConnection = protocols, func(state tls.ConnectionState) error {
 			if verify(state) == nil {

@@ -213,13 +213,13 @@ func (t *transport) formatBaseURL(address string) string {
 var errUpgradeDeclined = errors.New("the node declined the upgrade")
 
 // upgrade opens a connection and switches it to multiplex.Protocol. ctx applies only until upgrade returns.
-func (t *transport) upgrade(ctx context.Context, destination endpoint) (io.ReadWriteCloser, error) {
+func (t *transport) upgrade(ctx context.Context, destination endpoint) (_ io.ReadWriteCloser, token string, _ error) {
 	if destination.isGateway {
-		return nil, errUpgradeDeclined // A node forwards nothing from an upgraded connection.
+		return nil, "", errUpgradeDeclined // A node forwards nothing from an upgraded connection.
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.formatBaseURL(destination.address)+multiplex.Path, nil)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", multiplex.Protocol)
@@ -227,16 +227,16 @@ func (t *transport) upgrade(ctx context.Context, destination endpoint) (io.ReadW
 	response, err := t.checkResponse(t.credentials.send(request, t.upgrader.RoundTrip))
 	// A proxy that accepts only HTTP/2 answers with a frame, which net/http reports without a type.
 	if err != nil && strings.Contains(err.Error(), "malformed HTTP") {
-		return nil, errUpgradeDeclined
+		return nil, "", errUpgradeDeclined
 	} else if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	if connection, isUpgraded := response.Body.(io.ReadWriteCloser); isUpgraded {
-		return connection, nil
+		return connection, strings.TrimPrefix(response.Request.Header.Get("Authorization"), "Bearer "), nil
 	}
 	defer response.Body.Close()
 	t.http1Addresses.Store(destination.address, true)
-	return nil, cmp.Or(decodeRefusal(response), errUpgradeDeclined)
+	return nil, "", cmp.Or(decodeRefusal(response), errUpgradeDeclined)
 }
 
 func (t *transport) getService(destination endpoint) sheafv1connect.SheafServiceClient {

@@ -65,9 +65,14 @@ func (s *Server) newRestoreRecord(ctx context.Context, step *clusterstate.Restor
 func (s *Server) recordAcceptedLoss(
 	ctx context.Context, request *sheafv1.RecordAcceptedLossRequest, send func(*sheafv1.RecordAcceptedLossResponse) error,
 ) error {
-	// The detail stays below the trail's limit, since the controller finds a repeated command by comparing it.
+	state, err := s.getCommittedState(ctx)
+	if err != nil {
+		return err
+	}
+	// The detail stays below the trail's limit, since the controller finds the command's entry by comparing it.
 	detail := fmt.Sprintf("tiles: %d; %.200s", len(request.Tiles), strings.Join(request.Tiles, ", "))
 	command := controller.Command{Record: s.newAuditRecord(ctx, "cluster accept-data-loss", detail)}
+	command.Record.AfterRevision = state.Revision
 	return s.runCommand(ctx, command, func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.RecordAcceptedLossResponse{Progress: progress})
 	})

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -320,6 +321,42 @@ func TestStreamsEndWhenTheirTokenNoLongerPermitsThem(t *testing.T) {
 	}
 }
 
+func TestConnectionOutlastsTheRevocationOfAReplacedToken(t *testing.T) {
+	for _, nextTiles := range [][]string{{"west"}, {"west", "east"}} {
+		memnet.RunOnFakeClock(t, func(t *testing.T) {
+			c, ctx := startSecuredCluster(t), t.Context()
+			var bearer atomic.Value
+			bearer.Store(c.createToken(&sheafv1.Token{Name: "first", Role: "write", Tiles: []string{"west"}}))
+			store := c.connect(client.Config{GetToken: func(context.Context) (string, error) { return bearer.Load().(string), nil }})
+			var isInterrupted, isAgreed atomic.Bool
+			go func() {
+				_ = store.Watch(ctx, &sheafv1.WatchRequest{Tile: "west"}, func(event *sheafv1.WatchEvent) error {
+					isAgreed.Store(event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED)
+					isInterrupted.CompareAndSwap(false, event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE)
+					return nil
+				})
+			}()
+			waitUntil(t, "the watch is agreed", isAgreed.Load)
+			bearer.Store(c.createToken(&sheafv1.Token{Name: "second", Role: "write", Tiles: nextTiles}))
+			time.Sleep(2 * time.Second)
+			c.revokeToken("first")
+			time.Sleep(revocationTimeout)
+			// A token with another scope takes a new connection.
+			if expected := len(nextTiles) > 1; isInterrupted.Load() != expected || !isAgreed.Load() {
+				t.Errorf("with the tiles %q, interrupted is %t and agreed is %t", nextTiles, isInterrupted.Load(), isAgreed.Load())
+			}
+			_, err := store.Write(ctx, "west", newPositionWrite("k", 1))
+			requireNoError(t, err)
+			_, err = store.Write(ctx, "west", client.Put("absent", "position", "k", client.Integer(1)))
+			checkCode(t, "a write to an unknown strip", err, connect.CodeNotFound)
+			c.revokeToken("second")
+			time.Sleep(revocationTimeout)
+			_, err = store.Write(ctx, "west", newPositionWrite("k", 2))
+			checkCode(t, "a write after the second revocation", err, connect.CodeUnauthenticated)
+		})
+	}
+}
+
 func TestRefusalSaysWhyANamedTokenIsUnknown(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		c := startSecuredCluster(t)
@@ -385,9 +422,13 @@ func TestHistoryRecordsTheCallerOfEachChangeOnce(t *testing.T) {
 		}
 		c.setWestLabels(map[string]string{"line": "red"})
 		requireNoError(t, c.admin.MoveTile(ctx, "west", "n1", nil))
-		requireNoError(t, c.admin.RecordAcceptedLoss(ctx, []string{"west"}))
+		expected = append(expected, "admin topology apply", "admin cluster move-tile")
+		for range 5 {
+			requireNoError(t, c.admin.RecordAcceptedLoss(ctx, []string{"west"}))
+			expected = append(expected, "admin cluster accept-data-loss")
+		}
 		c.revokeToken("ann")
-		expected = append(expected, "admin topology apply", "admin cluster move-tile", "admin cluster accept-data-loss", "admin token revoke")
+		expected = append(expected, "admin token revoke")
 
 		history, err := c.admin.GetHistory(ctx)
 		requireNoError(t, err)

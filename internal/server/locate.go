@@ -35,15 +35,17 @@ func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTi
 	if info, exists := connect.CallInfoForHandlerContext(ctx); exists && s.hasCurrentState.Load() {
 		info.ResponseHeader().Set(forward.CurrentStateHeader, "true")
 	}
-	return s.locateTile(ctx, getCall(ctx).request.Header, request)
+	return s.locateTile(ctx, getCall(ctx).request.Header, getCall(ctx).authorization, request)
 }
 
 // locateTile takes the headers of the call or of its connection.
-func (s *Server) locateTile(ctx context.Context, header http.Header, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
+func (s *Server) locateTile(
+	ctx context.Context, header http.Header, authorization string, request *sheafv1.LocateTileRequest,
+) (*sheafv1.LocateTileResponse, error) {
 	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(request.Tile)
 	if _, isNode := peer.ReadCluster(header); err != nil && !isNode {
-		return nil, s.confirmNotFoundByMajority(ctx, local, header.Get("Authorization"), request.Tile, err)
+		return nil, s.confirmNotFoundByMajority(ctx, local, authorization, request.Tile, err)
 	} else if err != nil {
 		// The caller may be collecting that majority.
 		refusal := toConnectError(s.confirmNotFound(local, err))

@@ -16,7 +16,7 @@ func (m *multiplexer) startLocateTile(ctx context.Context, frame multiplex.Frame
 		return err
 	}
 	return m.replyLater(request, func() reply {
-		response, err := s.locateTile(ctx, m.connection.request.Header, request)
+		response, err := s.locateTile(ctx, m.connection.request.Header, m.getAuthorization(), request)
 		if err != nil {
 			return m.newErrorReply(frame.Kind, frame.CallID, err)
 		}

@@ -30,7 +30,7 @@ func (m *multiplexer) startWatch(ctx context.Context, frame multiplex.Frame) err
 	local, tile := s.owners.Topology(), message.Tile // A closure must not keep message.
 	request, err := codec.ResolveWatch(local, message)
 	if isNotFound(err) {
-		authorization := m.connection.request.Header.Get("Authorization")
+		authorization := m.getAuthorization()
 		return m.replyLater(message, func() reply {
 			return m.newErrorReply(frame.Kind, frame.CallID, s.confirmNotFoundByMajority(ctx, local, authorization, tile, err))
 		})

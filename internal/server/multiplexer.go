@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -40,6 +41,8 @@ type multiplexer struct {
 	hasOutput   wait.Signal // wakes the sender
 	hasCapacity wait.Signal // wakes the receiver
 	writes      multiplexedWrites
+	// authorization is nil until replaceToken succeeds.
+	authorization atomic.Pointer[string]
 	// responseMemory is what the replies and the writes hold of limits.responseBytes.
 	responseMemory *quota.Account
 	// inputMemory is what the frame that is arriving holds of limits.receivingBytes.
@@ -184,6 +187,8 @@ func (m *multiplexer) handleFrame(ctx context.Context, frame multiplex.Frame) er
 		m.stopOwnerWatch(frame.CallID)
 	case multiplex.KindWatchOwners:
 		return m.startOwnerWatch(ctx, frame.CallID)
+	case multiplex.KindToken:
+		return m.replaceToken(frame)
 	case multiplex.KindLocateTile:
 		return m.startLocateTile(ctx, frame)
 	default:
@@ -228,7 +233,7 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 	start, err := prepare(message, false, false)
 	if tile := message.GetTile(); isNotFound(err) {
 		return m.replyLater(message, func() reply {
-			return m.newErrorReply(kind, callID, s.confirmNotFoundByMajority(s.lifetime, local, m.writes.pipeline.authorization, tile, err))
+			return m.newErrorReply(kind, callID, s.confirmNotFoundByMajority(s.lifetime, local, m.getAuthorization(), tile, err))
 		})
 	} else if err != nil {
 		return s.addOwner(tile, err)
@@ -265,7 +270,7 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 // methodsByKind holds the metric label of each kind of call.
 var methodsByKind = map[multiplex.Kind]string{
 	multiplex.KindReadOverlap: "ReadOverlap", multiplex.KindReadTile: "ReadTile", multiplex.KindWatch: "Watch",
-	multiplex.KindWatchOwners: "WatchOwners", multiplex.KindLocateTile: "LocateTile",
+	multiplex.KindWatchOwners: "WatchOwners", multiplex.KindLocateTile: "LocateTile", multiplex.KindToken: "ReplaceToken",
 }
 
 // newErrorReply counts the failure of a call that a frame of requestKind started, and returns its reply.

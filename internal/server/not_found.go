@@ -115,8 +115,8 @@ func (s *Server) confirmReadNotFound(ctx context.Context, local *topology.Local,
 }
 
 // confirmUnknownNames completes the writes of one batch that local has refused as not_found. tile is that of any of them.
-func (p *writePipeline) confirmUnknownNames(local *topology.Local, tile string, writes []*pendingWrite) {
-	isConfirmed := p.server.confirmGeneration(p.server.lifetime, local, p.authorization, tile)
+func (p *writePipeline) confirmUnknownNames(local *topology.Local, authorization, tile string, writes []*pendingWrite) {
+	isConfirmed := p.server.confirmGeneration(p.server.lifetime, local, authorization, tile)
 	for _, write := range writes {
 		if !isConfirmed {
 			write.Err = newOutdatedError(write.Err)

@@ -43,7 +43,7 @@ func (n *testNode) dialNode(ctx context.Context, network, address string) (net.C
 	if n.isUnreachable(address) {
 		select {
 		case <-ctx.Done():
-		case <-time.After(dialTimeout):
+		case <-time.After(peer.DialTimeout):
 		}
 		return nil, context.DeadlineExceeded
 	}

@@ -29,14 +29,14 @@ type streamRegistry struct {
 // openStream is one entry of a streamRegistry.
 type openStream struct {
 	server *Server
-	bearer string
-	token  *access.Token
 	// permission ends, with the refusal as its cause, when the token no longer permits the stream. withLifetime follows it.
 	permission    context.Context
 	endPermission context.CancelCauseFunc
 	cancelRequest context.CancelCauseFunc
 
-	mutex sync.Mutex
+	mutex  sync.Mutex
+	bearer string
+	token  *access.Token
 	// tiles holds those that the stream has watched, if the token's scope has labels.
 	tiles map[string]struct{}
 }
@@ -108,6 +108,13 @@ func (o *openStream) check() {
 		o.endPermission(err)
 		time.AfterFunc(forcedEndDelay, func() { o.cancelRequest(err) })
 	}
+}
+
+func (o *openStream) replaceToken(bearer string, token *access.Token) {
+	o.mutex.Lock()
+	o.bearer, o.token = bearer, token
+	o.mutex.Unlock()
+	o.check()
 }
 
 // addTiles returns a refusal unless the token's scope includes the tiles.

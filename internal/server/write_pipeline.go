@@ -161,7 +161,7 @@ func (p *writePipeline) submitBatch(maxWriteCount int) {
 	local := p.routing.Local
 	admitted := p.enqueueBatch()
 	if len(p.unconfirmed) > 0 {
-		go p.confirmUnknownNames(local, p.unconfirmedTile, p.unconfirmed)
+		go p.confirmUnknownNames(local, p.authorization, p.unconfirmedTile, p.unconfirmed)
 		p.unconfirmed, p.unconfirmedTile = nil, ""
 	}
 	// The first request can overtake no other, so it need not wait for the event loop to be forwarded.

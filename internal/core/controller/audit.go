@@ -13,6 +13,8 @@ type AuditRecord struct {
 	clusterstate.Author
 	Action, Detail string
 	Undo           []byte
+	// AfterRevision precedes a command that consists only of the record. An equal entry up to it is that of an earlier command.
+	AfterRevision uint64
 }
 
 func (r *AuditRecord) isRecordedBy(entry *clusterstate.AuditEntry) bool {
@@ -39,7 +41,8 @@ func (c *Controller) recordInAuditTrail(next *clusterstate.State, command Comman
 
 // examineRecord returns the revision for a change that the nodes make without the controller, or nil once it is recorded.
 func (c *Controller) examineRecord(record *AuditRecord) *clusterstate.State {
-	if !c.state.ClusterVersion.Supports(version.AuditTrail) || slices.ContainsFunc(c.state.AuditTrail, record.isRecordedBy) {
+	isRecorded := slices.ContainsFunc(c.state.AuditTrail.ListAfter(record.AfterRevision), record.isRecordedBy)
+	if isRecorded || !c.state.ClusterVersion.Supports(version.AuditTrail) {
 		return nil
 	}
 	return c.state.BeginRevision()

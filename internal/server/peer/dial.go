@@ -24,12 +24,12 @@ const (
 // DialFunction opens a connection, as net.Dialer.DialContext does.
 type DialFunction func(ctx context.Context, network, address string) (net.Conn, error)
 
-// dialTimeout is short so that the kernel's backoff does not hide a healed network.
-const dialTimeout = 2 * time.Second
+// DialTimeout is short so that the kernel's backoff does not hide a healed network.
+const DialTimeout = 2 * time.Second
 
 // DialTCP is the DialFunction of the real network.
 func DialTCP(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	return (&net.Dialer{Timeout: DialTimeout}).DialContext(ctx, network, address)
 }
 
 type dialResult struct {

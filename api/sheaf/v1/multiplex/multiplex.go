@@ -74,6 +74,9 @@ const (
 	// KindWrite holds a WriteRequest, whose call ID is ignored, or a WriteResponse. The node applies the requests in order,
 	// and answers them in any order. The call ID of a response is the number of writes that preceded its request.
 	KindWrite
+	// KindToken holds a bearer token with the role and scope of the connection's, which it replaces. The node answers with the same
+	// frame, or with a KindError. Its call ID is 0.
+	KindToken
 )
 
 // Frame is one decoded frame.

@@ -38,6 +38,24 @@ func (c *Client) GetHistory(ctx context.Context) (*sheafv1.GetHistoryResponse, e
 	return runAccessCommand(ctx, c, sheafv1connect.AccessServiceClient.GetHistory, new(sheafv1.GetHistoryRequest))
 }
 
+// GetEarlierTopologyFile is GetTopologyFile for one of the last 100 generations. It fails with not_found if the cluster lacks it.
+func (c *Client) GetEarlierTopologyFile(ctx context.Context, generation uint64) (*sheafv1.GetTopologyFileResponse, error) {
+	return callWithRetries(ctx, c, nil, func(*target) (*sheafv1.GetTopologyFileResponse, error) {
+		address, err := c.findCommandAddress(ctx, map[string]bool{})
+		if err != nil {
+			return nil, err
+		}
+		response, err := c.Service(address).GetTopologyFile(ctx, &sheafv1.GetTopologyFileRequest{Generation: generation})
+		if err == nil && response.Generation != generation {
+			return nil, errPreviousRelease
+		}
+		return response, normalizeError(ctx, err)
+	})
+}
+
+var errPreviousRelease = newCodedError(connect.CodeFailedPrecondition,
+	"the called node runs the previous release; upgrade every machine, then run 'sheaf cluster finalize-upgrade'")
+
 // RecordAcceptedLoss adds the result of RecoveryService.AcceptDataLoss to the history.
 func (c *Client) RecordAcceptedLoss(ctx context.Context, tiles []string) error {
 	request := &sheafv1.RecordAcceptedLossRequest{Tiles: tiles}
@@ -56,8 +74,7 @@ func runAccessCommand[Request, Response any](
 	}
 	err := repeatCommand(ctx, c, start, func(response *Response) { last = response })
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, newCodedError(connect.CodeFailedPrecondition,
-			"the called node runs the previous release; upgrade every machine, then run 'sheaf cluster finalize-upgrade'")
+		return nil, errPreviousRelease
 	}
 	return last, err
 }

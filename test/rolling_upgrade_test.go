@@ -149,7 +149,10 @@ func TestRollingUpgradeGoesBackAndIsFinalizedUnderLoad(t *testing.T) {
 	f.runControlCommand("topology", "history").checkSuccess("cluster finalize-upgrade")
 	f.checkVersions(6)
 	f.checkStoredFormat(6, f.Nodes())
+	finalizedFile, finalizedGeneration := f.runControlCommand("topology", "get").checkSuccess(), fmt.Sprint(f.topology.Generation)
 	f.changeTopologyAndPlacement(3)
+	checkEqual(t, finalizedFile, f.runControlCommand("topology", "get", "--generation", finalizedGeneration).checkSuccess())
+	f.runControlCommand("topology", "get", "--generation", "1").checkFailure("expected one of [" + finalizedGeneration)
 
 	cellsByTile := stopAndCheck()
 	for round := range 4 {

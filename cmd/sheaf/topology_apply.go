@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -19,6 +21,7 @@ func init() {
 func newTopologyGetCommand() *cobra.Command {
 	var flags clientFlags
 	var allowsStale bool
+	var generation uint64
 	command := &cobra.Command{
 		Use:     "get",
 		Short:   "Print the topology of a running cluster",
@@ -35,6 +38,14 @@ func newTopologyGetCommand() *cobra.Command {
 			if allowsStale {
 				getFile = store.GetTopologyFileAllowingStale
 			}
+			if command.Flags().Changed("generation") {
+				getFile = func(ctx context.Context) (*sheafv1.GetTopologyFileResponse, error) {
+					if generation == 0 {
+						return nil, errors.New("--generation is 0, expected at least 1")
+					}
+					return store.GetEarlierTopologyFile(ctx, generation)
+				}
+			}
 			response, err := getFile(command.Context())
 			if err == nil {
 				_, err = fmt.Fprint(command.OutOrStdout(), escapeJSON(topology.InsertBase(response.File, response.Generation)))
@@ -44,6 +55,7 @@ func newTopologyGetCommand() *cobra.Command {
 	}
 	flags.register(command)
 	command.Flags().BoolVar(&allowsStale, "allow-stale", false, "without a controller, print the highest generation in reach, which may be outdated")
+	command.Flags().Uint64Var(&generation, "generation", 0, "print this earlier generation, one of the last 100 whose differences fit in 4 MiB")
 	cobra.CheckErr(command.Flags().MarkHidden("json"))
 	return command
 }

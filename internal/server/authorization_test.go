@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -22,6 +23,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
@@ -323,36 +325,38 @@ func TestStreamsEndWhenTheirTokenNoLongerPermitsThem(t *testing.T) {
 
 func TestConnectionOutlastsTheRevocationOfAReplacedToken(t *testing.T) {
 	for _, nextTiles := range [][]string{{"west"}, {"west", "east"}} {
-		memnet.RunOnFakeClock(t, func(t *testing.T) {
-			c, ctx := startSecuredCluster(t), t.Context()
-			var bearer atomic.Value
-			bearer.Store(c.createToken(&sheafv1.Token{Name: "first", Role: "write", Tiles: []string{"west"}}))
-			store := c.connect(client.Config{GetToken: func(context.Context) (string, error) { return bearer.Load().(string), nil }})
-			var isInterrupted, isAgreed atomic.Bool
-			go func() {
-				_ = store.Watch(ctx, &sheafv1.WatchRequest{Tile: "west"}, func(event *sheafv1.WatchEvent) error {
-					isAgreed.Store(event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED)
-					isInterrupted.CompareAndSwap(false, event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE)
-					return nil
-				})
-			}()
-			waitUntil(t, "the watch is agreed", isAgreed.Load)
-			bearer.Store(c.createToken(&sheafv1.Token{Name: "second", Role: "write", Tiles: nextTiles}))
-			time.Sleep(2 * time.Second)
-			c.revokeToken("first")
-			time.Sleep(revocationTimeout)
-			// A token with another scope takes a new connection.
-			if expected := len(nextTiles) > 1; isInterrupted.Load() != expected || !isAgreed.Load() {
-				t.Errorf("with the tiles %q, interrupted is %t and agreed is %t", nextTiles, isInterrupted.Load(), isAgreed.Load())
-			}
-			_, err := store.Write(ctx, "west", newPositionWrite("k", 1))
-			requireNoError(t, err)
-			_, err = store.Write(ctx, "west", client.Put("absent", "position", "k", client.Integer(1)))
-			checkCode(t, "a write to an unknown strip", err, connect.CodeNotFound)
-			c.revokeToken("second")
-			time.Sleep(revocationTimeout)
-			_, err = store.Write(ctx, "west", newPositionWrite("k", 2))
-			checkCode(t, "a write after the second revocation", err, connect.CodeUnauthenticated)
+		t.Run(strings.Join(nextTiles, ","), func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				c, ctx := startSecuredCluster(t), t.Context()
+				var bearer atomic.Value
+				bearer.Store(c.createToken(&sheafv1.Token{Name: "first", Role: "write", Tiles: []string{"west"}}))
+				store := c.connect(client.Config{GetToken: func(context.Context) (string, error) { return bearer.Load().(string), nil }})
+				var isInterrupted, isAgreed atomic.Bool
+				go func() {
+					_ = store.Watch(ctx, &sheafv1.WatchRequest{Tile: "west"}, func(event *sheafv1.WatchEvent) error {
+						isAgreed.Store(event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED)
+						isInterrupted.CompareAndSwap(false, event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE)
+						return nil
+					})
+				}()
+				waitUntil(t, "the watch is agreed", isAgreed.Load)
+				bearer.Store(c.createToken(&sheafv1.Token{Name: "second", Role: "write", Tiles: nextTiles}))
+				time.Sleep(2 * time.Second)
+				c.revokeToken("first")
+				time.Sleep(revocationTimeout)
+				// A token with another scope takes a new connection.
+				if expected := len(nextTiles) > 1; isInterrupted.Load() != expected || !isAgreed.Load() {
+					t.Errorf("with the tiles %q, interrupted is %t and agreed is %t", nextTiles, isInterrupted.Load(), isAgreed.Load())
+				}
+				_, err := store.Write(ctx, "west", newPositionWrite("k", 1))
+				requireNoError(t, err)
+				_, err = store.Write(ctx, "west", client.Put("absent", "position", "k", client.Integer(1)))
+				checkCode(t, "a write to an unknown strip", err, connect.CodeNotFound)
+				c.revokeToken("second")
+				time.Sleep(revocationTimeout)
+				_, err = store.Write(ctx, "west", newPositionWrite("k", 2))
+				checkCode(t, "a write after the second revocation", err, connect.CodeUnauthenticated)
+			})
 		})
 	}
 }
@@ -442,6 +446,32 @@ func TestHistoryRecordsTheCallerOfEachChangeOnce(t *testing.T) {
 		}
 		if !slices.Equal(actual, expected) {
 			t.Errorf("the history is\n%q, expected\n%q", actual, expected)
+		}
+	})
+}
+
+func TestEveryNodePrintsEarlierGenerationsWithinTheBound(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c, filesByGeneration := startSecuredCluster(t), map[uint64]string{}
+		for index := range clusterstate.MaxUndoCount + 2 {
+			c.setWestLabels(map[string]string{"index": fmt.Sprint(index)})
+			response, err := c.admin.GetTopologyFile(t.Context())
+			requireNoError(t, err)
+			filesByGeneration[response.Generation] = string(response.File)
+		}
+		const latest = clusterstate.MaxUndoCount + 3
+		for _, member := range []*testNode{c.west, c.spare} {
+			service := member.newService(c.readAuthorization(t, "read.token")...)
+			for _, generation := range []uint64{latest, latest - 1, latest - clusterstate.MaxUndoCount} {
+				response, err := service.GetTopologyFile(t.Context(), &sheafv1.GetTopologyFileRequest{Generation: generation})
+				if expected := filesByGeneration[generation]; err != nil || string(response.File) != expected {
+					t.Errorf("generation %d is %s with error %v, expected %s", generation, response.GetFile(), err, expected)
+				}
+			}
+		}
+		for _, generation := range []uint64{latest + 1, latest - clusterstate.MaxUndoCount - 1} {
+			_, err := c.admin.GetEarlierTopologyFile(t.Context(), generation)
+			checkCode(t, fmt.Sprint("generation ", generation), err, connect.CodeNotFound)
 		}
 	})
 }

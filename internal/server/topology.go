@@ -2,10 +2,12 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -104,12 +106,16 @@ func convertPlacement(route *topology.Route) *sheafv1.TileRoute {
 	}
 }
 
-func (s *Server) handleGetTopologyFile(ctx context.Context, _ *sheafv1.GetTopologyFileRequest) (*sheafv1.GetTopologyFileResponse, error) {
+func (s *Server) handleGetTopologyFile(ctx context.Context, request *sheafv1.GetTopologyFileRequest) (*sheafv1.GetTopologyFileResponse, error) {
 	response := new(sheafv1.GetTopologyFileResponse)
 	err := s.runDocumentTask(ctx, func(state *clusterstate.State) error {
 		var text bytes.Buffer
-		err := state.Document.WriteFile(&text)
-		response.File, response.Generation, response.Revision = text.Bytes(), state.Document.Generation, state.Revision
+		generation := cmp.Or(request.Generation, state.Document.Generation)
+		err := state.WriteGeneration(&text, generation)
+		if errors.Is(err, clusterstate.ErrUnknownGeneration) {
+			return connect.NewError(connect.CodeNotFound, err)
+		}
+		response.File, response.Generation, response.Revision = text.Bytes(), generation, state.Revision
 		return err
 	})
 	if err != nil {

@@ -2804,7 +2804,10 @@ func (x *AbandonedTile) GetCells() []*Cell {
 }
 
 type GetTopologyFileRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless 0, selects that generation in place of the node's present one. The cluster keeps the last 100 since its finalization, as far
+	// as their differences fit in 4 MiB. The previous release ignores the field.
+	Generation    uint64 `protobuf:"varint,120,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2837,6 +2840,13 @@ func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetTopologyFileRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileRequest) Descriptor() ([]byte, []int) {
 	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *GetTopologyFileRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type GetTopologyFileResponse struct {
@@ -6121,8 +6131,11 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\"I\n" +
 	"\rAbandonedTile\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12$\n" +
-	"\x05cells\x18\x02 \x03(\v2\x0e.sheaf.v1.CellR\x05cells\"\x18\n" +
-	"\x16GetTopologyFileRequest\"i\n" +
+	"\x05cells\x18\x02 \x03(\v2\x0e.sheaf.v1.CellR\x05cells\"8\n" +
+	"\x16GetTopologyFileRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18x \x01(\x04R\n" +
+	"generation\"i\n" +
 	"\x17GetTopologyFileResponse\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1e\n" +
 	"\n" +

@@ -12,7 +12,6 @@ import (
 type AuditRecord struct {
 	clusterstate.Author
 	Action, Detail string
-	Undo           []byte
 	// AfterRevision precedes a command that consists only of the record. An equal entry up to it is that of an earlier command.
 	AfterRevision uint64
 }
@@ -31,10 +30,14 @@ func (c *Controller) recordInAuditTrail(next *clusterstate.State, command Comman
 	if record == nil || isPreparation || !next.ClusterVersion.Supports(version.AuditTrail) {
 		return
 	}
-	next.AuditTrail = next.AuditTrail.Append(clusterstate.AuditEntry{
+	entry := clusterstate.AuditEntry{
 		Revision: next.Revision, Generation: next.Document.Generation, Time: c.getWallTime(),
-		Author: record.Author, Action: record.Action, Detail: record.Detail, Undo: record.Undo,
-	})
+		Author: record.Author, Action: record.Action, Detail: record.Detail,
+	}
+	if command.Change != nil {
+		entry.Undo, entry.PreviousGeneration = command.Change.ReversePatch, c.state.Document.Generation
+	}
+	next.AuditTrail = next.AuditTrail.Append(entry)
 	c.Logger.Info("changing the cluster", "action", record.Action, "detail", next.AuditTrail[len(next.AuditTrail)-1].Detail,
 		"token", record.Token, "address", record.Address, "revision", next.Revision)
 }

@@ -2,6 +2,9 @@ package clusterstate
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"sort"
 	"strings"
@@ -34,8 +37,9 @@ type AuditEntry struct {
 	Author
 	// Action is the command, and Detail its arguments or effects.
 	Action, Detail string
-	// Undo, unless empty, is the patch that turns the topology file of Generation into the one before.
-	Undo []byte
+	// Undo, unless empty, is the Change.ReversePatch that turns the topology file of Generation into that of PreviousGeneration.
+	Undo               []byte
+	PreviousGeneration uint64
 }
 
 // AuditTrail holds the latest entries in order of Revision. It needs version.AuditTrail.
@@ -75,6 +79,25 @@ func (t AuditTrail) ListAfter(revision uint64) AuditTrail {
 	return t[sort.Search(len(t), func(index int) bool { return t[index].Revision > revision }):]
 }
 
+// ErrUnknownGeneration refuses a generation that was never applied, or whose patches the trail no longer holds.
+var ErrUnknownGeneration = errors.New("the cluster does not hold that generation")
+
+// WriteGeneration prints the topology file of the present generation or of an earlier one.
+func (s *State) WriteGeneration(output io.Writer, generation uint64) error {
+	var patches [][]byte
+	reached := []uint64{s.Document.Generation}
+	for _, entry := range slices.Backward(s.AuditTrail) {
+		if earliest := reached[len(reached)-1]; earliest != generation && entry.Generation == earliest && len(entry.Undo) > 0 {
+			patches, reached = append(patches, entry.Undo), append(reached, entry.PreviousGeneration)
+		}
+	}
+	if reached[len(reached)-1] != generation {
+		slices.Reverse(reached)
+		return fmt.Errorf("%w: the generation is %d, expected one of %v", ErrUnknownGeneration, generation, reached)
+	}
+	return s.Document.WriteEarlierFile(output, patches...)
+}
+
 // getMinUndoRevision returns a revision before which no entry has a patch. t is not empty.
 func (t AuditTrail) getMinUndoRevision() uint64 {
 	for _, entry := range t {
@@ -88,7 +111,7 @@ func (t AuditTrail) getMinUndoRevision() uint64 {
 // The section of a delta, if the trail has entries after From. It holds only those:
 //
 //	| first revision with a patch: v | count: v |
-//	| (Revision: v | Generation: v | Time, in milliseconds: v | Token, Address, Action, Detail, Undo: bytes) ... |
+//	| (Revision, Generation, PreviousGeneration: v | Time, in milliseconds: v | Token, Address, Action, Detail, Undo: bytes) ... |
 const auditTag SectionTag = 18
 
 func init() { stateSections.registerIncremental(auditTag, appendAuditTrail, readAuditTrail) }
@@ -100,7 +123,7 @@ func appendAuditTrail(buffer []byte, s *State, from uint64) []byte {
 	}
 	buffer = codec.AppendVarints(buffer, s.AuditTrail.getMinUndoRevision(), uint64(len(entries)))
 	for _, entry := range entries {
-		buffer = codec.AppendVarints(buffer, entry.Revision, entry.Generation, uint64(entry.Time.UnixMilli()))
+		buffer = codec.AppendVarints(buffer, entry.Revision, entry.Generation, entry.PreviousGeneration, uint64(entry.Time.UnixMilli()))
 		for _, text := range []string{entry.Token, entry.Address, entry.Action, entry.Detail} {
 			buffer = codec.AppendBytes(buffer, text)
 		}
@@ -114,7 +137,8 @@ func readAuditTrail(d *codec.Decoder, s *State, from uint64) {
 	trail := slices.Clone(s.AuditTrail[:len(s.AuditTrail)-len(s.AuditTrail.ListAfter(from))])
 	minUndoRevision := d.ReadVarint()
 	for range d.ReadCount(8) {
-		entry := &AuditEntry{Revision: d.ReadVarint(), Generation: d.ReadVarint(), Time: time.UnixMilli(int64(d.ReadVarint())).UTC()}
+		entry := &AuditEntry{Revision: d.ReadVarint(), Generation: d.ReadVarint(), PreviousGeneration: d.ReadVarint()}
+		entry.Time = time.UnixMilli(int64(d.ReadVarint())).UTC()
 		for _, text := range []*string{&entry.Token, &entry.Address, &entry.Action, &entry.Detail} {
 			*text = string(d.ReadBytes())
 		}

@@ -188,11 +188,13 @@ func (c *connection) receiveFrames(socket io.Reader) error {
 	var response sheafv1.WriteResponse
 	for {
 		frame, err := frames.ReadResponse()
-		if err == nil && frame.Kind == multiplex.KindWrite {
+		switch {
+		case err != nil:
+		case frame.Kind == multiplex.KindWrite:
 			err = c.completeWrite(frame.CallID, frame.Payload, &response)
-		} else if err == nil && frame.Kind == multiplex.KindToken {
+		case frame.Kind == multiplex.KindToken:
 			c.setToken(string(frame.Payload))
-		} else if err == nil {
+		default:
 			c.deliverFrame(frame)
 		}
 		if err != nil {

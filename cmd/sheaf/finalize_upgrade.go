@@ -19,7 +19,7 @@ func newFinalizeUpgradeCommand() *cobra.Command {
 		Long: "Raise the cluster version, which enables the new release's features. Afterwards the nodes refuse those of the\n" +
 			"previous release, and that release refuses their data directories.\n\n" +
 			"The command is refused while a node of the previous release answers. It does not wait for a stopped machine,\n" +
-			"unless two replicas of one tile are stopped. Upgrade such a machine before you start it. A machine that is\n" +
+			"unless a tile depends on it. Upgrade such a machine before you start it. A machine that is\n" +
 			"declared lost does not count, if the present controller has seen it run the new release.",
 		Args: cobra.NoArgs,
 	}, nil, func(run *controlRun) (string, error) {

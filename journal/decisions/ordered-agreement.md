@@ -71,7 +71,8 @@ The simulator's heap grew by 360 kB for each tile, its three logs included. At 2
 
 - **Writes without a sequence** (K206: from before the finalization, or restored) are unproved until their writer's mark has arrived. If
   that tile has no quorum then, the strip's overlaps wait for it although they may hold nothing in part. The disks and messages
-  are the same in both cases, so a design that learns of them only after the finalization either waits or may answer wrongly. A restore could
+  are the same in both cases, so a design that learns of them only after the finalization either waits or may answer wrongly. `finalize-upgrade`
+  therefore waits while such a tile is not served for lack of an absent replica, which leaves only a failure in the same moment. A restore could
   log the marks itself, since all members get the same cells. That is not built.
 - **A new owner's first cells** (K207) are unproved until the digests match. If it is cut off within that round trip, its neighbour waits too.
   The receiver could defer them once, and answer with the digest that it would have after the join. That is not built either.

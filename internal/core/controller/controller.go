@@ -55,6 +55,8 @@ type Host interface {
 	HasCurrentState() bool
 	// OfferState passes a committed state.
 	OfferState(*clusterstate.State)
+	// RunTask is that of definitions.Node.
+	RunTask(task func() (finish func()))
 }
 
 // Options holds what a Controller works with; node.Config documents the settings.

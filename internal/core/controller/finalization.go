@@ -8,6 +8,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -23,6 +24,9 @@ import (
 //
 // The command also waits while two replicas of one log are absent. With the previous release they could go on serving
 // that tile, and would never learn of a later revision. A node that is downgraded after its answer is cut off.
+//
+// It waits too while one replica is absent and the others do not serve a tile of a wide strip. The proofs that earlier writes are
+// whole come from that tile or through it (package order), so the strip's other overlaps would be unsettled until its return.
 //
 // A node that is declared lost does not count as such a replica, if its last process has reported version.Highest. Should the
 // declaration be false, that process learns of the later revisions at its first contact; see abandonment. The cluster state
@@ -43,6 +47,9 @@ type finalizationProbe struct {
 	// revision, unless 0, is the finalization that this controller proposed at proposedAt.
 	revision   uint64
 	proposedAt time.Duration
+	// hasWideStrip, unless nil, describes the tiles of document.
+	document     *clusterstate.Document
+	hasWideStrip map[cell.TileID]bool
 }
 
 // stepFinalization precedes examineFinalization in each step of the command.
@@ -143,7 +150,8 @@ func (c *Controller) isLostAfterUpgrade(node topology.NodeID) bool {
 	return record.nonce == peer.Nonce() && record.MaxVersion >= version.Highest
 }
 
-// describeAbsentQuorum returns "" unless two of absent, on different machines, may be voters of one log with the previous release.
+// describeAbsentQuorum returns "" unless two of absent, on different machines, may be voters of one log with the previous release,
+// or a tile waits for one of them.
 func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
 	absentByID := map[topology.NodeID]*topology.Peer{}
 	for _, node := range absent {
@@ -163,6 +171,10 @@ func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
 				holders = append(holders, node)
 			}
 		}
+		if topology.CountMachines(holders) == 1 && c.isStopped(placement, absentByID) && c.mayHaveWideStrip(placement.Tile) {
+			return fmt.Sprintf("tile %q is not served while %s does not answer; start it, or name it in 'sheaf cluster declare-lost'",
+				c.Host.Topology().GetRoute(placement.Tile).Tile, describeNodes(holders))
+		}
 		if topology.CountMachines(holders) > 1 {
 			return fmt.Sprintf("%s do not answer, and could serve tile %q with the previous release; start them, or name those that are "+
 				"lost in 'sheaf cluster declare-lost', and replace them if the wait continues",
@@ -170,6 +182,51 @@ func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
 		}
 	}
 	return ""
+}
+
+// isStopped reports that a tile has no owner that has reported another ready voter outside absent.
+func (c *Controller) isStopped(placement *clusterstate.Placement, absent map[topology.NodeID]*topology.Peer) bool {
+	if placement.Tile == topology.StateTile {
+		return false
+	}
+	report := c.getCurrentReport(placement.Tile)
+	if report == nil || absent[report.owner] != nil {
+		return true
+	}
+	return !slices.ContainsFunc(report.Voters, func(voter wire.VoterReport) bool {
+		return voter.IsReady && voter.Node != report.owner && absent[voter.Node] == nil
+	})
+}
+
+// mayHaveWideStrip is true for every tile until a task has compiled the present topology.
+func (c *Controller) mayHaveWideStrip(tile cell.TileID) bool {
+	probe, document := &c.finalizationProbe, c.state.Document
+	if probe.document != document {
+		probe.document, probe.hasWideStrip = document, nil
+		c.Host.RunTask(func() func() {
+			hasWideStrip := findTilesOfWideStrips(document)
+			return func() {
+				if probe.document == document {
+					probe.hasWideStrip = hasWideStrip
+				}
+			}
+		})
+	}
+	return probe.hasWideStrip == nil || probe.hasWideStrip[tile]
+}
+
+// findTilesOfWideStrips returns nil if document does not compile, which every node would have refused to install.
+func findTilesOfWideStrips(document *clusterstate.Document) map[cell.TileID]bool {
+	compiled, err := document.Compile()
+	if err != nil {
+		return nil
+	}
+	hasWideStrip := map[cell.TileID]bool{}
+	for tile, names := range compiled.ListStripsByTile() {
+		isWide := func(name string) bool { return len(compiled.GetStrip(name).Members) > 2 }
+		hasWideStrip[compiled.RoutesByTile[tile].ID] = slices.ContainsFunc(names, isWide)
+	}
+	return hasWideStrip
 }
 
 // describeLaggingNodes returns "" once each node that has answered the probe has installed the committed state, or has

@@ -203,3 +203,5 @@ func (f *fleet) measureImbalance() float64 {
 	}
 	return peak * float64(len(loads)-len(f.silentSince)) / total
 }
+
+func (f *fleet) RunTask(task func() (finish func())) { task()() }

@@ -109,6 +109,9 @@ func (n *eventHandler) InstallFirstState(state *clusterstate.State) {
 	n.syncer.Offer(state)
 }
 
+// RunTask implements controller.Host.
+func (s *ownedState) RunTask(task func() (finish func())) { (*eventHandler)(s.node).RunTask(task) }
+
 // RunTask implements creation.Host.
 func (n *eventHandler) RunTask(task func() (finish func())) {
 	n.tasks = append(n.tasks, func() func(*Node) {

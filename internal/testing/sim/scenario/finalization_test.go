@@ -188,3 +188,22 @@ func TestInterruptedFinalizationCompletesByItself(t *testing.T) {
 	s.Network.Heal()
 	s.awaitVersion(version.Highest)
 }
+
+func TestFinalizationWaitsForAStoppedTileOfAWideStrip(t *testing.T) {
+	s := newScenario(t, makeJunctionFile(7), 1, nil)
+	s.Options.ClusterVersion = version.Lowest
+	s.startAll()
+	s.awaitVersion(version.Lowest)
+	absent, restarted := s.GetNode("c"), s.GetNode("d")
+	absent.Crash()
+	s.restartWithRelease(restarted, false)
+	operation := s.FinalizeUpgrade()
+	s.RunFor(2 * settleTime)
+	s.require(!operation.IsDone && strings.Contains(operation.Progress.Detail, `is not served while node "c"`),
+		fmt.Sprintf("the command to wait for node c, but it is %+v", *operation))
+	s.requireNoLatch()
+
+	absent.Start()
+	s.awaitOperation(operation)
+	s.requireConvergence()
+}

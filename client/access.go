@@ -73,8 +73,13 @@ func runAccessCommand[Request, Response any](
 		return method(sheafv1connect.NewAccessServiceClient(httpClient, c.transport.formatBaseURL(address)), ctx, request)
 	}
 	err := repeatCommand(ctx, c, start, func(response *Response) { last = response })
+	return last, explainPreviousRelease(err)
+}
+
+// explainPreviousRelease replaces the error of a node that lacks the called service.
+func explainPreviousRelease(err error) error {
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, errPreviousRelease
+		return errPreviousRelease
 	}
-	return last, err
+	return err
 }

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -89,7 +90,8 @@ type Client struct {
 	// clock measures the age of events.
 	clock *bootclock.Clock
 
-	tileWriters sync.Map // tile name to *tileWriter
+	tileWriters      sync.Map // tile name or claimWriterKey to *tileWriter
+	claimWriterCount atomic.Uint32
 	// callPool lets each multiplexedCall reuse the buffers of an earlier one.
 	callPool sync.Pool
 

@@ -132,6 +132,9 @@ func decodeWriteError(response *sheafv1.WriteResponse) error {
 	}
 	err := connect.NewWireError(code, errors.New(response.Error.GetMessage()))
 	response.Error.SetExpiryHeaders(err.Meta())
+	if response.Error.GetForwardedClaim() {
+		err.Meta().Set(sheafv1.ForwardedClaimHeader, "true")
+	}
 	if address := response.Error.GetOwnerAddress(); address != "" || response.Error.GetNotOwner() {
 		err.Meta().Set(sheafv1.NotOwnerHeader, "true")
 		err.Meta().Set(sheafv1.OwnerHeader, address)

@@ -45,6 +45,7 @@ type routeTable struct {
 	routesByTile    map[string]*route
 	addressesByNode map[string]string
 	nodeAddresses   map[string]bool
+	exclusiveFields []string
 }
 
 func (t *routeTable) hasNode(address string) bool { return t.nodeAddresses[address] }
@@ -244,6 +245,7 @@ func (r *router) adoptTopology(source string, topology *sheafv1.GetTopologyRespo
 	if topology.Revision < current.topology.GetRevision() {
 		table.topology = current.topology
 	}
+	table.exclusiveFields = listExclusiveFields(table.topology)
 	for _, node := range topology.Nodes {
 		table.addressesByNode[node.Name], table.nodeAddresses[node.ClientAddress] = node.ClientAddress, true
 	}

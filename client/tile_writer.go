@@ -31,6 +31,8 @@ import (
 type tileWriter struct {
 	client *Client
 	route  *route
+	// exclusiveStrip is "" unless the requests are the claims of that strip.
+	exclusiveStrip string
 
 	mutex     sync.Mutex
 	producers producerPool

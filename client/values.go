@@ -27,6 +27,17 @@ func Delete(strip, field, key string) *sheafv1.Write {
 	return &sheafv1.Write{Strip: strip, Field: field, Key: key, Delete: true}
 }
 
+// Check returns a write that changes nothing, and fails its request unless the key meets precondition.
+func Check(strip, field, key string, precondition *sheafv1.Precondition) *sheafv1.Write {
+	return &sheafv1.Write{Strip: strip, Field: field, Key: key, Precondition: precondition, CheckOnly: true}
+}
+
+// Claim returns a write that sets a key of an exclusive field if it is still as in current, which is nil for an absent key.
+// The caller must find current free: absent, deleted or expired. The timestamp of the result's version is the fencing token.
+func Claim(strip, field, key string, holder *sheafv1.Value, current *sheafv1.Cell) *sheafv1.Write {
+	return &sheafv1.Write{Strip: strip, Field: field, Key: key, Value: holder, Precondition: IfUnchanged(current)}
+}
+
 // IfUnchanged returns a precondition that holds while the key has exactly the siblings of cell: its
 // version and those of its conflicts. For nil or a cell with no version, it expects a key that was
 // never written.

@@ -3,6 +3,7 @@ package client
 // A proxy may deliver a write twice. If the second copy fails its precondition, the first may still be in transit, and
 // commit once the key matches. The client therefore withdraws the write: it sends the same sequence without writes.
 // If that commits or is aborted, no copy can commit. If it gets already_exists, a copy has, and a retry fetches the results.
+// A forwarded claim needs no withdrawal, since its deciding tile commits the refusal.
 
 import "connectrpc.com/connect"
 
@@ -18,7 +19,7 @@ func (r *writeRequest) advanceWithdrawal(err error) (needsAttempt, isWithdrawn b
 	code := connect.CodeOf(err)
 	switch {
 	case r.withdrawal == nil:
-		if !r.wasProxied || !r.hasPrecondition || code != connect.CodeFailedPrecondition || isTransient(err) {
+		if !r.wasProxied || !r.hasPrecondition || code != connect.CodeFailedPrecondition || isTransient(err) || isForwardedClaim(err) {
 			return false, false
 		}
 		r.withdrawal, r.body = &withdrawal{r.body, err}, r.newFence().body

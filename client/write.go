@@ -152,10 +152,11 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 		return nil, err
 	}
 	var err error
-	if request.writer, err = c.getTileWriter(ctx, tile); err != nil {
+	if request.writer, err = c.getTileWriter(ctx, tile, writes); err != nil {
 		return nil, err
 	}
-	if request.body, err = proto.Marshal(&sheafv1.WriteRequest{Tile: tile, Writes: writes}); err != nil {
+	message := &sheafv1.WriteRequest{Tile: tile, Writes: writes, ExclusiveStrip: request.writer.exclusiveStrip}
+	if request.body, err = proto.Marshal(message); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if size := len(request.body) + maxSequenceFieldsBytes; size > maxRequestBytes {
@@ -168,7 +169,9 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 	}
 	for _, write := range writes {
 		key := [3]string{write.GetStrip(), write.GetField(), write.GetKey()}
-		request.keyHashes = append(request.keyHashes, maphash.Comparable(keyHashSeed, key))
+		if !write.GetCheckOnly() {
+			request.keyHashes = append(request.keyHashes, maphash.Comparable(keyHashSeed, key))
+		}
 		if !slices.Contains(request.strips, write.GetStrip()) {
 			request.strips = append(request.strips, write.GetStrip())
 		}
@@ -179,7 +182,7 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 
 // newFence returns a request without writes, which has the context, the time and the call order of r.
 func (r *writeRequest) newFence() *writeRequest {
-	body, _ := proto.Marshal(&sheafv1.WriteRequest{Tile: r.writer.route.tile}) // The body of r has the same name.
+	body, _ := proto.Marshal(&sheafv1.WriteRequest{Tile: r.writer.route.tile, ExclusiveStrip: r.writer.exclusiveStrip}) // As in r.
 	return &writeRequest{
 		ctx: r.ctx, callTime: r.callTime, writer: r.writer, callIndex: r.callIndex, body: body, fencedRequest: r,
 		done: func([]*sheafv1.WriteResult, error) {},
@@ -198,7 +201,7 @@ func (c *Client) checkContext(ctx context.Context) error {
 	}
 }
 
-func (c *Client) getTileWriter(ctx context.Context, tile string) (*tileWriter, error) {
+func (c *Client) getTileWriter(ctx context.Context, tile string, writes []*sheafv1.Write) (*tileWriter, error) {
 	writer, isCached := c.tileWriters.Load(tile)
 	if !isCached {
 		route, err := c.router.resolveTile(ctx, tile)
@@ -207,5 +210,9 @@ func (c *Client) getTileWriter(ctx context.Context, tile string) (*tileWriter, e
 		}
 		writer, _ = c.tileWriters.LoadOrStore(tile, newTileWriter(c, route))
 	}
-	return writer.(*tileWriter), nil
+	strip := c.router.table.Load().findClaimStrip(writes)
+	if strip == "" {
+		return writer.(*tileWriter), nil
+	}
+	return c.getClaimWriter(writer.(*tileWriter).route, strip), nil
 }

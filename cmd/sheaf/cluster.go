@@ -28,7 +28,7 @@ func newClusterCommand() *cobra.Command {
 	}
 	command.AddCommand(newAcceptDataLossCommand())
 	command.AddCommand(newInitCommand(), newMoveTileCommand(), newDrainCommand(), newUndrainCommand(), newDeclareLostCommand())
-	command.AddCommand(newFinalizeUpgradeCommand())
+	command.AddCommand(newFinalizeUpgradeCommand(), newResetClaimsCommand())
 	return command
 }
 

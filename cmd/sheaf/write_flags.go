@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/csv"
 	"fmt"
 	"strconv"
 	"strings"
@@ -19,6 +20,7 @@ type writeFlags struct {
 	expectedVersions []string
 	expectsUnwritten bool
 	observedAtMs     uint64
+	checks           []string
 }
 
 func (f *writeFlags) register(command *cobra.Command) {
@@ -26,6 +28,8 @@ func (f *writeFlags) register(command *cobra.Command) {
 	command.Flags().StringArrayVar(&f.expectedVersions, "if-version", nil,
 		"write only if the key has exactly this `TIMESTAMP@ORIGIN`; repeat it for each conflict")
 	command.Flags().BoolVar(&f.expectsUnwritten, "if-unwritten", false, "write only if the key was never written, or has been purged")
+	command.Flags().StringArrayVar(&f.checks, "if-key", nil,
+		"write only if another key of the tile is as in `STRIP,FIELD,KEY[,VERSION...]`; no version means unwritten")
 	command.Flags().Uint64Var(&f.observedAtMs, "observed-at-ms", 0,
 		"when the value was observed, in Unix `MILLISECONDS`; refused if it would supersede a later observation")
 	command.MarkFlagsMutuallyExclusive("if-version", "if-unwritten")
@@ -35,19 +39,45 @@ func (f *writeFlags) register(command *cobra.Command) {
 // valueSetter completes a write with its value or its deletion.
 type valueSetter func(*client.Client, *sheafv1.Write) error
 
-// prepareWrite connects and builds the write of runWrite. The caller closes the client.
-func (f *writeFlags) prepareWrite(ctx context.Context, arguments []string, setValue valueSetter) (*client.Client, *sheafv1.Write, error) {
-	write := &sheafv1.Write{Strip: arguments[1], Field: arguments[2], Key: arguments[3], ObservedAtMs: f.observedAtMs}
-	if f.expectsUnwritten || len(f.expectedVersions) > 0 {
-		write.Precondition = &sheafv1.Precondition{}
-	}
-	for _, text := range f.expectedVersions {
+func parsePrecondition(flag string, versions []string) (*sheafv1.Precondition, error) {
+	precondition := &sheafv1.Precondition{}
+	for _, text := range versions {
 		digits, origin, _ := strings.Cut(text, "@")
 		timestamp, err := strconv.ParseUint(digits, 10, 64)
 		if err != nil || origin == "" {
-			return nil, nil, fmt.Errorf("--if-version is %q, expected TIMESTAMP@ORIGIN as printed by 'sheaf get'", text)
+			return nil, fmt.Errorf("%s is %q, expected TIMESTAMP@ORIGIN as printed by 'sheaf get'", flag, text)
 		}
-		write.Precondition.Versions = append(write.Precondition.Versions, &sheafv1.Version{Timestamp: timestamp, Origin: origin})
+		precondition.Versions = append(precondition.Versions, &sheafv1.Version{Timestamp: timestamp, Origin: origin})
+	}
+	return precondition, nil
+}
+
+// parseCheck takes a CSV record, since names and keys may contain any separator.
+func parseCheck(text string) (*sheafv1.Write, error) {
+	parts, err := csv.NewReader(strings.NewReader(text)).Read()
+	if err != nil || len(parts) < 3 {
+		return nil, fmt.Errorf("--if-key is %q, expected the CSV record STRIP,FIELD,KEY[,VERSION...]", text)
+	}
+	precondition, err := parsePrecondition("a version of --if-key", parts[3:])
+	return client.Check(parts[0], parts[1], parts[2], precondition), err
+}
+
+// prepareWrite connects and builds the writes of runWrite. The caller closes the client.
+func (f *writeFlags) prepareWrite(ctx context.Context, arguments []string, setValue valueSetter) (*client.Client, []*sheafv1.Write, error) {
+	write := &sheafv1.Write{Strip: arguments[1], Field: arguments[2], Key: arguments[3], ObservedAtMs: f.observedAtMs}
+	if f.expectsUnwritten || len(f.expectedVersions) > 0 {
+		var err error
+		if write.Precondition, err = parsePrecondition("--if-version", f.expectedVersions); err != nil {
+			return nil, nil, err
+		}
+	}
+	writes := []*sheafv1.Write{write}
+	for _, text := range f.checks {
+		check, err := parseCheck(text)
+		if err != nil {
+			return nil, nil, err
+		}
+		writes = append(writes, check)
 	}
 	store, err := f.connect(ctx)
 	if err != nil {
@@ -57,17 +87,17 @@ func (f *writeFlags) prepareWrite(ctx context.Context, arguments []string, setVa
 		store.Close()
 		return nil, nil, err
 	}
-	return store, write, nil
+	return store, writes, nil
 }
 
 // runWrite writes the key that arguments name as TILE STRIP FIELD KEY.
 func (f *writeFlags) runWrite(command *cobra.Command, arguments []string, setValue valueSetter) error {
-	store, write, err := f.prepareWrite(command.Context(), arguments, setValue)
+	store, writes, err := f.prepareWrite(command.Context(), arguments, setValue)
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}
 	defer store.Close()
-	results, err := store.Write(command.Context(), arguments[0], write)
+	results, err := store.Write(command.Context(), arguments[0], writes...)
 	if err != nil {
 		return err
 	}
@@ -77,7 +107,7 @@ func (f *writeFlags) runWrite(command *cobra.Command, arguments []string, setVal
 		})
 	}
 	rows := [][]string{{"VERSION", "SUPERSEDES"}}
-	for _, result := range results {
+	for _, result := range results[:1] {
 		supersedes := strings.Join(mapToStrings(result.Supersedes, formatWriteVersion), ", ")
 		rows = append(rows, []string{formatWriteVersion(result.Version), cmp.Or(supersedes, absentText)})
 	}

@@ -327,6 +327,9 @@ func toConnectError(err error) *connect.Error {
 	if code == connect.CodeOutOfRange {
 		codec.ConvertError(err).SetExpiryHeaders(converted.Meta())
 	}
+	if failure, isNodeError := errors.AsType[*node.Error](err); isNodeError && failure.IsForwardedClaim {
+		converted.Meta().Set(sheafv1.ForwardedClaimHeader, "true")
+	}
 	if refusal, isNotOwner := errors.AsType[*codec.NotOwnerError](err); isNotOwner {
 		converted.Meta().Set(sheafv1.NotOwnerHeader, "true")
 		owners.SetHeaders(converted.Meta(), refusal.Owner)

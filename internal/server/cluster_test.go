@@ -197,6 +197,7 @@ type clusterOptions struct {
 	// usesRealTime gives the servers real sockets, for a benchmark or a test of the kernel's part. Every other test
 	// starts its cluster within memnet.RunOnFakeClock.
 	usesRealTime bool
+	addedFields  []topology.FieldSpec
 }
 
 func startCluster(t testing.TB) *testCluster { return startClusterWithOptions(t, clusterOptions{}) }
@@ -211,6 +212,7 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	}
 	file, err := topology.Load("../../examples/topology.json")
 	requireNoError(t, err)
+	file.Fields = append(file.Fields, options.addedFields...)
 	if options.hasSpare {
 		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "n3", Machine: "m3", PeerAddress: "127.0.0.1:7003", Backups: []string{"n0", "n1"}})
 	}

@@ -92,6 +92,7 @@ func (s *Server) newHandler() http.Handler {
 	s.addSnapshotRoutes(handle, options)
 	s.addRestoreRoutes(handle, options)
 	s.addAccessRoutes(handle, options)
+	s.addClaimRoutes(handle, options)
 
 	smallRequests := connect.WithReadMaxBytes(largeMessageBytes)
 	reflector := grpcreflect.NewStaticReflector(sheafv1connect.SheafServiceName, grpchealth.HealthV1ServiceName)
@@ -105,6 +106,7 @@ func (s *Server) newHandler() http.Handler {
 	for _, service := range []string{
 		sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName, sheafv1connect.RecoveryServiceName,
 		sheafv1connect.SnapshotServiceName, sheafv1connect.RestoreServiceName, sheafv1connect.AccessServiceName,
+		sheafv1connect.ClaimServiceName,
 	} {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)
 	}

@@ -111,7 +111,7 @@ func (s *Server) createToken(ctx context.Context, request *sheafv1.CreateTokenRe
 	sendProgress := func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.CreateTokenResponse{Progress: progress})
 	}
-	progress, err := s.changeTokens(ctx, controller.Command{CreateToken: token, Record: record}, sendProgress)
+	progress, err := s.commitAndSpread(ctx, controller.Command{CreateToken: token, Record: record}, sendProgress)
 	if err != nil {
 		return err
 	}
@@ -139,15 +139,15 @@ func (s *Server) revokeToken(ctx context.Context, request *sheafv1.RevokeTokenRe
 	sendProgress := func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.RevokeTokenResponse{Progress: progress})
 	}
-	progress, err := s.changeTokens(ctx, command, sendProgress)
+	progress, err := s.commitAndSpread(ctx, command, sendProgress)
 	if err != nil {
 		return err
 	}
 	return sendProgress(progress)
 }
 
-// changeTokens commits the command, and gives the nodes spreadTimeout to install it. It returns the complete progress unsent.
-func (s *Server) changeTokens(
+// commitAndSpread commits the command, and gives the nodes spreadTimeout to install it. It returns the complete progress unsent.
+func (s *Server) commitAndSpread(
 	ctx context.Context, command controller.Command, send func(*sheafv1.CommandProgress) error,
 ) (*sheafv1.CommandProgress, error) {
 	committed, err := s.waitForCommand(ctx, command, send)

@@ -93,6 +93,7 @@ func convertField(field *topology.Field) *sheafv1.FieldDefinition {
 	definition := &sheafv1.FieldDefinition{
 		Name: field.Name, Type: codec.GetTypeName(field.Type), Merge: mergeRuleNames[field.Merge],
 		Modulus: field.Modulus, ResidualUnit: field.ResidualUnit, Tolerance: field.Tolerance, TtlMs: uint64(field.TTL.Milliseconds()),
+		Exclusive: field.IsExclusive,
 	}
 	if field.SupersedesOwn {
 		definition.Supersedes = topology.SupersedesOwn

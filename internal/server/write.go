@@ -115,6 +115,9 @@ func (w *pendingWrite) handleLocalResult(results node.WriteResults, err error) {
 	if err == nil && w.request.Producer != "" {
 		err = codec.CheckOriginNames(s.owners.Topology(), &w.request, results)
 	}
+	if err != nil && w.forwardClaim(err) {
+		return
+	}
 	if relay != nil && s.needsForwarding(w, err) {
 		w.RecordFailure(err)
 		relay.enqueue(w, true)

@@ -24,7 +24,7 @@ import (
 // runWrites calls deliver with the result of each encoded request, in order.
 func (s *Server) runWrites(ctx context.Context, mayForward bool, requests [][]byte, deliver func(*pendingWrite)) error {
 	pipeline := s.newWritePipeline(ctx, mayForward)
-	pipeline.arrivalTime = getCall(ctx).arrivalTime
+	pipeline.arrivalTime, pipeline.authorization = getCall(ctx).arrivalTime, getCall(ctx).authorization
 	for _, data := range requests {
 		pipeline.acceptRequest(data, nil)
 	}

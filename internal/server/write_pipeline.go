@@ -67,6 +67,8 @@ type writePipeline struct {
 	token *access.Token
 	// relay is nil if the pipeline refuses the requests for other nodes' tiles.
 	relay *writeRelay
+	// claims forwards the claims of this node's tiles to their deciding tiles.
+	claims writeRelay
 	// requests is the event loop's buffer in startWrites.
 	requests []*node.WriteRequest
 	// arrivalTime, unless 0, is the node time from which the deadlines count.
@@ -106,6 +108,7 @@ type writePipeline struct {
 // newWritePipeline returns the pipeline of the call whose context is ctx.
 func (s *Server) newWritePipeline(ctx context.Context, mayForward bool) *writePipeline {
 	p := &writePipeline{server: s, token: getCaller(ctx).token, hasProgress: wait.NewSignal(), hasCapacity: wait.NewSignal()}
+	p.claims = writeRelay{pipeline: p, ctx: ctx, isForClaims: true}
 	if mayForward {
 		p.relay = &writeRelay{pipeline: p, ctx: ctx}
 	}
@@ -139,7 +142,7 @@ func (p *writePipeline) acceptRequest(data []byte, refusal error) *pendingWrite 
 		}
 	} else {
 		write.pipeline, write.request.Done = p, write.done
-		if p.relay != nil {
+		if p.relay != nil || write.request.FindClaimStrip() != nil {
 			write.Data, write.HasSequence = append(write.Data, data...), write.request.Producer != ""
 		}
 	}

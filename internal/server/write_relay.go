@@ -22,6 +22,8 @@ type writeRelay struct {
 	pipeline *writePipeline
 	// ctx is that of the pipeline's call.
 	ctx context.Context
+	// isForClaims makes the queues those of deciding tiles; see claim_relay.go.
+	isForClaims bool
 	// queueCount is len(queues), which spares the requests for this node's own tiles the mutex.
 	queueCount atomic.Int32
 
@@ -85,6 +87,10 @@ func (r *writeRelay) forwardQueue(tile *owners.Tile) {
 		batch := r.takeWrites(tile, false)
 		if len(batch) == 0 {
 			return
+		}
+		if r.isForClaims {
+			r.forwardClaims(tile, batch)
+			continue
 		}
 		forwarded := make([]*forward.Write, len(batch))
 		for index, write := range batch {

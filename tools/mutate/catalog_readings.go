@@ -1,9 +1,62 @@
 package main
 
-const expiryDirectory = "internal/core/expiry/"
+const (
+	expiryDirectory = "internal/core/expiry/"
+	claimFile       = "internal/core/claim/claim.go"
+)
 
-// readingMutations break the rules of readings, their expiry and their observation times.
+// readingMutations break the rules of readings, their expiry, their observation times, and claims.
 var readingMutations = []mutation{
+	{
+		"every-tile-decides", "Each tile commits its own claims", claimFile,
+		"return strip.FindDecider() == strip.GetMember()", "return strip != nil",
+		"TestOneClaimWinsWhileTheTilesCannotGossip",
+	},
+	{
+		"added-tile-decides", "A tile with an earlier name displaces the deciding tile", "internal/model/topology/decider.go",
+		"cmp.Compare(member.JoinRevision, decider.JoinRevision)", "0",
+		"TestAddedTileDoesNotDisplaceTheDecidingTile",
+	},
+	{
+		"takeover-without-cells", "A successor decides before it has the departed tile's claims", tileDirectory + "claim_takeover.go",
+		"mayAppend && t.holdsAllClaims(strip)", "mayAppend",
+		"TestSuccessorDecidesOnlyWithTheClaimsOfTheDepartedTile",
+	},
+	{
+		"successor-admits-retry", "A successor takes a retry for a new claim", tileDirectory + "claims.go",
+		"if issueTime == 0 || ", "if true || ",
+		"TestSuccessorDecidesOnlyWithTheClaimsOfTheDepartedTile",
+	},
+	{
+		"claim-refusal-is-not-final", "A copy of a refused claim commits later", tileDirectory + "write.go",
+		`if request.Source != "" && request.Producer != "" {`, "if false {",
+		"TestRefusalOfAForwardedClaimIsFinalForItsSequence",
+	},
+	{
+		"abandonment-keeps-granting", "A strip grants claims after the abandonment of its deciding tile", claimFile,
+		"strip.AbandonmentGeneration > reset.Generation", "strip == nil",
+		"TestAbandonedDecidingTileBlocksClaims",
+	},
+	{
+		"restore-keeps-granting", "A restored cluster grants claims", claimFile,
+		"max(field.Revision, reset.RestoredTileRevision)", "max(field.Revision, restoredTileRevision)",
+		"TestRestoredClusterBlocksClaims",
+	},
+	{
+		"accepted-loss-keeps-granting", "A tile grants claims after a loss of its data", tileDirectory + "claim_takeover.go",
+		"h.Logs.GetLog(t.section.ID).IsDataLossAccepted()", "false",
+		"TestAcceptedDataLossBlocksClaims",
+	},
+	{
+		"rewrite-drops-lost-claims", "A log rewrite forgets that claims were lost", claimFile,
+		"if a.lossRevision != 0 {", "if false {",
+		"TestRecreatedDecidingTileBlocksClaims",
+	},
+	{
+		"check-always-passes", "A check of another key is ignored", tileDirectory + "write_checks.go",
+		"&request.Writes[index]; write.HasPrecondition {", "&request.Writes[index]; write.HasPrecondition && !write.IsCheck {",
+		"TestCheckGuardsAWriteOfAnotherKey",
+	},
 	{
 		"reading-supersedes-all", "A reading supersedes those of other tiles", tileDirectory + "write.go",
 		"c.Field.SupersedesOwn && !write.HasPrecondition", "false",

@@ -18,6 +18,8 @@ const (
 	// MinProducerStampHeader and ExpiryAgeHeader hold WriteError's min_producer_stamp and expiry_age_ms in decimal.
 	MinProducerStampHeader = "Sheaf-Min-Producer-Stamp"
 	ExpiryAgeHeader        = "Sheaf-Expiry-Age-Ms"
+	// ForwardedClaimHeader is "true" on an error that has WriteError's forwarded_claim.
+	ForwardedClaimHeader = "Sheaf-Forwarded-Claim"
 	// ClusterIDHeader holds the node's percent-encoded cluster_id in a response. A node refuses a request in which it has another value.
 	ClusterIDHeader = "Sheaf-Cluster-Id"
 	// ClusterOriginHeader holds the cluster's random ID, which tells apart two clusters with one cluster_id. A node

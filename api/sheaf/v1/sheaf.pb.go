@@ -631,8 +631,14 @@ type WriteRequest struct {
 	// Lower sequences of this producer that must take effect first. Unless each has committed or is about to,
 	// the request is refused with unavailable. It keeps pipelined writes of a key in order when one must be retried.
 	AfterSequences []uint64 `protobuf:"varint,5,rep,packed,name=after_sequences,json=afterSequences,proto3" json:"after_sequences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A claim is a request that writes an exclusive field, or only checks keys of which one is exclusive. All its keys must be on
+	// one strip, and it may write no other field. The strip's deciding tile commits it and counts its sequence, whichever tile
+	// is called. This makes any request a claim on the named strip, such as one without writes.
+	ExclusiveStrip string `protobuf:"bytes,100,opt,name=exclusive_strip,json=exclusiveStrip,proto3" json:"exclusive_strip,omitempty"`
+	// Set by the node that forwards a claim from tile, whose coordinates it keeps.
+	DecidingTile  string `protobuf:"bytes,101,opt,name=deciding_tile,json=decidingTile,proto3" json:"deciding_tile,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -698,6 +704,20 @@ func (x *WriteRequest) GetAfterSequences() []uint64 {
 		return x.AfterSequences
 	}
 	return nil
+}
+
+func (x *WriteRequest) GetExclusiveStrip() string {
+	if x != nil {
+		return x.ExclusiveStrip
+	}
+	return ""
+}
+
+func (x *WriteRequest) GetDecidingTile() string {
+	if x != nil {
+		return x.DecidingTile
+	}
+	return ""
 }
 
 type WriteResult struct {
@@ -771,9 +791,12 @@ type WriteError struct {
 	MinProducerStamp uint64 `protobuf:"varint,28,opt,name=min_producer_stamp,json=minProducerStamp,proto3" json:"min_producer_stamp,omitempty"`
 	// With min_producer_stamp: only a request that was sent at least this long ago may have committed under the refused ID.
 	// Other calls return it as the metadata Sheaf-Expiry-Age-Ms.
-	ExpiryAgeMs   uint64 `protobuf:"varint,29,opt,name=expiry_age_ms,json=expiryAgeMs,proto3" json:"expiry_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiryAgeMs uint64 `protobuf:"varint,29,opt,name=expiry_age_ms,json=expiryAgeMs,proto3" json:"expiry_age_ms,omitempty"`
+	// The request is a claim that the tile has forwarded, so the error is about the deciding tile and its producers.
+	// Other calls return it as the metadata "Sheaf-Forwarded-Claim: true".
+	ForwardedClaim bool `protobuf:"varint,100,opt,name=forwarded_claim,json=forwardedClaim,proto3" json:"forwarded_claim,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteError) Reset() {
@@ -855,13 +878,20 @@ func (x *WriteError) GetExpiryAgeMs() uint64 {
 	return 0
 }
 
+func (x *WriteError) GetForwardedClaim() bool {
+	if x != nil {
+		return x.ForwardedClaim
+	}
+	return false
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each write, in order.
 	Results []*WriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	Outcome WriteOutcome   `protobuf:"varint,2,opt,name=outcome,proto3,enum=sheaf.v1.WriteOutcome" json:"outcome,omitempty"`
 	Error   *WriteError    `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	// Set if committed. A read of the same tile that presents it sees this write and all earlier ones, or
+	// Set if committed, unless the request is a claim that another tile has decided. A read of the same tile that presents it sees this write and all earlier ones, or
 	// fails. It is opaque, except that of two sessions of one tile the greater string covers the other.
 	Session       string `protobuf:"bytes,4,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5941,20 +5971,22 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\fprecondition\x18\x06 \x01(\v2\x16.sheaf.v1.PreconditionR\fprecondition\x12$\n" +
 	"\x0eobserved_at_ms\x18d \x01(\x04R\fobservedAtMs\x12\x1d\n" +
 	"\n" +
-	"check_only\x18e \x01(\bR\tcheckOnly\"\xc3\x01\n" +
+	"check_only\x18e \x01(\bR\tcheckOnly\"\x91\x02\n" +
 	"\fWriteRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12'\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0f.sheaf.v1.WriteR\x06writes\x12\x1f\n" +
 	"\vproducer_id\x18\x03 \x01(\tR\n" +
 	"producerId\x12\x1f\n" +
 	"\bsequence\x18\x04 \x01(\x04H\x00R\bsequence\x88\x01\x01\x12'\n" +
-	"\x0fafter_sequences\x18\x05 \x03(\x04R\x0eafterSequencesB\v\n" +
+	"\x0fafter_sequences\x18\x05 \x03(\x04R\x0eafterSequences\x12'\n" +
+	"\x0fexclusive_strip\x18d \x01(\tR\x0eexclusiveStrip\x12#\n" +
+	"\rdeciding_tile\x18e \x01(\tR\fdecidingTileB\v\n" +
 	"\t_sequence\"m\n" +
 	"\vWriteResult\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.sheaf.v1.VersionR\aversion\x121\n" +
 	"\n" +
 	"supersedes\x18\x02 \x03(\v2\x11.sheaf.v1.VersionR\n" +
-	"supersedes\"\xef\x01\n" +
+	"supersedes\"\x98\x02\n" +
 	"\n" +
 	"WriteError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -5964,7 +5996,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"ownerEpoch\x12\x1b\n" +
 	"\tnot_owner\x18\x05 \x01(\bR\bnotOwner\x12,\n" +
 	"\x12min_producer_stamp\x18\x1c \x01(\x04R\x10minProducerStamp\x12\"\n" +
-	"\rexpiry_age_ms\x18\x1d \x01(\x04R\vexpiryAgeMs\"\xb8\x01\n" +
+	"\rexpiry_age_ms\x18\x1d \x01(\x04R\vexpiryAgeMs\x12'\n" +
+	"\x0fforwarded_claim\x18d \x01(\bR\x0eforwardedClaim\"\xb8\x01\n" +
 	"\rWriteResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.sheaf.v1.WriteResultR\aresults\x120\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x16.sheaf.v1.WriteOutcomeR\aoutcome\x12*\n" +

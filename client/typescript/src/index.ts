@@ -3,4 +3,4 @@ export { Client } from "./client.js";
 export * from "./gen/sheaf/v1/sheaf_pb.js";
 export type { CallOptions, ClientOptions } from "./router.js";
 export { applyEvent, formatCellKey } from "./watch.js";
-export { createDelete, createPrecondition, createPut, WriteFailure, type WriteInit } from "./write.js";
+export { createCheck, createDelete, createPrecondition, createPut, WriteFailure, type WriteInit } from "./write.js";

@@ -45,6 +45,11 @@ export function createDelete(strip: string, field: string, key: string, precondi
   return { strip, field, key, precondition, delete: true };
 }
 
+/** Returns a write that changes nothing, and fails its request unless the key meets precondition. */
+export function createCheck(strip: string, field: string, key: string, precondition: WriteInit["precondition"]): WriteInit {
+  return { strip, field, key, precondition, checkOnly: true };
+}
+
 /** Returns the precondition that the key is still as in cell, or absent if cell is undefined. */
 export function createPrecondition(cell: Cell | undefined): WriteInit["precondition"] {
   return { versions: (cell ? [cell, ...cell.conflicts] : []).flatMap((sibling) => sibling.version ?? []) };
@@ -73,6 +78,11 @@ function parseExpiry({ code, metadata, rawMessage }: ConnectError): Expiry | und
   const watermark = /use a new ID with a stamp above (\d+)$/.exec(rawMessage)?.[1];
   const ageMs = Number(/requests sent at least (\d+) ms ago/.exec(rawMessage)?.[1] ?? Infinity);
   return watermark === undefined ? undefined : { minIssueTime: BigInt(watermark) + 1n, ageMs };
+}
+
+/** Reports whether error comes from the tile that decides a claim, and not from the called one. */
+function isForwardedClaim(error: ConnectError): boolean {
+  return error.metadata.get("Sheaf-Forwarded-Claim") === "true";
 }
 
 /** Reports whether error is the final refusal of a producer, none of whose requests of the last elapsedMs can have committed. */
@@ -130,8 +140,10 @@ class WriteAttempts {
  * The same sequence without writes rules that out, or finds that the copy has committed.
  */
 async function withdrawRequest(request: WriteRequest, cause: unknown, attempts: WriteAttempts, send: (message: WriteRequest) => Promise<WriteResponse>): Promise<WriteResponse> {
-  const { code } = ConnectError.from(cause);
-  const hasFailedPrecondition = code === Code.FailedPrecondition && request.writes.some((write) => write.precondition);
+  const error = ConnectError.from(cause);
+  const { code } = error;
+  // The deciding tile of a forwarded claim has committed the refusal, which has the same effect.
+  const hasFailedPrecondition = code === Code.FailedPrecondition && !isForwardedClaim(error) && request.writes.some((write) => write.precondition);
   if (!hasFailedPrecondition && !(code === Code.NotFound && attempts.mayHaveCommitted)) {
     throw cause;
   }
@@ -148,18 +160,42 @@ async function withdrawRequest(request: WriteRequest, cause: unknown, attempts: 
   throw cause;
 }
 
+class Producer {
+  readonly #name = Array.from(crypto.getRandomValues(new Uint32Array(3)), (word) => word.toString(36)).join("-");
+  #issueTime = BigInt(Date.now());
+  #sequence = 0n;
+  /** The wall time of the last commit, or undefined if a request has been sent since. */
+  idleSince: number | undefined;
+
+  assignSequence(request: WriteRequest): void {
+    if (this.idleSince !== undefined && Date.now() - this.idleSince > maxProducerIdleMs) {
+      this.replaceId(0n);
+    }
+    request.producerId = `@${this.#issueTime}:${this.#name}`;
+    request.sequence = ++this.#sequence;
+    this.idleSince = undefined;
+  }
+
+  replaceId(minIssueTime: bigint): void {
+    const lowerBounds = [BigInt(Date.now()), minIssueTime, this.#issueTime + 1n];
+    this.#issueTime = lowerBounds.reduce((highest, bound) => (bound > highest ? bound : highest));
+  }
+}
+
 /**
  * Sends the requests of one tile one at a time, with one producer. The tile never applies a sequence below a
  * committed one, so a request that failed with an unknown outcome cannot overtake a later one.
+ *
+ * The deciding tile of a claim counts its sequence instead. Once that tile refuses the producer as expired, the strip's claims get
+ * one of their own, since a new ID would end the order of the other requests.
  */
 export class TileWriter {
   /** The session of the last committed request, or "". */
   session = "";
-  readonly #producerName = Array.from(crypto.getRandomValues(new Uint32Array(3)), (word) => word.toString(36)).join("-");
-  #producerIssueTime = BigInt(Date.now());
-  #sequence = 0n;
-  /** The wall time of the last commit, or undefined if a request has been sent since. */
-  #idleSince: number | undefined;
+  readonly #producer = new Producer();
+  /** The producers of claims by strip, and the fields that their requests have shown to be exclusive. */
+  readonly #claimProducers = new Map<string, Producer>();
+  readonly #exclusiveFields = new Set<string>();
   #queueEnd: Promise<unknown> = Promise.resolve();
 
   constructor(
@@ -183,9 +219,6 @@ export class TileWriter {
       if (!(await waitWithTimeout(predecessor.then(() => true), retryTimeoutMs, signal))) {
         throw new ConnectError(`earlier writes to tile "${this.tile}" took more than retryTimeoutMs (${retryTimeoutMs})`, Code.DeadlineExceeded);
       }
-      if (this.#idleSince !== undefined && Date.now() - this.#idleSince > maxProducerIdleMs) {
-        this.#replaceProducer(0n);
-      }
       return await this.#sendRequest(request, attempts, deadline, signal);
     } catch (cause) {
       throw new WriteFailure(attempts.mayHaveCommitted ? "unknown" : "refused", ConnectError.from(cause));
@@ -193,21 +226,21 @@ export class TileWriter {
   }
 
   async #sendRequest(request: WriteRequest, attempts: WriteAttempts, deadline: number, signal: AbortSignal | undefined): Promise<WriteResult[]> {
-    request.producerId = `@${this.#producerIssueTime}:${this.#producerName}`;
-    request.sequence = ++this.#sequence;
-    this.#idleSince = undefined;
+    const producer = this.#chooseProducer(request);
+    producer.assignSequence(request);
     try {
       const send = (message: WriteRequest) => this.router.callWithRetries(this.tile, (service, options) => attempts.sendAttempt(service, message, options), { signal, deadline });
       const response = await send(request).catch((cause: unknown) => withdrawRequest(request, cause, attempts, send));
-      this.session = response.session;
-      this.#idleSince = Date.now();
+      this.session = response.session || this.session;
+      producer.idleSince = Date.now();
       return response.results;
     } catch (cause) {
-      const expiry = parseExpiry(ConnectError.from(cause));
+      const error = ConnectError.from(cause);
+      const expiry = parseExpiry(error);
       if (expiry === undefined) {
         throw cause;
       }
-      this.#replaceProducer(expiry.minIssueTime);
+      (isForwardedClaim(error) ? this.#separateClaims(request) : producer).replaceId(expiry.minIssueTime);
       // A new ID would apply the request twice if an earlier attempt has committed.
       if (attempts.mayHaveCommitted || performance.now() >= deadline) {
         throw cause;
@@ -216,8 +249,21 @@ export class TileWriter {
     }
   }
 
-  #replaceProducer(minIssueTime: bigint): void {
-    const lowerBounds = [BigInt(Date.now()), minIssueTime, this.#producerIssueTime + 1n];
-    this.#producerIssueTime = lowerBounds.reduce((highest, bound) => (bound > highest ? bound : highest));
+  #chooseProducer({ writes }: WriteRequest): Producer {
+    const changes = writes.filter((write) => !write.checkOnly);
+    // Checks alone have no effect to order, so any producer that the deciding tile accepts will do.
+    const claim = changes.length === 0 ? writes[0] : changes.find((write) => this.#exclusiveFields.has(write.field));
+    return (claim && this.#claimProducers.get(claim.strip)) ?? this.#producer;
+  }
+
+  /** Returns the producer that #chooseProducer will find for a forwarded claim. */
+  #separateClaims({ writes }: WriteRequest): Producer {
+    const strip = writes[0]?.strip ?? "";
+    for (const write of writes.filter(({ checkOnly }) => !checkOnly)) {
+      this.#exclusiveFields.add(write.field);
+    }
+    const producer = this.#claimProducers.get(strip) ?? new Producer();
+    this.#claimProducers.set(strip, producer);
+    return producer;
   }
 }

@@ -189,6 +189,22 @@ test("the stamp of a new producer comes from the refusal's metadata, also above 
   assert.equal(producerIds.length, 3);
 });
 
+test("a deciding tile's refusal is not withdrawn, and its expiry replaces only the producer of claims", async () => {
+  const requests: sheaf.WriteRequest[] = [];
+  const headers = { "Sheaf-Outcome": "refused", "Sheaf-Forwarded-Claim": "true", "Sheaf-Min-Producer-Stamp": "1", "Sheaf-Expiry-Age-Ms": "3600000" };
+  const client = createClient({
+    fetch: interceptWrites(async (request, send) => {
+      requests.push(request);
+      const code = request.producerId === requests[0].producerId ? "out_of_range" : "failed_precondition";
+      return request.writes[0]?.field === "claimed" ? Response.json({ code, message: code }, { status: 400, headers }) : send();
+    }),
+  });
+  const [guard] = await client.write("west", createPosition("guard", 1n));
+  await assert.rejects(client.write("west", [createPut("line-a", "claimed", "k", "me", {})]), { outcome: "refused", code: Code.FailedPrecondition });
+  await client.write("west", [...createPosition("guarded", 1n), sheaf.createCheck("west-tunnel", "position", "guard", { versions: [guard.version!] })]);
+  assert.deepEqual(requests.map(({ producerId }) => producerId === requests[0].producerId), [true, true, false, true]);
+});
+
 test("a watch sends overlap names that are members of Object.prototype", async () => {
   for (const name of ["constructor", "__proto__"]) {
     await assert.rejects(createClient().watch({ tile: "west", overlaps: [name] }).next(), { code: Code.NotFound, message: new RegExp(name) });

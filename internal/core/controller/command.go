@@ -27,6 +27,8 @@ type Command struct {
 	Declaration    *Declaration
 	// FinalizesUpgrade raises the cluster version to version.Highest.
 	FinalizesUpgrade bool
+	// ResetClaimsAfter, unless 0, is a revision from before the command. It asks for a later clusterstate.ClaimsReset.
+	ResetClaimsAfter uint64
 	// CreateToken lacks its Revision and CreatedAt. RevokeToken is a token's name.
 	CreateToken *access.Token
 	RevokeToken string
@@ -148,6 +150,8 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 		return c.examineFinalization()
 	case command.Declaration != nil:
 		return c.examineDeclaration(command.Declaration)
+	case command.ResetClaimsAfter != 0:
+		return c.examineClaimsReset(command.ResetClaimsAfter)
 	case command.CreateToken != nil:
 		return c.examineTokenCreation(*command.CreateToken)
 	case command.RevokeToken != "":

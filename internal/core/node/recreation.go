@@ -10,6 +10,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -65,6 +66,9 @@ func (n *eventHandler) getRecreationSeed(id cell.TileID) (seed replication.Seed,
 		if len(strip.Overlaps) > 0 {
 			records = append(records, purge.MakeRecreationRecord(strip))
 		}
+	}
+	if topology.HasExclusiveField(n.installed.Local.Fields) {
+		records = append(records, stored.Record{Type: stored.RecordClaimsLost, Revision: state.Revision})
 	}
 	if state.IsRestoredTile(tile) && !state.IsRestoring() {
 		records = append(records, restore.MakeRecreationRecord())

@@ -89,6 +89,23 @@ func (t *Table) DescribeExpiry(now time.Duration, wallClock uint64) Expiry {
 	return Expiry{MinIssueTime: t.computeAdvisedIssueTime(wallClock) + 1, AgeMs: uint64(age.Milliseconds())}
 }
 
+// ComputePresentIssueTime returns the issue time in the tile's range that corresponds to wallClock.
+func (t *Table) ComputePresentIssueTime(wallClock uint64) uint64 {
+	return max(t.computeAdvisedIssueTime(wallClock), wallClock/1000)
+}
+
+// MayBeKnownElsewhere reports that the table lacks the producer with name, and that it may have been in use at issueTime, a result
+// of ComputePresentIssueTime. One without an issue time may be so until the retention has passed.
+func (t *Table) MayBeKnownElsewhere(name string, issueTime, wallClock uint64) bool {
+	if name == "" || t.Find(name) != nil {
+		return false
+	}
+	if own := parseIssueTime(name); own != 0 {
+		return own <= issueTime
+	}
+	return t.ComputePresentIssueTime(wallClock) <= issueTime+uint64(t.limits.Retention.Milliseconds())
+}
+
 func (t *Table) computeMaxValidIssueTime() uint64 {
 	maxClockTime := max(topology.MaxClockIssueTime, topology.ConvertToIssueTime(t.floor, math.MaxUint64)+maxIssueTimeStep)
 	return min(max(maxClockTime, t.watermark+maxIssueTimeStep), topology.ComputeIssueTimeLimit(t.floor))

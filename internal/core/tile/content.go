@@ -3,6 +3,7 @@ package tile
 import (
 	"math"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
 	"github.com/sarnhold-transit/sheafstore/internal/core/expiry"
 	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
@@ -24,6 +25,7 @@ type tileContent struct {
 	producers *producer.Table
 	purger    *purge.Purger
 	sequences *order.Tracker
+	authority claim.Authority
 	// expiry is nil except in an ownedTile.
 	expiry *expiry.Tracker
 	// restoreSummary covers the loaded records, and the writes that have committed since.

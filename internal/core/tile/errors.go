@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 // Code classifies a failed request. The numbers equal those of gRPC.
@@ -31,6 +32,9 @@ type Error struct {
 	IsNotOwner bool
 	// Expiry is set if the tile refuses the request's producer for good.
 	Expiry producer.Expiry
+	// Decider, unless 0, is the tile to which the owner should forward the claim. IsForwardedClaim marks the result of that.
+	Decider          cell.TileID
+	IsForwardedClaim bool
 }
 
 func (e *Error) Error() string { return e.Message }

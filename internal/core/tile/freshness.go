@@ -4,7 +4,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 )
 
 // expiryOwner implements expiry.Owner.
@@ -33,11 +32,9 @@ func (t *ownedTile) checkObservationTimes(request *WriteRequest) *Error {
 		if write.ObservedAtMs == 0 {
 			continue
 		}
-		if err := t.host.Installed.Local.ClusterVersion.Require(version.ObservationTimes); err != nil {
-			return NewRefusal(CodeFailedPrecondition, "writes[%d]: %v", index, err)
-		}
 		if latest := max(earlierTimes[write.Key], t.findLatestObservation(write)); write.ObservedAtMs < latest {
-			return NewRefusal(CodeFailedPrecondition, "writes[%d]: observedAtMs is %d, but key %q has a write that was observed later, at %d",
+			return NewRefusal(CodeFailedPrecondition, "writes[%d]: observedAtMs is %d, but key %q has a write that was observed later, at %d; "+
+				"if that time is wrong, write the key once without observedAtMs",
 				index, write.ObservedAtMs, write.Name, latest)
 		}
 		if index < len(request.Writes)-1 {

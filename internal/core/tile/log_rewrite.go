@@ -157,6 +157,9 @@ func (s *logRewriter) takeStep() {
 		if record, isRestored := t.restoreSummary.MakeRewriteRecord(); isRestored {
 			s.logMarker(record)
 		}
+		for _, record := range t.authority.ListRewriteRecords() {
+			s.logMarker(record)
+		}
 		for _, record := range t.producers.ListExpiryRecords() {
 			t.host.record = record.Append(t.host.record[:0])
 			s.logRecord()

@@ -80,7 +80,7 @@ func (t *ownedTile) checkMemory(request *WriteRequest) *Error {
 		return nil
 	}
 	for index := range request.Writes {
-		if write := &request.Writes[index]; write.Value.Kind != cell.KindDeleted || t.findCell(write.Key) == nil {
+		if write := &request.Writes[index]; !write.IsCheck && (write.Value.Kind != cell.KindDeleted || t.findCell(write.Key) == nil) {
 			return NewRefusal(CodeResourceExhausted, "node %q has reached its memory limit, so tile %q accepts only deletes of existing keys; delete keys, move tiles or raise GOMEMLIMIT",
 				exhaustedNode.Name, request.Tile.Name)
 		}

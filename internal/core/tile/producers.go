@@ -36,6 +36,9 @@ func (t *ownedTile) answerRetry(request *WriteRequest) bool {
 	case !matchesReceipt(request, receipt, t.host.Installed.Local.Format3Names):
 		t.refuseWriteIfConfirmed(request, NewRefusal(CodeAlreadyExists, "producer %q has already committed other writes as its sequence %d; continue above its highest sequence %d",
 			request.Producer, request.Sequence, p.HighestSequence))
+	case isCommittedRefusal(request, receipt.Results):
+		t.refuseWriteIfConfirmed(request, NewRefusal(CodeFailedPrecondition,
+			"producer %q: the precondition of sequence %d has failed", request.Producer, request.Sequence))
 	default:
 		request.Position = t.CommitEnd()
 		request.Done(receipt.Results, nil)

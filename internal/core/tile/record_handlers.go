@@ -15,6 +15,8 @@ var recordHandlers = [math.MaxUint8 + 1]func(*tileContent, *stored.Record){
 	stored.RecordRetryWindowEnd: (*tileContent).loadProducerRecord,
 	stored.RecordProducersLost:  (*tileContent).loadProducerRecord,
 	stored.RecordAges:           (*tileContent).loadAges,
+	stored.RecordTakeover:       (*tileContent).loadClaimRecord,
+	stored.RecordClaimsLost:     (*tileContent).loadClaimRecord,
 	stored.RecordOpen:           forStrip((*tileContent).loadMarker),
 	stored.RecordOpenTowards:    forStrip((*tileContent).loadMarker),
 	stored.RecordSeal:           forStrip((*tileContent).loadMarker),

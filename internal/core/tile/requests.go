@@ -29,7 +29,9 @@ type Write struct {
 	// HasPrecondition requires the cell's siblings, pending writes included, to be exactly Precondition.
 	// Each origin there is the topology.NewTileID of a name.
 	HasPrecondition bool
-	Precondition    []cell.Version
+	// IsCheck leaves the key unchanged.
+	IsCheck      bool
+	Precondition []cell.Version
 }
 
 // WriteRequest is an atomic group of writes to one tile. Every precondition is checked first, and
@@ -42,6 +44,10 @@ type WriteRequest struct {
 	Sequence uint64
 	// AfterSequences refuses the request unless each of these sequences of Producer is committed or pending.
 	AfterSequences []uint64
+	// ExclusiveStrip, unless nil, makes the request a claim on that strip. Source, unless "", names the tile that has
+	// forwarded the claim. The values are then in its coordinates.
+	ExclusiveStrip *topology.LocalStrip
+	Source         string
 	// Refusal, unless nil, says why the present topology does not admit Writes, whose keys may then have only names.
 	// It answers the request unless Sequence has an outcome already.
 	Refusal *Error

@@ -28,6 +28,7 @@ type ownedTile struct {
 	shown     shownCells
 	deferred  deferredBroadcasts
 	departure departure
+	takeover  claimTakeover
 	// pendingCells holds the cells of wide strips that wait for their commit.
 	pendingCells map[*section.Cell]pendingCell
 	logRewriter  logRewriter
@@ -70,6 +71,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.expiry.Start(expiryOwner{t}, h.Clock)
 	h.Clock.Init(&t.departure.timer, t.advanceDeparture)
 	t.followDeparture()
+	t.startTakeover()
 	if !h.Node.ClaimOwnerEpoch(tile.ID, owner.OwnerEpoch()) {
 		return
 	}
@@ -132,6 +134,7 @@ func (t *ownedTile) Deactivate() {
 	t.expiry.Stop()
 	t.sequences.Stop()
 	t.departure.timer.Stop()
+	t.takeover.timer.Stop()
 }
 
 // HandleExhaustion implements agreement.Owner.

@@ -25,6 +25,8 @@ type pendingWrite struct {
 	// firstUpdate backs updates for a request of one write.
 	firstUpdate [1]section.Update
 	queueEntry  admission.Entry
+	// refusal is nil except in commitRefusal.
+	refusal *Error
 }
 
 // PrefetchWrites loads the cells of requests into the processor's cache, which makes the calls of
@@ -47,7 +49,11 @@ func (h *Host) Write(request *WriteRequest) {
 	case t == nil:
 		request.Done("", h.Node.NewNotOwnerError(request.Tile))
 	case request.Refusal == nil:
-		t.admitWrite(request)
+		if refusal := t.routeClaim(request); refusal != nil {
+			request.Done("", refusal)
+		} else {
+			t.admitWrite(request)
+		}
 	case !t.answerRetry(request):
 		t.refuseWriteIfConfirmed(request, request.Refusal)
 	}
@@ -66,6 +72,10 @@ func (t *ownedTile) write(request *WriteRequest) {
 	}
 	if t.host.counters.RefusedRequestCount++; err.Code != CodeFailedPrecondition {
 		request.Done("", err)
+		return
+	}
+	if request.Source != "" && request.Producer != "" {
+		t.commitRefusal(request, err)
 		return
 	}
 	t.refuseWriteIfConfirmed(request, err)
@@ -90,11 +100,14 @@ func (t *ownedTile) getAcceptedRegister(c *section.Cell) cell.Register {
 }
 
 // makeDelta returns the change of c by write, its timestamp, and a register whose live entries it supersedes.
-func (t *ownedTile) makeDelta(c *section.Cell, write *Write) (delta cell.Register, timestamp uint64, superseded cell.Register) {
+func (t *ownedTile) makeDelta(c *section.Cell, write *Write, source string) (delta cell.Register, timestamp uint64, superseded cell.Register) {
 	h, previous := t.host, t.getAcceptedRegister(c)
 	timestamp = previous.ComputeNextTimestamp(max(h.Clock.Wall, t.purger.GetMinTimestamp(c.Strip)))
 	written := cell.Entry{Version: cell.Version{Origin: c.Strip.Origin, Timestamp: timestamp}, Value: write.Value}
 	written.ObservedAtMs = write.ObservedAtMs
+	if source != "" {
+		written.Value = c.Strip.ImportValue(c.Strip.FindMember(source), c.Field, write.Value)
+	}
 	if c.Field.SupersedesOwn && !write.HasPrecondition {
 		// A floor would end the other tiles' readings at a tile that lacks their successors.
 		superseded = c.Strip.SelectSuperseded(c.Field, previous)
@@ -114,17 +127,26 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 	h.out = stored.BeginResults(h.out[:0], request.Tile.ID)
 	for index := range request.Writes {
 		write := &request.Writes[index]
+		if write.IsCheck {
+			h.out = stored.AppendResult(h.out, 0, "")
+			continue
+		}
 		c := t.findCell(write.Key)
 		if c == nil {
 			c = t.section.Strips[write.Strip.Index].CreateCell(t.findField(write.Key), h.key)
 		}
-		delta, timestamp, superseded := t.makeDelta(c, write)
+		delta, timestamp, superseded := t.makeDelta(c, write, request.Source)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++
 		w.updates, h.out = append(w.updates, section.Update{Cell: c, Register: delta}), stored.AppendResult(h.out, timestamp, superseded)
 	}
 	w.outcome.Results = WriteResults(h.out)
+	t.appendRequest(w)
+}
 
+// appendRequest logs the updates and the results of w.
+func (t *ownedTile) appendRequest(w *pendingWrite) {
+	h, request := t.host, w.request
 	record := stored.Record{Type: stored.RecordWrite, Time: h.Clock.Wall, Producer: request.Producer}
 	if request.Producer != "" {
 		w.outcome.Sequence, w.outcome.Digest = request.Sequence, computeRequestDigest(request)
@@ -172,7 +194,11 @@ func (w *pendingWrite) Finish(err error) {
 	t.restoreSummary.RecordWrite()
 	h.counters.CommittedWriteCount += uint64(len(w.updates))
 	w.request.Position = t.CommitEnd()
-	w.request.Done(w.outcome.Results, nil)
+	if w.refusal != nil {
+		w.request.Done("", w.refusal)
+	} else {
+		w.request.Done(w.outcome.Results, nil)
+	}
 	w.notifyWaiters(nil)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/admission"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -18,6 +19,8 @@ var writeChecks = [...]func(*ownedTile, *WriteRequest) *Error{
 	(*ownedTile).checkSynchronized,
 	(*ownedTile).checkProducer,
 	(*ownedTile).checkMemory,
+	(*ownedTile).checkSupported,
+	(*ownedTile).checkClaim,
 	(*ownedTile).checkRepeatedKeys,
 	(*ownedTile).checkPreconditions,
 	(*ownedTile).checkObservationTimes,
@@ -47,6 +50,23 @@ func (t *ownedTile) checkCapacity(request *WriteRequest) *Error {
 			name, h.Logs.CountPendingBytes(), admission.MaxDrainTime)
 	case t.logRewriter.isOutrun():
 		return NewRefusal(CodeResourceExhausted, "node %q is overloaded: writes extend the log of tile %q faster than it is rewritten; retry later", name, request.Tile.Name)
+	}
+	return nil
+}
+
+// checkSupported refuses the parts of a write that need a later cluster version.
+func (t *ownedTile) checkSupported(request *WriteRequest) *Error {
+	clusterVersion := t.host.Installed.Local.ClusterVersion
+	for index := 0; clusterVersion < version.Highest && index < len(request.Writes); index++ {
+		var err error
+		if write := &request.Writes[index]; write.IsCheck {
+			err = clusterVersion.Require(version.Checks)
+		} else if write.ObservedAtMs != 0 {
+			err = clusterVersion.Require(version.ObservationTimes)
+		}
+		if err != nil {
+			return NewRefusal(CodeFailedPrecondition, "writes[%d]: %v", index, err)
+		}
 	}
 	return nil
 }
@@ -83,7 +103,9 @@ func (t *ownedTile) checkRepeatedKeys(request *WriteRequest) *Error {
 		if earlierIndex, isRepeated := indexes[write.Key]; isRepeated && write.HasPrecondition {
 			return NewRefusal(CodeInvalidArgument, "writes[%d]: the precondition on key %q can never hold, because writes[%d] changes that key first", index, write.Name, earlierIndex)
 		}
-		indexes[write.Key] = index
+		if !write.IsCheck {
+			indexes[write.Key] = index
+		}
 	}
 	return nil
 }

@@ -101,6 +101,10 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = appendRestoreProgress(buffer, r.Restore)
 	case RecordAges:
 		buffer = appendAges(buffer, r.Ages)
+	case RecordTakeover:
+		buffer = codec.AppendVarints(codec.AppendFixed(buffer, r.Strip), r.Watermark)
+	case RecordClaimsLost:
+		buffer = codec.AppendVarints(buffer, r.Revision)
 	case RecordOpenTowards:
 		buffer = codec.AppendFixed(codec.AppendFixed(buffer, r.Strip), r.Neighbour)
 	case RecordOpen, RecordSeal:
@@ -133,6 +137,10 @@ func (r *Record) Decode(frame []byte) error {
 		r.Restore = readRestoreProgress(&d)
 	case RecordAges:
 		r.Ages = readAges(&d)
+	case RecordTakeover:
+		r.Strip, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint()
+	case RecordClaimsLost:
+		r.Revision = d.ReadVarint()
 	case RecordOpenTowards:
 		r.Strip, r.Neighbour = topology.StripID(d.ReadFixed()), cell.TileID(d.ReadFixed())
 	case RecordOpen, RecordSeal:

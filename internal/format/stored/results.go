@@ -11,6 +11,8 @@ import (
 // Results holds the results of a committed request. The log stores them, so that a retry gets the same answer.
 //
 //	| tile: 8 | for each write: timestamp: 8 | count: v | (origin: 8, timestamp: 8) ... |
+//
+// The timestamp is 0 for a write that only checks a precondition. A claim whose precondition has failed has no result.
 type Results string
 
 // BeginResults appends the beginning of the Results of a request to tile.

@@ -57,4 +57,8 @@ var (
 	Expiry = Feature{`the field property "ttl_ms"`, 6}
 	// ObservationTimes stores Write.observed_at_ms with the write.
 	ObservationTimes = Feature{"observedAtMs", 6}
+	// Claims is exclusive fields, with their records, lineage and reset.
+	Claims = Feature{`the field property "exclusive"`, 6}
+	// Checks is Write.check_only, whose result has no timestamp.
+	Checks = Feature{"checkOnly", 6}
 )

@@ -46,6 +46,7 @@ type State struct {
 	MaxOwnerEpoch uint64
 	Losses        Losses
 	Restore       Restore
+	ClaimsReset   ClaimsReset
 	// Tokens needs version.NamedTokens.
 	Tokens     *access.Set
 	AuditTrail AuditTrail

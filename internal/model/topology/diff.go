@@ -149,6 +149,8 @@ func (d *differ) compareFields() {
 			d.addRefusal("field %q: type changes, but stored values have the old type", name)
 		case previous.Modulus != next.Modulus:
 			d.addRefusal("field %q: modulus changes from %d to %d, but stored values use the old one", name, previous.Modulus, next.Modulus)
+		case previous.IsExclusive != next.IsExclusive:
+			d.addRefusal("field %q: exclusive changes, so two tiles could grant one claim meanwhile; add a field with a new name", name)
 		default:
 			d.ChangesFields = d.ChangesFields || *previous != *next
 			if previous.Merge != next.Merge {

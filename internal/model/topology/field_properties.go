@@ -23,6 +23,8 @@ func (s *FieldSpec) getTTL() time.Duration {
 	return time.Duration(*s.TTLMs) * time.Millisecond
 }
 
+func (s *FieldSpec) isExclusive() bool { return s.Exclusive != nil && *s.Exclusive }
+
 // CheckSupported refuses the properties that clusterVersion lacks. It includes a default that is spelt out, since any
 // unknown property makes a node of the previous release exit.
 func (s *FieldSpec) CheckSupported(clusterVersion version.Cluster) error {
@@ -31,6 +33,8 @@ func (s *FieldSpec) CheckSupported(clusterVersion version.Cluster) error {
 		return clusterVersion.Require(version.Readings)
 	case s.TTLMs != nil:
 		return clusterVersion.Require(version.Expiry)
+	case s.Exclusive != nil:
+		return clusterVersion.Require(version.Claims)
 	default:
 		return nil
 	}
@@ -39,6 +43,9 @@ func (s *FieldSpec) CheckSupported(clusterVersion version.Cluster) error {
 func (v *validator) checkReadingProperties(subject entry, field *FieldSpec) {
 	if field.Supersedes != "" && field.Supersedes != SupersedesAll && field.Supersedes != SupersedesOwn {
 		v.problems.add(subject, ".supersedes", "supersedes is %q, expected %q or %q", field.Supersedes, SupersedesAll, SupersedesOwn)
+	}
+	if field.isExclusive() && field.Supersedes == SupersedesOwn {
+		v.problems.add(subject, ".exclusive", `an exclusive field has one writer, so it cannot have "supersedes": %q`, SupersedesOwn)
 	}
 	if field.TTLMs != nil && (*field.TTLMs < 1 || *field.TTLMs > maxTTLMs) {
 		v.problems.add(subject, ".ttl_ms", "ttl_ms is %d, expected 1 to %d (ten years); omit it for no expiry", *field.TTLMs, maxTTLMs)

@@ -47,6 +47,7 @@ type FieldSpec struct {
 	Supersedes string  `json:"supersedes,omitempty" jsonschema:"What a write replaces: all that its tile holds (default), or only its own tile's reading."`
 	Tolerance  float64 `json:"tolerance,omitzero" jsonschema:"The spread of the tiles' readings up to which a cell is no conflict. Default 0."`
 	TTLMs      *int64  `json:"ttl_ms,omitempty" jsonschema:"The milliseconds after which a value is flagged as expired. Default never."`
+	Exclusive  *bool   `json:"exclusive,omitempty" jsonschema:"One tile of each strip commits all writes, so one of several racing claims wins. It cannot be changed."`
 }
 
 // TileSpec declares a tile and its owner.

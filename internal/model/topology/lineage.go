@@ -51,8 +51,9 @@ type StripLineage struct {
 	// Joins holds the revision that added each member to the existing strip.
 	Joins map[cell.TileID]uint64 `json:"joins,omitempty"`
 	// FoundersRevision is the highest entry of Joins that counts as Member.IsFounder.
-	FoundersRevision uint64         `json:"founders_revision,omitzero"`
-	FormerMembers    []FormerMember `json:"former_members,omitempty"`
+	FoundersRevision uint64            `json:"founders_revision,omitzero"`
+	FormerMembers    []FormerMember    `json:"former_members,omitempty"`
+	Decider          DeciderSuccession `json:"decider,omitzero"`
 }
 
 // getFoundersRevision allows for stored format 2, in which every member of a strip could have joined it.
@@ -109,6 +110,7 @@ func (t *Topology) WithLineage(lineage Lineage) (*Topology, error) {
 func (t *Topology) applyLineage(strip *Strip) {
 	lineage := t.Lineage.Strips[NewStripID(strip.Name)]
 	strip.ID = deriveID(NewStripID(strip.Name), lineage.Revision)
+	strip.DeciderSuccession = lineage.Decider
 	foundersRevision := lineage.getFoundersRevision(len(strip.Members))
 	for index := range strip.Members {
 		member := &strip.Members[index]

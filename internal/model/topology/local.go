@@ -132,6 +132,10 @@ type Field struct {
 	Tolerance     float64
 	// TTL is the age at which a value is flagged as expired, or 0.
 	TTL time.Duration
+	// IsExclusive lets only the Strip.Decider write.
+	IsExclusive bool
+	// Revision is the field's entry in Lineage.Fields.
+	Revision uint64
 }
 
 // FieldMaps holds the restriction maps that are not the identity, in the order of their fields' names.
@@ -190,6 +194,8 @@ type Strip struct {
 	Members []Member
 	// MemberIndexes gives each member's position in Members.
 	MemberIndexes map[cell.TileID]int
+	// DeciderSuccession says how the strip came to its Decider.
+	DeciderSuccession
 	// otherOrigins holds the former members, and the present ones whose Origin is not their Tile.
 	otherOrigins map[cell.TileID]*Member
 }

@@ -33,6 +33,7 @@ func (s FieldSpec) indexProperties() propertyValues {
 	values.addValue(", supersedes", s.Supersedes, s.Supersedes != SupersedesOwn)
 	values.addValue(", tolerance", s.Tolerance, s.Tolerance == 0)
 	values.addValue(", ttl_ms", s.getTTL(), s.TTLMs == nil)
+	values.addValue(", exclusive", true, !s.isExclusive())
 	return values
 }
 

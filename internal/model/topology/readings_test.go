@@ -59,6 +59,7 @@ func TestInvalidFieldPropertiesAreRefusedWithTheirCause(t *testing.T) {
 	for properties, expected := range map[string]string{
 		`"type": "number", "supersedes": "mine"`:                 `supersedes is "mine", expected "all" or "own"`,
 		`"type": "number", "supersedes": "own", "tolerance": -1`: "tolerance is -1, expected",
+		`"type": "text", "supersedes": "own", "exclusive": true`: "an exclusive field has one writer",
 		`"type": "number", "ttl_ms": 0`:                          "ttl_ms is 0, expected 1 to",
 		`"type": "number", "ttl_ms": 1e15`:                       "ttl_ms is 1000000000000000, expected 1 to",
 		`"type": "number", "tolerance": 1`:                       `a tolerance needs "supersedes": "own"`,

@@ -54,10 +54,7 @@ func (s *LocalStrip) AppendSiblings(siblings []cell.Sibling, field *Field, regis
 		sibling.ObservedAtMs, sibling.IsExpired = entry.ObservedAtMs, entry.IsExpired
 		if entry.Origin != own.Origin {
 			origin := s.FindOrigin(entry.Origin)
-			sibling.Origin = origin.Name
-			if entry.Value.Kind == cell.KindInteger {
-				sibling.Value = cell.NewInteger(origin.computeTransport(own, field).Apply(entry.Value.Integer(), field.Modulus))
-			}
+			sibling.Origin, sibling.Value = origin.Name, s.ImportValue(origin, field, entry.Value)
 		}
 		siblings = append(siblings, sibling)
 	}

@@ -35,6 +35,8 @@ func (t *Topology) ListMissingDefinitions(source *Topology) (problems []string) 
 			addProblem("field %q has another merge rule", expected.Name)
 		case actual.SupersedesOwn != expected.SupersedesOwn:
 			addProblem(`field %q has another "supersedes"`, expected.Name)
+		case actual.IsExclusive != expected.IsExclusive:
+			addProblem(`field %q has another "exclusive"`, expected.Name)
 		}
 	}
 	for _, tile := range source.File.Tiles {

@@ -17,6 +17,8 @@ type Succession struct {
 	OwnerEpochOffset uint64
 	// Time is the wall clock in Unix milliseconds.
 	Time uint64
+	// AbandonsWrites reports that the generation may go on without a complete Departure.
+	AbandonsWrites bool
 }
 
 // WholeTile is the strip of a Membership with which a controller of cluster version 5 asks a tile that it removes for the
@@ -79,7 +81,7 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 	var departure Departure
 	for id, record := range next.strips {
 		if step := newStripStep(t, next, record.name); step.hasRemainingMember() {
-			lineage.Strips[id] = step.deriveLineage(succession)
+			lineage.Strips[id] = step.deriveLineage(succession, next.File.Generation)
 			step.addDeparture(&departure)
 		} else {
 			lineage.Strips[id] = StripLineage{Revision: succession.Revision}
@@ -137,7 +139,7 @@ func (s stripStep) hasRemainingMember() bool {
 	return false
 }
 
-func (s stripStep) deriveLineage(succession Succession) StripLineage {
+func (s stripStep) deriveLineage(succession Succession, generation uint64) StripLineage {
 	lineage := s.previous.Lineage.Strips[NewStripID(s.name)]
 	lineage.FoundersRevision = lineage.getFoundersRevision(len(s.before))
 	joins := map[cell.TileID]uint64{}
@@ -148,6 +150,7 @@ func (s stripStep) deriveLineage(succession Succession) StripLineage {
 	if lineage.Joins = joins; len(anchors) == 0 {
 		return lineage
 	}
+	lineage.Decider = s.deriveDeciderSuccession(generation, succession.AbandonsWrites)
 	lineage.FormerMembers = s.listFormerMembers(lineage.FormerMembers, anchors)
 	return lineage
 }

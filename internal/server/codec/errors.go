@@ -57,6 +57,7 @@ func ConvertError(err error) *sheafv1.WriteError {
 	}
 	if failure, isNodeError := errors.AsType[*node.Error](err); isNodeError {
 		message.MinProducerStamp, message.ExpiryAgeMs = failure.Expiry.MinIssueTime, failure.Expiry.AgeMs
+		message.ForwardedClaim = failure.IsForwardedClaim
 	}
 	if refusal, isNotOwner := errors.AsType[*NotOwnerError](err); isNotOwner {
 		if message.NotOwner = true; refusal.Owner.Node != nil {

@@ -40,13 +40,16 @@ const (
 	tagWriteDelete       = 5<<3 | varintType
 	tagWritePrecondition = 6<<3 | bytesType
 	tagWriteObservedAt   = 100<<3 | varintType
+	tagWriteCheckOnly    = 101<<3 | varintType
 
-	tagRequestTile        = 1<<3 | bytesType
-	tagRequestWrites      = 2<<3 | bytesType
-	tagRequestProducer    = 3<<3 | bytesType
-	tagRequestSequence    = 4<<3 | varintType
-	tagRequestAfter       = 5<<3 | varintType
-	tagRequestPackedAfter = 5<<3 | bytesType
+	tagRequestTile           = 1<<3 | bytesType
+	tagRequestWrites         = 2<<3 | bytesType
+	tagRequestProducer       = 3<<3 | bytesType
+	tagRequestSequence       = 4<<3 | varintType
+	tagRequestAfter          = 5<<3 | varintType
+	tagRequestPackedAfter    = 5<<3 | bytesType
+	tagRequestExclusiveStrip = 100<<3 | bytesType
+	tagRequestDecidingTile   = 101<<3 | bytesType
 
 	tagResultVersion    = 1<<3 | bytesType
 	tagResultSupersedes = 2<<3 | bytesType

@@ -38,7 +38,7 @@ func HasWriteSequence(data []byte) bool {
 // If an earlier topology may have committed the request, it decodes all of it, and returns request.Refusal.
 func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteRequest) error {
 	// Fields may come in any order, so a first pass finds the tile and counts the writes.
-	var tileName, producer []byte
+	var tileName, producer, exclusiveStrip, decidingTile []byte
 	writeCount, hasSequence := 0, false
 	reader := fieldReader{remaining: data}
 	for reader.readField() {
@@ -49,6 +49,10 @@ func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteR
 			writeCount++
 		case tagRequestProducer:
 			producer = reader.bytes
+		case tagRequestExclusiveStrip:
+			exclusiveStrip = reader.bytes
+		case tagRequestDecidingTile:
+			decidingTile = reader.bytes
 		case tagRequestSequence:
 			request.Sequence, hasSequence = reader.scalar, true
 		case tagRequestAfter, tagRequestPackedAfter:
@@ -64,8 +68,19 @@ func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteR
 		return err
 	}
 	request.Producer = string(producer)
+	if len(decidingTile) > 0 && string(decidingTile) != string(tileName) {
+		if err := setClaimSource(local, request, tileName); err != nil {
+			return err
+		}
+		tileName = decidingTile
+	}
 	if request.Tile, err = resolveTile(local, tileName); err != nil {
 		return err
+	}
+	if len(exclusiveStrip) > 0 {
+		if request.ExclusiveStrip, err = resolveStrip(local, request.Tile, exclusiveStrip); err != nil && writeCount == 0 {
+			return err
+		}
 	}
 	switch {
 	case writeCount == 0 && !hasSequence:
@@ -107,6 +122,24 @@ func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteR
 	return nil
 }
 
+// setClaimSource keeps the producer of a forwarded claim apart from one with the same ID that writes to the deciding tile.
+func setClaimSource(local *topology.Local, request *node.WriteRequest, tileName []byte) error {
+	route, err := ResolveRoute(local, tileName)
+	if err != nil {
+		return err
+	}
+	request.Source = route.Tile
+	if request.Producer != "" {
+		request.Producer += " at " + route.Tile
+	}
+	return nil
+}
+
+// AppendDecidingTile turns an encoded sheaf.v1.WriteRequest into the claim that its tile forwards.
+func AppendDecidingTile(data []byte, tileName string) []byte {
+	return appendString(data, tagRequestDecidingTile, tileName)
+}
+
 // decodeWrite returns as mismatch a refusal that an earlier topology may not have given. write then has the names of its key.
 func decodeWrite(local *topology.Local, tile *topology.LocalTile, data []byte, write *node.Write) (mismatch *node.Error, _ error) {
 	var stripName, fieldName, keyName, precondition []byte
@@ -133,6 +166,8 @@ func decodeWrite(local *topology.Local, tile *topology.LocalTile, data []byte, w
 				return nil, newInvalidArgument("observedAtMs is %d, expected Unix milliseconds up to %d (the year 9999)", reader.scalar, maxObservedAtMs)
 			}
 			write.ObservedAtMs = reader.scalar
+		case tagWriteCheckOnly:
+			write.IsCheck = reader.scalar != 0
 		case tagWritePrecondition:
 			if write.HasPrecondition {
 				return nil, newInvalidArgument("precondition is set twice")
@@ -156,6 +191,12 @@ func decodeWrite(local *topology.Local, tile *topology.LocalTile, data []byte, w
 	}
 	if write.Precondition, err = decodePrecondition(write.Strip, precondition); err != nil {
 		return mismatch, err
+	}
+	if write.IsCheck {
+		if isDelete || hasValue || write.ObservedAtMs != 0 || !write.HasPrecondition {
+			return mismatch, newInvalidArgument("checkOnly needs a precondition, and excludes value, delete and observedAtMs")
+		}
+		return mismatch, nil
 	}
 	if isDelete == hasValue {
 		return mismatch, newInvalidArgument("exactly one of value and delete must be set")

@@ -17,13 +17,18 @@ func AppendWriteResults(buffer []byte, local *topology.Local, request *node.Writ
 		index++
 		var start int
 		buffer, start = beginMessage(buffer, tagResponseResults)
-		buffer = appendVersion(buffer, tagResultVersion, version.Timestamp, request.Tile.Name)
+		if version.Timestamp != 0 {
+			buffer = appendVersion(buffer, tagResultVersion, version.Timestamp, request.Tile.Name)
+		}
 		for _, predecessor := range predecessors {
 			buffer = appendVersion(buffer, tagResultSupersedes, predecessor.Timestamp, findOriginName(local, strip, predecessor.Origin))
 		}
 		buffer = endMessage(buffer, start)
 	}
 	buffer = appendVarint(buffer, tagResponseOutcome, uint64(sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED))
+	if request.Source != "" {
+		return buffer // The client would present the session to the tile that it has called.
+	}
 	return appendSession(buffer, local.Origin, request.Tile, request.Position)
 }
 

@@ -158,7 +158,7 @@ func (a *remoteAttempt) convertFailure(failure *sheafv1.WriteError, isRefused bo
 	_ = code.UnmarshalText([]byte(failure.Code)) // An unknown name leaves CodeUnknown.
 	return &node.Error{
 		Code: node.Code(code), IsRefused: isRefused || failure.NotOwner, IsNotOwner: failure.NotOwner, Message: failure.Message,
-		Expiry: producer.Expiry{MinIssueTime: failure.MinProducerStamp, AgeMs: failure.ExpiryAgeMs},
+		Expiry: producer.Expiry{MinIssueTime: failure.MinProducerStamp, AgeMs: failure.ExpiryAgeMs}, IsForwardedClaim: failure.ForwardedClaim,
 	}
 }
 

@@ -58,6 +58,27 @@ func (w *Write) SelectError(err error) error {
 	return w.unknownOutcome
 }
 
+// MapErrors replaces the errors that the write has recorded.
+func (w *Write) MapErrors(convert func(error) error) {
+	for _, err := range []*error{&w.Err, &w.unknownOutcome} {
+		if *err != nil {
+			*err = convert(*err)
+		}
+	}
+}
+
+// CheckOwnerAnswers returns a refusal unless the node that should own the tile answers a batch without writes. A write that is
+// sent to a silent node has an unknown outcome instead.
+func (c Call) CheckOwnerAnswers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.OwnerTimeout, errSilent)
+	defer cancel()
+	runLocally := func() (*sheafv1.ForwardWritesResponse, error) { return new(sheafv1.ForwardWritesResponse), nil }
+	if _, err := RelayUnary(ctx, c, c.writes, new(sheafv1.ForwardWritesRequest), runLocally); err != nil {
+		return &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: fmt.Sprintf("no owner is in reach: %v", err)}
+	}
+	return nil
+}
+
 // WriteHandler is this node's own ForwardWrites.
 type WriteHandler func(context.Context, *sheafv1.ForwardWritesRequest) (*sheafv1.ForwardWritesResponse, error)
 

@@ -83,6 +83,7 @@ var Routes = map[string]Requirement{
 	api.RestoreServiceGetRestoreTargetProcedure:  Admin,
 	api.RestoreServiceStepRestoreProcedure:       Admin,
 	api.RestoreServiceRestoreTileProcedure:       Admin,
+	api.ClaimServiceResetClaimsProcedure:         Admin,
 	api.AccessServiceCreateTokenProcedure:        Admin,
 	api.AccessServiceRevokeTokenProcedure:        Admin,
 	api.AccessServiceListTokensProcedure:         Admin,

@@ -81,6 +81,8 @@ type Statistics struct {
 	RevisionCount, RestoreCount, SavedRetryCount int
 	// ExpiredCount counts the expired values that replicas have synced.
 	ExpiredCount int
+	// ClaimCount counts the acknowledged writes of exclusive fields.
+	ClaimCount int
 }
 
 // Checker submits requests to a cluster and checks what comes back.

@@ -37,6 +37,7 @@ func (c *Checker) checkProvenance(tile string, history *keyHistory, register cel
 		return
 	}
 	history.verified[register] = true
+	c.checkOneHolder(tile, history, register)
 	for entry := range register.Entries() {
 		if !entry.IsLive() {
 			continue

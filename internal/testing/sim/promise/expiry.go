@@ -86,7 +86,7 @@ func (c *Checker) checkFailedPreconditionHasCause(request *Request, attempt *Att
 		})
 	}
 	isUnsupported := !c.isOrderedSince(attempt.start) && strings.Contains(attempt.Err.Message, "finalize-upgrade")
-	if !slices.ContainsFunc(request.Writes, hasCause) && !isUnsupported {
+	if !slices.ContainsFunc(request.Writes, hasCause) && len(request.Checks) == 0 && !isUnsupported {
 		c.cluster.Failf("freshness: %v has no precondition and the latest observations, but is refused: %v", request, attempt.Err)
 	}
 }

@@ -136,14 +136,14 @@ func hasMembership(tile *topology.LocalTile, strip *topology.Strip) bool {
 // lacks one, the latest generation decides. Later attempts go only to a node at which the names mean the same.
 func (c *Checker) bindRequest(request *Request) {
 	n, tile := c.getTile(request.Node, request.Tile)
-	local := n.Local
+	local, writes := n.Local, slices.Concat(request.Writes, request.Checks)
 	isUndefined := func(write *Write) bool {
 		return tile == nil || write.resolve(local, tile).Strip == nil || write.resolve(local, tile).Field == nil
 	}
-	if slices.ContainsFunc(request.Writes, isUndefined) {
+	if slices.ContainsFunc(writes, isUndefined) {
 		local, tile = c.getLatestDefinition(request.Tile)
 	}
-	for _, write := range request.Writes {
+	for _, write := range writes {
 		if !isUndefined(write) {
 			key := write.resolve(local, tile)
 			request.tileID, write.Key, write.origin, write.kind = tile.ID, c.makeKey(key), key.Strip.GetMember().Origin, key.Field.Type

@@ -25,6 +25,13 @@ func (c *Checker) isOwnVersion(write *Write, version cell.Version) bool {
 		slices.ContainsFunc(write.history.writesByVersion[version], func(other *Write) bool { return other.request.Tile == write.request.Tile })
 }
 
+// isLaterReading reports that w replaces earlier in every register, although its result need not lead there: another tile's
+// conditional write may have superseded earlier first, and a reading does not supersede that one.
+func (w *Write) isLaterReading(earlier *Write) bool {
+	return w.history.hasReadings && earlier.Version.Timestamp != 0 &&
+		w.Version.Origin == earlier.Version.Origin && w.Version.Timestamp > earlier.Version.Timestamp
+}
+
 // mayEndReading reports that some write may have left the origin of version without a live entry. Any other write
 // replaces that origin's reading with its next, or leaves it alone.
 func (k *keyHistory) mayEndReading(version cell.Version) bool {

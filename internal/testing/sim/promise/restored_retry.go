@@ -34,7 +34,7 @@ func (c *Checker) RetrySavedRequest(source *Checker, request *Request) {
 	savedLocal, savedTile := source.getLatestDefinition(request.Tile)
 	retry := source.resolveRequest(request, savedLocal, savedTile)
 	retry.Tile = tile
-	for index, write := range request.Writes {
+	for index, write := range slices.Concat(request.Writes, request.Checks) {
 		key := write.resolve(owner.Local, tile)
 		if key.Strip == nil || key.Field == nil {
 			return
@@ -62,6 +62,9 @@ func (c *Checker) checkSavedRetry(source *Checker, request *Request, results nod
 	}
 	for _, write := range request.Writes {
 		expected = append(expected, source.describeResult(write.Version, write.Supersedes))
+	}
+	for range request.Checks {
+		expected = append(expected, "0@"+request.Tile+" after []")
 	}
 	if !slices.Equal(actual, expected) {
 		c.cluster.Failf("P14: the retry of %v has the results %q, expected those of the saved cluster, %q", request, actual, expected)

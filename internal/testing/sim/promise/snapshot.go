@@ -206,7 +206,7 @@ func (s *savedSnapshot) includes(write *Write, isVisited map[*Write]bool) bool {
 		return true
 	}
 	return slices.ContainsFunc(write.history.writes, func(other *Write) bool {
-		return other.maySupersede(write) && s.includes(other, isVisited)
+		return (other.maySupersede(write) || other.isLaterReading(write)) && s.includes(other, isVisited)
 	})
 }
 

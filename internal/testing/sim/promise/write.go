@@ -56,10 +56,14 @@ func (w *Write) setVersion(version cell.Version) {
 
 // Request is an atomic group of writes. One with a Producer may be submitted several times.
 type Request struct {
-	Tile     string
-	Writes   []*Write
+	Tile   string
+	Writes []*Write
+	// Checks are preconditions on keys that the request leaves unchanged.
+	Checks   []*Write
 	Producer string
 	Sequence uint64
+	// Source, unless "", names the tile that has forwarded a claim to Tile.
+	Source string
 	// Node receives the next attempt. If it is nil, the tile's latest owner does.
 	Node *sim.Node
 
@@ -173,7 +177,8 @@ func (c *Checker) checkSequenceIsReused(request *Request) {
 	request.isRuledOut = true
 	if !slices.ContainsFunc(c.writes, func(write *Write) bool {
 		other := write.request
-		return other != request && other.Tile == request.Tile && other.Producer == request.Producer && other.Sequence == request.Sequence && other.mayTakeEffect()
+		return other != request && other.Tile == request.Tile && other.Producer == request.Producer && other.Sequence == request.Sequence &&
+			(other.mayTakeEffect() || other.mayHaveRefusalReceipt())
 	}) {
 		c.cluster.Failf("P2: %v is refused for reusing sequence %d, but no other request can have committed with it", request, request.Sequence)
 	}
@@ -183,6 +188,9 @@ func (c *Checker) registerWrites(request *Request) {
 	c.bindRequest(request)
 	c.recordSubmission(request)
 	request.tile = c.getTileHistory(request.tileID)
+	for _, check := range request.Checks {
+		check.request, check.history, check.HasPrecondition = request, c.getKey(check.Key), true
+	}
 	for _, write := range request.Writes {
 		write.request, write.history, write.serial = request, c.getKey(write.Key), len(c.writes)
 		write.value, write.returnedBefore = cell.Deleted, c.listReturnedVersions(write.history, request.Tile)
@@ -202,8 +210,8 @@ func (c *Checker) resolveRequest(request *Request, local *topology.Local, tile *
 	if tile == nil || tile.ID != request.tileID {
 		return nil
 	}
-	resolved := &node.WriteRequest{Tile: tile, Producer: request.Producer, Sequence: request.Sequence}
-	for _, write := range request.Writes {
+	resolved := &node.WriteRequest{Tile: tile, Producer: request.Producer, Sequence: request.Sequence, Source: request.Source}
+	for index, write := range slices.Concat(request.Writes, request.Checks) {
 		key := write.resolve(local, tile)
 		if key.Strip == nil || key.Field == nil || c.makeKey(key) != write.Key || key.Strip.GetMember().Origin != write.origin {
 			return nil
@@ -217,6 +225,7 @@ func (c *Checker) resolveRequest(request *Request, local *topology.Local, tile *
 		}
 		resolved.Writes = append(resolved.Writes, node.Write{
 			Key: key, Value: write.value, ObservedAtMs: write.ObservedAtMs, HasPrecondition: write.HasPrecondition, Precondition: precondition,
+			IsCheck: index >= len(request.Writes),
 		})
 	}
 	return resolved
@@ -244,7 +253,10 @@ func (c *Checker) recordAcknowledgement(request *Request, results node.WriteResu
 	isDuplicate, count := request.IsAcknowledged(), 0
 	for version, supersedes := range results.All() {
 		if count++; count > len(request.Writes) {
-			break
+			if version.Timestamp != 0 {
+				c.cluster.Failf("checks: %v has version %s for a check, expected none", request, c.formatVersion(version))
+			}
+			continue
 		}
 		write := request.Writes[count-1]
 		if version.Origin == request.tileID {
@@ -263,14 +275,15 @@ func (c *Checker) recordAcknowledgement(request *Request, results node.WriteResu
 			c.cluster.Tracef("client", "w%d has version %s and supersedes %d", write.serial, c.formatVersion(version), len(supersedes))
 		}
 	}
-	if count != len(request.Writes) {
-		c.cluster.Failf("%v has %d results, expected %d", request, count, len(request.Writes))
+	if expected := len(request.Writes) + len(request.Checks); count != expected {
+		c.cluster.Failf("%v has %d results, expected %d", request, count, expected)
 	}
 	if isDuplicate {
 		c.DuplicateCount++
 		return
 	}
 	request.acknowledgedAt = c.cluster.Now()
+	c.checkClaims(request)
 	c.recordCommit(request)
 	c.checkSynced(request)
 	c.checkNotReplaced(request)

@@ -111,7 +111,7 @@ func (p *probe) write() {
 		return
 	}
 	p.tile, p.waitReason = tile, "acknowledges no write"
-	key, owner := p.drawKey(p.tile), p.findOwner()
+	key, owner := p.drawOrdinaryKey(p.tile), p.findOwner()
 	if owner == nil {
 		p.cluster.Schedule(retryDelay, p.write)
 		return

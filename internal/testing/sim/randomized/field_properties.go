@@ -28,6 +28,9 @@ func (r *run) drawFields(seed uint64) []topology.FieldSpec {
 			drawn[index].TTLMs = new(pick[int64](random, 1, 300, 1000, maxTTL.Milliseconds()))
 		}
 	}
+	if field := &drawn[len(drawn)-1]; random.IntN(2) == 0 {
+		field.Supersedes, field.Exclusive = "", new(true)
+	}
 	return drawn
 }
 

@@ -85,6 +85,7 @@ func addResult(totals map[string]int, result Result) {
 		"starts": result.StartCount, "disk_losses": result.DiskLossCount, "generations": result.GenerationCount,
 		"acknowledged": result.AcknowledgedCount, "refused": result.RefusedCount, "aborted": result.AbortedCount,
 		"snapshots": result.SnapshotCount, "save_restarts": result.SaveRestartCount, "save_recopies": result.SaveRecopyCount,
+		"claims":          result.ClaimCount,
 		"expired":         result.ExpiredCount,
 		"refused_retries": result.RefusedRetryCount,
 		"unknown":         result.UnknownCount, "duplicates": result.DuplicateCount, "agreed": result.AgreedCount,

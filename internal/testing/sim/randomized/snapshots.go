@@ -50,7 +50,7 @@ func (r *run) delayPrefix(saver *sim.Saver, delay time.Duration) {
 	saver.HoldRequest = func(request node.LogRequest) bool { return request.Tile == tile.Name && r.cluster.Now() < end }
 	for index := range 12 {
 		r.scheduleWhileActive(delay*time.Duration(index+1)/13, func() {
-			write := &promise.Write{Key: r.drawKey(tile), IsDelete: true}
+			write := &promise.Write{Key: r.drawOrdinaryKey(tile), IsDelete: true}
 			if index >= 4 {
 				write = &promise.Write{Key: promise.Key{Strip: write.Strip, Field: textField, Name: "filler"}, TextSize: 1000}
 			}

@@ -138,16 +138,22 @@ func (r *run) drawRequest(tile *topology.LocalTile) *promise.Request {
 		}
 	}
 	if r.random.IntN(8) == 0 {
-		cells, _ := r.checker.Inspect(tile.Name, first.Strip)
-		first.HasPrecondition = true
-		for entry := range cells[r.checker.QualifyKey(first.Key)].Entries() {
-			if entry.IsLive() {
-				first.Precondition = append(first.Precondition, entry.Version)
-			}
-		}
+		r.setPrecondition(tile, first)
 	}
 	r.drawObservationTimes(request)
+	r.drawClaim(tile, request)
 	return request
+}
+
+// setPrecondition makes write expect what tile holds now.
+func (r *run) setPrecondition(tile *topology.LocalTile, write *promise.Write) {
+	cells, _ := r.checker.Inspect(tile.Name, write.Strip)
+	write.HasPrecondition, write.Precondition = true, nil
+	for entry := range cells[r.checker.QualifyKey(write.Key)].Entries() {
+		if entry.IsLive() {
+			write.Precondition = append(write.Precondition, entry.Version)
+		}
+	}
 }
 
 func (r *run) submitWrite(tile *topology.LocalTile) {
@@ -157,7 +163,8 @@ func (r *run) submitWrite(tile *topology.LocalTile) {
 		return
 	}
 	request.Producer = tile.Name + pick(r.random, "-p", "-q")
-	if r.random.IntN(2) == 0 {
+	// A tile keeps only its own two producers without an issue time for the whole run.
+	if request.Tile != tile.Name || r.random.IntN(2) == 0 {
 		// IssueTimes rise with the time, and some come from a clock that is behind.
 		issueTime := max(int64(r.cluster.Now()/(300*time.Millisecond))-pick[int64](r.random, 0, 0, 1, 10), 1)
 		request.Producer = fmt.Sprintf("@%d:%s", issueTime, request.Producer)
@@ -170,7 +177,9 @@ func (r *run) submitWrite(tile *topology.LocalTile) {
 		// A restarted producer reuses the sequence. The checker tells the two requests apart by a value.
 		reused := r.drawRequest(tile)
 		reused.Producer, reused.Sequence, reused.Writes[0].IsDelete = request.Producer, request.Sequence, false
-		r.scheduleWhileActive(r.drawFaultDuration(), func() { r.submitAttempt(reused, nil) })
+		if reused.Tile == request.Tile {
+			r.scheduleWhileActive(r.drawFaultDuration(), func() { r.submitAttempt(reused, nil) })
+		}
 	}
 	if r.random.IntN(6) == 0 {
 		// A duplicate arrives while the request is pending, or long after it.
@@ -184,6 +193,7 @@ func (r *run) submitWithRetries(request *promise.Request, isOutcomeUnknown bool)
 	r.submitAttempt(request, func(attempt *promise.Attempt) {
 		isOutcomeUnknown = isOutcomeUnknown || attempt.Outcome != promise.OutcomeRefused
 		isFinal := attempt.Err != nil && attempt.Err.Code != node.CodeUnavailable && attempt.Err.Code != node.CodeResourceExhausted
+		isFinal = isFinal || isMisrouted(attempt)
 		if attempt.Outcome == promise.OutcomeAcknowledged || isFinal || !isOutcomeUnknown || !r.checker.IsDefined(request) {
 			r.retryingCount--
 			return

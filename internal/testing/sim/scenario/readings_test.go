@@ -61,6 +61,7 @@ func TestFieldPropertiesAreRefusedBeforeTheFinalization(t *testing.T) {
 	s.startAll()
 	fields := []topology.FieldSpec{
 		readingField, {Name: "explicit", Type: "text", Supersedes: topology.SupersedesAll}, {Name: "brief", Type: "text", TTLMs: new(int64(1))},
+		claimField,
 	}
 	for _, field := range fields {
 		next := makeFieldLineFile(field)

@@ -1,0 +1,89 @@
+// Package claim decides whether a tile may commit the writes of exclusive fields on a strip.
+//
+// One member of each strip, topology.Strip.FindDecider, commits them all, and the others forward to it. Its log therefore orders
+// the writes of a key, and a precondition there is a compare-and-swap. Each write supersedes the one before with a higher
+// timestamp, also after a purge, so that timestamp is a fencing token. For a race on the strip of A and B:
+//
+//	client 1 -> A    claim(unwritten)      A commits it
+//	client 2 -> B    claim(unwritten)      B's owner sends it on, with its own name, whose coordinates the value has
+//	B -> A           claim(unwritten)      A refuses it, and commits that refusal under the producer's sequence
+//
+// The deciding tile changes only when it leaves the strip, which stops its writes and passes its cells to a neighbour. That need
+// not be the successor, which therefore takes over only once it holds a view of every member, and logs that it has.
+//
+// Four operations can lose a granted claim: a restore, an abandonment of the deciding tile, the recreation of its log, and an
+// accepted loss of its data. The holder may still act, so conditional claims are then refused until a clusterstate.ClaimsReset.
+// journal/decisions/exclusive-claims.md has the rejected alternatives.
+package claim
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// Authority holds what a tile's log says of its right to decide. The zero value is that of an empty log.
+type Authority struct {
+	// issueTimes holds the Watermark of each strip's stored.RecordTakeover, by its StoredID.
+	issueTimes map[topology.StripID]uint64
+	// lossRevision is the highest of a stored.RecordClaimsLost, or 0.
+	lossRevision uint64
+}
+
+// ApplyRecord applies a stored.RecordTakeover or a stored.RecordClaimsLost.
+func (a *Authority) ApplyRecord(record *stored.Record) {
+	if record.Type == stored.RecordClaimsLost {
+		a.lossRevision = max(a.lossRevision, record.Revision)
+		return
+	}
+	if a.issueTimes == nil {
+		a.issueTimes = map[topology.StripID]uint64{}
+	}
+	a.issueTimes[record.Strip] = max(a.issueTimes[record.Strip], record.Watermark)
+}
+
+// ListRewriteRecords returns the records with which a log rewrite restates the authority.
+func (a *Authority) ListRewriteRecords() (records []stored.Record) {
+	if a.lossRevision != 0 {
+		records = append(records, stored.Record{Type: stored.RecordClaimsLost, Revision: a.lossRevision})
+	}
+	for _, strip := range slices.Sorted(maps.Keys(a.issueTimes)) {
+		records = append(records, stored.Record{Type: stored.RecordTakeover, Strip: strip, Watermark: a.issueTimes[strip]})
+	}
+	return records
+}
+
+// IsDecider reports that the tile of strip is its deciding tile.
+func IsDecider(strip *topology.LocalStrip) bool { return strip.FindDecider() == strip.GetMember() }
+
+// NeedsTakeover reports that the tile has succeeded another as the deciding tile of strip, and may lack its claims.
+func (a *Authority) NeedsTakeover(strip *topology.LocalStrip) bool {
+	if strip.TakeoverGeneration == 0 {
+		return false
+	}
+	_, hasTakenOver := a.issueTimes[strip.GetMember().StoredID]
+	return !hasTakenOver && IsDecider(strip)
+}
+
+// GetTakeoverIssueTime returns the highest issue time of a producer whose claims an earlier deciding tile may have committed, or 0.
+func (a *Authority) GetTakeoverIssueTime(strip *topology.LocalStrip) uint64 {
+	return a.issueTimes[strip.GetMember().StoredID]
+}
+
+// DescribeLoss names the operation that may have lost claims of field on strip since the last reset, or returns "".
+func (a *Authority) DescribeLoss(state *clusterstate.State, strip *topology.LocalStrip, field *topology.Field) string {
+	reset, restoredTileRevision := state.ClaimsReset, state.Restore.TileRevision
+	switch {
+	case restoredTileRevision > max(field.Revision, reset.RestoredTileRevision):
+		return "the cluster was restored from a snapshot"
+	case strip.AbandonmentGeneration > reset.Generation:
+		return "its deciding tile was removed with --abandon-writes"
+	case a.lossRevision != 0 && a.lossRevision >= reset.Revision:
+		return "its deciding tile has lost its log or a part of it"
+	default:
+		return ""
+	}
+}

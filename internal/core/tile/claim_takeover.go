@@ -1,0 +1,85 @@
+package tile
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// takeoverInterval is the time between two checks of a takeover, during which the strip grants no claim.
+const takeoverInterval = 20 * time.Millisecond
+
+// claimTakeover logs what package claim needs to know of the tile's past.
+type claimTakeover struct {
+	// startedAt is the node time at which the owner epoch began, and so after the last claim of an earlier deciding tile.
+	startedAt time.Duration
+	// loss is nil unless its record has yet to commit.
+	loss         *stored.Record
+	pendingCount int
+	timer        timer.Timer
+}
+
+func (c *tileContent) loadClaimRecord(record *stored.Record) {
+	if record.Type == stored.RecordClaimsLost || c.section.StripsByStoredID[record.Strip] != nil {
+		c.authority.ApplyRecord(record)
+	}
+}
+
+func (t *ownedTile) startTakeover() {
+	h := t.host
+	t.takeover.startedAt = h.Clock.Now
+	h.Clock.Init(&t.takeover.timer, t.advanceTakeover)
+	if h.Logs.GetLog(t.section.ID).IsDataLossAccepted() && topology.HasExclusiveField(h.Installed.Local.Fields) {
+		t.takeover.loss = &stored.Record{Type: stored.RecordClaimsLost, Revision: h.Installed.State.Revision}
+		t.authority.ApplyRecord(t.takeover.loss)
+	}
+	for _, strip := range t.section.Strips {
+		if t.authority.NeedsTakeover(strip.LocalStrip) {
+			t.GetTree(strip).CollectAllViews()
+			t.purger.Schedule()
+		}
+	}
+	t.advanceTakeover()
+}
+
+func (t *ownedTile) advanceTakeover() {
+	mayAppend, isWaiting := t.takeover.pendingCount == 0 && t.CheckWritable() == nil, t.takeover.loss != nil
+	if mayAppend && t.takeover.loss != nil {
+		t.appendClaimRecord(t.takeover.loss)
+	}
+	for _, strip := range t.section.Strips {
+		if !t.authority.NeedsTakeover(strip.LocalStrip) {
+			continue
+		}
+		isWaiting = true
+		if mayAppend && t.holdsAllClaims(strip) {
+			issueTime := t.producers.ComputePresentIssueTime(t.host.Clock.Wall)
+			t.appendClaimRecord(&stored.Record{Type: stored.RecordTakeover, Strip: strip.StoredID, Watermark: issueTime})
+		}
+	}
+	if isWaiting {
+		t.takeover.timer.SetAfter(takeoverInterval)
+	}
+}
+
+// holdsAllClaims need not wait for the learned cells to be logged: a later owner refuses writes until it has them again (P4).
+func (t *ownedTile) holdsAllClaims(strip *section.Strip) bool {
+	return t.GetTree(strip).HasAllViews() && !t.purger.IsJoining(strip)
+}
+
+func (t *ownedTile) appendClaimRecord(record *stored.Record) {
+	t.takeover.pendingCount++
+	t.Append(record.Append(nil), finishFunc(func(err error) {
+		t.takeover.pendingCount--
+		if err != nil {
+			return
+		}
+		t.authority.ApplyRecord(record)
+		if record == t.takeover.loss {
+			t.takeover.loss = nil
+		}
+	}))
+}

@@ -1,0 +1,64 @@
+package promise
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// The writes of a key of an exclusive field form one sequence, whichever tiles were called:
+//
+//   - no tile shows two of them at once;
+//   - a write that begins after another's acknowledgement has a higher timestamp, which is the fencing token;
+//   - no write lies between a conditional one and its precondition, so a race has one winner.
+//
+// A check, on any field, must not pass on a precondition that its tile had replaced before it began.
+
+func (c *Checker) checkOneHolder(tile string, history *keyHistory, register cell.Register) {
+	if c.getField(history.Key).IsExclusive && register.Summarize().LiveCount > 1 {
+		c.cluster.Failf("claims: %s shows %s = %s, expected at most one holder", tile, history.Key, c.formatRegister(register))
+	}
+}
+
+// checkClaims runs at the first acknowledgement of request.
+func (c *Checker) checkClaims(request *Request) {
+	isEarlier := func(other *Write) bool { return other.request.acknowledgedAt < request.attempts[0].start }
+	for _, check := range request.Checks {
+		for _, other := range check.history.acknowledged {
+			if other.request.tileID == request.tileID && isEarlier(other) && check.isOutdatedBy(other) {
+				c.cluster.Failf("checks: %v has passed a check of %s for %v, although %v preceded it", request, check.Key, check.Precondition, other)
+			}
+		}
+	}
+	for _, write := range request.Writes {
+		if !c.getField(write.Key).IsExclusive {
+			continue
+		}
+		c.ClaimCount++
+		for _, other := range write.history.acknowledged {
+			first, second := other, write
+			if other.Version.Timestamp >= write.Version.Timestamp {
+				first, second = write, other
+			}
+			switch {
+			case other.request == request:
+			case first == write && (isEarlier(other) || other.Version.Timestamp == write.Version.Timestamp):
+				c.cluster.Failf("claims: %v has token %d, expected more than the %d of %v", write, write.Version.Timestamp, other.Version.Timestamp, other)
+			case second.isOutdatedBy(first):
+				c.cluster.Failf("claims: %v is granted on the precondition %v, although %v preceded it", second, second.Precondition, first)
+			}
+		}
+	}
+}
+
+// isOutdatedBy reports that the precondition of w cannot hold at a tile that has committed or received other.
+func (w *Write) isOutdatedBy(other *Write) bool {
+	isCurrent := func(version cell.Version) bool { return version.Timestamp >= other.Version.Timestamp }
+	return w.HasPrecondition && !slices.ContainsFunc(w.Precondition, isCurrent) && !w.history.mayBePurged(other.Version)
+}
+
+// mayHaveRefusalReceipt reports that r is a forwarded claim whose failed precondition may have used its sequence.
+func (r *Request) mayHaveRefusalReceipt() bool {
+	isConditional := func(write *Write) bool { return write.HasPrecondition || write.ObservedAtMs != 0 }
+	return r.Source != "" && (len(r.Checks) > 0 || slices.ContainsFunc(r.Writes, isConditional))
+}

@@ -1,0 +1,208 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+var claimField = topology.FieldSpec{Name: "holder", Type: "text", Exclusive: new(true)}
+
+func addClaimField(file *topology.File) *topology.File {
+	file.Fields = append(file.Fields, claimField)
+	return file
+}
+
+// claim is a conditional write of the field "holder" at tile.
+type claim struct {
+	tile, strip, key, producer string
+	precondition               []cell.Version
+}
+
+// tryClaim forwards c as the API server does, and returns the version of the grant.
+func (s uncheckedScenario) tryClaim(c claim) (granted cell.Version, err error) {
+	s.t.Helper()
+	for tile, source := c.tile, ""; ; {
+		owner, isDone := s.GetOwner(tile), false
+		key := resolveKey(owner, strings.Join([]string{tile, c.strip, claimField.Name, c.key}, "/"))
+		write := node.Write{Key: key, Value: cell.NewText(c.tile), HasPrecondition: true, Precondition: c.precondition}
+		request := &node.WriteRequest{Tile: key.Strip.Tile, Writes: []node.Write{write}, Source: source}
+		if c.producer != "" {
+			request.Producer, request.Sequence = c.producer, 1
+		}
+		request.Done = func(results node.WriteResults, failure error) {
+			isDone, err = true, failure
+			for result := range results.All() {
+				granted = cell.Version{Origin: topology.NewTileID(tile), Timestamp: result.Timestamp}
+			}
+		}
+		owner.Submit(func(machine *node.Node) { machine.Write(request) })
+		s.waitUntil("the claim to end", func() bool { return isDone })
+		refusal, _ := errors.AsType[*node.Error](err)
+		if refusal == nil || refusal.Decider == 0 {
+			return granted, err
+		}
+		tile, source = owner.Local.GetRoute(refusal.Decider).Tile, tile
+	}
+}
+
+func (s uncheckedScenario) requireGrant(c claim) cell.Version {
+	s.t.Helper()
+	granted, err := s.tryClaim(c)
+	s.require(err == nil, fmt.Sprintf("a grant of %+v, but the error is: %v", c, err))
+	return granted
+}
+
+func (s uncheckedScenario) requireRefusedClaim(c claim, code node.Code, text string) {
+	s.t.Helper()
+	_, err := s.tryClaim(c)
+	s.requireRefusalCode(err, code)
+	s.require(strings.Contains(err.Error(), text), fmt.Sprintf("a refusal with %q, but it is: %v", text, err))
+}
+
+func (s uncheckedScenario) resetClaims() {
+	s.t.Helper()
+	s.awaitOperation(s.Control(controller.Command{ResetClaimsAfter: s.State.Revision}))
+	s.RunFor(settleTime)
+}
+
+// requireGrantOnlyAfterReset also requires that the refusal outlasts the owner's process.
+func (s uncheckedScenario) requireGrantOnlyAfterReset(c claim) {
+	s.t.Helper()
+	s.requireRefusedClaim(c, node.CodeFailedPrecondition, "sheaf cluster reset-claims")
+	s.restartInTurn(s.GetOwner(c.tile).Name)
+	s.requireRefusedClaim(c, node.CodeFailedPrecondition, "sheaf cluster reset-claims")
+	s.resetClaims()
+	s.requireGrant(c)
+}
+
+func TestOneClaimWinsWhileTheTilesCannotGossip(t *testing.T) {
+	s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+	s.cutGossip("d")
+	first := s.requireGrant(claim{tile: "north", strip: "line", key: "k"})
+	for _, tile := range []string{"west", "east", "north"} {
+		s.requireRefusedClaim(claim{tile: tile, strip: "line", key: "k"}, node.CodeFailedPrecondition, "precondition")
+	}
+	second := s.requireGrant(claim{tile: "west", strip: "line", key: "k", precondition: []cell.Version{first}})
+	s.require(second.Timestamp > first.Timestamp, "a rising token")
+}
+
+func TestRefusalOfAForwardedClaimIsFinalForItsSequence(t *testing.T) {
+	s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+	s.requireGrant(claim{tile: "east", strip: "line", key: "k"})
+	loser := claim{tile: "west", strip: "line", key: "k", producer: "loser"}
+	s.requireRefusedClaim(loser, node.CodeFailedPrecondition, "precondition")
+	s.writeValue("east/line/holder/k", cell.Deleted)
+	s.RunFor(2 * time.Minute)
+	s.requireShownValue("east/line/holder/k", "absent")
+	s.requireRefusedClaim(loser, node.CodeFailedPrecondition, "precondition of sequence 1")
+}
+
+func TestAddedTileDoesNotDisplaceTheDecidingTile(t *testing.T) {
+	s := startUnchecked(t, addClaimField(makeWestFile(1)), 1)
+	s.applyFile(addClaimField(makeEastFile(2)))
+	granted := s.requireGrant(claim{tile: "east", strip: "line", key: "k"})
+	s.require(granted.Origin == topology.NewTileID("north"), "north to decide the claim")
+}
+
+// east passes its cells to west, but north succeeds it.
+func TestSuccessorDecidesOnlyWithTheClaimsOfTheDepartedTile(t *testing.T) {
+	s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+	partition := s.cutGossip("b")
+	winner := claim{tile: "west", strip: "line", key: "k", producer: "@1:winner"}
+	first := s.requireGrant(winner)
+	s.applyFile(addClaimField(makeWestFile(2)))
+	rival := claim{tile: "west", strip: "line", key: "k"}
+	s.requireRefusedClaim(rival, node.CodeUnavailable, "has become the deciding tile")
+	s.remove(partition)
+	s.RunFor(5 * settleTime)
+	s.requireRefusedClaim(rival, node.CodeFailedPrecondition, "precondition")
+	// The retry must not be told that its precondition has failed.
+	s.requireRefusedClaim(winner, node.CodeOutOfRange, "new deciding tile")
+
+	s.restartInTurn("b")
+	rival.precondition = []cell.Version{first}
+	s.require(s.requireGrant(rival).Timestamp > first.Timestamp, "a rising token")
+}
+
+func TestAbandonedDecidingTileBlocksClaims(t *testing.T) {
+	s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+	s.resetClaims()
+	s.cutGossip("d")
+	s.requireGrant(claim{tile: "west", strip: "line", key: "k"})
+	for _, n := range s.listNodes("def") {
+		n.Crash()
+	}
+	s.RunFor(settleTime)
+	s.applyAbandoning(addClaimField(makeWestFile(2)))
+	s.RunFor(5 * settleTime)
+	s.requireGrant(claim{tile: "west", strip: "west", key: "k"})
+	s.requireGrantOnlyAfterReset(claim{tile: "north", strip: "line", key: "k"})
+}
+
+func TestRecreatedDecidingTileBlocksClaims(t *testing.T) {
+	s := startUnchecked(t, addClaimField(makeGroupFile(1, "abc def", "first@a")), 1)
+	c := claim{tile: "first", strip: "first", key: "k"}
+	s.requireGrant(c)
+	for range 2 {
+		s.recreateLogs()
+		for range 50 {
+			s.writeValue("first/first/note/k", cell.NewText(strings.Repeat("rewrite the log", 10)))
+		}
+		s.RunFor(settleTime)
+		s.requireGrantOnlyAfterReset(c)
+	}
+}
+
+func TestAcceptedDataLossBlocksClaims(t *testing.T) {
+	s := startWithLaggingReplica(t)
+	s.startAndSettle("ab")
+	s.applyFile(addClaimField(makeGroupFile(2, "abc xyz", "first@a")))
+	s.wipeAndStart("ab")
+	s.require(len(s.acceptDataLoss("first")) == 1, "the acceptance to concern the tile")
+	s.requireRedundancy()
+	s.requireGrantOnlyAfterReset(claim{tile: "first", strip: "first", key: "k"})
+}
+
+func TestRestoredClusterBlocksClaims(t *testing.T) {
+	source, _, _, _ := startFieldLine(t, claimField, nil)
+	saved := source.saveCluster()
+	s := uncheckedScenario{startTarget(t, 1, nil, saved)}
+	s.resetClaims()
+	s.requireRestore(saved)
+	s.Hooks = sim.Hooks{}
+	s.requireGrantOnlyAfterReset(claim{tile: "b", strip: "line", key: "k"})
+}
+
+func TestCheckGuardsAWriteOfAnotherKey(t *testing.T) {
+	s := newScenario(t, makeFieldLineFile(), 1, nil)
+	s.Options.ClusterVersion = version.Lowest
+	s.startAll()
+	a, guard := s.Nodes[0], promise.Key{Strip: "line", Field: "note", Name: "guard"}
+	submit := func(expected promise.Outcome, precondition ...cell.Version) *promise.Attempt {
+		request := makeRequest(a, promise.Key{Strip: "a", Field: "note", Name: "guarded"})
+		request.Checks = []*promise.Write{{Key: guard, Precondition: precondition}}
+		attempt := s.checker.SubmitWrite(request, nil)
+		s.requireOutcome(attempt, expected)
+		return attempt
+	}
+	s.require(strings.Contains(submit(promise.OutcomeRefused).Err.Message, "finalize-upgrade"), "the message of the version gate")
+	s.finalizeUpgrade()
+	submit(promise.OutcomeAcknowledged)
+	first := s.commit(a, guard)
+	submit(promise.OutcomeRefused)
+	submit(promise.OutcomeAcknowledged, first.Version)
+	s.requireLive(a, guard, first)
+	s.commit(a, guard)
+	submit(promise.OutcomeRefused, first.Version)
+}

@@ -4,7 +4,6 @@ package knownbugs
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -61,19 +60,6 @@ func (c simulatedCluster) describeLatePurges(tile string) string {
 		return fmt.Sprintf("%d of %d deleted keys were listed for over %v", lateCount, deleteCount, maxListedDuration)
 	}
 	return ""
-}
-
-// simulatePurgeAfterBulkWrite has the trigger that the deleting tile has just written 16 MB to the strip.
-func simulatePurgeAfterBulkWrite(t *testing.T, hasTrigger bool) string {
-	c := startDelayedLine(t, 2)
-	for batch := 0; hasTrigger && batch < 160; batch++ {
-		writes := make([]node.Write, 100)
-		for index := range writes {
-			writes[index] = node.Write{Key: c.resolveSharedKey("t0", fmt.Sprint(batch, "-", index)), Value: cell.NewText(strings.Repeat("x", 1000))}
-		}
-		c.commitBatch("t0", writes...)
-	}
-	return c.describeLatePurges("t0")
 }
 
 // simulatePurgeOnLongStrip deletes at the middle tile. The trigger is a line of 240 tiles instead of 20.

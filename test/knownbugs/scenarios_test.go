@@ -11,7 +11,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // withControl returns a simulation that requires simulate to pass without its trigger, and then runs it with the trigger.
@@ -48,32 +47,6 @@ func simulateRemovalDuringMove(t *testing.T, hasTrigger bool) string {
 	addition := c.beginApply(makeTopology(t, 3, groups, "other@a", "depot@b"))
 	if !c.RunUntil(5*time.Minute, func() bool { return addition.IsDone }) || addition.Err != nil {
 		return fmt.Sprintf("adding the name again returned %v, with the progress %+v", addition.Err, addition.Progress)
-	}
-	return ""
-}
-
-// simulateRecalibration expects writes to continue while a strip's map changes. The trigger is that east has just written 10 MB instead of 1.
-func simulateRecalibration(t *testing.T, hasTrigger bool) string {
-	entries := []string{"west@a", "east@d", "west-east"}
-	c := startCluster(t, "abc def", entries...)
-	if c.writeLargeCells("east", sharedStrip, 20); hasTrigger {
-		c.writeLargeCells("east", sharedStrip, 200)
-	}
-	if result := c.readOverlap("west", "west-east"); result.Status != node.StatusAgreed {
-		t.Fatalf("the overlap is unsettled before the change: %v", result.Reason)
-	}
-	file := makeFile(2, "abc def", entries...)
-	file.Overlaps[0].Strips[0].Maps = map[string][]topology.MapSpec{"position": {{}, {Offset: 1}}}
-	change := c.beginApply(compileFile(t, file))
-	defer c.awaitOperation(change)
-	// A client repeats the writes that a short reload refuses.
-	const maxPause = time.Second
-	for committedAt, deadline := c.Now(), c.Now()+10*time.Second; c.Now() < deadline; c.RunFor(10 * time.Millisecond) {
-		if failure := c.describeWriteFailure(textWrite{tile: "west", strip: sharedStrip, key: "k"}); failure == "" {
-			committedAt = c.Now()
-		} else if c.Now()-committedAt > maxPause {
-			return fmt.Sprintf("%v after the last commit, %s", c.Now()-committedAt, failure)
-		}
 	}
 	return ""
 }

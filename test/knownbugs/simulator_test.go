@@ -13,20 +13,18 @@ import (
 
 // simulationsByName holds the cases that use the simulator or a mock node. Each returns a description of its failure, or "" if it passes.
 var simulationsByName = map[string]func(t *testing.T) string{
-	"heal_on_capped_links":             simulateHealOnCappedLinks,
-	"removal_during_move":              withControl(simulateRemovalDuringMove),
-	"recalibration_after_large_writes": withControl(simulateRecalibration),
-	"finalization_without_writer":      withControl(simulateFinalizationWithoutWriter),
-	"new_owner_cut_off":                withControl(simulateNewOwnerCutOff),
-	"absent_witness":                   withControl(simulateAbsentWitness),
-	"site_loss_after_addition":         withControl(simulateSiteLossAfterAddition),
-	"restarts_without_controller":      withControl(simulateRestartsWithoutController),
-	"join_after_abandonment":           withControl(simulateJoinAfterAbandonment),
-	"purge_after_bulk_write":           withControl(simulatePurgeAfterBulkWrite),
-	"purge_on_long_strip":              withControl(simulatePurgeOnLongStrip),
-	"revert_with_memory":               withControl(simulateRevertWithMemory),
-	"loss_during_upgrade":              withControl(simulateLossDuringUpgrade),
-	"large_write_to_silent_node":       simulateLargeWriteToSilentNode,
+	"heal_on_capped_links":        simulateHealOnCappedLinks,
+	"removal_during_move":         withControl(simulateRemovalDuringMove),
+	"finalization_without_writer": withControl(simulateFinalizationWithoutWriter),
+	"new_owner_cut_off":           withControl(simulateNewOwnerCutOff),
+	"absent_witness":              withControl(simulateAbsentWitness),
+	"site_loss_after_addition":    withControl(simulateSiteLossAfterAddition),
+	"restarts_without_controller": withControl(simulateRestartsWithoutController),
+	"join_after_abandonment":      withControl(simulateJoinAfterAbandonment),
+	"purge_on_long_strip":         withControl(simulatePurgeOnLongStrip),
+	"revert_with_memory":          withControl(simulateRevertWithMemory),
+	"loss_during_upgrade":         withControl(simulateLossDuringUpgrade),
+	"large_write_to_silent_node":  simulateLargeWriteToSilentNode,
 }
 
 func simulateHealOnCappedLinks(t *testing.T) string {

@@ -28,6 +28,16 @@ var memoryMutations = []mutation{
 		"TestDefinitionIsInstalledWithinTheMemoryLimit",
 	},
 	{
+		"unlogged-cells-without-bound", "A tile shows any amount of a neighbour's cells before it logs them", "internal/core/tile/settings.go",
+		" defaultMaxUnloggedBytes,", " 1 << 30,",
+		"TestPlannedChangeRefusesNoWriteWhileTheNeighbourOutrunsTheLogging",
+	},
+	{
+		"bulk-message-in-one-record", "A large message that must commit first is one record", "internal/core/tile/bulk_learning.go",
+		"case !t.needsParts(updates):", "case true:",
+		"TestBacklogThatCommitsFirstAbortsNoWriteOnASlowLink",
+	},
+	{
 		"repair-ignores-memory", "A repair chooses a node on which the log does not fit", "internal/core/controller/memory.go",
 		"return byteCount == 0 || byteCount <= n.spareBytes", "return true",
 		"TestBackupWithoutMemoryIsRepairedOnANodeWhereItsLogFits",

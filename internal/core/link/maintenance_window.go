@@ -28,6 +28,9 @@ func (w *MaintenanceWindow) AcquireBytes(byteCount uint64, now time.Duration) ui
 	return byteCount
 }
 
+// CancelBytes returns a result of AcquireBytes that nothing has used.
+func (w *MaintenanceWindow) CancelBytes(byteCount uint64) { w.pendingBytes -= byteCount }
+
 // ReleaseBytes returns a result of AcquireBytes, whose commit took queueDelay longer than the fastest comparable one.
 func (w *MaintenanceWindow) ReleaseBytes(byteCount uint64, queueDelay, now time.Duration) {
 	if byteCount == 0 {

@@ -71,9 +71,6 @@ func (s *ownedState) PrepareHandover() {}
 // PrepareHeartbeat implements replication.StateMachine.
 func (s *ownedState) PrepareHeartbeat() {}
 
-// DelayHandover implements replication.StateMachine.
-func (s *ownedState) DelayHandover() bool { return false }
-
 // Control submits a command.
 func (n *Node) Control(request *ControlRequest) {
 	if n.controller == nil {

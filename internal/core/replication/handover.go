@@ -82,7 +82,7 @@ func (o *Owner) beginHandoverIfDue() bool {
 	if !isReturn && !isEvacuation && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted {
 		return false
 	}
-	if !h.isLeaving && o.machine.DelayHandover() || !o.prepareSuccessor(successor) || !h.acquireHandoverSlot(o.log) {
+	if !o.prepareSuccessor(successor) || !h.acquireHandoverSlot(o.log) {
 		return false
 	}
 	successor.markDue()
@@ -151,13 +151,6 @@ func (h *Host) releaseHandoverSlot(l *Log) {
 
 func (o *Owner) continueHandover() {
 	deadline := o.log.handoverBeganAt + handoverTimeout
-	if o.pending.Len() == 0 && o.successor == nil && o.host.Clock.Now < deadline {
-		// A strip that stays open needs the neighbour, whose own reload may take seconds. Each step follows the commit of
-		// the previous one, so a slow link gets none.
-		o.phase = ownerServing
-		o.machine.PrepareHandover()
-		o.phase = ownerHandingOver
-	}
 	switch {
 	case o.pending.Len() == 0 && o.successor == nil:
 		o.resign(o.host.Topology.Self)

@@ -220,7 +220,6 @@ func (n *testNode) Activate(owner *Owner) { n.owner = owner }
 func (n *testNode) Deactivate()           { n.owner = nil }
 func (n *testNode) PrepareSend(bool)      {}
 func (n *testNode) PrepareHeartbeat()     {}
-func (n *testNode) DelayHandover() bool   { return false }
 func (n *testNode) PrepareHandover()      {}
 
 func (n *testNode) HandleFork(peer *topology.Peer, _ bool) {

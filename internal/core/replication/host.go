@@ -36,9 +36,7 @@ type StateMachine interface {
 	PrepareSend(hasRecords bool)
 	// PrepareHeartbeat may call Append. The records then leave in place of a heartbeat.
 	PrepareHeartbeat()
-	// DelayHandover reports that a planned handover to another node should wait. It is called again at each review, and must not call Append.
-	DelayHandover() bool
-	// PrepareHandover may call Append for the last time. A reload calls it again whenever those records have committed within handoverTimeout.
+	// PrepareHandover may call Append for the last time.
 	PrepareHandover()
 	// Deactivate follows Activate. Every pending record and confirmation then fails.
 	Deactivate()

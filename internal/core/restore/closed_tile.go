@@ -74,9 +74,6 @@ func (t *ClosedTile) PrepareSend(bool) {}
 // PrepareHeartbeat implements replication.StateMachine.
 func (t *ClosedTile) PrepareHeartbeat() {}
 
-// DelayHandover implements replication.StateMachine.
-func (t *ClosedTile) DelayHandover() bool { return false }
-
 // PrepareHandover implements replication.StateMachine.
 func (t *ClosedTile) PrepareHandover() {}
 

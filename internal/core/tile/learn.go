@@ -11,11 +11,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// Learn implements agreement.Owner.
-func (t *ownedTile) Learn(source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func()) {
-	t.learn(source, updates, groups, done)
-}
-
 // learn reports whether it has accepted the updates. source is nil for a broadcast. It waits for a cell that is already on its
 // way instead of logging it again: on a watched wide strip, the broadcast and each overlap's round deliver the same cell.
 func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func()) bool {
@@ -42,20 +37,30 @@ func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, 
 
 func isWide(strip *section.Strip) bool { return len(strip.Members) >= gossip.MinWideStripSize }
 
+// prepareChange reports whether update changes its cell, and returns it as the log should hold it.
+func prepareChange(update section.Update) (change section.Update, isChange bool) {
+	update.Resolve()
+	joined := update.GetJoined()
+	if joined == update.Cell.Register() {
+		return update, false
+	}
+	// A log rewrite may trim the record of the floor, so each later record must hold no write that it has removed.
+	if joined.GetFloor() != 0 {
+		update.Register = joined
+	}
+	if isWide(update.Cell.Strip) && !update.Cell.IsUnlogged {
+		update.Register = update.OmitKnown()
+	}
+	return update, true
+}
+
 // admitUpdates calls done at once if the tile may show every change, and otherwise after their commit.
 func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func()) bool {
 	h, needsCommit, hasWideChange := t.host, false, false
 	changed := h.changedUpdates[:0]
 	for update := range section.PrefetchUpdates(updates) {
-		update.Resolve()
-		if strip, joined := update.Cell.Strip, update.GetJoined(); joined != update.Cell.Register() {
-			// A log rewrite may trim the record of the floor, so each later record must hold no write that it has removed.
-			if joined.GetFloor() != 0 {
-				update.Register = joined
-			}
-			if isWide(strip) && !update.Cell.IsUnlogged {
-				update.Register = update.OmitKnown()
-			}
+		if update, isChange := prepareChange(update); isChange {
+			strip := update.Cell.Strip
 			mayShow := t.mayShow(update, source)
 			if !isWide(strip) || mayShow && source.HasShortTimeout() {
 				t.strips[strip.Index].learnedAt = h.Clock.Now
@@ -65,6 +70,7 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 	}
 	h.changedUpdates = changed
 	defer clear(changed)
+	needsCommit = needsCommit || !t.hasRoomForUnlogged(changed)
 	// A neighbour repeats an update that is dropped here, but a broadcast may have been acknowledged.
 	if (needsCommit || hasWideChange) && (t.CheckWritable() != nil || slices.ContainsFunc(changed, t.purger.MayBeDead)) ||
 		t.lacksMemoryToLearn(changed) {

@@ -14,8 +14,12 @@ import (
 // is idle, its neighbour is silent or the tile is handed over, the owner logs the remaining cells and seals
 // the strip. The next owner then needs no neighbour before it accepts writes; see stale_strips.go.
 //
-// The rejected alternative commits each learned cell before showing it. That adds a round trip and two
-// fsyncs to every write (journal/learned-cells.md). Sealed strips and broadcasts work that way.
+// Committing each learned cell before showing it adds a round trip and two fsyncs to every write (journal/learned-cells.md).
+// Sealed strips and broadcasts work that way, and so does every message that would take the unlogged cells beyond
+// Settings.MaxUnloggedBytes. The neighbour's next message then waits for that commit; see bulk_learning.go.
+//
+// Invariant: one record can log all unlogged cells, unless an abort has returned some. So every handover seals the
+// strips at once, a watermark waits for little, and a failover has little to fetch again.
 
 const (
 	// minLogInterval lets a busy key enter the log once for many writes.
@@ -26,8 +30,10 @@ const (
 	// stepPauseFactor is the pause after such a record, in units of its commit time. It leaves the link time for
 	// the secondary's copy and for the clients' records.
 	stepPauseFactor = 2
-	// maxSealBytes bounds what a handover waits for. With more, the strips stay open, unless a reload has time for further records.
-	maxSealBytes = 256 << 10
+	// maxSealBytes bounds the record of a handover. It covers the default of Settings.MaxUnloggedBytes, and a step that an abort has returned.
+	maxSealBytes = defaultMaxUnloggedBytes + maxLogStepBytes
+	// storedCellOverheadBytes bounds a cell's record beyond its key and its register.
+	storedCellOverheadBytes = 18
 	// sealInterval is how often a tile that is written looks for strips to seal. One that is not waits for
 	// logInterval, and then spends a commit on that and on its learned cells.
 	sealInterval = 500 * time.Millisecond
@@ -56,8 +62,9 @@ type learnedLog struct {
 	// isDraining reports that more cells wait for the next step.
 	isDraining    bool
 	isHandingOver bool
-	handoverDelay handoverDelay
-	logTimer      timer.Timer
+	// bulkMessages is in order of arrival. A part of the first waits for its commit.
+	bulkMessages []*bulkMessage
+	logTimer     timer.Timer
 	// probeTimer is armed while a wide strip is open.
 	probeTimer timer.Timer
 }
@@ -98,13 +105,39 @@ func (t *ownedTile) probeOpenNeighbours() {
 
 func (t *ownedTile) isClosing() bool { return t.isHandingOver || t.host.isLeaving }
 
-// estimateUnloggedBytes allows for the stored ID of the strip, which is longer than that in a message.
-func estimateUnloggedBytes(c *section.Cell) int { return 18 + len(c.Key) + len(c.Register()) }
+func estimateUnloggedBytes(c *section.Cell) int {
+	return storedCellOverheadBytes + len(c.Key) + len(c.Register())
+}
+
+// estimateAddedUnloggedBytes returns an upper bound of what showing updates at once would add to unloggedBytes.
+func estimateAddedUnloggedBytes(updates []section.Update) (byteCount int) {
+	for index := range updates {
+		c := updates[index].Cell
+		if isWide(c.Strip) {
+			continue
+		}
+		byteCount += len(updates[index].Register)
+		if !c.IsUnlogged {
+			byteCount += estimateUnloggedBytes(c)
+		}
+	}
+	return byteCount
+}
+
+// hasRoomForUnlogged reports that the tile may show changes before it logs them.
+func (t *ownedTile) hasRoomForUnlogged(changes []section.Update) bool {
+	addedBytes := estimateAddedUnloggedBytes(changes)
+	return addedBytes == 0 || t.unloggedBytes+addedBytes <= t.host.MaxUnloggedBytes
+}
 
 // markLearned queues the cell of update, which the tile is about to show.
 func (t *ownedTile) markLearned(update section.Update) {
 	t.markUnlogged(update.Cell)
 	t.unloggedBytes += len(update.GetJoined()) - len(update.Cell.Register())
+	// Logging from half of the limit on usually spares the later messages their commit.
+	if t.unloggedBytes > t.host.MaxUnloggedBytes/2 && !t.isDraining && !t.host.HasColdBackups {
+		t.logTimer.SetNoLaterThan(t.host.Clock.Now)
+	}
 }
 
 func (t *ownedTile) markUnlogged(c *section.Cell) {
@@ -192,7 +225,7 @@ func (t *ownedTile) sealStrips() {
 	t.appendAbortedCells()
 	if t.sealedAt = t.host.Clock.Now; t.isClosing() || t.departure.isPending() {
 		t.logLearnedCells(maxSealBytes, true)
-	} else if !t.host.HasColdBackups || t.sealedAt < t.handoverDelay.expiresAt || slices.ContainsFunc(t.section.Strips, t.shouldSeal) {
+	} else if !t.host.HasColdBackups || slices.ContainsFunc(t.section.Strips, t.shouldSeal) {
 		t.logLearnedCells(maxLogStepBytes, true)
 	}
 	for _, strip := range t.section.Strips {

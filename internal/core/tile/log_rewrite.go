@@ -117,7 +117,7 @@ func (s *logRewriter) advance() {
 	case s.isStepPending || !s.isRunning && !s.isDue() || s.tile.CheckWritable() != nil:
 	case s.isRunning:
 		s.takeStep()
-	default:
+	case !s.tile.hasUnjoinedParts():
 		s.begin()
 	}
 }

@@ -4,6 +4,9 @@ import (
 	"time"
 )
 
+// defaultMaxUnloggedBytes is one append, which every supported link commits in time.
+const defaultMaxUnloggedBytes = 256 << 10
+
 // Settings holds the settings of a node's tiles. Start from NewSettings.
 type Settings struct {
 	// HasColdBackups logs the cells that a tile learns only when their strip is sealed. It saves log bytes and
@@ -32,6 +35,8 @@ type Settings struct {
 	// MinRewriteBytes is the length of a tile's log below which its owner does not rewrite it. A larger value
 	// saves traffic and costs memory on the owner and both backups.
 	MinRewriteBytes int
+	// MaxUnloggedBytes bounds the cells of its neighbours that a tile shows before it has logged them. Only tests lower it.
+	MaxUnloggedBytes int
 }
 
 // NewSettings returns the default settings.
@@ -43,5 +48,6 @@ func NewSettings() Settings {
 		PurgeDelay:        20 * time.Second,
 		LargeCellCount:    2000,
 		MinRewriteBytes:   128 << 10,
+		MaxUnloggedBytes:  defaultMaxUnloggedBytes,
 	}
 }

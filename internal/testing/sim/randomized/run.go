@@ -191,6 +191,10 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		if options.Seed%3 != 0 {
 			config.LargeCellCount, config.MinPreloadBytes = 0, 0
 		}
+		// A seventh of the seeds have so little room for unlogged cells that messages commit first, and in parts.
+		if options.Seed%7 == 0 {
+			config.MaxUnloggedBytes = 400
+		}
 		// A node with many cores has more appends in flight.
 		if options.Seed%2 == 0 {
 			config.CoreCount = 8

@@ -141,13 +141,20 @@ func TestRewriteKeepsStripOpen(t *testing.T) {
 	s.requireConvergence()
 }
 
-// The learned cells take the link several commit timeouts, and cannot be compressed.
+// permitUnloggedMegabyte lets the queue of learned cells take the link several commit timeouts. They cannot be compressed.
+func permitUnloggedMegabyte(config *node.Config) {
+	config.MinRewriteBytes, config.MaxUnloggedBytes = noLogRewrites, 4<<20
+}
+
 func TestLoggingLearnedCellsAbortsNoWriteOnASlowLink(t *testing.T) {
-	startUncheckedLine(t, noLogRewrites).requireNoFailedWriteOnSlowLink()
+	startConfiguredLine(t, permitUnloggedMegabyte).requireNoFailedWriteOnSlowLink()
 }
 
 func TestBalancingAbortsNoWriteOnASlowLink(t *testing.T) {
-	s := startConfiguredLine(t, func(config *node.Config) { config.MinRewriteBytes, config.DisableBalancing = noLogRewrites, false })
+	s := startConfiguredLine(t, func(config *node.Config) {
+		permitUnloggedMegabyte(config)
+		config.DisableBalancing = false
+	})
 	replicas := s.ListReplicas("c")
 	s.requireNoFailedWriteOnSlowLink()
 	s.require(!slices.Equal(s.ListReplicas("c"), replicas), "the balancer to move a replica of c")

@@ -9,7 +9,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
@@ -22,7 +24,7 @@ func makeBorderBatch(keyCount int) *promise.Request {
 	return batch
 }
 
-// showUnloggedBatch makes c show 1 MB of cells of f that are not in its log, and returns the last write.
+// showUnloggedBatch makes c show 1 MB of cells of f, the last of which is not in its log, and returns that write.
 func (s line) showUnloggedBatch() *promise.Write {
 	s.t.Helper()
 	s.awaitWrite(s.c, s.commit(s.f, borderKey))
@@ -34,7 +36,7 @@ func (s line) showUnloggedBatch() *promise.Write {
 }
 
 // The cut overlap stands for a neighbour that is still reloading, so only the seal lets c accept writes.
-func TestReloadSealsAStripWhoseUnloggedCellsNeedSeveralRecords(t *testing.T) {
+func TestReloadSealsAStripAfterABulkWrite(t *testing.T) {
 	s := startLine(t, "m-f", noLogRewrites)
 	shown := s.showUnloggedBatch()
 	cut := intercept[wire.Exchange](s.scenario, nil, nil)
@@ -82,7 +84,7 @@ func (s line) beginMoveOfC() {
 }
 
 // The cut overlap stands for a transfer of the cells that outlasts maxDeferDuration.
-func TestMoveWaitsUntilTheHandoverCanSealTheStrips(t *testing.T) {
+func TestHandoverSealsAStripAfterABulkWrite(t *testing.T) {
 	for _, hasColdBackups := range []bool{false, true} {
 		s := newLine(newScenario(t, makeLineFile("m-f"), 1, func(config *node.Config) { config.HasColdBackups = hasColdBackups }))
 		s.startAll()
@@ -96,7 +98,7 @@ func TestMoveWaitsUntilTheHandoverCanSealTheStrips(t *testing.T) {
 	}
 }
 
-func TestMoveDoesNotWaitForABacklogThatStays(t *testing.T) {
+func TestMoveEndsWhileTheNeighbourKeepsWriting(t *testing.T) {
 	s := startLine(t, "m-f", noLogRewrites)
 	s.showUnloggedBatch()
 	s.beginMoveOfC()
@@ -105,4 +107,70 @@ func TestMoveDoesNotWaitForABacklogThatStays(t *testing.T) {
 		s.requireOutcome(s.checker.SubmitWrite(makeBorderBatch(1000), nil), promise.OutcomeAcknowledged)
 	}
 	s.requireConvergence()
+}
+
+// startDistantBorder returns the tiles west and east with a strip "border", on round trips of 30 ms.
+func startDistantBorder(t *testing.T) uncheckedScenario {
+	s := startUnchecked(t, addOverlaps(makeGroupFile(1, "abc def", "west@a", "east@d"), "border", "west-east"), 1)
+	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 15 * time.Millisecond}
+	s.RunFor(settleTime)
+	return s
+}
+
+// Each change of owner would leave the strip open if more were unlogged than its one record takes.
+func TestPlannedChangeRefusesNoWriteWhileTheNeighbourOutrunsTheLogging(t *testing.T) {
+	recalibrated := addOverlaps(makeGroupFile(2, "abc def", "west@a", "east@d"), "border", "west-east")
+	recalibrated.Overlaps[0].Strips[0].Maps = map[string][]topology.MapSpec{"peak": {{}, {Offset: 1}}}
+	for name, change := range map[string]func(uncheckedScenario){
+		"move":          func(s uncheckedScenario) { s.beginTileMove("west", "b") },
+		"shutdown":      func(s uncheckedScenario) { s.GetNode("a").Leave(func() {}) },
+		"recalibration": func(s uncheckedScenario) { s.beginApply(recalibrated) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startDistantBorder(t)
+			s.startOverwriting(textBatch{"east", "border", 0, 100, 1000}, 5000, 100*time.Millisecond)
+			s.RunFor(5 * time.Second)
+			ownerEpoch := s.GetNode("a").GetOwnerEpoch("west")
+			change(s)
+			s.waitUntil("a new owner epoch", func() bool { return s.GetOwner("west").GetOwnerEpoch("west") > ownerEpoch })
+			owner := s.GetOwner("west")
+			s.Network.Block(s.listNodes("d"), []*sim.Node{owner})
+			s.writeValueAt(owner, "west/border/note/k", cell.NewText("written without the neighbour"))
+		})
+	}
+}
+
+func TestBulkWriteDoesNotDelayThePurgeOfItsStrip(t *testing.T) {
+	s := startDistantBorder(t)
+	for batch := range 160 {
+		s.commitTexts(textBatch{"east", "border", 100 * batch, 100, 1000})
+	}
+	key := resolveKey(s.GetOwner("east"), "east/border/note/deleted")
+	s.writeValue("east/border/note/deleted", cell.Deleted)
+	s.RunFor(45 * time.Second)
+	s.require(s.GetOwner("east").StateMachine().InspectTiles().InspectCell(key).IsEmpty(), "the key to be purged within 45 s")
+}
+
+// Gossip sends 500 kB at a time, which the link takes a second to commit on both backups.
+// The default budget also floods the link of the sender, which slows the transfer to about 30 s.
+func TestBacklogThatCommitsFirstAbortsNoWriteOnASlowLink(t *testing.T) {
+	s := startUnchecked(t, addOverlaps(makeGroupFile(1, "abc def", "west@a", "east@d"), "border", "west-east"), 1)
+	s.commitTexts(textBatch{"east", "border", 0, 1, 1000})
+	s.RunFor(settleTime)
+	receiver, sender := s.GetNode("a"), s.GetNode("d")
+	s.Network.Intercept = func(packet *sim.Packet) bool {
+		return packet.From == sender && packet.To == receiver && packet.MessageType() != wire.TypePong
+	}
+	const keyCount = 3000
+	for key := 0; key < keyCount; key += 100 {
+		s.commitTexts(textBatch{"east", "border", key, 100, 1000})
+	}
+	s.RunFor(100 * time.Millisecond)
+	s.Network.Intercept, s.Network.BytesPerSecond, s.Network.MaxQueueDelay = nil, 1_000_000, 200*time.Millisecond
+	for range 400 {
+		s.commitTexts(textBatch{"west", "west", 0, 1, 1000})
+		s.RunFor(100 * time.Millisecond)
+	}
+	result := s.readOverlap("west", "west-east")
+	s.require(result.Status == node.StatusAgreed && len(result.Cells) == keyCount, "an agreed read of all cells")
 }

@@ -1,0 +1,41 @@
+# A tile shows at most 256 KiB of cells that it has not logged
+
+## Problem
+
+A neighbour's cells were shown at once and logged at about 180 kB/s on round trips of 30 ms, in a queue without a bound. A handover logs
+256 KiB, so with more it left the strip open (K130, K150), and a watermark waited for the whole queue (K170). Two mechanisms had been added
+around that: a move waited up to a minute for the queue to shrink, and a reload logged further records for 100 ms.
+
+## Decision
+
+A message that would take the queue beyond 256 KiB commits before it is shown, as on a sealed strip. From half of that the tile logs without
+waiting for its timer. Both mechanisms are deleted, and with them `StateMachine.DelayHandover`.
+
+## What failed
+
+The first version committed each such message as one record. Gossip sends 500 kB at a time with the default budget, so the clients' writes
+waited behind it. A tile that writes ten times a second learned a backlog of 3 MB in the simulator; the figures are its failed writes of 300.
+
+| Link, kB/s | No bound | One record | In parts |
+|---|---|---|---|
+| 300 | 209 | 208 | 0 |
+| 500 | 10 | 123 | 0 |
+| 700 | 0 | 144 | 0 |
+| 1,000 | 0 | 50 | 0 |
+| 2,000 | 0 | 15 | 0 |
+
+The parts follow the window that paces log rewrites. The second version joined each part at its commit. With a bound of 400 bytes, 12 of
+2,000 seeds then broke P3(d): a view held cells of a message that it did not echo, and the neighbour agreed it. The message is now joined
+whole after its last part, and no log rewrite begins in between. A seventh of the seeds keep that small bound.
+
+Lowering the neighbour's credit instead was rejected by reading. It limits neither a round nor the message that is already on its way.
+
+## Cost
+
+A backlog now arrives no faster than the receiver logs it. Up to 500 kB/s, the 3 MB above took more than 30 s, in which the overlap was unsettled.
+At 200 kB/s, a fiftieth of the default gossip budget, the sender's own traffic makes both tiles change owners, and some writes still fail.
+
+## Not fixed
+
+The bound does not touch K58 and K92, which were listed with these bugs. One unlogged cell is enough for both: a new owner must hear from the
+neighbour before it agrees a wide strip or writes an open one. `heal_on_capped_links` still failed 17 writes at seed 6.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
@@ -21,6 +22,8 @@ const (
 	maxResponseBytes = 256 << 20
 	// maxWatchEventBytes is the same for watch events, which wait for it.
 	maxWatchEventBytes = 64 << 20
+	// maxStripCacheBytes holds the encodings of 250,000 cells that were read. It shrinks with the four limits above.
+	maxStripCacheBytes = 24 << 20
 	// fullMemoryLimit is the memory of a node from which the four limits on bytes have these values, and together take a
 	// third of it. Below, they shrink in proportion. The rest is for the node's state, uncounted copies and garbage.
 	fullMemoryLimit = clientBytesDivisor * (maxPendingWriteBytes + maxReceivingBytes + maxResponseBytes + maxWatchEventBytes)
@@ -97,6 +100,8 @@ type limits struct {
 	// call of WriteStream.
 	connections, streamConnections, dialedConnections *quota.Limit
 	connectionPool                                    *quota.ConnectionPool
+
+	stripCache *codec.StripCache
 }
 
 // newLimits takes a memoryLimit of 0 for none.
@@ -131,6 +136,7 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		forwardedTiles:    quota.NewLimit("forwarded_tiles", maxForwardedCount),
 		watchEventBytes:   quota.NewMemory("watch_event_bytes", scale(maxWatchEventBytes)),
 		callBytes:         quota.NewLimit("call_bytes", cmp.Or(memoryLimit/callBytesDivisor, defaultCallBytes)),
+		stripCache:        codec.NewStripCache(int(scale(maxStripCacheBytes))),
 		watchWindowBytes:  peer.DefaultWindowBytes,
 	}
 	if memoryLimit > 0 {

@@ -81,6 +81,14 @@ func (c *Cell) Name() string { return c.Key[FieldIDSize:] }
 // Register returns the committed content.
 func (c *Cell) Register() cell.Register { return c.register }
 
+// GetChangeNumber returns a number that no other state of any cell of the store has, or 0 unless register is the present content.
+func (c *Cell) GetChangeNumber(register cell.Register) uint64 {
+	if register != c.register {
+		return 0
+	}
+	return c.sequence
+}
+
 // ComputeDigest returns the cell's term of its strip's digest.
 func (c *Cell) ComputeDigest() cell.Digest { return c.computeDigest(c.register) }
 

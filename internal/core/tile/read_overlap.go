@@ -123,7 +123,7 @@ func hidePurged(register cell.Register) cell.Register {
 }
 
 func describeCell(c *section.Cell, register cell.Register) Cell {
-	return Cell{Key: Key{c.Strip.LocalStrip, c.Field, c.Name()}, Register: hidePurged(register)}
+	return Cell{Key: Key{c.Strip.LocalStrip, c.Field, c.Name()}, Register: hidePurged(register), ChangeNumber: c.GetChangeNumber(register)}
 }
 
 // appendChanges appends the cells of view that differ from previous.

@@ -159,10 +159,12 @@ func (r *tileRead) chooseSource(overlaps []OverlapState) {
 // describe returns the cell of key, which is c or, if c is nil, absent.
 func (r *tileRead) describe(key Key, c *section.Cell) Cell {
 	described := Cell{Key: key, IsSettled: r.isConfirmed}
-	if c != nil && r.source != nil {
-		described.Register = hidePurged(r.source.GetRegister(c))
-	} else if c != nil {
-		described.Register = hidePurged(c.Register())
+	if c != nil {
+		register := c.Register()
+		if r.source != nil {
+			register = r.source.GetRegister(c)
+		}
+		described.Register, described.ChangeNumber = hidePurged(register), c.GetChangeNumber(register)
 	}
 	for _, overlap := range key.Strip.Overlaps {
 		outcome := r.outcomes[overlap.Index]

@@ -65,6 +65,8 @@ type WriteResults = stored.Results
 type Cell struct {
 	Key
 	Register cell.Register
+	// ChangeNumber, unless 0, is section.Cell.GetChangeNumber of Register.
+	ChangeNumber uint64
 	// IsSettled is set only by ReadTile.
 	IsSettled bool
 }

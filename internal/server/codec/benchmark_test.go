@@ -47,10 +47,10 @@ func BenchmarkEncodeCells(b *testing.B) {
 	}
 	var buffer []byte
 	runBenchmark(b, "direct", func() (err error) {
-		buffer, err = AppendReadOverlapResponse(buffer[:0], result)
+		buffer, err = AppendReadOverlapResponse(buffer[:0], nil, result)
 		return err
 	})
-	data, _ := AppendReadOverlapResponse(nil, result)
+	data, _ := AppendReadOverlapResponse(nil, nil, result)
 	response := new(sheafv1.ReadOverlapResponse)
 	if err := proto.Unmarshal(data, response); err != nil {
 		b.Fatal(err)

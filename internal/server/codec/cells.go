@@ -34,13 +34,15 @@ func sortCells(cells []node.Cell) []*node.Cell {
 	for index := range cells {
 		sorted[index] = &cells[index]
 	}
-	slices.SortFunc(sorted, func(a, b *node.Cell) int {
-		if a.Strip == b.Strip && a.Field.ID == b.Field.ID { // each topology has its own Field values, and a cell keeps its first
-			return strings.Compare(a.Name, b.Name)
-		}
-		return cmp.Or(a.Strip.Index-b.Strip.Index, strings.Compare(a.Field.Name, b.Field.Name))
-	})
+	slices.SortFunc(sorted, compareCells)
 	return sorted
+}
+
+func compareCells(a, b *node.Cell) int {
+	if a.Strip == b.Strip && a.Field.ID == b.Field.ID { // each topology has its own Field values, and a cell keeps its first
+		return strings.Compare(a.Name, b.Name)
+	}
+	return cmp.Or(a.Strip.Index-b.Strip.Index, strings.Compare(a.Field.Name, b.Field.Name))
 }
 
 // appendCell appends a sheaf.v1.Cell as the given field, with overlap values unless overlap is nil.

@@ -182,7 +182,7 @@ func TestReadOverlapResponseHasSortedCellsInBothCoordinates(t *testing.T) {
 			newCell(local, "line-a", "note", "d", testWrite{"central", 6, cell.NewText(longText)}),
 		},
 	}
-	data, err := AppendReadOverlapResponse(nil, result)
+	data, err := AppendReadOverlapResponse(nil, nil, result)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -212,7 +212,7 @@ func TestReadTileResponseFlagsAbsentKeysAndCountsConflicts(t *testing.T) {
 			{Overlap: tile.OverlapsByName["central-east"], Status: node.StatusUnsettled, Version: 9, Reason: 3},
 		},
 	}
-	data, err := AppendReadTileResponse(nil, &TileRead{ReadTileRequest: &node.ReadTileRequest{Tile: tile}}, result, result.Cells)
+	data, err := AppendReadTileResponse(nil, nil, &TileRead{ReadTileRequest: &node.ReadTileRequest{Tile: tile}}, result, result.Cells)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -260,7 +260,7 @@ func TestCellWithManyLargeConflictsKeepsTheirVersionsWithinTheMessageLimit(t *te
 	}
 	result := node.OverlapResult{OverlapState: node.OverlapState{Overlap: content.Strip.Overlaps[0]}, Cells: []node.Cell{content}}
 	event := (&WatchEvent{WatchEvent: node.WatchEvent{OverlapResult: result}}).Append(nil)
-	read, err := AppendReadOverlapResponse(nil, &result)
+	read, err := AppendReadOverlapResponse(nil, nil, &result)
 	var watched sheafv1.WatchResponse
 	var whole sheafv1.ReadOverlapResponse
 	if err := errors.Join(err, proto.Unmarshal(event, &watched), proto.Unmarshal(read, &whole)); err != nil {

@@ -42,25 +42,22 @@ func ConvertOverlapState(state *node.OverlapState) *sheafv1.OverlapState {
 }
 
 // AppendReadOverlapResponse appends a sheaf.v1.ReadOverlapResponse with sorted cells.
-func AppendReadOverlapResponse(buffer []byte, result *node.OverlapResult) ([]byte, error) {
+func AppendReadOverlapResponse(buffer []byte, cache *StripCache, result *node.OverlapResult) ([]byte, error) {
 	defer limitConcurrency(EstimateSize(result.Cells))()
 	state := ConvertOverlapState(&result.OverlapState)
 	response := &sheafv1.ReadOverlapResponse{
 		Status: state.Status, Version: state.Version, Reason: state.Reason,
 		Residual: state.Residual, ResidualAgeMs: state.ResidualAgeMs,
 	}
-	for _, content := range sortCells(result.Cells) {
-		var hasConflicts bool
-		if buffer, hasConflicts = appendCell(buffer, tagReadOverlapCells, content, result.Overlap, math.MaxInt); hasConflicts {
-			response.ConflictCount++
-		}
-	}
+	buffer = cache.appendSortedCells(buffer, result.Cells, getOverlapFormat(result.Overlap), func(_ *topology.LocalStrip, count uint32) {
+		response.ConflictCount += count
+	})
 	return proto.MarshalOptions{}.MarshalAppend(buffer, response)
 }
 
 // AppendReadTileResponse appends a sheaf.v1.ReadTileResponse with sorted cells and overlaps, below 4 MiB. unsent is
 // what SkipSentCells has returned for result.
-func AppendReadTileResponse(buffer []byte, request *TileRead, result *node.TileResult, unsent []node.Cell) ([]byte, error) {
+func AppendReadTileResponse(buffer []byte, cache *StripCache, request *TileRead, result *node.TileResult, unsent []node.Cell) ([]byte, error) {
 	defer limitConcurrency(EstimateSize(unsent))()
 	const maxOverlapStateBytes = 256
 	otherBytes := 0
@@ -69,7 +66,7 @@ func AppendReadTileResponse(buffer []byte, request *TileRead, result *node.TileR
 	}
 	// Most pages fit, and are encoded only once.
 	if EstimateSize(unsent) <= maxPageBytes {
-		output, err := appendPage(buffer, request, result, unsent, result.NextPage, pageCursor{})
+		output, err := appendPage(buffer, cache, request, result, unsent, result.NextPage, pageCursor{})
 		size := len(output) - len(buffer)
 		if request.IsJSON {
 			size *= maxJSONExpansion
@@ -81,24 +78,27 @@ func AppendReadTileResponse(buffer []byte, request *TileRead, result *node.TileR
 	}
 	count := request.countFittingCells(unsent, otherBytes)
 	if count == len(unsent) {
-		return appendPage(buffer, request, result, unsent, result.NextPage, pageCursor{})
+		return appendPage(buffer, cache, request, result, unsent, result.NextPage, pageCursor{})
 	}
-	return appendPage(buffer, request, result, unsent[:count], request.Page, request.computeCursor(result.Cells[:len(result.Cells)-len(unsent)+count]))
+	cursor := request.computeCursor(result.Cells[:len(result.Cells)-len(unsent)+count])
+	return appendPage(buffer, cache, request, result, unsent[:count], request.Page, cursor)
 }
 
 // EstimatePageSize approximates the size of what AppendReadTileResponse appends.
 func EstimatePageSize(unsent []node.Cell) int { return min(EstimateSize(unsent), maxPageBytes) }
 
-func appendPage(buffer []byte, request *TileRead, result *node.TileResult, cells []node.Cell, nextPage node.Page, cursor pageCursor) ([]byte, error) {
+func appendPage(
+	buffer []byte, cache *StripCache, request *TileRead, result *node.TileResult, cells []node.Cell, nextPage node.Page, cursor pageCursor,
+) ([]byte, error) {
 	conflictCounts := make(map[*topology.LocalOverlap]uint32)
-	for _, content := range sortCells(cells) {
-		var hasConflicts bool
-		if buffer, hasConflicts = appendCell(buffer, tagReadTileCells, content, nil, maxCellTextBytes); hasConflicts {
-			for _, overlap := range content.Strip.Overlaps {
-				conflictCounts[overlap]++
-			}
-		}
+	if len(request.Keys) > 0 {
+		cache = nil // Its few cells would replace those of a whole strip.
 	}
+	buffer = cache.appendSortedCells(buffer, cells, tileFormat, func(strip *topology.LocalStrip, count uint32) {
+		for _, overlap := range strip.Overlaps {
+			conflictCounts[overlap] += count
+		}
+	})
 	response := &sheafv1.ReadTileResponse{NextPageToken: encodePageToken(request.ReadTileRequest, nextPage, cursor)}
 	for index := range result.Overlaps {
 		state := ConvertOverlapState(&result.Overlaps[index])

@@ -14,7 +14,7 @@ func TestReadingsCountAsAConflictOnlyAboveTheTolerance(t *testing.T) {
 	newReadings := func(key string, central cell.Value) node.Cell {
 		return newCell(local, "west-tunnel", "position", key, testWrite{"west", 1, cell.NewInteger(2000)}, testWrite{"central", 2, central})
 	}
-	data, err := AppendReadOverlapResponse(nil, &node.OverlapResult{
+	data, err := AppendReadOverlapResponse(nil, nil, &node.OverlapResult{
 		OverlapState: node.OverlapState{Overlap: local.TilesByName["central"].OverlapsByName["west-central"]},
 		Cells: []node.Cell{
 			newReadings("at", cell.NewInteger(49_900)), newReadings("beyond", cell.NewInteger(50_101)), newReadings("left", cell.Deleted),

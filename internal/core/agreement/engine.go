@@ -64,6 +64,7 @@ type Engine struct {
 	spareMessage    *incomingMessage
 	receivedRenewal wire.Renewal
 	renewedOutcome  Outcome
+	local           localExchange
 }
 
 // NewEngine returns an engine without tiles.
@@ -139,7 +140,9 @@ func (g *Engine) Flush() {
 	g.sendRenewals()
 	// Examining an endpoint may mark it dirty again.
 	for index := 0; index < len(g.dirty); index++ {
-		g.dirty[index].plan()
+		if e := g.dirty[index]; e.isDirty && !e.agreeLocally() {
+			e.plan()
+		}
 	}
 	clear(g.dirty)
 	g.dirty = g.dirty[:0]

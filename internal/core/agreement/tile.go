@@ -28,6 +28,8 @@ type Owner interface {
 	IsConfirmationOverdue() bool
 	// Learn calls done once the updates may be joined, which can be at once. It may drop them.
 	Learn(source *Endpoint, updates []section.Update, groups order.Groups, done func())
+	// LearnAtOnce is Learn for updates of two-tile strips. It reports whether they may be joined now, and otherwise drops them.
+	LearnAtOnce(source *Endpoint, updates []section.Update) bool
 	// HasUncommittedCells reports that an overlap has a cell which is only in the log of another neighbour.
 	// CommitShownCells calls done once all such cells have committed, or have failed to.
 	HasUncommittedCells(*topology.LocalOverlap) bool

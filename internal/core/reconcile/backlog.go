@@ -85,6 +85,14 @@ func (b *Backlog) IsEnergyAmbiguous() bool { return b.ambiguousCount > 0 }
 // HasEagerWideCells reports whether the energy includes a cell that a third tile can deliver to the neighbour.
 func (b *Backlog) HasEagerWideCells() bool { return b.eagerWideCount > 0 }
 
+// AppendCells appends every cell of the set.
+func (b *Backlog) AppendCells(cells []*section.Cell) []*section.Cell {
+	for index := range b.entries {
+		cells = append(cells, b.entries[index].cell)
+	}
+	return cells
+}
+
 // Has reports whether c is in the set.
 func (b *Backlog) Has(c *section.Cell) bool { return b.getPosition(c) != 0 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 
@@ -121,6 +122,33 @@ func (t *Tile) resolveUpdate(strip *Strip, key, encoded []byte) (Update, error) 
 	}
 	t.store.cache.setDecoded(c, register)
 	return Update{c, register}, nil
+}
+
+// CreateUpdate returns what DecodeCells would make of source, a cell of the same strip in another tile of the store. It reports
+// false if the strip's tile does not define all of it.
+func (s *Strip) CreateUpdate(source *Cell) (_ Update, isDefined bool) {
+	var c *Cell
+	// Two tiles mostly create the cells of their strip in the same order.
+	if int(source.position) < len(s.Cells) {
+		c = s.Cells[source.position]
+	}
+	if c == nil || c.Key != source.Key || c.isRemoved {
+		key := unsafe.Slice(unsafe.StringData(source.Key), len(source.Key)) // Neither callee changes it.
+		if c = s.FindCell(key); c == nil {
+			field := s.Section.Local.FieldsByID[source.Field.ID]
+			if field == nil {
+				return Update{}, false
+			}
+			c = s.CreateCell(field, key)
+			c.QueueIfGarbage() // The owner may drop the update, which leaves the cell empty.
+		}
+	}
+	for entry := range source.register.Entries() {
+		if !c.isDefined(entry) {
+			return Update{}, false
+		}
+	}
+	return Update{c, source.register}, true
 }
 
 // prefetchCells loads the next cells of d, which is a copy, into the processor's cache.

@@ -17,6 +17,7 @@ const (
 // catalog lists the planted bugs. Each breaks one rule that the code relies on.
 var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations, purgeMutations, lineageMutations,
 	recoveryMutations, diskLossMutations, failoverMutations,
+	localExchangeMutations,
 	abandonmentMutations, siteMutations, upgradeMutations, orderMutations, saveMutations, restoreMutations, districtMutations,
 	readingMutations, memoryMutations)
 

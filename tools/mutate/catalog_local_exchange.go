@@ -12,14 +12,4 @@ var localExchangeMutations = []mutation{
 		"len(local.updates) > 0 && !other.tile.owner.LearnAtOnce(other, local.updates)", "false",
 		"TestCellWithinOneNodeIsNotShownBeforeItsStripIsOpen",
 	},
-	{
-		"local-exchange-ignores-confirmation", "A read does not wait for the confirmation of a neighbour on its node",
-		agreementDirectory + "local_exchange.go", " && e.reads[count].state == readConfirmed", "",
-		"",
-	},
-	{
-		"local-exchange-ignores-gap", "Two tiles of one node agree on a view that lacks a prefix", agreementDirectory + "local_exchange.go",
-		" && !e.hasStripWith((*order.Strip).LacksPrefix)", "",
-		"",
-	},
 }

@@ -9,13 +9,16 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
+const shippedTopologyPath = "../examples/topology.json"
+
 func TestGatewayExampleHandsTrainOver(t *testing.T) {
-	f := startFixture(t, localcluster.Options{})
+	f := startFixture(t, localcluster.Options{TopologyPath: shippedTopologyPath})
 	runProgram(t, "go", "run", "../examples/gateway", "--address", f.Node("n0").ClientAddress()).
 		checkSuccess("west offered train-7 at position 2000", "central accepted train-7 at position 50000", "west released train-7")
 	response := f.readAgreed("west", "west-central")
 	checkEqual(t, uint32(0), response.ConflictCount)
 	checkInteger(t, indexCells(response.Cells), "west-tunnel/position/train-7", 2500)
+	runProgram(t, "go", "run", "../examples/gateway", "--address", f.Node("n0").ClientAddress()).checkFailure("already controlled by central")
 }
 
 func TestDispatcherExampleProceedsOnlyOnAgreedBorderWithoutConflicts(t *testing.T) {
@@ -24,21 +27,30 @@ func TestDispatcherExampleProceedsOnlyOnAgreedBorderWithoutConflicts(t *testing.
 	if _, err := os.Stat(compiler); err != nil {
 		t.Skip("run 'npm ci' in examples/dispatcher to enable this test")
 	}
-	f := startFixture(t, localcluster.Options{RelayNetwork: true, NodeFlags: withoutFailover})
+	f := startFixture(t, localcluster.Options{TopologyPath: shippedTopologyPath, RelayNetwork: true, NodeFlags: withoutFailover})
 	runProgram(t, compiler, "--project", sourceDirectory).checkSuccess()
-	runDispatcher := func() commandResult {
-		return runProgram(t, "node", filepath.Join(sourceDirectory, "dist", "dispatcher.js"), f.Node("n1").URL())
+	runDispatcher := func(arguments ...string) commandResult {
+		return runProgram(t, "node", append([]string{filepath.Join(sourceDirectory, "dist", "dispatcher.js"), f.Node("n1").URL()}, arguments...)...)
+	}
+	putOccupancy := func(tile string, occupancy float64) {
+		f.write(tile, client.Put("west-tunnel", "occupancy", "block-1", client.Number(occupancy)))
 	}
 
-	f.writeConflict("train-7")
+	runDispatcher().checkFailure("HOLD: block-1 has no reading")
+	putOccupancy("west", 0.75)
 	f.readAgreed("central", "west-central")
+	putOccupancy("central", 0)
+	runDispatcher().checkFailure("HOLD: block-1 is occupied, says west")
+	putOccupancy("west", 0)
+	for _, tile := range []string{"west", "central"} {
+		f.write(tile, client.Put("west-tunnel", "position", "train-7", client.Integer(2000)))
+	}
 	runDispatcher().checkFailure("HOLD: cells with conflicts: 1")
-	f.write("central", client.Delete("west-tunnel", "position", "train-7"), client.Put("west-tunnel", "occupancy", "track-1", client.Number(0.75)))
-	runDispatcher().checkFailure(`HOLD: "track-1" is occupied`)
-	f.write("central", client.Put("west-tunnel", "occupancy", "track-1", client.Number(0)))
-	runDispatcher().checkSuccess("PROCEED")
+	f.write("central", client.Delete("west-tunnel", "position", "train-7"))
+	runDispatcher().checkSuccess("PROCEED: train-8 holds block-1")
+	runDispatcher("west", "west-central", "block-1", "train-9").checkFailure("HOLD: block-1 is claimed for train-8")
 	f.selectNodes("n0").Pause()
 	runDispatcher().checkFailure("HOLD: the border is not agreed")
 	f.selectNodes("n1").Kill()
-	runDispatcher().checkFailure("HOLD: the read failed")
+	runDispatcher().checkFailure("HOLD: [")
 }

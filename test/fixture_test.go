@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	exampleTopologyPath = "../examples/topology.json"
+	exampleTopologyPath = "testdata/topology.json"
 	// hangTimeout and readTimeoutMs bound a hang, not the speed of a busy machine.
 	hangTimeout   = time.Minute
 	readTimeoutMs = 5000

@@ -1,44 +1,64 @@
-// Decides whether a train may enter a border, with the TypeScript client.
+// Decides whether a train may enter a block on a border, with the TypeScript client.
 //
-//   node dist/dispatcher.js [URL[,URL...] [TILE [OVERLAP]]]
+//   node dist/dispatcher.js [URL[,URL...] [TILE [OVERLAP [BLOCK [TRAIN]]]]]
 //
-// It prints PROCEED and exits with status 0 only if the overlap is agreed, has no conflicts and is
-// unoccupied. In every other case, errors included, it prints HOLD with the reason and exits with 1.
+// It prints PROCEED and exits with status 0 only if the overlap is agreed, every tile's reading of the block is fresh and free,
+// and the train holds the block's claim. In every other case, errors included, it prints HOLD with the reason and exits with 1.
+// Whoever sees the train leave deletes the key BLOCK of the field "holder".
 
-import { Client, OverlapStatus, type ReadOverlapResponse, UnsettledReason } from "@sarnhold-transit/sheafstore";
-
-interface Decision {
-  action: "PROCEED" | "HOLD";
-  reason: string;
-}
+import { type Cell, Client, OverlapStatus, UnsettledReason, createPrecondition, createPut } from "@sarnhold-transit/sheafstore";
 
 const AGREEMENT_TIMEOUT_MS = 1000;
 const DECISION_TIMEOUT_MS = 5000;
 
-async function readOverlap(seeds: string[], tile: string, overlap: string): Promise<ReadOverlapResponse> {
-  const client = new Client({ seeds, token: process.env["SHEAF_TOKEN"] });
-  return client.readOverlap({ tile, overlap, timeoutMs: AGREEMENT_TIMEOUT_MS }, { signal: AbortSignal.timeout(DECISION_TIMEOUT_MS) });
+const [urls = "http://127.0.0.1:8001,http://127.0.0.1:8002", tile = "central", overlap = "west-central", block = "block-1", train = "train-8"] =
+  process.argv.slice(2);
+
+/** Throws unless the block is known to be free. A silent sensor does not say that. */
+function requireFree(occupancy: Cell | undefined): asserts occupancy is Cell {
+  const readings = (occupancy ? [occupancy, ...occupancy.conflicts] : []).filter((reading) => !reading.deleted);
+  if (readings.length === 0) {
+    throw new Error(`${block} has no reading`);
+  }
+  for (const { value, expired, version } of readings) {
+    if (value?.kind.value !== 0) {
+      throw new Error(`${block} is occupied, says ${version?.origin}`);
+    }
+    if (expired) {
+      throw new Error(`the reading of ${version?.origin} has expired`);
+    }
+  }
 }
 
-function decideEntry(border: ReadOverlapResponse): Decision {
+/** Returns the fencing token of the train's claim, or throws the reason to hold it. */
+async function claimBlock(): Promise<bigint | undefined> {
+  const client = new Client({ seeds: urls.split(","), token: process.env["SHEAF_TOKEN"] });
+  const options = { signal: AbortSignal.timeout(DECISION_TIMEOUT_MS) };
+  const border = await client.readOverlap({ tile, overlap, timeoutMs: AGREEMENT_TIMEOUT_MS }, options);
   if (border.status !== OverlapStatus.AGREED) {
-    return { action: "HOLD", reason: `the border is not agreed: ${UnsettledReason[border.reason]}` };
+    throw new Error(`the border is not agreed: ${UnsettledReason[border.reason]}`);
   }
-  // Agreed tiles can agree that two gateways wrote a key concurrently. The value shown is one of several.
+  const [occupancy, ...namesakes] = border.cells.filter((cell) => cell.field === "occupancy" && cell.key === block);
+  if (namesakes.length > 0) {
+    throw new Error(`${block} is on several strips`);
+  }
+  requireFree(occupancy);
+  // Agreed tiles can agree that their readings differ by more than the field's tolerance.
   if (border.conflictCount) {
-    return { action: "HOLD", reason: `cells with conflicts: ${border.conflictCount}` };
+    throw new Error(`cells with conflicts: ${border.conflictCount}`);
   }
-  const occupied = border.cells.find(({ field, value }) => field === "occupancy" && value?.kind.case === "number" && value.kind.value > 0);
-  if (occupied) {
-    return { action: "HOLD", reason: `${JSON.stringify(occupied.key)} is occupied` };
+  const holder = border.cells.find((cell) => cell.strip === occupancy.strip && cell.field === "holder" && cell.key === block);
+  if (holder?.value && holder.value.kind.value !== train) {
+    throw new Error(`${block} is claimed for ${holder.value.kind.value}`);
   }
-  return { action: "PROCEED", reason: `the border is agreed and unoccupied at version ${border.version}` };
+  // Another dispatcher may have read the same. The field is exclusive, so only one of the two writes commits.
+  const [grant] = await client.write(tile, [createPut(occupancy.strip, "holder", block, train, createPrecondition(holder))], options);
+  return grant?.version?.timestamp;
 }
 
-const [urls = "http://127.0.0.1:8001,http://127.0.0.1:8002", tile = "central", overlap = "west-central"] = process.argv.slice(2);
-const decision = await readOverlap(urls.split(","), tile, overlap).then(
-  decideEntry,
-  (error: unknown): Decision => ({ action: "HOLD", reason: `the read failed: ${String(error)}` }),
-);
-console.log(`${decision.action}: ${decision.reason}`);
-process.exitCode = decision.action === "PROCEED" ? 0 : 1;
+try {
+  console.log(`PROCEED: ${train} holds ${block} with token ${await claimBlock()}`);
+} catch (error) {
+  console.log(`HOLD: ${error instanceof Error ? error.message : String(error)}`);
+  process.exitCode = 1;
+}

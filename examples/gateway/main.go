@@ -1,8 +1,8 @@
 // Command gateway hands a train over from one tile to its neighbour. Its defaults suit examples/topology.json.
 //
-// Each tile has a gateway that talks only to its own tile. The key note/TRAIN of the shared strip says
-// who controls the train. A gateway acts on it only when the overlap is agreed and the key has no
-// conflict, and changes it only with a precondition, so the two never control the train at once.
+// Each tile has a gateway that talks only to its own tile. The key TRAIN of the exclusive field "holder" says who controls the
+// train. Every change of it has a precondition, so the two never control the train at once. A gateway reports positions only
+// while that key still has the version that it was granted.
 package main
 
 import (
@@ -64,17 +64,34 @@ type gateway struct {
 
 func (g gateway) offerTrain(ctx context.Context) error {
 	const handoverPosition = 2000
-	for position := int64(0); position < handoverPosition; position += stepDistance {
-		if _, err := g.store.Write(ctx, g.tile, g.newPositionWrite(position), g.newControlWrite("controlled by "+g.sourceTile)); err != nil {
+	response, err := g.store.ReadTile(ctx, &sheafv1.ReadTileRequest{
+		Tile: g.tile, Keys: []*sheafv1.CellKey{{Strip: g.strip, Field: "holder", Key: g.train}},
+	})
+	if err != nil {
+		return err
+	}
+	current := response.Cells[0]
+	if current.Value != nil {
+		return fmt.Errorf("%s is already %s; delete its holder to start again", g.train, current.Value.GetText())
+	}
+	grant, err := g.takeControl(ctx, current)
+	if err != nil {
+		return err
+	}
+	for position := int64(0); position <= handoverPosition; position += stepDistance {
+		if err := g.reportPosition(ctx, position, grant); err != nil {
 			return err
 		}
 	}
-	// One request is atomic, so the target never sees the offer with an earlier position.
-	if _, err := g.store.Write(ctx, g.tile, g.newPositionWrite(handoverPosition), g.newControlWrite("offered to "+g.targetTile)); err != nil {
+	if err := g.changeControl(ctx, "offered to "+g.targetTile, grant); err != nil {
 		return err
 	}
 	fmt.Printf("%s offered %s at position %d\n", g.tile, g.train, handoverPosition)
 	if _, err := g.waitForControl(ctx, "controlled by "+g.targetTile); err != nil {
+		return err
+	}
+	// Each tile has its own reading of the position, and a delete withdraws only this one.
+	if _, err := g.store.Write(ctx, g.tile, client.Delete(g.strip, "position", g.train)); err != nil {
 		return err
 	}
 	fmt.Printf("%s released %s\n", g.tile, g.train)
@@ -86,23 +103,41 @@ func (g gateway) acceptTrain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The store has converted the position to this tile's coordinates, which run the other way.
-	position := cells["position"].GetValue().GetInteger()
-	acceptance := g.newControlWrite("controlled by " + g.targetTile)
-	acceptance.Precondition = client.IfUnchanged(cells["note"])
-	if _, err := g.store.Write(ctx, g.tile, acceptance, g.newPositionWrite(position-stepDistance)); err != nil {
+	reading := cells["position"]
+	if reading.GetValue() == nil || reading.Expired {
+		return fmt.Errorf("%s has no fresh position", g.train)
+	}
+	grant, err := g.takeControl(ctx, cells["holder"])
+	if err != nil {
 		return err
 	}
+	// The store has converted the position to this tile's coordinates, which run the other way.
+	position := reading.Value.GetInteger()
 	fmt.Printf("%s accepted %s at position %d\n", g.tile, g.train, position)
-	return nil
+	return g.reportPosition(ctx, position-stepDistance, grant)
 }
 
-func (g gateway) newPositionWrite(position int64) *sheafv1.Write {
-	return client.Put(g.strip, "position", g.train, client.Integer(position))
+// changeControl fails unless the holder is still as in current.
+func (g gateway) changeControl(ctx context.Context, control string, current *sheafv1.Cell) error {
+	_, err := g.store.Write(ctx, g.tile, client.Claim(g.strip, "holder", g.train, client.Text(control), current))
+	return err
 }
 
-func (g gateway) newControlWrite(control string) *sheafv1.Write {
-	return client.Put(g.strip, "note", g.train, client.Text(control))
+// takeControl returns the holder once both tiles know it. Its version is the fencing token.
+func (g gateway) takeControl(ctx context.Context, current *sheafv1.Cell) (*sheafv1.Cell, error) {
+	if err := g.changeControl(ctx, "controlled by "+g.tile, current); err != nil {
+		return nil, err
+	}
+	cells, err := g.waitForControl(ctx, "controlled by "+g.tile)
+	return cells["holder"], err
+}
+
+// reportPosition is refused if the tile has a later observation, or knows of another holder.
+func (g gateway) reportPosition(ctx context.Context, position int64, grant *sheafv1.Cell) error {
+	write := client.Put(g.strip, "position", g.train, client.Integer(position))
+	write.ObservedAtMs = uint64(time.Now().UnixMilli()) // A real gateway takes the time from its sensor.
+	_, err := g.store.Write(ctx, g.tile, write, client.Check(g.strip, "holder", g.train, client.IfUnchanged(grant)))
+	return err
 }
 
 // waitForControl returns the train's cells by field, once both tiles agree on the expected control.
@@ -121,8 +156,7 @@ func (g gateway) waitForControl(ctx context.Context, expected string) (map[strin
 				delete(cells, cell.Field)
 			}
 		}
-		control := cells["note"]
-		if event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED && control.GetValue().GetText() == expected && len(control.Conflicts) == 0 {
+		if event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED && cells["holder"].GetValue().GetText() == expected {
 			return errReached
 		}
 		return nil

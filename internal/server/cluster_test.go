@@ -210,7 +210,7 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	if !options.usesRealTime {
 		synctest.Wait() // It panics unless the test is within memnet.RunOnFakeClock.
 	}
-	file, err := topology.Load("../../examples/topology.json")
+	file, err := topology.Load("../../test/testdata/topology.json")
 	requireNoError(t, err)
 	file.Fields = append(file.Fields, options.addedFields...)
 	if options.hasSpare {

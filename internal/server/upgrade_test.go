@@ -29,7 +29,7 @@ func (w pipeResponseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 }
 
 func loadExampleTopology(t *testing.T) *topology.Local {
-	compiled, err := topology.LoadTopology("../../examples/topology.json")
+	compiled, err := topology.LoadTopology("../../test/testdata/topology.json")
 	requireNoError(t, err)
 	local, err := compiled.Localize("n0")
 	requireNoError(t, err)

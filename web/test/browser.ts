@@ -1,5 +1,5 @@
 // Drives the dashboard in Chromium. TestDashboardInBrowser in internal/tooling/dev runs each case in its own process,
-// against its own cluster of examples/topology.json with credentials.
+// against its own cluster of test/testdata/topology.json with credentials.
 
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";

@@ -1,4 +1,4 @@
-// Runs against the cluster of examples/topology.json that TestTypeScriptClient starts. The last test kills a node.
+// Runs against the cluster of test/testdata/topology.json that TestTypeScriptClient starts. The last test kills a node.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";

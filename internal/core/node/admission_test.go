@@ -14,7 +14,7 @@ import (
 )
 
 func TestBurstOnSlowLinkIsRefusedAndDoesNotTimeOut(t *testing.T) {
-	compiled, err := topology.LoadTopology("../../../examples/topology.json")
+	compiled, err := topology.LoadTopology("../../../test/testdata/topology.json")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,7 +13,7 @@ import (
 
 func compileCity(t testing.TB, generation uint64, edit func(*topology.File)) *topology.Topology {
 	t.Helper()
-	file, err := topology.Load("../../../examples/topology.json")
+	file, err := topology.Load("../../../test/testdata/topology.json")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-const examplePath = "../../../examples/topology.json"
+const examplePath = "../../../test/testdata/topology.json"
 
 // editExample returns the example file with replacements, given as pairs of old and new text.
 func editExample(t testing.TB, replacements ...string) []byte {

@@ -27,7 +27,7 @@ func scanWholeFile(source Source) (*File, error) {
 }
 
 func TestScanAgreesWithParse(t *testing.T) {
-	data, err := os.ReadFile("../../../examples/topology.json")
+	data, err := os.ReadFile("../../../test/testdata/topology.json")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -23,7 +23,7 @@ import (
 
 // loadCentral returns the topology of the node that owns the example's tile "central".
 func loadCentral(t testing.TB) *topology.Local {
-	local, err := topology.LoadLocal("../../../examples/topology.json", "n1")
+	local, err := topology.LoadLocal("../../../test/testdata/topology.json", "n1")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -45,7 +45,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func newTestCall(t *testing.T, handlersByNode map[string]http.Handler) *testCall {
-	compiled, err := topology.LoadTopology("../../../examples/topology.json")
+	compiled, err := topology.LoadTopology("../../../test/testdata/topology.json")
 	requireNoError(t, err)
 	local, err := compiled.Localize("n2")
 	requireNoError(t, err)

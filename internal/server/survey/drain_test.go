@@ -10,7 +10,7 @@ import (
 
 // The three tiles have their replicas on m0 to m2, and the controller has reported the drain of m2 as complete.
 func TestDrainIsPendingBesideAnUnreachableNodeThatItNeeds(t *testing.T) {
-	file, err := topology.Load("../../../examples/topology.json")
+	file, err := topology.Load("../../../test/testdata/topology.json")
 	if err != nil {
 		t.Fatal(err)
 	}

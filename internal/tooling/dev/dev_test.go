@@ -26,7 +26,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
-const exampleTopologyPath = "../../../examples/topology.json"
+const exampleTopologyPath = "../../../test/testdata/topology.json"
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

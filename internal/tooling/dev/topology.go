@@ -64,6 +64,9 @@ func loadOrGenerateCity(path string, basePort, siteCount int) (*topology.File, e
 			OverlapCount: cityOverlapCount,
 			Deployment:   generate.Deployment{NodeCount: cityNodeCount, MachineCount: cityMachineCount, SiteCount: siteCount},
 		})
+		if err == nil {
+			generate.AddDispatchProperties(file)
+		}
 	}
 	if err != nil {
 		return nil, err

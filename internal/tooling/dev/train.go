@@ -47,13 +47,15 @@ type tileWriter interface {
 // train makes a random walk over the overlaps and writes its position as trackside gateways would:
 // first to the tile that it leaves, then to both, then to the tile that it enters.
 type train struct {
-	network *railNetwork
-	store   tileWriter
-	key     string
-	random  *rand.Rand
-	// pendingDeletes lists the crossings whose strip may still hold the train's key.
-	pendingDeletes []crossing
+	network        *railNetwork
+	store          tileWriter
+	key            string
+	random         *rand.Rand
+	pendingDeletes []pendingDelete
 }
+
+// pendingDelete names a strip on which tile may still hold the train's keys.
+type pendingDelete struct{ tile, strip string }
 
 func newTrain(network *railNetwork, store tileWriter, number int) *train {
 	return &train{network: network, store: store, key: fmt.Sprintf("%strain-%d", keyPrefix, number), random: rand.New(rand.NewPCG(uint64(number), 0))}
@@ -67,6 +69,7 @@ func (t *train) run(ctx context.Context) {
 	delay := time.Duration(t.random.Int64N(int64(stepInterval)))
 	for step := t.random.IntN(stepsPerCrossing); ; {
 		if wait.Sleep(ctx, delay) != nil {
+			t.withdrawReadings(context.WithoutCancel(ctx), current)
 			t.leaveCrossing(context.WithoutCancel(ctx), current)
 			return
 		}
@@ -105,6 +108,9 @@ func (t *train) reportStep(ctx context.Context, current crossing, step int) {
 	if step < (stepsPerCrossing+handoverStepCount)/2 {
 		sides = append(sides, current.side)
 	}
+	if step == (stepsPerCrossing+handoverStepCount)/2 {
+		t.withdrawReadings(ctx, current)
+	}
 	if step >= (stepsPerCrossing-handoverStepCount)/2 {
 		sides = append(sides, 1-current.side)
 	}
@@ -132,12 +138,27 @@ func convertPosition(strip *topology.StripSpec, field *topology.Field, side int,
 	}
 }
 
-// leaveCrossing deletes the train's key, and retries earlier deletes until one fails.
+// withdrawReadings deletes at the tile that the train leaves what the other tile's writes do not supersede.
+func (t *train) withdrawReadings(ctx context.Context, current crossing) {
+	if t.network.positionField.SupersedesOwn {
+		t.deleteKeys(ctx, pendingDelete{current.overlap.Tiles[current.side], current.strip.Name})
+	}
+}
+
 func (t *train) leaveCrossing(ctx context.Context, left crossing) {
-	t.pendingDeletes = slices.Insert(t.pendingDeletes[:min(len(t.pendingDeletes), maxPendingDeletes-1)], 0, left)
+	t.deleteKeys(ctx, pendingDelete{left.getDestination(), left.strip.Name})
+}
+
+// deleteKeys also retries earlier deletes, until one fails.
+func (t *train) deleteKeys(ctx context.Context, latest pendingDelete) {
+	t.pendingDeletes = slices.Insert(t.pendingDeletes[:min(len(t.pendingDeletes), maxPendingDeletes-1)], 0, latest)
 	for len(t.pendingDeletes) > 0 {
 		next := t.pendingDeletes[0]
-		if t.writeWithTimeout(ctx, next.getDestination(), client.Delete(next.strip.Name, t.network.positionField.Name, t.key)) != nil {
+		writes := []*sheafv1.Write{client.Delete(next.strip, t.network.positionField.Name, t.key)}
+		if field := t.network.occupancyField; field != nil && field.SupersedesOwn {
+			writes = append(writes, client.Delete(next.strip, field.Name, occupancyKey))
+		}
+		if t.writeWithTimeout(ctx, next.tile, writes...) != nil {
 			return
 		}
 		t.pendingDeletes = t.pendingDeletes[1:]

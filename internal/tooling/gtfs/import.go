@@ -108,6 +108,7 @@ func Import(files fs.FS, options Options) (file *topology.File, notes []string, 
 	}
 
 	file = generate.NewFile(cmp.Or(options.ClusterID, "gtfs"))
+	generate.AddDispatchProperties(file)
 	plan.addTiles(file)
 	plan.addOverlaps(file)
 	plan.addJunctionStrips(file)

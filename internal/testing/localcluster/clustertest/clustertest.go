@@ -168,7 +168,7 @@ func RequireNoError(t testing.TB, err error) {
 	}
 }
 
-// ReadExampleTopology returns the content of examples/topology.json.
+// ReadExampleTopology returns the content of test/testdata/topology.json.
 func ReadExampleTopology(t testing.TB) []byte {
 	t.Helper()
 	moduleDirectory, err := findModuleDirectory()

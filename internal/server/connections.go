@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
+	"log"
 	"math"
 	"net"
 	"sync"
+	"unicode"
 
 	"golang.org/x/sys/unix"
 
@@ -17,11 +20,15 @@ import (
 // socketBufferBytes takes about 40 frames of one write each in one system call.
 const socketBufferBytes = 4 << 10
 
-// clientListener accepts clientConnections.
+// clientListener accepts servedConnections.
 type clientListener struct {
 	net.Listener
-	pool   *quota.ConnectionPool
-	hasTLS bool
+	pool *quota.ConnectionPool
+	// bufferBytes counts the request buffers of HTTP/2.
+	bufferBytes *quota.Limit
+	// tlsConfig is nil without TLS.
+	tlsConfig *tls.Config
+	errorLog  *log.Logger
 }
 
 func (l clientListener) Accept() (net.Conn, error) {
@@ -31,11 +38,54 @@ func (l clientListener) Accept() (net.Conn, error) {
 	}
 	counted := l.pool.Add(accepted)
 	connection := &clientConnection{newBatchingConnection(counted, false), counted, counted}
-	if !l.hasTLS {
+	var plaintext net.Conn = connection
+	if l.tlsConfig == nil {
 		counted.MarkAuthenticated() // A cluster without TLS has no tokens either.
 		connection.reader = bufio.NewReaderSize(counted, socketBufferBytes)
+	} else {
+		plaintext = &securedConnection{Conn: tls.Server(connection, l.tlsConfig), errorLog: l.errorLog}
 	}
-	return connection, nil
+	return &servedConnection{quota.NewBufferMeter(plaintext, l.bufferBytes), connection}, nil
+}
+
+// servedConnection is what net/http reads. It is always plaintext, because net/http would otherwise read a *tls.Conn
+// directly, and leave no place at which the frames can be counted.
+type servedConnection struct {
+	*quota.BufferMeter
+	client *clientConnection
+}
+
+// securedConnection handles a failed handshake as net/http does.
+type securedConnection struct {
+	*tls.Conn
+	errorLog                     *log.Logger
+	hasTriedHandshake, hasFailed bool
+}
+
+func (c *securedConnection) Read(buffer []byte) (int, error) {
+	if !c.hasTriedHandshake {
+		c.hasTriedHandshake = true
+		c.hasFailed = !c.runHandshake()
+	}
+	if c.hasFailed {
+		return 0, io.EOF
+	}
+	return c.Conn.Read(buffer)
+}
+
+// runHandshake runs under the deadline of the first request's header.
+func (c *securedConnection) runHandshake() bool {
+	err := c.Handshake()
+	if err == nil {
+		return true
+	}
+	// The first bytes of a TLS record are no letters, unlike those of an HTTP method.
+	if failure, isFailure := errors.AsType[tls.RecordHeaderError](err); isFailure && failure.Conn != nil && unicode.IsUpper(rune(failure.RecordHeader[0])) {
+		// The connection is closed whatever the result.
+		_, _ = io.WriteString(failure.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
+	}
+	c.errorLog.Printf("http: TLS handshake error from %s: %v", c.RemoteAddr(), err)
+	return false
 }
 
 type clientConnection struct {
@@ -75,8 +125,8 @@ type connectionContextKey struct{}
 
 // withConnection is the server's http.Server.ConnContext.
 func withConnection(ctx context.Context, connection net.Conn) context.Context {
-	if secured, hasTLS := connection.(*tls.Conn); hasTLS {
-		connection = secured.NetConn()
+	if served, isServed := connection.(*servedConnection); isServed {
+		connection = served.client
 	}
 	return context.WithValue(ctx, connectionContextKey{}, connection)
 }

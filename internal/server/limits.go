@@ -36,6 +36,8 @@ const (
 	// callOverheadBytes is the memory of an HTTP call's goroutines and buffers. With its headers and decoded request, it
 	// counts against a limit of 1/callBytesDivisor of the node's memory, or defaultCallBytes without a memory limit.
 	callOverheadBytes, callBytesDivisor, defaultCallBytes = 24 << 10, 4, 2 << 30
+	// The unread request buffers of HTTP/2 may take 1/bufferBytesDivisor of the memory limit, or defaultBufferBytes. Beyond that, connections are paused.
+	bufferBytesDivisor, defaultBufferBytes = 12, 1 << 30
 	// maxSoleResponseDivisor limits the only response of a node with a memory limit, which may exceed maxResponseBytes.
 	maxSoleResponseDivisor = 5
 	// maxNodeCallCount limits the reads and status calls that wait for the node. It admits the city's
@@ -92,7 +94,7 @@ type limits struct {
 	// watchWindowBytes is what a forwarded watch may buffer, of which callBytes counts countedWindowBytes.
 	watchWindowBytes, countedWindowBytes int
 
-	pendingWriteBytes, callBytes                   *quota.Limit
+	pendingWriteBytes, callBytes, bufferBytes      *quota.Limit
 	receivingBytes, responseBytes, watchEventBytes *quota.Memory
 	nodeCalls, unaryCalls, streams                 *quota.Limit
 	forwardedCalls, forwardedTiles                 *quota.Limit
@@ -137,6 +139,7 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		watchEventBytes:   quota.NewMemory("watch_event_bytes", scale(maxWatchEventBytes)),
 		callBytes:         quota.NewLimit("call_bytes", cmp.Or(memoryLimit/callBytesDivisor, defaultCallBytes)),
 		stripCache:        codec.NewStripCache(int(scale(maxStripCacheBytes))),
+		bufferBytes:       quota.NewLimit("buffer_bytes", cmp.Or(memoryLimit/bufferBytesDivisor, defaultBufferBytes)),
 		watchWindowBytes:  peer.DefaultWindowBytes,
 	}
 	if memoryLimit > 0 {
@@ -144,7 +147,7 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		l.watchWindowBytes = int(min(max(memoryLimit/watchWindowDivisor, minWatchWindowBytes), peer.DefaultWindowBytes))
 		l.countedWindowBytes = l.watchWindowBytes
 		quota.ShareCapacity("client_bytes", memoryLimit/clientBytesDivisor,
-			[]*quota.Limit{l.callBytes, l.pendingWriteBytes}, []*quota.Memory{l.receivingBytes, l.responseBytes, l.watchEventBytes})
+			[]*quota.Limit{l.callBytes, l.pendingWriteBytes, l.bufferBytes}, []*quota.Memory{l.receivingBytes, l.responseBytes, l.watchEventBytes})
 	}
 	return l
 }
@@ -152,7 +155,7 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 // listCallQuotas returns the quotas that are unused while no call is open.
 func (l *limits) listCallQuotas() []*quota.Limit {
 	return []*quota.Limit{
-		l.pendingWriteBytes, l.callBytes, l.receivingBytes.Limit, l.responseBytes.Limit, l.watchEventBytes.Limit,
+		l.pendingWriteBytes, l.callBytes, l.bufferBytes, l.receivingBytes.Limit, l.responseBytes.Limit, l.watchEventBytes.Limit,
 		l.nodeCalls, l.unaryCalls, l.streams, l.streamConnections, l.forwardedCalls, l.forwardedTiles,
 	}
 }

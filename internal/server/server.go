@@ -104,7 +104,9 @@ type Server struct {
 	finalization       *version.Latch
 	dial               peer.DialFunction
 
-	httpServer        *http.Server
+	httpServer *http.Server
+	// tlsConfig is that of the listeners, or nil.
+	tlsConfig         *tls.Config
 	errorWriter       *connect.ErrorWriter
 	peers, watchPeers *peer.Client
 	forwarder         *forward.Forwarder
@@ -182,13 +184,14 @@ func New(config Config) *Server {
 		},
 	}
 	s.httpServer.Protocols.SetHTTP1(true)
-	s.httpServer.Protocols.SetHTTP2(config.Security != nil)
-	s.httpServer.Protocols.SetUnencryptedHTTP2(config.Security == nil)
+	// clientListener has decrypted each connection.
+	s.httpServer.Protocols.SetUnencryptedHTTP2(true)
 	var clientTLS *tls.Config
 	if config.Security != nil {
-		s.httpServer.TLSConfig, clientTLS = config.Security.NewServerTLSConfig(), config.Security.NewDialTLSConfig()
+		s.tlsConfig, clientTLS = config.Security.NewServerTLSConfig(), config.Security.NewDialTLSConfig()
 		// Each record is a system call, and Go would send a connection's first 128 KiB in small ones.
-		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
+		s.tlsConfig.DynamicRecordSizingDisabled = true
+		s.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	}
 	s.peers = peer.NewClient(s.dialNode, clientTLS, s.owners.Topology)
 	s.peers.FileNodes, s.peers.Finalization = config.FileNodes, s.finalization
@@ -212,13 +215,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer cancel()
 	s.followPaths()
 	go s.pollCatchUp(ctx)
-	listener = clientListener{listener, s.limits.connectionPool, s.security != nil}
-	var err error
-	if s.security != nil {
-		err = s.httpServer.ServeTLS(listener, "", "")
-	} else {
-		err = s.httpServer.Serve(listener)
-	}
+	err := s.httpServer.Serve(clientListener{listener, s.limits.connectionPool, s.limits.bufferBytes, s.tlsConfig, s.httpServer.ErrorLog})
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}

@@ -1,0 +1,186 @@
+package quota
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+)
+
+// net/http copies each HTTP/2 DATA frame into its stream's buffer, whether or not the handler reads, and shows nobody the size of
+// those buffers. The frames on the connection do: the server returns each byte to the connection's flow-control window once a
+// handler has read it or its stream has ended. So
+//
+//	buffered bytes = DATA received - WINDOW_UPDATE sent on stream 0, apart from the first, which only enlarges the window
+//
+// While all connections together exceed their limit, one with more than uncountedBufferBytes is not read. Its windows stay
+// large, so a client whose handlers keep up loses no round trip.
+
+const (
+	// uncountedBufferBytes is one frame. It exceeds the 4 KiB that net/http gathers before it sends a WINDOW_UPDATE.
+	uncountedBufferBytes = 16 << 10
+	// maxPauseDuration closes a paused connection whose handlers read nothing. It exceeds a write's deadline, so such a handler
+	// waits for the client, whose WINDOW_UPDATE may lie behind the unread frames.
+	maxPauseDuration = 3 * time.Second
+	// pausePollInterval is how soon a paused connection notices that others have freed memory.
+	pausePollInterval = 50 * time.Millisecond
+
+	// The parts of RFC 9113 that the count needs.
+	clientPreface                    = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	frameHeaderBytes, incrementBytes = 9, 4
+	frameData, frameWindowUpdate     = 0, 8
+	streamIDMask                     = 1<<31 - 1
+)
+
+var errBuffersStalled = errors.New("the connection's request buffers were not read while the node had no memory for more")
+
+// frameScanner follows the frames of one direction.
+type frameScanner struct {
+	// start holds the first bytes of the present frame, of which frameOffset have passed.
+	start       [frameHeaderBytes + incrementBytes]byte
+	frameOffset int
+}
+
+func (s *frameScanner) getPayloadBytes() int {
+	return int(s.start[0])<<16 | int(s.start[1])<<8 | int(s.start[2])
+}
+
+// scan passes the frames that data completes to visit.
+func (s *frameScanner) scan(data []byte, visit func()) {
+	for len(data) > 0 {
+		end := frameHeaderBytes
+		if s.frameOffset >= frameHeaderBytes {
+			end += s.getPayloadBytes()
+		}
+		size := min(end-s.frameOffset, len(data))
+		copy(s.start[min(s.frameOffset, len(s.start)):], data[:size])
+		data, s.frameOffset = data[size:], s.frameOffset+size
+		if s.frameOffset >= frameHeaderBytes && s.frameOffset == frameHeaderBytes+s.getPayloadBytes() {
+			visit()
+			s.frameOffset = 0
+		}
+	}
+}
+
+// BufferMeter is a server's plaintext connection that counts the request buffers of HTTP/2. It passes other protocols through.
+type BufferMeter struct {
+	net.Conn
+	limit *Limit
+	// prefaceOffset counts the matching bytes of clientPreface, or is -1 after a mismatch. Only Read uses it and input.
+	prefaceOffset int
+	isHTTP2       atomic.Bool
+	input, output frameScanner
+	// hasEnlargedWindow reports that the first WINDOW_UPDATE has left. Only Write uses it and output.
+	hasEnlargedWindow bool
+	hasProgress       wait.Signal
+
+	mutex         sync.Mutex
+	bufferedBytes int
+	isClosed      bool
+}
+
+// NewBufferMeter returns connection with its buffers counted against limit.
+func NewBufferMeter(connection net.Conn, limit *Limit) *BufferMeter {
+	return &BufferMeter{Conn: connection, limit: limit, hasProgress: wait.NewSignal()}
+}
+
+func (m *BufferMeter) Read(buffer []byte) (int, error) {
+	if m.limit.Usage.Load() > m.limit.Capacity && !m.waitForMemory() {
+		m.limit.RefusalCount.Add(1)
+		return 0, errBuffersStalled
+	}
+	size, err := m.Conn.Read(buffer)
+	if frames := m.skipPreface(buffer[:size]); len(frames) > 0 {
+		m.input.scan(frames, func() {
+			if m.input.start[3] == frameData {
+				m.addBytes(m.input.getPayloadBytes())
+			}
+		})
+	}
+	return size, err
+}
+
+// skipPreface returns the part of data that holds frames.
+func (m *BufferMeter) skipPreface(data []byte) []byte {
+	if m.prefaceOffset < 0 {
+		return nil
+	}
+	size := min(len(clientPreface)-m.prefaceOffset, len(data))
+	if string(data[:size]) != clientPreface[m.prefaceOffset:m.prefaceOffset+size] {
+		m.prefaceOffset = -1
+		return nil
+	}
+	m.prefaceOffset += size
+	if size > 0 && m.prefaceOffset == len(clientPreface) {
+		m.isHTTP2.Store(true)
+	}
+	return data[size:]
+}
+
+// Write counts a WINDOW_UPDATE before it leaves, since the client may be slow to take it.
+func (m *BufferMeter) Write(data []byte) (int, error) {
+	if m.isHTTP2.Load() {
+		m.output.scan(data, m.handleSentFrame)
+	}
+	return m.Conn.Write(data)
+}
+
+func (m *BufferMeter) handleSentFrame() {
+	start := &m.output.start
+	if start[3] != frameWindowUpdate || binary.BigEndian.Uint32(start[5:])&streamIDMask != 0 {
+		return
+	}
+	if m.hasEnlargedWindow {
+		m.addBytes(-int(binary.BigEndian.Uint32(start[frameHeaderBytes:])))
+		m.hasProgress.Notify()
+	}
+	m.hasEnlargedWindow = true
+}
+
+func countBuffers(bufferedBytes int) int { return max(bufferedBytes-uncountedBufferBytes, 0) }
+
+func (m *BufferMeter) addBytes(byteCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := countBuffers(m.bufferedBytes)
+	m.bufferedBytes += byteCount
+	if change := countBuffers(m.bufferedBytes) - previous; change != 0 && !m.isClosed {
+		m.limit.Usage.Add(int64(change))
+	}
+}
+
+func (m *BufferMeter) mustPause() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.isClosed && countBuffers(m.bufferedBytes) > 0 && m.limit.Usage.Load() > m.limit.Capacity
+}
+
+// waitForMemory returns false after maxPauseDuration without progress.
+func (m *BufferMeter) waitForMemory() bool {
+	for deadline := time.Now().Add(maxPauseDuration); m.mustPause(); {
+		select {
+		case <-m.hasProgress:
+			deadline = time.Now().Add(maxPauseDuration)
+		case now := <-time.After(pausePollInterval):
+			if now.After(deadline) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// Close implements net.Conn.
+func (m *BufferMeter) Close() error {
+	m.mutex.Lock()
+	if !m.isClosed {
+		m.limit.Release(countBuffers(m.bufferedBytes))
+	}
+	m.isClosed = true
+	m.mutex.Unlock()
+	return m.Conn.Close()
+}

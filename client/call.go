@@ -60,7 +60,7 @@ func callReplicas[R any](ctx context.Context, route *route, called *target, owne
 	}
 	// The owner's silence goes on counting during the wait for the backups, which may be as unreachable. The route then turns to a gateway.
 	route.beginAttempt()
-	defer route.endAttempt(called, "", context.Canceled)
+	defer route.endAttempt(called, "", false, context.Canceled)
 	result, err := callTarget(ctx, route, called, ownerTimeout, "", call)
 	if !suggestsStaleRoute(err) || called.ctx.Err() != nil {
 		return result, err
@@ -107,9 +107,9 @@ func callTarget[R any](ctx context.Context, route *route, called *target, timeou
 		err = newReplacedError(called)
 	}
 	if err != nil && ctx.Err() != nil {
-		route.endAttempt(called, "", context.Canceled) // The caller's deadline says nothing about the route.
+		route.endAttempt(called, "", false, context.Canceled) // The caller's deadline says nothing about the route.
 	} else {
-		route.endAttempt(called, "", err)
+		route.endAttempt(called, "", isUnconfirmed(result), err)
 	}
 	return result, err
 }

@@ -83,6 +83,7 @@ type fakeCluster struct {
 	// clusterID and clusterOrigin, unless nil, make the nodes send and check their headers.
 	clusterID, clusterOrigin atomic.Pointer[string]
 	clusterStatus            atomic.Pointer[sheafv1.GetClusterStatusResponse]
+	topologyRequestCount     atomic.Int64
 	// lastReadMode is the ForwardHeader of the last read that a node has answered.
 	lastReadMode string
 	// The requests that the nodes have received.
@@ -295,11 +296,15 @@ func (n *fakeNode) getHistory(key string) (values []int64) {
 }
 
 func (n *fakeNode) GetTopology(context.Context, *sheafv1.GetTopologyRequest) (topology *sheafv1.GetTopologyResponse, _ error) {
+	n.topologyRequestCount.Add(1)
 	n.update(func() { topology = n.topology })
 	return topology, nil
 }
 
-func (n *fakeNode) ReadTile(_ context.Context, request *sheafv1.ReadTileRequest) (page *sheafv1.ReadTileResponse, _ error) {
+func (n *fakeNode) ReadTile(ctx context.Context, request *sheafv1.ReadTileRequest) (page *sheafv1.ReadTileResponse, _ error) {
+	if request.Probe {
+		return n.answerProbe(ctx)
+	}
 	isListed := false
 	n.update(func() {
 		page = n.pages[request.PageToken]

@@ -25,6 +25,7 @@ type readGateway struct {
 	address    string
 	topology   *sheafv1.GetTopologyResponse
 	isIsolated atomic.Bool
+	other      *readGateway
 
 	mutex sync.Mutex
 	// nextReadError fails one ReadOverlap call. sessions holds the session of each.
@@ -47,6 +48,8 @@ func connectThroughReadGateways(t *testing.T) (*client.Client, *readGateway) {
 		}))
 		config.Seeds, gatewaysByAddress[gateway.address] = append(config.Seeds, gateway.address), gateway
 	}
+	first, second := gatewaysByAddress[config.Seeds[0]], gatewaysByAddress[config.Seeds[1]]
+	first.other, second.other = second, first
 	store := connectInMemory(t, config)
 	checkWriteSucceeds(t, store, 1)
 	address, err := store.GetAddress(t.Context(), tileName)
@@ -82,9 +85,12 @@ func (g *readGateway) ReadOverlap(_ context.Context, request *sheafv1.ReadOverla
 	return &sheafv1.ReadOverlapResponse{Reason: g.getReason()}, err
 }
 
-// ReadTile takes every named strip to be private.
+// ReadTile takes every named strip to be private and empty.
 func (g *readGateway) ReadTile(_ context.Context, request *sheafv1.ReadTileRequest) (*sheafv1.ReadTileResponse, error) {
-	response := &sheafv1.ReadTileResponse{Cells: []*sheafv1.Cell{{Settled: !g.isIsolated.Load()}}}
+	if request.Probe && g.isIsolated.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the tile has no owner in reach"))
+	}
+	response := &sheafv1.ReadTileResponse{OwnerUnconfirmed: g.isIsolated.Load()}
 	if len(request.Strips) == 0 {
 		response.Overlaps = []*sheafv1.OverlapState{{Reason: g.getReason()}}
 	}

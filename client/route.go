@@ -10,10 +10,11 @@ import (
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client/internal/routing"
 )
 
-// rerouteDelay is how long a tile's calls fail before the client doubts the topology, the epoch that it knows
-// and its path to the owner. A failover ends sooner, and so costs no node a topology response.
+// rerouteDelay is how long a tile's calls fail before the client doubts the topology and the epoch that it knows.
+// A failover ends sooner, and so costs no node a topology response.
 const rerouteDelay = time.Second
 
 // endpoint is an address and the way in which it is called.
@@ -54,13 +55,14 @@ type route struct {
 	// usesProxy is set while the target is a proxy of Config.Routes that has not failed. It becomes a gateway only
 	// after a refusal, since it may lead to the owner and pass upgraded connections on.
 	usesProxy bool
-	// needsGateway makes the next topology refresh choose the address that answered it.
-	needsGateway bool
 	// failingSince is zero after a successful call.
 	failingSince time.Time
 	// session is the greatest that a write of the tile has returned.
 	session   string
 	suspicion suspicion
+	// selector follows target, and changes it in advanceSelector.
+	selector      routing.Selector
+	selectorTimer *time.Timer
 }
 
 // setTarget interrupts the calls to the previous target. The caller holds the mutex.
@@ -72,7 +74,8 @@ func (r *route) setTarget(next endpoint) {
 	created := &target{endpoint: next, liveness: r.router.getLiveness(next.address)}
 	created.ctx, created.cancel = context.WithCancel(r.router.ctx)
 	r.target.Store(created)
-	r.usesProxy, r.needsGateway = false, false
+	r.usesProxy, r.selector.Reachability, r.selector.AwaitsElections = false, &r.router.reachability, true
+	r.selector.MoveTo(next.address)
 	r.restartSilence()
 	if previous != nil {
 		previous.cancel()
@@ -91,6 +94,7 @@ func (r *route) applyTopology(table *routeTable, tile *sheafv1.TileRoute) {
 	r.isFixed.Store(len(tile.Replicas) == 0)
 	if r.setPlacement(table, tile); isFirst {
 		r.owner, r.epoch, r.isRemoved = owner, epoch, false
+		r.selector.OfferOwner(owner, false)
 	} else if epoch > r.epoch || !table.hasNode(r.owner) {
 		r.setOwner(owner, epoch)
 	}
@@ -102,10 +106,9 @@ func (r *route) applyTopology(table *routeTable, tile *sheafv1.TileRoute) {
 		r.setTarget(endpoint{configured, true})
 	case isFirst && (configured != "" || table.canReachNodes):
 		r.setTarget(endpoint{owner, false})
-	case isFirst || r.needsGateway && !r.router.isConnected(r.owner):
+	case isFirst:
 		r.setTarget(endpoint{table.source, table.source != r.owner})
 	}
-	r.needsGateway = false
 	if r.isUsed.Load() {
 		r.followReplicas()
 	}
@@ -147,6 +150,7 @@ func (r *route) applyRemoval(source string) {
 	defer r.mutex.Unlock()
 	if r.isRemoved = r.isRemoved || r.owner != ""; r.isRemoved {
 		r.owner, r.epoch, r.replicas, r.session = "", 0, nil, ""
+		r.selector.OfferOwner("", false)
 		r.setTarget(endpoint{source, true})
 	}
 }
@@ -165,7 +169,7 @@ func (r *route) markUsed() {
 func (r *route) followReplicas() {
 	r.router.followNodes(r.replicas)
 	if !r.usesProxy && r.router.isConnected(r.owner) {
-		r.setTarget(endpoint{r.owner, false})
+		r.offerSelectorOwner(true)
 	}
 }
 
@@ -188,9 +192,12 @@ func (r *route) setOwner(address string, epoch uint64) {
 	if isChanged && r.isUsed.Load() && r.router.table.Load().hasNode(address) && len(r.replicas) > 0 {
 		r.router.followNodes([]string{address}) // It may be a new replica, whose owner watch then names the others.
 	}
+	if isChanged && !r.router.table.Load().hasNode(address) {
+		r.router.requestRefresh()
+	}
 	r.owner, r.epoch = address, epoch
-	if isChanged && (!r.isIndirect() || r.router.isConnected(address)) {
-		r.setTarget(endpoint{address, false})
+	if isChanged {
+		r.offerSelectorOwner(!r.isIndirect() || r.router.isConnected(address))
 	}
 }
 
@@ -198,8 +205,13 @@ func (r *route) setOwner(address string, epoch uint64) {
 func (r *route) handleConnected(address string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if address == r.owner && !r.usesProxy {
-		r.setTarget(endpoint{address, false})
+	if address != r.owner || r.usesProxy {
+		return
+	}
+	r.offerSelectorOwner(true)
+	if r.isUsed.Load() && !r.selector.IsIdle() {
+		r.selector.RetryOwner()
+		r.advanceSelector()
 	}
 }
 
@@ -213,7 +225,7 @@ func (r *route) beginAttempt() {
 }
 
 // endAttempt takes the outcome of a call to called. session is that of a committed write, or "".
-func (r *route) endAttempt(called *target, session string, err error) {
+func (r *route) endAttempt(called *target, session string, isUnconfirmed bool, err error) {
 	r.mutex.Lock()
 	if r.suspicion.attemptCount--; r.suspicion.attemptCount == 0 {
 		r.suspicion.timer.Stop()
@@ -225,6 +237,11 @@ func (r *route) endAttempt(called *target, session string, err error) {
 	if err == nil {
 		r.failingSince = time.Time{}
 	}
+	if isUnconfirmed {
+		r.recordOutcome(called, routing.Unserved)
+	} else if err == nil || connect.IsWireError(err) && !suggestsStaleRoute(err) {
+		r.recordOutcome(called, routing.Served)
+	}
 	r.mutex.Unlock()
 	if err != nil {
 		r.reportFailure(called, err)
@@ -232,10 +249,11 @@ func (r *route) endAttempt(called *target, session string, err error) {
 }
 
 // recordSuccess is for a call that is not an attempt.
-func (r *route) recordSuccess() {
+func (r *route) recordSuccess(called *target) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.failingSince = time.Time{}
+	r.recordOutcome(called, routing.Served)
 }
 
 // reportFailure looks for a better target if err suggests that there is one.
@@ -258,18 +276,13 @@ func (r *route) reportFailure(called *target, err error) {
 		// The cluster may have been restored from a backup, with lower epochs and revisions.
 		r.epoch, r.revision, r.failingSince = 0, 0, time.Now()
 	}
-	// A node that is cut off from the cluster still answers. Only the owner refuses a strip, and does so on any path.
-	isPathBroken := isUnreachable || isLasting && !isStripRefusal(err)
-	if isLasting && isPathBroken {
-		r.router.recordFailure(called.address)
-	}
-	if isLasting || len(r.replicas) == 0 || r.isIndirect() && isUnreachable {
-		r.needsGateway = r.needsGateway || isPathBroken && len(r.replicas) > 0
+	// After an outage of the network, every client would fetch the topology. A probe tells whether there is a new one.
+	if isLasting && !isUnreachable || len(r.replicas) == 0 {
 		r.router.requestRefresh()
 	}
+	r.recordOutcome(called, classifyFailure(err))
 	switch {
-	case r.isIndirect() && isPathBroken && r.router.isConnected(r.owner):
-		r.setTarget(endpoint{r.owner, false})
+	case called != r.target.Load():
 	case r.usesProxy && !called.isGateway && getNotOwnerMetadata(err) != nil:
 		r.setTarget(endpoint{called.address, true})
 		r.usesProxy = true

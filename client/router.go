@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client/internal/routing"
 )
 
 const (
@@ -46,6 +47,8 @@ type routeTable struct {
 	addressesByNode map[string]string
 	nodeAddresses   map[string]bool
 	exclusiveFields []string
+	// spareNodes is a sample of nodeAddresses.
+	spareNodes []string
 }
 
 func (t *routeTable) hasNode(address string) bool { return t.nodeAddresses[address] }
@@ -62,12 +65,15 @@ type router struct {
 	ctx    context.Context
 	client *Client
 	config Config
+	// spareRoutes is a sample of the addresses of Config.Routes.
+	spareRoutes []string
 
 	table             atomic.Pointer[routeTable]
 	ownerWatches      sync.Map // address to *ownerWatch
 	livenessByAddress sync.Map // address to *liveness
 	// failureTimes holds when each address last answered with failures that another may not have.
 	failureTimes sync.Map // address to time.Time
+	reachability routing.Reachability
 	fetches      singleflight.Group
 	// adoptMutex orders the changes of table. upgradeMutex keeps the owner watches from fetching one generation each.
 	adoptMutex, upgradeMutex sync.Mutex
@@ -81,6 +87,7 @@ type router struct {
 func newRouter(client *Client) *router {
 	r := &router{ctx: client.ctx, client: client, config: client.config, startTime: time.Now()}
 	r.config.Routes = maps.Clone(r.config.Routes)
+	r.spareRoutes = sampleAddresses(slices.Collect(maps.Values(r.config.Routes)))
 	table := &routeTable{routesByTile: map[string]*route{}}
 	for tile, address := range r.config.Routes {
 		table.routesByTile[tile] = &route{router: r, tile: tile}
@@ -249,6 +256,7 @@ func (r *router) adoptTopology(source string, topology *sheafv1.GetTopologyRespo
 	for _, node := range topology.Nodes {
 		table.addressesByNode[node.Name], table.nodeAddresses[node.ClientAddress] = node.ClientAddress, true
 	}
+	table.spareNodes = sampleAddresses(slices.Collect(maps.Keys(table.nodeAddresses)))
 	table.canReachNodes = current.canReachNodes || table.hasNode(source) || r.probeNode(topology.Node, table.addressesByNode[topology.Node])
 	isListed := make(map[string]bool, len(topology.Tiles))
 	for _, tile := range topology.Tiles {

@@ -8,6 +8,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/client/internal/routing"
 )
 
 const (
@@ -70,13 +71,10 @@ func (r *route) checkSilence() {
 	default:
 		s.suspectedAt = cmp.Or(s.suspectedAt, now)
 		timeout := min(max(silence, minLocateTimeout), maxLocateTimeout)
-		// Dropped packets fail no call until ResponseTimeout.
-		if silence >= rerouteDelay && len(r.replicas) > 0 && !r.isIndirect() && !r.router.isConnected(r.owner) {
-			r.needsGateway = true
-			r.router.requestRefresh()
-		}
 		r.startLocating(timeout)
 		s.timer.Reset(timeout)
+		// Dropped packets fail no call until ResponseTimeout.
+		r.recordOutcome(r.target.Load(), routing.Overdue)
 	}
 }
 
@@ -85,6 +83,7 @@ func (r *route) suspectOwner() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.startLocating(minLocateTimeout)
+	r.recordOutcome(r.target.Load(), routing.Overdue)
 }
 
 // startLocating asks each backup who owns the tile, unless that is being asked about the same node. Its
@@ -101,13 +100,13 @@ func (r *route) startLocating(timeout time.Duration) {
 			key.tile = r.tile
 		}
 		if called.liveness.beginReport(key, timeout) {
-			go r.locateOwner(called, endpoint{address: address}, timeout)
+			go r.locateOwner(called.ctx, endpoint{address: address}, timeout)
 		}
 	}
 }
 
-func (r *route) locateOwner(called *target, backup endpoint, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(called.ctx, timeout+r.router.config.ResponseTimeout)
+func (r *route) locateOwner(ctx context.Context, backup endpoint, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout+r.router.config.ResponseTimeout)
 	defer cancel()
 	// A greater epoch of the same owner says only that the client's epoch was old.
 	for isNewer := true; isNewer && ctx.Err() == nil; {

@@ -204,7 +204,7 @@ func (w *tileWriter) abandonAttempts(replaced *target) {
 
 // finishAttempt receives the outcome of an attempt. response may be nil and isRefused is meaningful if err is set.
 func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.WriteResponse, err error, isRefused bool) {
-	w.route.endAttempt(request.target, response.GetSession(), err)
+	w.route.endAttempt(request.target, response.GetSession(), false, err)
 	isFinished, isAccepted := true, err == nil
 	w.mutex.Lock()
 	if w.attemptCount--; request.isRepeated {

@@ -181,7 +181,7 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 	}()
 	w.clock.startStream(*requestTime.Load(), w.readClock())
 	parts := partialEvents{}
-	for hasOwner := false; stream.Receive(); {
+	for stream.Receive() {
 		events := parts.joinEvents(stream.Msg().Events)
 		if len(events) == 0 && len(stream.Msg().Events) > 0 {
 			monitor.postponeReconnect()
@@ -194,11 +194,9 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 		needsBaseline := w.clock.recordResponse(now, elapsed, len(parts) > 0 || slices.ContainsFunc(events, (*sheafv1.WatchEvent).GetSnapshot))
 		// A node that is cut off from the cluster keeps sending events, although another address may reach the owner.
 		if w.backoff = (backoff{}); slices.ContainsFunc(events, lacksOwner) {
-			hasOwner = false
 			w.route.reportFailure(called, connect.NewWireError(connect.CodeUnavailable, errNoOwner))
-		} else if !hasOwner {
-			hasOwner = true
-			w.route.recordSuccess()
+		} else {
+			w.route.recordSuccess(called)
 		}
 		if err := w.deliverEvents(events, now); err != nil || needsBaseline {
 			return err

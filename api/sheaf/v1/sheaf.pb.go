@@ -1466,7 +1466,9 @@ type ReadTileRequest struct {
 	// From a WriteResponse of this tile. An owner that holds that write answers even while it is cut off, unsettled.
 	Session string `protobuf:"bytes,7,opt,name=session,proto3" json:"session,omitempty"`
 	// If no confirmed owner answers, takes what any reachable replica has, unsettled.
-	AllowStale    bool `protobuf:"varint,8,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	AllowStale bool `protobuf:"varint,8,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// Reads nothing, and so only tests whether the node reaches a confirmed owner.
+	Probe         bool `protobuf:"varint,135,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1553,6 +1555,13 @@ func (x *ReadTileRequest) GetSession() string {
 func (x *ReadTileRequest) GetAllowStale() bool {
 	if x != nil {
 		return x.AllowStale
+	}
+	return false
+}
+
+func (x *ReadTileRequest) GetProbe() bool {
+	if x != nil {
+		return x.Probe
 	}
 	return false
 }
@@ -1692,8 +1701,10 @@ type ReadTileResponse struct {
 	Cells         []*Cell                `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	Overlaps      []*OverlapState        `protobuf:"bytes,3,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// No confirmed owner has answered. It is not set before the upgrade is finalized.
+	OwnerUnconfirmed bool `protobuf:"varint,135,opt,name=owner_unconfirmed,json=ownerUnconfirmed,proto3" json:"owner_unconfirmed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadTileResponse) Reset() {
@@ -1745,6 +1756,13 @@ func (x *ReadTileResponse) GetOverlaps() []*OverlapState {
 		return x.Overlaps
 	}
 	return nil
+}
+
+func (x *ReadTileResponse) GetOwnerUnconfirmed() bool {
+	if x != nil {
+		return x.OwnerUnconfirmed
+	}
+	return false
 }
 
 type WatchRequest struct {
@@ -6048,7 +6066,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\aCellKey\x12\x14\n" +
 	"\x05strip\x18\x01 \x01(\tR\x05strip\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xf3\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\x8a\x02\n" +
 	"\x0fReadTileRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x16\n" +
 	"\x06strips\x18\x02 \x03(\tR\x06strips\x12%\n" +
@@ -6060,7 +6078,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x18\n" +
 	"\asession\x18\a \x01(\tR\asession\x12\x1f\n" +
 	"\vallow_stale\x18\b \x01(\bR\n" +
-	"allowStale\"\x8c\x03\n" +
+	"allowStale\x12\x15\n" +
+	"\x05probe\x18\x87\x01 \x01(\bR\x05probe\"\x8c\x03\n" +
 	"\fOverlapState\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.sheaf.v1.OverlapStatusR\x06status\x12\x18\n" +
@@ -6074,11 +6093,12 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x06strips\x18\n" +
 	" \x03(\tR\x06strips\x12\x14\n" +
 	"\x05epoch\x18\v \x01(\x04R\x05epochB\v\n" +
-	"\t_residual\"\x94\x01\n" +
+	"\t_residual\"\xc2\x01\n" +
 	"\x10ReadTileResponse\x12$\n" +
 	"\x05cells\x18\x01 \x03(\v2\x0e.sheaf.v1.CellR\x05cells\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x122\n" +
-	"\boverlaps\x18\x03 \x03(\v2\x16.sheaf.v1.OverlapStateR\boverlaps\"\xd5\x02\n" +
+	"\boverlaps\x18\x03 \x03(\v2\x16.sheaf.v1.OverlapStateR\boverlaps\x12,\n" +
+	"\x11owner_unconfirmed\x18\x87\x01 \x01(\bR\x10ownerUnconfirmed\"\xd5\x02\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x1a\n" +
 	"\boverlaps\x18\x02 \x03(\tR\boverlaps\x12\x1d\n" +

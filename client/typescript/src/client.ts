@@ -16,7 +16,7 @@ import {
   WatchRequestSchema,
   type WriteResult,
 } from "./gen/sheaf/v1/sheaf_pb.js";
-import { type CallOptions, type ClientOptions, Router, copyRequest, rerouteDelayMs } from "./router.js";
+import { type CallOptions, type ClientOptions, Router, copyRequest } from "./router.js";
 import type { Service } from "./transport.js";
 import { Watch, defaultReadTimeoutMs } from "./watch.js";
 import { TileWriter, type WriteInit } from "./write.js";
@@ -111,20 +111,15 @@ export class Client {
       }
     };
     const serverTimeoutMs = request.timeoutMs || defaultReadTimeoutMs;
-    const response = await this.#router.callWithRetries(request.tile, attempt, { signal, serverTimeoutMs });
-    if (isUnconfirmed(response)) {
-      // A timeout that is too short for any confirmation fails the probe too, so it moves no call.
-      const probe = { ...request, session: "", allowStale: true, pageToken: "", timeoutMs: Math.min(serverTimeoutMs, rerouteDelayMs) };
-      this.#router.recordUnconfirmedRead(request.tile, async (service, options) => !isUnconfirmed(await getMethod(service)(probe, options)));
-    } else {
-      this.#router.recordConfirmedRead(request.tile);
-    }
-    return response;
+    return this.#router.callWithRetries<Response>(request.tile, attempt, { signal, serverTimeoutMs, isUnconfirmed });
   }
 }
 
 /** Reports whether the response shows that no confirmed owner has answered. Such an owner marks every cell of a private strip as settled. */
 function isUnconfirmed(response: ReadOverlapResponse | ReadTileResponse): boolean {
+  if ("ownerUnconfirmed" in response && response.ownerUnconfirmed) {
+    return true;
+  }
   const state = "overlaps" in response ? response.overlaps[0] : response;
   return state ? state.reason === UnsettledReason.OWNER_UNCONFIRMED : response.cells[0]?.settled === false;
 }

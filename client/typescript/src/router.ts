@@ -2,8 +2,10 @@
 
 import { type DescMessage, type MessageInitShape, type MessageShape, create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
-import { CertificateFailures, isTransient, normalizeError } from "./errors.js";
+import { CertificateFailures, isTransient, isWireError, normalizeError } from "./errors.js";
+import { type Outcome, Reachability } from "./selector.js";
 import { Suspicion } from "./suspicion.js";
+import { TileRoute } from "./tile_route.js";
 import { type Service, type TransportOptions, type TransportState, createService } from "./transport.js";
 import { checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
 
@@ -32,29 +34,21 @@ export interface AttemptOptions {
   onRedirect(): void;
 }
 
-/** The search for another seed during one period in which a node reaches no confirmed owner. */
-export class SeedSearch {
-  nextProbeTime = performance.now() + rerouteDelayMs;
-  probeCount = 0;
-  /** Set once a probe has succeeded and the tile's calls go to another URL. */
-  shouldMove = false;
+interface RetryOptions<Response> extends CallOptions {
+  serverTimeoutMs?: number;
+  deadline?: number;
+  /** Reports whether no confirmed owner has given response. */
+  isUnconfirmed?(response: Response): boolean;
 }
 
-/** Reports whether calls should move to the seed behind service. */
-type SeedProbe = (service: Service, options: CallOptions & { timeoutMs: number }) => Promise<boolean>;
-
-/** The time for which the other URLs are preferred to one that has failed. */
-const failurePenaltyMs = 30_000;
 /** Two nodes are asked for a tile's owner, since one may share the silent node's machine. */
 const locateNodeCount = 2;
 /** A LocateTile call waits this long for an election, which covers the nodes' default failure timeout. */
 const locateTimeoutMs = 250;
 const maxLocateRoundTripMs = 1_000;
-/** The owner of a forwarded watch is probed at this interval, which doubles up to failurePenaltyMs while it does not answer. */
-const minProbeIntervalMs = 1_000;
-/** The time after which a watch or a read leaves a node that reaches no owner. A failover ends sooner. */
-export const rerouteDelayMs = 1_000;
-const seedProbeTimeoutMs = 3_000;
+/** A probe outlasts a node's wait for an owner, and lets a distant owner confirm itself. */
+const probeTimeoutMs = 3_000;
+const probeReadTimeoutMs = 1_000;
 
 export class Router {
   readonly retryTimeoutMs: number;
@@ -62,15 +56,11 @@ export class Router {
   readonly #options: ClientOptions & TransportState;
   readonly #seeds: string[];
   readonly #ownersByTile = new Map<string, { url: string; epoch: bigint }>();
-  readonly #failureTimesByUrl = new Map<string, number>();
+  readonly #routesByTile = new Map<string, TileRoute>();
+  readonly #reachability = new Reachability();
   /** When a tile last changed its owner while a call to the URL was overdue. The node's other tiles fail over with it. */
   readonly #failoverTimesByUrl = new Map<string, number>();
   readonly #suspicionsByUrl = new Map<string, Suspicion>();
-  readonly #probesByUrl = new Map<string, { dueTime: number; intervalMs: number; answerTime: number }>();
-  /** The tiles whose last read no confirmed owner has answered. */
-  readonly #unconfirmedByTile = new Map<string, SeedSearch>();
-  /** The seed that replaces url for one tile, and the time of its confirmed probe. Other tiles may be served only at url. */
-  readonly #overridesByTile = new Map<string, { url: string; seed: string; probeTime: number }>();
   #locateCount = 0;
 
   constructor(options: ClientOptions) {
@@ -86,36 +76,46 @@ export class Router {
     this.#seeds = options.seeds.map((seed) => new URL(seed).href.replace(/\/$/, ""));
   }
 
-  /** Returns the first of the tile's owner and the seeds that has not failed lately, or else the one that failed earliest. A recent probe overrides it. */
-  chooseUrl(tile: string): string {
-    const penaltyStart = performance.now() - failurePenaltyMs;
-    const getRank = (url: string) => Math.max(this.#failureTimesByUrl.get(url) ?? -Infinity, penaltyStart);
-    const owner = this.#options.followsOwner !== false && this.#ownersByTile.get(tile)?.url;
-    const bestUrl = (owner ? [owner, ...this.#seeds] : this.#seeds).reduce((best, url) => (getRank(url) < getRank(best) ? url : best));
-    const override = this.#overridesByTile.get(tile);
-    return override?.url === bestUrl && override.probeTime > getRank(override.seed) ? override.seed : bestUrl;
+  /** The tile "" stands for the calls that any node answers. */
+  getRoute(tile: string): TileRoute {
+    const route = this.#routesByTile.get(tile) ?? this.#createRoute(tile);
+    this.#routesByTile.set(tile, route);
+    return route;
   }
 
-  /** Reports whether a call that url has forwarded since startTime can move to the tile's owner. It probes that owner meanwhile. */
-  canReachOwner(tile: string, url: string, startTime: number): boolean {
-    const owner = this.#ownersByTile.get(tile)?.url;
-    if (!owner || owner === url || this.#options.followsOwner === false) {
-      return false;
+  #createRoute(tile: string): TileRoute {
+    return new TileRoute({
+      reachability: this.#reachability,
+      firstUrl: this.#seeds[0],
+      listCandidates: () => this.#listCandidates(tile),
+      probe: (url) => this.#probe(tile, url),
+    });
+  }
+
+  #listCandidates(tile: string): string[] {
+    const owner = this.#options.followsOwner !== false && this.#ownersByTile.get(tile)?.url;
+    return owner ? [...new Set([owner, ...this.#seeds])] : this.#seeds;
+  }
+
+  async #probe(tile: string, url: string): Promise<Outcome> {
+    const [service, options] = [createService(url, this.#options), { timeoutMs: probeTimeoutMs }];
+    try {
+      await (tile ? service.readTile({ tile, probe: true, local: true, timeoutMs: probeReadTimeoutMs }, options) : service.getNodeStatus({}, options));
+      return "served";
+    } catch (cause) {
+      return isWireError(ConnectError.from(cause)) ? "unserved" : "unreachable";
     }
-    const probe = this.#probesByUrl.get(owner) ?? { dueTime: 0, intervalMs: minProbeIntervalMs, answerTime: -Infinity };
-    this.#probesByUrl.set(owner, probe);
-    if (probe.answerTime > startTime && this.chooseUrl(tile) === owner) {
-      return true;
+  }
+
+  /** Returns the URL for a retry: the tile's, unless the call has failed there and not at every other. Such a retry counts like a probe. */
+  chooseUrl(tile: string, failedUrls = new Set<string>()): string {
+    const url = this.getRoute(tile).chooseUrl();
+    const isUntried = (other: string) => !failedUrls.has(other) && !this.#reachability.isUnreachable(other, performance.now());
+    const untriedUrl = failedUrls.has(url) ? this.#listCandidates(tile).find(isUntried) : url;
+    if (!untriedUrl) {
+      failedUrls.clear();
     }
-    if (performance.now() >= probe.dueTime) {
-      [probe.dueTime, probe.intervalMs] = [performance.now() + probe.intervalMs, Math.min(2 * probe.intervalMs, failurePenaltyMs)];
-      const recordAnswer = () => {
-        [probe.answerTime, probe.intervalMs] = [performance.now(), minProbeIntervalMs];
-        this.#failureTimesByUrl.delete(owner);
-      };
-      createService(owner, this.#options).locateTile({ tile }, { timeoutMs: maxLocateRoundTripMs }).then(recordAnswer, () => {});
-    }
-    return false;
+    return untriedUrl ?? url;
   }
 
   /** Returns the service for one attempt at url. It fails a call whose node is silent, and records the owner that a response names. */
@@ -128,7 +128,11 @@ export class Router {
         const timeoutMs = intervalMs + uploadMs + serverTimeoutMs + this.responseTimeoutMs;
         const result = waitWithTimeout(pending, timeoutMs, signal).then((value) => value ?? Promise.reject(new Error(`no byte arrived for ${Math.round(timeoutMs)} ms`)));
         const isRedirected = this.#trackRoute(tile, url);
-        return suspicion.monitorWait(result, intervalMs + uploadMs, { tile, checkRoute: () => isRedirected() && onRedirect() });
+        const checkRoute = () => {
+          this.getRoute(tile).recordCall(url, "overdue");
+          return isRedirected() && onRedirect();
+        };
+        return suspicion.monitorWait(result, intervalMs + uploadMs, { tile, checkRoute });
       },
     });
   }
@@ -143,9 +147,10 @@ export class Router {
       firstOwner ??= owner;
       if (owner !== firstOwner && owner !== url) {
         this.#failoverTimesByUrl.set(url, performance.now());
-        this.#failureTimesByUrl.set(url, performance.now());
+        this.#reachability.record(url, "unreachable", performance.now());
       }
-      return (this.#failoverTimesByUrl.get(url) ?? -Infinity) > startTime || (wasOwnerUnknown && owner !== url && this.chooseUrl(tile) === owner);
+      const hasFailedOver = (this.#failoverTimesByUrl.get(url) ?? -Infinity) > startTime;
+      return hasFailedOver || this.getRoute(tile).hasLeft(url) || (wasOwnerUnknown && owner !== url && this.chooseUrl(tile) === owner);
     };
   }
 
@@ -177,46 +182,21 @@ export class Router {
   }
 
   #setOwner(tile: string, sourceUrl: string, address: string | null, epoch: bigint): void {
-    if (address) {
-      this.#ownersByTile.set(tile, { url: `${new URL(sourceUrl).protocol}//${address}`, epoch });
-    }
-  }
-
-  recordConfirmedRead(tile: string): void {
-    this.#unconfirmedByTile.delete(tile);
-  }
-
-  recordUnconfirmedRead(tile: string, probeSeed: SeedProbe): void {
-    const search = this.#unconfirmedByTile.get(tile) ?? new SeedSearch();
-    this.#unconfirmedByTile.set(tile, search);
-    this.probeOtherSeed(tile, this.chooseUrl(tile), search, async (service, options) => (await probeSeed(service, options)) && this.#unconfirmedByTile.get(tile) === search);
-  }
-
-  /**
-   * Runs probeSeed in the background at another seed, once in each rerouteDelayMs. The tile's calls move only if that
-   * returns true, because the node that answers unconfirmed may be the only one that the client reaches.
-   */
-  probeOtherSeed(tile: string, url: string, search: SeedSearch, probeSeed: SeedProbe): void {
-    const otherSeeds = this.#seeds.filter((seed) => seed !== url);
-    if (performance.now() < search.nextProbeTime || otherSeeds.length === 0) {
+    if (!address) {
       return;
     }
-    search.nextProbeTime = performance.now() + rerouteDelayMs;
-    const seed = otherSeeds[search.probeCount++ % otherSeeds.length];
-    const preferSeed = (isConfirmed: boolean) => {
-      if (isConfirmed) {
-        this.#overridesByTile.set(tile, { url, seed, probeTime: performance.now() });
-        search.shouldMove = this.chooseUrl(tile) !== url;
-      }
-    };
-    probeSeed(createService(seed, this.#options), { timeoutMs: seedProbeTimeoutMs }).then(preferSeed, () => {});
+    const url = `${new URL(sourceUrl).protocol}//${address}`;
+    this.#ownersByTile.set(tile, { url, epoch });
+    if (this.#options.followsOwner !== false) {
+      this.getRoute(tile).offerOwner(url, !this.#reachability.isUnreachable(url, performance.now()));
+    }
   }
 
-  /** Returns the error of a failed attempt at url, and makes the next attempt prefer another node if that may help. */
-  recordFailure(url: string, cause: unknown): ConnectError {
+  /** Returns the error of a failed attempt at url, and tells the tile's route of it. */
+  recordFailure(tile: string, url: string, cause: unknown): ConnectError {
     const error = normalizeError(url, cause);
     if (error.code === Code.Unavailable || error.code === Code.DeadlineExceeded) {
-      this.#failureTimesByUrl.set(url, performance.now());
+      this.getRoute(tile).recordCall(url, isWireError(error) ? "unserved" : "unreachable");
     }
     return error;
   }
@@ -228,14 +208,15 @@ export class Router {
   async callWithRetries<Response extends object>(
     tile: string,
     attempt: (service: Service, options: CallOptions) => Promise<Response>,
-    { signal, serverTimeoutMs = 0, deadline = performance.now() + this.retryTimeoutMs }: CallOptions & { serverTimeoutMs?: number; deadline?: number },
+    { signal, serverTimeoutMs = 0, deadline = performance.now() + this.retryTimeoutMs, isUnconfirmed }: RetryOptions<Response>,
   ): Promise<Response> {
     const certificateFailures = new CertificateFailures();
     const controllers = new Set<AbortController>();
+    const failedUrls = new Set<string>();
     try {
       for (let failureCount = 0; ; ) {
         checkSignal(signal);
-        const [url, controller] = [this.chooseUrl(tile), new AbortController()];
+        const [url, controller] = [this.chooseUrl(tile, failedUrls), new AbortController()];
         controllers.add(controller);
         try {
           const result = new Promise<Response | undefined>((resolve, reject) => {
@@ -244,12 +225,16 @@ export class Router {
           });
           const response = await waitWithTimeout(result, Infinity, signal);
           if (response) {
+            this.getRoute(tile).recordCall(url, isUnconfirmed?.(response) ? "unserved" : "served");
             return response;
           }
         } catch (cause) {
           checkSignal(signal);
           controllers.delete(controller);
-          const error = this.recordFailure(url, cause);
+          const error = this.recordFailure(tile, url, cause);
+          if (error.code === Code.Unavailable || error.code === Code.DeadlineExceeded) {
+            failedUrls.add(url);
+          }
           if (!isTransient(error) || certificateFailures.recordFailure(url, error) || performance.now() >= deadline) {
             throw error;
           }

@@ -2,8 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import { readClockMs } from "./clock.js";
 import { CertificateFailures, isTransient } from "./errors.js";
 import { type Cell, OverlapStatus, UnsettledReason, type WatchEvent, WatchEventSchema, type WatchRequest } from "./gen/sheaf/v1/sheaf_pb.js";
-import { type CallOptions, type Router, SeedSearch, rerouteDelayMs } from "./router.js";
-import type { Service } from "./transport.js";
+import type { Router } from "./router.js";
 import { checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
 
 const defaultHeartbeatIntervalMs = 250;
@@ -31,18 +30,11 @@ export function applyEvent(cells: Map<string, Cell>, event: WatchEvent): void {
   }
 }
 
+/** The reason of a stream's abort if another node is to continue it. */
+const routeChange = new Error("the tile's calls go to another node");
+
 function lacksOwner(events: WatchEvent[]): boolean {
   return events.some(({ reason }) => reason === UnsettledReason.NODE_UNREACHABLE || reason === UnsettledReason.OWNER_UNCONFIRMED);
-}
-
-/** Reports whether a watch at service reaches a confirmed owner. Its stream stays open until the signal or the timeout of options ends it. */
-async function probeWatch(service: Service, request: WatchRequest, options: CallOptions): Promise<boolean> {
-  for await (const { events } of service.watch({ ...request, timeoutMs: Math.min(request.timeoutMs, rerouteDelayMs) }, options)) {
-    if (events.some((event) => !event.partial) && !lacksOwner(events)) {
-      return true;
-    }
-  }
-  return false;
 }
 
 export class Watch {
@@ -77,14 +69,20 @@ export class Watch {
   async *streamEvents(): AsyncGenerator<WatchEvent, never> {
     const openDeadline = performance.now() + this.router.retryTimeoutMs;
     const certificateFailures = new CertificateFailures();
+    const failedUrls = new Set<string>();
     for (;;) {
       checkSignal(this.signal);
-      const url = this.router.chooseUrl(this.request.tile);
+      const url = this.router.chooseUrl(this.request.tile, failedUrls);
       try {
         yield* this.#receiveEvents(url);
+        failedUrls.clear();
       } catch (cause) {
         checkSignal(this.signal);
-        const error = this.router.recordFailure(url, cause);
+        const error = this.router.recordFailure(this.request.tile, url, cause);
+        if (this.#failureCount === 0) {
+          failedUrls.clear();
+        }
+        failedUrls.add(url);
         if (!this.#hasResponse && (!isTransient(error) || certificateFailures.recordFailure(url, error) || performance.now() >= openDeadline)) {
           throw error;
         }
@@ -114,8 +112,12 @@ export class Watch {
     // The node started the stream no earlier than startTime, so a response left at or after startTime + elapsedMs.
     let startTime = readClockMs();
     let lateSince = Infinity;
-    let search: SeedSearch | undefined;
-    const openTime = performance.now();
+    // The stream ends once the tile's calls go to another node that serves it, but not between the parts of an event.
+    const route = router.getRoute(request.tile);
+    let isBetweenEvents = true;
+    const followRoute = () => isBetweenEvents && route.hasLeft(url) && controller.abort(routeChange);
+    const unsubscribe = route.subscribe(followRoute);
+    let hasOwner = false;
     try {
       const service = router.createAttempt(request.tile, url, { intervalMs: this.#heartbeatIntervalMs, serverTimeoutMs: this.#maxAgeMs, onRedirect: closeStream });
       const responses = service.watch(this.#createResumeRequest(), { signal: controller.signal })[Symbol.asyncIterator]();
@@ -133,6 +135,9 @@ export class Watch {
         this.#hasResponse = true;
         this.#failureCount = 0;
         const { events } = result.value;
+        // A node that is cut off from the cluster keeps sending events, although another may reach the owner.
+        [isBetweenEvents, hasOwner] = [false, !lacksOwner(events)];
+        route.recordCall(url, hasOwner ? "served" : "unserved");
         const elapsedMs = Number(result.value.elapsedMs);
         // This follows a node whose clock is faster. A slower one makes responses look late, so the stream is replaced
         // before they count as stale.
@@ -153,28 +158,22 @@ export class Watch {
           yield isStale ? { ...event, status: OverlapStatus.UNSETTLED, reason: UnsettledReason.TIMEOUT, version: 0n } : event;
           yield* this.#expireOverlaps(UnsettledReason.TIMEOUT);
         }
-        // A node that is cut off from the cluster keeps sending events, although another may reach the owner.
-        search = lacksOwner(events) ? (search ?? new SeedSearch()) : undefined;
-        if (search?.shouldMove) {
-          return;
+        if (route.chooseUrl() !== url) {
+          route.verifyUrl();
         }
-        if (search) {
-          router.probeOtherSeed(request.tile, url, search, async (seedService, options) => {
-            const isConfirmed = await probeWatch(seedService, this.#createResumeRequest(), { ...options, signal: controller.signal });
-            return isConfirmed && search !== undefined;
-          });
-        }
-        if (!events.some((event) => event.partial) && router.canReachOwner(request.tile, url, openTime)) {
-          return;
-        }
+        isBetweenEvents = !events.some((event) => event.partial);
+        followRoute();
       }
     } catch (cause) {
       checkSignal(signal);
       if (!controller.signal.aborted) {
         throw cause;
       }
-      yield* this.#reportUnreachable();
+      if (controller.signal.reason !== routeChange || !hasOwner) {
+        yield* this.#reportUnreachable();
+      }
     } finally {
+      unsubscribe();
       signal?.removeEventListener("abort", closeStream);
       closeStream();
     }

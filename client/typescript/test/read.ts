@@ -1,11 +1,11 @@
 // Checks the sessions and the routing of reads against scripted nodes.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { fromBinary } from "@bufbuild/protobuf";
 import * as sheaf from "@sarnhold-transit/sheafstore";
 import { Client, OverlapStatus, UnsettledReason } from "@sarnhold-transit/sheafstore";
-import { encodeMessage, startNode } from "./scripted_node.js";
+import { encodeMessage, refuseAsUnavailable, startNode } from "./scripted_node.js";
 import { hangTimeoutMs, waitUntil } from "./wait.js";
 
 const overlap = { tile: "west", overlap: "west-central" };
@@ -35,39 +35,65 @@ for (const [name, status, code, message, expectedSession] of [
 const unconfirmed = { status: OverlapStatus.UNSETTLED, reason: UnsettledReason.OWNER_UNCONFIRMED };
 const unconfirmedOverlap = encodeMessage(sheaf.ReadOverlapResponseSchema, unconfirmed);
 
+/** Returns the URL of a node that answers the reads of readMethod with body, and refuses a probe unless it reaches the owner. */
+function startReadNode(t: TestContext, readMethod: string, body: Uint8Array, reachesOwner: boolean): Promise<string> {
+  return startNode(t, async (response, method, request) => {
+    const isProbe = method === "ReadTile" && fromBinary(sheaf.ReadTileRequestSchema, await request).probe;
+    return isProbe && !reachesOwner ? refuseAsUnavailable(response) : response.end(method === readMethod && !isProbe ? body : undefined);
+  });
+}
+
 test("reads of an overlap leave an unconfirmed node for one that reaches the owner", async (t) => {
   const bodies = [unconfirmedOverlap, encodeMessage(sheaf.ReadOverlapResponseSchema, { status: OverlapStatus.AGREED })];
-  const seeds = await Promise.all(bodies.map((body) => startNode(t, (response, method) => response.end(method === "ReadOverlap" ? body : undefined))));
+  const seeds = await Promise.all(bodies.map((body, index) => startReadNode(t, "ReadOverlap", body, index > 0)));
   const client = new Client({ seeds, ...timeouts });
   await waitUntil(async () => (await client.readOverlap({ ...overlap, allowStale: true })).status === OverlapStatus.AGREED);
   assert.equal(client.getUrl("east"), seeds[0], "the calls of another tile moved too");
 });
 
-for (const overlaps of [[unconfirmed], []]) {
-  test(`reads of ${overlaps.length > 0 ? "shared" : "private"} strips leave an unconfirmed node`, async (t) => {
-    const bodies = [{ overlaps, cells: [{ settled: false }] }, { cells: [{ settled: true }] }].map((page) => encodeMessage(sheaf.ReadTileResponseSchema, page));
-    const seeds = await Promise.all(bodies.map((body) => startNode(t, (response, method) => response.end(method === "ReadTile" ? body : undefined))));
+for (const [name, page] of Object.entries({
+  "shared strips": { overlaps: [unconfirmed], cells: [{ settled: false }] },
+  "private strips": { cells: [{ settled: false }] },
+  "empty private strips": { ownerUnconfirmed: true },
+})) {
+  test(`reads of ${name} leave an unconfirmed node`, async (t) => {
+    const bodies = [page, { cells: [{ settled: true }] }].map((content) => encodeMessage(sheaf.ReadTileResponseSchema, content));
+    const seeds = await Promise.all(bodies.map((body, index) => startReadNode(t, "ReadTile", body, index > 0)));
     const client = new Client({ seeds, ...timeouts });
-    await waitUntil(async () => (await client.readTilePages({ tile: "west", session: "0001" }).next()).value!.cells[0].settled);
+    await waitUntil(async () => (await client.readTilePages({ tile: "west", session: "0001" }).next()).value!.cells[0]?.settled === true);
   });
 }
 
-for (const status of [200, 503]) {
-  test(`reads stay at an unconfirmed node while the other is ${status === 200 ? "unconfirmed" : "unavailable"}`, async (t) => {
-    const startUnconfirmedNode = (code: number) => startNode(t, (response, method) => response.writeHead(code).end(method === "ReadOverlap" ? unconfirmedOverlap : undefined));
-    const seeds = await Promise.all([200, status].map(startUnconfirmedNode));
-    const sessions: string[] = [];
+for (const isFirstServing of [false, true]) {
+  test(`reads stay at an unconfirmed node ${isFirstServing ? "that serves a probe" : "while the other reaches no owner"}`, async (t) => {
+    const seeds = await Promise.all([0, 1].map(() => startReadNode(t, "ReadOverlap", unconfirmedOverlap, isFirstServing)));
+    const methods: string[] = [];
     const recordRequest: typeof fetch = (url, init) => {
-      if (String(url).startsWith(`${seeds[1]}/`) && String(url).endsWith("/ReadOverlap")) {
-        sessions.push(fromBinary(sheaf.ReadOverlapRequestSchema, init!.body as Uint8Array).session);
+      if (String(url).startsWith(`${seeds[1]}/`)) {
+        methods.push(String(url).split("/").at(-1)!);
       }
       return fetch(url, init);
     };
     const client = new Client({ seeds, fetch: recordRequest, ...timeouts });
     await waitUntil(async () => {
       assert.equal((await client.readOverlap({ ...overlap, session: "0001" })).reason, UnsettledReason.OWNER_UNCONFIRMED);
-      return sessions.length >= 2;
+      return methods.filter((method) => method === "ReadTile").length >= 2;
     });
-    assert(!sessions.includes("0001"), "the second seed received a caller's read, expected only probes, which have no session");
+    assert(!methods.includes("ReadOverlap"), "the second seed received a caller's read, expected only probes");
   });
 }
+
+test("the failed reads of one tile do not move the writes of another", async (t) => {
+  let misroutedCount = 0;
+  const seeds = await Promise.all([
+    startNode(t, (response, method) => (method === "Write" ? response.end() : refuseAsUnavailable(response))),
+    startNode(t, (response, method) => (method === "Write" && ++misroutedCount ? refuseAsUnavailable(response) : response.end())),
+  ]);
+  const client = new Client({ seeds, followsOwner: false, ...timeouts });
+  for (let count = 0; count < 5; count++) {
+    await client.readOverlap({ ...overlap, allowStale: true });
+    await client.write("east", []);
+  }
+  assert.equal(misroutedCount, 0);
+  await waitUntil(async () => client.getUrl("west") === seeds[1]);
+});

@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { encodeEnvelope } from "@connectrpc/connect/protocol";
 import * as sheaf from "@sarnhold-transit/sheafstore";
 import { Client, Code, OverlapStatus } from "@sarnhold-transit/sheafstore";
-import { encodeMessage, startNode } from "./scripted_node.js";
+import { encodeMessage, refuseAsUnavailable, startNode } from "./scripted_node.js";
 import { hangTimeoutMs, waitUntil } from "./wait.js";
 
 const overlap = { tile: "west", overlap: "west-central" };
@@ -255,12 +255,15 @@ for (const header of ["Sheaf-Cluster-Id", "Sheaf-Cluster-Origin"]) {
 
 for (const reason of [sheaf.UnsettledReason.NODE_UNREACHABLE, sheaf.UnsettledReason.OWNER_UNCONFIRMED]) {
   test(`a watch leaves a node that keeps reporting ${sheaf.UnsettledReason[reason]}`, { timeout: hangTimeoutMs }, async (t) => {
-    const isolatedUrl = await startNode(t, (response) => {
+    const isolatedUrl = await startNode(t, (response, method) => {
+      if (method !== "Watch") {
+        return refuseAsUnavailable(response);
+      }
       const heartbeat = encodeMessage(sheaf.WatchResponseSchema, { events: [{ overlap: overlap.overlap, status: OverlapStatus.UNSETTLED, reason }] });
       const timer = setInterval(() => response.write(encodeEnvelope(0, heartbeat)), 20);
       response.on("close", () => clearInterval(timer));
     });
-    const seeds = [isolatedUrl, await startNode(t, (response) => response.write(encodeAgreedEvent()))];
+    const seeds = [isolatedUrl, await startNode(t, (response, method) => (method === "Watch" ? response.write(encodeAgreedEvent()) : response.end()))];
     for await (const event of new Client({ seeds }).watch({ tile: "west", heartbeatIntervalMs: hangTimeoutMs }, { signal: t.signal })) {
       if (event.status === OverlapStatus.AGREED) {
         break;

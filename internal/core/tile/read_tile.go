@@ -3,6 +3,7 @@ package tile
 import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -81,7 +82,7 @@ func (r *tileRead) selectStrips(content *tileContent) bool {
 }
 
 func (r *tileRead) listWholeStrips() []*topology.LocalStrip {
-	if len(r.request.Strips)+len(r.request.Keys) == 0 {
+	if len(r.request.Strips)+len(r.request.Keys) == 0 && !r.request.IsProbe {
 		return r.request.Tile.Strips
 	}
 	return r.request.Strips
@@ -124,6 +125,7 @@ func (r *tileRead) finish() (cellCount int) {
 			r.host.countRead(&result.Overlaps[len(result.Overlaps)-1])
 		}
 	}
+	result.IsUnconfirmed = !r.isConfirmed && r.host.Installed.Local.ClusterVersion.Supports(version.UnconfirmedReads)
 	r.chooseSource(result.Overlaps)
 	result.buffer = takeCellBuffer(&pageBuffers, len(r.request.Keys)+min(r.countListedCells(), maxPageCells))
 	result.Cells = result.buffer.cells

@@ -134,6 +134,8 @@ type ReadTileRequest struct {
 	Keys    []Key
 	Timeout time.Duration
 	IsLocal bool
+	// IsProbe keeps a request with neither Strips nor Keys from reading every strip.
+	IsProbe bool
 	// Page is the zero value or a previous ReadTileResult.NextPage of the same request.
 	Page Page
 	Done func(ReadTileResult, error)
@@ -149,6 +151,8 @@ type Page struct {
 type ReadTileResult struct {
 	Cells    []Cell
 	Overlaps []OverlapState
+	// IsUnconfirmed is not set before the finalization, since the previous release cannot forward it in JSON.
+	IsUnconfirmed bool
 	// NextPage is the zero value on the last page.
 	NextPage Page
 	// buffer is nil unless it backs Cells.

@@ -48,6 +48,8 @@ var (
 	Sites = Feature{"sites", 6}
 	// Relays carry the datagrams between two sites through a third.
 	Relays = Feature{"relays", 6}
+	// UnconfirmedReads is the field owner_unconfirmed of a ReadTileResponse.
+	UnconfirmedReads = Feature{"the mark of unconfirmed reads", 6}
 	// IntendedPlacements lets replicas return to the machines from which a repair has moved them.
 	IntendedPlacements = Feature{"intended placements", 6}
 

@@ -75,7 +75,11 @@ func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*
 	if err := checkKeyCount(len(message.Keys)); err != nil {
 		return nil, err
 	}
+	if message.Probe && len(message.Strips)+len(message.Keys) > 0 {
+		return nil, newInvalidArgument("probe is set with %d strips and %d keys, expected none", len(message.Strips), len(message.Keys))
+	}
 	request := &node.ReadTileRequest{Tile: tile, IsLocal: message.Local, Consistency: node.Consistency{AllowsStale: message.AllowStale}}
+	request.IsProbe = message.Probe
 	request.Strips, err = resolveDistinct("strips", message.Strips, func(stripName string) (*topology.LocalStrip, error) {
 		return resolveStrip(local, tile, stripName)
 	})

@@ -100,6 +100,7 @@ func appendPage(
 		}
 	})
 	response := &sheafv1.ReadTileResponse{NextPageToken: encodePageToken(request.ReadTileRequest, nextPage, cursor)}
+	response.OwnerUnconfirmed = result.IsUnconfirmed
 	for index := range result.Overlaps {
 		state := ConvertOverlapState(&result.Overlaps[index])
 		state.ConflictCount = conflictCounts[result.Overlaps[index].Overlap]

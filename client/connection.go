@@ -59,6 +59,8 @@ type connection struct {
 	isAwaitingInput bool
 	// inputCount counts the reads of the socket.
 	inputCount uint64
+	// fragmentReportedAt belongs to reportFragment.
+	fragmentReportedAt time.Time
 }
 
 // getConnection returns the connection to destination that is open or opening, or opens one.
@@ -135,9 +137,8 @@ func (c *connection) waitUntilOpen(ctx context.Context) error {
 // queueFrame sends frame soon. The caller holds the mutex.
 func (c *connection) queueFrame(frame multiplex.Frame) {
 	c.unsent = multiplex.AppendFrame(c.unsent, frame)
-	if frame.Kind == multiplex.KindReadOverlap || frame.Kind == multiplex.KindReadTile {
-		c.scheduleSend(maxReadFrameDelay)
-	} else {
+	isRead := frame.Kind == multiplex.KindReadOverlap || frame.Kind == multiplex.KindReadTile
+	if !isRead || c.scheduleSend(maxReadFrameDelay) {
 		c.hasUnsent.Notify()
 	}
 }

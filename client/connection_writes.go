@@ -95,35 +95,48 @@ func appendWriteFrame(buffer []byte, request *writeRequest) []byte {
 
 // startWrite starts an attempt. The connection reports its outcome to request.writer from another goroutine.
 func (c *connection) startWrite(request *writeRequest) {
+	// Waking the sender can take a system call, during which every writer of the node's tiles would queue for the mutex.
+	if c.queueWrite(request) {
+		c.hasUnsent.Notify()
+	}
+}
+
+func (c *connection) queueWrite(request *writeRequest) (isDue bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ctx.Err() != nil {
 		go request.writer.finishAttempt(request, nil, context.Cause(c.ctx), true)
-		return
+		return false
 	}
 	q := &c.writes
 	size, _ := q.unsent.Write(appendWriteFrame(q.unsent.AvailableBuffer(), request))
 	if q.attempts.push(writeAttempt{request, size, request.isRepeated}); q.attempts.len() == 1 {
 		c.recordWriteProgress()
 	}
-	if c.scheduleSend(maxBatchDelay); !q.isMonitored {
+	if !q.isMonitored {
 		q.isMonitored = true
 		time.AfterFunc(c.responseTimeout, c.monitorWrites)
 	}
+	return c.scheduleSend(maxBatchDelay)
 }
 
-// scheduleSend makes the unsent frames leave with the next batch, at most maxDelay after the last. It needs the mutex.
-func (c *connection) scheduleSend(maxDelay time.Duration) {
+// scheduleSend makes the unsent frames leave with the next batch, at most maxDelay after the last. If that is due now, the caller
+// must notify hasUnsent. It needs the mutex.
+func (c *connection) scheduleSend(maxDelay time.Duration) (isDue bool) {
 	q := &c.writes
 	delay := min(q.computeBatchInterval(), maxDelay)
 	if q.inFlightBytes == 0 || q.unsent.Len() >= maxDelayedBytes || q.roundTrip < minBatchingRoundTrip {
-		c.hasUnsent.Notify()
-	} else if remaining := delay - time.Since(q.sentAt); remaining <= 0 {
-		c.hasUnsent.Notify()
-	} else if q.batchDelay == 0 || delay < q.batchDelay {
+		return true
+	}
+	if q.batchDelay != 0 && delay >= q.batchDelay {
+		return false
+	}
+	remaining := delay - time.Since(q.sentAt)
+	if remaining > 0 {
 		q.batchDelay = delay
 		c.batchTimer.Reset(remaining)
 	}
+	return remaining <= 0
 }
 
 func (q *writeQueue) computeBatchInterval() time.Duration {

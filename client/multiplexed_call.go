@@ -21,6 +21,8 @@ const (
 	maxRetainedBytes = 256 << 10
 	// maxUnconsumedBytes is the backlog at which a watch is paused, until its consumer takes the backlog.
 	maxUnconsumedBytes = 1 << 20
+	// fragmentReportsPerTimeout shortens the timeout of a read that waits behind another's response by at most that fraction.
+	fragmentReportsPerTimeout = 16
 )
 
 // multiplexedCall is a read or a watch on a connection. One goroutine uses it.
@@ -31,7 +33,8 @@ type multiplexedCall struct {
 	id        uint64
 	isWatch   bool
 	hasFrames wait.Signal
-	// The connection's mutex guards received, isPaused and isBehindFragment.
+	// mutex guards the next three fields. It is taken after the connection's, so that a consumer rarely needs that.
+	mutex    sync.Mutex
 	received []byte
 	isPaused bool
 	// isBehindFragment reports that a part of any read's response has arrived since takeFrames.
@@ -82,43 +85,73 @@ func (c *connection) startCall(pool *sync.Pool, kind multiplex.Kind, payload []b
 	return call, nil
 }
 
-// deliverFrame queues a copy of frame for the consumer of its call.
+// deliverFrame queues a copy of frame for the consumer of its call. It wakes that outside the mutex, which can take a system call.
+// If the call has ended meanwhile, the next user of its signal finds no frame and waits again.
 func (c *connection) deliverFrame(frame multiplex.Frame) {
+	if hasFrames := c.appendReceived(frame); hasFrames != nil {
+		hasFrames.Notify()
+	}
+}
+
+func (c *connection) appendReceived(frame multiplex.Frame) (hasFrames wait.Signal) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// A ping has the call ID 0, and a cancelled call is no longer listed.
 	call := c.calls[frame.CallID]
 	if frame.Kind == multiplex.KindFragment && (call == nil || !call.isWatch) {
-		// A node sends one large response at a time, also for a read that has ended, so the other reads may wait for it.
-		for _, other := range c.calls {
-			if !other.isWatch {
-				other.isBehindFragment = true
-				other.hasFrames.Notify()
-			}
-		}
+		c.reportFragment()
 	}
 	if call == nil {
-		return
+		return nil
 	}
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
 	call.received = multiplex.AppendFrame(call.received, frame)
-	call.hasFrames.Notify()
 	if call.isWatch && !call.isPaused && len(call.received) >= maxUnconsumedBytes {
 		call.isPaused = true
 		c.queueFrame(multiplex.Frame{Kind: multiplex.KindPauseWatch, CallID: call.id})
 	}
+	return call.hasFrames
+}
+
+// reportFragment restarts the timeouts of all reads: a node sends one large response at a time, also for a read that has
+// ended, so they may wait for it. Waking them for every fragment would take time in the square of their number. It needs the mutex.
+func (c *connection) reportFragment() {
+	if time.Since(c.fragmentReportedAt) < c.responseTimeout/fragmentReportsPerTimeout {
+		return
+	}
+	c.fragmentReportedAt = time.Now()
+	for _, call := range c.calls {
+		if !call.isWatch {
+			call.mutex.Lock()
+			call.isBehindFragment = true
+			call.mutex.Unlock()
+			call.hasFrames.Notify()
+		}
+	}
 }
 
 func (c *multiplexedCall) takeFrames() (isBehindFragment bool) {
-	c.connection.mutex.Lock()
-	defer c.connection.mutex.Unlock()
+	c.mutex.Lock()
 	c.taken, c.received = c.received, recycleBuffer(c.taken)
 	c.unconsumed = c.taken
-	if c.isPaused {
-		c.isPaused = false
-		c.connection.queueFrame(multiplex.Frame{Kind: multiplex.KindResumeWatch, CallID: c.id})
+	isPaused, isBehindFragment := c.isPaused, c.isBehindFragment
+	c.isBehindFragment = false
+	c.mutex.Unlock()
+	if isPaused {
+		c.resume()
 	}
-	isBehindFragment, c.isBehindFragment = c.isBehindFragment, false
 	return isBehindFragment
+}
+
+// resume holds the connection's mutex throughout, so that its frame precedes that of the next pause.
+func (c *multiplexedCall) resume() {
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isPaused = false
+	c.connection.queueFrame(multiplex.Frame{Kind: multiplex.KindResumeWatch, CallID: c.id})
 }
 
 func recycleBuffer(buffer []byte) []byte {

@@ -36,6 +36,8 @@ type plannedWrite struct {
 // writeSource draws writes and groups them into requests, one open batch for each tile.
 type writeSource struct {
 	*plan
+	// group holds the routes that drawWrites uses.
+	group  routeGroup
 	random *rand.Rand
 	// batches is by tile index. openTiles lists those that may be non-empty, for the open loop.
 	batches   [][]plannedWrite
@@ -45,12 +47,15 @@ type writeSource struct {
 }
 
 func newWriteSource(p *plan, index int) *writeSource {
-	return &writeSource{plan: p, random: p.newRandom(streamWrites, index), batches: make([][]plannedWrite, len(p.model.tiles))}
+	return &writeSource{
+		plan: p, group: routeGroup{p.routes, p.routeSampler}, random: p.newRandom(streamWrites, index),
+		batches: make([][]plannedWrite, len(p.model.tiles)),
+	}
 }
 
 // drawWrites adds one write, and sometimes a racing write to the same key at another tile.
 func (s *writeSource) drawWrites(scheduledAt time.Duration) {
-	r := s.routes[s.routeSampler.drawIndex(s.random)]
+	r := s.group.routes[s.group.sampler.drawIndex(s.random)]
 	if !s.isIdle(r.border, scheduledAt) {
 		s.drawRouteWrites(r, scheduledAt)
 	}
@@ -192,14 +197,14 @@ func (r *run) sendWrites(ctx context.Context) {
 func (r *run) sendOpenLoop(ctx context.Context) {
 	var group sync.WaitGroup
 	pacerCount := 1 + int(r.routeSampler.getTotal()/maxRatePerPacer)
-	rate := r.routeSampler.getTotal() / float64(pacerCount)
 	if limit := max(processorsPerPacer*pacerCount, minProcessorCount); os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > limit {
 		runtime.GOMAXPROCS(limit)
 		defer runtime.SetDefaultGOMAXPROCS()
 	}
-	for index := range pacerCount {
+	for index, routes := range r.divideRoutes(pacerCount) {
 		source := newWriteSource(r.plan, index)
-		r.startPacer(ctx, &group, source, rate, source.drawWrites)
+		source.group = routes
+		r.startPacer(ctx, &group, source, routes.sampler.getTotal(), source.drawWrites)
 	}
 	r.startRushHour(ctx, &group, pacerCount)
 	group.Wait()

@@ -27,4 +27,23 @@ Simulated milliseconds, seed 1. The floor has a p50 of 7.9 and a p99 of 23.4.
 - The Go client held its requests for a third of its round trip, which it took for the node's queue. It now subtracts its fastest commit.
   Refusals and repeated sequences do not count as one, since they involve no backup.
 
-The price is packets, which an idle core can afford. When the core is busy, the event loop spaces its admissions, and the batches grow again.
+With these, writes to a border within one site still had a p99 of 34.8 ms, twice their floor. One write in 50 found its strip sealed at the neighbour, which
+then committed it a second time. **A write notice** lets the neighbour open the strip during the writer's own commit. That p99 fell to 18.2 ms, and the whole p99 from 42.1 to 38.6.
+Keeping every watched strip open would do the same, but a failed tile would then wait for all of its neighbours, and not only for those that have written lately.
+
+The price of the batches is packets, which an idle core can afford. When the core is busy, the event loop spaces its admissions, and the batches grow again.
+
+## What remains
+
+| Writes | Share | p50, p99 | Their floor | Why |
+|---|---|---|---|---|
+| A border within a site | 92% | 8.6, 18.2 | 7.9, 15.9 | |
+| A border between two sites | 4% | 23.9, 48.5 | 17.9, 25.9 | A watcher at the writer's own tile needs the neighbour's reply, which the floor leaves out. A push also waits for the previous exchange. |
+| A junction | 4% | 17.8, 67.1 | 7.9, 25.9 | Every receiver commits the cell before it shows it. |
+
+A third of the junctions are in the site whose nearest backup is 15 ms away. Their 1.3% of all writes take at least 31 ms, so the p99 cannot reach 1.25 times
+a floor of 23.4 while a receiver commits first. Two ways around that were thought through and not built:
+
+- Logging the cell at the receivers during the writer's commit. A receiver's next owner could not tell whether the write was shown or aborted without asking the writer's tile,
+  so its overlaps would depend on a third tile, against P8.
+- Several pushes in flight on one overlap. A participant numbers only one changed view for each version that it receives, so this helps only a watcher at the participant, of writes at the coordinator.

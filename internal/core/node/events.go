@@ -54,6 +54,8 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		return (*Node)(n).skipUndefined(message, n.engine.HandleExchange(message))
 	case wire.TypeRenewal:
 		return n.engine.HandleRenewal(message)
+	case wire.TypeWriteNotice:
+		return n.engine.HandleWriteNotice(message)
 	case wire.TypeRenewalReply:
 		return n.engine.HandleRenewalReply(message)
 	case wire.TypeMismatch:

@@ -42,6 +42,9 @@ func (h *Host) scaleWindow(messageCount int) int {
 // isRemote reports that even the fastest answers of the node take minRemoteRoundTrip.
 func (c *contact) isRemote() bool { return c.roundTrip.Minimum() >= minRemoteRoundTrip }
 
+// HasRemotePrimary reports that each commit takes a round trip of several milliseconds.
+func (o *Owner) HasRemotePrimary() bool { return o.primary.isRemote() }
+
 // getAppendWindow returns the number of appends that the replica may have in flight.
 func (b *backup) getAppendWindow() int {
 	window := b.host.scaleWindow(maxAppendsInFlight) * (1 + int(b.roundTrip.PathDelay()/distantBatchTimeout))

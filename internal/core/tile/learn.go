@@ -14,7 +14,7 @@ import (
 // learn reports whether it has accepted the updates. source is nil for a broadcast. It waits for a cell that is already on its
 // way instead of logging it again: on a watched wide strip, the broadcast and each overlap's round deliver the same cell.
 func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func()) bool {
-	var awaited *cellCommit
+	awaited := t.findOpening(updates)
 	for index := 0; index < len(updates) && awaited == nil && len(t.pendingCells) > 0; index++ {
 		if !t.mayShow(updates[index], source) {
 			awaited = t.findCellCommit(updates[index])

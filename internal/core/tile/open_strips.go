@@ -32,6 +32,7 @@ const (
 // stripLogging says how the learned cells of a strip enter the log.
 type stripLogging struct {
 	stripDeparture
+	earlyOpening
 	state       stripState
 	isStale     bool
 	markerCount uint32
@@ -73,8 +74,7 @@ func isWrittenByNeighbour(update section.Update, source *agreement.Endpoint) boo
 func (t *ownedTile) openStrip(update section.Update, source *agreement.Endpoint) {
 	strip := update.Cell.Strip
 	switch logging := &t.strips[strip.Index]; {
-	// An owner with an outdated definition may have missed the departure that has sealed the strip.
-	case source == nil || t.isClosing() || logging.isSealing || logging.state != stripOpen && !t.hasCurrentDefinition():
+	case source == nil || !t.mayOpen(strip):
 	case !isWide(strip):
 		if logging.state == stripSealed || logging.state == stripUncertain {
 			t.appendMarker(strip, stored.Record{Type: stored.RecordOpen}, stripOpening)
@@ -88,6 +88,12 @@ func (t *ownedTile) openStrip(update section.Update, source *agreement.Endpoint)
 			t.appendMarker(strip, stored.Record{Type: stored.RecordOpenTowards, Neighbour: source.Overlap.NeighbourID}, stripOpening)
 		}
 	}
+}
+
+func (t *ownedTile) mayOpen(strip *section.Strip) bool {
+	logging := &t.strips[strip.Index]
+	// An owner with an outdated definition may have missed the departure that has sealed the strip.
+	return !t.isClosing() && !logging.isSealing && (logging.state == stripOpen || t.hasCurrentDefinition())
 }
 
 func (t *ownedTile) sealStrip(strip *section.Strip) {

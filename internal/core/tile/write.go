@@ -158,6 +158,7 @@ func (t *ownedTile) appendRequest(w *pendingWrite) {
 		h.record = section.AppendStoredCell(h.record, update.Cell, update.Register)
 	}
 	h.pendingWrites.Push(&w.queueEntry, len(h.record), h.Clock.Now)
+	t.announceWrites(w.updates)
 	t.sequences.AcceptOwnWrite(w.updates)
 	t.Append(h.record, w)
 	h.chargeWrite(len(h.record), len(w.updates))

@@ -50,6 +50,8 @@ var (
 	Relays = Feature{"relays", 6}
 	// UnconfirmedReads is the field owner_unconfirmed of a ReadTileResponse.
 	UnconfirmedReads = Feature{"the mark of unconfirmed reads", 6}
+	// WriteNotices let a tile open a strip while its neighbour commits the first write.
+	WriteNotices = Feature{"write notices", 6}
 	// IntendedPlacements lets replicas return to the machines from which a repair has moved them.
 	IntendedPlacements = Feature{"intended placements", 6}
 

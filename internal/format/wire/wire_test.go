@@ -72,6 +72,7 @@ func listEncodings() []encoding {
 		newEncoding(Exchange{envelope, true, true, true, false, true, true, false, true, true, true, true, false, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 4, 2, 900, 2.5, time.Second, time.Millisecond, ranges, []Bound{{1, 2, 3, 4, 1, 0, 0, true, true, true, false}, {5, 6, 7, 8, 4, 3, 9, false, true, false, true}}, data[:2], data}, encodeBody),
 		newEncoding(Renewal{time.Second, 7, []RenewalEntry{{envelope, 1 << 42}, {envelope, 3}}}, encodeBody),
 		newEncoding(RenewalReply{7, 5, true}, encodeBody),
+		newEncoding(WriteNotice{envelope, 2}, encodeBody),
 		newEncoding(Mismatch{envelope, true}, encodeBody),
 		newEncoding(Broadcast{BroadcastID{1, 2, 3, 4}, BroadcastMerged, 5, data[:2], 6, 7, data}, func(m *Broadcast) []byte { return m.Append(nil, TypeBroadcast)[1:] }),
 		newEncoding(stored.Record{Type: stored.RecordWrite, Time: 1 << 50, Writer: "token", Producer: "gateway", Receipts: []stored.Receipt{{Sequence: 1, Digest: 2, Results: "results"}}, Cells: data}, encodeRecord),

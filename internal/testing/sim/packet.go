@@ -105,6 +105,8 @@ func DecodeMessage(frame []byte) any {
 		message = new(wire.AppendAck)
 	case wire.TypeRenewal:
 		message = new(wire.Renewal)
+	case wire.TypeWriteNotice:
+		message = new(wire.WriteNotice)
 	case wire.TypeRenewalReply:
 		message = new(wire.RenewalReply)
 	case wire.TypeExchange:

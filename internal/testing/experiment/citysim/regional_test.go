@@ -144,11 +144,10 @@ func runRegionalCity(t testing.TB, seed uint64, tilesPerNode, nodeCount int, dur
 		t.Fatal(err)
 	}
 	m := &regionalMeter{city: city, writes: map[cell.Version]*timedWrite{}, byKey: map[keyName][]cell.Version{}, seenCounts: map[watchedKey]int{}}
-	city.Network.Intercept = func(packet *sim.Packet) bool {
+	city.Network.Latency = sim.Latency{Min: hopLatency}
+	city.Network.GetPathDelay = func(from, to *sim.Node) time.Duration {
 		m.packetCount++
-		delay := hopLatency + getSiteRoundTrip(packet.From.Local.Self.Site, packet.To.Local.Self.Site)/2
-		city.Schedule(delay, func() { city.Network.Deliver(packet) })
-		return true
+		return getSiteRoundTrip(from.Local.Self.Site, to.Local.Self.Site) / 2
 	}
 	city.StartWatches(func(*topology.LocalTile, []int) Sink { return m })
 	city.StartLoad(Clients{SendWrite: m.sendWrite, ReadOverlap: func(*topology.LocalOverlap) func(node.OverlapResult, error) {
@@ -170,10 +169,15 @@ func runRegionalCity(t testing.TB, seed uint64, tilesPerNode, nodeCount int, dur
 
 func TestCommitsAcrossSitesTakeOneRoundTripToTheNearestBackup(t *testing.T) {
 	t.Parallel()
-	m := runRegionalCity(t, 1, 10, 6, time.Second)
+	m := runRegionalCity(t, 1, 30, 6, time.Second)
 	// A batch waits at most an eighth of the longest such round trip, 15 ms, and then for the disk write in flight.
 	if actual, limit := getPercentile(m.commitDelays, 99), 3*time.Millisecond; actual > limit {
 		t.Errorf("the p99 commit took %v longer than the floor, expected at most %v", actual, limit)
+	}
+	// Every strip is sealed at first, which costs no second commit.
+	borderLatencies, borderFloors := m.listSamples("border")
+	if actual, floor := getPercentile(borderLatencies, 99), getPercentile(borderFloors, 99); actual > floor*125/100 {
+		t.Errorf("the p99 on borders within a site is %v, expected at most 1.25 times the floor of %v", actual, floor)
 	}
 	latencies, floors := m.listSamples("")
 	if actual, floor := getPercentile(latencies, 50), getPercentile(floors, 50); actual > floor*115/100 {

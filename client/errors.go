@@ -3,8 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -147,8 +149,16 @@ func getResponseField(response *http.Response, name string) string {
 	return cmp.Or(response.Trailer.Get(name), response.Header.Get(name))
 }
 
+// maxErrorBodyBytes bounds what is read of a refusal in the Connect protocol.
+const maxErrorBodyBytes = 4 << 10
+
 func describeResponse(response *http.Response) string {
 	message, _ := url.PathUnescape(getResponseField(response, "Grpc-Message"))
+	if message == "" && strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
+		var failure struct{ Message string }
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBodyBytes)).Decode(&failure) // The status serves otherwise.
+		message = failure.Message
+	}
 	return cmp.Or(message, "HTTP status "+response.Status)
 }
 

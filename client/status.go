@@ -87,7 +87,7 @@ func CheckTokenAccepted(status *sheafv1.GetClusterStatusResponse) error {
 	if len(status.RefusingNodes) == 0 {
 		return nil
 	}
-	return fmt.Errorf("nodes %q run, but refuse this token; restart them with its hash, or use one that all nodes accept", status.RefusingNodes)
+	return fmt.Errorf("nodes %q run, but refuse this token; give them its hash, or use one that all nodes accept", status.RefusingNodes)
 }
 
 // CheckCanStop returns nil only if CheckCanRestart does and the cluster has its redundancy restored, so

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
@@ -25,6 +26,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
@@ -355,7 +357,9 @@ func TestConnectionOutlastsTheRevocationOfAReplacedToken(t *testing.T) {
 				c.revokeToken("second")
 				time.Sleep(revocationTimeout)
 				_, err = store.Write(ctx, "west", newPositionWrite("k", 2))
-				checkCode(t, "a write after the second revocation", err, connect.CodeUnauthenticated)
+				if connect.CodeOf(err) != connect.CodeUnauthenticated || !strings.Contains(err.Error(), "has been revoked") {
+					t.Errorf("a write after the second revocation failed with %v, expected the revocation as the cause", err)
+				}
 			})
 		})
 	}
@@ -474,4 +478,25 @@ func TestEveryNodePrintsEarlierGenerationsWithinTheBound(t *testing.T) {
 			checkCode(t, fmt.Sprint("generation ", generation), err, connect.CodeNotFound)
 		}
 	})
+}
+
+// BenchmarkScopeCheck times what a write with a limited token adds: finding the request's tile, and checking it.
+func BenchmarkScopeCheck(b *testing.B) {
+	compiled, err := topology.LoadTopology("../../examples/topology.json")
+	requireNoError(b, err)
+	local, err := compiled.Localize("n0")
+	requireNoError(b, err)
+	data, err := proto.Marshal(newWestRequest(newPositionWrite("train-7", 1)))
+	requireNoError(b, err)
+	tiles := []string{"west"}
+	for index := range 99 {
+		tiles = append(tiles, fmt.Sprint("tile-", index))
+	}
+	token := &access.Token{Scope: access.NewScope(tiles, nil)}
+	b.ReportAllocs()
+	for b.Loop() {
+		if err := checkTile(token, local, codec.FindWriteTile(data)); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

@@ -198,7 +198,7 @@ test("a limited token shows only the values of its tiles, and its revocation ask
   await page.evaluate(() => sessionStorage.clear());
   putValue("west", "west-tunnel", "position", "train-7", "2000");
   putValue("east", "east-bridge", "note", "secret-key", "secret-value");
-  await page.goto(`https://${API_ADDRESS}/`);
+  await page.reload();
   await submitInput(page, "#token", runSheaf("token", "create", "west", "--role", "read", "--tiles", "west").trim());
   await submitInput(page, "#search", "west-central");
   await waitForText(".sides tr", /train-7.*2000/);

@@ -127,6 +127,8 @@ type Cluster struct {
 	digests map[*topology.Topology]uint64
 	// placements holds the latest replicas of each tile that a cluster state has had.
 	placements map[cell.TileID][]topology.NodeID
+	// accessSections holds those of the first node that has installed each revision.
+	accessSections map[revisionID]accessSections
 	// tileIDs holds the latest ID of each name that a cluster state has had.
 	tileIDs map[string]cell.TileID
 	// controller is the node that took the cluster state with the highest owner epoch.
@@ -145,6 +147,7 @@ func NewCluster(compiled *topology.Topology, options Options) *Cluster {
 		pastOwners:     map[string][]*Node{},
 		digests:        map[*topology.Topology]uint64{},
 		placements:     map[cell.TileID][]topology.NodeID{},
+		accessSections: map[revisionID]accessSections{},
 		tileIDs:        map[string]cell.TileID{},
 	}
 	c.Network = Network{cluster: c, Conditions: options.Network, blocked: map[[2]*Node]bool{}}

@@ -170,6 +170,7 @@ func (p *process) recordTopology(local *topology.Local) {
 		return
 	}
 	p.cluster.recordState(p.machine.ClusterState())
+	p.cluster.checkAccessSections(p.node, p.machine.ClusterState())
 	if p.node.Local = local; local.Revision != previous.Revision {
 		p.cluster.Tracef(p.node.Name, "installs revision %d, generation %d", local.Revision, local.Generation)
 		if p.cluster.OnInstall != nil {

@@ -112,10 +112,13 @@ func requireLoopbackHost(next http.Handler) http.Handler {
 
 func requireAccess(authorizer *credentials.Node, required access.Role, next http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch role := authorizer.Authorize(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")); {
+		bearer := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
+		// Only the nodes can check a named token. It permits no fault, but must not make the dashboard ask for another.
+		_, isNamed := access.ParseBearer(bearer)
+		switch role := authorizer.Authorize(bearer); {
 		case role >= required:
 			next(writer, request)
-		case required == access.RoleRead:
+		case required == access.RoleRead && !isNamed:
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			http.Error(writer, "expected the read or write token", http.StatusUnauthorized)
 		default:

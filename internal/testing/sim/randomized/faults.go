@@ -19,6 +19,7 @@ func (r *run) drawFaults() []func() {
 		r.deposeOwner, r.deposeOwner, r.deposeOwner, r.failBorder, r.failBorder, r.forceConcurrentElections, r.partitionMachines,
 		r.leaveNode, r.leaveMachine, r.loseMachine, r.changeClockRate, r.suspendMachine, r.degradeMachine, r.degradeMachine,
 		r.changeTopology, r.moveRandomTile, r.moveRandomTile, r.changeDrain, r.failController, r.abandonMachine, r.replaceFile,
+		r.changeTokens,
 		r.fillMemory, r.fillMemory,
 	}
 	r.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })

@@ -200,3 +200,30 @@ func TestNamedTokenIsReplacedUnderLoadAndSurvivesRestarts(t *testing.T) {
 	secret = secret[strings.LastIndex(secret, "_")+1:]
 	runProgram(t, "grep", "-r", secret, f.options.DataDirectory).checkExitStatus(1)
 }
+
+func TestRestoreKeepsTheTokensOfTheNewCluster(t *testing.T) {
+	source := startFixture(t, localcluster.Options{CredentialsDirectory: t.TempDir()})
+	createToken := func(f *fixture, name string) string {
+		return strings.TrimSpace(f.runControlCommand("token", "create", name, "--role", "write").checkSuccess())
+	}
+	sourceToken, path := createToken(source, "before-the-snapshot"), filepath.Join(t.TempDir(), "snapshot")
+	source.write("west", newPositionWrite("west-depot", "saved", 1))
+	source.runSave(path, "--credentials", source.options.CredentialsDirectory).checkSuccess()
+	runProgram(t, "grep", "before-the-snapshot", path).checkExitStatus(1)
+
+	target := source.startRestoreTarget(path, localcluster.Options{CredentialsDirectory: source.options.CredentialsDirectory})
+	targetToken := createToken(target, "before-the-restore")
+	target.runRestore(path).checkSuccess()
+	connectWith := func(token string) (*client.Client, error) {
+		return client.Connect(t.Context(), client.Config{
+			Seeds: []string{target.Node("n0").ClientAddress()}, CredentialsDirectory: target.options.CredentialsDirectory,
+			GetToken: func(context.Context) (string, error) { return token, nil },
+		})
+	}
+	_, err := connectWith(sourceToken)
+	checkCode(t, err, connect.CodeUnauthenticated)
+	store := must(connectWith(targetToken))(t)
+	defer store.Close()
+	checkInteger(t, indexCells(must(store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: "west"}))(t).Cells), "west-depot/position/saved", 1)
+	target.runControlCommand("topology", "history").checkSuccess("before-the-restore", "snapshot restore", "complete: a snapshot of cluster")
+}

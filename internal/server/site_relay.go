@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/permission"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/core/relay"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -61,6 +62,9 @@ func (s *Server) copyCall(kind callKind, current *call, name string) error {
 	switch {
 	case target == nil || target == local.Self || local.Self.Site == "":
 		return fmt.Errorf("header %s is %.80q, expected another node of a cluster with sites", peer.RelayHeader, name)
+	case kind == serverStreamCall && permission.Routes[request.URL.Path] == permission.Admin && !s.isCallOfNode(request):
+		// The history would record this node in place of the caller.
+		return fmt.Errorf("header %s is only for the commands that a node relays", peer.RelayHeader)
 	case !isNode || caller.Origin == 0 || isGRPC(request) || current.gzipBody != nil:
 		return fmt.Errorf("header %s is only for the calls of nodes", peer.RelayHeader)
 	}

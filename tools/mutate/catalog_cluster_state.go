@@ -3,6 +3,11 @@ package main
 // clusterStateMutations break the rules of the cluster state's creation, its revisions and the controller.
 var clusterStateMutations = []mutation{
 	{
+		"revoke-through-the-tree", "The controller does not show a revocation to the nodes that lack it", "internal/core/controller/command.go",
+		"c.pingLaggingNodes(command.SpreadRevision)", "",
+		"TestRevocationReachesIdleNodesBehindFailedOnes",
+	},
+	{
 		"refill-unhealthy-node", "The controller places replicas on an unhealthy node", "internal/core/controller/plan.go",
 		"record.Health == wire.Healthy && ", "",
 		"operations/TestRepairAvoidsAFullDisk",

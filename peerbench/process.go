@@ -43,11 +43,11 @@ func (g *serverGroup) startServer(configuration string, arguments ...string) err
 	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
 	command.Env = append(os.Environ(), g.environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	start := (*exec.Cmd).Start
+	start := command.Start
 	if len(g.disks) > 0 {
-		start = g.disks[len(g.commands)].Start
+		start = func() error { return g.disks[len(g.commands)].RunOnThread(command.Start) }
 	}
-	if err := start(command); err != nil {
+	if err := start(); err != nil {
 		return err
 	}
 	g.commands = append(g.commands, command)

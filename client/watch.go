@@ -37,6 +37,9 @@ const (
 // A watch of all overlaps gains those that a later topology adds; a removed one stays unsettled. If the tile or
 // a named overlap is removed, Watch reports each overlap as unsettled and returns not_found.
 //
+// With Tiles or Strips, one node serves the whole district, and each event is about its Overlap or else its Strip.
+// Watch moves to another node if that one fails, is silent, or reaches few of the tiles.
+//
 // An agreed event that has waited for longer than a heartbeat interval, in transit, in a suspend or behind a slow
 // handle, is delivered as unsettled with the reason TIMEOUT. The wait includes the transit of the
 // stream's request, so a round trip above that interval needs a larger TimeoutMs. Watch replaces
@@ -47,22 +50,30 @@ func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handl
 	maxDelay := max(heartbeatInterval, readTimeout)
 	// A heartbeat is a read, which a node does not shorten to less than the default timeout.
 	silenceTimeout := heartbeatInterval + max(heartbeatInterval, min(readTimeout, toDuration(defaultReadTimeoutMs)))
-	route, err := resolveWithRetries(ctx, c, request.Tile)
+	route, err := c.newWatchRoute(ctx, request)
 	if err != nil {
 		return err
 	}
-	w := watch{client: c, route: route, request: proto.CloneOf(request), handle: handle, silenceTimeout: silenceTimeout, overlaps: map[string]*watchedOverlap{}}
+	w := watch{client: c, route: route, request: proto.CloneOf(request), handle: handle, silenceTimeout: silenceTimeout}
+	w.overlaps = map[subject]*watchedOverlap{}
 	for _, overlap := range request.Overlaps {
-		w.getOverlap(overlap)
+		w.getOverlap(subject{overlap: overlap})
 	}
+	for _, point := range request.ResumePoints {
+		*w.getOverlap(subject{overlap: point.Overlap, strip: point.Strip}) = watchedOverlap{tile: point.Tile, digest: point.Digest}
+	}
+	w.request.ResumeWithChanges = request.ResumeWithChanges || isDistrict(request) && len(request.ResumePoints) == 0
 	ctx, w.cancel = context.WithCancel(ctx)
 	defer w.stopDelivery()
 	for redirectDeadline := c.computeRetryDeadline(); ; {
-		called := route.target.Load()
+		called := route.getTarget(ctx)
 		w.clock = newWatchClock(maxDelay)
 		err := w.receiveEvents(ctx, called, c.config.ResponseTimeout)
 		for err == nil {
 			err = w.receiveEvents(ctx, called, 0)
+		}
+		if errors.Is(err, errNoOwner) {
+			continue // The overlaps that are agreed stay so until they expire.
 		}
 		if stopError := cmp.Or(w.getHandlerError(), c.checkContext(ctx)); stopError != nil {
 			return stopError
@@ -83,7 +94,7 @@ func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handl
 
 type watch struct {
 	client *Client
-	route  *route
+	route  watchRoute
 	// request is a copy, whose ResumeDigests each stream updates.
 	request        *sheafv1.WatchRequest
 	hasEvents      bool
@@ -97,25 +108,40 @@ type watch struct {
 	mutex        sync.Mutex
 	handle       func(*sheafv1.WatchEvent) error
 	handlerError error
-	overlaps     map[string]*watchedOverlap
+	overlaps     map[subject]*watchedOverlap
 	// nextExpiry is no later than the expiry of any overlap, or zero if none has one. expiryTimer outlasts the streams.
 	nextExpiry  time.Time
 	expiryTimer *time.Timer
 }
 
-// watchedOverlap is what the caller has last been told of an overlap.
+// subject is what an event is about. One field is set, and tile only for a tile of a district that has never answered.
+type subject struct{ overlap, strip, tile string }
+
+func getSubject(event *sheafv1.WatchEvent) subject {
+	if event.Overlap == "" && event.Strip == "" {
+		return subject{tile: event.Tile}
+	}
+	return subject{overlap: event.Overlap, strip: event.Strip}
+}
+
+func compareSubjects(a, b subject) int {
+	return cmp.Or(cmp.Compare(a.strip, b.strip), cmp.Compare(a.overlap, b.overlap))
+}
+
+// watchedOverlap is what the caller has last been told of an overlap, or of a strip of a district.
 type watchedOverlap struct {
+	tile          string
 	digest        uint64
 	isUnreachable bool
 	// expiry is when the overlap will have missed two heartbeats. It is zero unless the overlap is agreed.
 	expiry time.Time
 }
 
-func (w *watch) getOverlap(name string) *watchedOverlap {
-	overlap := w.overlaps[name]
+func (w *watch) getOverlap(key subject) *watchedOverlap {
+	overlap := w.overlaps[key]
 	if overlap == nil {
-		overlap = &watchedOverlap{digest: w.request.ResumeDigests[name]}
-		w.overlaps[name] = overlap
+		overlap = &watchedOverlap{digest: w.request.ResumeDigests[key.overlap]}
+		w.overlaps[key] = overlap
 	}
 	return overlap
 }
@@ -126,18 +152,28 @@ func (w *watch) readClock() time.Time { return time.Unix(0, 0).Add(w.client.cloc
 func (w *watch) updateResumeDigests() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if isDistrict(w.request) {
+		w.request.ResumePoints = nil
+		for key, overlap := range w.overlaps {
+			point := &sheafv1.ResumePoint{Tile: overlap.tile, Overlap: key.overlap, Strip: key.strip, Digest: overlap.digest}
+			w.request.ResumePoints = append(w.request.ResumePoints, point)
+		}
+		return
+	}
 	if w.request.ResumeDigests == nil {
 		// Every later digest is from an event that the caller has had, so the changes since are an ordinary event.
 		w.request.ResumeDigests, w.request.ResumeWithChanges = map[string]uint64{}, true
 	}
-	for name, overlap := range w.overlaps {
-		if w.request.ResumeDigests[name] = overlap.digest; overlap.digest == 0 {
-			delete(w.request.ResumeDigests, name)
+	for key, overlap := range w.overlaps {
+		w.request.ResumeDigests[key.overlap] = overlap.digest
+		if overlap.digest == 0 {
+			delete(w.request.ResumeDigests, key.overlap)
 		}
 	}
 }
 
-// receiveEvents runs one stream until it fails. It returns nil if the stream must be replaced at once.
+// receiveEvents runs one stream until it fails. It returns nil if the stream must be replaced at once,
+// and errNoOwner if it should move to another node.
 //
 // Silence is reported at once, but the stream is kept: an overloaded node would have to send every
 // snapshot again on a new one. What follows a silence may have waited in transit, so it counts as
@@ -147,8 +183,8 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 	defer cancel()
 	defer context.AfterFunc(called.ctx, cancel)()
 	monitor := startWatchMonitor(w.silenceTimeout, openTimeout, w.client.config.RetryTimeout, cancel, func() {
-		w.route.suspectOwner()
-		if w.reportUnreachable() != nil || w.client.config.DisableRetries {
+		shouldMove := w.route.reportSilence()
+		if w.reportUnreachable() != nil || shouldMove || w.client.config.DisableRetries {
 			cancel()
 		}
 	})
@@ -192,28 +228,24 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 		}
 		now, elapsed := w.readClock(), time.Duration(stream.Msg().ElapsedMs)*time.Millisecond
 		needsBaseline := w.clock.recordResponse(now, elapsed, len(parts) > 0 || slices.ContainsFunc(events, (*sheafv1.WatchEvent).GetSnapshot))
-		// A node that is cut off from the cluster keeps sending events, although another address may reach the owner.
-		if w.backoff = (backoff{}); slices.ContainsFunc(events, lacksOwner) {
-			w.route.reportFailure(called, connect.NewWireError(connect.CodeUnavailable, errNoOwner))
-		} else {
-			w.route.recordSuccess(called)
-		}
-		if err := w.deliverEvents(events, now); err != nil || needsBaseline {
+		w.backoff = backoff{}
+		shouldMove := w.route.observeEvents(called, events)
+		if err := w.deliverEvents(events, now); err != nil {
 			return err
+		}
+		if shouldMove {
+			return errNoOwner
+		}
+		if needsBaseline {
+			return nil
 		}
 		monitor.resume()
 	}
 	return convertError(stream.Err())
 }
 
-var errNoOwner = errors.New("the node reaches no confirmed owner of the tile")
-
-func lacksOwner(event *sheafv1.WatchEvent) bool {
-	return event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE || event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED
-}
-
 // partialEvents holds, by overlap, the parts of a large event that have arrived.
-type partialEvents map[string]*sheafv1.WatchEvent
+type partialEvents map[subject]*sheafv1.WatchEvent
 
 // joinEvents returns the complete events, in the storage of events. A forwarding node may report between two parts that
 // the tile's owner is silent. Either the remaining parts follow, or a snapshot that replaces the earlier ones.
@@ -224,14 +256,14 @@ func (p partialEvents) joinEvents(events []*sheafv1.WatchEvent) []*sheafv1.Watch
 			event.Partial, complete = false, append(complete, event)
 			continue
 		}
-		if earlier := p[event.Overlap]; earlier != nil && !event.Snapshot {
+		if earlier := p[getSubject(event)]; earlier != nil && !event.Snapshot {
 			event.Cells, event.Snapshot = append(earlier.Cells, event.Cells...), earlier.Snapshot
 		}
 		if event.Partial {
-			p[event.Overlap] = event
+			p[getSubject(event)] = event
 			continue
 		}
-		delete(p, event.Overlap)
+		delete(p, getSubject(event))
 		complete = append(complete, event)
 	}
 	return complete

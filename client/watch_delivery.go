@@ -15,8 +15,12 @@ func (w *watch) deliverEvents(events []*sheafv1.WatchEvent, arrivalTime time.Tim
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, event := range events {
-		overlap, now, expiry := w.getOverlap(event.Overlap), w.readClock(), arrivalTime.Add(w.silenceTimeout)
-		*overlap, w.hasEvents = watchedOverlap{digest: event.Digest}, true
+		if getSubject(event).tile != "" {
+			w.callHandler(event)
+			continue
+		}
+		overlap, now, expiry := w.getOverlap(getSubject(event)), w.readClock(), arrivalTime.Add(w.silenceTimeout)
+		*overlap, w.hasEvents = watchedOverlap{tile: event.Tile, digest: event.Digest}, true
 		switch {
 		case event.Status != sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED:
 		case w.clock.isStale(now) || !now.Before(expiry):
@@ -38,13 +42,13 @@ func (w *watch) expireOverlaps(reason sheafv1.UnsettledReason) {
 		return
 	}
 	w.nextExpiry = time.Time{}
-	for _, name := range slices.Sorted(maps.Keys(w.overlaps)) {
-		switch expiry := w.overlaps[name].expiry; {
+	for _, key := range slices.SortedFunc(maps.Keys(w.overlaps), compareSubjects) {
+		switch expiry := w.overlaps[key].expiry; {
 		case expiry.IsZero():
 		case w.readClock().Before(expiry):
 			w.nextExpiry = chooseEarlier(cmp.Or(w.nextExpiry, expiry), expiry)
 		default:
-			w.reportUnsettled(name, reason)
+			w.reportUnsettled(key, reason)
 		}
 	}
 }
@@ -71,19 +75,21 @@ func (w *watch) handleExpiry() {
 func (w *watch) reportUnreachable() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(w.overlaps)) {
-		if !w.overlaps[name].isUnreachable {
-			w.reportUnsettled(name, sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE)
+	for _, key := range slices.SortedFunc(maps.Keys(w.overlaps), compareSubjects) {
+		if !w.overlaps[key].isUnreachable {
+			w.reportUnsettled(key, sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE)
 		}
 	}
 	return w.handlerError
 }
 
 // reportUnsettled is called with the mutex held.
-func (w *watch) reportUnsettled(name string, reason sheafv1.UnsettledReason) {
-	overlap := w.overlaps[name]
+func (w *watch) reportUnsettled(key subject, reason sheafv1.UnsettledReason) {
+	overlap := w.overlaps[key]
 	overlap.expiry, overlap.isUnreachable = time.Time{}, reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE
-	w.callHandler(&sheafv1.WatchEvent{Overlap: name, Status: sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, Reason: reason})
+	w.callHandler(&sheafv1.WatchEvent{
+		Overlap: key.overlap, Strip: key.strip, Tile: overlap.tile, Status: sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, Reason: reason,
+	})
 }
 
 // callHandler does nothing once the handler has failed. The caller holds the mutex.

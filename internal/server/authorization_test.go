@@ -141,7 +141,7 @@ func TestEachRouteAdmitsOnlyItsRoles(t *testing.T) {
 		public := []string{"", "readyz", "livez", "grpc.health.v1.Health"}
 		limitedReader := slices.Concat(public, []string{
 			"GetTopology", "GetTopologyFile", "GetNodeStatus", "GetClusterStatus", "WatchOwners", "LocateTile", "ReadOverlap", "ReadTile", "Watch",
-			"ForwardWatch", "grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection", getRouteName(multiplex.Path),
+			"ReadClock", "ForwardWatch", "grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection", getRouteName(multiplex.Path),
 		})
 		wholeReads := []string{"metrics", "GetHistory", "SurveySubtree", "GetDisagreements", "CollectPairs"}
 		writes := []string{"Write", "WriteStream", "ForwardWrites"}

@@ -16,7 +16,7 @@ const preflightMaxAge = "7200"
 // exposedHeaders are the response headers that a page may read, for Connect and for gRPC-Web.
 var exposedHeaders = strings.Join([]string{
 	sheafv1.OwnerHeader, sheafv1.EpochHeader, sheafv1.NotOwnerHeader, sheafv1.OutcomeHeader, sheafv1.ClusterIDHeader, sheafv1.ClusterOriginHeader,
-	sheafv1.ForwardedClaimHeader,
+	sheafv1.ForwardedClaimHeader, sheafv1.WatchStartHeader,
 	sheafv1.MinProducerStampHeader, sheafv1.ExpiryAgeHeader, "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin",
 }, ", ")
 

@@ -57,6 +57,7 @@ func (m *multiplexer) startWatch(ctx context.Context, frame multiplex.Frame) err
 	}
 	m.watches[w.callID] = w
 	w.memory = s.limits.watchEventBytes.NewAccount(func() uint64 { return m.getWatchProgress(w) }, func() { m.evictWatch(w) })
+	w.memory.Group = codec.HashWatch(message, nil)
 	s.backend.Submit(func(n *node.Node) {
 		s.limits.nodeCalls.Release(1)
 		if err := w.start(n, request); err != nil {

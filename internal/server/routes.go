@@ -49,6 +49,8 @@ func (s *Server) newHandler() http.Handler {
 	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleReadTile, options))
 	path = sheafv1connect.SheafServiceWatchProcedure
 	handle(path, serverStreamCall, connect.NewServerStreamHandlerSimple(path, s.handleWatch, options))
+	path = sheafv1connect.SheafServiceReadClockProcedure
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleReadClock, options))
 	path = sheafv1connect.SheafServiceGetTopologyProcedure
 	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleGetTopology, options))
 	path = sheafv1connect.SheafServiceGetNodeStatusProcedure

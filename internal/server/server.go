@@ -115,6 +115,7 @@ type Server struct {
 	metrics           *metrics
 	limits            limits
 	topologyCache     topologyCache
+	sharedClocks      forward.SharedClocks
 	streams           *streamRegistry
 	// routePatterns lists the routes, for the test that compares them with permission.Routes.
 	routePatterns []string

@@ -26,23 +26,35 @@ func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest,
 	if err := getCall(ctx).reserveRequest(message); err != nil {
 		return err
 	}
+	if codec.IsDistrict(message) {
+		return s.handleDistrictWatch(ctx, message, stream)
+	}
 	tile, err := s.resolveWatchedTile(ctx, message.Tile)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := s.withLifetime(ctx)
 	defer cancel(nil)
-	current, output := getCall(ctx), &watchOutput{server: s, call: getCall(ctx), connection: stream.Conn(), startTime: s.backend.Now(), cancel: cancel}
+	current, output := getCall(ctx), s.newWatchOutput(ctx, stream.Conn(), cancel)
+	watch := &forward.Watch{Call: s.newForwardCall(ctx, tile), Request: message, Send: output.sendResponse}
 	if !current.mayForward() {
-		return s.addOwner(tile.Name, s.runLocalWatch(ctx, tile, message, new(watchSink), output.sendResponse))
+		return s.addOwner(tile.Name, s.runLocalWatch(ctx, watch, new(watchSink)))
 	}
-	watch := &forward.Watch{Call: s.newForwardCall(ctx, tile), Request: message, Send: output.sendResponse, Memory: current.newAccount(s.limits.watchEventBytes)}
-	defer watch.Memory.Close()
 	watch.ReserveRelay = sync.OnceValue(func() error { return current.reserveBytes(relayOverheadBytes + s.limits.countedWindowBytes) })
+	return s.followOwner(ctx, watch)
+}
+
+// followOwner completes watch, and runs it at each owner of its tile.
+func (s *Server) followOwner(ctx context.Context, watch *forward.Watch) error {
+	watch.Memory = getCall(ctx).newAccount(s.limits.watchEventBytes)
+	watch.Memory.Group = codec.HashWatch(watch.Request, watch.Part)
+	defer watch.Memory.Close()
 	watch.RunLocally = func() error {
-		return s.runLocalWatch(ctx, tile, message, new(watchSink), func(owner node.Ownership, events []codec.WatchEvent, size int) error {
-			return cmp.Or(output.sendResponse(owner, events, size), watch.RecordLocalEvents(events))
-		})
+		local := &forward.Watch{Call: watch.Call, Request: watch.Request, Part: watch.Part}
+		local.Send = func(owner node.Ownership, events []codec.WatchEvent, size int) error {
+			return cmp.Or(watch.Send(owner, events, size), watch.RecordLocalEvents(events))
+		}
+		return s.runLocalWatch(ctx, local, new(watchSink))
 	}
 	return watch.FollowOwner(ctx)
 }
@@ -55,10 +67,10 @@ func (s *Server) resolveWatchedTile(ctx context.Context, name string) (*owners.T
 }
 
 // runLocalWatch watches on this node until that fails. The heartbeats of a watch without overlaps
-// are responses without events.
-func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *sheafv1.WatchRequest, sink *watchSink, send func(node.Ownership, []codec.WatchEvent, int) error) error {
-	local := s.owners.Topology()
-	request, err := codec.ResolveWatch(local, message)
+// are responses without events. It uses only the Tile, Request, Part and Send of watch.
+func (s *Server) runLocalWatch(ctx context.Context, watch *forward.Watch, sink *watchSink) error {
+	local, tile, send := s.owners.Topology(), watch.Tile, watch.Send
+	request, manifest, err := codec.ResolveWatchPart(local, watch.Request, watch.Part)
 	if isRemoved := local.GetRoute(tile.Route.Load().ID) == nil; err != nil && isRemoved {
 		return err
 	} else if err != nil {
@@ -69,9 +81,16 @@ func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *
 	hasEvents := wait.NewSignal()
 	request.Sink, sink.backend, sink.hasOutput, sink.onEnd = sink, s.backend, hasEvents, cancel
 	sink.memory, sink.isJSON = getCall(ctx).newAccount(s.limits.watchEventBytes), getCall(ctx).isForJSON
+	sink.memory.Group = codec.HashWatch(watch.Request, watch.Part)
+	if manifest != nil {
+		sink.coordinates = manifest.District.Coordinates
+	}
 	defer sink.memory.Close()
 	defer s.submitWatchAction(sink, (*node.Node).StopWatch)
 	_, err = callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })
+	if err == nil && manifest != nil {
+		err = send(s.owners.GetOwnOwnership(tile), []codec.WatchEvent{*manifest}, 0)
+	}
 	for err == nil && len(request.Overlaps) == 0 {
 		if err = send(s.owners.GetOwnOwnership(tile), nil, 0); err == nil && wait.Sleep(ctx, request.HeartbeatInterval) != nil {
 			err = context.Cause(ctx)
@@ -100,7 +119,7 @@ type watchOutput struct {
 	// cancel ends the call after a failure of the stream.
 	cancel context.CancelCauseFunc
 	// clock is nil unless the caller is a node that forwards the watch.
-	clock      atomic.Pointer[forward.ClockPairing]
+	clock      *atomic.Pointer[forward.ClockPairing]
 	hasHeaders bool
 }
 
@@ -114,7 +133,10 @@ func (o *watchOutput) sendResponse(owner node.Ownership, events []codec.WatchEve
 	writer.setWriteDeadline(time.Now().Add(transferTimeout))
 	defer writer.setWriteDeadline(time.Time{})
 	message := codec.Encoder{Prototype: (*sheafv1.WatchResponse)(nil), Run: func(encode func(func([]byte) []byte)) {
-		responses := []watchResponse{{events: events, size: size, startTime: o.startTime, clock: o.clock.Load()}}
+		responses := []watchResponse{{events: events, size: size, startTime: o.startTime}}
+		if o.clock != nil {
+			responses[0].clock = o.clock.Load()
+		}
 		o.server.encodeUnexpired(responses, func(now time.Duration) {
 			encode(func(buffer []byte) []byte { return responses[0].appendMessage(buffer, now) })
 		})
@@ -130,20 +152,22 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 	ctx, cancel := s.withLifetime(ctx)
 	defer cancel(nil)
 	current := getCall(ctx)
-	output := &watchOutput{server: s, call: current, connection: stream.Conn(), startTime: s.backend.Now(), cancel: cancel}
-	receive := func() (*sheafv1.ForwardWatchRequest, error) {
-		message := new(sheafv1.ForwardWatchRequest)
-		err := current.body.receiveMessage(stream.Conn(), message)
-		output.clock.Store(&forward.ClockPairing{Remote: time.Duration(message.GetClockNs()), Local: s.backend.Now()})
-		return message, err
-	}
-	first, err := receive()
+	output := s.newWatchOutput(ctx, stream.Conn(), cancel)
+	first := new(sheafv1.ForwardWatchRequest)
+	err := current.body.receiveMessage(stream.Conn(), first)
 	if err == nil {
-		err = current.reserveRequest(first.Watch)
+		err = current.reserveRequest(first)
 	}
 	if err != nil {
 		return err
 	}
+	clock, leaveClock := s.sharedClocks.Join(first.Part.GetClockId())
+	defer leaveClock()
+	recordReading := func(message *sheafv1.ForwardWatchRequest) {
+		clock.Store(&forward.ClockPairing{Remote: time.Duration(message.ClockNs), Local: s.backend.Now()})
+	}
+	output.clock = clock
+	recordReading(first)
 	tile, err := s.resolveWatchedTile(ctx, first.Watch.GetTile())
 	if err != nil {
 		return err
@@ -154,15 +178,16 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 	defer current.body.Close()
 	receiver.Go(func() {
 		for {
-			message, err := receive()
-			if err != nil {
+			message := new(sheafv1.ForwardWatchRequest)
+			if err := current.body.receiveMessage(stream.Conn(), message); err != nil {
 				cancel(err)
 				return
 			}
+			recordReading(message)
 			s.repeatStatuses(sink, message.DowngradedEvents[:min(len(message.DowngradedEvents), maxSinkBytes/eventOverheadBytes)])
 		}
 	})
-	err = s.runLocalWatch(ctx, tile, first.Watch, sink, output.sendResponse)
+	err = s.runLocalWatch(ctx, &forward.Watch{Call: forward.Call{Tile: tile}, Request: first.Watch, Part: first.Part, Send: output.sendResponse}, sink)
 	if errors.Is(err, io.EOF) {
 		return nil
 	}

@@ -34,8 +34,8 @@ type watchSink struct {
 	queuedBytes atomic.Int64
 	// memory holds as much of limits.watchEventBytes.
 	memory *quota.Account
-	// snapshotCount starts at the number of overlaps and falls with each event. Only the event loop uses it.
-	snapshotCount int
+	// coordinates is nil, or that of a codec.DistrictEvent.
+	coordinates *topology.LocalStrip
 	// watch is nil unless StartWatch has succeeded. Only the event loop uses it and overlaps.
 	watch    *node.Watch
 	overlaps []*topology.LocalOverlap
@@ -54,27 +54,26 @@ type watchSink struct {
 
 // start runs in the event loop.
 func (w *watchSink) start(n *node.Node, request *node.WatchRequest) (err error) {
-	w.overlaps, w.snapshotCount = request.Overlaps, len(request.Overlaps)
+	w.overlaps, request.IsMemoryExhausted = request.Overlaps, w.memory.MustWait
 	w.memory.IsEvictedWhenSmall.Store(true)
 	w.watch, err = n.StartWatch(request)
 	return err
 }
 
-// IsFull implements node.WatchSink. While the node's allowance is used up, only a watch that has had its
-// snapshots and has sent everything gets further events.
+// IsFull implements node.WatchSink. While the node's allowance is used up, only a watch that has sent everything gets further events.
 func (w *watchSink) IsFull() bool {
 	queuedBytes := w.queuedBytes.Load()
-	return queuedBytes >= maxSinkBytes || (queuedBytes > 0 || w.snapshotCount > 0) && w.memory.CheckExhausted()
+	return queuedBytes >= maxSinkBytes || queuedBytes > 0 && w.memory.CheckExhausted()
 }
 
 // Deliver implements node.WatchSink.
 func (w *watchSink) Deliver(event node.WatchEvent) {
-	size := eventOverheadBytes + codec.EstimateSize(event.Cells)
+	size := eventOverheadBytes + codec.EstimateSize(event.Cells) + codec.EstimateCoverageSize(event.Coverage)
 	w.queuedBytes.Add(int64(size))
 	w.memory.Add(size)
-	w.snapshotCount = max(w.snapshotCount-1, 0)
+	queued := codec.WatchEvent{WatchEvent: event, Size: size, IsJSON: w.isJSON, District: codec.NewDistrictEvent(&event, w.coordinates)}
 	w.mutex.Lock()
-	w.events = append(w.events, codec.WatchEvent{WatchEvent: event, Size: size, IsJSON: w.isJSON})
+	w.events = append(w.events, queued)
 	isFirst := !w.isSending
 	w.isSending = true
 	w.mutex.Unlock()

@@ -7,4 +7,15 @@ var districtMutations = []mutation{
 		"case !state.isPaired[0] && !state.isPaired[1]:", "case true:",
 		"scenario/TestPairsOfAMovingTrainShowTheBiasUnderWrongClocks",
 	},
+	{
+		"source-claims-later-cells", "The source of a wide strip reports the sequences of cells that its event lacks", tileDirectory + "watch_coverage.go",
+		"digest, isCurrent := view.Digest.Low^c.strip.Definition, view.Digest == c.strip.GetDigest()",
+		"digest, isCurrent := view.Digest.Low^c.strip.Definition, true",
+		"scenario/TestSourceClaimsOnlyTheCellsOfItsEvent",
+	},
+	{
+		"private-strip-of-deposed-owner", "A private strip is agreed without a confirmed owner", tileDirectory + "watch_private.go",
+		"case s.isConfirmed || w.tile.IsLeasedAt(s.beganAt):", "case true:",
+		"scenario/TestPrivateStripOfADeposedOwnerIsUnsettled",
+	},
 }

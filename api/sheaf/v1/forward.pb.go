@@ -251,8 +251,10 @@ type ForwardWatchRequest struct {
 	ClockNs int64 `protobuf:"varint,2,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	// The agreed events that the caller sent on as unsettled.
 	DowngradedEvents []*DowngradedEvent `protobuf:"bytes,3,rep,name=downgraded_events,json=downgradedEvents,proto3" json:"downgraded_events,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In the first message only, if the caller serves a watch of a district.
+	Part          *DistrictPart `protobuf:"bytes,110,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardWatchRequest) Reset() {
@@ -306,6 +308,226 @@ func (x *ForwardWatchRequest) GetDowngradedEvents() []*DowngradedEvent {
 	return nil
 }
 
+func (x *ForwardWatchRequest) GetPart() *DistrictPart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+// DistrictPart selects what one tile contributes to a district. A private strip is watched like an overlap whose name is a zero
+// byte and its own. The first event has no overlap, and only a DistrictDetail.
+type DistrictPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The IDs of WatchRequest.tiles, in order.
+	TileIds []uint64 `protobuf:"fixed64,1,rep,packed,name=tile_ids,json=tileIds,proto3" json:"tile_ids,omitempty"`
+	Strips  []string `protobuf:"bytes,2,rep,name=strips,proto3" json:"strips,omitempty"`
+	// Unless empty, the part has only the cells of this wide strip, from the one overlap of the request.
+	SourceStrip string `protobuf:"bytes,3,opt,name=source_strip,json=sourceStrip,proto3" json:"source_strip,omitempty"`
+	// Random for each district. A clock_ns of one call applies to all that have this ID.
+	ClockId       uint64 `protobuf:"fixed64,4,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DistrictPart) Reset() {
+	*x = DistrictPart{}
+	mi := &file_sheaf_v1_forward_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DistrictPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DistrictPart) ProtoMessage() {}
+
+func (x *DistrictPart) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_forward_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DistrictPart.ProtoReflect.Descriptor instead.
+func (*DistrictPart) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DistrictPart) GetTileIds() []uint64 {
+	if x != nil {
+		return x.TileIds
+	}
+	return nil
+}
+
+func (x *DistrictPart) GetStrips() []string {
+	if x != nil {
+		return x.Strips
+	}
+	return nil
+}
+
+func (x *DistrictPart) GetSourceStrip() string {
+	if x != nil {
+		return x.SourceStrip
+	}
+	return ""
+}
+
+func (x *DistrictPart) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+// DistrictDetail is field 119 of a WatchEvent of a DistrictPart.
+type DistrictDetail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the first event: the names of the others, those of DistrictPart.strips that the tile has, and the tile of the values.
+	Overlaps      []string          `protobuf:"bytes,1,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	Strips        []string          `protobuf:"bytes,2,rep,name=strips,proto3" json:"strips,omitempty"`
+	Tile          string            `protobuf:"bytes,3,opt,name=tile,proto3" json:"tile,omitempty"`
+	Coverage      []*CoverageReport `protobuf:"bytes,4,rep,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DistrictDetail) Reset() {
+	*x = DistrictDetail{}
+	mi := &file_sheaf_v1_forward_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DistrictDetail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DistrictDetail) ProtoMessage() {}
+
+func (x *DistrictDetail) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_forward_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DistrictDetail.ProtoReflect.Descriptor instead.
+func (*DistrictDetail) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DistrictDetail) GetOverlaps() []string {
+	if x != nil {
+		return x.Overlaps
+	}
+	return nil
+}
+
+func (x *DistrictDetail) GetStrips() []string {
+	if x != nil {
+		return x.Strips
+	}
+	return nil
+}
+
+func (x *DistrictDetail) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *DistrictDetail) GetCoverage() []*CoverageReport {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// CoverageReport is documented in internal/core/coverage.
+type CoverageReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Strip   string                 `protobuf:"bytes,1,opt,name=strip,proto3" json:"strip,omitempty"`
+	Digest  uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	IsFirst bool                   `protobuf:"varint,3,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	// Origins and their sequences, alternately.
+	Marks         []uint64 `protobuf:"fixed64,4,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoverageReport) Reset() {
+	*x = CoverageReport{}
+	mi := &file_sheaf_v1_forward_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoverageReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoverageReport) ProtoMessage() {}
+
+func (x *CoverageReport) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_forward_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoverageReport.ProtoReflect.Descriptor instead.
+func (*CoverageReport) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CoverageReport) GetStrip() string {
+	if x != nil {
+		return x.Strip
+	}
+	return ""
+}
+
+func (x *CoverageReport) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *CoverageReport) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
+}
+
+func (x *CoverageReport) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 type DowngradedEvent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Overlap string                 `protobuf:"bytes,1,opt,name=overlap,proto3" json:"overlap,omitempty"`
@@ -317,7 +539,7 @@ type DowngradedEvent struct {
 
 func (x *DowngradedEvent) Reset() {
 	*x = DowngradedEvent{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[5]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +551,7 @@ func (x *DowngradedEvent) String() string {
 func (*DowngradedEvent) ProtoMessage() {}
 
 func (x *DowngradedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[5]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +564,7 @@ func (x *DowngradedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DowngradedEvent.ProtoReflect.Descriptor instead.
 func (*DowngradedEvent) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{5}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DowngradedEvent) GetOverlap() string {
@@ -372,7 +594,7 @@ type ForwardWatchResponse struct {
 
 func (x *ForwardWatchResponse) Reset() {
 	*x = ForwardWatchResponse{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[6]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +606,7 @@ func (x *ForwardWatchResponse) String() string {
 func (*ForwardWatchResponse) ProtoMessage() {}
 
 func (x *ForwardWatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[6]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +619,7 @@ func (x *ForwardWatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardWatchResponse.ProtoReflect.Descriptor instead.
 func (*ForwardWatchResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{6}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ForwardWatchResponse) GetEvents() []*WatchEvent {
@@ -440,11 +662,27 @@ const file_sheaf_v1_forward_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\fR\brequests\"K\n" +
 	"\x15ForwardWritesResponse\x12\x1c\n" +
 	"\tresponses\x18\x01 \x03(\fR\tresponses\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa6\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd2\x01\n" +
 	"\x13ForwardWatchRequest\x12,\n" +
 	"\x05watch\x18\x01 \x01(\v2\x16.sheaf.v1.WatchRequestR\x05watch\x12\x19\n" +
 	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12F\n" +
-	"\x11downgraded_events\x18\x03 \x03(\v2\x19.sheaf.v1.DowngradedEventR\x10downgradedEvents\"C\n" +
+	"\x11downgraded_events\x18\x03 \x03(\v2\x19.sheaf.v1.DowngradedEventR\x10downgradedEvents\x12*\n" +
+	"\x04part\x18n \x01(\v2\x16.sheaf.v1.DistrictPartR\x04part\"\x7f\n" +
+	"\fDistrictPart\x12\x19\n" +
+	"\btile_ids\x18\x01 \x03(\x06R\atileIds\x12\x16\n" +
+	"\x06strips\x18\x02 \x03(\tR\x06strips\x12!\n" +
+	"\fsource_strip\x18\x03 \x01(\tR\vsourceStrip\x12\x19\n" +
+	"\bclock_id\x18\x04 \x01(\x06R\aclockId\"\x8e\x01\n" +
+	"\x0eDistrictDetail\x12\x1a\n" +
+	"\boverlaps\x18\x01 \x03(\tR\boverlaps\x12\x16\n" +
+	"\x06strips\x18\x02 \x03(\tR\x06strips\x12\x12\n" +
+	"\x04tile\x18\x03 \x01(\tR\x04tile\x124\n" +
+	"\bcoverage\x18\x04 \x03(\v2\x18.sheaf.v1.CoverageReportR\bcoverage\"o\n" +
+	"\x0eCoverageReport\x12\x14\n" +
+	"\x05strip\x18\x01 \x01(\tR\x05strip\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x19\n" +
+	"\bis_first\x18\x03 \x01(\bR\aisFirst\x12\x14\n" +
+	"\x05marks\x18\x04 \x03(\x06R\x05marks\"C\n" +
 	"\x0fDowngradedEvent\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12\x16\n" +
 	"\x06urgent\x18\x02 \x01(\bR\x06urgent\"\x84\x01\n" +
@@ -471,33 +709,38 @@ func file_sheaf_v1_forward_proto_rawDescGZIP() []byte {
 	return file_sheaf_v1_forward_proto_rawDescData
 }
 
-var file_sheaf_v1_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_sheaf_v1_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_sheaf_v1_forward_proto_goTypes = []any{
 	(*TryAddressesRequest)(nil),   // 0: sheaf.v1.TryAddressesRequest
 	(*TryAddressesResponse)(nil),  // 1: sheaf.v1.TryAddressesResponse
 	(*ForwardWritesRequest)(nil),  // 2: sheaf.v1.ForwardWritesRequest
 	(*ForwardWritesResponse)(nil), // 3: sheaf.v1.ForwardWritesResponse
 	(*ForwardWatchRequest)(nil),   // 4: sheaf.v1.ForwardWatchRequest
-	(*DowngradedEvent)(nil),       // 5: sheaf.v1.DowngradedEvent
-	(*ForwardWatchResponse)(nil),  // 6: sheaf.v1.ForwardWatchResponse
-	(*WatchRequest)(nil),          // 7: sheaf.v1.WatchRequest
-	(*WatchEvent)(nil),            // 8: sheaf.v1.WatchEvent
+	(*DistrictPart)(nil),          // 5: sheaf.v1.DistrictPart
+	(*DistrictDetail)(nil),        // 6: sheaf.v1.DistrictDetail
+	(*CoverageReport)(nil),        // 7: sheaf.v1.CoverageReport
+	(*DowngradedEvent)(nil),       // 8: sheaf.v1.DowngradedEvent
+	(*ForwardWatchResponse)(nil),  // 9: sheaf.v1.ForwardWatchResponse
+	(*WatchRequest)(nil),          // 10: sheaf.v1.WatchRequest
+	(*WatchEvent)(nil),            // 11: sheaf.v1.WatchEvent
 }
 var file_sheaf_v1_forward_proto_depIdxs = []int32{
-	7, // 0: sheaf.v1.ForwardWatchRequest.watch:type_name -> sheaf.v1.WatchRequest
-	5, // 1: sheaf.v1.ForwardWatchRequest.downgraded_events:type_name -> sheaf.v1.DowngradedEvent
-	8, // 2: sheaf.v1.ForwardWatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	2, // 3: sheaf.v1.ForwardService.ForwardWrites:input_type -> sheaf.v1.ForwardWritesRequest
-	4, // 4: sheaf.v1.ForwardService.ForwardWatch:input_type -> sheaf.v1.ForwardWatchRequest
-	0, // 5: sheaf.v1.ForwardService.TryAddresses:input_type -> sheaf.v1.TryAddressesRequest
-	3, // 6: sheaf.v1.ForwardService.ForwardWrites:output_type -> sheaf.v1.ForwardWritesResponse
-	6, // 7: sheaf.v1.ForwardService.ForwardWatch:output_type -> sheaf.v1.ForwardWatchResponse
-	1, // 8: sheaf.v1.ForwardService.TryAddresses:output_type -> sheaf.v1.TryAddressesResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	10, // 0: sheaf.v1.ForwardWatchRequest.watch:type_name -> sheaf.v1.WatchRequest
+	8,  // 1: sheaf.v1.ForwardWatchRequest.downgraded_events:type_name -> sheaf.v1.DowngradedEvent
+	5,  // 2: sheaf.v1.ForwardWatchRequest.part:type_name -> sheaf.v1.DistrictPart
+	7,  // 3: sheaf.v1.DistrictDetail.coverage:type_name -> sheaf.v1.CoverageReport
+	11, // 4: sheaf.v1.ForwardWatchResponse.events:type_name -> sheaf.v1.WatchEvent
+	2,  // 5: sheaf.v1.ForwardService.ForwardWrites:input_type -> sheaf.v1.ForwardWritesRequest
+	4,  // 6: sheaf.v1.ForwardService.ForwardWatch:input_type -> sheaf.v1.ForwardWatchRequest
+	0,  // 7: sheaf.v1.ForwardService.TryAddresses:input_type -> sheaf.v1.TryAddressesRequest
+	3,  // 8: sheaf.v1.ForwardService.ForwardWrites:output_type -> sheaf.v1.ForwardWritesResponse
+	9,  // 9: sheaf.v1.ForwardService.ForwardWatch:output_type -> sheaf.v1.ForwardWatchResponse
+	1,  // 10: sheaf.v1.ForwardService.TryAddresses:output_type -> sheaf.v1.TryAddressesResponse
+	8,  // [8:11] is the sub-list for method output_type
+	5,  // [5:8] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_forward_proto_init() }
@@ -512,7 +755,7 @@ func file_sheaf_v1_forward_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_forward_proto_rawDesc), len(file_sheaf_v1_forward_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

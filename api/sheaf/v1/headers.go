@@ -13,6 +13,8 @@ const (
 	OwnerHeader = "Sheaf-Owner"
 	// EpochHeader holds that owner's epoch in decimal.
 	EpochHeader = "Sheaf-Epoch"
+	// WatchStartHeader holds the ReadClockResponse of the moment at which a watch started, as "process_id:clock_ms".
+	WatchStartHeader = "Sheaf-Watch-Start"
 	// NotOwnerHeader is "true" on an error that has WriteError's not_owner.
 	NotOwnerHeader = "Sheaf-Not-Owner"
 	// MinProducerStampHeader and ExpiryAgeHeader hold WriteError's min_producer_stamp and expiry_age_ms in decimal.

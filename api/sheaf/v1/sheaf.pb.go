@@ -1779,8 +1779,15 @@ type WatchRequest struct {
 	ResumeDigests map[string]uint64 `protobuf:"bytes,5,rep,name=resume_digests,json=resumeDigests,proto3" json:"resume_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Lets a first event with another digest list only the cells that have changed since, instead of a snapshot.
 	ResumeWithChanges bool `protobuf:"varint,6,opt,name=resume_with_changes,json=resumeWithChanges,proto3" json:"resume_with_changes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In place of tile, a district of up to 2,000 tiles. The watch has each of their overlaps once, and their private strips.
+	// A private or wide strip has events of its own, so that each change is delivered once. overlaps must be empty.
+	Tiles []string `protobuf:"bytes,110,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	// Leaves out all other strips, and the overlaps that carry none of these. It makes tile a district of one.
+	Strips []string `protobuf:"bytes,111,rep,name=strips,proto3" json:"strips,omitempty"`
+	// Replaces resume_digests for a district, whose tiles and strips must be those of the earlier watch.
+	ResumePoints  []*ResumePoint `protobuf:"bytes,112,rep,name=resume_points,json=resumePoints,proto3" json:"resume_points,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -1855,6 +1862,96 @@ func (x *WatchRequest) GetResumeWithChanges() bool {
 	return false
 }
 
+func (x *WatchRequest) GetTiles() []string {
+	if x != nil {
+		return x.Tiles
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetStrips() []string {
+	if x != nil {
+		return x.Strips
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetResumePoints() []*ResumePoint {
+	if x != nil {
+		return x.ResumePoints
+	}
+	return nil
+}
+
+// ResumePoint has these fields of the last event of an overlap or a strip.
+type ResumePoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tile          string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
+	Overlap       string                 `protobuf:"bytes,2,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	Strip         string                 `protobuf:"bytes,3,opt,name=strip,proto3" json:"strip,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumePoint) Reset() {
+	*x = ResumePoint{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumePoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumePoint) ProtoMessage() {}
+
+func (x *ResumePoint) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumePoint.ProtoReflect.Descriptor instead.
+func (*ResumePoint) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ResumePoint) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *ResumePoint) GetOverlap() string {
+	if x != nil {
+		return x.Overlap
+	}
+	return ""
+}
+
+func (x *ResumePoint) GetStrip() string {
+	if x != nil {
+		return x.Strip
+	}
+	return ""
+}
+
+func (x *ResumePoint) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type WatchEvent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Overlap string                 `protobuf:"bytes,1,opt,name=overlap,proto3" json:"overlap,omitempty"`
@@ -1870,14 +1967,23 @@ type WatchEvent struct {
 	// The cells continue in the next event. An event of more than 3 MiB is sent in such parts, all unsettled.
 	Partial bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Identifies the overlap's cells after this event, for resume_digests. 0 if the watch cannot resume from it.
-	Digest        uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	// In a district: the tile in whose coordinates the values are. For a wide strip, that is the first of tiles that shares it.
+	// An event without overlap and strip repeats while this tile has never answered, so that its overlaps are unknown.
+	Tile string `protobuf:"bytes,110,opt,name=tile,proto3" json:"tile,omitempty"`
+	// In a district: set in place of overlap for a private or wide strip. Its cells have no overlap_value.
+	// The events of overlaps lack those cells, and are agreed only if the watcher's copy includes or supersedes their version's.
+	Strip string `protobuf:"bytes,111,opt,name=strip,proto3" json:"strip,omitempty"`
+	// For a wide strip: the overlap whose status and version these are. A private strip has no version, and is agreed while
+	// its owner is confirmed.
+	SourceOverlap string `protobuf:"bytes,112,opt,name=source_overlap,json=sourceOverlap,proto3" json:"source_overlap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchEvent) Reset() {
 	*x = WatchEvent{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[17]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1995,7 @@ func (x *WatchEvent) String() string {
 func (*WatchEvent) ProtoMessage() {}
 
 func (x *WatchEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[17]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2008,7 @@ func (x *WatchEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvent.ProtoReflect.Descriptor instead.
 func (*WatchEvent) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{17}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchEvent) GetOverlap() string {
@@ -1975,6 +2081,27 @@ func (x *WatchEvent) GetDigest() uint64 {
 	return 0
 }
 
+func (x *WatchEvent) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *WatchEvent) GetStrip() string {
+	if x != nil {
+		return x.Strip
+	}
+	return ""
+}
+
+func (x *WatchEvent) GetSourceOverlap() string {
+	if x != nil {
+		return x.SourceOverlap
+	}
+	return ""
+}
+
 type WatchResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*WatchEvent          `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -1986,7 +2113,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[18]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2125,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[18]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2138,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{18}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchResponse) GetEvents() []*WatchEvent {
@@ -2028,6 +2155,95 @@ func (x *WatchResponse) GetElapsedMs() uint64 {
 	return 0
 }
 
+type ReadClockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadClockRequest) Reset() {
+	*x = ReadClockRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadClockRequest) ProtoMessage() {}
+
+func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
+func (*ReadClockRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{20}
+}
+
+type ReadClockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each start of a node.
+	ProcessId     uint64 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ClockMs       uint64 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadClockResponse) Reset() {
+	*x = ReadClockResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadClockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadClockResponse) ProtoMessage() {}
+
+func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
+func (*ReadClockResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ReadClockResponse) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *ReadClockResponse) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 type GetTopologyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2036,7 +2252,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[19]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2264,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[19]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2277,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{19}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{22}
 }
 
 type NodeRoute struct {
@@ -2078,7 +2294,7 @@ type NodeRoute struct {
 
 func (x *NodeRoute) Reset() {
 	*x = NodeRoute{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[20]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2306,7 @@ func (x *NodeRoute) String() string {
 func (*NodeRoute) ProtoMessage() {}
 
 func (x *NodeRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[20]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2319,7 @@ func (x *NodeRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRoute.ProtoReflect.Descriptor instead.
 func (*NodeRoute) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{20}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeRoute) GetName() string {
@@ -2164,7 +2380,7 @@ type TileRoute struct {
 
 func (x *TileRoute) Reset() {
 	*x = TileRoute{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[21]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2392,7 @@ func (x *TileRoute) String() string {
 func (*TileRoute) ProtoMessage() {}
 
 func (x *TileRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[21]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2405,7 @@ func (x *TileRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileRoute.ProtoReflect.Descriptor instead.
 func (*TileRoute) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{21}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TileRoute) GetName() string {
@@ -2270,7 +2486,7 @@ type TileOwner struct {
 
 func (x *TileOwner) Reset() {
 	*x = TileOwner{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[22]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2498,7 @@ func (x *TileOwner) String() string {
 func (*TileOwner) ProtoMessage() {}
 
 func (x *TileOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[22]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2511,7 @@ func (x *TileOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileOwner.ProtoReflect.Descriptor instead.
 func (*TileOwner) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{22}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TileOwner) GetTile() string {
@@ -2334,7 +2550,7 @@ type WatchOwnersRequest struct {
 
 func (x *WatchOwnersRequest) Reset() {
 	*x = WatchOwnersRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[23]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2562,7 @@ func (x *WatchOwnersRequest) String() string {
 func (*WatchOwnersRequest) ProtoMessage() {}
 
 func (x *WatchOwnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[23]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2575,7 @@ func (x *WatchOwnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOwnersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOwnersRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{23}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{26}
 }
 
 type WatchOwnersResponse struct {
@@ -2377,7 +2593,7 @@ type WatchOwnersResponse struct {
 
 func (x *WatchOwnersResponse) Reset() {
 	*x = WatchOwnersResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[24]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2605,7 @@ func (x *WatchOwnersResponse) String() string {
 func (*WatchOwnersResponse) ProtoMessage() {}
 
 func (x *WatchOwnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[24]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2618,7 @@ func (x *WatchOwnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOwnersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOwnersResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{24}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchOwnersResponse) GetOwners() []*TileOwner {
@@ -2439,7 +2655,7 @@ type LocateTileRequest struct {
 
 func (x *LocateTileRequest) Reset() {
 	*x = LocateTileRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[25]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2667,7 @@ func (x *LocateTileRequest) String() string {
 func (*LocateTileRequest) ProtoMessage() {}
 
 func (x *LocateTileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[25]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2680,7 @@ func (x *LocateTileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateTileRequest.ProtoReflect.Descriptor instead.
 func (*LocateTileRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{25}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LocateTileRequest) GetTile() string {
@@ -2500,7 +2716,7 @@ type LocateTileResponse struct {
 
 func (x *LocateTileResponse) Reset() {
 	*x = LocateTileResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[26]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2728,7 @@ func (x *LocateTileResponse) String() string {
 func (*LocateTileResponse) ProtoMessage() {}
 
 func (x *LocateTileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[26]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2741,7 @@ func (x *LocateTileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateTileResponse.ProtoReflect.Descriptor instead.
 func (*LocateTileResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{26}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LocateTileResponse) GetOwner() *TileOwner {
@@ -2557,7 +2773,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2785,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2798,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{27}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{30}
 }
 
 type InitClusterResponse struct {
@@ -2593,7 +2809,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2821,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2834,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{28}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
 }
 
 type DeclareLostRequest struct {
@@ -2630,7 +2846,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2858,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2871,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{29}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeclareLostRequest) GetMachine() string {
@@ -2675,7 +2891,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2903,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2916,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{30}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeclareLostResponse) GetTileCount() uint32 {
@@ -2719,7 +2935,7 @@ type RecordLostMachinesRequest struct {
 
 func (x *RecordLostMachinesRequest) Reset() {
 	*x = RecordLostMachinesRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2947,7 @@ func (x *RecordLostMachinesRequest) String() string {
 func (*RecordLostMachinesRequest) ProtoMessage() {}
 
 func (x *RecordLostMachinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2960,7 @@ func (x *RecordLostMachinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLostMachinesRequest.ProtoReflect.Descriptor instead.
 func (*RecordLostMachinesRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecordLostMachinesRequest) GetMachines() []string {
@@ -2763,7 +2979,7 @@ type RecordLostMachinesResponse struct {
 
 func (x *RecordLostMachinesResponse) Reset() {
 	*x = RecordLostMachinesResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2991,7 @@ func (x *RecordLostMachinesResponse) String() string {
 func (*RecordLostMachinesResponse) ProtoMessage() {}
 
 func (x *RecordLostMachinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +3004,7 @@ func (x *RecordLostMachinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLostMachinesResponse.ProtoReflect.Descriptor instead.
 func (*RecordLostMachinesResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecordLostMachinesResponse) GetProgress() *CommandProgress {
@@ -2809,7 +3025,7 @@ type AbandonedTile struct {
 
 func (x *AbandonedTile) Reset() {
 	*x = AbandonedTile{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +3037,7 @@ func (x *AbandonedTile) String() string {
 func (*AbandonedTile) ProtoMessage() {}
 
 func (x *AbandonedTile) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +3050,7 @@ func (x *AbandonedTile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedTile.ProtoReflect.Descriptor instead.
 func (*AbandonedTile) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AbandonedTile) GetTile() string {
@@ -2862,7 +3078,7 @@ type GetTopologyFileRequest struct {
 
 func (x *GetTopologyFileRequest) Reset() {
 	*x = GetTopologyFileRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3090,7 @@ func (x *GetTopologyFileRequest) String() string {
 func (*GetTopologyFileRequest) ProtoMessage() {}
 
 func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3103,7 @@ func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyFileRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetTopologyFileRequest) GetGeneration() uint64 {
@@ -2909,7 +3125,7 @@ type GetTopologyFileResponse struct {
 
 func (x *GetTopologyFileResponse) Reset() {
 	*x = GetTopologyFileResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3137,7 @@ func (x *GetTopologyFileResponse) String() string {
 func (*GetTopologyFileResponse) ProtoMessage() {}
 
 func (x *GetTopologyFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3150,7 @@ func (x *GetTopologyFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyFileResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetTopologyFileResponse) GetFile() []byte {
@@ -2973,7 +3189,7 @@ type CommandProgress struct {
 
 func (x *CommandProgress) Reset() {
 	*x = CommandProgress{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3201,7 @@ func (x *CommandProgress) String() string {
 func (*CommandProgress) ProtoMessage() {}
 
 func (x *CommandProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3214,7 @@ func (x *CommandProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandProgress.ProtoReflect.Descriptor instead.
 func (*CommandProgress) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CommandProgress) GetComplete() bool {
@@ -3040,7 +3256,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3268,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3281,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ApplyTopologyRequest) GetFile() []byte {
@@ -3122,7 +3338,7 @@ type TopologyDifference struct {
 
 func (x *TopologyDifference) Reset() {
 	*x = TopologyDifference{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3350,7 @@ func (x *TopologyDifference) String() string {
 func (*TopologyDifference) ProtoMessage() {}
 
 func (x *TopologyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3363,7 @@ func (x *TopologyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyDifference.ProtoReflect.Descriptor instead.
 func (*TopologyDifference) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TopologyDifference) GetPreviousGeneration() uint64 {
@@ -3212,7 +3428,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3440,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3453,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ApplyTopologyResponse) GetProgress() *CommandProgress {
@@ -3271,7 +3487,7 @@ type MoveTileRequest struct {
 
 func (x *MoveTileRequest) Reset() {
 	*x = MoveTileRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3499,7 @@ func (x *MoveTileRequest) String() string {
 func (*MoveTileRequest) ProtoMessage() {}
 
 func (x *MoveTileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3512,7 @@ func (x *MoveTileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTileRequest.ProtoReflect.Descriptor instead.
 func (*MoveTileRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MoveTileRequest) GetTile() string {
@@ -3322,7 +3538,7 @@ type MoveTileResponse struct {
 
 func (x *MoveTileResponse) Reset() {
 	*x = MoveTileResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3550,7 @@ func (x *MoveTileResponse) String() string {
 func (*MoveTileResponse) ProtoMessage() {}
 
 func (x *MoveTileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3563,7 @@ func (x *MoveTileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTileResponse.ProtoReflect.Descriptor instead.
 func (*MoveTileResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MoveTileResponse) GetProgress() *CommandProgress {
@@ -3367,7 +3583,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3595,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3608,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{42}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DrainRequest) GetMachine() string {
@@ -3411,7 +3627,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3639,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3652,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainResponse) GetProgress() *CommandProgress {
@@ -3455,7 +3671,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3683,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3696,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UndrainRequest) GetMachine() string {
@@ -3499,7 +3715,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3727,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3740,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UndrainResponse) GetProgress() *CommandProgress {
@@ -3542,7 +3758,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +3770,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3783,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -3581,7 +3797,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3809,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3822,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FinalizeUpgradeResponse) GetProgress() *CommandProgress {
@@ -3637,7 +3853,7 @@ type ControllerActivity struct {
 
 func (x *ControllerActivity) Reset() {
 	*x = ControllerActivity{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3649,7 +3865,7 @@ func (x *ControllerActivity) String() string {
 func (*ControllerActivity) ProtoMessage() {}
 
 func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +3878,7 @@ func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerActivity.ProtoReflect.Descriptor instead.
 func (*ControllerActivity) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ControllerActivity) GetKind() string {
@@ -3711,7 +3927,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3939,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3952,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ControllerStatus) GetNode() string {
@@ -3830,7 +4046,7 @@ type FieldDefinition struct {
 
 func (x *FieldDefinition) Reset() {
 	*x = FieldDefinition{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +4058,7 @@ func (x *FieldDefinition) String() string {
 func (*FieldDefinition) ProtoMessage() {}
 
 func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +4071,7 @@ func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldDefinition.ProtoReflect.Descriptor instead.
 func (*FieldDefinition) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *FieldDefinition) GetName() string {
@@ -3934,7 +4150,7 @@ type OverlapRoute struct {
 
 func (x *OverlapRoute) Reset() {
 	*x = OverlapRoute{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4162,7 @@ func (x *OverlapRoute) String() string {
 func (*OverlapRoute) ProtoMessage() {}
 
 func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4175,7 @@ func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapRoute.ProtoReflect.Descriptor instead.
 func (*OverlapRoute) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *OverlapRoute) GetName() string {
@@ -4003,7 +4219,7 @@ type FieldRestriction struct {
 
 func (x *FieldRestriction) Reset() {
 	*x = FieldRestriction{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4231,7 @@ func (x *FieldRestriction) String() string {
 func (*FieldRestriction) ProtoMessage() {}
 
 func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4244,7 @@ func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldRestriction.ProtoReflect.Descriptor instead.
 func (*FieldRestriction) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FieldRestriction) GetStrip() string {
@@ -4064,7 +4280,7 @@ type RestrictionMap struct {
 
 func (x *RestrictionMap) Reset() {
 	*x = RestrictionMap{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4292,7 @@ func (x *RestrictionMap) String() string {
 func (*RestrictionMap) ProtoMessage() {}
 
 func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4305,7 @@ func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictionMap.ProtoReflect.Descriptor instead.
 func (*RestrictionMap) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RestrictionMap) GetScale() int32 {
@@ -4128,7 +4344,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4356,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4369,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetTopologyResponse) GetClusterId() string {
@@ -4234,7 +4450,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4462,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4475,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{58}
 }
 
 type BackupStatus struct {
@@ -4278,7 +4494,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4506,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4519,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{56}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *BackupStatus) GetNode() string {
@@ -4370,7 +4586,7 @@ type TileStatus struct {
 
 func (x *TileStatus) Reset() {
 	*x = TileStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4598,7 @@ func (x *TileStatus) String() string {
 func (*TileStatus) ProtoMessage() {}
 
 func (x *TileStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4611,7 @@ func (x *TileStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileStatus.ProtoReflect.Descriptor instead.
 func (*TileStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{57}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *TileStatus) GetTile() string {
@@ -4470,7 +4686,7 @@ type TrafficStatus struct {
 
 func (x *TrafficStatus) Reset() {
 	*x = TrafficStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4698,7 @@ func (x *TrafficStatus) String() string {
 func (*TrafficStatus) ProtoMessage() {}
 
 func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4711,7 @@ func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
 func (*TrafficStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{58}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *TrafficStatus) GetClass() string {
@@ -4545,7 +4761,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4557,7 +4773,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4570,7 +4786,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{59}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -4642,7 +4858,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[60]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4654,7 +4870,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[60]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4667,7 +4883,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{60}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetNodeStatusResponse) GetNode() string {
@@ -4908,7 +5124,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[61]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4920,7 +5136,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[61]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4933,7 +5149,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{61}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetClusterStatusRequest) GetTimeoutMs() uint32 {
@@ -4990,7 +5206,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5002,7 +5218,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5015,7 +5231,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{62}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -5109,7 +5325,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[63]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5121,7 +5337,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[63]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5134,7 +5350,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{63}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetClusterStatusResponse) GetSettled() bool {
@@ -5403,7 +5619,7 @@ type GetDisagreementsRequest struct {
 
 func (x *GetDisagreementsRequest) Reset() {
 	*x = GetDisagreementsRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[64]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5415,7 +5631,7 @@ func (x *GetDisagreementsRequest) String() string {
 func (*GetDisagreementsRequest) ProtoMessage() {}
 
 func (x *GetDisagreementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[64]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5428,7 +5644,7 @@ func (x *GetDisagreementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisagreementsRequest.ProtoReflect.Descriptor instead.
 func (*GetDisagreementsRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{64}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetDisagreementsRequest) GetWindowMs() uint32 {
@@ -5482,7 +5698,7 @@ type GetDisagreementsResponse struct {
 
 func (x *GetDisagreementsResponse) Reset() {
 	*x = GetDisagreementsResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[65]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5494,7 +5710,7 @@ func (x *GetDisagreementsResponse) String() string {
 func (*GetDisagreementsResponse) ProtoMessage() {}
 
 func (x *GetDisagreementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[65]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5723,7 @@ func (x *GetDisagreementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisagreementsResponse.ProtoReflect.Descriptor instead.
 func (*GetDisagreementsResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{65}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetDisagreementsResponse) GetFields() []*FieldDisagreements {
@@ -5580,7 +5796,7 @@ type FieldDisagreements struct {
 
 func (x *FieldDisagreements) Reset() {
 	*x = FieldDisagreements{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[66]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5592,7 +5808,7 @@ func (x *FieldDisagreements) String() string {
 func (*FieldDisagreements) ProtoMessage() {}
 
 func (x *FieldDisagreements) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[66]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5605,7 +5821,7 @@ func (x *FieldDisagreements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldDisagreements.ProtoReflect.Descriptor instead.
 func (*FieldDisagreements) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{66}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *FieldDisagreements) GetField() string {
@@ -5749,7 +5965,7 @@ type OverlapDisagreement struct {
 
 func (x *OverlapDisagreement) Reset() {
 	*x = OverlapDisagreement{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[67]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5761,7 +5977,7 @@ func (x *OverlapDisagreement) String() string {
 func (*OverlapDisagreement) ProtoMessage() {}
 
 func (x *OverlapDisagreement) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[67]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5774,7 +5990,7 @@ func (x *OverlapDisagreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapDisagreement.ProtoReflect.Descriptor instead.
 func (*OverlapDisagreement) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{67}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *OverlapDisagreement) GetOverlap() string {
@@ -5857,7 +6073,7 @@ type TileBias struct {
 
 func (x *TileBias) Reset() {
 	*x = TileBias{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[68]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5869,7 +6085,7 @@ func (x *TileBias) String() string {
 func (*TileBias) ProtoMessage() {}
 
 func (x *TileBias) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[68]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5882,7 +6098,7 @@ func (x *TileBias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileBias.ProtoReflect.Descriptor instead.
 func (*TileBias) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{68}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *TileBias) GetTile() string {
@@ -5930,7 +6146,7 @@ type TokenScope struct {
 
 func (x *TokenScope) Reset() {
 	*x = TokenScope{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[69]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5942,7 +6158,7 @@ func (x *TokenScope) String() string {
 func (*TokenScope) ProtoMessage() {}
 
 func (x *TokenScope) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[69]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5955,7 +6171,7 @@ func (x *TokenScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenScope.ProtoReflect.Descriptor instead.
 func (*TokenScope) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{69}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *TokenScope) GetTiles() []string {
@@ -6098,7 +6314,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05cells\x18\x01 \x03(\v2\x0e.sheaf.v1.CellR\x05cells\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x122\n" +
 	"\boverlaps\x18\x03 \x03(\v2\x16.sheaf.v1.OverlapStateR\boverlaps\x12,\n" +
-	"\x11owner_unconfirmed\x18\x87\x01 \x01(\bR\x10ownerUnconfirmed\"\xd5\x02\n" +
+	"\x11owner_unconfirmed\x18\x87\x01 \x01(\bR\x10ownerUnconfirmed\"\xbf\x03\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x1a\n" +
 	"\boverlaps\x18\x02 \x03(\tR\boverlaps\x12\x1d\n" +
@@ -6106,10 +6322,18 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\x12P\n" +
 	"\x0eresume_digests\x18\x05 \x03(\v2).sheaf.v1.WatchRequest.ResumeDigestsEntryR\rresumeDigests\x12.\n" +
-	"\x13resume_with_changes\x18\x06 \x01(\bR\x11resumeWithChanges\x1a@\n" +
+	"\x13resume_with_changes\x18\x06 \x01(\bR\x11resumeWithChanges\x12\x14\n" +
+	"\x05tiles\x18n \x03(\tR\x05tiles\x12\x16\n" +
+	"\x06strips\x18o \x03(\tR\x06strips\x12:\n" +
+	"\rresume_points\x18p \x03(\v2\x15.sheaf.v1.ResumePointR\fresumePoints\x1a@\n" +
 	"\x12ResumeDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xee\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"i\n" +
+	"\vResumePoint\x12\x12\n" +
+	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x18\n" +
+	"\aoverlap\x18\x02 \x01(\tR\aoverlap\x12\x14\n" +
+	"\x05strip\x18\x03 \x01(\tR\x05strip\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\"\xc5\x03\n" +
 	"\n" +
 	"WatchEvent\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12/\n" +
@@ -6122,12 +6346,20 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0fresidual_age_ms\x18\b \x01(\rR\rresidualAgeMs\x12\x18\n" +
 	"\apartial\x18\t \x01(\bR\apartial\x12\x16\n" +
 	"\x06digest\x18\n" +
-	" \x01(\x06R\x06digestB\v\n" +
-	"\t_residual\"\\\n" +
+	" \x01(\x06R\x06digest\x12\x12\n" +
+	"\x04tile\x18n \x01(\tR\x04tile\x12\x14\n" +
+	"\x05strip\x18o \x01(\tR\x05strip\x12%\n" +
+	"\x0esource_overlap\x18p \x01(\tR\rsourceOverlapB\v\n" +
+	"\t_residualJ\x04\bw\x10x\"\\\n" +
 	"\rWatchResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.sheaf.v1.WatchEventR\x06events\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\"\x14\n" +
+	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\"\x12\n" +
+	"\x10ReadClockRequest\"M\n" +
+	"\x11ReadClockResponse\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x04R\tprocessId\x12\x19\n" +
+	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\"\x14\n" +
 	"\x12GetTopologyRequest\"\x8e\x01\n" +
 	"\tNodeRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -6528,13 +6760,14 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x1dBIAS_VERDICT_TOO_FEW_READINGS\x10\x03\x12\x1c\n" +
 	"\x18BIAS_VERDICT_NO_MAJORITY\x10\x04\x12\x1e\n" +
 	"\x1aBIAS_VERDICT_SHIFTED_GROUP\x10\x05\x12\x1d\n" +
-	"\x19BIAS_VERDICT_INCONSISTENT\x10\x062\x86\f\n" +
+	"\x19BIAS_VERDICT_INCONSISTENT\x10\x062\xcc\f\n" +
 	"\fSheafService\x128\n" +
 	"\x05Write\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse\x12B\n" +
 	"\vWriteStream\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse(\x010\x01\x12J\n" +
 	"\vReadOverlap\x12\x1c.sheaf.v1.ReadOverlapRequest\x1a\x1d.sheaf.v1.ReadOverlapResponse\x12A\n" +
 	"\bReadTile\x12\x19.sheaf.v1.ReadTileRequest\x1a\x1a.sheaf.v1.ReadTileResponse\x12:\n" +
-	"\x05Watch\x12\x16.sheaf.v1.WatchRequest\x1a\x17.sheaf.v1.WatchResponse0\x01\x12J\n" +
+	"\x05Watch\x12\x16.sheaf.v1.WatchRequest\x1a\x17.sheaf.v1.WatchResponse0\x01\x12D\n" +
+	"\tReadClock\x12\x1a.sheaf.v1.ReadClockRequest\x1a\x1b.sheaf.v1.ReadClockResponse\x12J\n" +
 	"\vGetTopology\x12\x1c.sheaf.v1.GetTopologyRequest\x1a\x1d.sheaf.v1.GetTopologyResponse\x12P\n" +
 	"\rGetNodeStatus\x12\x1e.sheaf.v1.GetNodeStatusRequest\x1a\x1f.sheaf.v1.GetNodeStatusResponse\x12Y\n" +
 	"\x10GetClusterStatus\x12!.sheaf.v1.GetClusterStatusRequest\x1a\".sheaf.v1.GetClusterStatusResponse\x12Y\n" +
@@ -6565,7 +6798,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                  // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),                 // 1: sheaf.v1.OverlapStatus
@@ -6589,65 +6822,68 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(*OverlapState)(nil),               // 19: sheaf.v1.OverlapState
 	(*ReadTileResponse)(nil),           // 20: sheaf.v1.ReadTileResponse
 	(*WatchRequest)(nil),               // 21: sheaf.v1.WatchRequest
-	(*WatchEvent)(nil),                 // 22: sheaf.v1.WatchEvent
-	(*WatchResponse)(nil),              // 23: sheaf.v1.WatchResponse
-	(*GetTopologyRequest)(nil),         // 24: sheaf.v1.GetTopologyRequest
-	(*NodeRoute)(nil),                  // 25: sheaf.v1.NodeRoute
-	(*TileRoute)(nil),                  // 26: sheaf.v1.TileRoute
-	(*TileOwner)(nil),                  // 27: sheaf.v1.TileOwner
-	(*WatchOwnersRequest)(nil),         // 28: sheaf.v1.WatchOwnersRequest
-	(*WatchOwnersResponse)(nil),        // 29: sheaf.v1.WatchOwnersResponse
-	(*LocateTileRequest)(nil),          // 30: sheaf.v1.LocateTileRequest
-	(*LocateTileResponse)(nil),         // 31: sheaf.v1.LocateTileResponse
-	(*InitClusterRequest)(nil),         // 32: sheaf.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),        // 33: sheaf.v1.InitClusterResponse
-	(*DeclareLostRequest)(nil),         // 34: sheaf.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 35: sheaf.v1.DeclareLostResponse
-	(*RecordLostMachinesRequest)(nil),  // 36: sheaf.v1.RecordLostMachinesRequest
-	(*RecordLostMachinesResponse)(nil), // 37: sheaf.v1.RecordLostMachinesResponse
-	(*AbandonedTile)(nil),              // 38: sheaf.v1.AbandonedTile
-	(*GetTopologyFileRequest)(nil),     // 39: sheaf.v1.GetTopologyFileRequest
-	(*GetTopologyFileResponse)(nil),    // 40: sheaf.v1.GetTopologyFileResponse
-	(*CommandProgress)(nil),            // 41: sheaf.v1.CommandProgress
-	(*ApplyTopologyRequest)(nil),       // 42: sheaf.v1.ApplyTopologyRequest
-	(*TopologyDifference)(nil),         // 43: sheaf.v1.TopologyDifference
-	(*ApplyTopologyResponse)(nil),      // 44: sheaf.v1.ApplyTopologyResponse
-	(*MoveTileRequest)(nil),            // 45: sheaf.v1.MoveTileRequest
-	(*MoveTileResponse)(nil),           // 46: sheaf.v1.MoveTileResponse
-	(*DrainRequest)(nil),               // 47: sheaf.v1.DrainRequest
-	(*DrainResponse)(nil),              // 48: sheaf.v1.DrainResponse
-	(*UndrainRequest)(nil),             // 49: sheaf.v1.UndrainRequest
-	(*UndrainResponse)(nil),            // 50: sheaf.v1.UndrainResponse
-	(*FinalizeUpgradeRequest)(nil),     // 51: sheaf.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),    // 52: sheaf.v1.FinalizeUpgradeResponse
-	(*ControllerActivity)(nil),         // 53: sheaf.v1.ControllerActivity
-	(*ControllerStatus)(nil),           // 54: sheaf.v1.ControllerStatus
-	(*FieldDefinition)(nil),            // 55: sheaf.v1.FieldDefinition
-	(*OverlapRoute)(nil),               // 56: sheaf.v1.OverlapRoute
-	(*FieldRestriction)(nil),           // 57: sheaf.v1.FieldRestriction
-	(*RestrictionMap)(nil),             // 58: sheaf.v1.RestrictionMap
-	(*GetTopologyResponse)(nil),        // 59: sheaf.v1.GetTopologyResponse
-	(*GetNodeStatusRequest)(nil),       // 60: sheaf.v1.GetNodeStatusRequest
-	(*BackupStatus)(nil),               // 61: sheaf.v1.BackupStatus
-	(*TileStatus)(nil),                 // 62: sheaf.v1.TileStatus
-	(*TrafficStatus)(nil),              // 63: sheaf.v1.TrafficStatus
-	(*LatencyHistogram)(nil),           // 64: sheaf.v1.LatencyHistogram
-	(*GetNodeStatusResponse)(nil),      // 65: sheaf.v1.GetNodeStatusResponse
-	(*GetClusterStatusRequest)(nil),    // 66: sheaf.v1.GetClusterStatusRequest
-	(*SiteStatus)(nil),                 // 67: sheaf.v1.SiteStatus
-	(*GetClusterStatusResponse)(nil),   // 68: sheaf.v1.GetClusterStatusResponse
-	(*GetDisagreementsRequest)(nil),    // 69: sheaf.v1.GetDisagreementsRequest
-	(*GetDisagreementsResponse)(nil),   // 70: sheaf.v1.GetDisagreementsResponse
-	(*FieldDisagreements)(nil),         // 71: sheaf.v1.FieldDisagreements
-	(*OverlapDisagreement)(nil),        // 72: sheaf.v1.OverlapDisagreement
-	(*TileBias)(nil),                   // 73: sheaf.v1.TileBias
-	(*TokenScope)(nil),                 // 74: sheaf.v1.TokenScope
-	nil,                                // 75: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                                // 76: sheaf.v1.TileRoute.LabelsEntry
-	nil,                                // 77: sheaf.v1.ControllerStatus.PendingDrainsEntry
-	nil,                                // 78: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	nil,                                // 79: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
-	nil,                                // 80: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	(*ResumePoint)(nil),                // 22: sheaf.v1.ResumePoint
+	(*WatchEvent)(nil),                 // 23: sheaf.v1.WatchEvent
+	(*WatchResponse)(nil),              // 24: sheaf.v1.WatchResponse
+	(*ReadClockRequest)(nil),           // 25: sheaf.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),          // 26: sheaf.v1.ReadClockResponse
+	(*GetTopologyRequest)(nil),         // 27: sheaf.v1.GetTopologyRequest
+	(*NodeRoute)(nil),                  // 28: sheaf.v1.NodeRoute
+	(*TileRoute)(nil),                  // 29: sheaf.v1.TileRoute
+	(*TileOwner)(nil),                  // 30: sheaf.v1.TileOwner
+	(*WatchOwnersRequest)(nil),         // 31: sheaf.v1.WatchOwnersRequest
+	(*WatchOwnersResponse)(nil),        // 32: sheaf.v1.WatchOwnersResponse
+	(*LocateTileRequest)(nil),          // 33: sheaf.v1.LocateTileRequest
+	(*LocateTileResponse)(nil),         // 34: sheaf.v1.LocateTileResponse
+	(*InitClusterRequest)(nil),         // 35: sheaf.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),        // 36: sheaf.v1.InitClusterResponse
+	(*DeclareLostRequest)(nil),         // 37: sheaf.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 38: sheaf.v1.DeclareLostResponse
+	(*RecordLostMachinesRequest)(nil),  // 39: sheaf.v1.RecordLostMachinesRequest
+	(*RecordLostMachinesResponse)(nil), // 40: sheaf.v1.RecordLostMachinesResponse
+	(*AbandonedTile)(nil),              // 41: sheaf.v1.AbandonedTile
+	(*GetTopologyFileRequest)(nil),     // 42: sheaf.v1.GetTopologyFileRequest
+	(*GetTopologyFileResponse)(nil),    // 43: sheaf.v1.GetTopologyFileResponse
+	(*CommandProgress)(nil),            // 44: sheaf.v1.CommandProgress
+	(*ApplyTopologyRequest)(nil),       // 45: sheaf.v1.ApplyTopologyRequest
+	(*TopologyDifference)(nil),         // 46: sheaf.v1.TopologyDifference
+	(*ApplyTopologyResponse)(nil),      // 47: sheaf.v1.ApplyTopologyResponse
+	(*MoveTileRequest)(nil),            // 48: sheaf.v1.MoveTileRequest
+	(*MoveTileResponse)(nil),           // 49: sheaf.v1.MoveTileResponse
+	(*DrainRequest)(nil),               // 50: sheaf.v1.DrainRequest
+	(*DrainResponse)(nil),              // 51: sheaf.v1.DrainResponse
+	(*UndrainRequest)(nil),             // 52: sheaf.v1.UndrainRequest
+	(*UndrainResponse)(nil),            // 53: sheaf.v1.UndrainResponse
+	(*FinalizeUpgradeRequest)(nil),     // 54: sheaf.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),    // 55: sheaf.v1.FinalizeUpgradeResponse
+	(*ControllerActivity)(nil),         // 56: sheaf.v1.ControllerActivity
+	(*ControllerStatus)(nil),           // 57: sheaf.v1.ControllerStatus
+	(*FieldDefinition)(nil),            // 58: sheaf.v1.FieldDefinition
+	(*OverlapRoute)(nil),               // 59: sheaf.v1.OverlapRoute
+	(*FieldRestriction)(nil),           // 60: sheaf.v1.FieldRestriction
+	(*RestrictionMap)(nil),             // 61: sheaf.v1.RestrictionMap
+	(*GetTopologyResponse)(nil),        // 62: sheaf.v1.GetTopologyResponse
+	(*GetNodeStatusRequest)(nil),       // 63: sheaf.v1.GetNodeStatusRequest
+	(*BackupStatus)(nil),               // 64: sheaf.v1.BackupStatus
+	(*TileStatus)(nil),                 // 65: sheaf.v1.TileStatus
+	(*TrafficStatus)(nil),              // 66: sheaf.v1.TrafficStatus
+	(*LatencyHistogram)(nil),           // 67: sheaf.v1.LatencyHistogram
+	(*GetNodeStatusResponse)(nil),      // 68: sheaf.v1.GetNodeStatusResponse
+	(*GetClusterStatusRequest)(nil),    // 69: sheaf.v1.GetClusterStatusRequest
+	(*SiteStatus)(nil),                 // 70: sheaf.v1.SiteStatus
+	(*GetClusterStatusResponse)(nil),   // 71: sheaf.v1.GetClusterStatusResponse
+	(*GetDisagreementsRequest)(nil),    // 72: sheaf.v1.GetDisagreementsRequest
+	(*GetDisagreementsResponse)(nil),   // 73: sheaf.v1.GetDisagreementsResponse
+	(*FieldDisagreements)(nil),         // 74: sheaf.v1.FieldDisagreements
+	(*OverlapDisagreement)(nil),        // 75: sheaf.v1.OverlapDisagreement
+	(*TileBias)(nil),                   // 76: sheaf.v1.TileBias
+	(*TokenScope)(nil),                 // 77: sheaf.v1.TokenScope
+	nil,                                // 78: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                                // 79: sheaf.v1.TileRoute.LabelsEntry
+	nil,                                // 80: sheaf.v1.ControllerStatus.PendingDrainsEntry
+	nil,                                // 81: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	nil,                                // 82: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	nil,                                // 83: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	6,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -6674,100 +6910,103 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
 	14, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
 	19, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	75, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
-	1,  // 25: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
-	2,  // 26: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
-	14, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
-	22, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	76, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
-	27, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
-	26, // 31: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
-	27, // 32: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
-	26, // 33: sheaf.v1.LocateTileResponse.route:type_name -> sheaf.v1.TileRoute
-	41, // 34: sheaf.v1.RecordLostMachinesResponse.progress:type_name -> sheaf.v1.CommandProgress
-	14, // 35: sheaf.v1.AbandonedTile.cells:type_name -> sheaf.v1.Cell
-	41, // 36: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
-	43, // 37: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
-	41, // 38: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
-	41, // 39: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	41, // 40: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	41, // 41: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
-	53, // 42: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
-	77, // 43: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
-	78, // 44: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	57, // 45: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
-	58, // 46: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
-	25, // 47: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
-	26, // 48: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
-	55, // 49: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
-	56, // 50: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
-	61, // 51: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
-	3,  // 52: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
-	61, // 53: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
-	63, // 54: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	62, // 55: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	79, // 56: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
-	80, // 57: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
-	19, // 58: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	65, // 59: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	19, // 60: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	63, // 61: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	64, // 62: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	64, // 63: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	27, // 64: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	54, // 65: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
-	67, // 66: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
-	74, // 67: sheaf.v1.GetClusterStatusResponse.token_scope:type_name -> sheaf.v1.TokenScope
-	71, // 68: sheaf.v1.GetDisagreementsResponse.fields:type_name -> sheaf.v1.FieldDisagreements
-	72, // 69: sheaf.v1.FieldDisagreements.overlaps:type_name -> sheaf.v1.OverlapDisagreement
-	72, // 70: sheaf.v1.FieldDisagreements.unexplained_overlaps:type_name -> sheaf.v1.OverlapDisagreement
-	73, // 71: sheaf.v1.FieldDisagreements.tiles:type_name -> sheaf.v1.TileBias
-	4,  // 72: sheaf.v1.TileBias.verdict:type_name -> sheaf.v1.BiasVerdict
-	9,  // 73: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	9,  // 74: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	15, // 75: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	18, // 76: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	21, // 77: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	24, // 78: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	60, // 79: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	66, // 80: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	69, // 81: sheaf.v1.SheafService.GetDisagreements:input_type -> sheaf.v1.GetDisagreementsRequest
-	28, // 82: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	30, // 83: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	34, // 84: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	32, // 85: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	39, // 86: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	42, // 87: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	45, // 88: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	47, // 89: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	49, // 90: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	51, // 91: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
-	36, // 92: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
-	12, // 93: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	12, // 94: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	16, // 95: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	20, // 96: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	23, // 97: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	59, // 98: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	65, // 99: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	68, // 100: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	70, // 101: sheaf.v1.SheafService.GetDisagreements:output_type -> sheaf.v1.GetDisagreementsResponse
-	29, // 102: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	31, // 103: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	35, // 104: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	33, // 105: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	40, // 106: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	44, // 107: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	46, // 108: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	48, // 109: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	50, // 110: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	52, // 111: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
-	37, // 112: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
-	93, // [93:113] is the sub-list for method output_type
-	73, // [73:93] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	78, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	22, // 25: sheaf.v1.WatchRequest.resume_points:type_name -> sheaf.v1.ResumePoint
+	1,  // 26: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
+	2,  // 27: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
+	14, // 28: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
+	23, // 29: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
+	79, // 30: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	30, // 31: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
+	29, // 32: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
+	30, // 33: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
+	29, // 34: sheaf.v1.LocateTileResponse.route:type_name -> sheaf.v1.TileRoute
+	44, // 35: sheaf.v1.RecordLostMachinesResponse.progress:type_name -> sheaf.v1.CommandProgress
+	14, // 36: sheaf.v1.AbandonedTile.cells:type_name -> sheaf.v1.Cell
+	44, // 37: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
+	46, // 38: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
+	44, // 39: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
+	44, // 40: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	44, // 41: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	44, // 42: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
+	56, // 43: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
+	80, // 44: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
+	81, // 45: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	60, // 46: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
+	61, // 47: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
+	28, // 48: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
+	29, // 49: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
+	58, // 50: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
+	59, // 51: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	64, // 52: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
+	3,  // 53: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
+	64, // 54: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
+	66, // 55: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	65, // 56: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
+	82, // 57: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	83, // 58: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	19, // 59: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	68, // 60: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	19, // 61: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	66, // 62: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	67, // 63: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	67, // 64: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	30, // 65: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	57, // 66: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
+	70, // 67: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
+	77, // 68: sheaf.v1.GetClusterStatusResponse.token_scope:type_name -> sheaf.v1.TokenScope
+	74, // 69: sheaf.v1.GetDisagreementsResponse.fields:type_name -> sheaf.v1.FieldDisagreements
+	75, // 70: sheaf.v1.FieldDisagreements.overlaps:type_name -> sheaf.v1.OverlapDisagreement
+	75, // 71: sheaf.v1.FieldDisagreements.unexplained_overlaps:type_name -> sheaf.v1.OverlapDisagreement
+	76, // 72: sheaf.v1.FieldDisagreements.tiles:type_name -> sheaf.v1.TileBias
+	4,  // 73: sheaf.v1.TileBias.verdict:type_name -> sheaf.v1.BiasVerdict
+	9,  // 74: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	9,  // 75: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	15, // 76: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	18, // 77: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	21, // 78: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	25, // 79: sheaf.v1.SheafService.ReadClock:input_type -> sheaf.v1.ReadClockRequest
+	27, // 80: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	63, // 81: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	69, // 82: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	72, // 83: sheaf.v1.SheafService.GetDisagreements:input_type -> sheaf.v1.GetDisagreementsRequest
+	31, // 84: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	33, // 85: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	37, // 86: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	35, // 87: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	42, // 88: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	45, // 89: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	48, // 90: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	50, // 91: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	52, // 92: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	54, // 93: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
+	39, // 94: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
+	12, // 95: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	12, // 96: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	16, // 97: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	20, // 98: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	24, // 99: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	26, // 100: sheaf.v1.SheafService.ReadClock:output_type -> sheaf.v1.ReadClockResponse
+	62, // 101: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	68, // 102: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	71, // 103: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	73, // 104: sheaf.v1.SheafService.GetDisagreements:output_type -> sheaf.v1.GetDisagreementsResponse
+	32, // 105: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	34, // 106: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	38, // 107: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	36, // 108: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	43, // 109: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	47, // 110: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	49, // 111: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	51, // 112: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	53, // 113: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	55, // 114: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
+	40, // 115: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
+	95, // [95:116] is the sub-list for method output_type
+	74, // [74:95] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -6783,15 +7022,15 @@ func file_sheaf_v1_sheaf_proto_init() {
 	file_sheaf_v1_sheaf_proto_msgTypes[4].OneofWrappers = []any{}
 	file_sheaf_v1_sheaf_proto_msgTypes[11].OneofWrappers = []any{}
 	file_sheaf_v1_sheaf_proto_msgTypes[14].OneofWrappers = []any{}
-	file_sheaf_v1_sheaf_proto_msgTypes[17].OneofWrappers = []any{}
-	file_sheaf_v1_sheaf_proto_msgTypes[66].OneofWrappers = []any{}
+	file_sheaf_v1_sheaf_proto_msgTypes[18].OneofWrappers = []any{}
+	file_sheaf_v1_sheaf_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   76,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,6 +61,7 @@ export class Client {
   /**
    * Yields the events of a tile's overlaps, across failures, until the loop ends or signal is aborted. When the node
    * fails or misses two heartbeats, each overlap gets an unsettled event with the reason NODE_UNREACHABLE.
+   * With tiles or strips, one stream serves a district; keep a copy of the cells for each formatSubject.
    */
   async *watch(init: MessageInitShape<typeof WatchRequestSchema>, { signal }: CallOptions = {}): AsyncGenerator<WatchEvent, void> {
     yield* new Watch(this.#router, copyRequest(WatchRequestSchema, init), signal).streamEvents();

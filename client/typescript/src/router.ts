@@ -2,12 +2,14 @@
 
 import { type DescMessage, type MessageInitShape, type MessageShape, create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
+import { readClockMs } from "./clock.js";
 import { CertificateFailures, isTransient, isWireError, normalizeError } from "./errors.js";
 import { type Outcome, Reachability } from "./selector.js";
 import { Suspicion } from "./suspicion.js";
 import { TileRoute } from "./tile_route.js";
 import { type Service, type TransportOptions, type TransportState, createService } from "./transport.js";
 import { checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
+import type { ClockReading } from "./watch_clock.js";
 
 export interface ClientOptions extends TransportOptions {
   /** The URLs of nodes or proxies, such as "https://node-1.example:8000". They are tried in this order. */
@@ -61,6 +63,7 @@ export class Router {
   /** When a tile last changed its owner while a call to the URL was overdue. The node's other tiles fail over with it. */
   readonly #failoverTimesByUrl = new Map<string, number>();
   readonly #suspicionsByUrl = new Map<string, Suspicion>();
+  readonly #clockReadingsByUrl = new Map<string, Promise<ClockReading | undefined>>();
   #locateCount = 0;
 
   constructor(options: ClientOptions) {
@@ -135,6 +138,20 @@ export class Router {
         return suspicion.monitorWait(result, intervalMs + uploadMs, { tile, checkRoute });
       },
     });
+  }
+
+  /** Reads the clock of the node at url. The watches that ask meanwhile share the call. It resolves to undefined after a failure. */
+  readNodeClock(url: string): Promise<ClockReading | undefined> {
+    let reading = this.#clockReadingsByUrl.get(url);
+    if (!reading) {
+      const requestTime = readClockMs();
+      reading = createService(url, this.#options)
+        .readClock({}, { timeoutMs: probeTimeoutMs })
+        .then(({ processId, clockMs }) => ({ processId, clockMs: Number(clockMs), requestTime }), () => undefined)
+        .finally(() => this.#clockReadingsByUrl.delete(url));
+      this.#clockReadingsByUrl.set(url, reading);
+    }
+    return reading;
   }
 
   /** Returns a function that reports whether what has been learned since this call is a reason to stop waiting for url. */

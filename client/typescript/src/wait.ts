@@ -13,6 +13,22 @@ export function checkSignal(signal: AbortSignal | undefined): void {
   }
 }
 
+const listenersBySignal = new WeakMap<AbortSignal, Set<() => void>>();
+
+/** Calls listener when signal is aborted, until the result is called. All share one event listener, since Node.js warns of more than ten. */
+export function listenForAbort(signal: AbortSignal | undefined, listener: () => void): () => void {
+  if (!signal) {
+    return () => {};
+  }
+  const listeners = listenersBySignal.get(signal) ?? new Set();
+  if (!listenersBySignal.has(signal)) {
+    listenersBySignal.set(signal, listeners);
+    signal.addEventListener("abort", () => listeners.forEach((notify) => notify()), { once: true });
+  }
+  listeners.add(listener);
+  return () => listeners.delete(listener);
+}
+
 /** Like setTimeout, which however treats a delayMs of 2^31 or more, such as Infinity, as 1 ms. */
 export function startTimer(callback: () => void, delayMs: number): ReturnType<typeof setTimeout> {
   return setTimeout(callback, Math.min(delayMs, 2 ** 31 - 1));
@@ -23,14 +39,14 @@ export async function waitWithTimeout<Result>(promise: Promise<Result>, timeoutM
   let endWait = () => {};
   const timeout = new Promise<undefined>((resolve) => (endWait = () => resolve(undefined)));
   const timer = startTimer(endWait, signal?.aborted ? 0 : timeoutMs);
-  signal?.addEventListener("abort", endWait);
+  const stopListening = listenForAbort(signal, endWait);
   try {
     const result = await Promise.race([promise, timeout]);
     checkSignal(signal);
     return result;
   } finally {
     clearTimeout(timer);
-    signal?.removeEventListener("abort", endWait);
+    stopListening();
   }
 }
 

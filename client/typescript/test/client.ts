@@ -272,6 +272,11 @@ test("responseTimeoutMs may be Infinity", async () => {
   assert.equal((await readCell(client, "unlimited"))?.value?.kind.value, 1n);
 });
 
+test("getDisagreements validates its window", async () => {
+  assert.equal((await createClient().getDisagreements({ windowMs: 2_000 })).windowMs, 2_000);
+  await assert.rejects(createClient().getDisagreements({ windowMs: 1 }), /windowMs is 1, expected 1000 to 3600000/);
+});
+
 test("a browser can call the cluster only from an allowed origin", async (t) => {
   const bundle = await build({ entryPoints: ["dist/index.js"], bundle: true, write: false, globalName: "sheaf" });
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM_PATH });
@@ -283,7 +288,7 @@ test("a browser can call the cluster only from an allowed origin", async (t) => 
     await page.addScriptTag({ content: bundle.outputFiles[0].text });
     return page.evaluate(
       async (options) => {
-        const { Client, OverlapStatus, createPut } = (globalThis as unknown as { sheaf: typeof sheaf }).sheaf;
+        const { Client, OverlapStatus, createPut, formatSubject } = (globalThis as unknown as { sheaf: typeof sheaf }).sheaf;
         const client = new Client(options);
         await client.write("west", [createPut("west-tunnel", "note", "browser", location.origin)]);
         const outcome = await client.write("west", [createPut("west-tunnel", "position", "browser", "text")]).catch((error: sheaf.WriteFailure) => error.outcome);
@@ -294,12 +299,19 @@ test("a browser can call the cluster only from an allowed origin", async (t) => 
             break;
           }
         }
-        return { note, outcome };
+        const agreedSubjects = new Set<string>();
+        for await (const event of client.watch({ tiles: ["west", "east"], strips: ["line-a", "west-depot"] })) {
+          if (event.status === OverlapStatus.AGREED && agreedSubjects.add(formatSubject(event)).size === 4) {
+            break;
+          }
+        }
+        return { note, outcome, subjects: [...agreedSubjects].toSorted() };
       },
       { seeds, token: setup.writeToken, retryTimeoutMs, responseTimeoutMs: hangTimeoutMs },
     );
   };
-  assert.deepEqual(await runInPage(setup.allowedOrigin, hangTimeoutMs), { note: setup.allowedOrigin, outcome: "refused" });
+  const subjects = ["overlap central-east", "overlap west-central", "strip line-a", "strip west-depot"];
+  assert.deepEqual(await runInPage(setup.allowedOrigin, hangTimeoutMs), { note: setup.allowedOrigin, outcome: "refused", subjects });
   await assert.rejects(runInPage(setup.otherOrigin, 100), /unavailable/);
   assert.equal((await readCell(createClient(), "browser"))?.value?.kind.value, setup.allowedOrigin);
 });

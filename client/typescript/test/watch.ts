@@ -1,10 +1,12 @@
-// Checks the routing of watches against scripted nodes.
+// Checks the routing and the clock of watches against scripted nodes.
 
 import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fromBinary } from "@bufbuild/protobuf";
 import { encodeEnvelope } from "@connectrpc/connect/protocol";
-import { Client, OverlapStatus, UnsettledReason, WatchResponseSchema } from "@sarnhold-transit/sheafstore";
+import { Client, OverlapStatus, ReadClockResponseSchema, UnsettledReason, WatchRequestSchema, WatchResponseSchema, formatSubject } from "@sarnhold-transit/sheafstore";
 import { encodeMessage, refuseAsUnavailable, startNode } from "./scripted_node.js";
 import { hangTimeoutMs } from "./wait.js";
 
@@ -45,6 +47,89 @@ test("a watch leaves a cut-off node without waiting for its next heartbeat", { t
   ]);
   for await (const event of new Client({ seeds }).watch({ tile: "west", heartbeatIntervalMs: 10 * hangTimeoutMs }, { signal: t.signal })) {
     if (event.status === OverlapStatus.AGREED) {
+      break;
+    }
+  }
+});
+
+/** Returns a node whose calls each wait setupMs before it sees them, and whose responses wait transitMs. */
+function startDelayedNode(t: TestContext, setupMs: number, transitMs: number, onWatch = () => {}): Promise<string> {
+  return startNode(t, async (response, method) => {
+    if (method === "ReadClock") {
+      const reading = encodeMessage(ReadClockResponseSchema, { processId: 7n, clockMs: BigInt(Math.ceil(performance.now())) });
+      return setTimeout(() => response.end(reading), transitMs);
+    }
+    if (method !== "Watch") {
+      return response.end();
+    }
+    onWatch();
+    await sleep(setupMs);
+    const startTime = performance.now();
+    response.setHeader("Sheaf-Watch-Start", `7:${Math.floor(startTime)}`);
+    const timer = setInterval(() => {
+      const elapsedMs = BigInt(Math.floor(performance.now() - startTime));
+      const heartbeat = encodeMessage(WatchResponseSchema, { elapsedMs, events: [{ overlap: "west-central", status: OverlapStatus.AGREED, version: 1n }] });
+      setTimeout(() => response.write(encodeEnvelope(0, heartbeat)), transitMs);
+    }, 20);
+    t.after(() => clearInterval(timer));
+  });
+}
+
+test("the set-up of a connection does not age events, and a signal may serve many watches", { timeout: hangTimeoutMs }, async (t) => {
+  const [watchCount, warnings]: [number, Error[]] = [30, []];
+  process.on("warning", (warning) => warnings.push(warning));
+  let streamCount = 0;
+  const client = new Client({ seeds: [await startDelayedNode(t, 1_200, 0, () => streamCount++)], responseTimeoutMs: hangTimeoutMs });
+  const { signal } = new AbortController();
+  const waitUntilAgreed = async () => {
+    for await (const event of client.watch({ tile: "west", heartbeatIntervalMs: 1_000 }, { signal })) {
+      if (event.status === OverlapStatus.AGREED) {
+        return;
+      }
+    }
+  };
+  await Promise.all(Array.from({ length: watchCount }, waitUntilAgreed));
+  assert.deepEqual({ streamCount, warnings }, { streamCount: watchCount, warnings: [] });
+});
+
+test("a reading of the node's clock forgives no delay in transit", { timeout: hangTimeoutMs }, async (t) => {
+  const client = new Client({ seeds: [await startDelayedNode(t, 0, 300)], responseTimeoutMs: hangTimeoutMs });
+  let eventCount = 0;
+  for await (const event of client.watch({ tile: "west" })) {
+    assert.notEqual(event.status, OverlapStatus.AGREED);
+    if (++eventCount === 50) {
+      break;
+    }
+  }
+});
+
+test("a district leaves a silent node, and resumes each overlap and strip", { timeout: hangTimeoutMs }, async (t) => {
+  const events = [{ overlap: "west-central", tile: "west", digest: 1n }, { strip: "line-a", tile: "central", digest: 2n }];
+  const sendEvents = (response: ServerResponse) => response.write(encodeEnvelope(0, encodeMessage(WatchResponseSchema, { events })));
+  const seeds = [await startNode(t, sendEvents), await startNode(t, sendEvents)];
+  const requests: { url: string; resumePoints: unknown[] }[] = [];
+  const recordRequest: typeof fetch = (url, init) => {
+    if (String(url).endsWith("/Watch")) {
+      const { resumePoints } = fromBinary(WatchRequestSchema, (init!.body as Uint8Array).subarray(5));
+      requests.push({ url: new URL(String(url)).origin, resumePoints: resumePoints.map((point) => [formatSubject(point), point.tile, point.digest]) });
+    }
+    return fetch(url, init);
+  };
+  const received: string[] = [];
+  for await (const event of new Client({ seeds, fetch: recordRequest }).watch({ tiles: ["central", "west"] })) {
+    if (received.push(`${formatSubject(event)} at ${event.tile} ${UnsettledReason[event.reason]}`) === 5) {
+      break;
+    }
+  }
+  assert.deepEqual(received.slice(2, 4), ["overlap west-central at west NODE_UNREACHABLE", "strip line-a at central NODE_UNREACHABLE"]);
+  assert.deepEqual(requests[1], { url: seeds[1], resumePoints: [["overlap west-central", "west", 1n], ["strip line-a", "central", 2n]] });
+});
+
+test("a district passes every seed that reaches few of its tiles", { timeout: hangTimeoutMs }, async (t) => {
+  const reasons = [UnsettledReason.NODE_UNREACHABLE, UnsettledReason.OWNER_UNCONFIRMED, UnsettledReason.TIMEOUT];
+  const seeds = await Promise.all(reasons.map((reason) => startNode(t, (response, method) => (method === "Watch" ? sendHeartbeats(response, reason) : response.end()))));
+  for await (const event of new Client({ seeds }).watch({ tiles: ["central", "west"] }, { signal: t.signal })) {
+    if (event.reason === reasons.at(-1)) {
       break;
     }
   }

@@ -234,7 +234,7 @@ func TestBroadcastCellCausesOnePushOnlyOnAWatchedOverlap(t *testing.T) {
 		if actual := n.exchangeUntilIdle(); actual != 0 {
 			t.Fatalf("an unwatched overlap sent %d messages, expected 0", actual)
 		}
-		n.endpoint.Subscribe(n, time.Second, time.Minute)
+		n.endpoint.Subscribe(n, nil, time.Second, time.Minute)
 		n.exchangeUntilIdle()
 		n.requireAgreedCount(1)
 		broadcastKey("watched")
@@ -265,7 +265,7 @@ func TestSuspendedOverlapExchangesCellsAndAgreesOnNeitherSide(t *testing.T) {
 		n.endpoint.SetSuspended(true)
 		for _, each := range []*testNode{n, other} {
 			each.writeKey(each.Tile.Name, DeliveryByOverlap)
-			each.endpoint.Subscribe(each, time.Second, time.Minute)
+			each.endpoint.Subscribe(each, nil, time.Second, time.Minute)
 		}
 		for agreedCount := range 2 {
 			n.exchangeUntilIdle()

@@ -73,7 +73,11 @@ func (s *Subscription) Renew(isReportDue bool, maxDelay time.Duration) {
 // isAtLatestVersion reports that the subscription waits for no round, and has reported the cells of the endpoint's last version.
 func (s *Subscription) isAtLatestVersion() bool {
 	latest := &s.endpoint.versions.latest
-	return s.state != subscriptionAwaitsRound && s.hasReported && latest.version != 0 && latest.digest == s.last.Digest
+	hasCells := latest.digest == s.last.Digest
+	if s.selection != nil {
+		hasCells = latest.version == s.lastVersion
+	}
+	return s.state != subscriptionAwaitsRound && s.hasReported && latest.version != 0 && hasCells
 }
 
 // getRenewal returns a renewal for peer that can take another entry.

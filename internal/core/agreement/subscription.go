@@ -45,6 +45,8 @@ type Subscription struct {
 	subscriber Subscriber
 
 	timeout, heartbeatInterval time.Duration
+	// selection is nil unless the views hold only these strips. A version that changes no cell of theirs then waits for a heartbeat.
+	selection []*section.Strip
 
 	// reportedAt is the time of the last report, or of the start, and minID the first message sent after it.
 	reportedAt time.Duration
@@ -61,10 +63,10 @@ type Subscription struct {
 	waitingSince time.Duration
 }
 
-// Subscribe starts a subscription whose reads have the given timeout.
-func (e *Endpoint) Subscribe(subscriber Subscriber, timeout, heartbeatInterval time.Duration) *Subscription {
+// Subscribe starts a subscription whose reads have the given timeout. selection is nil, or some of the overlap's strips.
+func (e *Endpoint) Subscribe(subscriber Subscriber, selection []*section.Strip, timeout, heartbeatInterval time.Duration) *Subscription {
 	s := &Subscription{
-		endpoint: e, subscriber: subscriber, timeout: timeout, heartbeatInterval: heartbeatInterval,
+		endpoint: e, subscriber: subscriber, selection: selection, timeout: timeout, heartbeatInterval: heartbeatInterval,
 		reportedAt: e.engine.Clock.Now, minID: e.nextID, index: len(e.subscriptions),
 	}
 	e.engine.Clock.Init(&s.deadline, s.handleDeadline)
@@ -104,6 +106,11 @@ func (s *Subscription) Check(isReportDue bool) {
 	s.endpoint.markDirty()
 }
 
+// ComputeHeartbeatTimeout returns the longest time that a read of a watch should take.
+func ComputeHeartbeatTimeout(heartbeatInterval time.Duration) time.Duration {
+	return max(heartbeatInterval*4/5, minRoundTimeout)
+}
+
 // getDeadline gives a round that had to wait for the previous exchange its own whole timeout. Reporting
 // a timeout sooner would void that round, and with a round trip above half the timeout the next one too.
 //
@@ -111,7 +118,7 @@ func (s *Subscription) Check(isReportDue bool) {
 // report is followed by another before the watcher has missed two heartbeats.
 func (s *Subscription) getDeadline() time.Duration {
 	e, beganAt := s.endpoint, s.waitingSince
-	heartbeatTimeout := max(s.heartbeatInterval*4/5, minRoundTimeout)
+	heartbeatTimeout := ComputeHeartbeatTimeout(s.heartbeatInterval)
 	if !s.hasReported {
 		heartbeatTimeout += s.heartbeatInterval // The first round does not wait for a check.
 	}
@@ -134,9 +141,16 @@ func (e *Endpoint) getRoundTrip() time.Duration {
 }
 
 func (s *Subscription) checkForChange() {
-	if s.state != subscriptionAwaitsRound && s.endpoint.TakeView().Digest != s.last.Digest {
+	if s.state != subscriptionAwaitsRound && s.takeView().Digest != s.last.Digest {
 		s.Check(false)
 	}
+}
+
+func (s *Subscription) takeView() section.View {
+	if s.selection != nil {
+		return s.endpoint.engine.Store.TakeView(s.selection)
+	}
+	return s.endpoint.TakeView()
 }
 
 func (s *Subscription) stopWaiting() {
@@ -180,7 +194,13 @@ func (s *Subscription) offer(outcome *Outcome, sentID uint64) {
 }
 
 func (s *Subscription) report(outcome *Outcome) {
-	isChanged := outcome.Version != s.lastVersion || outcome.View.Digest != s.last.Digest
+	isChanged := outcome.Version != s.lastVersion
+	if s.selection != nil {
+		selected := *outcome
+		selected.View = outcome.View.Select(s.selection)
+		outcome, isChanged = &selected, (outcome.Version == 0) != (s.lastVersion == 0)
+	}
+	isChanged = isChanged || outcome.View.Digest != s.last.Digest
 	if !isChanged && !s.isReportDue || s.subscriber.IsFull(s.endpoint) {
 		return
 	}

@@ -153,6 +153,9 @@ func (s *Store) Join(update Update) (previous cell.Register, isChanged bool) {
 	if c.Field.SupersedesOwn && c.Strip.Section.OnReadingChange != nil {
 		c.Strip.Section.OnReadingChange(c, old.register)
 	}
+	if c.Strip.OnChange != nil {
+		c.Strip.OnChange()
+	}
 	if s.HistoryBytes > s.HistoryLimit+s.HistoryLimit/trimSlackDivisor {
 		s.TrimHistory()
 	}

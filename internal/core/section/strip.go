@@ -20,6 +20,8 @@ type Strip struct {
 	// viewedSequence is that of the latest view. No view can read a state with a higher one.
 	viewedSequence uint64
 	changes        changeIndex
+	// OnChange, unless nil, runs when Join has changed a cell. It must not change the section.
+	OnChange func()
 	// Cells is in order of creation. It may hold cells whose register is empty, removed ones among them.
 	Cells   []*Cell
 	index   cellIndex

@@ -16,7 +16,9 @@ const minSharedCellCount = 256
 // overlapContent identifies the cells of one state of one overlap.
 type overlapContent struct {
 	overlap *topology.LocalOverlap
-	digest  cell.Digest
+	// strips is the HashStrips of the view.
+	strips uint64
+	digest cell.Digest
 	// isDifference selects the cells that have changed after the state with the digest since.
 	isDifference bool
 	since        cell.Digest
@@ -25,7 +27,6 @@ type overlapContent struct {
 // listing builds the list of a large view over several calls of Flush.
 type listing struct {
 	overlapContent
-	section *section.Tile
 	view    section.View
 	scan    section.Scan
 	cells   []Cell
@@ -38,7 +39,7 @@ type listCallback func(cells []Cell, replacement *section.View)
 // listCells passes done every cell of a view of overlap, at once unless there are many. The reads that end together
 // share one list, so that the event loop's time and memory are not the product of the reads and the cells.
 func (c *tileContent) listCells(overlap *topology.LocalOverlap, view section.View, done listCallback) {
-	h, content := c.host, overlapContent{overlap: overlap, digest: view.Digest}
+	h, content := c.host, overlapContent{overlap: overlap, strips: view.HashStrips(), digest: view.Digest}
 	if cells, isShared := h.sharedCells[content]; isShared {
 		done(cells, nil)
 		return
@@ -48,7 +49,7 @@ func (c *tileContent) listCells(overlap *topology.LocalOverlap, view section.Vie
 		return
 	}
 	if view.CountCells() > h.Store.ScanCellCount && !h.Node.IsStopped() {
-		h.listings = append(h.listings, &listing{overlapContent: content, section: c.section, view: view, scan: view.BeginScan(), waiting: []listCallback{done}})
+		h.listings = append(h.listings, &listing{overlapContent: content, view: view, scan: view.BeginScan(), waiting: []listCallback{done}})
 		return
 	}
 	cells := appendChanges(make([]Cell, 0, view.CountCells()), &view, &section.View{})
@@ -93,7 +94,7 @@ func (h *Host) advanceListings() {
 		l.cells = make([]Cell, 0, l.view.CountCells())
 	}
 	if !l.view.IsReadable() {
-		replacement = new(h.Store.TakeView(l.section.ListStrips(l.overlap)))
+		replacement = new(h.Store.RetakeView(&l.view))
 		l.cells = appendChanges(l.cells[:0], replacement, &section.View{})
 	} else if !l.scan.Continue(h.Store.ScanCellCount, l.addCell) {
 		return

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/coverage"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -168,6 +169,8 @@ type WatchEvent struct {
 	// Expiry is the node time after which an agreed event must be sent as unsettled with
 	// ReasonTimeout, because its read began more than the watch's timeout ago.
 	Expiry time.Duration
+	// Coverage has a report for each wide strip of the overlap's topology.Selection, unless the event only withdraws an agreement.
+	Coverage []coverage.Report
 }
 
 // WatchSink receives the events of a watch. Its methods must not block or call the node.
@@ -182,8 +185,10 @@ type WatchSink interface {
 
 // WatchRequest watches overlaps of one tile.
 type WatchRequest struct {
-	Tile              *topology.LocalTile
-	Overlaps          []*topology.LocalOverlap
+	Tile     *topology.LocalTile
+	Overlaps []*topology.LocalOverlap
+	// Selections is empty or parallel to Overlaps, which may then have private ones.
+	Selections        []topology.Selection
 	Timeout           time.Duration
 	HeartbeatInterval time.Duration
 	// ResumeDigests is empty or parallel to Overlaps. A first event with that WatchEvent.Digest has no cells.
@@ -191,4 +196,6 @@ type WatchRequest struct {
 	// ResumesWithChanges lets a first event with another digest list the changes since, instead of a snapshot.
 	ResumesWithChanges bool
 	Sink               WatchSink
+	// IsMemoryExhausted, unless nil, holds back the first event of a large overlap.
+	IsMemoryExhausted func() bool
 }

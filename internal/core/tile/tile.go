@@ -34,7 +34,9 @@ type ownedTile struct {
 	logRewriter  logRewriter
 	sampler      *pairing.Sampler
 	watches      []*Watch
-	resignTimer  timer.Timer
+	// privateStrips holds those that are watched.
+	privateStrips map[*section.Strip]*privateStrip
+	resignTimer   timer.Timer
 	// resumptionTimer ends the time in which watches resume with their changes.
 	resumptionTimer timer.Timer
 	// requestCount counts the requests of clients.
@@ -43,7 +45,7 @@ type ownedTile struct {
 }
 
 func (h *Host) newOwnedTile(definition *topology.LocalTile) *ownedTile {
-	t := &ownedTile{tileContent: h.newContent(definition)}
+	t := &ownedTile{tileContent: h.newContent(definition), privateStrips: map[*section.Strip]*privateStrip{}}
 	t.section.RecordChanges(h.LargeCellCount)
 	t.expiry = expiry.NewTracker(t.section)
 	return t

@@ -26,7 +26,7 @@ type Watch struct {
 	// index is the position in tile.watches.
 	index         int
 	request       *WatchRequest
-	subscriptions []*agreement.Subscription
+	subscriptions []subscription
 	// One check in checksPerHeartbeat reports even without a change.
 	checkInterval                  time.Duration
 	checksPerHeartbeat, checkCount int
@@ -34,7 +34,7 @@ type Watch struct {
 	phase      int
 	checkTimer timer.Timer
 
-	// overlaps is indexed like the tile's overlaps.
+	// overlaps is indexed by LocalOverlap.Index.
 	overlaps []watchedOverlap
 	// isListing is set while the cells of a snapshot are listed. No other snapshot begins meanwhile.
 	isListing bool
@@ -44,9 +44,25 @@ type Watch struct {
 	refundableCharge time.Duration
 }
 
+// subscription is an *agreement.Subscription or a *privateSubscription.
+type subscription interface {
+	Check(isReportDue bool)
+	Renew(isReportDue bool, maxDelay time.Duration)
+	RequestReport()
+	RecordReport(*agreement.Outcome)
+	RecordWithdrawal()
+	Cancel()
+}
+
 // watchedOverlap is a watch's state of one overlap.
 type watchedOverlap struct {
-	subscription *agreement.Subscription
+	overlap      *topology.LocalOverlap
+	subscription subscription
+	// strips lists those whose cells are delivered. definition is part of each digest, since the same cells have other
+	// values under other restriction maps.
+	strips     []*section.Strip
+	definition uint64
+	covered    []coveredStrip
 	// resumeDigest is from WatchRequest.ResumeDigests.
 	resumeDigest uint64
 	admission    snapshotAdmission
@@ -74,13 +90,16 @@ func (h *Host) StartWatch(request *WatchRequest) (*Watch, error) {
 	heartbeatInterval := max(request.HeartbeatInterval, time.Millisecond)
 	w := &Watch{host: h, tile: t, request: request, checksPerHeartbeat: int((heartbeatInterval-1)/agreement.MaxCheckInterval) + 1}
 	w.checkInterval = heartbeatInterval / time.Duration(w.checksPerHeartbeat)
-	w.overlaps, w.index, t.watches = make([]watchedOverlap, len(request.Tile.Overlaps)), len(t.watches), append(t.watches, w)
+	overlapCount := len(request.Tile.Overlaps)
+	for _, overlap := range request.Overlaps {
+		overlapCount = max(overlapCount, overlap.Index+1)
+	}
+	w.overlaps, w.index, t.watches = make([]watchedOverlap, overlapCount), len(t.watches), append(t.watches, w)
 	for index, digest := range request.ResumeDigests {
 		w.overlaps[request.Overlaps[index].Index].resumeDigest = digest
 	}
-	for _, overlap := range request.Overlaps {
-		subscription := t.endpoints.Endpoints[overlap.Index].Subscribe((*watchSubscriber)(w), request.Timeout, heartbeatInterval)
-		w.subscriptions, w.overlaps[overlap.Index].subscription = append(w.subscriptions, subscription), subscription
+	for index := range request.Overlaps {
+		w.subscriptions = append(w.subscriptions, w.subscribe(index, heartbeatInterval))
 	}
 	h.Clock.Init(&w.checkTimer, w.check)
 	h.Clock.Init(&w.snapshotTimer, w.reportLateSnapshots)
@@ -89,6 +108,32 @@ func (h *Host) StartWatch(request *WatchRequest) (*Watch, error) {
 	w.checkCount = int(w.getPhaseTime() / w.checkInterval)
 	h.counters.WatchCount++
 	return w, nil
+}
+
+// subscribe starts the subscription of request.Overlaps[index].
+func (w *Watch) subscribe(index int, heartbeatInterval time.Duration) subscription {
+	overlap, tile := w.request.Overlaps[index], w.tile.section
+	watched := &w.overlaps[overlap.Index]
+	watched.overlap, watched.strips, watched.definition = overlap, tile.ListStrips(overlap), overlap.Definition
+	if overlap.IsPrivate() {
+		w.subscribePrivately(watched)
+		return watched.subscription
+	}
+	var selected []*section.Strip
+	if len(w.request.Selections) > 0 {
+		selection := w.request.Selections[index]
+		selected = make([]*section.Strip, len(selection.Delivered))
+		for position, strip := range selection.Delivered {
+			selected[position] = tile.Strips[strip.Index]
+		}
+		watched.strips, watched.covered = selected, w.listCoveredStrips(selection)
+		if selection.IsSource {
+			// The watch can then resume at any other source.
+			watched.definition = selection.Delivered[0].Definition
+		}
+	}
+	watched.subscription = w.tile.endpoints.Endpoints[overlap.Index].Subscribe((*watchSubscriber)(w), selected, w.request.Timeout, heartbeatInterval)
+	return watched.subscription
 }
 
 // joinPhase returns the first phase that has room for overlapCount more overlaps.
@@ -167,26 +212,45 @@ func (h *Host) StopWatch(watch *Watch) {
 type watchSubscriber Watch
 
 func (w *watchSubscriber) IsFull(endpoint *agreement.Endpoint) bool {
-	watched := &w.overlaps[endpoint.Overlap.Index]
-	return w.isListing && watched.needsSnapshot || watched.admission == admissionAwaited || (*Watch)(w).checkBlocked(watched, accessSmallEvent)
+	return (*Watch)(w).isFull(&w.overlaps[endpoint.Overlap.Index])
 }
 
 func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreement.Outcome, previous *section.View) bool {
-	// The same cells have other values under other restriction maps.
-	event := WatchEvent{Digest: outcome.View.Digest.Low ^ endpoint.Overlap.Definition, Expiry: outcome.BeganAt + w.request.Timeout}
-	event.OverlapState = describeOutcome(endpoint, outcome)
-	watched, hasChanges := &w.overlaps[endpoint.Overlap.Index], previous != nil
+	return (*Watch)(w).handleOutcome(&w.overlaps[endpoint.Overlap.Index], outcome, previous)
+}
+
+func (w *Watch) isFull(watched *watchedOverlap) bool {
+	return w.isListing && watched.needsSnapshot || watched.admission == admissionAwaited ||
+		!watched.hasEvent && w.lacksMemoryFor(watched.strips) || w.checkBlocked(watched, accessSmallEvent)
+}
+
+func (w *Watch) describeOutcome(watched *watchedOverlap, outcome *agreement.Outcome) OverlapState {
+	switch overlap := watched.overlap; {
+	case !overlap.IsPrivate():
+		return describeOutcome(w.tile.endpoints.Endpoints[overlap.Index], outcome)
+	case outcome.Version == 0:
+		return OverlapState{Overlap: overlap, Status: StatusUnsettled, Reason: outcome.Reason}
+	default:
+		return OverlapState{Overlap: overlap, Status: StatusAgreed}
+	}
+}
+
+// handleOutcome is agreement.Subscriber.Notify.
+func (w *Watch) handleOutcome(watched *watchedOverlap, outcome *agreement.Outcome, previous *section.View) bool {
+	event := WatchEvent{Digest: outcome.View.Digest.Low ^ watched.definition, Expiry: outcome.BeganAt + w.request.Timeout}
+	event.OverlapState = w.describeOutcome(watched, outcome)
+	overlap, hasChanges := watched.overlap, previous != nil
 	if hasChanges {
-		event.Cells = w.host.listChanges(endpoint.Overlap, &outcome.View, previous)
+		event.Cells = w.host.listChanges(overlap, &outcome.View, previous)
 	} else if w.request.ResumesWithChanges || watched.resumeDigest == event.Digest {
-		search := changeSearch{endpoint.Overlap, watched.resumeDigest, event.Digest}
+		search := changeSearch{overlap, watched.resumeDigest, event.Digest}
 		if search == w.host.snapshotPacer.failedSearch {
 			watched.resumeDigest, watched.admission = 0, admissionNone
 		}
-		if watched.resumeDigest != 0 && watched.resumeDigest != event.Digest && !(*Watch)(w).admitSearch(endpoint.Overlap, &outcome.View) {
+		if watched.resumeDigest != 0 && watched.resumeDigest != event.Digest && !w.admitSearch(overlap, &outcome.View) {
 			return false
 		}
-		if event.Cells, hasChanges = w.tile.listChangesSince(watched.resumeDigest, &event, &outcome.View); !hasChanges && watched.resumeDigest != 0 {
+		if event.Cells, hasChanges = w.tile.listChangesSince(watched.resumeDigest, watched.definition, &outcome.View); !hasChanges && watched.resumeDigest != 0 {
 			// The snapshot needs an admission for its own size.
 			watched.resumeDigest, watched.admission, w.host.snapshotPacer.failedSearch = 0, admissionNone, search
 		}
@@ -196,18 +260,18 @@ func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreemen
 		w.snapshotTimer.SetNoLaterThan(w.host.Clock.Now + maxSnapshotSilence)
 	}
 	switch {
-	case (!hasChanges || len(event.Cells) > maxSmallEventCells) && (*Watch)(w).checkBlocked(watched, accessAnyEvent):
+	case (!hasChanges || len(event.Cells) > maxSmallEventCells) && w.checkBlocked(watched, accessAnyEvent):
 		return false
-	case isLargeChange && !w.host.admitCells(waitingSnapshot{snapshotQueueKey{endpoint.Overlap, true}, (*Watch)(w), watched, len(event.Cells)}):
+	case isLargeChange && !w.host.admitCells(waitingSnapshot{snapshotQueueKey{overlap, true}, w, watched, len(event.Cells)}):
 		return false
 	case hasChanges:
 		if !isLargeChange {
 			w.host.spendChangeBudget(len(event.Cells))
 		}
 		watched.needsSnapshot = false
-		(*Watch)(w).deliverEvent(event)
-	case !w.isListing && w.host.admitSnapshot(waitingSnapshot{snapshotQueueKey{endpoint.Overlap, false}, (*Watch)(w), watched, outcome.View.CountCells()}):
-		(*Watch)(w).deliverSnapshot(event, *outcome)
+		w.deliverEvent(event, &outcome.View)
+	case !w.isListing && w.host.admitSnapshot(waitingSnapshot{snapshotQueueKey{overlap, false}, w, watched, outcome.View.CountCells()}):
+		w.deliverSnapshot(event, *outcome)
 	default:
 		return false
 	}
@@ -215,8 +279,12 @@ func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreemen
 	return true
 }
 
-func (w *Watch) deliverEvent(event WatchEvent) {
+// deliverEvent sends an event after which the watcher has view.
+func (w *Watch) deliverEvent(event WatchEvent, view *section.View) {
 	watched := &w.overlaps[event.Overlap.Index]
+	for index := range watched.covered {
+		event.Coverage = append(event.Coverage, watched.covered[index].createReport(view))
+	}
 	watched.deliveredAt, watched.access = w.host.Clock.Now, accessNormal
 	watched.lastDigest, watched.hasEvent = event.Digest, true
 	if watched.agreedDigest = 0; event.Status == StatusAgreed {
@@ -250,7 +318,7 @@ func (w *Watch) reportPacedOverlaps() {
 func (w *Watch) withdrawAgreement(overlap *topology.LocalOverlap) {
 	watched := &w.overlaps[overlap.Index]
 	event := WatchEvent{Digest: watched.lastDigest}
-	event.OverlapState = describeOutcome(w.tile.endpoints.Endpoints[overlap.Index], &agreement.Outcome{Reason: agreement.ReasonBacklog})
+	event.OverlapState = w.describeOutcome(watched, &agreement.Outcome{Reason: agreement.ReasonBacklog})
 	watched.agreedDigest, watched.isWithdrawn = 0, true
 	w.request.Sink.Deliver(event)
 	watched.subscription.RecordWithdrawal()
@@ -265,13 +333,14 @@ func (w *Watch) deliverSnapshot(event WatchEvent, outcome agreement.Outcome) {
 		}
 		if event.Cells, event.IsSnapshot = cells, true; replacement != nil {
 			event.withdrawAgreement()
-			event.Digest, outcome = replacement.Digest.Low^event.Overlap.Definition, agreement.Outcome{View: *replacement}
+			event.Digest, outcome = replacement.Digest.Low^watched.definition, agreement.Outcome{View: *replacement}
 		} else if watched.isWithdrawn {
 			// An agreed event must come from a read that began after the previous event.
 			event.withdrawAgreement()
 			outcome = agreement.Outcome{View: outcome.View}
 		}
-		if w.deliverEvent(event); isLate {
+		w.deliverEvent(event, &outcome.View)
+		if isLate {
 			watched.subscription.RecordReport(&outcome)
 			w.host.ResumeWatch(w)
 		}

@@ -1,5 +1,7 @@
 package tile
 
+import "github.com/sarnhold-transit/sheafstore/internal/core/section"
+
 // The overlaps of a watch share one sink. When it has drained, the overlap whose round ends first may fill it again,
 // every time. The overlaps that it has blocked may therefore each add one event to the full sink. Only the one that has
 // waited longest may add a large event, which bounds the excess.
@@ -25,6 +27,24 @@ func (w *Watch) checkBlocked(watched *watchedOverlap, required sinkAccess) bool 
 	}
 	watched.access = accessBlocked
 	return true
+}
+
+// maxSmallSnapshotBytes is the size up to which a first event needs no free memory. Stalled watchers then never delay it.
+const maxSmallSnapshotBytes = 16 << 10
+
+// lacksMemoryFor reports that the first event of strips must wait.
+func (w *Watch) lacksMemoryFor(strips []*section.Strip) bool {
+	const cellOverheadBytes = 32
+	size := 0
+	for _, strip := range strips {
+		for _, c := range strip.Cells {
+			size += cellOverheadBytes + len(c.Key) + len(c.Register())
+			if size > maxSmallSnapshotBytes {
+				return w.request.IsMemoryExhausted != nil && w.request.IsMemoryExhausted()
+			}
+		}
+	}
+	return false
 }
 
 // grantSinkAccess permits each blocked overlap one event, unless the sink is still full.

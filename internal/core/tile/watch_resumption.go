@@ -67,11 +67,11 @@ type changeSearch struct {
 }
 
 // listChangesSince returns the cells that a watcher whose last event had digest lacks of view, if the tile can tell.
-func (t *ownedTile) listChangesSince(digest uint64, event *WatchEvent, view *section.View) (cells []Cell, isFound bool) {
-	if digest == 0 || digest == event.Digest {
-		return nil, digest == event.Digest
+func (t *ownedTile) listChangesSince(digest, definition uint64, view *section.View) (cells []Cell, isFound bool) {
+	if isEqual := digest == view.Digest.Low^definition; digest == 0 || isEqual {
+		return nil, isEqual
 	}
-	changed, isFound := t.section.FindChangesSince(digest^event.Overlap.Definition, view)
+	changed, isFound := t.section.FindChangesSince(digest^definition, view)
 	for index := 0; isFound && index < len(changed); index++ {
 		cells = append(cells, describeCell(changed[index], view.GetRegister(changed[index])))
 	}

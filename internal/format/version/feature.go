@@ -44,6 +44,8 @@ var (
 	// IndexedTopology stores the topology as blocks, and sends only those that a generation changes.
 	IndexedTopology = Feature{"an indexed topology", 6}
 
+	// DistrictWatches is WatchRequest.tiles and strips, which the owners must know.
+	DistrictWatches = Feature{"a watch of tiles or strips", 6}
 	// Sites is the node property "site".
 	Sites = Feature{"sites", 6}
 	// Relays carry the datagrams between two sites through a third.

@@ -42,6 +42,7 @@ var Reservations = []Reservation{
 	{AcceptedLoss, [...]Range{{48, 50}, {20, 22}, {38, 39}, {9, 11}}, Range{28, 30}},
 	{NamedTokens, [...]Range{{60, 61}, {30, 30}, {43, 43}, {17, 20}}, Range{120, 129}},
 	{WriteNotices, [...]Range{{62, 69}, {31, 33}, {44, 47}, {21, 21}}, Range{130, 131}},
+	{DistrictWatches, [...]Range{{58, 59}, {29, 29}, {42, 42}, {16, 16}}, Range{110, 119}},
 	{Sites, [...]Range{{51, 53}, {23, 23}, {40, 40}, {12, 14}}, Range{31, 34}},
 	{Readings, [...]Range{{54, 57}, {24, 28}, {41, 41}, {15, 15}}, Range{100, 109}},
 	{Relays, [...]Range{{76, 80}, {36, 36}, {50, 50}, {23, 25}}, Range{135, 139}},

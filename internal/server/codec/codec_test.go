@@ -328,8 +328,8 @@ func TestForwardedEventsAreSentOnUnchangedUntilTheyExpire(t *testing.T) {
 		{Overlap: "agreed", Status: sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED, Version: 7, Cells: cells, Snapshot: true, Digest: 9, Residual: new(1.5), ResidualAgeMs: 3},
 		{Overlap: "partial", Status: sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, Reason: sheafv1.UnsettledReason_UNSETTLED_REASON_BACKLOG, Cells: cells, Partial: true},
 	}}
-	if fieldCount := expected.Events[0].ProtoReflect().Descriptor().Fields().Len(); fieldCount != 10 {
-		t.Fatalf("WatchEvent has %d fields, expected the 10 that decodeWatchEvent and this test know", fieldCount)
+	if fieldCount := expected.Events[0].ProtoReflect().Descriptor().Fields().Len(); fieldCount != 10+3 {
+		t.Fatalf("WatchEvent has %d fields, expected the 10 that decodeWatchEvent and this test know, and the 3 that no owner sends", fieldCount)
 	}
 	data := AppendWatchExpiry(marshalResponse(t, expected), time.Second)
 	events, err := DecodeForwardedEvents(data)

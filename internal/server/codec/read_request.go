@@ -101,6 +101,9 @@ func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*
 
 // ResolveWatch validates message and returns its request, without Sink.
 func ResolveWatch(local *topology.Local, message *sheafv1.WatchRequest) (*node.WatchRequest, error) {
+	if IsDistrict(message) {
+		return nil, ErrDistrictNeedsForwarding
+	}
 	tile, err := resolveTile(local, message.Tile)
 	if err != nil {
 		return nil, err
@@ -114,6 +117,11 @@ func ResolveWatch(local *topology.Local, message *sheafv1.WatchRequest) (*node.W
 			return nil, err
 		}
 	}
+	return completeWatch(request, message)
+}
+
+// completeWatch adds the durations and the digests of message to a request that has its overlaps.
+func completeWatch(request *node.WatchRequest, message *sheafv1.WatchRequest) (_ *node.WatchRequest, err error) {
 	if request.Timeout, request.HeartbeatInterval, err = ResolveWatchDurations(message); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,8 @@ const (
 	elementOverheadBytes = 160
 	// maxElementCount limits the elements of a read or a watch. An empty one takes two bytes in the request.
 	maxElementCount = 1 << 17
+	// tileIDsPerElement is the number of a district's tile IDs that take the memory of one element.
+	tileIDsPerElement = 8
 )
 
 func checkKeyCount(count int) error {
@@ -79,7 +81,11 @@ func MeasureRequest(message proto.Message) (size int, err error) {
 	case *sheafv1.ReadTileRequest:
 		count, err = len(request.Keys)+len(request.Strips), checkKeyCount(len(request.Keys))
 	case *sheafv1.WatchRequest:
-		count = len(request.GetOverlaps()) + len(request.GetResumeDigests())
+		count = len(request.GetOverlaps()) + len(request.GetResumeDigests()) +
+			len(request.GetTiles()) + len(request.GetStrips()) + len(request.GetResumePoints())
+	case *sheafv1.ForwardWatchRequest:
+		count = len(request.Watch.GetOverlaps()) + len(request.Watch.GetResumeDigests()) + len(request.Part.GetStrips()) +
+			len(request.Part.GetTileIds())/tileIDsPerElement
 	}
 	if err == nil {
 		err = checkElementCount(count)

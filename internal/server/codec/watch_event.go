@@ -25,6 +25,8 @@ type WatchEvent struct {
 	isDowngraded bool
 	// encodedCells replaces Cells in an event from another node, whose Overlap has only a name.
 	encodedCells []byte
+	// District is nil unless the event belongs to a watch of a district.
+	District *DistrictEvent
 }
 
 // NewUnreachableEvent returns the event of an overlap whose tile has no owner in reach.
@@ -99,12 +101,13 @@ func (e *WatchEvent) Append(buffer []byte) []byte {
 	defer limitConcurrency(e.Size)()
 	state := &e.OverlapState
 	buffer, start := beginMessage(buffer, tagWatchEvents)
-	buffer = append(appendString(buffer, tagEventOverlap, state.Overlap.Name), e.encodedCells...)
+	buffer = append(e.appendSubject(buffer), e.encodedCells...)
 	remaining := e.Cells
 	var scratch []byte
 	for jsonBytes := 0; len(remaining) > 0 && len(buffer)-start < MaxEventBytes; remaining = remaining[1:] {
 		cellOffset := len(buffer)
-		if buffer, _ = appendCell(buffer, tagEventCells, &remaining[0], state.Overlap, maxCellTextBytes); !e.IsJSON || e.Size < minSplitBytes {
+		buffer = e.appendCell(buffer, &remaining[0])
+		if !e.IsJSON || e.Size < minSplitBytes {
 			continue
 		}
 		if jsonBytes += measureField((*sheafv1.WatchEvent)(nil), buffer[cellOffset:], true, &scratch); jsonBytes > MaxEventBytes && len(remaining) < len(e.Cells) {
@@ -168,6 +171,10 @@ func decodeWatchEvent(data []byte) (event WatchEvent, _ error) {
 			event.encodedCells = fromFirstCell[:len(fromFirstCell)-len(reader.remaining)]
 		case tagEventOverlap:
 			event.Overlap.Name = string(reader.bytes)
+		case tagEventDetail:
+			if err := event.decodeDetail(reader.bytes); err != nil {
+				return event, err
+			}
 		case tagEventPartial:
 			event.isPartial = reader.scalar != 0
 		case tagEventStatus:

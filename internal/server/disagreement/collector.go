@@ -25,6 +25,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/pairing"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
@@ -111,7 +112,7 @@ func (c *Collector) GetDisagreements(
 	}
 	defer c.calls.Release(1)
 	local := c.getTopology()
-	if err := local.ClusterVersion.Require(version.Readings); err != nil {
+	if err := codec.RequireFeature(local, version.Readings); err != nil {
 		return nil, err
 	}
 	fields, err := selectFields(local, request.Field)

@@ -20,6 +20,9 @@ type Watch struct {
 	Call
 	// Request.ResumeDigests follows the events that are sent.
 	Request *sheafv1.WatchRequest
+	// Part and ClockSenders are nil unless the call is one of those of a district.
+	Part         *sheafv1.DistrictPart
+	ClockSenders *ClockSenders
 	// RunLocally watches on this node until that fails, and calls RecordLocalEvents after each response.
 	RunLocally func() error
 	// Send sends one response of about size bytes, after headers that name owner. Without events it sends only those.

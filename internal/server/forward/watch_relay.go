@@ -161,7 +161,8 @@ func (r *watchRelay) sendEvents(events []codec.WatchEvent, size int) error {
 		r.Memory.Add(-windowBytes)
 	}
 	r.recordEvents(events)
-	if r.heardAt, r.responseInterval = r.Now(), r.heartbeatInterval; len(events) == 0 {
+	r.heardAt, r.responseInterval = r.Now(), r.heartbeatInterval
+	if len(events) == 0 && r.Part == nil {
 		r.responseInterval = math.MaxInt64 / 2 // An owner of an earlier release sends no heartbeats without overlaps.
 	}
 	return err
@@ -169,15 +170,25 @@ func (r *watchRelay) sendEvents(events []codec.WatchEvent, size int) error {
 
 // sendClockReadings sends the requests of the call, and consumes downgrades, until ctx ends.
 func (r *watchRelay) sendClockReadings(ctx context.Context, first *sheafv1.WatchRequest) {
-	ticker := time.NewTicker(max(r.timeout, minClockInterval))
-	defer ticker.Stop()
-	for request := (&sheafv1.ForwardWatchRequest{Watch: first}); ctx.Err() == nil; {
+	turn := r.ClockSenders.getTurn(r.attempt.target)
+	var ticker *time.Ticker
+	var ticks <-chan time.Time
+	defer func() {
+		if ticker != nil {
+			ticker.Stop()
+			<-turn
+		}
+	}()
+	for request := (&sheafv1.ForwardWatchRequest{Watch: first, Part: r.Part}); ctx.Err() == nil; {
 		request.ClockNs = int64(r.Now())
 		_ = r.stream.Send(request) // Receive reports why a call failed, after the responses that it has buffered.
 		request.Reset()
 		select {
 		case request.DowngradedEvents = <-r.downgrades:
-		case <-ticker.C:
+		case turn <- struct{}{}:
+			ticker = time.NewTicker(max(r.timeout, minClockInterval))
+			ticks = ticker.C
+		case <-ticks:
 		case <-ctx.Done():
 		}
 	}

@@ -37,17 +37,20 @@ type Memory struct {
 
 	mutex    sync.Mutex
 	accounts map[*Account]struct{}
+	turns    *turns
 }
 
 // NewMemory returns an unused Memory.
 func NewMemory(name string, capacity int64) *Memory {
-	return &Memory{Limit: NewLimit(name, capacity), encoded: NewLimit(name, capacity), accounts: map[*Account]struct{}{}}
+	return &Memory{Limit: NewLimit(name, capacity), encoded: NewLimit(name, capacity), accounts: map[*Account]struct{}{}, turns: newTurns()}
 }
 
 // Account is the share of a Memory that one call, watch or connection holds.
 type Account struct {
 	// Weight is what each held byte costs. It is 1 unless it is set before the first use.
 	Weight int
+	// Group is equal for the accounts that hold the same content, or 0 if that may be any; see turns.go. It is set like Weight.
+	Group  uint64
 	memory *Memory
 	// getProgress returns a number that changes while the client reads. evict makes the account close soon.
 	getProgress func() uint64
@@ -59,9 +62,9 @@ type Account struct {
 	lastProgress     uint64
 	stalledScanCount int
 
-	mutex         sync.Mutex
-	reservedBytes int
-	isClosed      bool
+	mutex             sync.Mutex
+	reservedBytes     int
+	isClosed, hasTurn bool
 }
 
 // NewAccount returns an account that the caller must close.
@@ -94,7 +97,7 @@ func (a *Account) Add(size int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if !a.isClosed {
-		a.reservedBytes += size
+		a.setReservedBytes(a.reservedBytes + size)
 		a.memory.Usage.Add(int64(a.Weight * size))
 	}
 }
@@ -102,12 +105,12 @@ func (a *Account) Add(size int) {
 // RecordProgress postpones an eviction, as the client's reading does.
 func (a *Account) RecordProgress() { a.ownProgress.Add(1) }
 
-// WaitAndAdd is Add, once CheckExhausted no longer holds.
+// WaitAndAdd is Add, once MustWait no longer holds.
 func (a *Account) WaitAndAdd(ctx context.Context, size int) error {
 	return a.waitUntil(ctx, func() bool {
 		a.memory.mutex.Lock()
 		defer a.memory.mutex.Unlock()
-		if a.CheckExhausted() {
+		if a.MustWait() {
 			return false
 		}
 		a.Add(size)
@@ -118,7 +121,16 @@ func (a *Account) WaitAndAdd(ctx context.Context, size int) error {
 // BeginEncoding waits until size of the held bytes may be encoded. Add can exceed the capacity many times over, since many
 // accounts get one shared snapshot at once; their encodings are not shared. EndEncoding must follow, unless ctx ends first.
 func (a *Account) BeginEncoding(ctx context.Context, size int) error {
-	return a.waitUntil(ctx, func() bool { return a.memory.encoded.Reserve(a.Weight*size) == nil })
+	return a.waitUntil(ctx, func() bool {
+		if a.memory.encoded.Reserve(a.Weight*size) == nil {
+			return true
+		}
+		if !a.takeTurn() {
+			return false
+		}
+		a.memory.encoded.Usage.Add(int64(a.Weight * size))
+		return true
+	})
 }
 
 // EndEncoding follows the write of what was encoded.
@@ -148,7 +160,8 @@ func (a *Account) Close() {
 	}
 	a.mutex.Lock()
 	a.memory.Release(a.Weight * a.reservedBytes)
-	a.reservedBytes, a.isClosed = 0, true
+	a.setReservedBytes(0)
+	a.isClosed = true
 	a.mutex.Unlock()
 	a.memory.mutex.Lock()
 	defer a.memory.mutex.Unlock()

@@ -49,6 +49,7 @@ var Routes = map[string]Requirement{
 	api.SheafServiceGetNodeStatusProcedure:       Metadata,
 	api.SheafServiceGetClusterStatusProcedure:    Metadata,
 	api.SheafServiceWatchOwnersProcedure:         Metadata,
+	api.SheafServiceReadClockProcedure:           Metadata,
 	api.SheafServiceLocateTileProcedure:          Metadata,
 
 	api.SheafServiceReadOverlapProcedure:    ReadTiles,

@@ -45,6 +45,8 @@ const (
 	SheafServiceReadTileProcedure = "/sheaf.v1.SheafService/ReadTile"
 	// SheafServiceWatchProcedure is the fully-qualified name of the SheafService's Watch RPC.
 	SheafServiceWatchProcedure = "/sheaf.v1.SheafService/Watch"
+	// SheafServiceReadClockProcedure is the fully-qualified name of the SheafService's ReadClock RPC.
+	SheafServiceReadClockProcedure = "/sheaf.v1.SheafService/ReadClock"
 	// SheafServiceGetTopologyProcedure is the fully-qualified name of the SheafService's GetTopology
 	// RPC.
 	SheafServiceGetTopologyProcedure = "/sheaf.v1.SheafService/GetTopology"
@@ -98,8 +100,11 @@ type SheafServiceClient interface {
 	ReadOverlap(context.Context, *v1.ReadOverlapRequest) (*v1.ReadOverlapResponse, error)
 	// ReadTile returns a tile's cells, each flagged settled or not.
 	ReadTile(context.Context, *v1.ReadTileRequest) (*v1.ReadTileResponse, error)
-	// Watch streams the status and the changed cells of a tile's overlaps.
+	// Watch streams the status and the changed cells of a tile's overlaps, or of a district.
 	Watch(context.Context, *v1.WatchRequest) (*connect.ServerStreamForClient[v1.WatchResponse], error)
+	// ReadClock reads the monotonic clock of the called process. A client that cannot tell when its Watch request left
+	// compares it with that call's header Sheaf-Watch-Start.
+	ReadClock(context.Context, *v1.ReadClockRequest) (*v1.ReadClockResponse, error)
 	// GetTopology returns what a client needs for routing.
 	GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error)
 	// GetNodeStatus returns the recovery state, backups and budgets of the called node.
@@ -174,6 +179,12 @@ func NewSheafServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+SheafServiceWatchProcedure,
 			connect.WithSchema(sheafServiceMethods.ByName("Watch")),
+			connect.WithClientOptions(opts...),
+		),
+		readClock: connect.NewClient[v1.ReadClockRequest, v1.ReadClockResponse](
+			httpClient,
+			baseURL+SheafServiceReadClockProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("ReadClock")),
 			connect.WithClientOptions(opts...),
 		),
 		getTopology: connect.NewClient[v1.GetTopologyRequest, v1.GetTopologyResponse](
@@ -276,6 +287,7 @@ type sheafServiceClient struct {
 	readOverlap        *connect.Client[v1.ReadOverlapRequest, v1.ReadOverlapResponse]
 	readTile           *connect.Client[v1.ReadTileRequest, v1.ReadTileResponse]
 	watch              *connect.Client[v1.WatchRequest, v1.WatchResponse]
+	readClock          *connect.Client[v1.ReadClockRequest, v1.ReadClockResponse]
 	getTopology        *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
 	getNodeStatus      *connect.Client[v1.GetNodeStatusRequest, v1.GetNodeStatusResponse]
 	getClusterStatus   *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
@@ -328,6 +340,15 @@ func (c *sheafServiceClient) ReadTile(ctx context.Context, req *v1.ReadTileReque
 // Watch calls sheaf.v1.SheafService.Watch.
 func (c *sheafServiceClient) Watch(ctx context.Context, req *v1.WatchRequest) (*connect.ServerStreamForClient[v1.WatchResponse], error) {
 	return c.watch.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ReadClock calls sheaf.v1.SheafService.ReadClock.
+func (c *sheafServiceClient) ReadClock(ctx context.Context, req *v1.ReadClockRequest) (*v1.ReadClockResponse, error) {
+	response, err := c.readClock.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetTopology calls sheaf.v1.SheafService.GetTopology.
@@ -447,8 +468,11 @@ type SheafServiceHandler interface {
 	ReadOverlap(context.Context, *v1.ReadOverlapRequest) (*v1.ReadOverlapResponse, error)
 	// ReadTile returns a tile's cells, each flagged settled or not.
 	ReadTile(context.Context, *v1.ReadTileRequest) (*v1.ReadTileResponse, error)
-	// Watch streams the status and the changed cells of a tile's overlaps.
+	// Watch streams the status and the changed cells of a tile's overlaps, or of a district.
 	Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.WatchResponse]) error
+	// ReadClock reads the monotonic clock of the called process. A client that cannot tell when its Watch request left
+	// compares it with that call's header Sheaf-Watch-Start.
+	ReadClock(context.Context, *v1.ReadClockRequest) (*v1.ReadClockResponse, error)
 	// GetTopology returns what a client needs for routing.
 	GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error)
 	// GetNodeStatus returns the recovery state, backups and budgets of the called node.
@@ -519,6 +543,12 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 		SheafServiceWatchProcedure,
 		svc.Watch,
 		connect.WithSchema(sheafServiceMethods.ByName("Watch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sheafServiceReadClockHandler := connect.NewUnaryHandlerSimple(
+		SheafServiceReadClockProcedure,
+		svc.ReadClock,
+		connect.WithSchema(sheafServiceMethods.ByName("ReadClock")),
 		connect.WithHandlerOptions(opts...),
 	)
 	sheafServiceGetTopologyHandler := connect.NewUnaryHandlerSimple(
@@ -623,6 +653,8 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 			sheafServiceReadTileHandler.ServeHTTP(w, r)
 		case SheafServiceWatchProcedure:
 			sheafServiceWatchHandler.ServeHTTP(w, r)
+		case SheafServiceReadClockProcedure:
+			sheafServiceReadClockHandler.ServeHTTP(w, r)
 		case SheafServiceGetTopologyProcedure:
 			sheafServiceGetTopologyHandler.ServeHTTP(w, r)
 		case SheafServiceGetNodeStatusProcedure:
@@ -680,6 +712,10 @@ func (UnimplementedSheafServiceHandler) ReadTile(context.Context, *v1.ReadTileRe
 
 func (UnimplementedSheafServiceHandler) Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.WatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.Watch is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) ReadClock(context.Context, *v1.ReadClockRequest) (*v1.ReadClockResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.ReadClock is not implemented"))
 }
 
 func (UnimplementedSheafServiceHandler) GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error) {

@@ -76,6 +76,8 @@ type Statistics struct {
 	// TakeoverCount counts the owner epochs at another node than the previous one. DeposedCallCount counts the
 	// requests to a node that still served a tile after that.
 	TakeoverCount, DeposedCallCount, ReplicaReadCount, ResumedWatchCount int
+	// CoverageProofCount counts the checked proofs that a copy of a wide strip includes different cells.
+	CoverageProofCount int
 	// TwoSiteWriteCount counts the acknowledged writes that were checked against P12.
 	TwoSiteWriteCount                            int
 	RevisionCount, RestoreCount, SavedRetryCount int

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -42,6 +43,8 @@ type Watch struct {
 	isStopped  bool
 	// fullUntil is the time until which the sink accepts no event.
 	fullUntil time.Duration
+	// district is nil unless the watch is a part of one.
+	district *District
 }
 
 type watchedOverlap struct {
@@ -49,6 +52,10 @@ type watchedOverlap struct {
 	cells         Cells
 	digest        uint64
 	lastEventTime time.Duration
+	// strips lists those whose cells the events have.
+	strips   []*topology.LocalStrip
+	isSource bool
+	covered  []*coveredCopy
 }
 
 // StartWatch watches a tile at its latest owner.
@@ -61,11 +68,20 @@ func (c *Checker) StartWatchAt(n *sim.Node, tileName string, previous *Watch) *W
 	if tile == nil || len(tile.Overlaps) == 0 {
 		return nil
 	}
-	w := &Watch{Tile: tileName, checker: c, owner: owner, startCount: owner.StartCount, views: map[string]*watchedOverlap{}}
-	request := &node.WatchRequest{Tile: tile, Overlaps: tile.Overlaps, Timeout: watchTimeout, HeartbeatInterval: heartbeatInterval, ResumesWithChanges: true, Sink: w}
-	for _, overlap := range tile.Overlaps {
-		view := &watchedOverlap{lastEventTime: c.cluster.Now()}
-		if previous != nil && previous.views[overlap.Name] != nil {
+	return c.startWatch(owner, &node.WatchRequest{Tile: tile, Overlaps: tile.Overlaps}, previous, nil)
+}
+
+// startWatch completes a request that has its tile, overlaps and selections.
+func (c *Checker) startWatch(owner *sim.Node, request *node.WatchRequest, previous *Watch, district *District) *Watch {
+	tileName := request.Tile.Name
+	w := &Watch{Tile: tileName, checker: c, owner: owner, startCount: owner.StartCount, views: map[string]*watchedOverlap{}, district: district}
+	request.Timeout, request.HeartbeatInterval, request.ResumesWithChanges, request.Sink = watchTimeout, heartbeatInterval, true, w
+	for index, overlap := range request.Overlaps {
+		view := &watchedOverlap{lastEventTime: c.cluster.Now(), strips: overlap.Strips}
+		if district != nil {
+			view.strips, view.isSource = request.Selections[index].Delivered, request.Selections[index].IsSource
+		}
+		if previous != nil && previous.district == nil && previous.views[overlap.Name] != nil {
 			view.cells, view.digest = maps.Clone(previous.views[overlap.Name].cells), previous.views[overlap.Name].digest
 		}
 		w.views[overlap.Name], request.ResumeDigests = view, append(request.ResumeDigests, view.digest)
@@ -139,7 +155,8 @@ func (w *Watch) Deliver(event node.WatchEvent) {
 	}
 	c.addCells(view.cells, event.Cells)
 	c.checkReturnedCells(overlap.Tile, c.addCells(Cells{}, event.Cells))
-	c.checkRestoredCells(overlap.Tile, c.listKeys(overlap.Strips), view.cells)
+	c.checkRestoredCells(overlap.Tile, c.listKeys(view.strips), view.cells)
+	w.checkCoverage(view, &event)
 	start := max(view.lastEventTime, now-watchTimeout)
 	if !w.owner.HasRunSince(now - watchTimeout) {
 		start = max(view.lastEventTime, now-maxSlewedTimeout)
@@ -148,14 +165,20 @@ func (w *Watch) Deliver(event node.WatchEvent) {
 	if event.Status != node.StatusAgreed || w.owner.NodeTime() > event.Expiry {
 		return
 	}
-	seen := observation{event.OverlapState, start, c.listKeys(overlap.Strips), view.cells}
+	seen := observation{event.OverlapState, start, c.listKeys(view.strips), view.cells}
 	// Under a clock beyond the bound the event may be old, but its version still has one content.
 	if slices.ContainsFunc(c.cluster.Machines, func(machine *sim.Machine) bool { return !machine.IsSlewBoundedSince(now - leaseMemory) }) {
-		c.checkVersionContent(seen)
+		if !overlap.IsPrivate() {
+			c.checkVersionContent(seen)
+		}
 		return
 	}
 	c.checkNotDeposed(overlap.Tile, w.owner.GetOwnerEpoch(w.Tile), start, "an agreed event")
-	c.checkAgreed(seen)
+	if overlap.IsPrivate() {
+		c.checkPrivateEvent(overlap, view.cells, start)
+	} else {
+		c.checkAgreed(seen)
+	}
 	c.cluster.Schedule(maxAgreedSilence, func() {
 		if view.lastEventTime == now && w.owner.HasRunSince(now) && !w.isStopped && w.fullUntil < now {
 			c.cluster.Failf("P3: the watch of %s at %s has had no event for %v after an agreed one", overlap.Name, overlap.Tile.Name, maxAgreedSilence)

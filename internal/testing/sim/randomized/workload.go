@@ -27,6 +27,7 @@ type workload struct {
 	// retryingCount is the number of producers' requests that have no final outcome yet.
 	retryingCount int
 	watches       []*promise.Watch
+	district      promise.District
 }
 
 func (r *run) drawWorkload() {
@@ -254,10 +255,12 @@ func (r *run) changeWatch(tile *topology.LocalTile) {
 	if index := slices.IndexFunc(r.watches, func(watch *promise.Watch) bool { return watch.Tile == tile.Name }); index >= 0 && r.random.IntN(2) == 0 {
 		previous = r.watches[index]
 	}
-	if watch := r.checker.StartWatchAt(r.pickServer(tile.Name), tile.Name, previous); watch != nil {
+	if r.random.IntN(3) == 0 && len(tile.Strips) > 0 {
+		r.startDistrictWatches(tile)
+	} else if watch := r.checker.StartWatchAt(r.pickServer(tile.Name), tile.Name, previous); watch != nil {
 		r.watches = append(slices.DeleteFunc(r.watches, func(other *promise.Watch) bool { return other == previous }), watch)
 	}
-	if len(r.watches) > maxWatchCount {
+	for len(r.watches) > maxWatchCount {
 		r.watches[0].Stop()
 		r.watches = r.watches[1:]
 	}

@@ -38,6 +38,7 @@ type checker struct {
 	keysByStrip map[*model.Strip][]*key
 	chains      map[*model.Overlap]*chain
 	watches     map[uint64]*watch
+	districts   map[uint64]*district
 	final       finalState
 	branch      branchState
 	phase       history.Phase
@@ -77,7 +78,8 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 		header: header, model: topology, added: added, strips: strips, report: newReport(header.Seed),
 		environment: newEnvironment(topology, added, header.ExternalFaults), requests: newRequestIndex(),
 		keys: map[keyName]*key{}, keysByStrip: map[*model.Strip][]*key{},
-		chains: map[*model.Overlap]*chain{}, watches: map[uint64]*watch{}, final: newFinalState(),
+		chains: map[*model.Overlap]*chain{}, watches: map[uint64]*watch{}, districts: map[uint64]*district{},
+		final:         newFinalState(),
 		ownersByEpoch: map[tileEpoch]string{}, requestsBySession: map[tileSession]*request{},
 		branch:  branchState{writesByKey: map[string]*branchWrite{}, finalTiles: map[string]bool{}},
 		outages: map[service]outage{}, resumableViews: map[resumePoint]view{},

@@ -48,6 +48,7 @@ const (
 	RuleStatus             Rule = "status"
 	RuleAtVersion          Rule = "atVersion"
 	RuleWatch              Rule = "watch"
+	RuleDistrict           Rule = "district"
 	RuleWatchSilence       Rule = "watch silence"
 	RuleSequence           Rule = "sequence"
 	RuleReusedSequence     Rule = "reused sequence"
@@ -141,7 +142,7 @@ func newReport(seed uint64) *Report {
 	for _, rule := range []Rule{
 		RuleSecondMachine, RuleNeverLost, RuleSupersedes, RuleConvergent, RuleKnownWrite, RuleIdentical, RuleHeld,
 		RuleFresh, RuleChain, RuleReadYourWrites, RuleFailureDeadline, RuleRefusalDeadline, RuleNoEffect, RuleCells,
-		RuleSettledFlag, RuleStatus, RuleAtVersion, RuleWatch, RuleWatchSilence, RuleSequence, RulePrecondition,
+		RuleSettledFlag, RuleStatus, RuleAtVersion, RuleWatch, RuleDistrict, RuleWatchSilence, RuleSequence, RulePrecondition,
 		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
 		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession, RuleStaysDeleted, RulePurged,
 		RuleOutlivesWriter, RuleStartsEmpty, RuleUnhealthy, RuleUniformlySlow, RuleOrdered,

@@ -66,7 +66,9 @@ type watchedOverlap struct {
 
 func (c *checker) openWatch(record *history.Record) {
 	request := record.Request.(*sheafv1.WatchRequest)
-	if tile := c.model.Tiles[request.GetTile()]; tile != nil {
+	if len(request.GetTiles()) > 0 {
+		c.openDistrict(record, request)
+	} else if tile := c.model.Tiles[request.GetTile()]; tile != nil {
 		c.watches[record.Stream] = &watch{
 			tile: tile, request: request, openedAt: record.Start, servedAt: record.Start, overlaps: map[*model.Overlap]*watchedOverlap{},
 			timeout:   time.Duration(cmp.Or(request.GetTimeoutMs(), defaultTimeoutMs)) * time.Millisecond,
@@ -76,6 +78,7 @@ func (c *checker) openWatch(record *history.Record) {
 }
 
 func (c *checker) closeWatch(record *history.Record) {
+	delete(c.districts, record.Stream)
 	if w := c.watches[record.Stream]; w != nil {
 		for overlap, watched := range w.overlaps {
 			c.checkWatchDeadlines(record, w, overlap, watched)
@@ -89,6 +92,9 @@ func (c *checker) closeWatch(record *history.Record) {
 }
 
 func (c *checker) checkWatchEvents(record *history.Record) {
+	if d := c.districts[record.Stream]; d != nil {
+		c.checkDistrictEvents(record, d)
+	}
 	w := c.watches[record.Stream]
 	if w == nil {
 		return

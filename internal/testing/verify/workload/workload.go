@@ -216,6 +216,9 @@ func (w *Workload) RunReaders(ctx context.Context) {
 	}
 	w.startBusiestReaders(ctx, start)
 	w.startLibraryWatchers(ctx, &group)
+	if w.options.WatchersPerTile > 0 {
+		group.Go(func() { w.runDistrictWatcher(ctx) })
+	}
 	start(func(random *rand.Rand) { w.runSurveys(ctx, random) })
 	group.Wait()
 }

@@ -1,0 +1,57 @@
+package tile
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/coverage"
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// coveredStrip creates the reports of package coverage for one wide strip of a watched overlap.
+type coveredStrip struct {
+	strip     *section.Strip
+	sequences *order.Strip
+	reporter  coverage.Reporter
+	isSource  bool
+	// marks is a buffer, except at a source. There it holds the complete sequences as of the store's change markedAt.
+	marks    []coverage.Mark
+	markedAt uint64
+}
+
+func (w *Watch) listCoveredStrips(selection topology.Selection) []coveredStrip {
+	strips := selection.Covered
+	if selection.IsSource {
+		strips = selection.Delivered
+	}
+	covered := make([]coveredStrip, len(strips))
+	for index, strip := range strips {
+		cells := w.tile.section.Strips[strip.Index]
+		covered[index] = coveredStrip{strip: cells, sequences: w.tile.sequences.Find(cells), isSource: selection.IsSource}
+		covered[index].recordComplete()
+	}
+	return covered
+}
+
+func (c *coveredStrip) recordComplete() {
+	c.marks, c.markedAt = c.sequences.AppendComplete(c.marks[:0]), c.strip.GetLastSequence()
+}
+
+// createReport describes an event with view. For another overlap, it describes the tile's present cells, which include the view's.
+// A source must not claim more than view has, so one whose cells have changed since uses the sequences from an earlier event.
+func (c *coveredStrip) createReport(view *section.View) coverage.Report {
+	if !c.isSource {
+		c.marks = c.sequences.AppendSeen(c.marks[:0])
+		return c.reporter.CreateReport(c.strip.Name, c.strip.GetDigest().Low^c.strip.Definition, c.marks)
+	}
+	digest, isCurrent := view.Digest.Low^c.strip.Definition, view.Digest == c.strip.GetDigest()
+	if isCurrent {
+		c.recordComplete()
+	} else if view.Sequence < c.markedAt {
+		return c.reporter.CreateReport(c.strip.Name, digest, nil)
+	}
+	report := c.reporter.CreateReport(c.strip.Name, digest, c.marks)
+	if !isCurrent {
+		c.recordComplete()
+	}
+	return report
+}

@@ -49,17 +49,19 @@ func (w *pendingWrite) forwardClaim(err error) bool {
 // forwardClaims finishes each write of batch.
 func (r *writeRelay) forwardClaims(decider *owners.Tile, batch []*pendingWrite) {
 	s := r.pipeline.server
-	call := forward.Call{Forwarder: s.forwarder, Tile: decider, Authorization: r.pipeline.authorization}
+	forwarder := forward.Call{Forwarder: s.forwarder, Tile: decider, Authorization: r.pipeline.authorization}
 	forwarded, calledOwners := make([]*forward.Write, len(batch)), make([]node.Ownership, len(batch))
 	for index, write := range batch {
 		forwarded[index], calledOwners[index] = &write.Write, write.Owner
 	}
-	if err := call.CheckOwnerAnswers(r.ctx); err != nil {
+	if err := forwarder.CheckOwnerAnswers(r.ctx); err != nil {
 		for _, write := range batch {
 			write.RecordFailure(err)
 		}
 	} else {
-		_ = call.Write(r.ctx, forwarded, s.handleForwardWrites) // Each write has its error.
+		// The deciding tile may be on this node. A multiplexed connection has no call in its context, which the handler needs.
+		ctx := context.WithValue(r.ctx, callContextKey{}, &call{authorization: r.pipeline.authorization})
+		_ = forwarder.Write(ctx, forwarded, s.handleForwardWrites) // Each write has its error.
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, min(maxClaimDeliveryTime, batch[0].Deadline-s.backend.Now()))
 	defer cancel()

@@ -187,3 +187,13 @@ func TestTokenOfOneTileClaimsAtTheDecidingTile(t *testing.T) {
 			checkRefusal(t, connect.CodeUnavailable, `does not decide the claims of tile "west"`)
 	})
 }
+
+func TestMultiplexedClaimReachesADecidingTileOnTheSameNode(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := startClaimCluster(t)
+		store := connectStore(t, c.west)
+		requireNoError(t, store.MoveTile(t.Context(), "west", "n1", nil))
+		_, err := store.Write(t.Context(), "west", client.Claim("line-a", "owner", "k", client.Text("west"), nil))
+		requireNoError(t, err)
+	})
+}

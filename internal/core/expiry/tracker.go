@@ -73,6 +73,17 @@ type Tracker struct {
 	recordBytes int
 }
 
+// valueBytes is the memory of a heldValue, with its entries in the map and the heap.
+const valueBytes = 130
+
+// CountBytes returns about the tracker's memory. t may be nil.
+func (t *Tracker) CountBytes() int {
+	if t == nil {
+		return 0
+	}
+	return valueBytes * len(t.values)
+}
+
 // NewTracker returns the tracker of a tile whose log is about to be loaded.
 func NewTracker(tile *section.Tile) *Tracker {
 	t := &Tracker{recordBytes: minRecordBytes}

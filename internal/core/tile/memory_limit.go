@@ -22,7 +22,7 @@ const (
 func (c *tileContent) countBytes() uint64 {
 	encodedBytes := c.estimateRewriteBytes()
 	fixedBytes := tileOverheadBytes + stripOverheadBytes*len(c.strips) + overlapOverheadBytes*len(c.section.Overlaps)
-	return encodedBytes + encodedBytes/allocationWasteDivisor + uint64(cellOverheadBytes*c.section.CellCount+fixedBytes)
+	return encodedBytes + encodedBytes/allocationWasteDivisor + uint64(cellOverheadBytes*c.section.CellCount+c.expiry.CountBytes()+fixedBytes)
 }
 
 // Measure implements replication.Measurable.

@@ -33,12 +33,17 @@ func makeMeshFile(tileCount, overlapCount int) *topology.File {
 
 // The test is not parallel, so dropping the tiles is the only change of the heap.
 func TestCountedMemoryMatchesTheHeap(t *testing.T) {
+	expiring := makeMeshFile(0, 0)
+	for index := range expiring.Fields {
+		expiring.Fields[index].TTLMs = new(int64(3_600_000))
+	}
 	for name, test := range map[string]struct {
 		file                *topology.File
 		keyCount, textBytes int
 	}{
-		"short values": {makeMeshFile(0, 0), 100_000, 4},
-		"long values":  {makeMeshFile(0, 0), 5000, 2100},
+		"short values":    {makeMeshFile(0, 0), 100_000, 4},
+		"expiring values": {expiring, 100_000, 4},
+		"long values":     {makeMeshFile(0, 0), 5000, 2100},
 	} {
 		s := startWithMemory(t, test.file)
 		for key := 0; key < test.keyCount; key += 1000 {

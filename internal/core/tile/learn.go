@@ -55,6 +55,7 @@ func prepareChange(update section.Update) (change section.Update, isChange bool)
 }
 
 // admitUpdates calls done at once if the tile may show every change, and otherwise after their commit.
+// If done is nil, the caller shows them at once, and so changes that need a commit are refused.
 func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func()) bool {
 	h, needsCommit, hasWideChange := t.host, false, false
 	changed := h.changedUpdates[:0]
@@ -79,8 +80,12 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 		}
 		return false
 	}
+	isShownAtOnce := !needsCommit && (!hasWideChange || t.CountPendingBytes() <= maxShownPendingBytes)
+	if !isShownAtOnce && done == nil {
+		return false
+	}
 	h.chargeLearnedCells(changed)
-	if !needsCommit && (!hasWideChange || t.CountPendingBytes() <= maxShownPendingBytes) {
+	if isShownAtOnce {
 		for _, update := range changed {
 			if !isWide(update.Cell.Strip) {
 				t.markLearned(update)
@@ -90,7 +95,9 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 			t.sequences.Accept(changed, groups)
 			t.appendShownCells(changed, source.Overlap.NeighbourID)
 		}
-		done()
+		if done != nil {
+			done()
+		}
 		return true
 	}
 	h.record = append(h.record[:0], byte(stored.RecordCells))

@@ -12,5 +12,5 @@ func (t *ownedTile) LearnAtOnce(source *agreement.Endpoint, updates []section.Up
 			return false
 		}
 	}
-	return t.admitUpdates(source, updates, nil, func() {})
+	return t.admitUpdates(source, updates, nil, nil)
 }

@@ -174,3 +174,19 @@ func TestBacklogThatCommitsFirstAbortsNoWriteOnASlowLink(t *testing.T) {
 	result := s.readOverlap("west", "west-east")
 	s.require(result.Status == node.StatusAgreed && len(result.Cells) == keyCount, "an agreed read of all cells")
 }
+
+// Two tiles of one node exchange cells without a message, which must not bypass the commit of those beyond the bound.
+func TestTileShowsNoUncommittedCellOfItsOwnNodeBeyondTheBound(t *testing.T) {
+	file := addOverlaps(makeGroupFile(1, "abc", "west@a", "east@a"), "border", "west-east")
+	s := startUncheckedWithConfig(t, file, 1, func(config *node.Config) { config.MaxUnloggedBytes = 400 })
+	s.commitTexts(textBatch{"east", "border", 0, 1, 10})
+	s.RunFor(settleTime)
+	owner := s.GetNode("a")
+	key, west := resolveKey(owner, "west/border/note/1"), s.GetTileID("west")
+	held := intercept(s.scenario, owner, nil, func(m *wire.Append) bool { return m.Tile == west && len(m.Data) > 0 })
+	s.commitTexts(textBatch{"east", "border", 1, 1, 500})
+	s.RunFor(50 * time.Millisecond)
+	s.require(owner.StateMachine().InspectTiles().InspectCell(key) == "", "west to show the cell only after its commit")
+	s.remove(held)
+	s.waitUntil("west to show the cell", func() bool { return owner.StateMachine().InspectTiles().InspectCell(key) != "" })
+}

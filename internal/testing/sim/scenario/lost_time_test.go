@@ -4,13 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
-// runToSnapshot returns the same state at each call.
+// runToSnapshot returns the same state at each call. The cluster state is on other nodes, so b and c exchange no heartbeat.
 func runToSnapshot(t *testing.T) replicaSet {
 	t.Helper()
-	s := startReplicaSet(t)
+	s := startPlacement(t, "abcxyz")
 	s.commit(s.a, privateKey)
 	s.RunFor(2 * settleTime)
 	return s
@@ -48,7 +49,9 @@ func TestRevertedProcessDoesNotVoteWithALaterProcess(t *testing.T) {
 	s.c.Start()
 	s.RunFor(2 * settleTime)
 	committed := s.revertBesideFailedOwner(twin)
+	replies := intercept[wire.ProbeReply](s.scenario, nil, s.b)
 	s.requireNoOwner(s.b, s.c)
+	s.remove(replies)
 	s.requireKept(committed)
 }
 

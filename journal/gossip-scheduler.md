@@ -89,6 +89,22 @@ The mean had risen by only 0.03, and the default's own integral was where it beg
 energy spent much of its time waiting for one, outside the queue, and the budget went to cells that removed little. It now stays in the queue if it has new cells and credit.
 The test's seed has 0.38. One of the 24 is still above a half, at 0.56; at e8af78c two were, at 0.54 and 0.69.
 
+## Ordered agreement raised it to 0.52
+
+P3(d) made a message carry all unacknowledged cells of its wide strips or risk a gap at the neighbour. Those bundles had 440 bytes on average where one cell of 95 mattered, and took
+30% of the budget. The test's seed stayed at 0.49 by chance, so nothing showed it until an unrelated change moved that to 0.58. Ratios of the sums over seeds 1 to 16:
+
+| Variant | Ratio |
+|---|---|
+| 6f7d712 (8 seeds) | 0.33 |
+| Always the bundle | 0.52 |
+| The bundle or none of it, by its energy per byte (8 seeds) | 0.56 |
+| A threshold four times as high | 0.51 |
+| The overlap's energy divided by the bundle's size | 0.46 |
+| **Under a contended budget, the bundle only for an overlap with readers, or in its fair turn (chosen)** | 0.39 |
+
+The cost is that such a neighbour can have a gap until that turn, which unsettles its other overlaps on the strip. Two of the 16 seeds are still above a half.
+
 ## Starvation
 
 One message in eight goes to the overlap that has waited longest. A test with four overlaps that are

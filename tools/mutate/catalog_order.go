@@ -46,7 +46,7 @@ var orderMutations = []mutation{
 	},
 	{
 		"wide-cells-wait-for-border", "The cells of a wide strip share a partial exchange like any others", agreementDirectory + "send.go",
-		"quota.PrefersWideCells = e.needsAllWideCells()", "",
+		"quota.PrefersWideCells = e.needsAllWideCells()", "quota.PrefersWideCells = false",
 		"TestBacklogOfABorderDelaysNoAgreementOnTheJunction",
 	},
 	{

@@ -88,7 +88,8 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 	assert(e.pairing == pairingComplete && e.blocked == nil, "a view is taken only by a paired owner whose last message has left")
 	quota.Bytes = e.consumeGrant(class, quota.Bytes)
 	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
-	quota.PrefersWideCells = e.needsAllWideCells()
+	// A contended budget goes to the largest differences first, unless the overlap has readers. Its fair turn closes the gap.
+	quota.PrefersWideCells = e.needsAllWideCells() && (quota.MinEnergyPerByte == 0 || e.IsInUse())
 	var cells []*section.Cell
 	if cap(s.cells) <= maxRetainedCells {
 		clear(s.cells)

@@ -2,10 +2,10 @@
 # Runs the regional layout on this host: three sites, one core and 80 tiles for each node, at peak load. Each scenario has a
 # cluster of its own, and its report has rows for the time before its fault, the first 2 s, the rest, and the time after it.
 #
-# Usage: [NODE_COUNT=24] [SEED=1] tools/measure-sites.sh SHEAF [SCENARIO...] [-- BENCH_FLAG...]
+# Usage: [REGIONAL_NODES=24] [SEED=1] tools/measure-sites.sh SHEAF [SCENARIO...] [-- BENCH_FLAG...]
 # It needs a third more cores than nodes. Without a scenario, it runs all.
 set -euo pipefail
-sheaf=$1 node_count=${NODE_COUNT:-24}
+sheaf=$1 node_count=${REGIONAL_NODES:-24}
 shift
 scenarios=()
 while (($# > 0)) && [[ $1 != -- ]]; do

@@ -1,0 +1,187 @@
+package citysim
+
+import (
+	"bufio"
+	"flag"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/bench"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
+)
+
+var outageTracePath = flag.String("outage-trace", "", "file for the trace of the fault in an outage's test or benchmark")
+
+// outageScenario is a fault in a city whose nodes take stepLatency for each message, as the paced loop of a busy core does.
+type outageScenario struct {
+	seed                    uint64
+	tilesPerNode, nodeCount int
+	// hasSites fails the first site of three instead of the first machine.
+	hasSites bool
+	// isPlanned shuts the nodes down instead of killing them.
+	isPlanned bool
+}
+
+const stepLatency = 6 * time.Millisecond
+
+// outageMeter holds times since the fault.
+type outageMeter struct {
+	city     *City
+	failedAt time.Duration
+	// ownerTimes holds when each tile got its new owner, and writeTimes the longest wait of a write to each tile.
+	ownerTimes, writeTimes map[string]time.Duration
+	// agreedAt holds the latest agreed event of each overlap, and watchGaps the longest time without one.
+	agreedAt, watchGaps       map[string]time.Duration
+	ownedCounts               map[*sim.Node]int
+	packetCount, refusalCount int
+	leftAfter                 time.Duration
+}
+
+func (*outageMeter) Interrupt() {}
+
+func (m *outageMeter) Deliver(_ *sim.Node, event node.WatchEvent) {
+	if name, now := event.Overlap.Name, m.city.Now(); event.Status == node.StatusAgreed {
+		if m.failedAt != 0 {
+			m.watchGaps[name] = max(m.watchGaps[name], now-max(m.agreedAt[name], m.failedAt))
+		}
+		m.agreedAt[name] = now
+	}
+}
+
+// sendWrite repeats a write until it commits. A failed owner is reported to a backup, as the Go client does.
+func (m *outageMeter) sendWrite(gateway *Gateway, write bench.Write, sentAt time.Duration) {
+	retry := func() { m.city.Schedule(stepLatency, func() { m.sendWrite(gateway, write, sentAt) }) }
+	owner, tile := gateway.GetOwner()
+	if owner.GetOwnerEpoch(tile.Name) == 0 {
+		for _, replica := range m.city.ListReplicas(tile.Name) {
+			if m.city.Now()-sentAt >= 25*time.Millisecond {
+				replica.Submit(func(n *node.Node) { n.SuspectOwner(replica.Local.GetRoute(tile.ID)) })
+			}
+		}
+		retry()
+		return
+	}
+	gateway.sendAttempt([]bench.Write{write}, 0, func(_ node.WriteResults, err error) {
+		if err != nil && !isNotOwner(err) {
+			m.refusalCount++
+		}
+		if err != nil {
+			retry()
+		} else if m.failedAt != 0 {
+			m.writeTimes[tile.Name] = max(m.writeTimes[tile.Name], m.city.Now()-sentAt)
+		}
+	})
+}
+
+func startOutageCity(t testing.TB, s outageScenario) *City {
+	settings, workload := sim.NewOptions(s.seed), bench.NewWorkload(40*s.nodeCount)
+	workload.Seed, workload.WideRate = s.seed, 0.4*float64(s.nodeCount)
+	settings.BatchLatency = sim.Latency{Min: stepLatency / 2, Max: stepLatency}
+	shape := generate.Options{Shape: generate.ShapeCity, TileCount: s.tilesPerNode * s.nodeCount, Seed: s.seed}
+	shape.Deployment = generate.Deployment{NodeCount: s.nodeCount, MachineCount: s.nodeCount, GroupsNeighbours: true}
+	if s.hasSites {
+		shape.SiteCount, settings.Network.Latency = 3, sim.Latency{Min: getSiteRoundTrip("s1", "s2") / 2}
+	}
+	city, err := Start(t.Context(), shape, settings, workload)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return city
+}
+
+func runOutage(t testing.TB, s outageScenario) *outageMeter {
+	city := startOutageCity(t, s)
+	m := &outageMeter{
+		city: city, ownerTimes: map[string]time.Duration{}, writeTimes: map[string]time.Duration{},
+		agreedAt: map[string]time.Duration{}, watchGaps: map[string]time.Duration{}, ownedCounts: map[*sim.Node]int{},
+	}
+	city.Network.Intercept = func(packet *sim.Packet) bool {
+		m.packetCount++
+		delay := hopLatency + getSiteRoundTrip(packet.From.Local.Self.Site, packet.To.Local.Self.Site)/2
+		city.Schedule(delay, func() { city.Network.Deliver(packet) })
+		return true
+	}
+	city.StartWatches(func(*topology.LocalTile, []int) Sink { return m })
+	moveWatch := city.OnOwnerEpochBegin
+	city.OnOwnerEpochBegin = func(n *sim.Node, tile *topology.LocalTile, epoch uint64) {
+		m.ownerTimes[tile.Name] = city.Now() - m.failedAt
+		m.ownedCounts[n]++
+		moveWatch(n, tile, epoch)
+	}
+	city.StartLoad(Clients{SendWrite: func(gateway *Gateway, write bench.Write) { m.sendWrite(gateway, write, city.Now()) }})
+	city.RunFor(3 * time.Second)
+	defer startTrace(t, city)()
+	m.failedAt, m.packetCount = city.Now(), 0
+	for index, n := range city.Nodes {
+		switch isFailing := index == 0 || s.hasSites && n.Local.Self.Site == "s0"; {
+		case isFailing && s.isPlanned:
+			n.Leave(func() { m.leftAfter = city.Now() - m.failedAt })
+		case isFailing:
+			n.Crash()
+		}
+	}
+	city.RunFor(time.Second)
+	if s.isPlanned {
+		city.RunFor(2 * time.Second)
+	}
+	for name, agreedAt := range m.agreedAt {
+		m.watchGaps[name] = max(m.watchGaps[name], city.Now()-max(agreedAt, m.failedAt))
+	}
+	if city.Err() != nil {
+		t.Fatal(city.Err())
+	}
+	return m
+}
+
+func startTrace(t testing.TB, city *City) (stop func()) {
+	if *outageTracePath == "" {
+		return func() {}
+	}
+	file, err := os.Create(*outageTracePath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	output := bufio.NewWriter(file)
+	city.Options.Trace = output
+	return func() {
+		if city.Options.Trace = nil; output.Flush() != nil || file.Close() != nil {
+			t.Errorf("the trace %s is incomplete", *outageTracePath)
+		}
+	}
+}
+
+// findWorst returns the median and the greatest of times, and the key of the latter.
+func findWorst(times map[string]time.Duration) (median, worst time.Duration, name string) {
+	for _, key := range slices.Sorted(maps.Keys(times)) {
+		if times[key] > worst {
+			worst, name = times[key], key
+		}
+	}
+	return getPercentile(slices.Collect(maps.Values(times)), 50).Round(time.Millisecond), worst.Round(time.Millisecond), name
+}
+
+// BenchmarkOutage reports simulated times. The simulator charges nothing for CPU time, so they count the steps in series.
+func BenchmarkOutage(b *testing.B) {
+	for name, s := range map[string]outageScenario{
+		"machine": {seed: 1, tilesPerNode: 40, nodeCount: 6},
+		"site":    {seed: 1, tilesPerNode: 80, nodeCount: 6, hasSites: true},
+		"upgrade": {seed: 1, tilesPerNode: 80, nodeCount: 6, hasSites: true, isPlanned: true},
+	} {
+		b.Run(name, func(b *testing.B) {
+			m := runOutage(b, s)
+			maps.DeleteFunc(m.writeTimes, func(tile string, _ time.Duration) bool { return m.ownerTimes[tile] == 0 })
+			ownerMedian, ownerWorst, _ := findWorst(m.ownerTimes)
+			writeMedian, writeWorst, tile := findWorst(m.writeTimes)
+			_, watchWorst, overlap := findWorst(m.watchGaps)
+			b.Logf("%d tiles to %v; owned %v (worst %v), written %v (%v, %s), watch gap %v (%s); %d packets, %d refusals, left after %v",
+				len(m.ownerTimes), slices.Sorted(maps.Values(m.ownedCounts)), ownerMedian, ownerWorst, writeMedian, writeWorst, tile,
+				watchWorst, overlap, m.packetCount, m.refusalCount, m.leftAfter.Round(time.Millisecond))
+		})
+	}
+}

@@ -39,6 +39,7 @@ func (h *Host) getDesignatedBackup(route *topology.Route) topology.NodeID {
 
 // designateBackups divides the tiles that prefer node about evenly among their backups. Of the tiles with the same two
 // backups, each takes one run, since consecutive tiles are often neighbours. The one that backs up more takes fewer.
+// With sites each takes half instead, since all nodes of a site fail together, and the two others must then get equal loads.
 func designateBackups(routes iter.Seq[*topology.Route], node *topology.Peer, designated map[cell.TileID]topology.NodeID) {
 	groups, counts := map[[2]topology.NodeID][]cell.TileID{}, map[topology.NodeID]int{}
 	for route := range routes {
@@ -51,6 +52,9 @@ func designateBackups(routes iter.Seq[*topology.Route], node *topology.Peer, des
 	}
 	for pair, tiles := range groups {
 		firstShare := float64(counts[pair[1]]) / float64(counts[pair[0]]+counts[pair[1]])
+		if node.Site != "" {
+			firstShare = 0.5
+		}
 		for index, tile := range tiles {
 			if designated[tile] = pair[1]; float64(index) < math.Round(firstShare*float64(len(tiles))) {
 				designated[tile] = pair[0]

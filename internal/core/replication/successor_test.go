@@ -68,3 +68,19 @@ func TestTilesOfANodeAreDividedEvenlyAmongItsBackups(t *testing.T) {
 		}
 	}
 }
+
+func TestTilesOfASiteAreDividedEvenlyBetweenTheOtherTwo(t *testing.T) {
+	owner, routes := &topology.Peer{ID: 'A', Site: "a"}, make([]*topology.Route, 48)
+	for index := range routes {
+		replicas := []*topology.Peer{owner, {ID: 'B', Site: "b"}, {ID: topology.NodeID("CDE"[index%3]), Site: "c"}}
+		routes[index] = &topology.Route{ID: cell.TileID(index), Node: owner, Replicas: replicas}
+	}
+	designated, counts := map[cell.TileID]topology.NodeID{}, map[topology.NodeID]int{}
+	designateBackups(slices.Values(routes), owner, designated)
+	for _, node := range designated {
+		counts[node]++
+	}
+	if counts['B'] != len(routes)/2 {
+		t.Errorf("the only backup in site b takes %d tiles, expected %d", counts['B'], len(routes)/2)
+	}
+}

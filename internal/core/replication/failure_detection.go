@@ -116,10 +116,11 @@ func (c *contact) handleProbeTimeout() {
 			c.shareSuspicion()
 		}
 		if c.missCount >= leaseMissLimit && now-c.peer.LastHeardAt >= c.host.FailureTimeout/2 {
-			c.preloadTiles()
+			c.preloadTiles(2 * c.getProbeInterval())
 		}
 		return
 	case c.state == contactSuspected:
+		c.preloadTiles(c.host.FailureTimeout)
 		c.becomeSilent()
 	case len(c.backups)+c.followedCount == 0 && now > c.probeUntil:
 		c.becomeAlive()

@@ -20,10 +20,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// maxFlushLoadBytes is about 2 ms of loading adopted logs. A longer stall of the event loop would delay the
-// tiles that the node already owns, and could pass for its failure.
-const maxFlushLoadBytes = 48 << 10
-
 // StateMachine is the state of a tile that this node is about to own, or owns.
 type StateMachine interface {
 	// Load applies the next adopted records, and does not retain them. After an error the node leaves the tile to
@@ -131,6 +127,8 @@ type Host struct {
 	dirtyContacts []*contact
 	loading       []*election
 	preloadTimer  timer.Timer
+	// flushedAt is the time of the latest Flush.
+	flushedAt time.Duration
 	// handovers lists the tiles that are between this owner and the next.
 	handovers  []*Log
 	flushCount uint64
@@ -249,10 +247,7 @@ func (h *Host) HandleRestart(node topology.NodeID) {
 // Flush queues new records for the disk, and sends what the other replicas should get now.
 func (h *Host) Flush() {
 	h.flushCount++
-	for budget := maxFlushLoadBytes; budget > 0 && len(h.loading) > 0; {
-		budget -= h.loading[0].continueLoad(budget)
-		h.loading = slices.DeleteFunc(h.loading, func(e *election) bool { return e.phase != phaseLoad })
-	}
+	h.advanceLoads()
 	// Flushing a log may mark another.
 	for index := 0; index < len(h.dirtyLogs); index++ {
 		l := h.dirtyLogs[index]

@@ -23,6 +23,11 @@ const (
 	// A node preloads preloadStepBytes each preloadStepInterval, which takes about half of a core.
 	preloadStepBytes    = 24 << 10
 	preloadStepInterval = 2 * time.Millisecond
+	// loadStepBytes is the step of a load for which clients wait.
+	loadStepBytes = 2 * preloadStepBytes
+	// A busy loop runs less often than that, so a step grows with the time since the previous one, up to maxStepFactor times.
+	// A longer stall of the loop would delay the tiles that the node already owns, and could pass for its failure.
+	maxStepFactor = 5
 	// It also loads twice what has committed meanwhile, up to maxPreloadStepBytes, so that it outruns the writes.
 	maxPreloadStepBytes = 512 << 10
 	// preloadRetention is how long a preload that nobody asks for keeps its memory.
@@ -31,6 +36,21 @@ const (
 	preloadTimeout        = time.Minute
 	leavingPreloadTimeout = 700 * time.Millisecond
 )
+
+// scaleStep returns the bytes of a step that follows the previous one after elapsed.
+func scaleStep(stepBytes int, elapsed time.Duration) int {
+	return stepBytes * int(min(max(elapsed/preloadStepInterval, 1), maxStepFactor))
+}
+
+// advanceLoads runs in each Flush, for the elections that have been won.
+func (h *Host) advanceLoads() {
+	budget := scaleStep(loadStepBytes, h.Clock.Now-h.flushedAt)
+	h.flushedAt = h.Clock.Now
+	for budget > 0 && len(h.loading) > 0 {
+		budget -= h.loading[0].continueLoad(budget)
+		h.loading = slices.DeleteFunc(h.loading, func(e *election) bool { return e.phase != phaseLoad })
+	}
+}
 
 // loader applies a log to a state machine in steps.
 type loader struct {
@@ -65,6 +85,8 @@ type preload struct {
 	seenEnd, creditBytes uint64
 	// isComplete reports that it has once reached the end of the committed records, or has failed.
 	isComplete, hasFailed bool
+	// isUrgent reports that the owner has been suspected.
+	isUrgent bool
 }
 
 // Preload begins or prolongs the loading of a state machine for definition. It reports whether an owner epoch could begin
@@ -89,13 +111,13 @@ func (l *Log) runPreload(definition *topology.LocalTile, newMachine func() State
 	return l.preload
 }
 
-// preloadTiles loads the tiles that this node would take from c, during the rest of the failure timeout. Each
-// unanswered probe prolongs that, so a wrong suspicion costs only the work of a few probe intervals.
-func (c *contact) preloadTiles() {
+// preloadTiles loads, for duration, the tiles that this node would take from c. Each unanswered probe prolongs that a little,
+// so a wrong suspicion costs only the work of a few probe intervals. The verdict prolongs it through the election.
+func (c *contact) preloadTiles(duration time.Duration) {
 	h := c.host
 	for _, l := range h.logs {
 		if l.leader.contact == c && l.isFirstCandidate() && l.hasMemoryToLoad() {
-			l.runPreload(h.Topology.TilesByID[l.tile], l.newStateMachine, 2*c.getProbeInterval())
+			l.runPreload(h.Topology.TilesByID[l.tile], l.newStateMachine, duration).isUrgent = true
 		}
 	}
 }
@@ -104,8 +126,20 @@ func (l *Log) needsPreload() bool {
 	return l.tile != topology.StateTile && l.log.end-l.log.start > l.host.MinPreloadBytes
 }
 
+func (h *Host) getPreloadBudget() int {
+	if len(h.loading) > 0 {
+		// Those loads take the time of this step, and clients wait for them.
+		return 1
+	}
+	stepBytes := preloadStepBytes
+	if slices.ContainsFunc(h.logs, func(l *Log) bool { return l.preload != nil && l.preload.isUrgent && h.Clock.Now < l.preload.pausesAt }) {
+		stepBytes = loadStepBytes
+	}
+	return scaleStep(stepBytes, preloadStepInterval+h.preloadTimer.Lateness())
+}
+
 func (h *Host) advancePreloads() {
-	budget, extraBudget := preloadStepBytes, maxPreloadStepBytes
+	budget, extraBudget := h.getPreloadBudget(), maxPreloadStepBytes
 	for _, l := range h.logs {
 		p := l.preload
 		if p == nil || h.Clock.Now >= p.expiresAt {

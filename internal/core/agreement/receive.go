@@ -120,7 +120,7 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, group
 	defer e.applyBounds(message.Bounds, isVerified)
 	switch {
 	case isVerified:
-		wasSynchronized := e.IsSynchronized()
+		wasSynchronized, hadMatched := e.IsSynchronized(), e.digests == digestsMatched
 		e.holdsWholeView = true
 		e.digests, e.isProbeDue, e.search, e.step = digestsMatched, len(e.dueLinks) > 0, nil, nil
 		// The late reply of a paused neighbour says nothing about the backlog that has gathered since.
@@ -130,6 +130,9 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, group
 		}
 		if sent != nil && e.versions.accept(sent.version, message.Version, message.Digest) && sent.mayAgree {
 			e.reportAgreed(Outcome{Version: message.Version, View: view, BeganAt: sent.sentAt}, sent.id, message)
+		}
+		if !hadMatched {
+			e.checkUnsettledSubscriptions()
 		}
 		if !wasSynchronized {
 			e.tile.owner.HandleSynchronized(e.Overlap)
@@ -141,6 +144,16 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, group
 		if !sent.isInconclusive && !message.IsPartial && e.search == nil && e.step == nil && sent.view.IsReadable() {
 			// Each side sent all that it knew the other to lack, so one of them has lost that knowledge.
 			e.beginStep(e.backlog.BeginSearch())
+		}
+	}
+}
+
+// checkUnsettledSubscriptions starts a round for the watches that have timed out during a change of owner or a search. They
+// would otherwise wait for their next heartbeat.
+func (e *Endpoint) checkUnsettledSubscriptions() {
+	for _, s := range e.subscriptions {
+		if s.lastVersion == 0 {
+			s.Check(false)
 		}
 	}
 }

@@ -13,7 +13,7 @@ func TestSuccessorLoadsALargeLogBeforeTheOwnerResigns(t *testing.T) {
 	c := newTestCluster(t)
 	// Loading these after the election would take 64 steps.
 	for range 64 {
-		c.check(c.a.write(strings.Repeat("x", maxFlushLoadBytes)))
+		c.check(c.a.write(strings.Repeat("x", loadStepBytes)))
 	}
 	c.a.host.BeginLeave()
 	c.runFor(50 * time.Millisecond)
@@ -48,7 +48,7 @@ func TestSuccessorLoadsTheLogDuringTheFailureTimeout(t *testing.T) {
 	c := newTestCluster(t)
 	// Loading these after the election would take 16 steps.
 	for range 16 {
-		c.check(c.a.write(strings.Repeat("x", maxFlushLoadBytes)))
+		c.check(c.a.write(strings.Repeat("x", loadStepBytes)))
 	}
 	c.runFor(2 * time.Second)
 	expected := slices.Clone(c.a.records)

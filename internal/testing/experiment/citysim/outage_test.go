@@ -47,6 +47,9 @@ func (*outageMeter) Interrupt() {}
 
 func (m *outageMeter) Deliver(_ *sim.Node, event node.WatchEvent) {
 	if name, now := event.Overlap.Name, m.city.Now(); event.Status == node.StatusAgreed {
+		if m.failedAt != 0 && now-m.agreedAt[name] > 450*time.Millisecond {
+			m.city.Tracef("watcher", "has %s (%04x) agreed after %v", name, uint16(uint64(event.Overlap.ID)^event.Overlap.Definition), now-m.agreedAt[name])
+		}
 		if m.failedAt != 0 {
 			m.watchGaps[name] = max(m.watchGaps[name], now-max(m.agreedAt[name], m.failedAt))
 		}

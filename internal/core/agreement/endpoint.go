@@ -105,6 +105,8 @@ type Endpoint struct {
 	subscriptions []*Subscription
 	// shortTimeoutUntil is the time until which this side counts as read with a short timeout.
 	shortTimeoutUntil time.Duration
+	// rematchedAt is when the digests last matched after a change of owner or a search.
+	rematchedAt time.Duration
 	// waitingCount is the number of subscriptions that wait for a round.
 	waitingCount int
 	// isRenewing is set while a renewal has the endpoint, which it has had since renewalBeganAt.

@@ -148,11 +148,12 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, group
 	}
 }
 
-// checkUnsettledSubscriptions starts a round for the watches that have timed out during a change of owner or a search. They
-// would otherwise wait for their next heartbeat.
+// checkUnsettledSubscriptions starts a round for the watches that have timed out during a change of owner or a search, or are
+// about to. They would otherwise wait for their next heartbeat.
 func (e *Endpoint) checkUnsettledSubscriptions() {
+	e.rematchedAt = e.engine.Clock.Now
 	for _, s := range e.subscriptions {
-		if s.lastVersion == 0 {
+		if s.lastVersion == 0 || s.state == subscriptionAwaitsRenewal {
 			s.Check(false)
 		}
 	}

@@ -172,6 +172,10 @@ func (s *Subscription) handleDeadline() {
 		tile.renewLease()
 	}
 	s.report(s.endpoint.describeUnsettled(s.waitingSince))
+	if s.endpoint.rematchedAt > s.waitingSince {
+		// The round has spent its timeout on an outage that is over.
+		s.Check(false)
+	}
 }
 
 // offer considers an agreed version whose round began with message sentID.

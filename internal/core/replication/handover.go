@@ -31,11 +31,6 @@ const (
 	stableDurationFactor = 4
 	// handoverTimeout bounds the wait for the successor, during which the tile admits nothing.
 	handoverTimeout = 100 * time.Millisecond
-	// maxHandoverCount is the number of tiles of a node that may be between two owners at once. More would
-	// queue behind each other's loading and fsyncs, and so lengthen each one's outage.
-	maxHandoverCount = 4
-	// handoverSlotDuration is how long a handover counts against maxHandoverCount if no new owner appears.
-	handoverSlotDuration = 2 * handoverTimeout
 )
 
 func (c *contact) getReturnDelay() time.Duration { return returnDelay << c.returnBackoff }
@@ -125,30 +120,6 @@ func (o *Owner) Reload() {
 	o.reviewSoon()
 }
 
-// acquireHandoverSlot reports whether l may begin a handover. If not, its owner is reviewed when a slot is free.
-func (h *Host) acquireHandoverSlot(l *Log) bool {
-	now := h.Clock.Now
-	h.handovers = slices.DeleteFunc(h.handovers, func(other *Log) bool { return now-other.handoverBeganAt > handoverSlotDuration })
-	if len(h.handovers) >= maxHandoverCount {
-		return false
-	}
-	h.handovers, l.handoverBeganAt = append(h.handovers, l), now
-	return true
-}
-
-func (h *Host) releaseHandoverSlot(l *Log) {
-	index := slices.Index(h.handovers, l)
-	if index < 0 || l.owner != nil {
-		return
-	}
-	h.handovers = slices.Delete(h.handovers, index, index+1)
-	for _, other := range h.logs {
-		if o := other.owner; o != nil && !o.isAsPreferred() {
-			o.reviewSoon()
-		}
-	}
-}
-
 func (o *Owner) continueHandover() {
 	deadline := o.log.handoverBeganAt + handoverTimeout
 	switch {
@@ -194,7 +165,7 @@ func (o *Owner) resign(successor *topology.Peer) {
 
 // BeginLeave hands the node's tiles over, and asks the owners of its other replicas to exclude it.
 func (h *Host) BeginLeave() {
-	h.isLeaving = true
+	h.isLeaving, h.leaveBeganAt = true, h.Clock.Now
 	for _, c := range h.contacts {
 		c.sendProbe()
 		c.beginProbing()

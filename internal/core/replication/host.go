@@ -129,8 +129,7 @@ type Host struct {
 	preloadTimer  timer.Timer
 	// flushedAt is the time of the latest Flush.
 	flushedAt time.Duration
-	// handovers lists the tiles that are between this owner and the next.
-	handovers  []*Log
+	handoverSlots
 	flushCount uint64
 	startedAt  time.Duration
 	// pendingBytes is the length of the uncommitted records of all owned tiles.

@@ -32,7 +32,7 @@ const (
 	maxPreloadStepBytes = 512 << 10
 	// preloadRetention is how long a preload that nobody asks for keeps its memory.
 	preloadRetention = 2 * time.Second
-	// An owner waits at most preloadTimeout for its successor, or leavingPreloadTimeout if its node is shutting down.
+	// An owner waits at most preloadTimeout for its successor, and not beyond leavingPreloadTimeout after its node has begun to shut down.
 	preloadTimeout        = time.Minute
 	leavingPreloadTimeout = 700 * time.Millisecond
 )
@@ -199,19 +199,28 @@ type preloadRequest struct {
 
 // prepareSuccessor makes b preload the log, and reports whether the handover may begin.
 func (o *Owner) prepareSuccessor(b *backup) bool {
-	now, request, timeout := o.host.Clock.Now, &b.preload, preloadTimeout
+	now, request := o.host.Clock.Now, &b.preload
 	if !o.log.needsPreload() {
 		return true
+	}
+	if o.host.isLeaving && now-o.host.leaveBeganAt >= leavingPreloadTimeout {
+		return true
+	}
+	if !o.host.acquirePreloadSlot(b) {
+		return false
 	}
 	if now >= request.expiresAt {
 		*request = preloadRequest{beganAt: now}
 	}
-	if request.expiresAt = now + preloadRetention/2; o.host.isLeaving {
-		timeout = leavingPreloadTimeout
+	request.expiresAt = now + preloadRetention/2
+	pollInterval := PreloadPollInterval
+	if request.isComplete {
+		// These polls only keep the preload, until a handover slot is free.
+		pollInterval = reviewInterval
 	}
-	if now-b.sentAt >= PreloadPollInterval {
+	if now-b.sentAt >= pollInterval {
 		b.markDue()
 	}
-	o.reviewTimer.SetNoLaterThan(now + PreloadPollInterval)
-	return request.isComplete || now-request.beganAt >= timeout
+	o.reviewTimer.SetNoLaterThan(now + pollInterval)
+	return request.isComplete || now-request.beganAt >= preloadTimeout
 }

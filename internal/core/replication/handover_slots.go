@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+// A node hands its tiles over a few at a time. A tile first takes a preload slot, and exchanges that for a handover slot once
+// its successor has loaded the log. More handovers at once would queue behind each other's fsyncs and exchanges, and so
+// lengthen each one's outage. More preloads would only add polls, and loaded tiles that wait.
+
+const (
+	// maxHandoverCount is the number of tiles of a node that may be between two owners at once.
+	maxHandoverCount = 4
+	// preloadsPerHandover keeps a loaded tile ready for each handover slot that becomes free.
+	preloadsPerHandover = 2
+	// handoverSlotDuration is how long a handover keeps its slot if no new owner appears.
+	handoverSlotDuration = 2 * handoverTimeout
+	// A node that is shutting down has 2 s, after which its remaining tiles fail over. That is too short for 80 tiles and round trips
+	// between sites, so it doubles its slots in each slotDoublingInterval, maxSlotDoublingCount times.
+	slotDoublingInterval = 300 * time.Millisecond
+	maxSlotDoublingCount = 10
+)
+
+type handoverSlots struct {
+	// handovers lists the tiles that are between this owner and the next, and preparations the backups that preload for one.
+	handovers    []*Log
+	preparations []*backup
+	leaveBeganAt time.Duration
+}
+
+func (h *Host) countHandoverSlots() int {
+	if !h.isLeaving {
+		return maxHandoverCount
+	}
+	return maxHandoverCount << min((h.Clock.Now-h.leaveBeganAt)/slotDoublingInterval, maxSlotDoublingCount)
+}
+
+// acquirePreloadSlot reports whether b may be asked to preload. If not, its owner is reviewed when a handover ends.
+func (h *Host) acquirePreloadSlot(b *backup) bool {
+	h.preparations = slices.DeleteFunc(h.preparations, func(other *backup) bool {
+		return other == b || other.owner.phase != ownerServing || h.Clock.Now >= other.preload.expiresAt
+	})
+	if len(h.preparations) >= preloadsPerHandover*h.countHandoverSlots() {
+		return false
+	}
+	h.preparations = append(h.preparations, b)
+	return true
+}
+
+// acquireHandoverSlot reports whether l may begin a handover. If not, its owner is reviewed when a slot is free.
+func (h *Host) acquireHandoverSlot(l *Log) bool {
+	now := h.Clock.Now
+	h.handovers = slices.DeleteFunc(h.handovers, func(other *Log) bool { return now-other.handoverBeganAt > handoverSlotDuration })
+	if len(h.handovers) >= h.countHandoverSlots() {
+		return false
+	}
+	h.handovers, l.handoverBeganAt = append(h.handovers, l), now
+	// A backup refers to its owner's cells, which must not outlive the handover.
+	h.preparations = slices.DeleteFunc(h.preparations, func(b *backup) bool { return b.owner.log == l })
+	return true
+}
+
+func (h *Host) releaseHandoverSlot(l *Log) {
+	index := slices.Index(h.handovers, l)
+	if index < 0 || l.owner != nil {
+		return
+	}
+	h.handovers = slices.Delete(h.handovers, index, index+1)
+	for _, other := range h.logs {
+		if o := other.owner; o != nil && !o.isAsPreferred() {
+			o.reviewSoon()
+		}
+	}
+}

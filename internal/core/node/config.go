@@ -50,7 +50,7 @@ type Config struct {
 	WriteAbandonedLogs func(name string, write func(io.Writer) error) error
 	// DialClientPort, unless nil, tests whether a node's client port accepts a connection. It must not block. The
 	// driver calls done within a few hundred milliseconds, as an input.
-	DialClientPort func(peer *topology.Peer, done func(isReached bool))
+	DialClientPort func(peer *topology.Peer, done func(DialResult))
 
 	// RepairDelay is how long a replica is silent or unhealthy before the controller rebuilds it elsewhere. A shorter delay
 	// restores redundancy sooner, and copies logs for a machine that was only restarting.

@@ -15,6 +15,22 @@ type Health struct {
 	VerdictCount uint64
 }
 
+// DialResult is the outcome of Config.DialClientPort.
+type DialResult uint8
+
+// The outcomes. DialRefused means that the host runs, and that no process listens on the port.
+const (
+	DialFailed DialResult = iota
+	DialAccepted
+	DialRefused
+)
+
+func (n *Node) testRefusal(peer *topology.Peer, done func(isRefused bool)) {
+	if peer.ClientAddress != "" && n.config.DialClientPort != nil {
+		n.config.DialClientPort(peer, func(result DialResult) { done(result == DialRefused) })
+	}
+}
+
 // Health returns the present verdict.
 func (n *Node) Health() Health {
 	return Health{n.health.Verdict, n.health.Detail, n.health.VerdictCount}
@@ -30,7 +46,7 @@ func (n *Node) newHealthMonitor() *health.Monitor {
 		DialClientPort: func(id topology.NodeID, done func(isReached bool)) {
 			if peer := n.installed.Local.NodesByID[id]; peer != nil && peer.ClientAddress != "" && n.config.DialClientPort != nil {
 				// A failed link between two sites says nothing about the port.
-				n.config.DialClientPort(peer, func(isReached bool) { done(isReached || n.router.IsRelayed(id)) })
+				n.config.DialClientPort(peer, func(result DialResult) { done(result == DialAccepted || n.router.IsRelayed(id)) })
 			} else {
 				done(true)
 			}

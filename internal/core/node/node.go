@@ -99,7 +99,7 @@ func New(config Config) *Node {
 		Topology: local, Logger: config.Logger, Application: (*eventHandler)(n), Clock: &n.clock, Link: n.link, Disk: n.disk, Random: n.random, Nonce: nonce,
 		Health: n.health, MinPreloadBytes: config.MinPreloadBytes, FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
 		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups, CoreCount: config.CoreCount,
-		Memory: &n.memory.Ledger,
+		Memory: &n.memory.Ledger, TestRefusal: n.testRefusal,
 	})
 	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))
 	n.engine = agreement.NewEngine(agreement.Options{

@@ -28,6 +28,7 @@ type contact struct {
 	probeTimer, idleTimer timer.Timer
 	linkTest
 	probeStream
+	exitTest
 	// returnBackoff counts its recent failures, each of which doubles the wait before it gets its tiles back.
 	returnBackoff int
 	// hasFailed reports that it has been silent or has restarted since its first answer.

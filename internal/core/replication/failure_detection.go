@@ -114,6 +114,7 @@ func (c *contact) handleProbeTimeout() {
 		c.probeTimer.SetAfter(c.getProbeInterval())
 		if c.missCount == c.getOverdueMissCount() && c.followedCount > 0 {
 			c.shareSuspicion()
+			c.testExit()
 		}
 		if c.missCount >= leaseMissLimit && now-c.peer.LastHeardAt >= c.host.FailureTimeout/2 {
 			c.preloadTiles(2 * c.getProbeInterval())
@@ -136,10 +137,10 @@ func (c *contact) handleProbeTimeout() {
 func (c *contact) confirmSilence() {
 	if c.state != contactSuspected || c.missCount < leaseMissLimit || c.host.Clock.Now-c.peer.LastHeardAt < c.host.FailureTimeout {
 		c.suspect()
+		c.testExit()
 		return
 	}
-	c.missCount = silenceProbeCount
-	c.handleProbeTimeout()
+	c.declareSilent()
 }
 
 // getOverdueMissCount returns the number of unanswered probes that a long round trip does not explain.

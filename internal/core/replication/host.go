@@ -81,6 +81,8 @@ type Options struct {
 	Memory      *memory.Ledger
 	Random      *rand.Rand
 	Nonce       uint64
+	// TestRefusal, unless nil, dials the client port of a node. It calls done later, as an input.
+	TestRefusal func(node *topology.Peer, done func(isRefused bool))
 
 	CoreCount                                           int
 	MinPreloadBytes                                     uint64

@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -13,14 +15,18 @@ import (
 const clientPortTimeout = 300 * time.Millisecond
 
 // dialClientPort implements node.Config.DialClientPort.
-func (d *daemon) dialClientPort(target *topology.Peer, done func(isReached bool)) {
+func (d *daemon) dialClientPort(target *topology.Peer, done func(node.DialResult)) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), clientPortTimeout)
 		defer cancel()
 		connection, err := peer.DialFunction(d.resolver.Dial).DialHedged(ctx, "tcp", target.ClientAddress)
+		result := node.DialFailed
 		if err == nil {
 			_ = connection.Close() // Nothing was sent on it.
+			result = node.DialAccepted
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			result = node.DialRefused
 		}
-		d.loop.Submit(d.loop.skipIfStopped(func(*node.Node) { done(err == nil) }))
+		d.loop.Submit(d.loop.skipIfStopped(func(*node.Node) { done(result) }))
 	}()
 }

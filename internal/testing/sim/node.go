@@ -54,6 +54,8 @@ type Node struct {
 	IsRemoved bool
 	// HasPreviousRelease makes the next process report, refuse and be refused as that release does. Its code is the present one.
 	HasPreviousRelease bool
+	// RefusesConnections makes its client port refuse other nodes until the next start, even while it runs.
+	RefusesConnections bool
 	// MemoryLimitBytes, unless 0, replaces that of the configuration.
 	MemoryLimitBytes int64
 	// CPUTime is what the node has reported under Options.DatagramCost.
@@ -163,6 +165,7 @@ func (n *Node) Start() {
 		n.handleStop(err)
 		return
 	}
+	n.RefusesConnections = false
 	n.IsRemoved, n.wasAlwaysMember = false, c.Topology.NodesByID[n.ID] != nil
 	c.Tracef(n.Name, "starts with a file of generation %d", n.Local.Generation)
 	p := &process{node: n, cluster: c, startTime: n.Machine.readMonotonicClock(), timerTime: never, ownerEpochs: map[string]uint64{}, removedNodes: map[topology.NodeID]bool{}}
@@ -276,6 +279,12 @@ func (n *Node) Crash() {
 		n.process.interruptDiskOperation()
 		n.endProcess()
 	}
+}
+
+// Kill is Crash on a machine that stays in reach, and so refuses connections to the node.
+func (n *Node) Kill() {
+	n.Crash()
+	n.RefusesConnections = true
 }
 
 // Leave hands the node's tiles over and then stops it, as SIGTERM does. done, unless nil, runs afterwards,

@@ -187,16 +187,22 @@ func (p *process) recordTopology(local *topology.Local) {
 }
 
 // dialClientPort implements node.Config.DialClientPort.
-func (p *process) dialClientPort(peer *topology.Peer, done func(isReached bool)) {
-	c, delay := p.cluster, dialTimeout
-	target := c.nodesByID[peer.ID]
-	isReached := target.IsRunning() && !target.IsClientPortBlocked && !c.Network.IsBlocked(p.node, target) && !c.Network.IsBlocked(target, p.node)
-	if isReached {
-		delay = 2 * c.Network.Latency.Max
+func (p *process) dialClientPort(peer *topology.Peer, done func(node.DialResult)) {
+	c, target := p.cluster, p.cluster.nodesByID[peer.ID]
+	result, delay := node.DialFailed, 2*c.Network.Latency.Max
+	switch {
+	case target.IsClientPortBlocked || c.Network.IsBlocked(p.node, target) || c.Network.IsBlocked(target, p.node):
+		delay = dialTimeout
+	case target.RefusesConnections:
+		result = node.DialRefused
+	case target.IsRunning():
+		result = node.DialAccepted
+	default:
+		delay = dialTimeout
 	}
 	c.Schedule(delay, func() {
 		if !p.hasEnded() {
-			p.submit(func(*node.Node) { done(isReached) })
+			p.submit(func(*node.Node) { done(result) })
 		}
 	})
 }

@@ -24,9 +24,16 @@ type outageScenario struct {
 	tilesPerNode, nodeCount int
 	// hasSites fails the first site of three instead of the first machine.
 	hasSites bool
-	// isPlanned shuts the nodes down instead of killing them.
-	isPlanned bool
+	fault    outageFault
 }
+
+type outageFault uint8
+
+const (
+	faultPowerLoss outageFault = iota
+	faultKill
+	faultShutdown
+)
 
 const stepLatency = 6 * time.Millisecond
 
@@ -123,14 +130,16 @@ func runOutage(t testing.TB, s outageScenario) *outageMeter {
 	m.failedAt, m.packetCount = city.Now(), 0
 	for index, n := range city.Nodes {
 		switch isFailing := index == 0 || s.hasSites && n.Local.Self.Site == "s0"; {
-		case isFailing && s.isPlanned:
+		case isFailing && s.fault == faultKill:
+			n.Kill()
+		case isFailing && s.fault == faultShutdown:
 			n.Leave(func() { m.leftAfter = city.Now() - m.failedAt })
 		case isFailing:
 			n.Crash()
 		}
 	}
 	city.RunFor(time.Second)
-	if s.isPlanned {
+	if s.fault == faultShutdown {
 		city.RunFor(2 * time.Second)
 	}
 	for name, agreedAt := range m.agreedAt {
@@ -172,9 +181,11 @@ func findWorst(times map[string]time.Duration) (median, worst time.Duration, nam
 // BenchmarkOutage reports simulated times. The simulator charges nothing for CPU time, so they count the steps in series.
 func BenchmarkOutage(b *testing.B) {
 	for name, s := range map[string]outageScenario{
-		"machine": {seed: 1, tilesPerNode: 40, nodeCount: 6},
-		"site":    {seed: 1, tilesPerNode: 80, nodeCount: 6, hasSites: true},
-		"upgrade": {seed: 1, tilesPerNode: 80, nodeCount: 6, hasSites: true, isPlanned: true},
+		"machine-power": {seed: 1, tilesPerNode: 40, nodeCount: 6},
+		"machine-kill":  {seed: 1, tilesPerNode: 40, nodeCount: 6, fault: faultKill},
+		"site-power":    {seed: 1, tilesPerNode: 80, nodeCount: 6, hasSites: true},
+		"site-kill":     {seed: 1, tilesPerNode: 80, nodeCount: 6, hasSites: true, fault: faultKill},
+		"site-shutdown": {seed: 1, tilesPerNode: 80, nodeCount: 6, hasSites: true, fault: faultShutdown},
 	} {
 		b.Run(name, func(b *testing.B) {
 			m := runOutage(b, s)
@@ -186,5 +197,35 @@ func BenchmarkOutage(b *testing.B) {
 				len(m.ownerTimes), slices.Sorted(maps.Values(m.ownedCounts)), ownerMedian, ownerWorst, writeMedian, writeWorst, tile,
 				watchWorst, overlap, m.packetCount, m.refusalCount, m.leftAfter.Round(time.Millisecond))
 		})
+	}
+}
+
+func TestKilledMachineIsReplacedWhenItsLeaseEnds(t *testing.T) {
+	t.Parallel()
+	m := runOutage(t, outageScenario{seed: 1, tilesPerNode: 10, nodeCount: 4, fault: faultKill})
+	// The lease ends 150 ms and a round trip after the last append. An election that began only then would take 50 ms more.
+	if median, worst, tile := findWorst(m.ownerTimes); len(m.ownerTimes) != 10 || median < 130*time.Millisecond || worst > 180*time.Millisecond {
+		t.Errorf("%d tiles got an owner, the median after %v and %s after %v; expected 10, within 130 to 180 ms", len(m.ownerTimes), median, tile, worst)
+	}
+}
+
+func TestTilesOfALostSiteAreLoadedAndAgreedTogether(t *testing.T) {
+	t.Parallel()
+	m := runOutage(t, outageScenario{seed: 1, tilesPerNode: 80, nodeCount: 3, hasSites: true})
+	median, worst, tile := findWorst(m.ownerTimes)
+	if len(m.ownerTimes) != 80 || worst > median+30*time.Millisecond {
+		t.Errorf("%d tiles got an owner, the median after %v and %s after %v; expected 80, within 30 ms", len(m.ownerTimes), median, tile, worst)
+	}
+	// A watch that waited for its next heartbeat would take up to 250 ms more.
+	if _, gap, overlap := findWorst(m.watchGaps); gap > worst+170*time.Millisecond {
+		t.Errorf("overlap %s was agreed after %v, expected at most 170 ms after the last election at %v", overlap, gap, worst)
+	}
+}
+
+func TestShutdownOfASiteHandsAllTilesOverInTime(t *testing.T) {
+	t.Parallel()
+	m := runOutage(t, outageScenario{seed: 1, tilesPerNode: 80, nodeCount: 3, hasSites: true, fault: faultShutdown})
+	if _, worst, tile := findWorst(m.writeTimes); len(m.ownerTimes) != 80 || m.leftAfter > 1500*time.Millisecond || worst > 300*time.Millisecond {
+		t.Errorf("%d tiles left within %v, and a write to %s took %v; expected 80, 1.5 s and 300 ms", len(m.ownerTimes), m.leftAfter, tile, worst)
 	}
 }

@@ -86,7 +86,11 @@ func (r *run) pickVictim() *sim.Node {
 
 func (r *run) crashNode() {
 	n := r.pickVictim()
-	n.Crash()
+	if r.random.IntN(2) == 0 {
+		n.Kill()
+	} else {
+		n.Crash()
+	}
 	r.scheduleStart(n)
 }
 

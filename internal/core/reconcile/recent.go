@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	// recentChangeCount bounds the cells of a strip that are examined, and maxRecentCellCount those that are sent.
 	recentChangeCount  = 4096
 	maxRecentCellCount = 128
+	// A strip of up to maxScannedCellCount cells is examined whole. Changes are counted over the whole node, so the load of
+	// other tiles can lie between two writes of the same second.
+	maxScannedCellCount = 512
 )
 
 // AddRecentWrites adds the cells that a new owner of either tile is likely to lack.
@@ -35,7 +39,11 @@ func (b *Backlog) AddRecentWrites(clock *timer.Clock) {
 	}
 	for _, strip := range b.Strips {
 		var recent []*section.Cell
-		for c := range strip.ListLastChanged(recentChangeCount) {
+		changeCount := uint64(recentChangeCount)
+		if len(strip.Cells) <= maxScannedCellCount {
+			changeCount = math.MaxUint64
+		}
+		for c := range strip.ListLastChanged(changeCount) {
 			if getAge(c) < recentWriteAge {
 				recent = append(recent, c)
 			}

@@ -202,3 +202,16 @@ func BenchmarkSelect(b *testing.B) {
 		})
 	}
 }
+
+func TestRecentWritesAreFoundBehindTheChangesOfOtherKeys(t *testing.T) {
+	s := newSide(t, "west")
+	first := s.Write("first", 1).Cell
+	s.Clock.Wall = uint64(time.Second.Microseconds())
+	for position := range int64(2 * recentChangeCount) {
+		s.Write("busy", position)
+	}
+	s.backlog.AddRecentWrites(&s.Clock)
+	if !s.backlog.Has(first) || s.backlog.CountCells() != 2 {
+		t.Errorf("the backlog has %d cells, expected both keys", s.backlog.CountCells())
+	}
+}

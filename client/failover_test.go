@@ -250,3 +250,32 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 		}
 	}
 }
+
+func TestWriteFollowsTheSynchronizationOfANewOwnerClosely(t *testing.T) {
+	for _, duration := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(duration.String(), func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				nodes := startReadableCluster(t)
+				store := nodes[2].connect(t, withoutTimeouts)
+				checkWriteSucceeds(t, store, 1)
+				synchronizedAt := time.Now().Add(duration)
+				nodes[1].update(func() {
+					nodes[1].chooseFault = func(*sheafv1.WriteRequest) fault {
+						if time.Now().Before(synchronizedAt) {
+							return faultRefuseStrip
+						}
+						return faultNone
+					}
+				})
+				nodes[0].isFrozen.Store(true)
+				nodes[1].electOnSuspicion()
+				if _, err := store.Write(t.Context(), tileName, client.Put("border", "position", "k", client.Integer(2))); err != nil {
+					t.Fatal(err)
+				}
+				if delay := time.Since(synchronizedAt); delay < 0 || delay > 15*time.Millisecond {
+					t.Errorf("the write committed %v after a synchronization of %v, expected at most 15 ms", delay, duration)
+				}
+			})
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // refusingStrips keeps the requests for a strip that refuses writes out of the producers' windows, which the requests for
@@ -71,4 +72,18 @@ func (s *refusingStrips) takeHeld() []*writeRequest {
 	held := s.held
 	s.held, s.heldKeys = nil, nil
 	return held
+}
+
+// A new owner refuses a strip until it has exchanged a few messages with the neighbour. An exponential backoff would add
+// about half of that time again, so for synchronizationDuration the probes are at most synchronizationBackoff apart.
+const (
+	synchronizationDuration = time.Second
+	synchronizationBackoff  = 10 * time.Millisecond
+)
+
+// limitBackoffAtNewOwner runs before a retry round for a refusing strip. It needs the mutex.
+func (w *tileWriter) limitBackoffAtNewOwner() {
+	if time.Since(w.targetChangedAt) < synchronizationDuration {
+		w.backoff.nextDelay = min(w.backoff.nextDelay, synchronizationBackoff)
+	}
 }

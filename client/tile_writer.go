@@ -52,6 +52,8 @@ type tileWriter struct {
 	bypass                               writeBypass
 	refusingStrips                       refusingStrips
 	backoff                              backoff
+	// targetChangedAt is when target last replaced another.
+	targetChangedAt time.Time
 }
 
 func newTileWriter(client *Client, route *route) *tileWriter {
@@ -175,6 +177,9 @@ func (w *tileWriter) chooseConnection() {
 	current := w.route.target.Load()
 	if current != w.target {
 		context.AfterFunc(current.ctx, func() { w.abandonAttempts(current) })
+		if w.target != nil {
+			w.targetChangedAt = time.Now()
+		}
 	}
 	if current != w.target || w.connection.ctx.Err() != nil {
 		w.target, w.connection = current, w.client.getConnection(current.endpoint)
@@ -246,6 +251,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 	case w.attemptCount == 0 && !w.isBackingOff:
 		if w.isBackingOff = true; !w.isRoundDue && !w.client.config.DisableRetries && slices.ContainsFunc(w.failed, (*writeRequest).isStripRefused) {
 			w.bypass.open(w.failed)
+			w.limitBackoffAtNewOwner()
 		}
 		go w.runRetryRound(w.backoff, w.target, w.isRoundDue)
 	}

@@ -7,4 +7,9 @@ var failoverMutations = []mutation{
 		"return peer.LastHeardAt >= t.failedAt", "return true",
 		"operations/TestBlockedClientPortIsFoundInTimeAfterAnotherFault",
 	},
+	{
+		"every-refusal-counts", "A process that has refuted a refused connection fails over at its next pause", replicationDirectory + "exit_detection.go",
+		"c.refusedNonce = nonce", "c.refusedNonce = 0",
+		"operations/TestRefusingPortOfARunningNodeCausesAtMostOneFailover",
+	},
 }

@@ -50,27 +50,22 @@ func appendKeys(buffer []byte, keys []Key) []byte {
 	return buffer
 }
 
-// listKeys yields the keys of each entry, in a slice that it reuses.
-func (b *Block) listKeys() iter.Seq[[]Key] {
-	return func(yield func([]Key) bool) {
-		keys := make([]Key, 0, 8)
-		for d := (codec.Decoder{Input: b.Keys}); d.HasMore(); {
-			keys = keys[:0]
-			for encoded := d.ReadSlice(keySize * uint64(d.ReadCount(keySize))); len(encoded) > 0; encoded = encoded[keySize:] {
-				keys = append(keys, Key(binary.LittleEndian.Uint32(encoded)))
-			}
-			if !yield(keys) {
-				return
-			}
-		}
+// readKeys reads those of one entry into the memory of buffer.
+func readKeys(d *codec.Decoder, buffer []Key) []Key {
+	keys := buffer[:0]
+	for encoded := d.ReadSlice(keySize * uint64(d.ReadCount(keySize))); len(encoded) > 0; encoded = encoded[keySize:] {
+		keys = append(keys, Key(binary.LittleEndian.Uint32(encoded)))
 	}
+	return keys
 }
 
 // ListKeys yields the keys of each entry, in a slice that it reuses.
 func (l List) ListKeys() iter.Seq[[]Key] {
 	return func(yield func([]Key) bool) {
+		var keys []Key
 		for index := range l {
-			for keys := range l[index].listKeys() {
+			for d := (codec.Decoder{Input: l[index].Keys}); d.HasMore(); {
+				keys = readKeys(&d, keys)
 				if !yield(keys) {
 					return
 				}
@@ -118,7 +113,9 @@ func (b *Block) search(keys *KeySet) (entryCount int, hasMatch bool) {
 }
 
 func (b *Block) visitEntries(text []byte, index int, selected *KeySet, visit Visitor) error {
-	for keys := range b.listKeys() {
+	var keys []Key
+	for d := (codec.Decoder{Input: b.Keys}); d.HasMore(); {
+		keys = readKeys(&d, keys)
 		line, rest, isFound := bytes.Cut(text, []byte{'\n'})
 		if !isFound {
 			return fmt.Errorf("block %016x has fewer entries than keys: %w", b.Hash, codec.ErrMalformed)

@@ -12,9 +12,12 @@ import (
 func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
 	local := s.localizeHeader(outline)
 	reuseNodes(local, previous)
-	routes := make([]topology.Route, 0, outline.Routes.Len())
-	for route := range outline.Routes.Values() {
-		routes = append(routes, s.Find(route.ID).makeRoute(route, local))
+	routes := make([]topology.Route, outline.Routes.Len())
+	for placement := range s.Placements.Values() {
+		if placement.Tile != topology.StateTile {
+			index := outline.GetRouteIndex(placement.Tile)
+			routes[index] = placement.makeRoute(outline.Routes.At(index), local)
+		}
 	}
 	local.ReplaceAllRoutes(routes, new(s.Find(topology.StateTile).makeRoute(outline.StateRoute, local)))
 	return local

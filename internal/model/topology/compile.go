@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
@@ -161,21 +162,29 @@ func (t *Topology) buildNodes() {
 }
 
 func (t *Topology) buildRoutes() {
-	t.Routes = make([]Route, len(t.File.Tiles))
-	for index, tile := range t.File.Tiles {
+	// Sorting the routes themselves would take most of the time in which a node installs a generation.
+	tiles, order := t.File.Tiles, make([]int, len(t.File.Tiles))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int { return strings.Compare(tiles[a].Name, tiles[b].Name) })
+	t.Routes = make([]Route, len(tiles))
+	ranks := make([]int, len(tiles))
+	for rank, index := range order {
+		ranks[index] = rank
+		tile := &tiles[index]
 		node, revision := t.NodesByName[tile.Node], t.Lineage.Tiles[NewTileID(tile.Name)]
-		t.Routes[index] = Route{
+		t.Routes[rank] = Route{
 			ID: deriveID(NewTileID(tile.Name), revision), Tile: tile.Name, IdentityRevision: revision, MayReuseID: revision == 0 && t.Lineage.HasFormat2Removals,
-			Node: node, Replicas: append([]*Peer{node}, node.Backups...), Location: tile.Location, Labels: tile.Labels,
+			Node: node, Replicas: slices.Concat([]*Peer{node}, node.Backups), Location: tile.Location, Labels: tile.Labels,
 		}
 		if tile.Pinned {
-			t.Routes[index].PinnedNode = node.ID
+			t.Routes[rank].PinnedNode = node.ID
 		}
 	}
 	for index, name := range listSecondBackups(t.File) {
-		t.Routes[index].Replicas[BackupCount] = t.NodesByName[name]
+		t.Routes[ranks[index]].Replicas[BackupCount] = t.NodesByName[name]
 	}
-	slices.SortFunc(t.Routes, func(a, b Route) int { return cmp.Compare(a.Tile, b.Tile) })
 	t.RoutesByTile, t.RoutesByID = make(map[string]*Route, len(t.Routes)), make(map[cell.TileID]*Route, len(t.Routes))
 	for index := range t.Routes {
 		route := &t.Routes[index]

@@ -86,7 +86,10 @@ func (d *differ) addDeletion(format string, arguments ...any) {
 
 // listNames returns the keys of both maps in order.
 func listNames[Value any](previous, next map[string]Value) []string {
-	names := slices.AppendSeq(slices.Collect(maps.Keys(previous)), maps.Keys(next))
+	if len(previous)+len(next) == 0 {
+		return nil
+	}
+	names := slices.AppendSeq(slices.AppendSeq(make([]string, 0, len(previous)+len(next)), maps.Keys(previous)), maps.Keys(next))
 	slices.Sort(names)
 	return slices.Compact(names)
 }
@@ -164,18 +167,27 @@ func (d *differ) compareFields() {
 	}
 }
 
-// indexTileStrips returns the set of strip names of each tile.
+// indexTileStrips returns the set of strip names of each tile that has any.
 func (t *Topology) indexTileStrips() map[string]map[string]bool {
-	strips := make(map[string]map[string]bool, len(t.File.Tiles))
+	strips := map[string]map[string]bool{}
+	add := func(tile, strip string) {
+		if t.isStripIgnored(NewStripID(strip)) {
+			return
+		}
+		if strips[tile] == nil {
+			strips[tile] = map[string]bool{}
+		}
+		strips[tile][strip] = true
+	}
 	for _, tile := range t.File.Tiles {
-		strips[tile.Name] = map[string]bool{}
 		for _, name := range tile.PrivateStrips {
-			strips[tile.Name][name] = true
+			add(tile.Name, name)
 		}
 	}
 	for _, overlap := range t.File.Overlaps {
 		for _, strip := range overlap.Strips {
-			strips[overlap.Tiles[0]][strip.Name], strips[overlap.Tiles[1]][strip.Name] = true, true
+			add(overlap.Tiles[0], strip.Name)
+			add(overlap.Tiles[1], strip.Name)
 		}
 	}
 	return strips

@@ -181,8 +181,9 @@ func (l *Lineage) GetOwnerEpochOffset(overlap string) uint64 {
 // ListStripsByTile returns the names of each tile's strips, in order.
 func (t *Topology) ListStripsByTile() map[string][]string {
 	stripsByTile := make(map[string][]string, len(t.Routes))
-	for tile, strips := range t.indexTileStrips() {
-		stripsByTile[tile] = slices.Sorted(maps.Keys(strips))
+	strips := t.indexTileStrips()
+	for tile := range t.RoutesByTile {
+		stripsByTile[tile] = slices.Sorted(maps.Keys(strips[tile]))
 	}
 	return stripsByTile
 }

@@ -22,6 +22,9 @@ func (l *Local) GetRoute(tile cell.TileID) *Route {
 	return nil
 }
 
+// GetRouteIndex returns the index in Routes of a tile that it has.
+func (l *Local) GetRouteIndex(tile cell.TileID) int { return l.routeIndexesByID[tile] }
+
 // GetRouteByName returns the route of the tile with name, or nil.
 func (l *Local) GetRouteByName(name string) *Route {
 	if index, exists := l.routeIndexesByName[name]; exists {

@@ -149,10 +149,8 @@ func (v *validator) checkTiles() {
 		if tile.Location != nil && !isLocation(tile.Location) {
 			v.problems.add(subject, ".location", "location is %v, expected [longitude, latitude] within ±180 and ±90", tile.Location)
 		}
-		for _, name := range slices.Sorted(maps.Keys(tile.Labels)) {
-			if err := checkLabel(name, tile.Labels[name]); err != nil {
-				v.problems.add(subject, fmt.Sprintf(".labels[%.*q]", MaxNameBytes, name), "%v", err)
-			}
+		if len(tile.Labels) > 0 {
+			v.checkLabels(subject, tile.Labels)
 		}
 		for stripIndex, name := range tile.PrivateStrips {
 			if v.isStripIgnored(NewStripID(name)) {
@@ -161,6 +159,14 @@ func (v *validator) checkTiles() {
 			if _, err := v.declareStrip(name, index); err != nil {
 				v.problems.add(subject, fmt.Sprintf(".private_strips[%d]", stripIndex), "%v", err)
 			}
+		}
+	}
+}
+
+func (v *validator) checkLabels(subject entry, labels map[string]string) {
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		if err := checkLabel(name, labels[name]); err != nil {
+			v.problems.add(subject, fmt.Sprintf(".labels[%.*q]", MaxNameBytes, name), "%v", err)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
@@ -81,9 +80,8 @@ func (o *Owner) addGrant(grant *wire.Grant) {
 
 func (b *backup) requestConfirmation(o *Owner) {
 	c := b.contact
-	if c.minRequestTime = c.host.Clock.LastUniqueTime; !slices.Contains(c.confirming, o) {
-		c.confirming = append(c.confirming, o)
-	}
+	c.minRequestTime = c.host.Clock.LastUniqueTime
+	c.confirming.add(o)
 	c.markDirty()
 }
 
@@ -93,11 +91,10 @@ func (c *contact) updateConfirmations() {
 		return
 	}
 	// A callback may ask for another confirmation.
-	owners := c.confirming
-	c.confirming, c.confirmingTime = nil, c.grant.RequestTime
-	for _, o := range owners {
-		if o.updateConfirmations(); len(o.waiters) > 0 && !slices.Contains(c.confirming, o) {
-			c.confirming = append(c.confirming, o)
+	c.confirmingTime = c.grant.RequestTime
+	for _, o := range c.confirming.takeAll() {
+		if o.updateConfirmations(); len(o.waiters) > 0 {
+			c.confirming.add(o)
 		}
 	}
 }

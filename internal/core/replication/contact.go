@@ -53,7 +53,7 @@ type contact struct {
 	lastRequestTime, lastProbeTime uint64
 	// minRequestTime asks for a request above it. confirming lists the owners that wait for the answer.
 	minRequestTime uint64
-	confirming     []*Owner
+	confirming     ownerSet
 	// confirmingTime is that of the grant which they have last seen.
 	confirmingTime uint64
 	isDirty        bool

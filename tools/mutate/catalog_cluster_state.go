@@ -77,12 +77,12 @@ var clusterStateMutations = []mutation{
 		"TestRedundancyNeedsTheClusterState",
 	},
 	{
-		"drain-on-earlier-reports", "A drain completes on reports that precede it", controllerDirectory + "command.go",
+		"drain-on-earlier-reports", "A drain completes on reports that precede it", controllerDirectory + "drain.go",
 		"c.nodes[id].revision >= drainRevision", "true",
 		"TestDrainDoesNotCompleteOnEarlierReports",
 	},
 	{
-		"drain-counts-on-failed-voter", "A drain counts on a replica that failed before it began", controllerDirectory + "command.go",
+		"drain-counts-on-failed-voter", "A drain counts on a replica that failed before it began", controllerDirectory + "drain.go",
 		" && knowsOfDrain(voter.Node)", "",
 		"TestDrainDoesNotCountOnAMachineThatHasJustFailed",
 	},

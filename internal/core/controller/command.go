@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -103,16 +102,11 @@ func (c *Controller) Execute(command Command, done func(Progress, error)) {
 func (c *Controller) describe(command Command) (Progress, error) {
 	state := c.state
 	progress := Progress{Revision: state.Revision, Generation: state.Document.Generation, Activities: append(c.listRestoreActivities(), c.activities...), DrainedMachines: state.Drained, MoveCount: c.moveCount}
-	progress.PendingDrains, progress.UnhealthyNodes = map[string]int{}, map[string]string{}
+	progress.PendingDrains, progress.UnhealthyNodes = c.listPendingDrains(), map[string]string{}
 	progress.LostMachines = c.listLostMachines()
 	for _, node := range c.Host.Topology().Nodes {
 		if record := c.nodes[node.ID]; record != nil && record.Health != wire.Healthy && c.Clock.Now-record.receivedAt <= maxReportAge {
 			progress.UnhealthyNodes[node.Name] = record.Health.String()
-		}
-	}
-	for _, machine := range state.Drained {
-		if tileCount, detail := c.describeDrain(machine); detail != "" || c.Host.Topology().Revision != state.Revision {
-			progress.PendingDrains[machine] = tileCount
 		}
 	}
 	next, detail, err := c.examine(command)
@@ -176,71 +170,9 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 		next = c.state.BeginRevision()
 		next.Drained = drained
 	case command.Drain != "":
-		_, detail = c.describeDrain(name)
+		_, detail = c.describeDrain(name, c.state.Placements.Values())
 	}
 	return next, detail, nil
-}
-
-func (c *Controller) recordDrains() {
-	previous := c.drainRevisions
-	c.drainRevisions = map[string]uint64{}
-	for _, machine := range c.state.Drained {
-		c.drainRevisions[machine] = cmp.Or(previous[machine], c.state.Revision)
-	}
-}
-
-// describeDrain returns no detail once every tile with a replica in the machine or site with name has its owner elsewhere, and ready, healthy
-// voters on two machines that are not drained.
-func (c *Controller) describeDrain(name string) (tileCount int, detail string) {
-	nodes, ownedCount, neededCount := c.Host.Topology().NodesByID, 0, 0
-	isThere := func(id topology.NodeID) bool { return nodes[id] != nil && nodes[id].IsIn(name) }
-	subject := c.Host.Topology().DescribeDomain(name)
-	var drainRevision uint64
-	for _, machine := range c.Host.Topology().ListMachinesIn(name) {
-		drainRevision = max(drainRevision, c.drainRevisions[machine])
-	}
-	// Each running node reports when it learns of a drain.
-	knowsOfDrain := func(id topology.NodeID) bool { return c.nodes[id].revision >= drainRevision }
-	var exhaustedNode *topology.Peer
-	for placement := range c.state.Placements.Values() {
-		report := c.getCurrentReport(placement.Tile)
-		// An owner that did not know of the drain may have handed the tile to the machine after its report.
-		if report != nil && !knowsOfDrain(report.owner) && !isThere(report.owner) {
-			report = nil
-		}
-		var voters []*topology.Peer
-		mayVoteThere := slices.ContainsFunc(placement.Replicas, isThere) || placement.Added != 0
-		for index := 0; report != nil && index < len(report.Voters); index++ {
-			voter := report.Voters[index]
-			mayVoteThere = mayVoteThere || isThere(voter.Node)
-			// An owner calls a failed voter ready until the failure timeout, so the voter itself must have reported.
-			if voter.IsReady && nodes[voter.Node] != nil && c.isReportedHealthy(voter.Node) && knowsOfDrain(voter.Node) {
-				voters = append(voters, nodes[voter.Node])
-			}
-		}
-		switch isOwned := report != nil && isThere(report.owner); {
-		case !isOwned && (!mayVoteThere || quorum.CanCommitWithout(voters, c.Host.Topology().IsDrained)):
-		case placement.Tile == topology.StateTile:
-			detail = fmt.Sprintf("the cluster state still needs %s", subject)
-		case isOwned:
-			ownedCount++
-			for _, voter := range voters {
-				if !voter.IsIn(name) && (c.nodes[voter.ID].IsOwnerMemoryExhausted || slices.Contains(report.Memory.Lacking, voter.ID)) {
-					exhaustedNode = voter
-				}
-			}
-		default:
-			neededCount++
-		}
-	}
-	if ownedCount+neededCount == 0 {
-		return 0, detail
-	}
-	detail = fmt.Sprintf("%s still owns %d tiles, and %d others lack two ready, healthy replicas on machines that are not drained", subject, ownedCount, neededCount)
-	if exhaustedNode != nil {
-		detail += fmt.Sprintf("; node %q cannot take them within its memory limit", exhaustedNode.Name)
-	}
-	return ownedCount + neededCount, detail
 }
 
 func (c *Controller) isReportedHealthy(node topology.NodeID) bool {
@@ -252,7 +184,7 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 	if route == nil || node == nil {
 		return nil, "", fmt.Errorf("the tile or the node is %w", ErrUnknownName)
 	}
-	p, placement, report := c.newPlan(), c.state.Find(route.ID), c.getCurrentReport(route.ID)
+	p, placement, report := c.newNodePlan(), c.state.Find(route.ID), c.getCurrentReport(route.ID)
 	switch target := p.nodesByID[node.ID]; {
 	case report != nil && report.owner == node.ID && placement.Replicas[0] == node.ID && cmp.Or(placement.Goal, node.ID) == node.ID:
 		return nil, "", nil
@@ -286,7 +218,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	if change.BaseRevision != c.state.Document.Revision {
 		return nil, "", fmt.Errorf("%w: generation %d has been applied since this one was checked", ErrImpossible, c.state.Document.Generation)
 	}
-	p := c.newPlan()
+	p := c.newNodePlan()
 	var retiring []topology.NodeID
 	for _, node := range p.nodeList {
 		if !change.Nodes[node.ID] {

@@ -226,7 +226,11 @@ func (c *Controller) recordReport(node topology.NodeID, nonce uint64, report wir
 }
 
 func (c *Controller) planSoon() {
-	c.planTimer.SetNoLaterThan(c.Clock.Now + max(minPlanDelay, planDelayPerTile*time.Duration(c.state.Placements.Len())))
+	c.planTimer.SetNoLaterThan(c.Clock.Now + c.getPlanDelay())
+}
+
+func (c *Controller) getPlanDelay() time.Duration {
+	return max(minPlanDelay, planDelayPerTile*time.Duration(c.state.Placements.Len()))
 }
 
 func (c *Controller) getNodeRecord(node topology.NodeID) *nodeRecord {

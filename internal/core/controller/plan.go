@@ -21,10 +21,12 @@ const (
 	maxNodeCopyCount = 96
 	maxCopyCount     = 1024
 	// More silent machines than massFailureCount and massFailureFraction of all are a partition or a power cut,
-	// which is likely to end. The controller then builds at most maxMassFailureCopyCount replicas at once.
+	// which is likely to end. The controller then builds only as many replicas at once as give every tile a turn in
+	// massFailureRoundTime, but at least minMassFailureCopyCount: 16 for a city, and 625 for 20,000 tiles.
 	massFailureCount        = 2
 	massFailureFraction     = 0.05
-	maxMassFailureCopyCount = 16
+	minMassFailureCopyCount = 16
+	massFailureRoundTime    = 32 * time.Second
 	// minCapacity bounds the part of a busy share that is attributed to the nodes.
 	minCapacity = 0.25
 )
@@ -111,6 +113,7 @@ type plan struct {
 
 func (c *Controller) newPlan() *plan {
 	p := &plan{Controller: c, local: c.Host.Topology(), nodesByID: map[topology.NodeID]*nodeModel{}}
+	p.reported = make([]tileModel, 0, c.state.Placements.Len())
 	for placement := range c.state.Placements.Values() {
 		if known := c.tiles[placement.Tile]; known != nil && known.Revision < placement.AttemptRevision {
 			// It describes an earlier log of this name, whose owner epoch may exceed those of the present one.
@@ -142,6 +145,13 @@ func (c *Controller) newPlan() *plan {
 			owner.owned = append(owner.owned, tile)
 		}
 	}
+	return p
+}
+
+// newNodePlan returns a plan that knows the nodes and no tile. A command needs no more, and is examined 40 times a second.
+func (c *Controller) newNodePlan() *plan {
+	p := &plan{Controller: c, local: c.Host.Topology(), nodesByID: map[topology.NodeID]*nodeModel{}}
+	p.addNodes()
 	return p
 }
 
@@ -198,7 +208,15 @@ func (p *plan) isMassFailure() bool {
 
 // hasCopySlot reports whether the limits in all permit a new replica of tile. One that it is building has a slot.
 func (p *plan) hasCopySlot(tile tileModel) bool {
-	return tile.Added != 0 || p.copyCount < maxCopyCount && (p.copyCount < maxMassFailureCopyCount || !p.isMassFailure())
+	return tile.Added != 0 || p.copyCount < p.getCopyLimit()
+}
+
+func (p *plan) getCopyLimit() int {
+	if !p.isMassFailure() {
+		return maxCopyCount
+	}
+	count := int(time.Duration(p.state.Placements.Len()) * p.getPlanDelay() / massFailureRoundTime)
+	return min(max(count, minMassFailureCopyCount), maxCopyCount)
 }
 
 // editState returns the next revision.

@@ -206,6 +206,9 @@ func (p *plan) findFailedReplica(tile tileModel) (failed *nodeModel, since time.
 
 // retire moves one replica off a node that the next topology removes, and reports whether the tile has one.
 func (p *plan) retire(tile tileModel) bool {
+	if len(p.state.Retiring) == 0 {
+		return false
+	}
 	retiring := slices.DeleteFunc(slices.Clone(tile.Replicas), func(node topology.NodeID) bool { return !p.nodesByID[node].isRetiring })
 	if len(retiring) == 0 {
 		return false

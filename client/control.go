@@ -61,7 +61,7 @@ func (c *Client) findCurrentGeneration(ctx context.Context, allowsStale bool) (g
 	// The client may reach replicas of the cluster state that the surveyor does not.
 	for _, node := range status.Controller.GetReplicas() {
 		if address := c.router.table.Load().addressesByNode[node]; address != "" && slices.Contains(status.UnreachableNodes, node) {
-			topology, _ := c.router.requestTopology(ctx, address) // nil after an error
+			topology := c.router.requestTopology(ctx, address).topology // nil after an error
 			generation = max(generation, topology.GetGeneration())
 		}
 	}

@@ -295,9 +295,14 @@ func (n *fakeNode) getHistory(key string) (values []int64) {
 	return values
 }
 
-func (n *fakeNode) GetTopology(context.Context, *sheafv1.GetTopologyRequest) (topology *sheafv1.GetTopologyResponse, _ error) {
+func (n *fakeNode) GetTopology(_ context.Context, request *sheafv1.GetTopologyRequest) (topology *sheafv1.GetTopologyResponse, _ error) {
 	n.topologyRequestCount.Add(1)
 	n.update(func() { topology = n.topology })
+	if request.MaxTileCount != 0 && len(topology.Tiles) > int(request.MaxTileCount) {
+		topology = proto.CloneOf(topology)
+		topology.OmitsTiles = true
+		topology.Tiles = slices.DeleteFunc(topology.Tiles, func(tile *sheafv1.TileRoute) bool { return !slices.Contains(request.SelectedTiles, tile.Name) })
+	}
 	return topology, nil
 }
 

@@ -55,6 +55,7 @@ func (t *routeTable) hasNode(address string) bool { return t.nodeAddresses[addre
 
 type topologyReply struct {
 	address  string
+	request  *sheafv1.GetTopologyRequest
 	topology *sheafv1.GetTopologyResponse
 	err      error
 }
@@ -75,6 +76,7 @@ type router struct {
 	failureTimes sync.Map // address to time.Time
 	reachability routing.Reachability
 	fetches      singleflight.Group
+	selection    routeSelection
 	// adoptMutex orders the changes of table. upgradeMutex keeps the owner watches from fetching one generation each.
 	adoptMutex, upgradeMutex sync.Mutex
 	// nextRefreshTime is when requestRefresh acts again, in nanoseconds since startTime.
@@ -98,9 +100,12 @@ func newRouter(client *Client) *router {
 }
 
 // resolveTile returns the tile's route. It refreshes the routes for an unknown tile, which a new generation
-// may have added, several times since a node may lag.
+// may have added or a large cluster has omitted, several times since a node may lag.
 func (r *router) resolveTile(ctx context.Context, tile string) (*route, error) {
 	route := r.table.Load().routesByTile[tile]
+	if route == nil {
+		defer r.selection.addWaiter(tile)()
+	}
 	for refreshCount := 0; route == nil; refreshCount++ {
 		var unconfirmed error
 		if refreshCount == refreshSampleSize {
@@ -108,7 +113,7 @@ func (r *router) resolveTile(ctx context.Context, tile string) (*route, error) {
 				return nil, newCodedError(connect.CodeNotFound, "tile %q is not in the topology", tile)
 			}
 		}
-		err := r.refresh(ctx)
+		err := r.refreshForNewRoute(ctx)
 		if route = r.table.Load().routesByTile[tile]; route == nil && cmp.Or(err, unconfirmed) != nil {
 			return nil, fmt.Errorf("tile %q has no route: %w", tile, cmp.Or(err, unconfirmed))
 		}
@@ -196,16 +201,13 @@ func (r *router) fetchTopology(ctx context.Context, candidates []string) (source
 	var failures []error
 	for askedCount := 0; len(failures) < len(candidates); {
 		if askedCount < len(candidates) {
-			go func(address string) {
-				topology, err := r.requestTopology(ctx, address)
-				replies <- topologyReply{address, topology, err}
-			}(candidates[askedCount])
+			go func(address string) { replies <- r.requestTopology(ctx, address) }(candidates[askedCount])
 			askedCount++
 		}
 		select {
 		case reply := <-replies:
 			if reply.err == nil {
-				r.adoptTopology(reply.address, reply.topology)
+				r.adoptTopology(reply)
 				r.latestReply.Store(&reply)
 				return reply.address, nil
 			}
@@ -220,19 +222,20 @@ func (r *router) fetchTopology(ctx context.Context, candidates []string) (source
 }
 
 // requestTopology asks one address. Without Config.ClusterID, the first response decides which cluster the client belongs to.
-func (r *router) requestTopology(ctx context.Context, address string) (*sheafv1.GetTopologyResponse, error) {
+func (r *router) requestTopology(ctx context.Context, address string) topologyReply {
+	request := r.selection.buildRequest(r.table.Load())
 	topology, err := callWithTimeout(ctx, r.config.ResponseTimeout, func(ctx context.Context) (*sheafv1.GetTopologyResponse, error) {
-		return r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
+		return r.client.Service(address).GetTopology(ctx, request)
 	})
 	if err != nil {
-		return nil, err
+		return topologyReply{address: address, err: err}
 	}
 	clusterID := url.PathEscape(topology.ClusterId)
 	r.client.transport.clusterID.CompareAndSwap(nil, &clusterID)
 	if err := r.client.transport.checkCluster(clusterID); err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
+		return topologyReply{address: address, err: connect.NewError(connect.CodeUnavailable, err)}
 	}
-	return topology, nil
+	return topologyReply{address: address, request: request, topology: topology}
 }
 
 // isOutdated reports whether topology is of another generation than current, and precedes it.
@@ -241,7 +244,8 @@ func isOutdated(topology, current *sheafv1.GetTopologyResponse) bool {
 		cmp.Or(cmp.Compare(topology.Revision, current.GetRevision()), cmp.Compare(topology.Generation, current.GetGeneration())) < 0
 }
 
-func (r *router) adoptTopology(source string, topology *sheafv1.GetTopologyResponse) {
+func (r *router) adoptTopology(reply topologyReply) {
+	source, topology := reply.address, reply.topology
 	r.adoptMutex.Lock()
 	defer r.adoptMutex.Unlock()
 	current := r.table.Load()
@@ -271,7 +275,7 @@ func (r *router) adoptTopology(source string, topology *sheafv1.GetTopologyRespo
 	}
 	// A tile that the response lacks keeps its route: Config.Routes may be of a later generation, and a writer holds on to it.
 	for tile, route := range table.routesByTile {
-		if !isListed[tile] {
+		if !isListed[tile] && (!topology.OmitsTiles || slices.Contains(reply.request.SelectedTiles, tile)) {
 			route.applyRemoval(source)
 		}
 	}
@@ -299,8 +303,8 @@ func (r *router) fetchGeneration(address string, generation uint64, tiles []*she
 	r.upgradeMutex.Lock()
 	defer r.upgradeMutex.Unlock()
 	if generation > r.table.Load().topology.GetGeneration() {
-		if topology, err := r.requestTopology(r.ctx, address); err == nil {
-			r.adoptTopology(address, topology)
+		if reply := r.requestTopology(r.ctx, address); reply.err == nil {
+			r.adoptTopology(reply)
 		} else {
 			r.requestRefresh()
 		}

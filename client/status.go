@@ -13,8 +13,22 @@ import (
 const surveyTimeoutFactor = 8
 
 // GetTopology returns the latest topology that the client has fetched, and asks a node only if it has
-// none. Its placements and owners may have changed since. The caller must not modify the result.
+// none with all tiles. Its placements and owners may have changed since. The caller must not modify the result.
 func (c *Client) GetTopology(ctx context.Context) (*sheafv1.GetTopologyResponse, error) {
+	c.router.selection.selectAll()
+	topology, err := c.GetTopologyOutline(ctx)
+	// A refresh may join one that has selected tiles.
+	for err == nil && topology.OmitsTiles {
+		if err := c.router.refresh(ctx); err != nil {
+			return nil, err
+		}
+		topology = c.router.latestReply.Load().topology
+	}
+	return topology, err
+}
+
+// GetTopologyOutline is GetTopology for a caller that needs no tile and no overlap. In a large cluster it costs far less.
+func (c *Client) GetTopologyOutline(ctx context.Context) (*sheafv1.GetTopologyResponse, error) {
 	if c.router.table.Load().topology == nil {
 		if err := c.router.refresh(ctx); err != nil {
 			return nil, err

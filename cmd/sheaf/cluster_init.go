@@ -40,7 +40,7 @@ func newInitCommand() *cobra.Command {
 
 // initCluster first asks on the client ports, where a cluster also answers that does not know the called node.
 func initCluster(ctx context.Context, store *client.Client, output io.Writer) error {
-	routing, err := store.GetTopology(ctx)
+	routing, err := store.GetTopologyOutline(ctx)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ func newPutCommand() *cobra.Command {
 		Args: checkArgumentCount(5),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runWrite(command, arguments, func(store *client.Client, write *sheafv1.Write) error {
-				routing, err := store.GetTopology(command.Context())
+				routing, err := store.GetTopologyOutline(command.Context())
 				if err == nil {
 					write.Value, err = parseFieldValue(routing, write.Field, arguments[4])
 				}

@@ -41,7 +41,7 @@ func getDomainKind(routing *sheafv1.GetTopologyResponse, name string) string {
 
 // describeDomain names the argument of a command that has succeeded, so a failure to get the topology is no error.
 func (r *controlRun) describeDomain() string {
-	routing, _ := r.store.GetTopology(r.ctx)
+	routing, _ := r.store.GetTopologyOutline(r.ctx)
 	return fmt.Sprintf("%s %q", getDomainKind(routing, r.arguments[0]), r.arguments[0])
 }
 

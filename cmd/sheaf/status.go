@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
@@ -26,9 +28,11 @@ const (
 	// may be paused at all times, and a survey ends as soon as the last one has answered.
 	waitRoundTimeout = time.Second
 	// A survey starts a round on every overlap at once, and the nodes may share a few busy cores. The last round
-	// therefore gets roundTimeoutPerOverlap for each overlap, which is 4 s for a city (journal/cluster-status.md).
+	// therefore gets roundTimeoutPerOverlap for each overlap of a host, which is 4 s for a city on one (journal/cluster-status.md).
 	roundTimeoutPerOverlap = 100 * time.Microsecond
 	maxRoundTimeout        = 10 * time.Second
+	// maxHostImbalance is the ratio of the busiest host's overlaps to the mean that this allows for.
+	maxHostImbalance = 4
 	// waitProgressInterval spaces the progress lines of --wait.
 	waitProgressInterval = 2 * time.Second
 )
@@ -170,7 +174,7 @@ func (s *statusSurvey) run(ctx context.Context) (status *sheafv1.GetClusterStatu
 		return nil, err
 	}
 	if machine != "" {
-		routing, err := s.store.GetTopology(ctx)
+		routing, err := s.store.GetTopologyOutline(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -200,12 +204,28 @@ func (s *statusSurvey) fetchStatus(ctx context.Context, request *sheafv1.GetClus
 	if err != nil || status.UnsettledOverlapCount == 0 && status.RedundancyRestored {
 		return status, err
 	}
-	timeout := min(time.Duration(status.OverlapCount)*roundTimeoutPerOverlap, maxRoundTimeout)
+	routing, err := s.store.GetTopologyOutline(ctx)
+	if err != nil {
+		return nil, err
+	}
+	timeout := min(time.Duration(estimateHostOverlapCount(routing, status))*roundTimeoutPerOverlap, maxRoundTimeout)
 	if timeoutMs := uint32(timeout.Milliseconds()); timeout > survey.DefaultTimeout && timeoutMs > request.TimeoutMs {
 		s.scaledTimeoutMs, request.TimeoutMs = timeoutMs, timeoutMs
 		return s.store.GetClusterStatus(ctx, request)
 	}
 	return status, nil
+}
+
+// estimateHostOverlapCount returns the number of overlaps that the busiest host may have. It counts hosts by their addresses,
+// since the machines of a test cluster share one.
+func estimateHostOverlapCount(routing *sheafv1.GetTopologyResponse, status *sheafv1.GetClusterStatusResponse) int {
+	hosts := map[string]bool{}
+	for _, node := range routing.Nodes {
+		if host, _, err := net.SplitHostPort(node.ClientAddress); err == nil && !topology.IsLoopbackAddress(node.ClientAddress) {
+			hosts[host] = true
+		}
+	}
+	return maxHostImbalance * int(status.OverlapCount) / max(len(hosts), maxHostImbalance)
 }
 
 // checkSettled is the condition of --wait alone.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -23,11 +24,11 @@ import (
 
 var mergeRuleNames = map[cell.MergeRule]string{cell.MergeLatest: "latest", cell.MergeMin: "min", cell.MergeMax: "max"}
 
-func (s *Server) handleGetTopology(ctx context.Context, _ *sheafv1.GetTopologyRequest) (*codec.Message, error) {
+func (s *Server) handleGetTopology(ctx context.Context, request *sheafv1.GetTopologyRequest) (*codec.Message, error) {
 	if s.security != nil && s.requiresAdminToken() {
 		getCall(ctx).writer.Header().Set(sheafv1.AdminRoleHeader, "required")
 	}
-	response, err := s.getTopologyResponse()
+	response, err := s.getTopologyResponse(request)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +45,10 @@ type topologyCache struct {
 	changeCount uint64
 }
 
-func (s *Server) getTopologyResponse() (*codec.Message, error) {
+func (s *Server) getTopologyResponse(request *sheafv1.GetTopologyRequest) (*codec.Message, error) {
+	if local := s.owners.Topology(); request.MaxTileCount != 0 && int64(local.Routes.Len()) > int64(request.MaxTileCount) {
+		return s.encodeSelectedRoutes(local, request.SelectedTiles)
+	}
 	cache := &s.topologyCache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -58,22 +62,43 @@ func (s *Server) getTopologyResponse() (*codec.Message, error) {
 	return cache.response, nil
 }
 
-func (s *Server) encodeTopology() (*codec.Message, error) {
-	local := s.owners.Topology()
+// convertOutline returns a response without tiles and overlaps.
+func (s *Server) convertOutline(local *topology.Local) *sheafv1.GetTopologyResponse {
 	response := &sheafv1.GetTopologyResponse{ClusterId: local.ClusterID, Generation: local.Generation, Revision: local.Revision, Node: local.Self.Name}
-	response.TopologyDigest, response.FailureTimeoutMs = survey.ComputeTopologyDigest(local), uint32(s.failureTimeout.Milliseconds())
+	response.TopologyDigest, response.FailureTimeoutMs = s.surveyor.GetTopologyDigest(local), uint32(s.failureTimeout.Milliseconds())
 	for _, peer := range local.Nodes {
 		response.Nodes = append(response.Nodes, &sheafv1.NodeRoute{
 			Name: peer.Name, Machine: peer.Machine, Site: peer.Site, ClientAddress: peer.ClientAddress, Backups: survey.ListNames(peer.Backups),
 		})
 	}
-	for route := range local.Routes.Values() {
-		tile, owner := convertPlacement(route), owners.Convert(route.Tile, s.owners.GetOwnership(route))
-		tile.Location, tile.Labels, tile.Owner, tile.Epoch = route.Location, route.Labels, owner.Node, owner.Epoch
-		response.Tiles = append(response.Tiles, tile)
-	}
 	for _, field := range local.Fields {
 		response.Fields = append(response.Fields, convertField(field))
+	}
+	return response
+}
+
+func (s *Server) convertRoute(route *topology.Route) *sheafv1.TileRoute {
+	tile, owner := convertPlacement(route), owners.Convert(route.Tile, s.owners.GetOwnership(route))
+	tile.Location, tile.Labels, tile.Owner, tile.Epoch = route.Location, route.Labels, owner.Node, owner.Epoch
+	return tile
+}
+
+func (s *Server) encodeSelectedRoutes(local *topology.Local, names []string) (*codec.Message, error) {
+	response := s.convertOutline(local)
+	response.OmitsTiles = true
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if route := local.GetRouteByName(name); route != nil {
+			response.Tiles = append(response.Tiles, s.convertRoute(route))
+		}
+	}
+	return encodeTopologyResponse(response)
+}
+
+func (s *Server) encodeTopology() (*codec.Message, error) {
+	local := s.owners.Topology()
+	response := s.convertOutline(local)
+	for route := range local.Routes.Values() {
+		response.Tiles = append(response.Tiles, s.convertRoute(route))
 	}
 	for _, tile := range local.Tiles {
 		for _, overlap := range tile.Overlaps {
@@ -85,6 +110,10 @@ func (s *Server) encodeTopology() (*codec.Message, error) {
 			})
 		}
 	}
+	return encodeTopologyResponse(response)
+}
+
+func encodeTopologyResponse(response *sheafv1.GetTopologyResponse) (*codec.Message, error) {
 	data, err := proto.Marshal(response)
 	return &codec.Message{Prototype: (*sheafv1.GetTopologyResponse)(nil), Data: data}, err
 }

@@ -2245,7 +2245,11 @@ func (x *ReadClockResponse) GetClockMs() uint64 {
 }
 
 type GetTopologyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless 0, a cluster with more tiles than this lists only selected_tiles, and no overlap. See omits_tiles.
+	MaxTileCount uint32 `protobuf:"varint,140,opt,name=max_tile_count,json=maxTileCount,proto3" json:"max_tile_count,omitempty"`
+	// Names that the topology lacks are ignored.
+	SelectedTiles []string `protobuf:"bytes,141,rep,name=selected_tiles,json=selectedTiles,proto3" json:"selected_tiles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2278,6 +2282,20 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
 	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetTopologyRequest) GetMaxTileCount() uint32 {
+	if x != nil {
+		return x.MaxTileCount
+	}
+	return 0
+}
+
+func (x *GetTopologyRequest) GetSelectedTiles() []string {
+	if x != nil {
+		return x.SelectedTiles
+	}
+	return nil
 }
 
 type NodeRoute struct {
@@ -4338,8 +4356,10 @@ type GetTopologyResponse struct {
 	Revision uint64 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
 	// A hash of the cluster's ID, generation, nodes, tiles and number of overlaps. Placements do not change it.
 	TopologyDigest uint64 `protobuf:"fixed64,30,opt,name=topology_digest,json=topologyDigest,proto3" json:"topology_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cluster has more tiles than the request's max_tile_count.
+	OmitsTiles    bool `protobuf:"varint,140,opt,name=omits_tiles,json=omitsTiles,proto3" json:"omits_tiles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTopologyResponse) Reset() {
@@ -4440,6 +4460,13 @@ func (x *GetTopologyResponse) GetTopologyDigest() uint64 {
 		return x.TopologyDigest
 	}
 	return 0
+}
+
+func (x *GetTopologyResponse) GetOmitsTiles() bool {
+	if x != nil {
+		return x.OmitsTiles
+	}
+	return false
 }
 
 type GetNodeStatusRequest struct {
@@ -6359,8 +6386,10 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x11ReadClockResponse\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x04R\tprocessId\x12\x19\n" +
-	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\"\x14\n" +
-	"\x12GetTopologyRequest\"\x8e\x01\n" +
+	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\"c\n" +
+	"\x12GetTopologyRequest\x12%\n" +
+	"\x0emax_tile_count\x18\x8c\x01 \x01(\rR\fmaxTileCount\x12&\n" +
+	"\x0eselected_tiles\x18\x8d\x01 \x03(\tR\rselectedTiles\"\x8e\x01\n" +
 	"\tNodeRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12%\n" +
@@ -6521,7 +6550,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04maps\x18\x03 \x03(\v2\x18.sheaf.v1.RestrictionMapR\x04maps\">\n" +
 	"\x0eRestrictionMap\x12\x14\n" +
 	"\x05scale\x18\x01 \x01(\x11R\x05scale\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x12R\x06offset\"\x98\x03\n" +
+	"\x06offset\x18\x02 \x01(\x12R\x06offset\"\xba\x03\n" +
 	"\x13GetTopologyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -6535,7 +6564,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\boverlaps\x18\a \x03(\v2\x16.sheaf.v1.OverlapRouteR\boverlaps\x12,\n" +
 	"\x12failure_timeout_ms\x18\x0f \x01(\rR\x10failureTimeoutMs\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\x04R\brevision\x12'\n" +
-	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\"\x16\n" +
+	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12 \n" +
+	"\vomits_tiles\x18\x8c\x01 \x01(\bR\n" +
+	"omitsTiles\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xab\x01\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +

@@ -56,9 +56,10 @@ func (l List[E]) Clone() List[E] { return List[E]{slices.Clone(l.pages), l.lengt
 
 // Set replaces the element at index, in a list from NewList or Clone that is not shared yet.
 func (l List[E]) Set(index int, element E) {
-	elements := slices.Clone(l.pages[index/pageSize].elements)
-	elements[index%pageSize] = element
-	l.pages[index/pageSize] = newPage(elements)
+	previous := l.pages[index/pageSize]
+	next := &page[E]{slices.Clone(previous.elements), max(previous.maxRevision, element.GetRevision())}
+	next.elements[index%pageSize] = element
+	l.pages[index/pageSize] = next
 }
 
 // Values yields the elements in order.

@@ -106,7 +106,6 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		TileCount:             uint32(local.Routes.Len()),
 		FailoverCount:         report.FailoverCount,
 		HandoverCount:         report.HandoverCount,
-		TopologyDigest:        ComputeTopologyDigest(local),
 		Identity:              topology.FormatIdentity(local.Origin),
 		Revision:              local.Revision,
 		LowestRevision:        report.GetLowestRevision(),

@@ -11,12 +11,11 @@ package survey
 
 import (
 	"context"
-	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -50,7 +49,8 @@ type Surveyor struct {
 	surveyNode  NodeFunction
 	client      sheafv1connect.SurveyServiceClient
 	// activeCalls has a semaphore for each value of wave.isLong.
-	activeCalls map[bool]*semaphore.Weighted
+	activeCalls  map[bool]*semaphore.Weighted
+	cachedDigest atomic.Pointer[cachedDigest]
 
 	mutex        sync.Mutex
 	passiveWaves map[passiveKey]*passiveWave
@@ -75,19 +75,6 @@ func NewSurveyor(getTopology func() *topology.Local, surveyNode NodeFunction, pe
 		activeCalls:  map[bool]*semaphore.Weighted{false: semaphore.NewWeighted(maxActiveCallCount), true: semaphore.NewWeighted(maxActiveCallCount)},
 		passiveWaves: make(map[passiveKey]*passiveWave),
 	}
-}
-
-// ComputeTopologyDigest returns the topology_digest of the API.
-func ComputeTopologyDigest(local *topology.Local) uint64 {
-	hasher := xxh3.New()
-	fmt.Fprintln(hasher, local.ClusterID, local.Generation, local.OverlapCount)
-	for _, peer := range local.Nodes {
-		fmt.Fprintln(hasher, peer.Name, peer.Machine)
-	}
-	for route := range local.Routes.Values() {
-		fmt.Fprintln(hasher, route.Tile, route.Location)
-	}
-	return hasher.Sum64()
 }
 
 func resolveTimeout(options *sheafv1.GetClusterStatusRequest) (time.Duration, error) {
@@ -127,6 +114,7 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 		return nil, ctx.Err()
 	}
 	response := result.createStatus(options)
+	response.TopologyDigest = s.GetTopologyDigest(local)
 	response.Settled = isSettled
 	return response, nil
 }
@@ -182,6 +170,7 @@ func (w *wave) joinPassiveWave(ctx context.Context, options *sheafv1.GetClusterS
 		w.mutex.Unlock()
 		expiry := time.After(minPassiveInterval)
 		shared.response = w.surveyCluster(ctx).createStatus(options)
+		shared.response.TopologyDigest = w.GetTopologyDigest(w.local)
 		close(shared.isDone)
 		<-expiry
 		w.mutex.Lock()

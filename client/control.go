@@ -1,14 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/klauspost/compress/gzip"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
@@ -86,6 +84,16 @@ type ApplyOptions struct {
 // Like MoveTile, Drain and Undrain, it is idempotent, follows a change of controller, and fails with unavailable
 // after RetryTimeout without one. The command may then still take effect.
 func (c *Client) ApplyTopology(ctx context.Context, file []byte, options ApplyOptions, onProgress func(*sheafv1.ApplyTopologyResponse)) error {
+	if patched := c.makePatch(ctx, file); patched != nil {
+		// The controller may have other blocks than the node that listed them. The lines in an error also need the whole file.
+		if err := c.sendTopology(ctx, patched, options, onProgress); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			return err
+		}
+	}
+	return c.sendTopology(ctx, file, options, onProgress)
+}
+
+func (c *Client) sendTopology(ctx context.Context, file []byte, options ApplyOptions, onProgress func(*sheafv1.ApplyTopologyResponse)) error {
 	file = compressLargeFile(file)
 	request, hasDifference := &sheafv1.ApplyTopologyRequest{File: file, DryRun: options.DryRun, DeleteData: options.DeleteData, AbandonWrites: options.AbandonWrites, Revert: options.Revert}, false
 	err := runCommand(ctx, c, sheafv1connect.SheafServiceClient.ApplyTopology, request, func(response *sheafv1.ApplyTopologyResponse) {
@@ -101,21 +109,6 @@ func (c *Client) ApplyTopology(ctx context.Context, file []byte, options ApplyOp
 		_ = c.router.refresh(ctx) // After a failure, the owner watches or the next unknown tile cause another.
 	}
 	return err
-}
-
-// maxPlainFileBytes is just below a node's limit on the request. The previous release reads only plain files.
-const maxPlainFileBytes = 48<<20 - 1<<10
-
-func compressLargeFile(file []byte) []byte {
-	if len(file) <= maxPlainFileBytes {
-		return file
-	}
-	// The level is valid, and a bytes.Buffer never fails.
-	var compressed bytes.Buffer
-	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
-	_, _ = writer.Write(file)
-	_ = writer.Close()
-	return compressed.Bytes()
 }
 
 // MoveTile makes node the preferred owner of tile, and returns once it owns it. onProgress may be nil.

@@ -28,7 +28,7 @@ func (s *Server) handleGetTopology(ctx context.Context, request *sheafv1.GetTopo
 	if s.security != nil && s.requiresAdminToken() {
 		getCall(ctx).writer.Header().Set(sheafv1.AdminRoleHeader, "required")
 	}
-	response, err := s.getTopologyResponse(request)
+	response, err := s.getTopologyResponse(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -45,9 +45,9 @@ type topologyCache struct {
 	changeCount uint64
 }
 
-func (s *Server) getTopologyResponse(request *sheafv1.GetTopologyRequest) (*codec.Message, error) {
+func (s *Server) getTopologyResponse(ctx context.Context, request *sheafv1.GetTopologyRequest) (*codec.Message, error) {
 	if local := s.owners.Topology(); request.MaxTileCount != 0 && int64(local.Routes.Len()) > int64(request.MaxTileCount) {
-		return s.encodeSelectedRoutes(local, request.SelectedTiles)
+		return s.encodeSelectedRoutes(ctx, local, request)
 	}
 	cache := &s.topologyCache
 	cache.mutex.Lock()
@@ -83,10 +83,17 @@ func (s *Server) convertRoute(route *topology.Route) *sheafv1.TileRoute {
 	return tile
 }
 
-func (s *Server) encodeSelectedRoutes(local *topology.Local, names []string) (*codec.Message, error) {
+func (s *Server) encodeSelectedRoutes(ctx context.Context, local *topology.Local, request *sheafv1.GetTopologyRequest) (*codec.Message, error) {
 	response := s.convertOutline(local)
 	response.OmitsTiles = true
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+	if request.IncludeBlockHashes {
+		state, err := s.getClusterState(ctx)
+		if err != nil {
+			return nil, err
+		}
+		response.BlockHashes = state.Document.Indexed.ListBlockHashes()
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(request.SelectedTiles))) {
 		if route := local.GetRouteByName(name); route != nil {
 			response.Tiles = append(response.Tiles, s.convertRoute(route))
 		}

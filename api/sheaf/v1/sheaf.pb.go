@@ -2250,8 +2250,10 @@ type GetTopologyRequest struct {
 	MaxTileCount uint32 `protobuf:"varint,140,opt,name=max_tile_count,json=maxTileCount,proto3" json:"max_tile_count,omitempty"`
 	// Names that the topology lacks are ignored.
 	SelectedTiles []string `protobuf:"bytes,141,rep,name=selected_tiles,json=selectedTiles,proto3" json:"selected_tiles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Adds block_hashes if the response omits tiles.
+	IncludeBlockHashes bool `protobuf:"varint,142,opt,name=include_block_hashes,json=includeBlockHashes,proto3" json:"include_block_hashes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetTopologyRequest) Reset() {
@@ -2296,6 +2298,13 @@ func (x *GetTopologyRequest) GetSelectedTiles() []string {
 		return x.SelectedTiles
 	}
 	return nil
+}
+
+func (x *GetTopologyRequest) GetIncludeBlockHashes() bool {
+	if x != nil {
+		return x.IncludeBlockHashes
+	}
+	return false
 }
 
 type NodeRoute struct {
@@ -3258,7 +3267,7 @@ func (x *CommandProgress) GetRevision() uint64 {
 
 type ApplyTopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A topology file in JSON.
+	// A topology file in JSON. It may be compressed with gzip, and must be above 48 MiB.
 	File []byte `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	// Only lists the changes.
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -4357,7 +4366,9 @@ type GetTopologyResponse struct {
 	// A hash of the cluster's ID, generation, nodes, tiles and number of overlaps. Placements do not change it.
 	TopologyDigest uint64 `protobuf:"fixed64,30,opt,name=topology_digest,json=topologyDigest,proto3" json:"topology_digest,omitempty"`
 	// The cluster has more tiles than the request's max_tile_count.
-	OmitsTiles    bool `protobuf:"varint,140,opt,name=omits_tiles,json=omitsTiles,proto3" json:"omits_tiles,omitempty"`
+	OmitsTiles bool `protobuf:"varint,140,opt,name=omits_tiles,json=omitsTiles,proto3" json:"omits_tiles,omitempty"`
+	// The blocks in which the node stores the overlaps. A file for ApplyTopology may name them in place of their overlaps.
+	BlockHashes   []uint64 `protobuf:"fixed64,141,rep,packed,name=block_hashes,json=blockHashes,proto3" json:"block_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4467,6 +4478,13 @@ func (x *GetTopologyResponse) GetOmitsTiles() bool {
 		return x.OmitsTiles
 	}
 	return false
+}
+
+func (x *GetTopologyResponse) GetBlockHashes() []uint64 {
+	if x != nil {
+		return x.BlockHashes
+	}
+	return nil
 }
 
 type GetNodeStatusRequest struct {
@@ -6386,10 +6404,11 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x11ReadClockResponse\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x04R\tprocessId\x12\x19\n" +
-	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\"c\n" +
+	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\"\x96\x01\n" +
 	"\x12GetTopologyRequest\x12%\n" +
 	"\x0emax_tile_count\x18\x8c\x01 \x01(\rR\fmaxTileCount\x12&\n" +
-	"\x0eselected_tiles\x18\x8d\x01 \x03(\tR\rselectedTiles\"\x8e\x01\n" +
+	"\x0eselected_tiles\x18\x8d\x01 \x03(\tR\rselectedTiles\x121\n" +
+	"\x14include_block_hashes\x18\x8e\x01 \x01(\bR\x12includeBlockHashes\"\x8e\x01\n" +
 	"\tNodeRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12%\n" +
@@ -6550,7 +6569,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04maps\x18\x03 \x03(\v2\x18.sheaf.v1.RestrictionMapR\x04maps\">\n" +
 	"\x0eRestrictionMap\x12\x14\n" +
 	"\x05scale\x18\x01 \x01(\x11R\x05scale\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x12R\x06offset\"\xba\x03\n" +
+	"\x06offset\x18\x02 \x01(\x12R\x06offset\"\xde\x03\n" +
 	"\x13GetTopologyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -6566,7 +6585,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\brevision\x18\x10 \x01(\x04R\brevision\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12 \n" +
 	"\vomits_tiles\x18\x8c\x01 \x01(\bR\n" +
-	"omitsTiles\"\x16\n" +
+	"omitsTiles\x12\"\n" +
+	"\fblock_hashes\x18\x8d\x01 \x03(\x06R\vblockHashes\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xab\x01\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +

@@ -14,9 +14,10 @@ type compiledState struct {
 	endedStrips map[*topology.LocalStrip]bool
 }
 
-// compileState visits every tile, so it runs outside the event loop. previous is the node's present topology.
-func compileState(state *clusterstate.State, previous *topology.Local) (compiled compiledState, err error) {
-	outline, err := state.Document.LocalizeOutline(previous.Self.Name)
+// compileState visits every tile, so it runs outside the event loop. previous is the node's present topology, and
+// previousState its state or nil.
+func compileState(state, previousState *clusterstate.State, previous *topology.Local) (compiled compiledState, err error) {
+	outline, err := state.UpdateOutline(previousState, previous)
 	if err != nil {
 		return compiled, err
 	}

@@ -72,7 +72,7 @@ func (i *Installer) Replay(delta []byte) (err error) {
 
 // Load installs the replayed state, with all definitions, before the node starts.
 func (i *Installer) Load() error {
-	compiled, err := compileState(i.State, i.Local)
+	compiled, err := compileState(i.State, nil, i.Local)
 	if err != nil {
 		return err
 	}
@@ -103,9 +103,9 @@ func (i *Installer) Offer(state *clusterstate.State) {
 }
 
 func (i *Installer) compileOutline(state *clusterstate.State) {
-	previous := i.Local
+	previousState, previous := i.State, i.Local
 	i.node.RunTask(func() func() {
-		compiled, err := compileState(state, previous)
+		compiled, err := compileState(state, previousState, previous)
 		var finish func()
 		finish = func() {
 			switch latest := i.offered; {

@@ -1,7 +1,7 @@
 // Package blocks stores a long list of text entries so that a reader decodes only the entries that it needs, and an edit
 // changes only the blocks around it.
 //
-// An entry ends its block if its own hash is a multiple of meanEntryCount. The boundaries therefore depend on the content and
+// An entry ends its block if its own hash is a multiple of 64; see package patch. The boundaries therefore depend on the content and
 // not on positions, and two lists that differ in one entry share all blocks but one or two. A block is identified by the hash
 // of its text.
 //
@@ -129,6 +129,15 @@ func (b *Block) visitEntries(text []byte, index int, selected *KeySet, visit Vis
 		index++
 	}
 	return nil
+}
+
+// CountEntries returns the length of the list.
+func (l List) CountEntries() (count int) {
+	for index := range l {
+		entryCount, _ := l[index].search(nil)
+		count += entryCount
+	}
+	return count
 }
 
 // HasContentOf reports whether both lists have the same blocks.

@@ -2,32 +2,17 @@ package blocks
 
 import (
 	"bytes"
+	"fmt"
 
-	"github.com/zeebo/xxh3"
+	"github.com/sarnhold-transit/sheafstore/internal/model/patch"
 )
-
-const (
-	// meanEntryCount trades the size of an edit, about 5 kB of overlaps, against the compression.
-	meanEntryCount = 64
-	// maxBlockBytes ends a block of large entries early.
-	maxBlockBytes = 64 << 10
-)
-
-// openBlock is the text of a block that has not ended yet.
-type openBlock []byte
-
-// add reports whether the block ends after the entry.
-func (b *openBlock) add(text []byte) (hasEnded bool) {
-	*b = append(append(*b, text...), '\n')
-	return xxh3.Hash(text)%meanEntryCount == 0 || len(*b) >= maxBlockBytes
-}
 
 // Builder makes a list that shares its equal blocks with an earlier one.
 type Builder struct {
 	previous        List
 	previousIndexes map[uint64]int
 	list            List
-	text            openBlock
+	text            patch.BlockText
 	keys            []byte
 }
 
@@ -39,13 +24,13 @@ func NewBuilder(previous List) *Builder {
 // Add appends entry. It does not retain it.
 func (b *Builder) Add(entry Entry) {
 	b.keys = appendKeys(b.keys, entry.Keys)
-	if b.text.add(entry.Text) {
+	if b.text.Add(entry.Text) {
 		b.endBlock()
 	}
 }
 
 func (b *Builder) endBlock() {
-	hash := xxh3.Hash(b.text)
+	hash := b.text.ComputeHash()
 	if index, isKnown := b.previousIndexes[hash]; isKnown {
 		b.list = append(b.list, b.previous[index])
 	} else {
@@ -78,28 +63,45 @@ func (b *Builder) Finish() List {
 // Importer is a Builder for texts that may not be in the stored form. It converts only those outside the blocks of the
 // previous list, which it recognizes by their hashes.
 type Importer struct {
-	builder *Builder
-	convert func(text []byte) (Entry, error)
-	text    openBlock
+	builder      *Builder
+	convert      func(text []byte) (Entry, error)
+	text         patch.BlockText
+	isReferenced map[uint64]bool
 }
 
 // NewImporter returns an empty importer. convert must leave the text of a stored entry as it is.
 func NewImporter(previous List, convert func(text []byte) (Entry, error)) *Importer {
-	return &Importer{builder: NewBuilder(previous), convert: convert}
+	return &Importer{builder: NewBuilder(previous), convert: convert, isReferenced: map[uint64]bool{}}
 }
 
-// Add appends text, which has no line break. An error may concern an earlier text.
+// Add appends text, which has no line break, or the block that it names in a patch. An error may concern an earlier text.
 func (i *Importer) Add(text []byte) error {
-	if i.text.add(text) {
+	if hash, isReference := patch.ParseReference(text); isReference {
+		return i.addReference(hash)
+	}
+	if i.text.Add(text) {
 		return i.endBlock()
 	}
 	return nil
 }
 
+// addReference refuses a repeated one, with which a short patch could stand for a list of any length.
+func (i *Importer) addReference(hash uint64) error {
+	index, isKnown := i.builder.previousIndexes[hash]
+	if !isKnown || i.isReferenced[hash] {
+		return fmt.Errorf("block %016x is unknown or repeated", hash)
+	}
+	i.isReferenced[hash] = true
+	if err := i.endBlock(); err != nil {
+		return err
+	}
+	return i.builder.addPrevious(index)
+}
+
 func (i *Importer) endBlock() error {
 	text := i.text
 	i.text = i.text[:0]
-	if index, isKnown := i.builder.previousIndexes[xxh3.Hash(text)]; isKnown {
+	if index, isKnown := i.builder.previousIndexes[text.ComputeHash()]; isKnown {
 		return i.builder.addPrevious(index)
 	}
 	for line := range bytes.Lines(text) {

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/patch"
 )
 
 // maxTextBytes bounds the memory that a malformed block can claim. One entry may be as large as a topology file.
@@ -16,7 +18,7 @@ const maxTextBytes = 512 << 20
 var (
 	encoders = sync.Pool{New: func() any {
 		encoder, _ := zstd.NewWriter(nil,
-			zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(maxBlockBytes), zstd.WithLowerEncoderMem(true))
+			zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(patch.MaxBlockBytes), zstd.WithLowerEncoderMem(true))
 		return encoder
 	}}
 	decoders = sync.Pool{New: func() any {

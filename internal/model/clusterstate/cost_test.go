@@ -1,6 +1,7 @@
 package clusterstate
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"runtime"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/patch"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -145,7 +147,11 @@ func TestDeltaOfASmallApplyHasKilobytes(t *testing.T) {
 	} {
 		edit.apply()
 		file.Generation++
-		next := applyContent(t, state, formatFile(t, file))
+		patched := patch.Make(formatFile(t, file), state.Document.Indexed.ListBlockHashes())
+		if count := bytes.Count(patched, []byte(`"strips"`)); count > len(file.Overlaps)/50 {
+			t.Errorf("the patch for %s has %d of %d overlaps, expected at most 2%%", edit.name, count, len(file.Overlaps))
+		}
+		next := applyContent(t, state, patched)
 		size := len(next.AppendDelta(nil, state.Revision))
 		t.Logf("%s takes %d of %d bytes", edit.name, size, len(next.AppendDelta(nil, 0)))
 		if state = next; size > maxDeltaBytes {

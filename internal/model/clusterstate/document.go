@@ -2,7 +2,6 @@ package clusterstate
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -108,32 +107,6 @@ func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) 
 		return nil, err
 	}
 	return compiled.WithLineage(lineage)
-}
-
-func (d *Document) compileOutline() (*topology.Topology, error) {
-	if d.Indexed != nil {
-		return d.Indexed.CompileOutline(d.adjustLineage)
-	}
-	file, err := decompressFile(d.Outline)
-	if err != nil {
-		return nil, err
-	}
-	return d.compileFile(file)
-}
-
-// ErrRemoved reports that a document lacks the node.
-var ErrRemoved = errors.New("the cluster's topology no longer has this node")
-
-// LocalizeOutline returns the argument of State.Localize.
-func (d *Document) LocalizeOutline(node string) (*topology.Local, error) {
-	compiled, err := d.compileOutline()
-	if err != nil {
-		return nil, err
-	}
-	if compiled.NodesByName[node] == nil {
-		return nil, fmt.Errorf("node %q, generation %d: %w", node, d.Generation, ErrRemoved)
-	}
-	return compiled.LocalizeOutline(node)
 }
 
 // DefineTiles returns the definitions of the tiles with names, in no particular order.

@@ -19,6 +19,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/indexed"
+	"github.com/sarnhold-transit/sheafstore/internal/model/patch"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
@@ -104,7 +105,12 @@ func (r *editRun) applyRandomFile() {
 	state, content := r.getState(), r.makeRandomFile()
 	var change *Change
 	var difference *topology.Difference
-	comparison, err := state.Document.Compare(topology.NewSource(content))
+	comparison, err := state.Document.Compare(topology.NewSource(patch.Make(content, state.Document.Indexed.ListBlockHashes())))
+	if _, isInvalid := errors.AsType[indexed.InvalidFileError](err); isInvalid {
+		if comparison, err = state.Document.Compare(topology.NewSource(content)); err == nil {
+			r.t.Fatal("a patch was refused, but not its file")
+		}
+	}
 	if err == nil {
 		change, difference, err = PrepareComparedChange(state, comparison, Permissions{DeletesData: true}, time.UnixMilli(1))
 	}
@@ -139,6 +145,7 @@ func (r *editRun) applyRandomFile() {
 	}
 	r.checkDocument(applied.Document, next, change.ReversePatch)
 	r.checkDeltas(applied)
+	r.checkOutline(applied, next)
 	r.states, r.whole = append(r.states, applied), next
 }
 
@@ -146,6 +153,40 @@ func (r *editRun) localize(state *State) *topology.Local {
 	outline, err := state.Document.LocalizeOutline(r.whole.Nodes[0].Name)
 	requireNoError(r.t, err)
 	return state.Localize(outline, outline)
+}
+
+// checkOutline updates the view of a node that has missed any number of generations.
+func (r *editRun) checkOutline(target *State, compiled *topology.Topology) {
+	base := *pickElement(r.random, r.states)
+	outline, err := base.Document.LocalizeOutline(compiled.Nodes[0].Name)
+	if errors.Is(err, ErrRemoved) {
+		return
+	}
+	requireNoError(r.t, err)
+	baseLocal := base.Localize(outline, outline)
+	actual, err := target.UpdateOutline(base, baseLocal)
+	requireNoError(r.t, err)
+	expected, err := compiled.LocalizeOutline(baseLocal.Self.Name)
+	requireNoError(r.t, err)
+	describe := func(outline *topology.Local) []any {
+		for _, node := range outline.Nodes {
+			node.Backups = nil
+		}
+		local := target.Localize(outline, outline)
+		return []any{local.Nodes, local.Fields, local.OriginNames, local.ListAllRoutes(), local.PlacedRoutes, local.Generation}
+	}
+	// describe changes the nodes, which expected shares with compiled.
+	expected.Nodes, expected.NodesByID, expected.Self = cloneNodes(expected)
+	r.requireEqual("the outline", describe(expected), describe(actual))
+}
+
+func cloneNodes(local *topology.Local) (nodes []*topology.Peer, nodesByID map[topology.NodeID]*topology.Peer, self *topology.Peer) {
+	nodesByID = map[topology.NodeID]*topology.Peer{}
+	for _, node := range local.Nodes {
+		nodesByID[node.ID] = new(*node)
+		nodes = append(nodes, nodesByID[node.ID])
+	}
+	return nodes, nodesByID, nodesByID[local.Self.ID]
 }
 
 // requireSameProblems allows a subset if a field has changed, since the tiles are then checked one batch after another.

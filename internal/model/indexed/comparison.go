@@ -48,7 +48,8 @@ func (e InvalidFileError) Error() string { return "the topology file is invalid:
 
 func (e InvalidFileError) Unwrap() error { return e.Cause }
 
-// Compare reads the file of source as the successor of t. It parses only the overlaps whose text t lacks, and their neighbours.
+// Compare reads the file or patch of source as the successor of t.
+// It parses only the overlaps whose text t lacks, and their neighbours.
 func (t *Topology) Compare(source topology.Source, adjust LineageAdjuster) (*Comparison, error) {
 	c := &Comparison{base: t}
 	next, err := c.readSource(source)
@@ -89,10 +90,7 @@ func (c *Comparison) readSource(source topology.Source) (*topology.File, error) 
 		}
 		return blocks.Entry{Text: text, Keys: listOverlapKeys(&overlap)}, err
 	})
-	file, err := topology.Scan(source, func(text []byte) error {
-		c.OverlapCount++
-		return importer.Add(text)
-	})
+	file, err := topology.Scan(source, importer.Add)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +98,8 @@ func (c *Comparison) readSource(source topology.Source) (*topology.File, error) 
 	if err != nil {
 		return nil, topology.DescribeScanError(source, err)
 	}
-	return file, nil
+	c.OverlapCount = c.overlaps.CountEntries()
+	return file, topology.CheckCounts(len(file.Nodes), len(file.Tiles), c.OverlapCount)
 }
 
 // findTouchedKeys returns the keys of the touched strips, and those that select the overlaps of both parts.
@@ -240,4 +239,12 @@ func (c *Comparison) MakeReversePatch(next *Topology) []byte {
 	previous := *c.base
 	previous.lineage = nil
 	return previous.Stamp(next.Stamp(nil, 1), 2).AppendDelta(nil, 1)
+}
+
+// ListBlockHashes returns the argument of patch.Make. t may be nil.
+func (t *Topology) ListBlockHashes() (hashes []uint64) {
+	for _, block := range cmp.Or(t, new(Topology)).overlaps {
+		hashes = append(hashes, block.Hash)
+	}
+	return hashes
 }

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/klauspost/compress/gzip"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/model/patch"
+)
+
+const (
+	// A file from minPatchedFileBytes is sent as a patch. One above maxFileBytes is not, so that the controller refuses it.
+	minPatchedFileBytes = 1 << 20
+	maxFileBytes        = 256 << 20
+	// maxPlainFileBytes is just below a node's limit on the request. The previous release reads only plain files.
+	maxPlainFileBytes = 48<<20 - 1<<10
+)
+
+// makePatch returns nil if the file must be sent whole.
+func (c *Client) makePatch(ctx context.Context, file []byte) []byte {
+	reply := c.router.latestReply.Load()
+	if len(file) < minPatchedFileBytes || len(file) > maxFileBytes || reply == nil {
+		return nil
+	}
+	response, err := callWithTimeout(ctx, c.config.ResponseTimeout, func(ctx context.Context) (*sheafv1.GetTopologyResponse, error) {
+		return c.Service(reply.address).GetTopology(ctx, &sheafv1.GetTopologyRequest{MaxTileCount: 1, IncludeBlockHashes: true})
+	})
+	if err != nil || len(response.BlockHashes) == 0 {
+		return nil
+	}
+	if patched := patch.Make(file, response.BlockHashes); len(patched) < len(file) {
+		return patched
+	}
+	return nil
+}
+
+func compressLargeFile(file []byte) []byte {
+	if len(file) <= maxPlainFileBytes {
+		return file
+	}
+	// The level is valid, and a bytes.Buffer never fails.
+	var compressed bytes.Buffer
+	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
+	_, _ = writer.Write(file)
+	_ = writer.Close()
+	return compressed.Bytes()
+}

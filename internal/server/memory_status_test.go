@@ -19,6 +19,9 @@ func TestStatusListsANodeAtItsMemoryLimitAndRequiresTheOtherMachines(t *testing.
 			requireNoError(t, err)
 			return status.Nodes
 		}
+		// The limits are relative to the count, which rises until every tile is loaded.
+		waitUntil(t, "every node is ready", func() bool { return len(listNodes()) == 0 })
+		time.Sleep(3 * time.Second)
 		// The backups have no spare memory either, so the exhausted node keeps its tiles.
 		for _, backup := range []*testNode{cluster.central, cluster.east} {
 			backup.Submit(func(n *node.Node) { n.SetMemoryLimit(n.CountMemory() * 136 / 100) })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/memory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
@@ -22,9 +23,10 @@ func TestStatusListsANodeAtItsMemoryLimitAndRequiresTheOtherMachines(t *testing.
 		// The limits are relative to the count, which rises until every tile is loaded.
 		waitUntil(t, "every node is ready", func() bool { return len(listNodes()) == 0 })
 		time.Sleep(3 * time.Second)
-		// The backups have no spare memory either, so the exhausted node keeps its tiles.
+		// The backups have no spare memory either, so the exhausted node keeps its tiles. No tile fits in freeBytes.
+		const freeBytes = 8 << 10
 		for _, backup := range []*testNode{cluster.central, cluster.east} {
-			backup.Submit(func(n *node.Node) { n.SetMemoryLimit(n.CountMemory() * 136 / 100) })
+			backup.Submit(func(n *node.Node) { n.SetMemoryLimit((n.CountMemory() + freeBytes) * 100 / memory.OwnPercent) })
 		}
 		time.Sleep(3 * time.Second)
 		cluster.west.Submit(func(n *node.Node) { n.SetMemoryLimit(n.CountMemory() * 130 / 100) })

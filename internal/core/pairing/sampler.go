@@ -12,6 +12,9 @@
 // reading of a cell's first pair is timed by its timestamp, so that a cell with one reading needs no state. A wrong clock
 // can cost that pair.
 //
+// An expired reading is in no new pair. Neither are two readings whose writers state that they were observed a second
+// or more apart, as those of one moving train are when a feed hands it to the next tile.
+//
 // Nothing is logged. A new owner starts with one pair for each cell that holds two readings, timed by their timestamps.
 // Both tiles of an overlap sample it, so its history outlasts the failure of either.
 package pairing
@@ -31,6 +34,11 @@ import (
 // maxDifference keeps the sums of squared differences finite, also in the smallest residual unit.
 const maxDifference = 1e50
 
+const maxObservationSkewMs = 1000
+
+// The memory of an entry of Sampler.cells, of one of Sampler.series, and of a bucket.
+const cellStateBytes, seriesBytes, bucketBytes = 128, 64, 48
+
 // IsMeasured reports whether the readings of field are paired.
 func IsMeasured(field *topology.Field) bool {
 	return field.SupersedesOwn && field.Type != cell.KindText
@@ -43,6 +51,8 @@ type Sampler struct {
 	// cells has an entry for each cell and overlap whose two tiles both have a reading, once scan has ended.
 	cells  map[cellKey]cellState
 	series map[seriesKey]*series
+	// bucketCapacity is the sum of the capacities of series.
+	bucketCapacity int
 	// scan finds the cells that were loaded and have not changed.
 	scan section.Scan
 }
@@ -81,6 +91,7 @@ type readings [2]cell.Entry
 func findReadings(register cell.Register, own, neighbour cell.TileID) (found readings) {
 	for entry := range register.Entries() {
 		switch {
+		case entry.IsExpired:
 		case entry.Value.Kind != cell.KindInteger && entry.Value.Kind != cell.KindNumber:
 		case entry.Origin == own:
 			found[0] = entry
@@ -91,7 +102,10 @@ func findReadings(register cell.Register, own, neighbour cell.TileID) (found rea
 	return found
 }
 
-func (r readings) isComplete() bool { return r[0].Origin != 0 && r[1].Origin != 0 }
+func (r readings) isComparable() bool {
+	earlier, later := min(r[0].ObservedAtMs, r[1].ObservedAtMs), max(r[0].ObservedAtMs, r[1].ObservedAtMs)
+	return r[0].Origin != 0 && r[1].Origin != 0 && (earlier == 0 || later-earlier < maxObservationSkewMs)
+}
 
 // border is a cell as one overlap carries it.
 type border struct {
@@ -127,18 +141,19 @@ func (s *Sampler) recordChange(c *section.Cell, previous cell.Register) {
 }
 
 func (s *Sampler) updateBorder(current border, before, after readings) {
-	if !before.isComplete() && !after.isComplete() {
+	key := cellKey{current.Cell, current.overlap.Index}
+	if !before.isComparable() && !after.isComparable() {
+		delete(s.cells, key)
 		return
 	}
-	key := cellKey{current.Cell, current.overlap.Index}
 	state, exists := s.cells[key]
 	if !exists {
 		state.arrivalTimes = [2]time.Duration{s.estimateArrival(before[0]), s.estimateArrival(before[1])}
-		if before.isComplete() {
+		if before.isComparable() {
 			s.pairReadings(current, &state, before)
 		}
 	}
-	if !after.isComplete() {
+	if !after.isComparable() {
 		delete(s.cells, key)
 		return
 	}
@@ -174,8 +189,16 @@ func (s *Sampler) pairReadings(current border, state *cellState, compared readin
 	times := state.arrivalTimes
 	state.last, state.isPaired = pair{min(times[0], times[1]), (times[0] - times[1]).Abs(), current.computeDifference(compared)}, [2]bool{true, true}
 	if s.clock.Now-state.last.time <= MaxWindow {
-		s.getSeries(current).addPair(state.last, s.clock.Now)
+		pairs := s.getSeries(current)
+		s.bucketCapacity -= cap(*pairs)
+		pairs.addPair(state.last, s.clock.Now)
+		s.bucketCapacity += cap(*pairs)
 	}
+}
+
+// CountBytes returns about the memory of s, in constant time.
+func (s *Sampler) CountBytes() uint64 {
+	return uint64(cellStateBytes*len(s.cells) + seriesBytes*len(s.series) + bucketBytes*s.bucketCapacity)
 }
 
 func (s *Sampler) getSeries(current border) *series {
@@ -210,6 +233,7 @@ func (s *Sampler) Summarize(window time.Duration) (summaries []Summary) {
 	for key, pairs := range s.series {
 		field := s.tile.Local.FieldsByID[key.field]
 		if field == nil || len(*pairs) == 0 || s.clock.Now-(*pairs)[len(*pairs)-1].newest > MaxWindow {
+			s.bucketCapacity -= cap(*pairs)
 			delete(s.series, key)
 			continue
 		}

@@ -25,6 +25,8 @@ type sampledSide struct {
 	origins [2]cell.TileID
 	// clockErrors is added to the timestamps of each tile.
 	clockErrors [2]time.Duration
+	// freshness is that of the next writes.
+	freshness cell.Freshness
 }
 
 func newSampledSide(t *testing.T, name string) *sampledSide {
@@ -45,7 +47,7 @@ func (s *sampledSide) advanceTime(duration time.Duration) {
 func (s *sampledSide) writeValue(tile int, key string, value cell.Value) {
 	c := s.GetCell(key)
 	timestamp := c.Register().ComputeNextTimestamp(s.Clock.Wall + uint64(s.clockErrors[tile].Microseconds()))
-	entry := cell.Entry{Version: cell.Version{Origin: s.origins[tile], Timestamp: timestamp}, Value: value}
+	entry := cell.Entry{Version: cell.Version{Origin: s.origins[tile], Timestamp: timestamp}, Value: value, Freshness: s.freshness}
 	s.Store.Join(section.Update{Cell: c, Register: cell.Register("").Supersede(entry)})
 }
 
@@ -136,6 +138,30 @@ func TestNewSamplerPairsEachLoadedCellOnce(t *testing.T) {
 	s.writeValue(west, "deleted", cell.Deleted)
 	s.checkPairs(t, time.Minute, 3, 70)
 	s.checkPairs(t, 5*time.Second, 0, 0)
+}
+
+func TestReadingsOfDifferentMomentsAreNotPaired(t *testing.T) {
+	for _, test := range []struct {
+		first, second cell.Freshness
+		expectedCount uint64
+	}{
+		{cell.Freshness{IsExpired: true}, cell.Freshness{}, 0},
+		{cell.Freshness{ObservedAtMs: 5000}, cell.Freshness{ObservedAtMs: 6000}, 0},
+		{cell.Freshness{ObservedAtMs: 5999}, cell.Freshness{ObservedAtMs: 5000}, 1},
+		{cell.Freshness{ObservedAtMs: 5000}, cell.Freshness{}, 1},
+	} {
+		s := newSampledSide(t, "west")
+		s.freshness = test.first
+		s.report(west, "train", 100)
+		s.freshness = test.second
+		s.report(central, "train", 100)
+		s.checkPairs(t, time.Minute, test.expectedCount, 0)
+		s.writeValue(west, "train", cell.Deleted)
+		s.advanceTime(2 * MaxWindow)
+		if s.checkPairs(t, MaxWindow, 0, 0); s.CountBytes() != 0 {
+			t.Errorf("CountBytes is %d after the pairs have expired, expected 0", s.CountBytes())
+		}
+	}
 }
 
 func TestSeriesIsSmallAndItsWindowNearlyExact(t *testing.T) {

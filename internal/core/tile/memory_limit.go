@@ -25,6 +25,13 @@ func (c *tileContent) countBytes() uint64 {
 	return encodedBytes + encodedBytes/allocationWasteDivisor + uint64(cellOverheadBytes*c.section.CellCount+c.expiry.CountBytes()+fixedBytes)
 }
 
+func (t *ownedTile) countBytes() uint64 {
+	if t.sampler == nil {
+		return t.tileContent.countBytes()
+	}
+	return t.tileContent.countBytes() + t.sampler.CountBytes()
+}
+
 // Measure implements replication.Measurable.
 func (t *ownedTile) Measure() wire.Footprint {
 	return wire.Footprint{ContentBytes: t.countBytes(), RewriteBytes: t.estimateRewriteBytes(), RewriteStart: t.logRewriter.startOffset}

@@ -46,6 +46,8 @@ var (
 
 	// DistrictWatches is WatchRequest.tiles and strips, which the owners must know.
 	DistrictWatches = Feature{"a watch of tiles or strips", 6}
+	// RouteIDs is the strip property "route_id".
+	RouteIDs = Feature{`the strip property "route_id"`, 6}
 	// Sites is the node property "site".
 	Sites = Feature{"sites", 6}
 	// Relays carry the datagrams between two sites through a third.

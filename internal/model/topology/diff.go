@@ -281,6 +281,21 @@ func (d *differ) compareOverlaps() {
 			d.RedefinedOverlapCount++
 			d.compareOverlapStrips(previous, next)
 		}
+		if previous != nil && next != nil {
+			d.compareRouteIDs(previous, next)
+		}
+	}
+}
+
+func (d *differ) compareRouteIDs(previous, next *OverlapSpec) {
+	if slices.EqualFunc(previous.Strips, next.Strips, func(a, b StripSpec) bool { return a.RouteID == "" && b.RouteID == "" }) {
+		return
+	}
+	previousStrips := indexStripSpecs(previous)
+	for _, strip := range next.Strips {
+		if earlier := previousStrips[strip.Name]; earlier != nil && earlier.RouteID != strip.RouteID {
+			d.addChange("overlap %q, strip %q: route_id changes from %q to %q", next.Name, strip.Name, earlier.RouteID, strip.RouteID)
+		}
 	}
 }
 

@@ -69,8 +69,9 @@ type OverlapSpec struct {
 
 // StripSpec lists one strip on an overlap.
 type StripSpec struct {
-	Name string               `json:"name"`
-	Maps map[string][]MapSpec `json:"maps,omitempty" jsonschema:"By field name, the restriction maps of the two tiles. Default the identity."`
+	Name    string               `json:"name"`
+	RouteID string               `json:"route_id,omitempty" jsonschema:"The GTFS route of a line strip, for 'sheaf ingest'. One listing of the strip suffices. It needs cluster version 6."`
+	Maps    map[string][]MapSpec `json:"maps,omitempty" jsonschema:"By field name, the restriction maps of the two tiles. Default the identity."`
 }
 
 // MapSpec is the restriction map overlap_value = Scale*tile_value + Offset.

@@ -54,6 +54,7 @@ func (s OverlapSpec) indexProperties() propertyValues {
 	values := propertyValues{"": "present", ", tiles": fmt.Sprintf("%q", s.Tiles)}
 	for _, strip := range s.Strips {
 		values[fmt.Sprintf(", strip %q", strip.Name)] = "present"
+		values.addValue(fmt.Sprintf(", strip %q, route_id", strip.Name), strip.RouteID, strip.RouteID == "")
 		for field, specs := range strip.Maps {
 			for side, spec := range specs {
 				description := fmt.Sprintf(", strip %q, field %q, map of tile %q", strip.Name, field, s.Tiles[side])

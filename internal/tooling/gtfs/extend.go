@@ -118,7 +118,7 @@ func (e *extension) adaptStrip(spec topology.StripSpec, tiles []string) topology
 	if existing == nil {
 		return spec
 	}
-	adapted := topology.StripSpec{Name: spec.Name, Maps: map[string][]topology.MapSpec{}}
+	adapted := topology.StripSpec{Name: spec.Name, RouteID: spec.RouteID, Maps: map[string][]topology.MapSpec{}}
 	first, second := e.getFrame(existing, tiles[0]), e.getFrame(existing, tiles[1])
 	for _, field := range e.current.Fields {
 		if first.Get(field) != second.Get(field) {

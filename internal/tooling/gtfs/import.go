@@ -55,24 +55,33 @@ type Options struct {
 
 // ImportPath imports the feed in the directory or zip archive at path.
 func ImportPath(path string, options Options) (file *topology.File, notes []string, err error) {
+	err = readPath(path, func(files fs.FS) (err error) {
+		file, notes, err = Import(files, options)
+		return err
+	})
+	return file, notes, err
+}
+
+// readPath calls read with the files of the directory or zip archive at path.
+func readPath(path string, read func(fs.FS) error) error {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	files := os.DirFS(path)
 	if !info.IsDir() {
 		archive, err := zip.OpenReader(path)
 		if err != nil {
-			return nil, nil, fmt.Errorf("%s: expected a directory or a zip archive: %w", path, err)
+			return fmt.Errorf("%s: expected a directory or a zip archive: %w", path, err)
 		}
 		defer archive.Close()
 		normalizeEntryNames(&archive.Reader)
 		files = archive
 	}
-	if file, notes, err = Import(files, options); err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
+	if err := read(files); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	return file, notes, err
+	return nil
 }
 
 // normalizeEntryNames converts the names that Windows tools write, with backslashes or in code page 437,
@@ -253,7 +262,9 @@ func (t *tiling) listLines() (lines []*line) {
 func addLineStrips(file *topology.File, lines []*line) {
 	for _, current := range lines {
 		for position, index := range current.links {
-			addPositionStrip(&file.Overlaps[index], current.name, current.chainages[position][0], current.chainages[position][1])
+			overlap := &file.Overlaps[index]
+			addPositionStrip(overlap, current.name, current.chainages[position][0], current.chainages[position][1])
+			overlap.Strips[len(overlap.Strips)-1].RouteID = strings.ToValidUTF8(current.route.id, "\uFFFD")
 		}
 	}
 }

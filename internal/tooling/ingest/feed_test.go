@@ -1,0 +1,46 @@
+package ingest
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+func TestFetchExplainsInvalidFeedsWithoutTheQuery(t *testing.T) {
+	for body, expected := range map[string]string{
+		"":                     "0 bytes have no header",
+		"<html>sign in</html>": "expected a GTFS Realtime FeedMessage",
+		`{"error": "quota"}`:   "have no header",
+		`{"header": {"incrementality": "DIFFERENTIAL"}}`: "expected FULL_DATASET",
+		strings.Repeat(" ", maxFeedBytes+1):              "exceeds the limit",
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, body) }))
+		source := Source(server.URL + "/feed?key=secret")
+		_, err := source.Fetch(t.Context(), http.Header{})
+		server.Close()
+		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "secret") {
+			t.Errorf("the error for %.40q is %v, expected %q and no query", body, err, expected)
+		}
+	}
+}
+
+func TestFetchSendsTheAPIKeyOnlyToItsOrigin(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("X-Key")+request.Referer() != "" {
+			t.Errorf("the other origin received %v, expected no key", request.Header)
+		}
+		_, _ = io.WriteString(response, `{"header": {}}`)
+	}))
+	defer other.Close()
+	origin := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("X-Key") == "secret" {
+			http.Redirect(response, request, other.URL, http.StatusFound)
+		}
+	}))
+	defer origin.Close()
+	if _, err := Source(origin.URL+"?key=secret").Fetch(t.Context(), http.Header{"X-Key": {"secret"}}); err != nil {
+		t.Error(err)
+	}
+}

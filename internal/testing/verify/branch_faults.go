@@ -2,7 +2,6 @@ package verify
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
@@ -70,13 +69,9 @@ type branchState struct {
 
 // mergeTopology returns the file of the whole cluster.
 func (i *injector) mergeTopology() *model.File {
-	merged := *i.topology
-	if branch := i.branch.file; branch != nil {
-		merged.Generation += uint64(i.branch.changeCount)
-		merged.Fields, merged.Tiles = slices.Concat(merged.Fields, branch.Fields), slices.Concat(merged.Tiles, branch.Tiles)
-		merged.Overlaps = slices.Concat(merged.Overlaps, branch.Overlaps)
-	}
-	return &merged
+	merged := i.topology.Merge(i.branch.file)
+	merged.Generation += uint64(i.branch.changeCount)
+	return merged
 }
 
 // removeWriter removes branch-c, or takes it off the line, while it writes.

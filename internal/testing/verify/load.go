@@ -45,6 +45,7 @@ func (l *load) start(clients *workload.Workload) {
 	l.branch.Workload.Store(clients)
 	_, l.cancelWriters = l.spawn(&l.writers, func(ctx context.Context) {
 		l.writers.Go(func() { l.branch.Run(ctx) })
+		l.writers.Go(func() { clients.RunDispatch(ctx) })
 		clients.RunWriters(ctx, readContext)
 	})
 }

@@ -139,7 +139,9 @@ func (i *injector) restartGracefully(ctx context.Context, current *injection, no
 }
 
 func writeTopology(directory string, file *model.File) (path string, err error) {
-	encoded, err := json.MarshalIndent(file, "", " ")
+	whole := file.Merge(file.Dispatch)
+	whole.Dispatch = nil
+	encoded, err := json.MarshalIndent(whole, "", " ")
 	if err != nil {
 		return "", fmt.Errorf("encode the topology: %w", err)
 	}

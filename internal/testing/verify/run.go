@@ -21,6 +21,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/check"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
 )
 
@@ -182,6 +183,9 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 		return err
 	}
 	file := builder.file
+	if r.options.PreviousBinaryPath == "" {
+		file.Dispatch = model.NewDispatch(file.Nodes)
+	}
 	path, err := writeTopology(r.directory, file)
 	if err != nil {
 		return err
@@ -231,6 +235,7 @@ func recordAttachedCluster(ctx context.Context, r *run) error {
 	}
 	// The prefix must differ from that of every earlier run, whatever the seed.
 	r.header = history.Header{Topology: file, KeyPrefix: "verify-" + strconv.FormatUint(rand.Uint64(), 36) + "-", ExternalFaults: true}
+	r.header.IgnoredFields = file.RemoveSpecialFields()
 	return r.recordHistory(ctx)
 }
 

@@ -74,6 +74,9 @@ func (c *checker) decodeCells(record *history.Record, tile *model.Tile, overlap 
 	decoded := make(view, len(cells))
 	c.report.Rules[RuleCells].Judged += len(cells)
 	for _, cell := range cells {
+		if slices.Contains(c.header.IgnoredFields, cell.GetField()) {
+			continue
+		}
 		key := c.findKey(tile, cell.GetStrip(), cell.GetField(), cell.GetKey())
 		if key == nil || overlap != nil && !slices.Contains(overlap.Strips, key.strip) {
 			c.addViolation(RuleCells, record, "cell %s/%s/%q is outside what was read", cell.GetStrip(), cell.GetField(), cell.GetKey())
@@ -161,7 +164,7 @@ func isPreferred(field *model.Field, a, b *write) bool {
 func (c *checker) checkConflictCount(record *history.Record, response *sheafv1.ReadOverlapResponse) {
 	var expected uint32
 	for _, cell := range response.GetCells() {
-		if len(cell.GetConflicts()) > 0 {
+		if len(cell.GetConflicts()) > 0 && !cell.GetWithinTolerance() {
 			expected++
 		}
 	}

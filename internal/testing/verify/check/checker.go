@@ -41,6 +41,7 @@ type checker struct {
 	districts   map[uint64]*district
 	final       finalState
 	branch      branchState
+	dispatch    dispatchState
 	phase       history.Phase
 	purgeTiming purgeTiming
 	// finalizedAt is 0 unless the history has an event with IsFinalized.
@@ -81,8 +82,9 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 		chains: map[*model.Overlap]*chain{}, watches: map[uint64]*watch{}, districts: map[uint64]*district{},
 		final:         newFinalState(),
 		ownersByEpoch: map[tileEpoch]string{}, requestsBySession: map[tileSession]*request{},
-		branch:  branchState{writesByKey: map[string]*branchWrite{}, finalTiles: map[string]bool{}},
-		outages: map[service]outage{}, resumableViews: map[resumePoint]view{},
+		branch:   branchState{writesByKey: map[string]*branchWrite{}, finalTiles: map[string]bool{}},
+		dispatch: dispatchState{},
+		outages:  map[service]outage{}, resumableViews: map[resumePoint]view{},
 		purgeTiming: purgeTiming{minDelay: header.PurgeDelay - min(timingTolerance, header.PurgeDelay/2), wrongClocksFrom: forever},
 	}
 	if header.ExternalFaults {
@@ -90,7 +92,7 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 	}
 	indexedKinds := []history.Kind{
 		history.KindWrite, history.KindReadOverlap, history.KindReadTile, history.KindNodeStatus, history.KindEvent, history.KindProbe,
-		history.KindTopology, history.KindClusterStatus, history.KindBranchWrite,
+		history.KindTopology, history.KindClusterStatus, history.KindBranchWrite, history.KindDispatchWrite,
 	}
 	if err := scan(c.indexRecord, indexedKinds...); err != nil {
 		return nil, err
@@ -118,6 +120,8 @@ func (c *checker) indexRecord(record *history.Record) {
 		c.indexWrite(record)
 	case history.KindBranchWrite:
 		c.indexBranchWrite(record)
+	case history.KindDispatchWrite:
+		c.indexDispatchWrite(record)
 	case history.KindProbe:
 		c.environment.addProbe(record)
 	case history.KindNodeStatus:
@@ -159,6 +163,10 @@ func (c *checker) checkRecord(record *history.Record) {
 		c.checkReadTile(record)
 	case history.KindBranchRead:
 		c.checkBranchRead(record)
+	case history.KindDispatchWrite:
+		c.checkDispatchWrite(record)
+	case history.KindDispatchRead:
+		c.checkDispatchRead(record)
 	case history.KindWatchOpen:
 		c.openWatch(record)
 	case history.KindWatchEvents:

@@ -42,6 +42,12 @@ const (
 	RuleStaysDeleted       Rule = "P11 stays deleted"
 	RulePurged             Rule = "P11 purged"
 	RuleStartsEmpty        Rule = "P11 starts empty"
+	RuleReadings           Rule = "readings"
+	RuleExpiryNotEarly     Rule = "expiry not early"
+	RuleExpiryInTime       Rule = "expiry in time"
+	RuleObservationOrder   Rule = "observation order"
+	RuleOneWinner          Rule = "one winner"
+	RuleChecks             Rule = "checks"
 	RuleSession            Rule = "session"
 	RuleCells              Rule = "cells"
 	RuleSettledFlag        Rule = "settled flag"
@@ -145,6 +151,7 @@ func newReport(seed uint64) *Report {
 		RuleSettledFlag, RuleStatus, RuleAtVersion, RuleWatch, RuleDistrict, RuleWatchSilence, RuleSequence, RulePrecondition,
 		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
 		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession, RuleStaysDeleted, RulePurged,
+		RuleReadings, RuleExpiryNotEarly, RuleExpiryInTime, RuleObservationOrder, RuleOneWinner, RuleChecks,
 		RuleOutlivesWriter, RuleStartsEmpty, RuleUnhealthy, RuleUniformlySlow, RuleOrdered,
 	} {
 		report.Rules[rule] = &RuleResult{}

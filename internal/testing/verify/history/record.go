@@ -38,13 +38,16 @@ const (
 	// KindBranchWrite and KindBranchRead are calls to the tiles of Fault.Branch. A read holds all pages of a tile.
 	KindBranchWrite
 	KindBranchRead
+	// KindDispatchWrite and KindDispatchRead are calls to the tiles of model.File.Dispatch.
+	KindDispatchWrite
+	KindDispatchRead
 )
 
 var kindNames = map[Kind]string{
 	KindWrite: "Write", KindReadOverlap: "ReadOverlap", KindReadTile: "ReadTile", KindWatchOpen: "WatchOpen",
 	KindWatchEvents: "WatchEvents", KindWatchClose: "WatchClose", KindNodeStatus: "GetNodeStatus",
 	KindClusterStatus: "GetClusterStatus", KindEvent: "Event", KindProbe: "Probe", KindTopology: "GetTopology",
-	KindBranchWrite: "BranchWrite", KindBranchRead: "BranchRead",
+	KindBranchWrite: "BranchWrite", KindBranchRead: "BranchRead", KindDispatchWrite: "DispatchWrite", KindDispatchRead: "DispatchRead",
 }
 
 // Header describes a run.
@@ -55,6 +58,8 @@ type Header struct {
 	KeyPrefix string `json:"key_prefix"`
 	// Strips lists the strips of Topology that the run wrote. It also wrote those that a later generation added.
 	Strips []string `json:"strips"`
+	// IgnoredFields lists the fields of an attached cluster that Topology omits.
+	IgnoredFields []string `json:"ignored_fields,omitempty"`
 	// BusiestOverlap, unless empty, names the overlap that got further writes and reads from both sides.
 	BusiestOverlap string `json:"busiest_overlap,omitempty"`
 	// StartTime is the wall clock at the start of the run, or just before it.
@@ -195,11 +200,11 @@ func IsAgreed(response *sheafv1.ReadTileResponse) bool {
 // newMessages returns an empty request and response of the types that kind carries.
 func newMessages(kind Kind) (request, response proto.Message) {
 	switch kind {
-	case KindWrite, KindBranchWrite:
+	case KindWrite, KindBranchWrite, KindDispatchWrite:
 		return &sheafv1.WriteRequest{}, &sheafv1.WriteResponse{}
 	case KindReadOverlap:
 		return &sheafv1.ReadOverlapRequest{}, &sheafv1.ReadOverlapResponse{}
-	case KindReadTile, KindBranchRead:
+	case KindReadTile, KindBranchRead, KindDispatchRead:
 		return &sheafv1.ReadTileRequest{}, &sheafv1.ReadTileResponse{}
 	case KindWatchOpen, KindWatchEvents, KindWatchClose:
 		return &sheafv1.WatchRequest{}, &sheafv1.WatchResponse{}

@@ -11,6 +11,8 @@ type File struct {
 	Fields        []Field       `json:"fields"`
 	Tiles         []FileTile    `json:"tiles"`
 	Overlaps      []FileOverlap `json:"overlaps"`
+	// Dispatch, unless nil, holds further tiles, overlaps and fields, which have a load and rules of their own.
+	Dispatch *File `json:"dispatch,omitempty"`
 }
 
 // Node is one process.
@@ -37,6 +39,11 @@ type Field struct {
 	Type    string `json:"type"`
 	Merge   string `json:"merge,omitempty"`
 	Modulus int64  `json:"modulus,omitempty"`
+	// The main load writes no field with one of the following properties.
+	Supersedes string  `json:"supersedes,omitempty"`
+	Tolerance  float64 `json:"tolerance,omitempty"`
+	TTLMs      int64   `json:"ttl_ms,omitempty"`
+	Exclusive  bool    `json:"exclusive,omitempty"`
 }
 
 // FileTile is a tile as the file declares it.

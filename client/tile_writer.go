@@ -201,7 +201,9 @@ func (w *tileWriter) abandonAttempts(replaced *target) {
 		}
 		_ = wait.Sleep(w.client.ctx, redirectTimeout) // The attempts end either way.
 	}
-	abandoned := connection.abandonWrites(func(request *writeRequest, _ bool) bool { return request.target == replaced })
+	abandoned := connection.abandonWrites(func(request *writeRequest, _ bool) bool {
+		return request.writer == w && request.target == replaced
+	})
 	for _, request := range abandoned {
 		w.finishAttempt(request, nil, newReplacedError(replaced), false)
 	}

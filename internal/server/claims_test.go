@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -109,7 +110,7 @@ func TestClaimIsRefusedWhileItsDecidingTileIsOutOfReach(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		result := c.west.callJSON(t, "Write",
 			`{"tile": "west", "writes": [{"strip": "line-a", "field": "owner", "key": "k", "value": {"text": "west"}, "precondition": {}}]}`)
-		result.checkError(t, connect.CodeUnavailable, `deciding tile "central"`)
+		result.checkRefusal(t, connect.CodeUnavailable, `deciding tile "central"`)
 		c.west.commitWrites(t, client.Claim("west-depot", "owner", "k", client.Text("west"), nil))
 	})
 }
@@ -195,5 +196,32 @@ func TestMultiplexedClaimReachesADecidingTileOnTheSameNode(t *testing.T) {
 		requireNoError(t, store.MoveTile(t.Context(), "west", "n1", nil))
 		_, err := store.Write(t.Context(), "west", client.Claim("line-a", "owner", "k", client.Text("west"), nil))
 		requireNoError(t, err)
+	})
+}
+
+// The Go client has two writers for the tile, whose attempts share a connection.
+func TestClaimsAndOtherWritesOutlastAFailover(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		fields := []topology.FieldSpec{{Name: "owner", Type: "text", Exclusive: new(true)}}
+		c := startClusterWithOptions(t, clusterOptions{hasSpare: true, failsOver: true, addedFields: fields})
+		c.spare.waitUntilSettled(t)
+		store := connectStore(t, c.central)
+		writeBoth := func(key string) {
+			var writers sync.WaitGroup
+			for _, write := range []*sheafv1.Write{newNoteWrite(key, "text"), client.Claim("west-depot", "owner", key, client.Text("west"), nil)} {
+				writers.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+					defer cancel()
+					if _, err := store.Write(ctx, "west", write); err != nil {
+						t.Errorf("%s/%s: %v", write.Field, key, err)
+					}
+				})
+			}
+			writers.Wait()
+		}
+		writeBoth("before")
+		c.west.freeze(t)
+		writeBoth("during")
+		writeBoth("after")
 	})
 }

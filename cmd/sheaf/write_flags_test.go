@@ -6,6 +6,11 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
 )
 
 func TestErrorsBeforeAWriteIsSentAreRefusals(t *testing.T) {
@@ -17,6 +22,7 @@ func TestErrorsBeforeAWriteIsSentAreRefusals(t *testing.T) {
 		"put west yard position k 1 --address " + unavailable.Listener.Addr().String():  "unavailable",
 		"delete west yard position k --address " + unavailable.Listener.Addr().String(): "unavailable",
 		"delete west yard position k --if-version 7 --address " + address:               "TIMESTAMP@ORIGIN",
+		"delete west yard position k --if-key yard,note --address " + address:           "STRIP,FIELD,KEY",
 	} {
 		command := newRootCommand()
 		command.SetArgs(strings.Fields(commandLine))
@@ -24,5 +30,13 @@ func TestErrorsBeforeAWriteIsSentAreRefusals(t *testing.T) {
 		if err := command.ExecuteContext(t.Context()); err == nil || !strings.HasPrefix(err.Error(), "write refused: ") || !strings.Contains(err.Error(), expectedCause) {
 			t.Errorf("%s: error is %v, expected a refusal with %q", commandLine, err, expectedCause)
 		}
+	}
+}
+
+func TestCheckedKeyMayContainAComma(t *testing.T) {
+	actual, err := parseCheck(`yard,note,"a,b",7@west`)
+	expected := client.Check("yard", "note", "a,b", &sheafv1.Precondition{Versions: []*sheafv1.Version{{Timestamp: 7, Origin: "west"}}})
+	if err != nil || !proto.Equal(actual, expected) {
+		t.Errorf("parseCheck returns %v and the error %v, expected %v", actual, err, expected)
 	}
 }

@@ -71,7 +71,7 @@ func (s *Server) recordAcceptedLoss(
 	}
 	// The detail stays below the trail's limit, since the controller finds the command's entry by comparing it.
 	detail := fmt.Sprintf("tiles: %d; %.200s", len(request.Tiles), strings.Join(request.Tiles, ", "))
-	command := controller.Command{Record: s.newAuditRecord(ctx, "cluster accept-data-loss", detail)}
+	command := controller.Command{RecordsLoss: true, Record: s.newAuditRecord(ctx, "cluster accept-data-loss", detail)}
 	command.Record.AfterRevision = state.Revision
 	return s.runCommand(ctx, command, func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.RecordAcceptedLossResponse{Progress: progress})

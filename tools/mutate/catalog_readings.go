@@ -38,6 +38,11 @@ var readingMutations = []mutation{
 		"TestAbandonedDecidingTileBlocksClaims",
 	},
 	{
+		"successor-forgets-lost-log", "The successor of a recreated tile grants claims", "internal/model/clusterstate/change.go",
+		" || state.ClaimsReset.HasLostLog", "",
+		"TestRecreatedDecidingTileBlocksItsSuccessor",
+	},
+	{
 		"restore-keeps-granting", "A restored cluster grants claims", claimFile,
 		"max(field.Revision, reset.RestoredTileRevision)", "max(field.Revision, restoredTileRevision)",
 		"TestRestoredClusterBlocksClaims",
@@ -73,8 +78,23 @@ var readingMutations = []mutation{
 		"TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks",
 	},
 	{
-		"expiry-only-at-writer", "Only the tile that wrote a value expires it", expiryDirectory + "tracker.go",
-		"{ t.replaceValue(c, version) }", "{\nif version.Origin == c.Strip.Origin {\nt.replaceValue(c, version)\n}\n}",
+		"expiry-halves-ttl", "A value expires after half of its TTL", expiryDirectory + "deadlines.go",
+		"v.cell.Field.TTL + expiryMargin", "v.cell.Field.TTL / 2",
+		"TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks",
+	},
+	{
+		"expiry-doubles-ttl", "A value expires seconds late", expiryDirectory + "deadlines.go",
+		"v.cell.Field.TTL + expiryMargin", "2*v.cell.Field.TTL + 2e9",
+		"TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks",
+	},
+	{
+		"forwarded-claim-keeps-coordinates", "The deciding tile stores a forwarded value without its map", tileDirectory + "write.go",
+		`if source != "" {`, "if false {",
+		"TestForwardedClaimIsInTheCoordinatesOfTheCalledTile",
+	},
+	{
+		"expiry-only-at-writer", "Only the tile that wrote a value expires it", expiryDirectory + "deadlines.go",
+		"v.cell.Field.TTL + expiryMargin", "v.cell.Field.TTL + expiryMargin\nif v.origin != v.cell.Strip.Origin {\nv.deadline += 1e12\n}",
 		"TestReadingOfACutOffTileExpiresAtTheOthers",
 	},
 	{

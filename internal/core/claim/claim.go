@@ -80,7 +80,7 @@ func (a *Authority) DescribeLoss(state *clusterstate.State, strip *topology.Loca
 	case restoredTileRevision > max(field.Revision, reset.RestoredTileRevision):
 		return "the cluster was restored from a snapshot"
 	case strip.AbandonmentGeneration > reset.Generation:
-		return "its deciding tile was removed with --abandon-writes"
+		return "its deciding tile was removed with --abandon-writes or after a loss of data"
 	case a.lossRevision != 0 && a.lossRevision >= reset.Revision:
 		return "its deciding tile has lost its log or a part of it"
 	default:

@@ -26,6 +26,8 @@ type Command struct {
 	Declaration    *Declaration
 	// FinalizesUpgrade raises the cluster version to version.Highest.
 	FinalizesUpgrade bool
+	// RecordsLoss says that Record is about an accepted loss of data.
+	RecordsLoss bool
 	// ResetClaimsAfter, unless 0, is a revision from before the command. It asks for a later clusterstate.ClaimsReset.
 	ResetClaimsAfter uint64
 	// CreateToken lacks its Revision and CreatedAt. RevokeToken is a token's name.
@@ -152,6 +154,11 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 		return c.examineRevocation(command.RevokeToken)
 	case command.SpreadRevision != 0:
 		return nil, c.describeSpread(command.SpreadRevision), nil
+	case command.RecordsLoss:
+		if next = c.examineRecord(command.Record); next != nil {
+			next.ClaimsReset.HasLostLog = true
+		}
+		return next, "", nil
 	case command == Command{Record: command.Record}:
 		return c.examineRecord(command.Record), "", nil
 	case command.ToNode != 0:

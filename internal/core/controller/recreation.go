@@ -42,6 +42,7 @@ func (p *plan) grantRecreations() {
 		if placement != nil && placement.Recreation.Token != request.Token {
 			floor := topology.ComputeIssueTimeLimit(max(placement.Recreation.IssueTimeFloor, request.ReuseTime))
 			p.edit(tile).Recreation = clusterstate.Recreation{Token: request.Token, IssueTimeFloor: floor}
+			p.next.ClaimsReset.HasLostLog = true
 		}
 	}
 	clear(p.recreationRequests)

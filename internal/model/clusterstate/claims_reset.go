@@ -5,12 +5,15 @@ import "github.com/sarnhold-transit/sheafstore/internal/format/codec"
 // ClaimsReset is the latest statement of an operator that no holder of a claim which the cluster has lost still acts on it.
 // It covers the losses that had happened by then, which each field identifies in its own terms. It needs version.Claims.
 //
-//	| Revision: v | Generation: v | RestoredTileRevision: v |
+//	| Revision: v | Generation: v | RestoredTileRevision: v | HasLostLog: 1 |
 type ClaimsReset struct {
 	// Revision is the one that has the reset, or 0 if there was none. Generation is that of its topology.
 	Revision, Generation uint64
 	// RestoredTileRevision was Restore.TileRevision.
 	RestoredTileRevision uint64
+	// HasLostLog reports a recreation or an accepted loss since. Only that tile's log says which claims it concerns, so the
+	// departure of any deciding tile then counts as an abandonment.
+	HasLostLog bool
 }
 
 // ResetClaims makes a revision from BeginRevision cover every loss so far.
@@ -26,9 +29,11 @@ func appendClaimsReset(buffer []byte, s *State) []byte {
 	if s.ClaimsReset == (ClaimsReset{}) {
 		return buffer
 	}
-	return codec.AppendVarints(buffer, s.ClaimsReset.Revision, s.ClaimsReset.Generation, s.ClaimsReset.RestoredTileRevision)
+	buffer = codec.AppendVarints(buffer, s.ClaimsReset.Revision, s.ClaimsReset.Generation, s.ClaimsReset.RestoredTileRevision)
+	return codec.AppendFlags(buffer, s.ClaimsReset.HasLostLog)
 }
 
 func readClaimsReset(d *codec.Decoder, s *State) {
 	s.ClaimsReset = ClaimsReset{Revision: d.ReadVarint(), Generation: d.ReadVarint(), RestoredTileRevision: d.ReadVarint()}
+	d.ReadFlags(&s.ClaimsReset.HasLostLog)
 }

@@ -12,7 +12,7 @@ import (
 type DeciderSuccession struct {
 	// TakeoverGeneration has removed the previous deciding tile.
 	TakeoverGeneration uint64 `json:"takeover_generation,omitzero"`
-	// AbandonmentGeneration is the latest such generation that may have abandoned that tile's writes.
+	// AbandonmentGeneration is the latest such generation with Succession.MayLoseClaims.
 	AbandonmentGeneration uint64 `json:"abandonment_generation,omitzero"`
 }
 
@@ -33,14 +33,14 @@ func HasExclusiveField(fields []*Field) bool {
 	return slices.ContainsFunc(fields, func(field *Field) bool { return field.IsExclusive })
 }
 
-func (s stripStep) deriveDeciderSuccession(generation uint64, abandonsWrites bool) DeciderSuccession {
+func (s stripStep) deriveDeciderSuccession(generation uint64, mayLoseClaims bool) DeciderSuccession {
 	strip := s.previous.GetStrip(s.name)
 	succession := strip.DeciderSuccession
 	if !HasExclusiveField(s.previous.Fields) || s.isRemaining(strip.FindDecider().Name) {
 		return succession
 	}
 	succession.TakeoverGeneration = generation
-	if abandonsWrites {
+	if mayLoseClaims {
 		succession.AbandonmentGeneration = generation
 	}
 	return succession

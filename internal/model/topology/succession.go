@@ -17,8 +17,8 @@ type Succession struct {
 	OwnerEpochOffset uint64
 	// Time is the wall clock in Unix milliseconds.
 	Time uint64
-	// AbandonsWrites reports that the generation may go on without a complete Departure.
-	AbandonsWrites bool
+	// MayLoseClaims reports that the generation may go on without a complete Departure, or that a departing tile may lack claims.
+	MayLoseClaims bool
 }
 
 // WholeTile is the strip of a Membership with which a controller of cluster version 5 asks a tile that it removes for the
@@ -150,7 +150,7 @@ func (s stripStep) deriveLineage(succession Succession, generation uint64) Strip
 	if lineage.Joins = joins; len(anchors) == 0 {
 		return lineage
 	}
-	lineage.Decider = s.deriveDeciderSuccession(generation, succession.AbandonsWrites)
+	lineage.Decider = s.deriveDeciderSuccession(generation, succession.MayLoseClaims)
 	lineage.FormerMembers = s.listFormerMembers(lineage.FormerMembers, anchors)
 	return lineage
 }

@@ -97,6 +97,21 @@ func TestOneClaimWinsWhileTheTilesCannotGossip(t *testing.T) {
 	s.require(second.Timestamp > first.Timestamp, "a rising token")
 }
 
+func TestForwardedClaimIsInTheCoordinatesOfTheCalledTile(t *testing.T) {
+	file := makeWestFile(1)
+	file.Fields = append(file.Fields, topology.FieldSpec{Name: "limit", Type: "integer", Exclusive: new(true)})
+	file.Overlaps[0].Strips[0].Maps = map[string][]topology.MapSpec{"limit": {{}, {Offset: 500}}}
+	s := startUnchecked(t, file, 1)
+	decider := s.GetOwner("north")
+	key := resolveKey(decider, "north/line/limit/k")
+	request := &node.WriteRequest{Tile: key.Strip.Tile, Source: "west", Writes: []node.Write{{Key: key, Value: cell.NewInteger(7)}}}
+	request.Done = func(node.WriteResults, error) {}
+	decider.Submit(func(machine *node.Node) { machine.Write(request) })
+	s.RunFor(settleTime)
+	s.requireShownValue("west/line/limit/k", "7")
+	s.requireShownValue("north/line/limit/k", "507")
+}
+
 func TestRefusalOfAForwardedClaimIsFinalForItsSequence(t *testing.T) {
 	s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
 	s.requireGrant(claim{tile: "east", strip: "line", key: "k"})
@@ -162,6 +177,20 @@ func TestRecreatedDecidingTileBlocksClaims(t *testing.T) {
 		s.RunFor(settleTime)
 		s.requireGrantOnlyAfterReset(c)
 	}
+}
+
+func TestRecreatedDecidingTileBlocksItsSuccessor(t *testing.T) {
+	makeFile := func(generation uint64, tiles ...string) *topology.File {
+		return addClaimField(addOverlaps(makeGroupFile(generation, "abc def", append(tiles, "second@d", "third@e")...), "line", "second-third"))
+	}
+	s := startUnchecked(t, addOverlaps(makeFile(1, "first@a"), "line", "first-second"), 1)
+	partition, c := s.cutGossip("a"), claim{tile: "second", strip: "line", key: "k"}
+	s.requireGrant(c)
+	s.beginRecreation()
+	s.remove(partition)
+	s.RunFor(5 * settleTime)
+	s.applyFile(makeFile(2))
+	s.requireGrantOnlyAfterReset(c)
 }
 
 func TestAcceptedDataLossBlocksClaims(t *testing.T) {

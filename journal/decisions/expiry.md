@@ -1,0 +1,33 @@
+# Every tile expires every value, by its own elapsed time
+
+**Problem.** A silent sensor still gave PROCEED after 8 minutes. An expiry must never be early under any wall clock, must be the same on both
+sides of an agreed version, and must happen although the writer is cut off.
+
+| Option | Result |
+|---|---|
+| Filter at read time | One agreed version has two values. |
+| Compare the write's timestamp with the wall clock | Early or late by the difference of two clocks, without bound. |
+| An ordinary write that marks the value | It has a later version, so it hides a concurrent refresh. |
+| Only the writer expires | The reading of a cut-off tile stays fresh at all others. |
+| A flag on the same write, which any tile commits after holding the value for the TTL | Loses to a refresh wherever the two meet, and is idempotent. |
+
+**Decision.** The last; package `core/expiry` has the mechanism. A tile's time is the monotonic clock, bounded by the wall clock or else
+divided by 1.1, because either may be wrong. The log carries it across failovers, so elections cannot postpone an expiry for ever.
+
+The flag can lie below a purge's floor. The first join dropped such a value when only one side had the flag, since the two entries differed.
+The join now compares the write and not the flag; a property test covers it.
+
+| Values that expire at once in one tile | CPU for each | Late by |
+|---|---|---|
+| 1,000 | 2.2 µs | 170 ms |
+| 200,000 | | under 1 s |
+| 1,000,000 | 4.1 µs | 2.1 s |
+
+These come from `go test ./internal/core/expiry -bench .`, with simulated commits of 10 ms. On three real processes, 8 single values were
+flagged 58 to 202 ms late at the neighbour. A value with a TTL costs its owner about 130 bytes.
+
+**Limits.** Time without an owner does not count, and a restore starts the time again: both err towards late.
+
+**Observation times.** `observed_at_ms` is compared only with other observation times, never with a node's clock, which may be the wrong one.
+A time in the future therefore blocks its key until a write without one, which the refusal says. Values beyond the year 9999, such as
+microseconds, are refused.

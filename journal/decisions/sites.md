@@ -54,4 +54,7 @@ may lose their disks together, and the floor of the cluster state's log is count
   joins any voter of another machine. The rule for a spread placement is unchanged. The model was not run again.
 - With a site down, every plan would search all nodes for each tile in vain. The chooser first checks that some usable site is free.
 - `generate --tiles 1920 --nodes 24 --machines 24 --sites 3` leaves 1,309 of 38,400 overlaps between two sites, with no rule beyond
-  consecutive machines. The balancer does not know that, and may move an owner to another site.
+  consecutive machines. The controller does not know which tiles are neighbours, so it keeps each owner in its site instead: a replacement within a site
+  takes the position of the removed replica, and the balancer crosses sites only while one is at 1.18 times the mean load or at 0.7.
+- Distances are measured, not declared. Each owner prefers its nearer backup at once. The controller orders the placement in the same way, from the shortest round
+  trip that any node of two sites reports, because the balancer takes the first backup to be the busy one.

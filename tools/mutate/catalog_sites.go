@@ -3,6 +3,16 @@ package main
 // siteMutations break P12.
 var siteMutations = []mutation{
 	{
+		"repair-moves-owner-to-another-site", "A repaired tile stays with the backup that has taken it over", "internal/core/controller/sites.go",
+		"if index == 0 && (!added.isEligible ||", "if index == 0 && (added.isEligible ||",
+		"operations/TestOwnersStayInTheirSiteAfterARepairAndARemoval",
+	},
+	{
+		"first-backup-is-distant", "The placement ignores the distances between sites", "internal/core/controller/distance.go",
+		"if second != 0 &&", "if second < 0 &&",
+		"operations/TestFirstBackupIsInTheNearestSite",
+	},
+	{
 		"one-way-link-is-not-bypassed", "Only the node that hears nothing looks for a relay", "internal/core/relay/path.go",
 		"case relay != 0 || p.relay != 0:", "case false:",
 		"operations/TestFailedLinkIsBypassed",

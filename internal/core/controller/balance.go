@@ -109,6 +109,7 @@ type balancer struct {
 	mean, ownedShare float64
 	// backupCost is the load of a first backup over that of its tile's owner.
 	backupCost float64
+	sites      map[string]*siteLoad
 	moveCounts map[*machineModel]int
 	moveCount  int
 	// isRefining makes the machines of the next moves refine their loads afterwards.
@@ -134,6 +135,7 @@ func (b *balancer) balance(p *plan) {
 		return !slices.ContainsFunc(m.nodes, func(node *nodeModel) bool { return node.acceptsTiles() })
 	})
 	b.measureLoads(usable)
+	b.measureSites(usable)
 	b.updateHistories(p, usable)
 	if now-p.startedAt < warmUpDuration || p.isMassFailure() {
 		return

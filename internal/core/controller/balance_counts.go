@@ -21,8 +21,9 @@ func (b *balancer) evenCounts(p *plan, machines, usable []*machineModel) {
 		if 2*target.ownedCount >= meanCount {
 			continue
 		}
+		donors := slices.DeleteFunc(slices.Clone(machines), func(donor *machineModel) bool { return !b.mayFillFrom(donor, target, meanCount) })
 		for target.ownedCount < meanCount && b.canMove(target) {
-			donor := slices.MaxFunc(machines, func(a, b *machineModel) int { return a.ownedCount - b.ownedCount })
+			donor := slices.MaxFunc(donors, func(a, b *machineModel) int { return a.ownedCount - b.ownedCount })
 			tiles := b.listMovable(p, donor)
 			if donor.ownedCount <= target.ownedCount+1 || len(tiles) == 0 || !tiles[len(tiles)-1].fitsOnMachine(target) {
 				break

@@ -66,7 +66,9 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 		}
 		// The first backup stays, or exchanges its role with the owner.
 		first := p.nodesByID[tile.Replicas[1]].machine
-		candidates := slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool { return b.hasLeft(tile, m) })
+		candidates := slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool {
+			return !b.mayShedTo(donor, m) || b.hasLeft(tile, m)
+		})
 		best := b.chooseTarget(p, tile, load, donor, candidates, func(target *machineModel) bool {
 			return b.hasLink(p, target, first) || target == first && b.hasLink(p, target, donor)
 		})
@@ -93,7 +95,7 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 // well above the mean, and that tile's load on donor, or 0.
 func (b *balancer) chooseExchanged(p *plan, load float64, donor, target *machineModel) (_ tileModel, exchangedLoad float64) {
 	predicted := target.predictUtilization(load, donor)
-	if predicted <= (1+refinedDeviation)*b.mean {
+	if predicted <= (1+refinedDeviation)*b.mean || donor.getSite() != target.getSite() {
 		return tileModel{}, 0
 	}
 	for _, tile := range b.listMovable(p, target) {
@@ -182,7 +184,7 @@ func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineM
 		isLinked := func(target *machineModel) bool { return b.hasLink(p, owner, target) }
 		candidates := slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool {
 			isPermitted := p.findReplica(tile, m) != 0 || p.canPlace(m.nodes[0], tile.listOthers(tile.Replicas[1]))
-			return m == owner || !isPermitted || load < minBackupShare*donor.load && !isLinked(m)
+			return m == owner || m.getSite() != donor.getSite() || !isPermitted || load < minBackupShare*donor.load && !isLinked(m)
 		})
 		best := b.chooseTarget(p, tile, load, donor, candidates, isLinked)
 		if best == nil || tile.report.LogBytes > maxMovedLogBytes || !b.isMovable(p, tile) || !lowersPeak(load, donor, best) {
@@ -192,7 +194,9 @@ func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineM
 		if !slices.Contains(tile.Replicas, first.ID) && (p.findReplica(tile, best) != 0 || !p.replace(tile, tile.Replicas[1], first)) {
 			continue
 		}
-		slices.Reverse(p.edit(tile.Tile).Replicas[1:])
+		if replicas := p.edit(tile.Tile).Replicas; replicas[1] != first.ID {
+			slices.Reverse(replicas[1:])
+		}
 		donor.load, best.load = donor.load-load, best.predictUtilization(load, donor)*best.capacity
 		b.countMove(p, donor, best)
 		b.addLink(p, owner, best)
@@ -225,6 +229,9 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 				return
 			}
 			if donor.getUtilization() <= b.mean || donor.load < minDonorLoad || donor.isMostlyIdle() && !lacksTiles || !b.canMove(donor) {
+				continue
+			}
+			if !b.mayShedTo(donor, target) {
 				continue
 			}
 			tiles := b.listMovable(p, donor)
@@ -292,6 +299,7 @@ func (b *balancer) move(p *plan, tile tileModel, donor, target *machineModel) {
 	p.moveCount++
 	b.movedAt[tile.Tile], b.leftAt[residence{tile.Tile, donor.name}] = p.Clock.Now, p.Clock.Now
 	delete(b.movable, donor)
+	b.recordSiteMove(load, donor, target)
 	if first := p.nodesByID[tile.Replicas[1]].machine; first == target {
 		b.addLink(p, target, donor)
 	} else {

@@ -129,6 +129,7 @@ type nodeRecord struct {
 	unhealthySince time.Duration
 	// declaredLostAt is when the operator last declared its machine lost to this controller.
 	declaredLostAt time.Duration
+	distances      wire.Distances
 }
 
 // tileRecord is the latest report of a tile's latest owner.

@@ -50,12 +50,20 @@ type fleet struct {
 
 // newFleet gives the tiles Zipf loads above a base, which add up to utilization on one-core machines.
 func newFleet(tb testing.TB, machineCount, nodeCount, tileCount int, utilization float64) *fleet {
+	return newSiteFleet(tb, 0, machineCount, nodeCount, tileCount, utilization)
+}
+
+// newSiteFleet is newFleet with sites of consecutive machines, unless siteCount is 0.
+func newSiteFleet(tb testing.TB, siteCount, machineCount, nodeCount, tileCount int, utilization float64) *fleet {
 	file := &topology.File{FormatVersion: topology.FormatVersion, ClusterID: "fleet", Generation: 1}
 	for index := range nodeCount {
 		file.Nodes = append(file.Nodes, topology.NodeSpec{
 			Name: fmt.Sprint("n", index), Machine: fmt.Sprint("m", index*machineCount/nodeCount),
 			PeerAddress: fmt.Sprint("127.0.0.1:", 1000+index), ClientAddress: fmt.Sprint("127.0.0.1:", 31000+index),
 		})
+		if siteCount > 0 {
+			file.Nodes[index].Site = fmt.Sprint("s", index*siteCount/nodeCount)
+		}
 	}
 	for index := range tileCount {
 		file.Tiles = append(file.Tiles, topology.TileSpec{Name: fmt.Sprint("t", index), Node: file.Nodes[index*nodeCount/tileCount].Name})

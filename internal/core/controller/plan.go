@@ -106,6 +106,9 @@ type plan struct {
 	reported  []tileModel
 	// usableSites lists the sites that have a usable node.
 	usableSites []string
+	// distances holds the round trip between each pair of sites that has been measured.
+	distances      map[[2]string]time.Duration
+	reorderedCount int
 
 	copyCount, silentMachineCount int
 	activityLog
@@ -130,6 +133,7 @@ func (c *Controller) newPlan() *plan {
 	}
 	p.addNodes()
 	p.recordSites()
+	p.measureDistances()
 	for placement := range c.state.Placements.Values() {
 		p.addPlacement(placement)
 	}
@@ -286,6 +290,7 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 	if removed == tile.Replicas[0] && slices.Contains(placement.Replicas, tile.report.owner) {
 		p.prefer(tile.Tile, tile.report.owner)
 	}
+	p.keepSiteOrder(tile, removed, added)
 	p.moveCount++
 	return true
 }

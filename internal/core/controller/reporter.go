@@ -49,6 +49,8 @@ type Source interface {
 	ListOwnedTiles() []wire.TileReport
 	// CountBackupMessages returns a like count for the node's other replicas.
 	CountBackupMessages() uint64
+	// ListDistances is that of replication.Host.
+	ListDistances() wire.Distances
 	// SearchState asks a few more nodes for their revision.
 	SearchState()
 	// AfterDurable calls done once the installed cluster state is on disk.
@@ -95,6 +97,7 @@ type Reporter struct {
 	missCount                       int
 	sentAt, busyUntil, settlesUntil time.Duration
 	timer                           timer.Timer
+	sentDistanceCount               int
 	// acknowledgedAt is the time of the last answer to the latest report.
 	acknowledgedAt time.Duration
 	// confirmations holds the calls of ConfirmState, oldest first.
@@ -282,7 +285,7 @@ func (r *Reporter) check() {
 		interval = busyCheckInterval
 	}
 	r.timer.SetAfter(interval)
-	if controller.Epoch != r.controllerEpoch || r.isRequested {
+	if controller.Epoch != r.controllerEpoch || r.isRequested || r.hasNewDistances() {
 		r.missCount, r.isAcknowledged, r.isRequested = 0, false, false
 	}
 	if hasLoadChanged(r.sent.Load, report.Load) || len(r.sent.Tiles) != len(report.Tiles) {
@@ -304,6 +307,7 @@ func (r *Reporter) check() {
 	report.Sequence = r.sent.Sequence + 1
 	r.sent, r.sentAt, r.controllerEpoch, r.isAcknowledged = report, now, controller.Epoch, false
 	r.missCount++
+	r.sendDistances(r.link.GetPeer(controller.Node.ID))
 	r.link.Send(r.link.GetPeer(controller.Node.ID), wire.ClassCommit, report.Append(nil, wire.TypeReport))
 }
 

@@ -73,3 +73,18 @@ func (p *plan) spread(tile tileModel) bool {
 	}
 	return p.replace(tile, removed, target)
 }
+
+// keepSiteOrder follows a replacement within a site, and gives the new replica the position of the removed one. The tile's
+// owner then returns to the site of its neighbours, and its first backup stays the nearest.
+func (p *plan) keepSiteOrder(tile tileModel, removed topology.NodeID, added *nodeModel) {
+	index := slices.Index(tile.Replicas, removed)
+	if added == nil || added.Site == "" || index < 0 || p.nodesByID[removed].Site != added.Site {
+		return
+	}
+	if index == 0 && (!added.isEligible || !added.hasSpareBytes(tile.getContentBytes())) {
+		return
+	}
+	placement := p.edit(tile.Tile)
+	placement.Replicas = slices.Clone(tile.Replicas)
+	placement.Replicas[index] = added.ID
+}

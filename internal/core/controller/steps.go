@@ -31,6 +31,7 @@ func (p *plan) advanceTiles() {
 			p.edit(tile.Tile).Added = 0
 		case !p.retire(tile) && !p.spread(tile) && !p.replaceDrained(tile) && !p.returnToIntended(tile):
 			p.approachGoal(tile)
+			p.orderBackups(tile)
 		}
 		p.release(tile)
 	}
@@ -219,6 +220,9 @@ func (p *plan) retire(tile tileModel) bool {
 	for _, id := range retiring {
 		others := tile.listOthers(id)
 		target := p.chooseReplica(replicaRequest{kept: others, near: tile.report.owner, byteCount: tile.getReplicaBytes()})
+		if goal := p.nodesByID[tile.Goal]; goal != nil && goal.Site != "" && tile.fitsOn(goal) && p.canPlace(goal, others) {
+			target = goal
+		}
 		if target != nil || len(retiring) == 1 && len(others) >= p.countRemainingMachines() {
 			if id == tile.report.owner && p.addSuccessor(tile) {
 				return true
@@ -226,6 +230,10 @@ func (p *plan) retire(tile tileModel) bool {
 			if id == tile.report.owner {
 				if p.preferAnother(tile); !tile.SkipsReturnDelay {
 					p.edit(tile.Tile).SkipsReturnDelay = true
+				}
+				// The handover takes the tile to another site, from which it returns to the replacement.
+				if target != nil && target.Site != "" && target.Site == p.nodesByID[id].Site && id == tile.Replicas[0] && tile.Goal == 0 {
+					p.edit(tile.Tile).Goal = target.ID
 				}
 			} else {
 				p.replace(tile, id, target)

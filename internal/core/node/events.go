@@ -75,6 +75,8 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		return n.syncer.HandleConflict(message)
 	case wire.TypeReport:
 		return (*Node)(n).handleReport(message)
+	case wire.TypeDistances:
+		return (*Node)(n).handleDistances(message)
 	case wire.TypeReportAck:
 		defer (*Node)(n).dropRefutedNotice()
 		return n.reporter.HandleAck(message)

@@ -236,6 +236,9 @@ func (b *backup) isPreferredTo(other *backup) bool {
 	if b.isUnhealthy() != other.isUnhealthy() {
 		return other.isUnhealthy()
 	}
+	if b.isRelayed() != other.isRelayed() {
+		return other.isRelayed()
+	}
 	if b.isNearerThan(other) || other.isNearerThan(b) {
 		return b.isNearerThan(other) && b.roundTrip.GetExpected() <= other.roundTrip.GetExpected()
 	}

@@ -35,6 +35,8 @@ func (l Latency) Draw(random *rand.Rand) time.Duration {
 type Options struct {
 	Seed    uint64
 	Network Conditions
+	// GetPathDelay is the first value of that field of Network.
+	GetPathDelay func(from, to *Node) time.Duration
 	// DiskLatency is the duration of one append with its fsync.
 	DiskLatency Latency
 	// CheckpointLatency is the time from a checkpoint's issue until it is read and installed.
@@ -150,7 +152,7 @@ func NewCluster(compiled *topology.Topology, options Options) *Cluster {
 		accessSections: map[revisionID]accessSections{},
 		tileIDs:        map[string]cell.TileID{},
 	}
-	c.Network = Network{cluster: c, Conditions: options.Network, blocked: map[[2]*Node]bool{}}
+	c.Network = Network{cluster: c, Conditions: options.Network, GetPathDelay: options.GetPathDelay, blocked: map[[2]*Node]bool{}}
 	c.SetTopology(compiled)
 	return c
 }

@@ -46,7 +46,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 			wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed", wire.TypeMigration: "migration", wire.TypeStateDelta: "state-delta",
 			wire.TypeCreationAnswer: "creation-answer", wire.TypeStateConflict: "state-conflict",
 			wire.TypeRecreationRequest: "recreation-request", wire.TypeFence: "fence",
-			wire.TypePathProbe: "path-probe", wire.TypePathProbeReply: "path-probe-reply",
+			wire.TypeDistances: "distances", wire.TypePathProbe: "path-probe", wire.TypePathProbeReply: "path-probe-reply",
 		}[messageType]
 	}
 	return c.describeTileMessage(messageType, message)

@@ -23,16 +23,14 @@ type distantRing struct {
 	relayPacketCount int
 }
 
-func (r *ring) setSiteDelays() {
-	r.Network.GetPathDelay = func(from, to *sim.Node) time.Duration {
-		a, b := r.Topology.NodesByID[from.ID].Site, r.Topology.NodesByID[to.ID].Site
-		return siteRoundTrips[min(a, b)+max(a, b)] / 2
-	}
+func getSiteDelay(from, to *sim.Node) time.Duration {
+	a, b := from.Local.Self.Site, to.Local.Self.Site
+	return siteRoundTrips[min(a, b)+max(a, b)] / 2
 }
 
 func startDistantRing(t *testing.T, configure func(*sim.Options)) *distantRing {
 	r := &distantRing{ring: startRing(t, addSites(makeRingFile(1, 9, 9), 3), configure), agreedAt: map[string]time.Duration{}}
-	r.setSiteDelays()
+	r.Network.GetPathDelay = getSiteDelay
 	r.Network.Intercept = func(packet *sim.Packet) bool {
 		if wire.TypeRelayRequest <= packet.MessageType() && packet.MessageType() <= wire.TypePathProbeReply {
 			r.relayPacketCount++

@@ -10,9 +10,9 @@ The status advises starting two machines that already run.
 The wiped site cannot, and the added machine has no confirmed disk. The rule from [K11](k11-former-machines-elect.md), by which an added machine counts once all
 others have answered, omits only the wiped voter. It therefore waits for the other machine of the wiped site. With one wiped disk, or with no second restart, the cluster recovers.
 
-**Not fixed.** Omitting the whole site from that rule would end this wait. But the rule is safe because the remaining machines were a quorum before the addition, and
-that is not shown for sites: they may have been added with the machines. The model of [sites](decisions/sites.md) would have to check it first. Nothing has been tried.
+**Fixed** later; see [temporary replicas](decisions/temporary-replicas.md). At first, nothing was tried. Omitting the whole site from that rule would end this wait. But the rule is safe because the remaining machines were a quorum before the addition, and
+that is not shown for sites: they may have been added with the machines. The model of [sites](decisions/sites.md) would have to check it first.
 
 **Workaround.** Stop the added machine, and declare it lost.
 
-**Test.** `site_loss_after_addition` in `test/knownbugs` is expected to fail, in the simulator. It also requires that the workaround ends the wait.
+**Test.** `TestAddedMachineCompletesItsSiteAsAWitness`.

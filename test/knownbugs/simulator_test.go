@@ -18,7 +18,6 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"finalization_without_writer": withControl(simulateFinalizationWithoutWriter),
 	"new_owner_cut_off":           withControl(simulateNewOwnerCutOff),
 	"absent_witness":              withControl(simulateAbsentWitness),
-	"site_loss_after_addition":    withControl(simulateSiteLossAfterAddition),
 	"restarts_without_controller": withControl(simulateRestartsWithoutController),
 	"join_after_abandonment":      withControl(simulateJoinAfterAbandonment),
 	"purge_on_long_strip":         withControl(simulatePurgeOnLongStrip),

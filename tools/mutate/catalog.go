@@ -23,7 +23,7 @@ var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutation
 
 // secondGuards holds, by mutation name, the edits that remove a guard in another file which would mask the bug.
 var secondGuards = map[string][]edit{
-	"ignore-minimum-epoch-answer": {{quorumDirectory + "lost_disks.go", "voterCount < 2 && previousCount < 2", "voterCount < 4 && previousCount < 4"}},
+	"ignore-minimum-epoch-answer": {{quorumDirectory + "lost_disks.go", "if !stored.HasPair(lostMembers, isVoter)", "if len(lostMembers) < 9 || !stored.HasPair(lostMembers, isVoter)"}},
 	"replicas-share-machine":      {{controllerDirectory + "plan.go", "added != nil && !p.canPlace(added, tile.listOthers(removed))", "false"}},
 	"late-ack-hides-dead-replica": {
 		{replicationDirectory + "acknowledgement.go", "time.Duration(ack.RequestTime) >= reachTimeout", "time.Duration(ack.RequestTime) >= time.Hour"},

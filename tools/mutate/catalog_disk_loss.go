@@ -4,7 +4,7 @@ package main
 var diskLossMutations = []mutation{
 	{
 		"elect-after-two-lost-disks", "A tile goes on with its third copy although no operator has accepted the loss", quorumDirectory + "lost_disks.go",
-		"voterCount < 2 && previousCount < 2", "voterCount < 3 && previousCount < 3",
+		"if !stored.HasPair(lostMembers, isVoter)", "if len(lostMembers) < 3 || !stored.HasPair(lostMembers, isVoter)",
 		"TestTileWithTwoEmptyReplicasWaitsForTheOperator",
 	},
 	{

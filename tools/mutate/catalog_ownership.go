@@ -55,7 +55,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"unverified-majority-elects", "Any two voters are a quorum", quorumDirectory + "ballot.go",
-		"if v.Nonce != member.Nonce {", "if v.Nonce == 0 {",
+		"v.Nonce == member.Nonce", "v.Nonce != 0",
 		"TestUnverifiedMajorityDoesNotElect",
 	},
 	{
@@ -65,7 +65,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"verify-after-catch-up", "A returning voter is verified only once it holds the header", quorumDirectory + "ballot.go",
-		"if v.Nonce != member.Nonce {", "if v.Nonce != member.Nonce || v.Log.Header.GetMember(v.Node).Nonce != v.Nonce {",
+		"v.Nonce == member.Nonce", "v.Nonce == member.Nonce && v.Log.Header.GetMember(v.Node).Nonce == v.Nonce",
 		"TestReturningVoterIsVerifiedBeforeCatchUp",
 	},
 	{
@@ -95,7 +95,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"inclusion-awaits-nobody", "A change to three voters commits on the owner and the new voter", quorumDirectory + "members.go",
-		"members[index].IsVoter = true, ", "members[index].IsVoter = change.Removed != 0, ",
+		"members[index].WasVoter = true", "members[index].WasVoter = change.Removed != 0",
 		"TestInclusionCommitsNothingUntilBothOldVotersHoldIt",
 	},
 	{
@@ -105,7 +105,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"trust-incomplete-change", "An incomplete change needs no quorum of the old voters", quorumDirectory + "ballot.go",
-		"previousCount >= 2", "previousCount >= 0",
+		"|| hasPrevious)", "|| hasPrevious || header.IsChanging())",
 		"TestIncompleteExclusionNeedsQuorumOfOldVoters",
 	},
 	{
@@ -180,7 +180,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"elect-without-next-voters", "An incomplete change needs no quorum of the new voters", quorumDirectory + "ballot.go",
-		"voterCount >= 2)", "voterCount >= 2 || header.IsChanging())",
+		"|| hasVoters)", "|| hasVoters || header.IsChanging())",
 		"TestIncompleteReplacementNeedsAQuorumOfBothSets",
 	},
 	{

@@ -3,6 +3,21 @@ package main
 // siteMutations break P12.
 var siteMutations = []mutation{
 	{
+		"group-commits", "The two voters of one site commit together", replicationDirectory + "append.go",
+		" && !b.isGroupedWithOwner()", "",
+		"operations/TestTwoVotersOfOneSiteCommitNothing",
+	},
+	{
+		"wiped-group-is-two-faults", "The two wiped voters of one site count as a loss of data", quorumDirectory + "lost_disks.go",
+		"!stored.HasPair(lostMembers, isVoter)", "len(lostMembers) < 2",
+		"operations/TestSiteLosesItsDisksWhileAnotherIsDown",
+	},
+	{
+		"added-machine-is-no-witness", "A site waits for the confirmation of a machine that was added to it", replicationDirectory + "site_witnesses.go",
+		"w.newMachines[machine] &&", "!w.newMachines[machine] && false &&",
+		"operations/TestAddedMachineCompletesItsSiteAsAWitness",
+	},
+	{
 		"repair-moves-owner-to-another-site", "A repaired tile stays with the backup that has taken it over", "internal/core/controller/sites.go",
 		"if index == 0 && (!added.isEligible ||", "if index == 0 && (added.isEligible ||",
 		"operations/TestOwnersStayInTheirSiteAfterARepairAndARemoval",

@@ -48,7 +48,7 @@ func (c *Controller) examineAbandonment(change *clusterstate.Change) (lost aband
 		}
 	}
 	for _, placement := range c.listAffectedTiles(change) {
-		replicas := slices.Clone(placement.Replicas)
+		replicas := slices.Clone(placement.ListAllReplicas())
 		if placement.RemovalRevision != 0 {
 			replicas = slices.Compact(slices.Sorted(slices.Values(append(replicas, placement.FormerReplicas...))))
 		}

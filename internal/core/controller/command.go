@@ -292,7 +292,7 @@ func (c *Controller) countRetiringReplicas(change *clusterstate.Change, retiring
 	for index := 0; len(retiring) > 0 && index < len(change.Placements); index++ {
 		placement := c.state.Find(change.Placements[index].Tile)
 		// Until its release, a removed replica may be a voter, or become one under an owner with an earlier revision.
-		if placement != nil && (slices.ContainsFunc(placement.Replicas, isRetiring) || placement.RemovalRevision != 0) {
+		if placement != nil && (slices.ContainsFunc(placement.ListAllReplicas(), isRetiring) || placement.RemovalRevision != 0) {
 			count++
 		}
 	}

@@ -13,7 +13,7 @@
 // Invariants:
 //
 //  1. The replicas of a placement change only on a report of its present revision, and keep two of the voters that this names.
-//  2. A replica that a revision adds shares no machine and no site with the others of its tile.
+//  2. A replica that a revision adds shares no machine with the others of its tile, and no site unless it is temporary.
 //  3. At most one revision is uncommitted.
 package controller
 

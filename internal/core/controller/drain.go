@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -39,7 +38,7 @@ func (c *Controller) describeDrain(name string, placements iter.Seq[*clusterstat
 			report = nil
 		}
 		var voters []*topology.Peer
-		mayVoteThere := slices.ContainsFunc(placement.Replicas, isThere) || placement.Added != 0
+		mayVoteThere := slices.ContainsFunc(placement.ListAllReplicas(), isThere) || placement.Added != 0
 		for index := 0; report != nil && index < len(report.Voters); index++ {
 			voter := report.Voters[index]
 			mayVoteThere = mayVoteThere || isThere(voter.Node)
@@ -49,7 +48,7 @@ func (c *Controller) describeDrain(name string, placements iter.Seq[*clusterstat
 			}
 		}
 		switch isOwned := report != nil && isThere(report.owner); {
-		case !isOwned && (!mayVoteThere || quorum.CanCommitWithout(voters, c.Host.Topology().IsDrained)):
+		case !isOwned && (!mayVoteThere || c.canServeWithoutDrained(placement, report, voters)):
 		case placement.Tile == topology.StateTile:
 			detail = fmt.Sprintf("the cluster state still needs %s", subject)
 		case isOwned:
@@ -110,7 +109,7 @@ func (c *Controller) listDrainPlacements() (byMachine map[string][]*clusterstate
 			building = append(building, placement)
 			continue
 		}
-		for _, node := range placement.Replicas {
+		for _, node := range placement.ListAllReplicas() {
 			add(node, placement)
 		}
 		if report := c.tiles[placement.Tile]; report != nil {

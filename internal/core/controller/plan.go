@@ -109,6 +109,7 @@ type plan struct {
 	// distances holds the round trip between each pair of sites that has been measured.
 	distances      map[[2]string]time.Duration
 	reorderedCount int
+	temporaryCopies
 
 	copyCount, silentMachineCount int
 	activityLog
@@ -131,6 +132,7 @@ func (c *Controller) newPlan() *plan {
 			}
 		}
 	}
+	p.isSiteBusy = map[*machineModel]bool{}
 	p.addNodes()
 	p.recordSites()
 	p.measureDistances()
@@ -196,6 +198,7 @@ func (p *plan) addPlacement(placement *clusterstate.Placement) {
 		node.replicaCount++
 		node.machine.replicaCount++
 	}
+	p.countTemporaryReplicas(placement)
 	if placement.Tile != topology.StateTile {
 		p.nodesByID[cmp.Or(placement.Goal, placement.Replicas[0])].machine.ownedCount++
 	}
@@ -260,6 +263,7 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 			keptCount++
 		}
 	}
+	keptCount += p.countKeptTemporaryReplicas(tile, removed, added)
 	// A ready voter that returns needs no copy.
 	if keptCount < 2 || added != nil && !tile.isReady(added.ID) && (added.copyCount >= maxNodeCopyCount || !p.hasCopySlot(tile)) {
 		return false
@@ -291,6 +295,7 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 		p.prefer(tile.Tile, tile.report.owner)
 	}
 	p.keepSiteOrder(tile, removed, added)
+	p.removeTemporaryReplicas(tile, func(node *nodeModel) bool { return added != nil && node.machine == added.machine })
 	p.moveCount++
 	return true
 }

@@ -156,7 +156,7 @@ func (c *Controller) findUnevacuatedTile(change *clusterstate.Change, retiring [
 
 // listHolders returns the nodes that may be voters of the tile. It uses no report, since a new controller may have none.
 func (c *Controller) listHolders(placement *clusterstate.Placement) []topology.NodeID {
-	holders := slices.Clone(placement.Replicas)
+	holders := slices.Clone(placement.ListAllReplicas())
 	if placement.HasUnknownFormerReplicas() {
 		for _, node := range c.Host.Topology().Nodes {
 			holders = append(holders, node.ID)

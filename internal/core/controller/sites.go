@@ -48,7 +48,7 @@ func (p *plan) getSiteReturnTime(node *nodeModel) time.Duration {
 
 // spread moves one replica out of a site that holds two, which only a change of the sites causes, and reports whether it has.
 func (p *plan) spread(tile tileModel) bool {
-	if placement.IsSpread(p.local.GetRoute(tile.Tile).Replicas) {
+	if placement.IsSpread(p.local.GetRoute(tile.Tile).ListPermanentReplicas()) {
 		return false
 	}
 	colocated := slices.DeleteFunc(slices.Clone(tile.Replicas), func(id topology.NodeID) bool {

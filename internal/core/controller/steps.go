@@ -16,7 +16,7 @@ import (
 // advanceTiles takes each tile's next step. Repairs come first, so that they get the slots for copies.
 func (p *plan) advanceTiles() {
 	for _, tile := range p.reported {
-		if !tile.IsNew {
+		if !tile.IsNew && !p.reviewTemporaryReplicas(tile) {
 			p.repair(tile)
 		}
 	}
@@ -145,6 +145,7 @@ func (p *plan) repair(tile tileModel) {
 		case target == nil && failed.Site != "":
 			p.note(tile.Tile, kindBlocked, fmt.Sprintf("replicas in site %q have failed, and no running machine there or in a spare site can take them%s",
 				failed.Site, p.formatUndrainAdvice()), 0)
+			p.addTemporaryReplicas(tile, failed)
 			return
 		case target == nil:
 			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one%s", failed.Machine, condition, p.formatUndrainAdvice()), 0)
@@ -163,7 +164,7 @@ func (p *plan) revertMoveWithinDomain(tile tileModel, failed topology.NodeID) bo
 		return false
 	}
 	for _, voter := range tile.report.Voters {
-		if outgoing := p.nodesByID[voter.Node]; voter.IsReady && outgoing != nil {
+		if outgoing := p.nodesByID[voter.Node]; voter.IsReady && outgoing != nil && !slices.Contains(tile.TemporaryReplicas, voter.Node) {
 			if target := p.findColocatedReplica(tile, outgoing.machine); target != 0 && target != failed && !tile.isReady(target) {
 				return p.replace(tile, target, outgoing)
 			}

@@ -70,30 +70,25 @@ func (b *Ballot) GetWaived(header *stored.Header) topology.NodeID {
 		return missing[0].Node
 	}
 	lost := b.Votes[0].Lost
-	if b.FindVote(lost) != nil || slices.ContainsFunc(b.Votes, func(v Vote) bool { return v.Lost != lost && header.GetMember(v.Node).Node != 0 }) {
+	namesAnother := func(v Vote) bool {
+		return v.Lost != lost && !header.GetMember(v.Lost).IsGroupedWith(header.GetMember(lost)) && header.GetMember(v.Node).Node != 0
+	}
+	if b.FindVote(lost) != nil || slices.ContainsFunc(b.Votes, namesAnother) {
 		return 0
 	}
 	return lost
 }
 
-// listRequired returns the members of each set of voters that lacks two verified answers. Such a set is a quorum
-// only as a whole, because at most one of its members has lost its disk. A change of voters has two sets.
+// listRequired returns the members of each set of voters that lacks a verified majority with a pair. Such a set is a quorum
+// only as a whole, because at most one of its failure domains has lost its disks. A change of voters has two sets.
 func (b *Ballot) listRequired(header *stored.Header) []stored.Member {
-	voterCount, previousCount := 0, 0
-	for _, v := range b.Votes {
-		member := header.GetMember(v.Node)
-		if v.Nonce != member.Nonce {
-			continue
-		}
-		if member.IsVoter {
-			voterCount++
-		}
-		if member.WasVoter {
-			previousCount++
-		}
+	isVerified := func(member stored.Member) bool {
+		v := b.FindVote(member.Node)
+		return v != nil && v.Nonce == member.Nonce
 	}
+	hasVoters, hasPrevious := hasMajority(header.Members, isVoter, isVerified), hasMajority(header.Members, wasVoter, isVerified)
 	return slices.DeleteFunc(slices.Clone(header.Members), func(member stored.Member) bool {
-		return (!member.IsVoter || voterCount >= 2) && (!member.WasVoter || previousCount >= 2)
+		return (!member.IsVoter || hasVoters) && (!member.WasVoter || hasPrevious)
 	})
 }
 
@@ -101,7 +96,7 @@ func (b *Ballot) listRequired(header *stored.Header) []stored.Member {
 func (b *Ballot) ListMissing(header *stored.Header) (missing []topology.NodeID) {
 	waived := b.GetWaived(header)
 	for _, member := range b.listRequired(header) {
-		if member.Node != waived && b.FindVote(member.Node) == nil {
+		if !isWaived(header, member, waived) && b.FindVote(member.Node) == nil {
 			missing = append(missing, member.Node)
 		}
 	}

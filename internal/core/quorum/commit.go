@@ -10,6 +10,7 @@ import (
 // Any two voters on different machines commit, also in a cluster with sites. A record is durable in two sites (P12) because no
 // set of voters has two in one site: the controller places one replica in each, and CanVoteTogether keeps an incoming replica
 // from joining the outgoing one. During a move within a site both are members, but of different sets, and nothing commits.
+// The one exception is a group, whose two voters never commit together; see groups.go.
 //
 // A cluster that has just been given sites has logs whose voters share one. Those keep the guarantees of machines until the
 // controller has moved them, and report no redundancy meanwhile. To refuse their commits would stop them (journal/decisions/sites.md).

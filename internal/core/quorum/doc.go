@@ -9,6 +9,7 @@
 //	election   two verified voters, or all voters, of each set in the header    ballot.go
 //	members    one voter is added, removed or replaced in one epoch             members.go
 //	stop       usable voters remain on two machines                             commit.go
+//	groups     up to four voters in two sites, while the third is down          groups.go
 //
 // Two of at most three voters intersect every commit. So do all voters, in a replica that still has its disk, because at
 // most one failure domain has a disk fault at a time.

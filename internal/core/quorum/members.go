@@ -8,14 +8,21 @@ import (
 )
 
 // VoterChange adds one voter to two, removes one of three, or replaces one of three. The zero value changes nothing.
-type VoterChange struct{ Added, Removed topology.NodeID }
+type VoterChange struct {
+	Added, Removed topology.NodeID
+	// With groups, GroupedWith is the voter of the site that Added joins, and AlsoRemoved leaves together with Removed.
+	GroupedWith, AlsoRemoved topology.NodeID
+}
 
 // PlanMembers returns the members of the epoch that follows header, which has a quorum. It makes change
 // only if the rules permit it. It returns nil if the epoch could never commit, or if the candidate is not among its voters.
 func (b *Ballot) PlanMembers(header *stored.Header, change VoterChange, placement []topology.NodeID) []stored.Member {
 	candidate, waived, next := b.Votes[0].Node, b.GetWaived(header), stored.Header{Members: slices.Clone(header.Members)}
 	lacksPartner := header.GetMember(waived).IsVoter && header.CountVoters() == 2
+	isGrouped := header.HasGroups() || change.GroupedWith != 0 && !lacksPartner && !header.IsChanging()
 	switch {
+	case isGrouped:
+		next.Members = b.planGroupedMembers(header, change, placement)
 	case header.IsChanging():
 		for index := range next.Members {
 			// The holders of different epochs do not add up. A waiver leads only towards three voters.
@@ -41,7 +48,7 @@ func (b *Ballot) PlanMembers(header *stored.Header, change VoterChange, placemen
 	// The candidate fsyncs the header before it sends it.
 	next.AddHolder(candidate)
 	// Of two voters, the one that is not lost is in every quorum. The two sets of a replacement have no such member.
-	if len(next.Members) <= 3 {
+	if len(next.Members) <= 3 && !isGrouped {
 		next.AddHolder(waived)
 	}
 	return next.Members
@@ -60,10 +67,14 @@ func (b *Ballot) permitsChange(header *stored.Header, change VoterChange) bool {
 // beginChange turns the voters of a complete header into the members of an incomplete change.
 func beginChange(members []stored.Member, change VoterChange) []stored.Member {
 	for index := range members {
-		members[index].WasVoter, members[index].IsVoter = true, members[index].Node != change.Removed
+		members[index].WasVoter = true
+		members[index].IsVoter = members[index].Node != change.Removed && members[index].Node != change.AlsoRemoved
 	}
 	if change.Added != 0 {
 		members = append(members, stored.Member{Process: stored.Process{Node: change.Added}, IsVoter: true})
+	}
+	if change.GroupedWith != 0 {
+		joinGroup(members, change.GroupedWith)
 	}
 	return members
 }

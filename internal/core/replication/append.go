@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
-	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -144,7 +143,7 @@ func (o *Owner) findBackup(node topology.NodeID) *backup {
 
 // isVerified reports whether the replica's acknowledgements count.
 func (b *backup) isVerified() bool {
-	return quorum.CountsAcknowledgement(b.host.Topology.Self, b.node, b.member, b.nonce)
+	return b.isVerifiedVoter() && !b.isGroupedWithOwner()
 }
 
 // canCommit reports whether a new record may count on the replica.

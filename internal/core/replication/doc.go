@@ -1,7 +1,8 @@
 // Package replication keeps each tile's log durable on two machines, and elects the tile's owner.
 //
 // A log is a byte stream of length-prefixed records, addressed by offset. It has three replicas, of which
-// two or three are voters. Only the owner parses records. A Host holds the Log of each tile on its node, and
+// two or three are voters; groups.go has the exception while a site is down.
+// Only the owner parses records. A Host holds the Log of each tile on its node, and
 // one contact for each other node, so liveness and confirmations cost the same for one tile as for many.
 //
 // A process cannot tell that its disk is old, or that it has forgotten a promise. Each start therefore

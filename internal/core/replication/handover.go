@@ -36,7 +36,7 @@ const (
 func (c *contact) getReturnDelay() time.Duration { return returnDelay << c.returnBackoff }
 
 func (b *backup) canSucceed() bool {
-	return b.isVerified() && (b.isCurrent() || b.canReplaceUnhealthyOwner()) && b.canOwn && b.isPlaced && !b.isLeaving() && !b.host.Topology.IsDrained(b.node) &&
+	return b.isVerifiedVoter() && (b.isCurrent() || b.canReplaceUnhealthyOwner()) && b.canOwn && b.isPlaced && !b.isLeaving() && !b.host.Topology.IsDrained(b.node) &&
 		b.hasPathForSuccession()
 }
 

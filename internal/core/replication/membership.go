@@ -98,6 +98,12 @@ func (o *Owner) chooseChange() (change quorum.VoterChange, isDue bool) {
 		if b.member.IsVoter || !b.isPlaced || !b.isAvailable() || b.isDiskFailed && b.grant.HasFault {
 			continue
 		}
+		if groupChange := o.chooseGroupChange(b); groupChange != (quorum.VoterChange{}) {
+			return groupChange, true
+		}
+		if l.header.HasGroups() {
+			continue
+		}
 		// Two voters of one failure domain would be a majority, so such a node only ever replaces the other.
 		colocated := l.findColocatedVoter(&l.header, b.node)
 		if l.header.CountVoters() == 2 && colocated != 0 {
@@ -119,7 +125,7 @@ func (o *Owner) chooseChange() (change quorum.VoterChange, isDue bool) {
 	}
 	// A voter that the topology no longer has gets no backup, and so is removed once the others suffice.
 	for _, member := range l.header.Members {
-		if l.header.CountVoters() == 3 && member.Node != o.host.self.Node && o.shouldExclude(member.Node) {
+		if l.header.CountVoters() >= 3 && member.Node != o.host.self.Node && o.shouldExclude(member.Node) {
 			return quorum.VoterChange{Removed: member.Node}, true
 		}
 	}
@@ -143,7 +149,7 @@ func (l *Log) listPartners(header *stored.Header) []topology.NodeID {
 
 // findColocatedVoter returns a voter of header beside which the placed node may not become one, or 0.
 func (l *Log) findColocatedVoter(header *stored.Header, placed *topology.Peer) (colocated topology.NodeID) {
-	isSiteShared := slices.ContainsFunc(l.route.Replicas, func(other *topology.Peer) bool {
+	isSiteShared := !l.route.IsTemporary(placed.ID) && slices.ContainsFunc(l.route.ListPermanentReplicas(), func(other *topology.Peer) bool {
 		return other.ID != placed.ID && other.Domain().FailsWith(placed.Domain())
 	})
 	for _, member := range header.Members {
@@ -184,6 +190,9 @@ func (o *Owner) shouldExclude(node topology.NodeID) bool {
 		return placed.Machine == b.node.Machine && o.log.header.GetMember(placed.ID).IsVoter
 	}):
 		// An earlier release has added its replacement to two voters. Their machine must not hold two of the three.
+		return true
+	}
+	if !b.isPlaced && o.blocksPlacedReplica(b) {
 		return true
 	}
 	// A healthy voter leaves without a replacement only if the placement has none.

@@ -83,7 +83,7 @@ func (b *backup) shouldSuspend(end uint64) bool {
 		return true
 	}
 	canHoldWithoutBackup := func(member stored.Member) bool { return member.Node != b.node.ID && o.canHold(member) }
-	if header := &o.log.header; header.IsChanging() && !header.HasTwoOfEachSet(canHoldWithoutBackup) {
+	if header := &o.log.header; header.IsChanging() && !header.IsCompletedBy(canHoldWithoutBackup) {
 		return false
 	}
 	// If the other has no memory either, suspending one that keeps up would cost a copy and permit no write.

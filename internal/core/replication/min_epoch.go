@@ -250,6 +250,8 @@ func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinE
 	}
 	if e.sites != nil && (!minEpoch.IsDiskUnconfirmed || e.acceptsAnyDisk) {
 		e.sites.answeredMachines[from.Machine] = true
+	} else if e.sites != nil && e.log.host.Application.IsNewNode(from.ID) {
+		e.sites.newMachines[from.Machine] = true
 	}
 	switch {
 	case !e.pendingMachines[from.Machine]:

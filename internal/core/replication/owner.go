@@ -181,7 +181,7 @@ func (o *Owner) CheckWritable() error {
 }
 
 func (o *Owner) canCommit() bool {
-	if header := &o.log.header; header.IsChanging() && !header.HasTwoOfEachSet(o.canHold) {
+	if header := &o.log.header; header.IsChanging() && !header.IsCompletedBy(o.canHold) {
 		return false
 	}
 	return slices.ContainsFunc(o.backups, (*backup).canCommit)

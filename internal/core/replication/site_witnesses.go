@@ -15,6 +15,10 @@ type siteWitnesses struct {
 	// since the quorums of sites allow for an old copy without omitting it.
 	answeredMachines map[string]bool
 	requiredCount    int
+	// newMachines holds those that no controller has confirmed since they were added, and that have answered.
+	newMachines map[string]bool
+	// olderMachines holds the site of each other machine.
+	olderMachines map[string]string
 	// excusedSites is nil unless a machine is declared lost. That is the one fault, so every other site still has the minimum
 	// epoch unless a wiped voter is there, and those other sites suffice as witnesses.
 	excusedSites map[string]bool
@@ -32,6 +36,12 @@ func (e *election) selectSites(header *stored.Header, wiped []topology.NodeID) {
 		witnessCount = min(witnessCount+1, siteCount)
 	}
 	e.sites = &siteWitnesses{quorums: quorums, answeredMachines: map[string]bool{}, requiredCount: witnessCount}
+	e.sites.newMachines, e.sites.olderMachines = map[string]bool{}, map[string]string{}
+	for _, node := range local.Nodes {
+		if !e.log.host.Application.IsNewNode(node.ID) {
+			e.sites.olderMachines[node.Machine] = node.Site
+		}
+	}
 	e.missingMachineCount = len(e.pendingMachines)
 	if lost := e.getLostMachine(header); lost != "" {
 		e.sites.excusedSites = map[string]bool{quorums.GetSite(lost): true}
@@ -43,11 +53,26 @@ func (e *election) selectSites(header *stored.Header, wiped []topology.NodeID) {
 	}
 }
 
+// listConfirmedSites returns those with older machines, all of which have answered from a confirmed disk. The answer of a new machine
+// counts there. Either it has never stored the minimum epoch, and the older ones were the site's half that did, or it has lost
+// its disk since, and the site is the one with a fault, for which the quorums allow.
+func (w *siteWitnesses) listConfirmedSites() map[string]bool {
+	isConfirmed := map[string]bool{}
+	for machine, site := range w.olderMachines {
+		wasConfirmed, isListed := isConfirmed[site]
+		isConfirmed[site] = w.answeredMachines[machine] && (wasConfirmed || !isListed)
+	}
+	return isConfirmed
+}
+
 func (w *siteWitnesses) isQuorum() bool {
 	if w == nil {
 		return false
 	}
-	witnesses := w.quorums.ListWitnessSites(func(machine string) bool { return w.answeredMachines[machine] })
+	isConfirmed := w.listConfirmedSites()
+	witnesses := w.quorums.ListWitnessSites(func(machine string) bool {
+		return w.answeredMachines[machine] || w.newMachines[machine] && isConfirmed[w.quorums.GetSite(machine)]
+	})
 	if len(witnesses) >= w.requiredCount {
 		return true
 	}

@@ -183,7 +183,7 @@ func (l *Log) DescribeWait() string {
 		for _, b := range o.backups {
 			if b.member.IsVoter && b.node.Machine == h.Topology.Self.Machine {
 				sharesMachine = true
-			} else if b.member.IsVoter && !b.canCommit() {
+			} else if b.member.IsVoter && !b.canCommit() && !b.isGroupedWithOwner() {
 				nodes = append(nodes, b.node.ID)
 			}
 		}
@@ -233,7 +233,7 @@ func (o *Owner) Describe() wire.TileReport {
 	report := wire.TileReport{Tile: l.tile, OwnerEpoch: o.ownerEpoch, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start, MinEpoch: o.proposeMinEpoch()}
 	for _, member := range l.header.Members {
 		b := o.findBackup(member.Node)
-		isReady := member.Node == o.host.self.Node || b != nil && b.isReady()
+		isReady := member.Node == o.host.self.Node || b != nil && b.isReadyVoter()
 		report.Voters = append(report.Voters, wire.VoterReport{Node: member.Node, IsReady: o.isStable() && isReady})
 	}
 	for _, b := range o.backups {

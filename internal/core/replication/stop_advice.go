@@ -96,7 +96,8 @@ func (h *Host) ListRequiredMachines(check Check) map[string]string {
 				if name == "" || reasons[name] != "" || l.owner == nil && h.Topology.Self.IsIn(name) {
 					continue
 				}
-				if !quorum.CanCommitWithout(voters, func(node *topology.Peer) bool { return node.IsIn(name) }) {
+				isStopped := func(node *topology.Peer) bool { return node.IsIn(name) }
+				if !quorum.CanServeWithout(voters, l.header.CountVoters(), l.header.HasGroups(), isStopped) {
 					reasons[name] = fmt.Sprintf("tile %q lacks healthy, current voters on two other machines that reach each other", l.getName())
 				}
 			}
@@ -112,7 +113,7 @@ func (o *Owner) listUsableVoters(check Check) (voters, replicas []*topology.Peer
 		voters = append(voters, h.Topology.Self)
 	}
 	for _, b := range o.backups {
-		if replicas = append(replicas, b.node); o.isStable() && b.isReady() && b.isShownCurrent(check) && !b.isUnhealthy() {
+		if replicas = append(replicas, b.node); o.isStable() && b.isReadyVoter() && b.isShownCurrent(check) && !b.isUnhealthy() {
 			voters = append(voters, b.node)
 		}
 	}

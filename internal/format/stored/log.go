@@ -67,7 +67,7 @@ type Branch struct {
 //
 //	| Process | flags: 1 | DiskID: 8, if flagged |
 //
-// The flags are IsVoter, WasVoter, a bit that only format 2 sets, IsHolder, and the presence of DiskID.
+// The flags are IsVoter, WasVoter, a bit that only format 2 sets, IsHolder, the presence of DiskID, two bits for Group, and IsWaived.
 type Member struct {
 	Process
 	// DiskID identifies the data directory on which Process ran. It is 0 for a directory that format 2 created.
@@ -76,6 +76,21 @@ type Member struct {
 	// While a change is incomplete, WasVoter marks the previous voters, and IsHolder the members that this copy of
 	// the header proves to have stored the epoch while they were verified.
 	WasVoter, IsHolder bool
+	// Group is 1 or 2 for both members of a site that has two voters, and otherwise 0. They are never a pair; see HasPair.
+	// IsWaived marks, during a change of voters with groups, those that the election has taken to be lost. Both need version.TemporaryReplicas.
+	Group    uint8
+	IsWaived bool
+}
+
+// IsGroupedWith reports that the two members fail together.
+func (m Member) IsGroupedWith(other Member) bool { return m.Group != 0 && m.Group == other.Group }
+
+// HasPair reports that isCounted holds for two of members that are not of one group.
+func HasPair(members []Member, isCounted func(Member) bool) bool {
+	first := slices.IndexFunc(members, isCounted)
+	return first >= 0 && slices.ContainsFunc(members[first+1:], func(other Member) bool {
+		return isCounted(other) && !other.IsGroupedWith(members[first])
+	})
 }
 
 // Header describes the epoch of a log.
@@ -111,7 +126,7 @@ func (h *Header) GetMember(node topology.NodeID) Member {
 	return Member{}
 }
 
-// CountVoters returns 2 or 3, or 0 if there is no log.
+// CountVoters returns 2 or 3, or 4 with groups, or 0 if there is no log.
 func (h *Header) CountVoters() (count int) {
 	for _, member := range h.Members {
 		if member.IsVoter {
@@ -126,22 +141,26 @@ func (h *Header) IsChanging() bool {
 	return slices.ContainsFunc(h.Members, func(member Member) bool { return member.WasVoter })
 }
 
-// HasTwoOfEachSet reports whether isCounted holds for two voters and, during a change, for two previous voters.
-func (h *Header) HasTwoOfEachSet(isCounted func(Member) bool) bool {
-	voterCount, previousCount := 0, 0
-	for _, member := range h.Members {
-		if member.IsVoter && isCounted(member) {
-			voterCount++
-		}
-		if member.WasVoter && isCounted(member) {
-			previousCount++
-		}
-	}
-	return voterCount >= 2 && (previousCount >= 2 || !h.IsChanging())
+// HasGroups reports that two members are of one group.
+func (h *Header) HasGroups() bool {
+	return slices.ContainsFunc(h.Members, func(member Member) bool { return member.Group != 0 })
 }
 
-// AddHolder records that node has stored the epoch, and completes a change of which two voters of each set are
-// holders. It replaces Members, so copies of the header are unaffected.
+// HasTwoOfEachSet reports whether isCounted holds for a pair of voters and, during a change, for a pair of previous voters.
+func (h *Header) HasTwoOfEachSet(isCounted func(Member) bool) bool {
+	return HasPair(h.Members, func(member Member) bool { return member.IsVoter && isCounted(member) }) &&
+		(!h.IsChanging() || HasPair(h.Members, func(member Member) bool { return member.WasVoter && isCounted(member) }))
+}
+
+// IsCompletedBy reports whether the members for which isHolder holds complete the change of voters. Without the waived
+// members a set may have no pair. All others are then in every quorum, and all must be holders.
+func (h *Header) IsCompletedBy(isHolder func(Member) bool) bool {
+	return h.HasTwoOfEachSet(isHolder) || slices.ContainsFunc(h.Members, func(member Member) bool { return member.IsWaived }) &&
+		!slices.ContainsFunc(h.Members, func(member Member) bool { return !member.IsWaived && !isHolder(member) })
+}
+
+// AddHolder records that node has stored the epoch, and completes the change if the holders suffice.
+// It replaces Members, so copies of the header are unaffected.
 func (h *Header) AddHolder(node topology.NodeID) {
 	if !h.IsChanging() {
 		return
@@ -150,12 +169,16 @@ func (h *Header) AddHolder(node topology.NodeID) {
 	for index := range h.Members {
 		h.Members[index].IsHolder = h.Members[index].IsHolder || h.Members[index].Node == node
 	}
-	if !h.HasTwoOfEachSet(func(member Member) bool { return member.IsHolder }) {
+	if !h.IsCompletedBy(func(member Member) bool { return member.IsHolder }) {
 		return
 	}
 	h.Members = slices.DeleteFunc(h.Members, func(member Member) bool { return !member.IsVoter })
 	for index := range h.Members {
-		h.Members[index].WasVoter, h.Members[index].IsHolder = false, false
+		member := &h.Members[index]
+		member.WasVoter, member.IsHolder, member.IsWaived = false, false, false
+		if !slices.ContainsFunc(h.Members, func(other Member) bool { return other.Node != member.Node && other.IsGroupedWith(*member) }) {
+			member.Group = 0
+		}
 	}
 }
 
@@ -225,7 +248,8 @@ func AppendHeader(buffer []byte, h *Header) []byte {
 	buffer = codec.AppendVarints(AppendEpoch(buffer, h.Epoch), h.OwnerEpoch, h.Revision)
 	buffer = codec.AppendVarints(buffer, h.BaseLength, uint64(len(h.Members)))
 	for _, member := range h.Members {
-		buffer = codec.AppendFlags(member.append(buffer), member.IsVoter, member.WasVoter, false, member.IsHolder, member.DiskID != 0)
+		buffer = codec.AppendFlags(member.append(buffer), member.IsVoter, member.WasVoter, false, member.IsHolder, member.DiskID != 0,
+			member.Group&1 != 0, member.Group&2 != 0, member.IsWaived)
 		if member.DiskID != 0 {
 			buffer = codec.AppendFixed(buffer, member.DiskID)
 		}
@@ -245,9 +269,15 @@ func ReadHeader(d *codec.Decoder) Header {
 	header := Header{Epoch: ReadEpoch(d), OwnerEpoch: d.ReadVarint(), Revision: d.ReadVarint(), BaseLength: d.ReadVarint()}
 	for range d.ReadCount(17) {
 		member := Member{Process: readProcess(d)}
-		var hasDiskID bool
-		if d.ReadFlags(&member.IsVoter, &member.WasVoter, new(bool), &member.IsHolder, &hasDiskID); hasDiskID {
+		var hasDiskID, isInFirstGroup, isInSecondGroup bool
+		d.ReadFlags(&member.IsVoter, &member.WasVoter, new(bool), &member.IsHolder, &hasDiskID, &isInFirstGroup, &isInSecondGroup, &member.IsWaived)
+		if hasDiskID {
 			member.DiskID = d.ReadFixed()
+		}
+		if isInFirstGroup {
+			member.Group = 1
+		} else if isInSecondGroup {
+			member.Group = 2
 		}
 		header.Members = append(header.Members, member)
 	}

@@ -56,6 +56,8 @@ var (
 	UnconfirmedReads = Feature{"the mark of unconfirmed reads", 6}
 	// WriteNotices let a tile open a strip while its neighbour commits the first write.
 	WriteNotices = Feature{"write notices", 6}
+	// TemporaryReplicas gives a tile a second voter in each of two sites while the third is down.
+	TemporaryReplicas = Feature{"temporary replicas", 6}
 	// IntendedPlacements lets replicas return to the machines from which a repair has moved them.
 	IntendedPlacements = Feature{"intended placements", 6}
 

@@ -11,22 +11,26 @@ import (
 const intendedReplicasTag SectionTag = 12
 
 func init() {
-	placementSections.register(intendedReplicasTag, appendIntendedReplicas, readIntendedReplicas)
+	placementSections.register(intendedReplicasTag,
+		func(buffer []byte, p *Placement) []byte { return appendNodeSection(buffer, p.IntendedReplicas) },
+		func(d *codec.Decoder, p *Placement) { p.IntendedReplicas = readNodeSection(d) })
 }
 
-func appendIntendedReplicas(buffer []byte, p *Placement) []byte {
-	if len(p.IntendedReplicas) == 0 {
+// appendNodeSection appends nothing for no nodes.
+func appendNodeSection(buffer []byte, nodes []topology.NodeID) []byte {
+	if len(nodes) == 0 {
 		return buffer
 	}
-	buffer = codec.AppendVarints(buffer, uint64(len(p.IntendedReplicas)))
-	for _, node := range p.IntendedReplicas {
+	buffer = codec.AppendVarints(buffer, uint64(len(nodes)))
+	for _, node := range nodes {
 		buffer = codec.AppendFixed(buffer, node)
 	}
 	return buffer
 }
 
-func readIntendedReplicas(d *codec.Decoder, p *Placement) {
+func readNodeSection(d *codec.Decoder) (nodes []topology.NodeID) {
 	for range d.ReadCount(8) {
-		p.IntendedReplicas = append(p.IntendedReplicas, topology.NodeID(d.ReadFixed()))
+		nodes = append(nodes, topology.NodeID(d.ReadFixed()))
 	}
+	return nodes
 }

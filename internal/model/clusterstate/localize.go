@@ -52,8 +52,9 @@ func (s *State) localizeHeader(base *topology.Local) *topology.Local {
 // makeRoute returns a copy of base with the placement, on the nodes of local.
 func (p *Placement) makeRoute(base *topology.Route, local *topology.Local) topology.Route {
 	route := *base
-	route.Replicas = make([]*topology.Peer, len(p.Replicas))
-	for index, node := range p.Replicas {
+	replicas := p.ListAllReplicas()
+	route.Replicas, route.TemporaryCount = make([]*topology.Peer, len(replicas)), len(p.TemporaryReplicas)
+	for index, node := range replicas {
 		route.Replicas[index] = local.NodesByID[node]
 	}
 	route.Node, route.IsNew, route.SkipsReturnDelay = route.Replicas[0], p.IsNew, p.SkipsReturnDelay

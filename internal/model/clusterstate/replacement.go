@@ -23,7 +23,7 @@ type ReplacedCluster struct {
 func NewReplacedCluster(origin uint64, state *State, source *topology.Topology) ReplacedCluster {
 	var candidates []*topology.Peer
 	if placement := state.Find(topology.StateTile); placement != nil {
-		for _, id := range placement.Replicas {
+		for _, id := range placement.ListAllReplicas() {
 			candidates = append(candidates, source.NodesByID[id])
 		}
 	}

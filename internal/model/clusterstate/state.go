@@ -66,6 +66,8 @@ type Placement struct {
 	FormerReplicas []topology.NodeID
 	// IntendedReplicas, unless empty, is what Replicas was before the repairs that no other move has followed.
 	IntendedReplicas []topology.NodeID
+	// TemporaryReplicas are further ones in the sites of Replicas, while the site of one of those is down.
+	TemporaryReplicas []topology.NodeID
 	// Goal, unless 0, is the node to which the tile is moving. Added, unless 0, is a replica that is being built.
 	Goal, Added topology.NodeID
 	IsNew       bool

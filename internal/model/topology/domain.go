@@ -52,3 +52,11 @@ func (l *Local) DescribeDomain(name string) string {
 	}
 	return fmt.Sprintf("machine %q", name)
 }
+
+// ListPermanentReplicas returns Replicas without the temporary ones.
+func (r *Route) ListPermanentReplicas() []*Peer { return r.Replicas[:len(r.Replicas)-r.TemporaryCount] }
+
+// IsTemporary reports that node holds a temporary replica.
+func (r *Route) IsTemporary(node NodeID) bool {
+	return slices.ContainsFunc(r.Replicas[len(r.Replicas)-r.TemporaryCount:], func(replica *Peer) bool { return replica.ID == node })
+}

@@ -97,6 +97,8 @@ type Route struct {
 	// Node is the preferred owner. Replicas lists it and then its backups.
 	Node     *Peer
 	Replicas []*Peer
+	// TemporaryCount is the number of the last Replicas that the tile has only while a site is down.
+	TemporaryCount int
 	// PinnedNode, unless 0, is the node on which the controller keeps the tile.
 	PinnedNode NodeID
 	// Revision is that of the tile's last change in the cluster state, DefinitionRevision that of the last change of

@@ -25,7 +25,9 @@ func reopenDrains(local *topology.Local, response *sheafv1.GetClusterStatusRespo
 	tileCounts := map[string]uint32{}
 	for _, route := range local.ListAllRoutes() {
 		remaining := slices.DeleteFunc(slices.Clone(route.Replicas), isDrained)
-		if !slices.ContainsFunc(remaining, isUnreachable) || quorum.CanCommitWithout(remaining, isUnreachable) {
+		// The replica of the site that is down is no voter.
+		canServe := quorum.CanServeWithout(remaining, len(route.Replicas)-1, route.TemporaryCount > 0, isUnreachable)
+		if !slices.ContainsFunc(remaining, isUnreachable) || canServe {
 			continue
 		}
 		tileCount := uint32(1)

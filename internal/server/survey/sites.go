@@ -9,7 +9,7 @@ import (
 // countUnspreadLogs returns the number of tiles, and 1 for the cluster state, that have two replicas in one site.
 func countUnspreadLogs(local *topology.Local) (count uint32) {
 	for _, route := range local.ListAllRoutes() {
-		if !placement.IsSpread(route.Replicas) {
+		if !placement.IsSpread(route.ListPermanentReplicas()) {
 			count++
 		}
 	}

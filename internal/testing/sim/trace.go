@@ -117,7 +117,9 @@ func (c *Cluster) describeTileReports(reports []wire.TileReport) (description st
 }
 
 func (c *Cluster) describePlacement(p *clusterstate.Placement) string {
-	return fmt.Sprintf("places %s on %v with minimum epoch %d%s%s%s%s%s", c.DescribeTile(p.Tile), c.describeNodes(p.Replicas), p.MinEpoch, describeFlag(p.RemovalRevision != 0, "unreleased"),
+	return fmt.Sprintf("places %s on %v with minimum epoch %d%s%s%s%s%s%s", c.DescribeTile(p.Tile), c.describeNodes(p.Replicas), p.MinEpoch,
+		describeFlag(p.RemovalRevision != 0, "unreleased"),
+		describeFlag(len(p.TemporaryReplicas) > 0, fmt.Sprint("temporary ", c.describeNodes(p.TemporaryReplicas))),
 		describeFlag(p.Goal != 0, "goal "+c.describeNode(p.Goal)),
 		describeFlag(p.Added != 0, "added "+c.describeNode(p.Added)), describeFlag(p.IsNew, "new"), describeFlag(p.DefinitionRevision == p.Revision, "redefined"))
 }
@@ -127,6 +129,9 @@ func (c *Cluster) describeHeader(header *stored.Header) string {
 	var members []string
 	for _, member := range header.Members {
 		description := c.describeNode(member.Node)
+		if member.Group != 0 {
+			description += fmt.Sprint("/", member.Group)
+		}
 		if member.IsHolder {
 			description += "!"
 		}

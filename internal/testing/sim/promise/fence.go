@@ -112,8 +112,19 @@ func (c *Checker) HasVerifiedMajority(tile cell.TileID) bool {
 			latest.MergeHolders(&state.header)
 		}
 	}
-	return latest.HasTwoOfEachSet(func(member stored.Member) bool {
+	isVerified := func(member stored.Member) bool {
 		n := c.cluster.GetNodeByID(member.Node)
 		return n.IsRunning() && n.Nonce == member.Nonce
-	})
+	}
+	// Two of four voters are no majority.
+	missingCount, previousMissingCount := 0, 0
+	for _, member := range latest.Members {
+		if member.IsVoter && !isVerified(member) {
+			missingCount++
+		}
+		if member.WasVoter && !isVerified(member) {
+			previousMissingCount++
+		}
+	}
+	return latest.HasTwoOfEachSet(isVerified) && max(missingCount, previousMissingCount) < 2
 }

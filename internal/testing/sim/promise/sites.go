@@ -74,17 +74,22 @@ func (c *Checker) AreAllLogsSpread() bool {
 	})
 }
 
-// checkVoterSites requires that no epoch, the intermediate ones of a move included, has two voters in one site.
+// checkVoterSites requires that no epoch, the intermediate ones of a move included, has two voters in one site, unless it marks
+// them as a group. checkSyncedInTwoSites shows that those never commit together.
 func (c *Checker) checkVoterSites(n *sim.Node, entry *stored.Entry) {
 	spread, isSpread := c.spreadLogs[entry.Tile]
 	if !isSpread || entry.Type != stored.EntryInstall || entry.Header.Revision < spread.placementRevision || n.IsForeign() {
 		return
 	}
 	var voters []topology.NodeID
+	isGroupListed := map[uint8]bool{}
 	for _, member := range entry.Header.Members {
-		if member.IsVoter {
-			voters = append(voters, member.Node)
+		if member.IsVoter && !isGroupListed[member.Group] {
+			voters, isGroupListed[member.Group] = append(voters, member.Node), member.Group != 0
 		}
+	}
+	if len(voters) == 1 {
+		c.cluster.Failf("P12: %s stores epoch %d of %s, whose voters are one group", n, entry.Header.Epoch.Number, c.cluster.DescribeTile(entry.Tile))
 	}
 	if !c.areInDifferentSites(voters) {
 		c.cluster.Failf("P12: %s stores epoch %d of %s, which has two voters in one site", n, entry.Header.Epoch.Number, c.cluster.DescribeTile(entry.Tile))
@@ -114,4 +119,21 @@ func (c *Checker) checkRedundantTilesAreSpread(n *sim.Node, survey *node.Survey)
 			c.cluster.Failf("P12: %s reports redundancy, but tile %s has two replicas in one site", n, tile.Route.Tile)
 		}
 	}
+}
+
+// CountStableVoters returns the number of voters of the latest epoch of tile, if each has stored that it is complete, and otherwise 0.
+func (c *Checker) CountStableVoters(tile cell.TileID) int {
+	var latest stored.Header
+	for _, n := range c.getTileHistory(tile).holders {
+		if state := c.getRecord(n).replicas[tile]; state != nil && state.header.Epoch.Compare(latest.Epoch) > 0 {
+			latest = state.header
+		}
+	}
+	for _, member := range latest.Members {
+		state := c.getRecord(c.cluster.GetNodeByID(member.Node)).replicas[tile]
+		if state == nil || state.header.Epoch != latest.Epoch || state.header.IsChanging() {
+			return 0
+		}
+	}
+	return latest.CountVoters()
 }

@@ -130,6 +130,8 @@ func (r *run) findUnfinishedPlacement(placement *clusterstate.Placement) string 
 		return "is still being created, copied or moved"
 	case len(placement.Replicas) < min(r.countMachines(), topology.BackupCount+1):
 		return "lacks a third replica"
+	case len(placement.TemporaryReplicas) > 0:
+		return "still has temporary replicas"
 	case r.canReturnReplicas(placement):
 		return "has not returned to the machines that it had before a repair"
 	case r.hasSites() && !r.checker.AreAllLogsSpread():

@@ -24,7 +24,7 @@ type Result struct {
 	// ControllerOutageCount counts the machines of the cluster state that were down during a timed fault.
 	OperationCount, RepairCount, RemovedNodeCount, DeletionCount, BalancedCount, ControllerOutageCount int
 	ForeignDiskCount, DoubleDiskLossCount, PurgeCheckCount, RevivalCount, MoveFaultCount               int
-	SiteFailureCount, SiteDiskLossCount, LinkFailureCount                                              int
+	SiteFailureCount, SiteDiskLossCount, LinkFailureCount, SecondFailureCount                          int
 	FinalizationCount                                                                                  int
 	GrowthCount                                                                                        int
 	RefusedRetryCount                                                                                  int

@@ -96,7 +96,8 @@ func addResult(totals map[string]int, result Result) {
 		"coverage_proofs": result.CoverageProofCount,
 		"restores":        result.RestoreCount, "saved_retries": result.SavedRetryCount,
 		"site_failures": result.SiteFailureCount, "site_disk_losses": result.SiteDiskLossCount, "two_site_writes": result.TwoSiteWriteCount,
-		"double_disk_losses": result.DoubleDiskLossCount, "link_failures": result.LinkFailureCount, "growths": result.GrowthCount,
+		"double_disk_losses": result.DoubleDiskLossCount, "link_failures": result.LinkFailureCount,
+		"second_failures": result.SecondFailureCount, "growths": result.GrowthCount,
 		"revivals": result.RevivalCount, "move_faults": result.MoveFaultCount, "finalizations": result.FinalizationCount,
 		"foreign_disks": result.ForeignDiskCount, "purge_checks": result.PurgeCheckCount, "deletions": result.DeletionCount, "balanced": result.BalancedCount, "controller_outages": result.ControllerOutageCount,
 	} {

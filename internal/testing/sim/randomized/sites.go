@@ -74,7 +74,7 @@ func (r *run) drawSites(seed uint64) (sites siteLayout, machineCount int, isTime
 	if sites.declaresSites {
 		r.siteProtection = sitesProtected
 	}
-	return sites, sites.siteCount + pick(random, 0, 1, 2, 3, 3, 4), isTimed
+	return sites, sites.siteCount + pick(random, 0, 1, 2, 3, 3, 3, 4), isTimed
 }
 
 // mayGainSites reports that the next generation may be the first with sites.
@@ -110,7 +110,7 @@ func (r *run) listSiteFaults() []func() {
 	if r.layout.siteCount == 0 {
 		return nil
 	}
-	return []func(){r.loseSitePower, r.isolateSite, r.breakSiteLink, r.breakSiteLink, r.drainSite, r.loseSiteDisks, r.loseSiteDisks, r.loseSiteDisks, r.changeTopology}
+	return []func(){r.loseSitePower, r.isolateSite, r.breakSiteLink, r.breakSiteLink, r.abandonSite, r.abandonSite, r.drainSite, r.loseSiteDisks, r.loseSiteDisks, r.loseSiteDisks, r.changeTopology}
 }
 
 func (r *run) loseSitePower() {
@@ -206,6 +206,9 @@ func (r *run) runSiteFailures() {
 		r.failSite(failed)
 		r.checkService(service{timeout: 2*maxFailoverOutage + slackRoundTripCount*r.getRoundTrip(), failedSite: failed})
 		r.runClients(r.drawOutageDuration())
+		if r.repairDelay < time.Minute && r.random.IntN(2) == 0 {
+			r.checkSecondFailure(failed)
+		}
 		r.repairAll()
 		r.awaitOperations(maxCommandTime)
 		r.waitUntilRedundant()

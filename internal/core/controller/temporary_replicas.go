@@ -1,0 +1,179 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// A replica that no machine of its site and no spare site can take leaves its tile with two voters, and one more failure would
+// stop it. After the repair delay each of those two gets a temporary replica on another machine of its site:
+//
+//	Replicas   TemporaryReplicas
+//	[A B C]    [A' B']            C stays placed, and catches up when its site returns
+//	[A' B C]   [B']               if A fails for good; the next plan adds A'', and A returns as after any repair
+//	[A B C]                       once the owner reports ready voters in three sites
+
+// maxNodeTemporaryCopyCount bounds the temporary replicas being built on one node, which also serves the failed site's tiles. The
+// limit for a mass failure does not apply: it saves copies that the return of the machines makes needless, as it does all of these.
+const maxNodeTemporaryCopyCount = 32
+
+// temporaryCopies is the part of a plan that limits the copies and the searches for temporary replicas.
+type temporaryCopies struct {
+	temporaryCopyCount int
+	// isSiteBusy holds the machines beside which no node can get a temporary replica in this plan.
+	isSiteBusy map[*machineModel]bool
+}
+
+func (p *plan) countTemporaryReplicas(placed *clusterstate.Placement) {
+	report := p.getCurrentReport(placed.Tile)
+	for _, node := range p.listNodes(placed.TemporaryReplicas) {
+		node.replicaCount++
+		node.machine.replicaCount++
+		if report != nil && !(tileModel{placed, report}).isReady(node.ID) && node.isUsable {
+			node.copyCount++
+			p.temporaryCopyCount++
+		}
+	}
+}
+
+// addTemporaryReplicas follows the failure to find a replacement for failed.
+func (p *plan) addTemporaryReplicas(tile tileModel, failed *nodeModel) {
+	// Voters that have shared a site since before the sites are no group, and must not both become placed again.
+	voters := p.listVoters(tile, false)
+	isUnspread := len(tile.TemporaryReplicas) == 0 && topology.CountFailureDomains(voters) < len(voters)
+	if !p.mayHaveTemporaryReplicas(tile) || tile.isReady(failed.ID) || isUnspread {
+		return
+	}
+	for _, kept := range p.listNodes(tile.listOthers(failed.ID)) {
+		if temporary := p.findTemporaryReplica(tile, kept); temporary != nil && tile.isReady(temporary.ID) {
+			continue
+		} else if temporary != nil || p.addTemporaryReplica(tile, kept) {
+			p.note(tile.Tile, kindCopy, fmt.Sprintf("building temporary replicas in site %q while site %q is down", kept.Site, failed.Site), 0)
+		}
+	}
+}
+
+func (p *plan) listVoters(tile tileModel, mustBeReady bool) (voters []*topology.Peer) {
+	for _, voter := range tile.report.Voters {
+		if node := p.nodesByID[voter.Node]; node != nil && (voter.IsReady || !mustBeReady) {
+			voters = append(voters, node.Peer)
+		}
+	}
+	return voters
+}
+
+func (p *plan) mayHaveTemporaryReplicas(tile tileModel) bool {
+	return p.local.Self.Site != "" && len(tile.Replicas) > topology.BackupCount && placement.IsSpread(p.listNodes(tile.Replicas))
+}
+
+// findTemporaryReplica returns the one in the site of node, or nil.
+func (p *plan) findTemporaryReplica(tile tileModel, node *nodeModel) *nodeModel {
+	for _, temporary := range p.listNodes(tile.TemporaryReplicas) {
+		if temporary.Site == node.Site {
+			return temporary
+		}
+	}
+	return nil
+}
+
+// addTemporaryReplica reports whether it has added one in the site of kept. The cluster state, which every repair needs, does not wait.
+func (p *plan) addTemporaryReplica(tile tileModel, kept *nodeModel) bool {
+	isState := tile.Tile == topology.StateTile
+	if !isState && (p.temporaryCopyCount >= maxCopyCount || p.isSiteBusy[kept.machine]) {
+		return false
+	}
+	isCandidate := func(node *nodeModel) bool {
+		return node.Site == kept.Site && node.acceptsTiles() && (isState || node.copyCount < maxNodeTemporaryCopyCount)
+	}
+	request := replicaRequest{avoided: kept.ID, near: tile.report.owner, byteCount: tile.getReplicaBytes()}
+	target := p.chooseReplicaAmong(isCandidate, request)
+	if target == nil {
+		p.isSiteBusy[kept.machine] = !slices.ContainsFunc(p.nodeList, func(node *nodeModel) bool {
+			return isCandidate(node) && node.machine != kept.machine
+		})
+		return false
+	}
+	next := p.edit(tile.Tile)
+	next.TemporaryReplicas = append(slices.Clip(next.TemporaryReplicas), target.ID)
+	target.spareBytes -= tile.getReplicaBytes()
+	target.copyCount++
+	target.replicaCount++
+	target.machine.replicaCount++
+	p.temporaryCopyCount++
+	p.moveCount++
+	return true
+}
+
+// reviewTemporaryReplicas removes those that the tile no longer needs or that have failed, or lets one replace a failed
+// replica of its site. It reports whether it has changed the placement.
+func (p *plan) reviewTemporaryReplicas(tile tileModel) bool {
+	if len(tile.TemporaryReplicas) == 0 {
+		return false
+	}
+	isNeeded := p.mayHaveTemporaryReplicas(tile) && topology.CountFailureDomains(p.listVoters(tile, true)) < placement.MinSiteCount
+	p.removeTemporaryReplicas(tile, func(node *nodeModel) bool {
+		// A change of the sites may have left it in one of its own, or beside the other.
+		isBeside := !p.canPlace(node, tile.Replicas) && p.findTemporaryReplica(tile, node) == node
+		return !isNeeded || !isBeside || node.isRetiring || p.hasFailedForGood(tile, node)
+	})
+	if p.isEdited(tile.Tile) {
+		return true
+	}
+	for _, node := range p.listNodes(tile.Replicas) {
+		temporary := p.findTemporaryReplica(tile, node)
+		if temporary != nil && tile.isReady(temporary.ID) && p.hasFailedForGood(tile, node) && p.replaceFailed(tile, node, temporary) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasFailedForGood uses the node's own reports, since the owner names only the replica that has been silent for longest.
+func (p *plan) hasFailedForGood(tile tileModel, node *nodeModel) bool {
+	record, now := p.nodes[node.ID], p.Clock.Now
+	if node.isAlive {
+		return !node.isUsable && !node.isRetiring && node.ID != tile.report.owner && now-record.unhealthySince >= p.RepairDelay
+	}
+	return !tile.isReady(node.ID) && now-max(record.receivedAt, p.startedAt) >= max(p.RepairDelay, maxReportAge)
+}
+
+func (p *plan) removeTemporaryReplicas(tile tileModel, isRemoved func(*nodeModel) bool) {
+	for _, node := range p.listNodes(tile.TemporaryReplicas) {
+		if !isRemoved(node) {
+			continue
+		}
+		next := p.edit(tile.Tile)
+		next.TemporaryReplicas = slices.DeleteFunc(slices.Clone(next.TemporaryReplicas), func(id topology.NodeID) bool { return id == node.ID })
+		if !slices.Contains(next.Replicas, node.ID) {
+			next.RecordReplicaRemoval(node.ID)
+		}
+		node.replicaCount--
+		node.machine.replicaCount--
+	}
+}
+
+// countKeptTemporaryReplicas counts, for invariant 1, the ready ones that stay in a site whose other replica does not count.
+func (p *plan) countKeptTemporaryReplicas(tile tileModel, removed topology.NodeID, added *nodeModel) (count int) {
+	for _, node := range p.listNodes(tile.Replicas) {
+		temporary := p.findTemporaryReplica(tile, node)
+		isCounted := node.ID != removed && tile.isReady(node.ID) || added != nil && added.Site == node.Site
+		if temporary != nil && tile.isReady(temporary.ID) && !isCounted {
+			count++
+		}
+	}
+	return count
+}
+
+// canServeWithoutDrained takes the usable voters of report, which may be nil.
+func (c *Controller) canServeWithoutDrained(placed *clusterstate.Placement, report *tileRecord, voters []*topology.Peer) bool {
+	if report == nil {
+		return false
+	}
+	mayHaveGroups := len(placed.TemporaryReplicas) > 0 || len(report.Voters) > topology.BackupCount+1
+	return quorum.CanServeWithout(voters, len(report.Voters), mayHaveGroups, c.Host.Topology().IsDrained)
+}

@@ -1,0 +1,114 @@
+package quorum
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// While one of three sites is down, a log gets a second voter in each of the other two, so that one more machine may fail.
+// The two voters of a site are a group, which the header records, so no rule depends on the node's view of the sites.
+//
+//	voters          commit, holders of a change     election by verified voters
+//	A B             A B                             A B
+//	A A' B          A B, A' B                       A B, A' B
+//	A A' B B'       one of each site                any three
+//	A B C           any two                         any two
+//
+// Two voters that are not of one group are a pair. A pair has a member outside any one site, so a commit and a completed
+// change both survive the loss of a site's disks (P12). An election needs a majority, which intersects every pair and every
+// other majority, and it needs a pair too, or the lost voter that still runs could elect with the other of its group.
+//
+// Three voters do not suffice. If B fails, A and A' must replace it alone, and after their site returns on old disks,
+// B cannot know that they have (journal/decisions/temporary-replicas.md).
+//
+// A declaration names the one site with a disk fault, so it waives the whole group. The other voters are then all required.
+
+const maxGroupedVoterCount = 4
+
+func isVoter(member stored.Member) bool  { return member.IsVoter }
+func wasVoter(member stored.Member) bool { return member.WasVoter }
+
+// hasMajority reports that isCounted holds for a majority of the set that isInSet selects, and for a pair of it.
+func hasMajority(members []stored.Member, isInSet, isCounted func(stored.Member) bool) bool {
+	margin := 0
+	for _, member := range members {
+		if isInSet(member) && isCounted(member) {
+			margin++
+		} else if isInSet(member) {
+			margin--
+		}
+	}
+	return margin > 0 && stored.HasPair(members, func(member stored.Member) bool { return isInSet(member) && isCounted(member) })
+}
+
+func isWaived(header *stored.Header, member stored.Member, waived topology.NodeID) bool {
+	return member.Node == waived || member.IsGroupedWith(header.GetMember(waived))
+}
+
+// planGroupedMembers is the part of PlanMembers for a header with groups, or for a change that adds one.
+func (b *Ballot) planGroupedMembers(header *stored.Header, change VoterChange, placement []topology.NodeID) []stored.Member {
+	waived, members := b.GetWaived(header), slices.Clone(header.Members)
+	isLost := func(member stored.Member) bool {
+		return isWaived(header, member, waived) && b.FindVote(member.Node) == nil
+	}
+	switch {
+	case header.IsChanging():
+	case slices.ContainsFunc(members, isLost) && !stored.HasPair(members, func(member stored.Member) bool { return !isLost(member) }):
+		// The lost site is replaced by the third.
+		index := slices.IndexFunc(b.Votes, func(v Vote) bool { return !header.GetMember(v.Node).IsVoter && slices.Contains(placement, v.Node) })
+		if index < 0 {
+			return nil
+		}
+		members = beginChange(members, VoterChange{Added: b.Votes[index].Node})
+		for index, member := range header.Members {
+			members[index].IsVoter = !isLost(member)
+		}
+	case b.permitsGroupedChange(header, change):
+		members = beginChange(members, change)
+	}
+	for index := range members {
+		// The holders of different epochs do not add up.
+		members[index].IsHolder = false
+		members[index].IsWaived = slices.ContainsFunc(members, wasVoter) && isLost(members[index])
+	}
+	return members
+}
+
+// permitsGroupedChange reports that change leads to another set with a pair, all of whose voters have answered.
+func (b *Ballot) permitsGroupedChange(header *stored.Header, change VoterChange) bool {
+	if change == (VoterChange{}) || header.GetMember(change.Added).IsVoter || header.GetMember(change.GroupedWith).Group != 0 {
+		return false
+	}
+	next := stored.Header{Members: beginChange(slices.Clone(header.Members), change)}
+	maxCount := 3
+	if header.GetMember(change.GroupedWith).IsVoter {
+		maxCount = maxGroupedVoterCount
+	}
+	return next.CountVoters() <= maxCount && stored.HasPair(next.Members, isVoter) &&
+		(change.Added != 0 || next.CountVoters() < header.CountVoters()) &&
+		!slices.ContainsFunc(next.Members, func(member stored.Member) bool { return member.IsVoter && b.FindVote(member.Node) == nil })
+}
+
+// joinGroup gives the last of members and the one of node a group that no other has.
+func joinGroup(members []stored.Member, node topology.NodeID) {
+	group := uint8(1)
+	if slices.ContainsFunc(members, func(member stored.Member) bool { return member.Group == group }) {
+		group++
+	}
+	for index := range members {
+		if members[index].Node == node || index == len(members)-1 {
+			members[index].Group = group
+		}
+	}
+}
+
+// CanServeWithout is CanCommitWithout for a log that may have groups, if mayHaveGroups. voterCount includes its unusable voters.
+func CanServeWithout(voters []*topology.Peer, voterCount int, mayHaveGroups bool, isStopped func(*topology.Peer) bool) bool {
+	if !mayHaveGroups {
+		return CanCommitWithout(voters, isStopped)
+	}
+	remaining := slices.DeleteFunc(slices.Clone(voters), isStopped)
+	return 2*len(remaining) > voterCount && topology.CountFailureDomains(remaining) >= 2
+}

@@ -1,0 +1,160 @@
+package operations
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+func (r *ring) awaitVoterCount(expected int) {
+	r.t.Helper()
+	r.waitUntil(fmt.Sprint(expected, " voters of each log"), func() bool {
+		for placement := range r.State.Placements.Values() {
+			if r.checker.CountStableVoters(placement.Tile) != expected {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// startRingWithoutSite returns a ring whose site s2 has been down for long enough, and the placements from before.
+func startRingWithoutSite(t *testing.T, nodeCount int) (*ring, []clusterstate.Placement) {
+	r := startRing(t, addSites(makeRingFile(1, nodeCount, nodeCount), 3), func(options *sim.Options) {
+		// The balancer would give the machines that return other replicas.
+		options.Configure = func(config *node.Config) { config.RepairDelay, config.DisableBalancing = repairDelay, true }
+	})
+	var before []clusterstate.Placement
+	for placement := range r.State.Placements.Values() {
+		before = append(before, *placement)
+	}
+	r.stopSite("s2")
+	r.awaitVoterCount(4)
+	r.requireAvailable(maxFailoverPause)
+	return r, before
+}
+
+func (r *ring) stopSite(site string) {
+	for _, n := range r.listSiteNodes(site) {
+		n.Machine.LosePower()
+	}
+}
+
+// requireReturn starts every node, and requires the earlier placements.
+func (r *ring) requireReturn(expected []clusterstate.Placement) {
+	r.t.Helper()
+	r.StartAll()
+	// The catch-up is paced to take as long as the outage, at most a minute.
+	hasReturned := r.PollUntil(70*time.Second, 50*time.Millisecond, func() bool {
+		return !slices.ContainsFunc(expected, func(earlier clusterstate.Placement) bool {
+			return !slices.Equal(r.State.Find(earlier.Tile).ListAllReplicas(), earlier.Replicas)
+		})
+	})
+	r.require(hasReturned, "the earlier placements")
+	r.awaitSettled()
+	r.awaitVoterCount(3)
+}
+
+func TestAnyMachineMayFailWhileASiteIsDown(t *testing.T) {
+	r, before := startRingWithoutSite(t, 6)
+	for _, n := range r.Nodes[:4] {
+		n.Machine.LosePower()
+		r.RunFor(3 * time.Second)
+		r.requireAvailable(maxFailoverPause)
+		n.Start()
+		r.awaitVoterCount(4)
+	}
+	clear(r.longestGap)
+	r.requireReturn(before)
+	r.requireAvailable(maxMovePause)
+	r.requireSiteLossIsSurvived("s0")
+	r.requireConvergence()
+}
+
+func TestMachinesThatStayDownAreReplacedWhileASiteIsDown(t *testing.T) {
+	r, before := startRingWithoutSite(t, 9)
+	for _, index := range []int{0, 3} {
+		r.Nodes[index].Machine.Wipe()
+		r.RunFor(3 * time.Second)
+		r.awaitVoterCount(4)
+		r.requireAvailable(maxFailoverPause)
+	}
+	r.Nodes[1].Machine.LosePower()
+	r.RunFor(3 * time.Second)
+	r.requireAvailable(maxFailoverPause)
+	r.requireReturn(before)
+	r.requireConvergence()
+}
+
+func TestTwoVotersOfOneSiteCommitNothing(t *testing.T) {
+	r, before := startRingWithoutSite(t, 6)
+	r.Network.Isolate(r.listSiteNodes("s1")...)
+	r.RunFor(3 * time.Second)
+	for _, route := range r.Topology.Routes {
+		outcome, _ := r.tryWrite(route.Tile)
+		r.require(outcome != promise.OutcomeAcknowledged, "no write of %s to commit in one site", route.Tile)
+	}
+	r.Network.Heal()
+	r.requireReturn(before)
+	r.requireConvergence()
+}
+
+func TestSiteLosesItsDisksWhileAnotherIsDown(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		r, before := startRingWithoutSite(t, 6)
+		images := map[*sim.Node]sim.DiskImage{}
+		for _, n := range r.listSiteNodes("s0") {
+			images[n] = n.Machine.TakeImage()
+		}
+		r.RunFor(time.Second)
+		for _, n := range r.listSiteNodes("s0") {
+			if isRolledBack {
+				n.Machine.RollBack(images[n])
+			} else {
+				n.Machine.Wipe()
+			}
+		}
+		r.requireReturn(before)
+		r.requireConvergence()
+	}
+}
+
+func TestSiteIsDeclaredLostAfterTheThirdHasReturned(t *testing.T) {
+	r, _ := startRingWithoutSite(t, 6)
+	r.stopSite("s0")
+	for _, n := range r.listSiteNodes("s2") {
+		n.Start()
+	}
+	r.RunFor(2 * time.Second)
+	for _, n := range r.Nodes[2:] {
+		n.Submit(func(machine *node.Node) {
+			machine.DeclareLost("m0")
+			machine.DeclareLost("m1")
+		})
+	}
+	r.RunFor(5 * time.Second)
+	r.requireWritable()
+}
+
+func TestStopAdviceWithTemporaryReplicas(t *testing.T) {
+	r, _ := startRingWithoutSite(t, 6)
+	reasons := map[string]string{}
+	for _, n := range r.Nodes[:4] {
+		n.Submit(func(machine *node.Node) {
+			machine.Survey(&node.SurveyRequest{Timeout: time.Second, Done: func(survey node.Survey) {
+				maps.Copy(reasons, survey.RequiredMachines)
+				r.require(!survey.IsRedundant, "no redundancy in two sites")
+			}})
+		})
+	}
+	r.RunFor(2 * time.Second)
+	actual := slices.Sorted(maps.Keys(reasons))
+	r.require(slices.Equal(actual, []string{"s0", "s1"}), "both sites and no machine to be required, but those are %v", actual)
+}

@@ -29,8 +29,8 @@ var siteMutations = []mutation{
 	},
 	{
 		"one-way-link-is-not-bypassed", "Only the node that hears nothing looks for a relay", "internal/core/relay/path.go",
-		"case relay != 0 || p.relay != 0:", "case false:",
-		"operations/TestFailedLinkIsBypassed",
+		"case purpose == wire.ProbeForAdoption && relay != 0:", "case true:\ncase purpose == wire.ProbeForAdoption:",
+		"operations/TestOneWayFailureMovesBothDirections",
 	},
 	{
 		"relay-ignores-its-budget", "A relay sends the datagrams of other nodes at once", "internal/core/relay/forward_queue.go",

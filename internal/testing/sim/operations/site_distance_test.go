@@ -32,9 +32,11 @@ func (r *ring) requireNearestCommits() {
 		r.require(first == nearestSites[own], "the first backup of %s in %s to be in %s, but it is in %s", route.Tile, own, nearestSites[own], first)
 		shortest := time.Hour
 		for range 3 {
-			outcome, duration := r.tryWrite(route.Tile)
-			r.require(outcome == promise.OutcomeAcknowledged, "a write of %s, but it is %v", route.Tile, outcome)
-			shortest = min(shortest, duration)
+			startedAt, key := r.Now(), promise.Key{Strip: route.Tile, Field: "note", Name: "probe"}
+			request := &promise.Request{Tile: route.Tile, Writes: []*promise.Write{{Key: key}}}
+			attempt := r.checker.SubmitWrite(request, func(*promise.Attempt) { shortest = min(shortest, r.Now()-startedAt) })
+			r.RunFor(50 * time.Millisecond)
+			r.require(attempt.Outcome == promise.OutcomeAcknowledged, "a write of %s, but it is %v", route.Tile, attempt.Outcome)
 		}
 		limit := siteRoundTrips[min(own, first)+max(own, first)] + 5*time.Millisecond
 		r.require(shortest <= limit, "a write of %s in %s within %v, but it took %v", route.Tile, own, limit, shortest)

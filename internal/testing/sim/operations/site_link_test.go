@@ -133,25 +133,44 @@ func TestFlappingLinkIsBypassed(t *testing.T) {
 	}
 }
 
-func TestLossyLinkIsBypassed(t *testing.T) {
+// The node whose datagrams are lost still hears the other, and must not wait for its own timeouts.
+func TestOneWayFailureMovesBothDirections(t *testing.T) {
 	r := startDistantRing(t, nil)
+	cutAt, lastLossAt := r.Now(), r.Now()
 	r.Network.Intercept = func(packet *sim.Packet) bool {
-		from, to := packet.From.Local.Self.Site, packet.To.Local.Self.Site
-		return from != to && from != "s0" && to != "s0" && r.Random.Float64() < 0.3
-	}
-	r.RunFor(3 * time.Second)
-	r.requireAgreed(2 * time.Second)
-	lostCount := 0
-	intercept := r.Network.Intercept
-	r.Network.Intercept = func(packet *sim.Packet) bool {
-		isLost := intercept(packet)
+		isLost := packet.From.Local.Self.Site == "s1" && packet.To.Local.Self.Site == "s2"
 		if isLost && packet.Class == wire.ClassAgreement {
-			lostCount++
+			lastLossAt = r.Now()
 		}
 		return isLost
 	}
 	r.RunFor(2 * time.Second)
-	r.require(lostCount == 0, "no round to use the lossy link, but it has lost %d datagrams", lostCount)
+	r.require(lastLossAt-cutAt <= 250*time.Millisecond, "rounds to leave the link within 250ms, but they took %v", lastLossAt-cutAt)
+}
+
+// A link with this loss passes nearly every check, so only the comparison of losses finds it.
+func TestLossyLinkIsBypassed(t *testing.T) {
+	r := startDistantRing(t, nil)
+	var lossShare float64
+	sentCount := 0
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		from, to := packet.From.Local.Self.Site, packet.To.Local.Self.Site
+		if from == to || from == "s0" || to == "s0" {
+			return false
+		}
+		if packet.Class == wire.ClassAgreement {
+			sentCount++
+		}
+		return r.Random.Float64() < lossShare
+	}
+	r.RunFor(4 * time.Second)
+	healthyCount := sentCount
+	lossShare = 0.08
+	r.RunFor(8 * time.Second)
+	sentCount = 0
+	r.RunFor(4 * time.Second)
+	r.require(sentCount <= healthyCount/4, "rounds to avoid the lossy link, but it has had %d datagrams, and %d before", sentCount, healthyCount)
+	r.requireAgreed(2 * time.Second)
 	r.requireNoFailover()
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -140,15 +141,19 @@ func TestFourthSiteTakesTheReplicasOfAFailedOne(t *testing.T) {
 }
 
 func TestFirstMachineOfAReturningSiteGetsNoOtherReplicas(t *testing.T) {
-	r := startRing(t, addSites(makeRingFile(1, 9, 18), 3), nil)
+	// The controller may have the first machine's report only after 10 s.
+	const longRepairDelay = 15 * time.Second
+	r := startRing(t, addSites(makeRingFile(1, 9, 9), 3), func(options *sim.Options) {
+		options.Configure = func(config *node.Config) { config.RepairDelay = longRepairDelay }
+	})
 	site, before := r.listSiteNodes("s0"), r.State
 	for _, n := range site {
 		n.Machine.LosePower()
 	}
-	r.RunFor(3 * repairDelay)
+	r.RunFor(longRepairDelay + time.Second)
 	site[0].Start()
 	hasSameReplicas := func(a, b *clusterstate.Placement) bool { return slices.Equal(a.Replicas, b.Replicas) }
-	r.RunFor(repairDelay / 2)
+	r.RunFor(longRepairDelay - 2*time.Second)
 	r.require(slices.EqualFunc(before.Placements.ToSlice(), r.State.Placements.ToSlice(), hasSameReplicas), "no repair onto the first machine")
 	r.StartAll()
 	r.RunFor(time.Second)

@@ -112,6 +112,8 @@ func (r *run) checkLinkFailure() {
 	r.waitUntilRedundant()
 }
 
+// isAwayFromPreferredNode also holds during a handover, when the tile has no owner.
 func (r *run) isAwayFromPreferredNode(tile *topology.LocalTile) bool {
-	return r.cluster.GetOwner(tile.Name) != r.cluster.ListReplicas(tile.Name)[0]
+	owner := r.cluster.GetOwner(tile.Name)
+	return owner != r.cluster.ListReplicas(tile.Name)[0] || owner.GetOwnerEpoch(tile.Name) == 0
 }

@@ -271,6 +271,10 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 	r.load.stopWriters()
 	r.load.stopReaders()
 	r.readFinalState(ctx, output, true)
+	if r.injector != nil && !r.header.IsUnfinalized && !r.injector.hasRecoveryFailed.Load() {
+		r.load.stop()
+		r.checkDisagreements(ctx, output)
+	}
 	return nil
 }
 

@@ -17,6 +17,7 @@
 //	P14 restore.go          a restore loses no write, and its tiles show all of the snapshot or nothing
 //	P14 snapshot.go         a snapshot holds whole requests, all earlier acknowledged ones among them, and revives nothing
 //	   readings.go          a reading ends only by a write of its own tile, or one whose precondition names it
+//	   pairs.go             two readings form one pair at both tiles, with their exact difference
 //	   expiry.go            a value expires no earlier than its TTL, and no write supersedes one that was observed later
 //	   cluster_state.go     a revision has one content, places tiles safely, and redefines only what changed
 //
@@ -78,6 +79,8 @@ type Statistics struct {
 	TakeoverCount, DeposedCallCount, ReplicaReadCount, ResumedWatchCount int
 	// CoverageProofCount counts the checked proofs that a copy of a wide strip includes different cells.
 	CoverageProofCount int
+	// PairCount counts the pairs of readings that both tiles have measured exactly.
+	PairCount int
 	// TwoSiteWriteCount counts the acknowledged writes that were checked against P12.
 	TwoSiteWriteCount                            int
 	RevisionCount, RestoreCount, SavedRetryCount int

@@ -55,6 +55,7 @@ func (r *run) checkProgress() {
 		r.checkRecovery()
 	}
 	r.checkClaimsAreGranted()
+	r.checkPairs()
 	r.checkExpiry()
 	// A short delay makes the tiles ask often for a watermark that a wrong clock has put out of reach.
 	if r.random.IntN(8) == 0 && (!r.hasFutureClock || r.purgeDelay > time.Second) {

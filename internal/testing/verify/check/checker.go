@@ -142,6 +142,11 @@ func (c *checker) indexRecord(record *history.Record) {
 			}
 		case event.Skipped != nil:
 			c.report.SkippedFaults = append(c.report.SkippedFaults, *event.Skipped)
+		case event.Disagreements != nil:
+			c.countCase(RuleDisagreements)
+			if event.Disagreements.Failure != "" {
+				c.addViolation(RuleDisagreements, record, "%s", event.Disagreements.Failure)
+			}
 		case event.RecoveryFailure != "":
 			c.addViolation(RuleRecovery, record, "%s", event.RecoveryFailure)
 		}

@@ -55,6 +55,7 @@ const (
 	RuleAtVersion          Rule = "atVersion"
 	RuleWatch              Rule = "watch"
 	RuleDistrict           Rule = "district"
+	RuleDisagreements      Rule = "disagreements"
 	RuleWatchSilence       Rule = "watch silence"
 	RuleSequence           Rule = "sequence"
 	RuleReusedSequence     Rule = "reused sequence"
@@ -152,7 +153,7 @@ func newReport(seed uint64) *Report {
 		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
 		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession, RuleStaysDeleted, RulePurged,
 		RuleReadings, RuleExpiryNotEarly, RuleExpiryInTime, RuleObservationOrder, RuleOneWinner, RuleChecks,
-		RuleOutlivesWriter, RuleStartsEmpty, RuleUnhealthy, RuleUniformlySlow, RuleOrdered,
+		RuleOutlivesWriter, RuleStartsEmpty, RuleUnhealthy, RuleUniformlySlow, RuleOrdered, RuleDisagreements,
 	} {
 		report.Rules[rule] = &RuleResult{}
 	}

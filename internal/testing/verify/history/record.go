@@ -138,6 +138,13 @@ type Event struct {
 	RecoveryFailure string `json:"stuck,omitempty"`
 	// IsFinalized means that 'sheaf cluster finalize-upgrade' has succeeded.
 	IsFinalized bool `json:"is_finalized,omitempty"`
+	// Disagreements is the outcome of the search for a planted bias.
+	Disagreements *Verdict `json:"disagreements,omitempty"`
+}
+
+// Verdict is the outcome of a check that the run itself has made.
+type Verdict struct {
+	Failure string `json:"failure,omitempty"`
 }
 
 // Fault is an injected fault. It had no effect outside its record's Start and End, and was certainly in

@@ -7,7 +7,8 @@
 //	other overlap   for each origin, the highest sequence that its tile has seen
 //
 // If the first is at least the second for every origin, the copy includes or supersedes every write that the overlap's tile
-// holds, and so its agreed version. Equal digests prove the same, and need no sequence to have spread.
+// holds, and so its agreed version. Equal digests prove the same, and need no sequence to have spread. An expiry or a purge has no
+// sequence, so the copy may lack one that the overlap has.
 //
 // A stream reports only the sequences that have risen since its previous event.
 package coverage

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -52,7 +51,7 @@ func (c *Client) getClaimWriter(route *route, strip string) *tileWriter {
 	writer, isCached := c.tileWriters.Load(key)
 	if !isCached {
 		created := newTileWriter(c, route)
-		created.exclusiveStrip, created.producers.idPrefix = strip, fmt.Sprintf("%s.%x", c.producerPrefix, c.claimWriterCount.Add(1))
+		created.exclusiveStrip, created.producers.idPrefix = strip, drawProducerPrefix()
 		writer, _ = c.tileWriters.LoadOrStore(key, created)
 	}
 	return writer.(*tileWriter)

@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -90,8 +89,7 @@ type Client struct {
 	// clock measures the age of events.
 	clock *bootclock.Clock
 
-	tileWriters      sync.Map // tile name or claimWriterKey to *tileWriter
-	claimWriterCount atomic.Uint32
+	tileWriters sync.Map // tile name or claimWriterKey to *tileWriter
 	// callPool lets each multiplexedCall reuse the buffers of an earlier one.
 	callPool sync.Pool
 
@@ -123,7 +121,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		config:         config,
 		transport:      transport,
 		clock:          bootclock.New(bootclock.System{}),
-		producerPrefix: rand.Text()[:producerPrefixLength],
+		producerPrefix: drawProducerPrefix(),
 		reads:          map[readKey]*readGroup{},
 		connections:    map[endpoint]*connection{},
 	}
@@ -153,3 +151,5 @@ func (c *Client) Close() {
 func (c *Client) Service(address string) sheafv1connect.SheafServiceClient {
 	return c.transport.getService(endpoint{address, true})
 }
+
+func drawProducerPrefix() string { return rand.Text()[:producerPrefixLength] }

@@ -215,6 +215,10 @@ func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
 	if !isExpiry {
 		return false
 	}
+	if isForwardedClaim(err) {
+		// A new deciding tile may have a lower range of issue times, so another prefix keeps the IDs distinct.
+		p.idPrefix, p.minIssueTime = drawProducerPrefix(), 0
+	}
 	request.producer.isExpired, p.minIssueTime = true, max(p.minIssueTime, refusal.minIssueTime)
 	request.producer.fencedSequence = request.producer.nextSequence - 1
 	return true

@@ -18,16 +18,22 @@ times. On three real processes, each of 300 races had exactly one winner.
 - The deciding tile counts the producer's sequence. A client cannot withdraw a delayed copy at the called tile, so the deciding tile logs a
   failed precondition as a receipt. The Go client uses separate producers for each strip's claims.
 - A departing tile passes its cells to a neighbour, which need not be its successor. The successor waits for a view of every member. It lacks
-  the receipts, so it refuses older producers as expired.
+  the receipts, so it refuses older producers as expired. A restore keeps each strip's deciding tile, which has them.
 - A restore, an abandonment, a recreation and an accepted loss block conditional claims until `cluster reset-claims`. A timeout was rejected,
   because a train does not leave its block when a lease ends. The mark of a lost log would leave with its tile, so the cluster state notes the
-  loss too, and any takeover before the reset is then blocked. `accept-data-loss` notes it only once a controller runs.
+  loss too, which blocks every strip that has had a takeover: its claims may have passed through that log. So does the abandonment of any
+  member of such a strip. `accept-data-loss` notes the loss just after it takes effect, and only if a controller runs.
 
 `sheaf verify` found two crashes that the tests had missed: a multiplexed claim whose two tiles were on one node, and the Go client
 charging a claim's abandoned attempt to the tile's other writer.
 
-**Known edges.** None grants a key twice.
+**Retries after a takeover.** The first rule refused the producers that the successor did not know and whose stamp was before its clock. Black-box
+tests broke it three ways: an ordinary write made the producer known, a client's clock was ahead, and a restore chose another tile.
 
-- A retry fails with `not_found` if the called tile has left the strip meanwhile, although the claim may have committed.
-- After a restore the first tile by name decides. If that is another tile than before, it takes a retry for a new request.
-- The successor's bound on producers uses its wall clock. If that is behind, a retry gets `failed_precondition` for its own claim.
+| Option | Result |
+|---|---|
+| Replicate receipts with the strip | A hidden field in every read, watch, purge and snapshot. |
+| A new range of stamps at each takeover | The cluster state must order the ranges of all tiles, and the successor's ordinary producers are refused too. |
+| A name for each called tile, strip and takeover, and a claim's timestamp no earlier than its stamp | The cells carry the bound, also into a snapshot. |
+
+The last was chosen. A client whose clock is ahead thus delays the purge of its claims' keys, as a node with that clock would.

@@ -28,6 +28,21 @@ var readingMutations = []mutation{
 		"TestSuccessorDecidesOnlyWithTheClaimsOfTheDepartedTile",
 	},
 	{
+		"successor-shares-producers", "A successor counts a claim with its producer's other requests", tileDirectory + "claims.go",
+		" && strip.TakeoverCount == 0", "",
+		"TestSuccessorRecognizesEveryRetry",
+	},
+	{
+		"successor-trusts-its-clock", "A claim's timestamp does not cover its producer's issue time", tileDirectory + "claims.go",
+		"producer.GetClockTime(r.Producer) * 1000", "0",
+		"TestSuccessorRecognizesEveryRetry",
+	},
+	{
+		"restore-changes-decider", "A restore gives a strip another deciding tile", "internal/model/topology/restore.go",
+		"t.restoreDeciders(source, &lineage)", "",
+		"TestRestoredClusterRecognizesTheRetryOfAClaim",
+	},
+	{
 		"claim-refusal-is-not-final", "A copy of a refused claim commits later", tileDirectory + "write.go",
 		`if request.Source != "" && request.Producer != "" {`, "if false {",
 		"TestRefusalOfAForwardedClaimIsFinalForItsSequence",
@@ -38,9 +53,14 @@ var readingMutations = []mutation{
 		"TestAbandonedDecidingTileBlocksClaims",
 	},
 	{
-		"successor-forgets-lost-log", "The successor of a recreated tile grants claims", "internal/model/clusterstate/change.go",
-		" || state.ClaimsReset.HasLostLog", "",
-		"TestRecreatedDecidingTileBlocksItsSuccessor",
+		"successor-forgets-lost-log", "A successor grants claims that a recreated neighbour has lost", claimFile,
+		", strip.TakeoverCount > 0 && reset.HasLostLog", "",
+		"TestRecreatedRelayBlocksClaims",
+	},
+	{
+		"abandoned-relay-keeps-granting", "A successor grants claims that an abandoned neighbour held", "internal/model/topology/decider.go",
+		"mayLoseClaims && succession.TakeoverCount > 0", "mayLoseClaims && succession != strip.DeciderSuccession",
+		"TestAbandonedRelayBlocksClaims",
 	},
 	{
 		"restore-keeps-granting", "A restored cluster grants claims", claimFile,
@@ -89,7 +109,7 @@ var readingMutations = []mutation{
 	},
 	{
 		"forwarded-claim-keeps-coordinates", "The deciding tile stores a forwarded value without its map", tileDirectory + "write.go",
-		`if source != "" {`, "if false {",
+		`request.Source; source != "" {`, "request.Source; false {",
 		"TestForwardedClaimIsInTheCoordinatesOfTheCalledTile",
 	},
 	{

@@ -792,7 +792,7 @@ type WriteError struct {
 	// With min_producer_stamp: only a request that was sent at least this long ago may have committed under the refused ID.
 	// Other calls return it as the metadata Sheaf-Expiry-Age-Ms.
 	ExpiryAgeMs uint64 `protobuf:"varint,29,opt,name=expiry_age_ms,json=expiryAgeMs,proto3" json:"expiry_age_ms,omitempty"`
-	// The request is a claim that the tile has forwarded, so the error is about the deciding tile and its producers.
+	// The request is a claim whose sequence does not count among the tile's other requests, so give it an ID of its own after an expiry.
 	// Other calls return it as the metadata "Sheaf-Forwarded-Claim: true".
 	ForwardedClaim bool `protobuf:"varint,100,opt,name=forwarded_claim,json=forwardedClaim,proto3" json:"forwarded_claim,omitempty"`
 	unknownFields  protoimpl.UnknownFields

@@ -142,9 +142,9 @@ class WriteAttempts {
 async function withdrawRequest(request: WriteRequest, cause: unknown, attempts: WriteAttempts, send: (message: WriteRequest) => Promise<WriteResponse>): Promise<WriteResponse> {
   const error = ConnectError.from(cause);
   const { code } = error;
-  // The deciding tile of a forwarded claim has committed the refusal, which has the same effect.
-  const hasFailedPrecondition = code === Code.FailedPrecondition && !isForwardedClaim(error) && request.writes.some((write) => write.precondition);
-  if (!hasFailedPrecondition && !(code === Code.NotFound && attempts.mayHaveCommitted)) {
+  const hasFailedPrecondition = code === Code.FailedPrecondition && request.writes.some((write) => write.precondition);
+  // The called tile cannot rule out a forwarded claim. Its deciding tile has committed a failed precondition, which has that effect.
+  if (isForwardedClaim(error) || (!hasFailedPrecondition && !(code === Code.NotFound && attempts.mayHaveCommitted))) {
     throw cause;
   }
   attempts.withdrawal = "started";
@@ -256,13 +256,13 @@ export class TileWriter {
     return (claim && this.#claimProducers.get(claim.strip)) ?? this.#producer;
   }
 
-  /** Returns the producer that #chooseProducer will find for a forwarded claim. */
+  /** Returns the producer that #chooseProducer will find for a forwarded claim. It is new, since the issue time may have to fall. */
   #separateClaims({ writes }: WriteRequest): Producer {
     const strip = writes[0]?.strip ?? "";
     for (const write of writes.filter(({ checkOnly }) => !checkOnly)) {
       this.#exclusiveFields.add(write.field);
     }
-    const producer = this.#claimProducers.get(strip) ?? new Producer();
+    const producer = new Producer();
     this.#claimProducers.set(strip, producer);
     return producer;
   }

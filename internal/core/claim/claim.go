@@ -11,12 +11,20 @@
 // The deciding tile changes only when it leaves the strip, which stops its writes and passes its cells to a neighbour. That need
 // not be the successor, which therefore takes over only once it holds a view of every member, and logs that it has.
 //
-// Four operations can lose a granted claim: a restore, an abandonment of the deciding tile, the recreation of its log, and an
-// accepted loss of its data. The holder may still act, so conditional claims are then refused until a clusterstate.ClaimsReset.
+// The successor lacks the receipts, so it must recognize every request that may be a retry, and refuse it as expired:
+//
+//   - FormatProducer keeps the sequences of claims apart from all that the tile counts for another strip, term or called tile.
+//   - A claim's timestamp is no earlier than its producer's issue time. The strip's cells and watermark therefore bound the issue
+//     times of all earlier claims, whatever any clock shows, and the takeover logs that bound.
+//
+// Four operations can lose a granted claim: a restore, an abandonment of the deciding tile or of one that relays to its successor,
+// the recreation of such a tile's log, and an accepted loss of its data. The holder may still act, so conditional claims are then
+// refused until a clusterstate.ClaimsReset.
 // journal/decisions/exclusive-claims.md has the rejected alternatives.
 package claim
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -59,9 +67,15 @@ func (a *Authority) ListRewriteRecords() (records []stored.Record) {
 // IsDecider reports that the tile of strip is its deciding tile.
 func IsDecider(strip *topology.LocalStrip) bool { return strip.FindDecider() == strip.GetMember() }
 
+// FormatProducer returns the name under which the deciding tile counts the claims that producer makes on strip through calledTile.
+// It keeps the issue time.
+func FormatProducer(producer, calledTile string, strip *topology.LocalStrip) string {
+	return fmt.Sprintf("%s at %q on %q after %d takeovers", producer, calledTile, strip.Name, strip.TakeoverCount)
+}
+
 // NeedsTakeover reports that the tile has succeeded another as the deciding tile of strip, and may lack its claims.
 func (a *Authority) NeedsTakeover(strip *topology.LocalStrip) bool {
-	if strip.TakeoverGeneration == 0 {
+	if strip.TakeoverCount == 0 {
 		return false
 	}
 	_, hasTakenOver := a.issueTimes[strip.GetMember().StoredID]
@@ -80,9 +94,9 @@ func (a *Authority) DescribeLoss(state *clusterstate.State, strip *topology.Loca
 	case restoredTileRevision > max(field.Revision, reset.RestoredTileRevision):
 		return "the cluster was restored from a snapshot"
 	case strip.AbandonmentGeneration > reset.Generation:
-		return "its deciding tile was removed with --abandon-writes or after a loss of data"
-	case a.lossRevision != 0 && a.lossRevision >= reset.Revision:
-		return "its deciding tile has lost its log or a part of it"
+		return "a tile that held its claims was removed with --abandon-writes or after a loss of data"
+	case a.lossRevision != 0 && a.lossRevision >= reset.Revision, strip.TakeoverCount > 0 && reset.HasLostLog:
+		return "a tile that may have held its claims has lost its log or a part of it"
 	default:
 		return ""
 	}

@@ -94,8 +94,17 @@ func (t *Table) ComputePresentIssueTime(wallClock uint64) uint64 {
 	return max(t.computeAdvisedIssueTime(wallClock), wallClock/1000)
 }
 
+// GetClockTime returns the Unix milliseconds that the ID name stands for, or 0.
+func GetClockTime(name string) uint64 { return topology.ConvertToClockTime(parseIssueTime(name)) }
+
+// ComputeIssueTimeBound returns an issue time of the table's range that covers wallClock and each ID whose GetClockTime is at most
+// unixMilliseconds.
+func (t *Table) ComputeIssueTimeBound(unixMilliseconds, wallClock uint64) uint64 {
+	return max(t.ComputePresentIssueTime(wallClock), topology.ConvertToIssueTimeBound(t.floor, unixMilliseconds))
+}
+
 // MayBeKnownElsewhere reports that the table lacks the producer with name, and that it may have been in use at issueTime, a result
-// of ComputePresentIssueTime. One without an issue time may be so until the retention has passed.
+// of ComputeIssueTimeBound. One without an issue time may be so until the retention has passed.
 func (t *Table) MayBeKnownElsewhere(name string, issueTime, wallClock uint64) bool {
 	if name == "" || t.Find(name) != nil {
 		return false

@@ -56,7 +56,7 @@ func (t *ownedTile) advanceTakeover() {
 		}
 		isWaiting = true
 		if mayAppend && t.holdsAllClaims(strip) {
-			issueTime := t.producers.ComputePresentIssueTime(t.host.Clock.Wall)
+			issueTime := t.producers.ComputeIssueTimeBound(t.findMaxClaimTimestamp(strip)/1000, t.host.Clock.Wall)
 			t.appendClaimRecord(&stored.Record{Type: stored.RecordTakeover, Strip: strip.StoredID, Watermark: issueTime})
 		}
 	}
@@ -67,7 +67,18 @@ func (t *ownedTile) advanceTakeover() {
 
 // holdsAllClaims need not wait for the learned cells to be logged: a later owner refuses writes until it has them again (P4).
 func (t *ownedTile) holdsAllClaims(strip *section.Strip) bool {
-	return t.GetTree(strip).HasAllViews() && !t.purger.IsJoining(strip)
+	return t.GetTree(strip).HasAllViews() && !t.purger.IsJoining(strip) && !t.host.Installed.State.IsRestoring()
+}
+
+// findMaxClaimTimestamp includes the keys that were purged.
+func (t *ownedTile) findMaxClaimTimestamp(strip *section.Strip) uint64 {
+	timestamp := t.purger.GetMinTimestamp(strip)
+	for _, c := range strip.ListCellsFrom(0) {
+		if c.Field.IsExclusive {
+			timestamp = max(timestamp, c.Register().ComputeNextTimestamp(0))
+		}
+	}
+	return timestamp
 }
 
 func (t *ownedTile) appendClaimRecord(record *stored.Record) {

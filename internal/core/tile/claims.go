@@ -1,6 +1,8 @@
 package tile
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
@@ -50,12 +52,61 @@ func (t *ownedTile) routeClaim(request *WriteRequest) *Error {
 		return NewRefusal(CodeInvalidArgument, "decidingTile is set, but the request is no claim")
 	}
 	if request.Source != "" || claim.IsDecider(strip) {
+		separateClaim(request, strip)
 		return nil
 	}
 	decider := strip.FindDecider()
 	refusal := NewRefusal(CodeUnavailable, "tile %q decides the claims of strip %q", decider.Name, strip.Name)
 	refusal.Decider = decider.Tile
 	return refusal
+}
+
+// separateClaim gives a claim the producer of claim.FormatProducer, unless the strip's first deciding tile was called. An earlier
+// deciding tile may have had a successor's own claim as a forwarded one, so that counts as forwarded too.
+func separateClaim(request *WriteRequest, strip *topology.LocalStrip) {
+	if request.Source == "" && strip.TakeoverCount == 0 {
+		return
+	}
+	request.Source = cmp.Or(request.Source, request.Tile.Name)
+	if request.Producer != "" {
+		request.Producer = claim.FormatProducer(request.Producer, request.Source, strip)
+	}
+	markErrorsAsForwarded(request)
+}
+
+func markErrorsAsForwarded(request *WriteRequest) {
+	done := request.Done
+	request.Done = func(results WriteResults, err error) {
+		if failure, isError := errors.AsType[*Error](err); isError {
+			marked := *failure
+			marked.IsForwardedClaim, err = true, &marked
+		}
+		done(results, err)
+	}
+}
+
+// refuseUnknownClaim reports whether a request with a Refusal names an exclusive field and has no receipt here, and refuses it then.
+// Its strip may have left the tile after another had committed it, so the tile's own sequences say nothing about it.
+func (t *ownedTile) refuseUnknownClaim(request *WriteRequest) bool {
+	isExclusive := func(write Write) bool {
+		field := t.host.Installed.Local.FieldsByName[write.Field.Name]
+		return field != nil && field.IsExclusive && !write.IsCheck
+	}
+	status, _, _ := t.producers.Find(request.Producer).Classify(request.Sequence)
+	if status == producer.StatusCommitted || status == producer.StatusPending || !slices.ContainsFunc(request.Writes, isExclusive) {
+		return false
+	}
+	markErrorsAsForwarded(request)
+	t.refuseWriteIfConfirmed(request, request.Refusal)
+	return true
+}
+
+// computeMinTimestamp returns the least timestamp of the request's writes; see package claim.
+func (r *WriteRequest) computeMinTimestamp(field *topology.Field) uint64 {
+	if !field.IsExclusive {
+		return 0
+	}
+	return producer.GetClockTime(r.Producer) * 1000
 }
 
 // checkClaim refuses a new claim that this tile may not decide now.

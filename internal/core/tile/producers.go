@@ -71,6 +71,10 @@ var admissionCodes = [...]Code{
 func (t *ownedTile) checkProducer(request *WriteRequest) *Error {
 	now, wallClock := t.host.Clock.Now, t.host.Clock.Wall
 	admission, message := t.producers.CheckAdmission(request.Tile.Name, request.Producer, now, wallClock)
+	if admission == producer.AdmissionInvalid && request.Source != "" {
+		// The called tile, or an earlier deciding one, may have advised that issue time.
+		admission, message = producer.AdmissionExpired, message+"; use another ID for the claims of this strip"
+	}
 	if admission != producer.AdmissionGranted {
 		refusal := NewRefusal(admissionCodes[admission], "%s", message)
 		if admission == producer.AdmissionExpired {

@@ -54,7 +54,7 @@ func (h *Host) Write(request *WriteRequest) {
 		} else {
 			t.admitWrite(request)
 		}
-	case !t.answerRetry(request):
+	case !t.refuseUnknownClaim(request) && !t.answerRetry(request):
 		t.refuseWriteIfConfirmed(request, request.Refusal)
 	}
 }
@@ -100,12 +100,12 @@ func (t *ownedTile) getAcceptedRegister(c *section.Cell) cell.Register {
 }
 
 // makeDelta returns the change of c by write, its timestamp, and a register whose live entries it supersedes.
-func (t *ownedTile) makeDelta(c *section.Cell, write *Write, source string) (delta cell.Register, timestamp uint64, superseded cell.Register) {
+func (t *ownedTile) makeDelta(c *section.Cell, write *Write, request *WriteRequest) (delta cell.Register, timestamp uint64, superseded cell.Register) {
 	h, previous := t.host, t.getAcceptedRegister(c)
-	timestamp = previous.ComputeNextTimestamp(max(h.Clock.Wall, t.purger.GetMinTimestamp(c.Strip)))
+	timestamp = previous.ComputeNextTimestamp(max(h.Clock.Wall, t.purger.GetMinTimestamp(c.Strip), request.computeMinTimestamp(c.Field)))
 	written := cell.Entry{Version: cell.Version{Origin: c.Strip.Origin, Timestamp: timestamp}, Value: write.Value}
 	written.ObservedAtMs = write.ObservedAtMs
-	if source != "" {
+	if source := request.Source; source != "" {
 		written.Value = c.Strip.ImportValue(c.Strip.FindMember(source), c.Field, write.Value)
 	}
 	if c.Field.SupersedesOwn && !write.HasPrecondition {
@@ -135,7 +135,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 		if c == nil {
 			c = t.section.Strips[write.Strip.Index].CreateCell(t.findField(write.Key), h.key)
 		}
-		delta, timestamp, superseded := t.makeDelta(c, write, request.Source)
+		delta, timestamp, superseded := t.makeDelta(c, write, request)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++
 		w.updates, h.out = append(w.updates, section.Update{Cell: c, Register: delta}), stored.AppendResult(h.out, timestamp, superseded)

@@ -162,7 +162,7 @@ func PrepareComparedChange(state *State, comparison *indexed.Comparison, permiss
 	// The hash of a tile covers the offsets of its overlaps but not their names, so an added overlap needs an unused offset.
 	succession := topology.Succession{
 		Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, Time: uint64(max(now.UnixMilli(), 1)),
-		MayLoseClaims: permissions.AbandonsWrites || state.ClaimsReset.HasLostLog,
+		MayLoseClaims: permissions.AbandonsWrites,
 	}
 	next, departure, err := previous.DeriveSuccessor(comparison.Next, succession)
 	if err != nil {

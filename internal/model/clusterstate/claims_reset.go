@@ -11,8 +11,8 @@ type ClaimsReset struct {
 	Revision, Generation uint64
 	// RestoredTileRevision was Restore.TileRevision.
 	RestoredTileRevision uint64
-	// HasLostLog reports a recreation or an accepted loss since. Only that tile's log says which claims it concerns, so the
-	// departure of any deciding tile then counts as an abandonment.
+	// HasLostLog reports a recreation or an accepted loss since. That log may have held the claims of a departed
+	// deciding tile, so each strip that has had a takeover counts its claims as lost.
 	HasLostLog bool
 }
 

@@ -10,15 +10,20 @@ import (
 // DeciderSuccession describes the changes of a strip's deciding tile while the cluster had an exclusive field. It is the zero
 // value if there was none, and so before version.Claims.
 type DeciderSuccession struct {
-	// TakeoverGeneration has removed the previous deciding tile.
-	TakeoverGeneration uint64 `json:"takeover_generation,omitzero"`
-	// AbandonmentGeneration is the latest such generation with Succession.MayLoseClaims.
+	// TakeoverCount is the number of deciding tiles that have left, also before a restore.
+	TakeoverCount uint64 `json:"takeover_count,omitzero"`
+	// RestoredTile, unless "", decided in the cluster that was restored, and has the receipts. A restore makes all members equally old.
+	RestoredTile string `json:"restored_tile,omitzero"`
+	// AbandonmentGeneration is the latest generation that removed a member, in or after a takeover, with Succession.MayLoseClaims.
 	AbandonmentGeneration uint64 `json:"abandonment_generation,omitzero"`
 }
 
 // FindDecider returns the member that commits the writes of exclusive fields: the first by name of those that joined first.
 // No added member and no change of the overlaps displaces it, so it changes only through its own departure.
 func (s *Strip) FindDecider() *Member {
+	if restored := s.RestoredTile; restored != "" && s.FindMember(restored) != nil {
+		return s.FindMember(restored)
+	}
 	decider := &s.Members[0]
 	for index := range s.Members {
 		if member := &s.Members[index]; cmp.Or(cmp.Compare(member.JoinRevision, decider.JoinRevision), cmp.Compare(member.Name, decider.Name)) < 0 {
@@ -33,17 +38,37 @@ func HasExclusiveField(fields []*Field) bool {
 	return slices.ContainsFunc(fields, func(field *Field) bool { return field.IsExclusive })
 }
 
+// deriveDeciderSuccession is for a step in which a member leaves.
 func (s stripStep) deriveDeciderSuccession(generation uint64, mayLoseClaims bool) DeciderSuccession {
 	strip := s.previous.GetStrip(s.name)
 	succession := strip.DeciderSuccession
-	if !HasExclusiveField(s.previous.Fields) || s.isRemaining(strip.FindDecider().Name) {
-		return succession
+	if !s.isRemaining(strip.FindDecider().Name) && (succession != DeciderSuccession{} || HasExclusiveField(s.previous.Fields)) {
+		succession.TakeoverCount, succession.RestoredTile = succession.TakeoverCount+1, ""
 	}
-	succession.TakeoverGeneration = generation
-	if mayLoseClaims {
+	// Only the first deciding tile is known to hold every claim. A successor may still wait for those of any member that leaves.
+	if mayLoseClaims && succession.TakeoverCount > 0 {
 		succession.AbandonmentGeneration = generation
 	}
 	return succession
+}
+
+// restoreDeciders gives each strip of t, in lineage, the deciding tile that it has in source.
+func (t *Topology) restoreDeciders(source *Topology, lineage *Lineage) {
+	if !HasExclusiveField(source.Fields) {
+		return
+	}
+	for id, record := range source.strips {
+		saved := source.GetStrip(record.name)
+		succession, decider := DeciderSuccession{TakeoverCount: saved.TakeoverCount}, saved.FindDecider().Name
+		if slices.ContainsFunc(t.GetStrip(record.name).Members, func(member Member) bool { return member.Name < decider }) {
+			succession.RestoredTile = decider
+		}
+		if succession != (DeciderSuccession{}) {
+			strip := lineage.Strips[id]
+			strip.Decider = succession
+			lineage.Strips[id] = strip
+		}
+	}
 }
 
 // FindMember returns the present member with a name, or nil.

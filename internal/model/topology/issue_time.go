@@ -33,6 +33,16 @@ func ConvertToIssueTime(floor, unixMilliseconds uint64) uint64 {
 	return computeIssueTimeOffset(floor) + min(unixMilliseconds, issueTimeRange/2)
 }
 
+// ConvertToClockTime is the inverse of ConvertToIssueTime, for any range.
+func ConvertToClockTime(issueTime uint64) (unixMilliseconds uint64) {
+	return issueTime - computeIssueTimeOffset(issueTime)
+}
+
+// ConvertToIssueTimeBound is ConvertToIssueTime without its limit.
+func ConvertToIssueTimeBound(floor, unixMilliseconds uint64) uint64 {
+	return computeIssueTimeOffset(floor) + unixMilliseconds
+}
+
 // computeIssueTimeOffset returns the start of the range that holds floor. Stored format 5 has floors inside a range.
 func computeIssueTimeOffset(floor uint64) uint64 {
 	if floor < MaxClockIssueTime+issueTimeRange {

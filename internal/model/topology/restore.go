@@ -117,6 +117,7 @@ func (t *Topology) DeriveRestoredLineage(source *Topology, succession Succession
 		}
 	}
 	// The receipts of the source's producers refer to the rest.
+	t.restoreDeciders(source, &lineage)
 	lineage.RemovedOrigins = source.Lineage.RemovedOrigins
 	lineage.ReuseTimes = source.deriveReuseTimes(t, source.Lineage.UnknownRemovals != nil)
 	lineage.Format3Names = source.Lineage.deriveFormat3Names()

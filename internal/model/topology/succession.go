@@ -17,7 +17,7 @@ type Succession struct {
 	OwnerEpochOffset uint64
 	// Time is the wall clock in Unix milliseconds.
 	Time uint64
-	// MayLoseClaims reports that the generation may go on without a complete Departure, or that a departing tile may lack claims.
+	// MayLoseClaims reports that the generation may go on without a complete Departure.
 	MayLoseClaims bool
 }
 

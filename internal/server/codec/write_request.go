@@ -122,16 +122,12 @@ func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteR
 	return nil
 }
 
-// setClaimSource keeps the producer of a forwarded claim apart from one with the same ID that writes to the deciding tile.
 func setClaimSource(local *topology.Local, request *node.WriteRequest, tileName []byte) error {
 	route, err := ResolveRoute(local, tileName)
 	if err != nil {
 		return err
 	}
 	request.Source = route.Tile
-	if request.Producer != "" {
-		request.Producer += " at " + route.Tile
-	}
 	return nil
 }
 

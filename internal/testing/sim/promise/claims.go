@@ -1,7 +1,10 @@
 package promise
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
@@ -57,8 +60,14 @@ func (w *Write) isOutdatedBy(other *Write) bool {
 	return w.HasPrecondition && !slices.ContainsFunc(w.Precondition, isCurrent) && !w.history.mayBePurged(other.Version)
 }
 
+// isCountedAs reports that a log may have the sequence of r under the name producer.
+func (r *Request) isCountedAs(producer string) bool {
+	prefix := fmt.Sprintf("%s at %q on %q ", r.Producer, cmp.Or(r.Source, r.Tile), trimQualifier(r.Writes[0].Strip))
+	return producer == r.Producer && !r.isSeparated || strings.HasPrefix(producer, prefix) && r.isSeparated
+}
+
 // mayHaveRefusalReceipt reports that r is a forwarded claim whose failed precondition may have used its sequence.
 func (r *Request) mayHaveRefusalReceipt() bool {
 	isConditional := func(write *Write) bool { return write.HasPrecondition || write.ObservedAtMs != 0 }
-	return r.Source != "" && (len(r.Checks) > 0 || slices.ContainsFunc(r.Writes, isConditional))
+	return r.isSeparated && (len(r.Checks) > 0 || slices.ContainsFunc(r.Writes, isConditional))
 }

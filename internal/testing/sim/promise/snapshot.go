@@ -154,7 +154,7 @@ func (c *Checker) findReceipt(saved *savedSnapshot, request *Request) (hasReceip
 		err := record.Decode(encoded)
 		hasForgotten = hasForgotten || record.Type == stored.RecordForget
 		for _, receipt := range record.Receipts {
-			if record.Producer == request.Producer {
+			if request.isCountedAs(record.Producer) {
 				isKnown, mayHaveReceipt = true, mayHaveReceipt || receipt.Sequence >= request.Sequence
 				hasReceipt = hasReceipt || receipt.Sequence == request.Sequence && request.hasResults(receipt.Results)
 			}

@@ -78,6 +78,8 @@ type Request struct {
 	isObserved bool
 	// isRuledOut means that a retry was told that the request did not commit.
 	isRuledOut bool
+	// isSeparated marks a claim whose sequence counts apart from the other requests of its producer.
+	isSeparated bool
 	commitBounds
 }
 
@@ -144,6 +146,9 @@ func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
 	if submitted == nil {
 		c.cluster.Schedule(0, func() { finish(OutcomeRefused) })
 		return attempt
+	}
+	if strip := submitted.FindClaimStrip(); strip != nil && (request.Source != "" || strip.TakeoverCount > 0) {
+		request.isSeparated = true
 	}
 	c.cluster.Tracef("client", "submits %v to %s, producer %q, sequence %d", request, owner, request.Producer, request.Sequence)
 	complete := c.openCall(owner, "a write", func() { finish(OutcomeUnknown) })

@@ -58,6 +58,10 @@ func (r *run) drawClaim(tile *topology.LocalTile, request *promise.Request) {
 	}
 }
 
+func (r *run) isClaim(request *promise.Request) bool {
+	return request.Writes[0].Field == r.findExclusiveField()
+}
+
 // isMisrouted reports that a claim went to a tile that does not decide it. The API server would send the retry elsewhere.
 func isMisrouted(attempt *promise.Attempt) bool {
 	return attempt.Err != nil && (attempt.Err.Decider != 0 || strings.Contains(attempt.Err.Message, "does not decide the claims"))

@@ -164,8 +164,8 @@ func (r *run) submitWrite(tile *topology.LocalTile) {
 		return
 	}
 	request.Producer = tile.Name + pick(r.random, "-p", "-q")
-	// A tile keeps only its own two producers without an issue time for the whole run.
-	if request.Tile != tile.Name || r.random.IntN(2) == 0 {
+	// A tile keeps only two producers without an issue time for the whole run, and may count claims under further names.
+	if r.isClaim(request) || r.random.IntN(2) == 0 {
 		// IssueTimes rise with the time, and some come from a clock that is behind.
 		issueTime := max(int64(r.cluster.Now()/(300*time.Millisecond))-pick[int64](r.random, 0, 0, 1, 10), 1)
 		request.Producer = fmt.Sprintf("@%d:%s", issueTime, request.Producer)
@@ -178,7 +178,7 @@ func (r *run) submitWrite(tile *topology.LocalTile) {
 		// A restarted producer reuses the sequence. The checker tells the two requests apart by a value.
 		reused := r.drawRequest(tile)
 		reused.Producer, reused.Sequence, reused.Writes[0].IsDelete = request.Producer, request.Sequence, false
-		if reused.Tile == request.Tile {
+		if reused.Tile == request.Tile && r.isClaim(reused) == r.isClaim(request) {
 			r.scheduleWhileActive(r.drawFaultDuration(), func() { r.submitAttempt(reused, nil) })
 		}
 	}

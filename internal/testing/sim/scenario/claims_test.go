@@ -38,7 +38,7 @@ func (s uncheckedScenario) tryClaim(c claim) (granted cell.Version, err error) {
 		write := node.Write{Key: key, Value: cell.NewText(c.tile), HasPrecondition: true, Precondition: c.precondition}
 		request := &node.WriteRequest{Tile: key.Strip.Tile, Writes: []node.Write{write}, Source: source}
 		if c.producer != "" {
-			request.Producer, request.Sequence = c.producer, 1
+			request.Producer, request.Sequence = c.producer, 2
 		}
 		request.Done = func(results node.WriteResults, failure error) {
 			isDone, err = true, failure
@@ -120,7 +120,7 @@ func TestRefusalOfAForwardedClaimIsFinalForItsSequence(t *testing.T) {
 	s.writeValue("east/line/holder/k", cell.Deleted)
 	s.RunFor(2 * time.Minute)
 	s.requireShownValue("east/line/holder/k", "absent")
-	s.requireRefusedClaim(loser, node.CodeFailedPrecondition, "precondition of sequence 1")
+	s.requireRefusedClaim(loser, node.CodeFailedPrecondition, "precondition of sequence 2")
 }
 
 func TestAddedTileDoesNotDisplaceTheDecidingTile(t *testing.T) {
@@ -150,6 +150,70 @@ func TestSuccessorDecidesOnlyWithTheClaimsOfTheDepartedTile(t *testing.T) {
 	s.require(s.requireGrant(rival).Timestamp > first.Timestamp, "a rising token")
 }
 
+// The simulated wall clocks begin in 2030.
+const presentClaimant, futureClaimant = "@1893456000000:gateway", "@1993456000000:gateway"
+
+// commitSequence commits an ordinary write with the producer of c.
+func (s uncheckedScenario) commitSequence(c claim, sequence uint64) {
+	s.t.Helper()
+	owner, isCommitted := s.GetOwner(c.tile), false
+	key := resolveKey(owner, c.tile+"/"+c.tile+"/note/k")
+	request := &node.WriteRequest{Tile: key.Strip.Tile, Writes: []node.Write{{Key: key, Value: cell.Deleted}}, Producer: c.producer, Sequence: sequence}
+	request.Done = func(_ node.WriteResults, err error) { isCommitted = err == nil }
+	owner.Submit(func(machine *node.Node) { machine.Write(request) })
+	s.waitUntil("the write to commit", func() bool { return isCommitted })
+}
+
+func TestSuccessorRecognizesEveryRetry(t *testing.T) {
+	for _, producer := range []string{presentClaimant, futureClaimant} {
+		for _, otherSequence := range []uint64{1, 3} {
+			s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+			c := claim{tile: "north", strip: "line", key: "k", producer: producer}
+			s.commitSequence(c, otherSequence)
+			s.requireGrant(c)
+			s.applyFile(addClaimField(makeWestFile(2)))
+			s.requireRefusedClaim(c, node.CodeOutOfRange, "new deciding tile")
+
+			_, err := s.tryClaim(c)
+			refusal, _ := errors.AsType[*node.Error](err)
+			s.require(refusal.IsForwardedClaim, "a refusal that concerns only the producer of claims")
+			s.requireGrant(claim{tile: "north", strip: "line", key: "other", producer: fmt.Sprintf("@%d:gateway", refusal.Expiry.MinIssueTime)})
+		}
+	}
+}
+
+func TestDecidingTileAdvisesAnIssueTimeOfItsOwnRange(t *testing.T) {
+	s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+	c := claim{tile: "west", strip: "line", key: "k", producer: fmt.Sprintf("@%d:gateway", topology.ComputeIssueTimeLimit(0)+1)}
+	s.requireRefusedClaim(c, node.CodeOutOfRange, "use another ID")
+}
+
+func TestRestoredClusterRecognizesTheRetryOfAClaim(t *testing.T) {
+	for _, hasLeft := range []bool{false, true} {
+		// east is the first by name. It joins later, or leaves after the claim.
+		first, second := makeWestFile(1), makeEastFile(2)
+		if hasLeft {
+			first, second = makeEastFile(1), makeWestFile(2)
+		}
+		source := startUnchecked(t, addClaimField(first), 1)
+		c := claim{tile: "west", strip: "line", key: "k", producer: futureClaimant}
+		granted := source.requireGrant(c)
+		source.applyFile(addClaimField(second))
+		snapshot, err := source.SaveSnapshot()
+		source.require(err == nil, fmt.Sprint("a snapshot, but: ", err))
+		saved := savedCluster{scenario: source.scenario, source: snapshot}
+		s := startUnchecked(t, saved.makeTargetFile(), 1)
+		s.require(s.restoreWithHook(saved, nil) == nil, "the restore to succeed")
+		s.resetClaims()
+		if hasLeft {
+			s.requireRefusedClaim(c, node.CodeOutOfRange, "new deciding tile")
+		} else {
+			s.require(s.requireGrant(c) == granted, "the first result")
+		}
+		s.requireGrant(claim{tile: "west", strip: "line", key: "other"})
+	}
+}
+
 func TestAbandonedDecidingTileBlocksClaims(t *testing.T) {
 	s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
 	s.resetClaims()
@@ -163,6 +227,39 @@ func TestAbandonedDecidingTileBlocksClaims(t *testing.T) {
 	s.RunFor(5 * settleTime)
 	s.requireGrant(claim{tile: "west", strip: "west", key: "k"})
 	s.requireGrantOnlyAfterReset(claim{tile: "north", strip: "line", key: "k"})
+}
+
+// startWithRelayedClaim returns a cluster in which only the tile "relay", on a, holds a claim of the departed "first".
+func startWithRelayedClaim(t *testing.T) (s uncheckedScenario, partition *rule) {
+	s = startUnchecked(t, addOverlaps(makeRelayFile(1, "first@x", "relay@a"), "line", "first-relay", "relay-heir"), 1)
+	partition = s.cutGossip("d")
+	s.requireGrant(claim{tile: "first", strip: "line", key: "k"})
+	s.applyFile(addOverlaps(makeRelayFile(2, "relay@a"), "line", "relay-heir"))
+	return s, partition
+}
+
+func makeRelayFile(generation uint64, tiles ...string) *topology.File {
+	return addClaimField(addOverlaps(makeGroupFile(generation, "abc def xyz", append(tiles, "heir@d", "last@d")...), "line", "heir-last"))
+}
+
+func TestAbandonedRelayBlocksClaims(t *testing.T) {
+	s, partition := startWithRelayedClaim(t)
+	for _, n := range s.listNodes("abc") {
+		n.Crash()
+	}
+	s.remove(partition)
+	s.RunFor(settleTime)
+	s.applyAbandoning(makeRelayFile(3))
+	s.RunFor(5 * settleTime)
+	s.requireGrantOnlyAfterReset(claim{tile: "heir", strip: "line", key: "k"})
+}
+
+func TestRecreatedRelayBlocksClaims(t *testing.T) {
+	s, partition := startWithRelayedClaim(t)
+	s.beginRecreation()
+	s.remove(partition)
+	s.RunFor(5 * settleTime)
+	s.requireGrantOnlyAfterReset(claim{tile: "heir", strip: "line", key: "k"})
 }
 
 func TestRecreatedDecidingTileBlocksClaims(t *testing.T) {

@@ -38,7 +38,7 @@ func (s *Server) prepareOverlapRead(message *sheafv1.ReadOverlapRequest, isRepli
 		request.IsReplicaRead, request.Done = isReplicaRead, func(result node.OverlapResult, err error) {
 			done(readResult{func() int { return codec.EstimateSize(result.Cells) }, func(buffer []byte) ([]byte, error) {
 				defer result.Release()
-				return codec.AppendReadOverlapResponse(buffer, s.limits.stripCache, &result)
+				return codec.AppendReadOverlapResponse(buffer, s.limits.stripCache, &result), nil
 			}}, err)
 		}
 		n.ReadOverlap(request)
@@ -58,7 +58,7 @@ func (s *Server) prepareTileRead(message *sheafv1.ReadTileRequest, isReplicaRead
 			}
 			done(readResult{func() int { return codec.EstimatePageSize(unsent) }, func(buffer []byte) ([]byte, error) {
 				defer result.Release()
-				return codec.AppendReadTileResponse(buffer, s.limits.stripCache, request, &result, unsent)
+				return codec.AppendReadTileResponse(buffer, s.limits.stripCache, request, &result, unsent), nil
 			}}, err)
 		}
 		request.IsJSON = isJSON

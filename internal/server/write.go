@@ -67,9 +67,10 @@ func acquireWrite() *pendingWrite {
 
 // release returns a complete request to pendingWritePool.
 func (w *pendingWrite) release() {
-	writes := w.request.Writes
+	writes, afterSequences := w.request.Writes, w.request.AfterSequences
 	clear(writes)
 	*w = pendingWrite{Write: forward.Write{Data: w.Data[:0]}, done: w.done}
+	w.request.AfterSequences = afterSequences[:0]
 	if cap(writes) <= maxPooledWriteCount {
 		w.request.Writes = writes[:0]
 	}

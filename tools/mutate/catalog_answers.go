@@ -134,7 +134,8 @@ var answerMutations = []mutation{
 	},
 	{
 		"trust-stale-digest", "A read reuses the last agreement if the local digest is unchanged", agreementDirectory + "read.go",
-		"r := &read{", "if e.lastAgreed.Version != 0 && e.lastAgreed.View.Digest == e.TakeView().Digest { done(&e.lastAgreed); return }\nr := &read{", "",
+		"r := e.engine.takeRead()",
+		"if e.lastAgreed.Version != 0 && e.lastAgreed.View.Digest == e.TakeView().Digest { done(&e.lastAgreed); return }\nr := e.engine.takeRead()", "",
 	},
 	{
 		"skip-digest-check", "An echo counts as agreement whatever its digest", agreementDirectory + "receive.go",
@@ -142,7 +143,7 @@ var answerMutations = []mutation{
 	},
 	{
 		"share-earlier-round", "A read joins a round that began before it", agreementDirectory + "read.go",
-		"&read{minID: e.nextID,", "&read{minID: e.nextID - 1,",
+		"readUnconfirmed, e.nextID,", "readUnconfirmed, e.nextID-1,",
 		"TestReadDoesNotShareEarlierRound",
 	},
 	{

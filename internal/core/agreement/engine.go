@@ -61,6 +61,7 @@ type Engine struct {
 	// The rest are scratch buffers.
 	cells, message  []byte
 	marks           []byte
+	spareReads      []*read
 	spareMessage    *incomingMessage
 	receivedRenewal wire.Renewal
 	renewedOutcome  Outcome

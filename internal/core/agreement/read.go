@@ -34,11 +34,39 @@ const (
 )
 
 type read struct {
-	state readState
-	// minID is the first message sent after the read began.
-	minID uint64
-	done  func(*Outcome)
-	timer timer.Timer
+	endpoint *Endpoint
+	state    readState
+	// minID is the first message sent after the read began, at beganAt, when the endpoint had resetCount.
+	minID      uint64
+	beganAt    time.Duration
+	resetCount uint32
+	// done is nil once the read has ended. isAwaitingOwner is set until the owner on this node has called confirmFunc.
+	done            func(*Outcome)
+	isAwaitingOwner bool
+	timer           timer.Timer
+	// confirmFunc is the method value of handleConfirmation, which is allocated once for all uses.
+	confirmFunc func(isConfirmed bool)
+}
+
+// maxSpareReadCount bounds the ended reads that an engine keeps for reuse. One read of a hub needs about 200.
+const maxSpareReadCount = 1024
+
+func (g *Engine) takeRead() (r *read) {
+	if count := len(g.spareReads); count > 0 {
+		r, g.spareReads = g.spareReads[count-1], g.spareReads[:count-1]
+		return r
+	}
+	r = new(read)
+	r.confirmFunc = r.handleConfirmation
+	g.Clock.Init(&r.timer, r.handleTimeout)
+	return r
+}
+
+// releaseIfUnused lets the engine reuse r once neither its endpoint nor an owner refers to it.
+func (r *read) releaseIfUnused() {
+	if g := r.endpoint.engine; r.done == nil && !r.isAwaitingOwner && len(g.spareReads) < maxSpareReadCount {
+		r.endpoint, g.spareReads = nil, append(g.spareReads, r)
+	}
 }
 
 // Read calls done with the outcome of a round that begins after this call, or after timeout.
@@ -49,12 +77,8 @@ func (e *Endpoint) Read(timeout time.Duration, done func(*Outcome)) {
 		done(e.describeUnsettled(beganAt))
 		return
 	}
-	r := &read{minID: e.nextID, done: done}
-	e.engine.Clock.Init(&r.timer, func() {
-		index := slices.Index(e.reads, r)
-		e.reads = slices.Delete(e.reads, index, index+1)
-		done(e.describeUnsettled(beganAt))
-	})
+	r := e.engine.takeRead()
+	r.endpoint, r.state, r.minID, r.beganAt, r.resetCount, r.done = e, readUnconfirmed, e.nextID, beganAt, e.resetCount, done
 	r.timer.SetAfter(timeout)
 	e.recordTimeout(timeout)
 	if e.reads = append(e.reads, r); !e.isWithinNode() {
@@ -62,15 +86,28 @@ func (e *Endpoint) Read(timeout time.Duration, done func(*Outcome)) {
 		e.markDirty()
 		return
 	}
-	resetCount := e.resetCount
-	r.state = readConfirming
-	e.opposite.tile.owner.Confirm(func(isConfirmed bool) {
-		if r.state = readUnconfirmed; isConfirmed && resetCount == e.resetCount {
-			r.state = readConfirmed
-		}
-		e.hasUnsentDemand = true
-		e.markDirty()
-	})
+	r.state, r.isAwaitingOwner = readConfirming, true
+	e.opposite.tile.owner.Confirm(r.confirmFunc)
+}
+
+func (r *read) handleConfirmation(isConfirmed bool) {
+	e := r.endpoint
+	r.state, r.isAwaitingOwner = readUnconfirmed, false
+	if isConfirmed && r.resetCount == e.resetCount {
+		r.state = readConfirmed
+	}
+	e.hasUnsentDemand = true
+	e.markDirty()
+	r.releaseIfUnused()
+}
+
+func (r *read) handleTimeout() {
+	e := r.endpoint
+	index := slices.Index(e.reads, r)
+	e.reads = slices.Delete(e.reads, index, index+1)
+	r.done(e.describeUnsettled(r.beganAt))
+	r.done = nil
+	r.releaseIfUnused()
 }
 
 // isWithinNode reports that the owner with which the endpoint exchanges messages is on this node.
@@ -100,6 +137,10 @@ func (e *Endpoint) finishReads(count int, outcome *Outcome) {
 	for _, r := range e.reads[:count] {
 		r.timer.Stop()
 		r.done(outcome)
+	}
+	for _, r := range e.reads[:count] {
+		r.done = nil
+		r.releaseIfUnused()
 	}
 	e.reads = slices.Delete(e.reads, 0, count)
 }

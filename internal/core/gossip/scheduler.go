@@ -86,7 +86,8 @@ func (s *Scheduler) Run() {
 			}
 		}
 		ticket := s.queue[index]
-		if index == 0 {
+		// Reslicing the last ticket would give the array up, and the next Add would allocate.
+		if index == 0 && len(s.queue) > 1 {
 			s.queue[0], s.queue = nil, s.queue[1:]
 		} else {
 			s.queue = slices.Delete(s.queue, index, index+1)

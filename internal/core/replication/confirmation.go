@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/fifo"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -22,7 +23,7 @@ type confirmations struct {
 	confirmedTime uint64
 	leaseEnd      time.Duration
 	// waiters is in order of startTime.
-	waiters          []confirmWaiter
+	waiters          fifo.Queue[confirmWaiter]
 	confirmMissCount int
 	confirmTimer     timer.Timer
 }
@@ -35,9 +36,9 @@ type confirmWaiter struct {
 // Confirm calls done, later, with true if this node still owned the tile at some time after this call.
 func (o *Owner) Confirm(done func(isConfirmed bool)) {
 	assert(o.phase != ownerStopped, "a stopped owner is not asked to confirm")
-	o.waiters = append(o.waiters, confirmWaiter{o.host.Clock.TakeUniqueTime(), done})
+	o.waiters.Push(confirmWaiter{o.host.Clock.TakeUniqueTime(), done})
 	o.primary.requestConfirmation(o)
-	if len(o.waiters) == 1 {
+	if o.waiters.Len() == 1 {
 		o.confirmTimer.SetAfter(o.getHedgeDelay())
 	}
 }
@@ -93,19 +94,19 @@ func (c *contact) updateConfirmations() {
 	// A callback may ask for another confirmation.
 	c.confirmingTime = c.grant.RequestTime
 	for _, o := range c.confirming.takeAll() {
-		if o.updateConfirmations(); len(o.waiters) > 0 {
+		if o.updateConfirmations(); o.waiters.Len() > 0 {
 			c.confirming.add(o)
 		}
 	}
 }
 
 func (o *Owner) updateConfirmations() {
-	if len(o.waiters) == 0 {
+	if o.waiters.Len() == 0 {
 		return
 	}
 	o.collectGrants()
 	count := 0
-	for count < len(o.waiters) && o.waiters[count].startTime < o.confirmedTime {
+	for count < o.waiters.Len() && o.waiters.Items()[count].startTime < o.confirmedTime {
 		count++
 	}
 	if count > 0 {
@@ -116,13 +117,17 @@ func (o *Owner) updateConfirmations() {
 }
 
 func (o *Owner) finishConfirmations(count int, isConfirmed bool) {
-	finished := o.waiters[:count]
-	if o.waiters = o.waiters[count:]; len(o.waiters) == 0 {
+	// A callback may ask for another confirmation, or end the others.
+	var storage [16]confirmWaiter
+	finished := storage[:0]
+	for range count {
+		finished = append(finished, o.waiters.Pop())
+	}
+	if o.waiters.Len() == 0 {
 		o.confirmTimer.Stop()
 	}
-	for index := range finished {
-		finished[index].done(isConfirmed)
-		finished[index].done = nil
+	for _, waiter := range finished {
+		waiter.done(isConfirmed)
 	}
 }
 
@@ -142,12 +147,12 @@ func (o *Owner) handleConfirmTimeout() {
 	o.choosePrimary()
 	o.confirmTimer.SetAfter(o.primary.roundTrip.GetTimeout(min(o.confirmMissCount-1, 4)))
 	count := 0
-	for count < len(o.waiters) && now-time.Duration(o.waiters[count].startTime) >= confirmTimeout {
+	for count < o.waiters.Len() && now-time.Duration(o.waiters.Items()[count].startTime) >= confirmTimeout {
 		count++
 	}
-	if count < len(o.waiters) {
+	if count < o.waiters.Len() {
 		// The backoff must not postpone the failure, which P5 bounds for a write with a precondition.
-		o.confirmTimer.SetNoLaterThan(time.Duration(o.waiters[count].startTime) + confirmTimeout)
+		o.confirmTimer.SetNoLaterThan(time.Duration(o.waiters.Items()[count].startTime) + confirmTimeout)
 	}
 	if o.IsConfirmationOverdue() {
 		o.finishConfirmations(count, false)

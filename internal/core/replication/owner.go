@@ -344,5 +344,5 @@ func (o *Owner) stop(cause error) {
 	}
 	finishAll(&o.aborted, cause)
 	finishAll(new(o.pending.PopAll()), cause)
-	o.finishConfirmations(len(o.waiters), false)
+	o.finishConfirmations(o.waiters.Len(), false)
 }

@@ -23,6 +23,8 @@ type tileRead struct {
 	isListed []bool
 	// outcomes is indexed by overlap, and is nil for those that carry no requested strip.
 	outcomes []*agreement.Outcome
+	// outcomeStorage backs those of a read of the whole tile.
+	outcomeStorage []agreement.Outcome
 	// source, unless nil, is the agreed view from which every cell is taken.
 	source *section.View
 }
@@ -62,6 +64,9 @@ func (r *tileRead) selectStrips(content *tileContent) bool {
 		request.Done(ReadTileResult{}, NewRefusal(CodeAborted, "page_token was issued before tile %q changed its owner or restarted; read again from the first page", request.Tile.Name))
 		return false
 	}
+	if len(request.Strips)+len(request.Keys) == 0 {
+		r.outcomeStorage = make([]agreement.Outcome, len(r.outcomes))
+	}
 	for _, strip := range r.listWholeStrips() {
 		r.isListed[strip.Index] = true
 		r.selectOverlaps(strip)
@@ -90,7 +95,11 @@ func (r *tileRead) listWholeStrips() []*topology.LocalStrip {
 
 func (r *tileRead) selectOverlaps(strip *topology.LocalStrip) {
 	for _, overlap := range strip.Overlaps {
-		if r.outcomes[overlap.Index] == nil {
+		switch {
+		case r.outcomes[overlap.Index] != nil:
+		case r.outcomeStorage != nil:
+			r.outcomes[overlap.Index] = &r.outcomeStorage[overlap.Index]
+		default:
 			r.outcomes[overlap.Index] = new(agreement.Outcome)
 		}
 	}
@@ -117,6 +126,7 @@ func (r *tileRead) finish() (cellCount int) {
 		r.request.Done(result, err)
 		return 0
 	}
+	result.Overlaps = make([]OverlapState, 0, len(r.outcomeStorage))
 	for index, outcome := range r.outcomes {
 		if outcome != nil && r.tile == nil {
 			result.Overlaps = append(result.Overlaps, describeUnconfirmed(r.request.Tile.Overlaps[index]))

@@ -3,6 +3,7 @@ package tile
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/admission"
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
@@ -28,6 +29,9 @@ type pendingWrite struct {
 	// refusal is nil except in commitRefusal.
 	refusal *Error
 }
+
+// pendingWrites holds zeroed requests. Nothing refers to one after its commit.
+var pendingWrites = sync.Pool{New: func() any { return new(pendingWrite) }}
 
 // PrefetchWrites loads the cells of requests into the processor's cache, which makes the calls of
 // Write that follow faster. It has no other effect.
@@ -122,7 +126,8 @@ func (t *ownedTile) makeDelta(c *section.Cell, write *Write, request *WriteReque
 }
 
 func (t *ownedTile) appendWrite(request *WriteRequest) {
-	h, w := t.host, &pendingWrite{tile: t, request: request}
+	h, w := t.host, pendingWrites.Get().(*pendingWrite)
+	w.tile, w.request = t, request
 	w.updates = slices.Grow(w.firstUpdate[:0], len(request.Writes))
 	h.out = stored.BeginResults(h.out[:0], request.Tile.ID)
 	for index := range request.Writes {
@@ -201,6 +206,8 @@ func (w *pendingWrite) Finish(err error) {
 		w.request.Done(w.outcome.Results, nil)
 	}
 	w.notifyWaiters(nil)
+	*w = pendingWrite{}
+	pendingWrites.Put(w)
 }
 
 func (w *pendingWrite) notifyWaiters(failure error) {

@@ -3,6 +3,7 @@ package stored
 import (
 	"encoding/binary"
 	"iter"
+	"unsafe"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -29,18 +30,39 @@ func AppendResult(buffer []byte, timestamp uint64, previous cell.Register) []byt
 	return buffer
 }
 
-// All yields each write's version and its direct predecessors. The slice is reused between writes.
-// The origin of the write's own version is the ID of its tile.
+// ResultReader reads Results without an allocation.
+type ResultReader struct {
+	decoder codec.Decoder
+	tile    cell.TileID
+}
+
+// NewReader returns a reader at the first write.
+func (r Results) NewReader() (reader ResultReader) {
+	reader.decoder.Input = unsafe.Slice(unsafe.StringData(string(r)), len(r)) // A Decoder does not change its input.
+	reader.tile = cell.TileID(reader.decoder.ReadFixed())
+	return reader
+}
+
+// HasMore reports whether a write remains.
+func (r *ResultReader) HasMore() bool { return r.decoder.HasMore() }
+
+// ReadResult returns the next write's version, whose origin is the ID of its tile, and appends its direct predecessors to buffer.
+func (r *ResultReader) ReadResult(buffer []cell.Version) (version cell.Version, predecessors []cell.Version) {
+	d := &r.decoder
+	version = cell.Version{Origin: r.tile, Timestamp: d.ReadFixed()}
+	for range d.ReadCount(16) {
+		buffer = append(buffer, cell.Version{Origin: cell.TileID(d.ReadFixed()), Timestamp: d.ReadFixed()})
+	}
+	return version, buffer
+}
+
+// All yields the results of ResultReader.ReadResult. The slice is reused between writes.
 func (r Results) All() iter.Seq2[cell.Version, []cell.Version] {
 	return func(yield func(cell.Version, []cell.Version) bool) {
-		d := codec.Decoder{Input: []byte(r)}
-		tile, predecessors := cell.TileID(d.ReadFixed()), make([]cell.Version, 0, 2)
-		for d.HasMore() {
-			version := cell.Version{Origin: tile, Timestamp: d.ReadFixed()}
-			predecessors = predecessors[:0]
-			for range d.ReadCount(16) {
-				predecessors = append(predecessors, cell.Version{Origin: cell.TileID(d.ReadFixed()), Timestamp: d.ReadFixed()})
-			}
+		var version cell.Version
+		predecessors := []cell.Version{}
+		for reader := r.NewReader(); reader.HasMore(); {
+			version, predecessors = reader.ReadResult(predecessors[:0])
 			if !yield(version, predecessors) {
 				return
 			}

@@ -78,16 +78,33 @@ func (c *rawConnection) Write(buffer []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
+// transfer holds the arguments and results of one system call, which a closure would allocate each time.
+type transfer struct {
+	call, count uintptr
+	buffer      []byte
+	errno       syscall.Errno
+	// attemptFunc is the method value of attempt.
+	attemptFunc func(descriptor uintptr) (isDone bool)
+}
+
+var transferPool = sync.Pool{New: func() any {
+	t := new(transfer)
+	t.attemptFunc = t.attempt
+	return t
+}}
+
+func (t *transfer) attempt(descriptor uintptr) (isDone bool) {
+	t.count, _, t.errno = syscall.RawSyscall(t.call, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)))
+	return t.errno != syscall.EAGAIN
+}
+
 // transferBytes makes one successful read or write call. poll repeats it whenever the socket is ready.
 func transferBytes(poll func(func(uintptr) bool) error, operation string, call uintptr, buffer []byte) (int, error) {
-	var result struct {
-		count uintptr
-		errno syscall.Errno
-	}
-	err := poll(func(descriptor uintptr) bool {
-		result.count, _, result.errno = syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-		return result.errno != syscall.EAGAIN
-	})
+	result := transferPool.Get().(*transfer)
+	defer transferPool.Put(result)
+	result.call, result.buffer = call, buffer
+	err := poll(result.attemptFunc)
+	result.buffer = nil
 	if err != nil {
 		return 0, err
 	}

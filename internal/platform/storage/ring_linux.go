@@ -65,11 +65,16 @@ type ring struct {
 	raw                 syscall.RawConn
 	parameters          ringParameters
 	queues, submissions []byte
+	// These belong to the operation in progress. advanceFunc is the method value of advance.
+	isSubmitted bool
+	submitErrno syscall.Errno
+	advanceFunc func(descriptor uintptr) (isDone bool)
 }
 
 // openRing fails on old kernels, and where a sandbox or kernel.io_uring_disabled forbids io_uring.
 func openRing() (*ring, error) {
 	r := &ring{}
+	r.advanceFunc = r.advance
 	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&r.parameters)), 0)
 	if errno != 0 {
 		return nil, os.NewSyscallError("io_uring_setup", errno)
@@ -123,26 +128,27 @@ func isInterrupted(err error) bool {
 	return errors.Is(err, syscall.ECANCELED) || errors.Is(err, syscall.EINTR)
 }
 
+// advance submits the operation once, and reports whether it has ended.
+func (r *ring) advance(descriptor uintptr) (isDone bool) {
+	if !r.isSubmitted {
+		_, _, r.submitErrno = unix.RawSyscall6(unix.SYS_IO_URING_ENTER, descriptor, 1, 0, 0, 0, 0)
+		r.isSubmitted = true
+	}
+	return r.submitErrno != 0 || r.getWord(r.parameters.completionTailOffset).Load() != r.getWord(r.parameters.completionHeadOffset).Load()
+}
+
 func (r *ring) performOperation(submission ringSubmission) (int, error) {
 	*(*ringSubmission)(unsafe.Pointer(&r.submissions[0])) = submission
 	r.getWord(r.parameters.submissionTailOffset).Store(r.getWord(r.parameters.submissionHeadOffset).Load() + 1)
 
-	head, tail := r.getWord(r.parameters.completionHeadOffset), r.getWord(r.parameters.completionTailOffset)
-	var submitErrno syscall.Errno
-	isSubmitted := false
-	err := r.raw.Read(func(ringDescriptor uintptr) bool {
-		if !isSubmitted {
-			_, _, submitErrno = unix.RawSyscall6(unix.SYS_IO_URING_ENTER, ringDescriptor, 1, 0, 0, 0, 0)
-			isSubmitted = true
-		}
-		return submitErrno != 0 || tail.Load() != head.Load()
-	})
-	if err != nil {
+	r.isSubmitted = false
+	if err := r.raw.Read(r.advanceFunc); err != nil {
 		return 0, err
 	}
-	if submitErrno != 0 {
-		return 0, os.NewSyscallError("io_uring_enter", submitErrno)
+	if r.submitErrno != 0 {
+		return 0, os.NewSyscallError("io_uring_enter", r.submitErrno)
 	}
+	head := r.getWord(r.parameters.completionHeadOffset)
 	completions := unsafe.Slice((*ringCompletion)(unsafe.Pointer(&r.queues[r.parameters.completionsOffset])), r.parameters.completionCount)
 	result := completions[head.Load()%r.parameters.completionCount].result
 	head.Add(1)

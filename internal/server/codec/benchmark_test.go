@@ -46,11 +46,11 @@ func BenchmarkEncodeCells(b *testing.B) {
 		result.Cells = append(result.Cells, newCell(local, "west-tunnel", "position", fmt.Sprint("train-", index), testWrite{"west", 1 << 50, cell.NewInteger(2000)}))
 	}
 	var buffer []byte
-	runBenchmark(b, "direct", func() (err error) {
-		buffer, err = AppendReadOverlapResponse(buffer[:0], nil, result)
-		return err
+	runBenchmark(b, "direct", func() error {
+		buffer = AppendReadOverlapResponse(buffer[:0], nil, result)
+		return nil
 	})
-	data, _ := AppendReadOverlapResponse(nil, nil, result)
+	data := AppendReadOverlapResponse(nil, nil, result)
 	response := new(sheafv1.ReadOverlapResponse)
 	if err := proto.Unmarshal(data, response); err != nil {
 		b.Fatal(err)

@@ -182,10 +182,7 @@ func TestReadOverlapResponseHasSortedCellsInBothCoordinates(t *testing.T) {
 			newCell(local, "line-a", "note", "d", testWrite{"central", 6, cell.NewText(longText)}),
 		},
 	}
-	data, err := AppendReadOverlapResponse(nil, nil, result)
-	if err != nil {
-		t.Fatal(err)
-	}
+	data := AppendReadOverlapResponse(nil, nil, result)
 	checkEncoding(t, data, new(sheafv1.ReadOverlapResponse), `{
 		"status": "OVERLAP_STATUS_AGREED", "version": "7", "residual": 0, "residualAgeMs": 3, "conflictCount": 2, "cells": [
 		{"strip": "line-a", "field": "note", "key": "d", "version": {"timestamp": "6", "origin": "central"},
@@ -212,10 +209,7 @@ func TestReadTileResponseFlagsAbsentKeysAndCountsConflicts(t *testing.T) {
 			{Overlap: tile.OverlapsByName["central-east"], Status: node.StatusUnsettled, Version: 9, Reason: 3},
 		},
 	}
-	data, err := AppendReadTileResponse(nil, nil, &TileRead{ReadTileRequest: &node.ReadTileRequest{Tile: tile}}, result, result.Cells)
-	if err != nil {
-		t.Fatal(err)
-	}
+	data := AppendReadTileResponse(nil, nil, &TileRead{ReadTileRequest: &node.ReadTileRequest{Tile: tile}}, result, result.Cells)
 	checkEncoding(t, data, new(sheafv1.ReadTileResponse), `{"cells": [
 		{"strip": "east-bridge", "field": "note", "key": "k", "deleted": true, "version": {"timestamp": "2", "origin": "central"},
 		 "conflicts": [{"deleted": true, "version": {"timestamp": "1", "origin": "east"}}]},
@@ -260,10 +254,10 @@ func TestCellWithManyLargeConflictsKeepsTheirVersionsWithinTheMessageLimit(t *te
 	}
 	result := node.OverlapResult{OverlapState: node.OverlapState{Overlap: content.Strip.Overlaps[0]}, Cells: []node.Cell{content}}
 	event := (&WatchEvent{WatchEvent: node.WatchEvent{OverlapResult: result}}).Append(nil)
-	read, err := AppendReadOverlapResponse(nil, nil, &result)
+	read := AppendReadOverlapResponse(nil, nil, &result)
 	var watched sheafv1.WatchResponse
 	var whole sheafv1.ReadOverlapResponse
-	if err := errors.Join(err, proto.Unmarshal(event, &watched), proto.Unmarshal(read, &whole)); err != nil {
+	if err := errors.Join(proto.Unmarshal(event, &watched), proto.Unmarshal(read, &whole)); err != nil {
 		t.Fatal(err)
 	}
 	if len(event) > 4<<20-MaxEventBytes || len(whole.Cells[0].Conflicts) != len(writes)-1 {

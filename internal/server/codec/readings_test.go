@@ -14,15 +14,12 @@ func TestReadingsCountAsAConflictOnlyAboveTheTolerance(t *testing.T) {
 	newReadings := func(key string, central cell.Value) node.Cell {
 		return newCell(local, "west-tunnel", "position", key, testWrite{"west", 1, cell.NewInteger(2000)}, testWrite{"central", 2, central})
 	}
-	data, err := AppendReadOverlapResponse(nil, nil, &node.OverlapResult{
+	data := AppendReadOverlapResponse(nil, nil, &node.OverlapResult{
 		OverlapState: node.OverlapState{Overlap: local.TilesByName["central"].OverlapsByName["west-central"]},
 		Cells: []node.Cell{
 			newReadings("at", cell.NewInteger(49_900)), newReadings("beyond", cell.NewInteger(50_101)), newReadings("left", cell.Deleted),
 		},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
 	const (
 		key     = `"strip": "west-tunnel", "field": "position", "key": `
 		west    = `"version": {"timestamp": "1", "origin": "west"}, "value": {"integer": "50000"}, "overlapValue": {"integer": "2000"}`

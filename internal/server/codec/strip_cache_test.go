@@ -49,10 +49,10 @@ func TestCachedReadsEqualUncachedOnes(t *testing.T) {
 		for range 20 {
 			content.writeCell(t)
 		}
-		compareEncodings := func(t *rapid.T, encode func(*StripCache) ([]byte, error)) {
-			expected, expectedErr := encode(nil)
-			if actual, err := encode(cache); err != nil || expectedErr != nil || !bytes.Equal(actual, expected) {
-				t.Fatalf("the cache gave %.300q with error %v, expected %.300q", actual, err, expected)
+		compareEncodings := func(t *rapid.T, encode func(*StripCache) []byte) {
+			expected := encode(nil)
+			if actual := encode(cache); !bytes.Equal(actual, expected) {
+				t.Fatalf("the cache gave %.300q, expected %.300q", actual, expected)
 			}
 			if cache.byteCount > cache.maxBytes {
 				t.Fatalf("the cache holds %d bytes, expected at most %d", cache.byteCount, cache.maxBytes)
@@ -66,14 +66,14 @@ func TestCachedReadsEqualUncachedOnes(t *testing.T) {
 			},
 			"readOverlap": func(t *rapid.T) {
 				result := &node.OverlapResult{OverlapState: node.OverlapState{Overlap: tile.OverlapsByName["west-central"]}, Cells: content.cells}
-				compareEncodings(t, func(cache *StripCache) ([]byte, error) {
+				compareEncodings(t, func(cache *StripCache) []byte {
 					return AppendReadOverlapResponse([]byte("earlier"), cache, result)
 				})
 			},
 			"readTile": func(t *rapid.T) {
 				request := &TileRead{ReadTileRequest: &node.ReadTileRequest{Tile: tile}}
 				result := &node.TileResult{Cells: content.cells, Overlaps: []node.OverlapState{{Overlap: tile.OverlapsByName["west-central"]}}}
-				compareEncodings(t, func(cache *StripCache) ([]byte, error) {
+				compareEncodings(t, func(cache *StripCache) []byte {
 					return appendPage(nil, cache, request, result, result.Cells, node.Page{}, pageCursor{})
 				})
 			},
@@ -88,11 +88,11 @@ func TestUnchangedCellsAreNotEncodedAgain(t *testing.T) {
 		result.Cells = append(result.Cells, newCell(local, "line-a", "note", fmt.Sprint(index), testWrite{"west", 1, cell.Deleted}))
 		result.Cells[index].ChangeNumber = index + 1
 	}
-	expected, _ := AppendReadOverlapResponse(nil, cache, result)
+	expected := AppendReadOverlapResponse(nil, cache, result)
 	for index := range result.Cells {
 		result.Cells[index].Register = ""
 	}
-	if actual, _ := AppendReadOverlapResponse(nil, cache, result); !bytes.Equal(actual, expected) {
+	if actual := AppendReadOverlapResponse(nil, cache, result); !bytes.Equal(actual, expected) {
 		t.Errorf("the second read is %q, expected the copy %q", actual, expected)
 	}
 }
@@ -105,9 +105,9 @@ func TestLargeStripIsNotCached(t *testing.T) {
 		result.Cells = append(result.Cells, newCell(local, "line-a", "note", fmt.Sprint(index), testWrite{"west", 1, text}))
 		result.Cells[index].ChangeNumber = index + 1
 	}
-	expected, _ := AppendReadOverlapResponse(nil, nil, result)
+	expected := AppendReadOverlapResponse(nil, nil, result)
 	for range 2 {
-		if actual, _ := AppendReadOverlapResponse(nil, cache, result); !bytes.Equal(actual, expected) || cache.byteCount != 0 {
+		if actual := AppendReadOverlapResponse(nil, cache, result); !bytes.Equal(actual, expected) || cache.byteCount != 0 {
 			t.Errorf("the read has %d bytes and the cache %d, expected %d and none", len(actual), cache.byteCount, len(expected))
 		}
 	}

@@ -67,7 +67,7 @@ func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteR
 	if err != nil {
 		return err
 	}
-	request.Producer = string(producer)
+	request.Producer = internProducer(producer)
 	if len(decidingTile) > 0 && string(decidingTile) != string(tileName) {
 		if err := setClaimSource(local, request, tileName); err != nil {
 			return err

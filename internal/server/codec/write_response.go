@@ -11,10 +11,11 @@ import (
 
 // AppendWriteResults appends the sheaf.v1.WriteResponse of a committed request.
 func AppendWriteResults(buffer []byte, local *topology.Local, request *node.WriteRequest, results node.WriteResults) []byte {
-	index := 0
-	for version, predecessors := range results.All() {
+	var storage [2]cell.Version
+	reader := results.NewReader()
+	for index := 0; reader.HasMore(); index++ {
+		version, predecessors := reader.ReadResult(storage[:0])
 		strip := getResultStrip(request, index)
-		index++
 		var start int
 		buffer, start = beginMessage(buffer, tagResponseResults)
 		if version.Timestamp != 0 {
@@ -34,15 +35,16 @@ func AppendWriteResults(buffer []byte, local *topology.Local, request *node.Writ
 
 // CheckOriginNames refuses the retry of a committed request if AppendWriteResults could not repeat its first result.
 func CheckOriginNames(local *topology.Local, request *node.WriteRequest, results node.WriteResults) error {
-	index := 0
-	for _, predecessors := range results.All() {
+	var storage [2]cell.Version
+	reader := results.NewReader()
+	for index := 0; reader.HasMore(); index++ {
+		_, predecessors := reader.ReadResult(storage[:0])
 		for _, predecessor := range predecessors {
 			if findOriginName(local, getResultStrip(request, index), predecessor.Origin) == "" {
 				return &node.Error{Code: node.CodeOutOfRange, IsRefused: true, Message: fmt.Sprintf(
 					"producer %q: sequence %d has committed, but its result is no longer known, because the strip of writes[%d] was removed", request.Producer, request.Sequence, index)}
 			}
 		}
-		index++
 	}
 	return nil
 }

@@ -136,10 +136,12 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [replacement-notice](decisions/replacement-notice.md) | A replaced cluster is told by a notice, not by a handshake |
 | [restore-into-new-tiles](decisions/restore-into-new-tiles.md) | A restore replaces the new cluster's tiles |
 | [rolled-back-hosts](decisions/rolled-back-hosts.md) | What a restore of directories can still get wrong (K9, K99, K148) |
+| [site-latency](decisions/site-latency.md) | What a write across sites waited for |
 | [sites](decisions/sites.md) | Sites change the placement, not the commit rule |
 | [snapshot-convert](decisions/snapshot-convert.md) | Convert stopped directories offline, and delete the migration protocol (K10, K98) |
 | [snapshot-cut](decisions/snapshot-cut.md) | A snapshot is log prefixes, own tails and floors (P14, K179) |
 | [two-lost-disks](decisions/two-lost-disks.md) | Two lost disks wait for an operator (K180) |
+| [write-cost](decisions/write-cost.md) | What a healthy write costs |
 
 ## Records of runs
 

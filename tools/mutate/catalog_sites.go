@@ -29,8 +29,18 @@ var siteMutations = []mutation{
 	},
 	{
 		"one-way-link-is-not-bypassed", "Only the node that hears nothing looks for a relay", "internal/core/relay/path.go",
-		"case purpose == wire.ProbeForAdoption && relay != 0:", "case true:\ncase purpose == wire.ProbeForAdoption:",
+		"case purpose == wire.ProbeForAdoption:", "case true:\ncase purpose == wire.ProbeForAdoption:",
 		"operations/TestOneWayFailureMovesBothDirections",
+	},
+	{
+		"lossy-relay-is-kept", "A relay is never compared with the direct path", "internal/core/relay/loss_comparison.go",
+		"p.relay != 0 && !p.isRecovering()", "p.relay != 0",
+		"operations/TestLossyRelayIsLeft",
+	},
+	{
+		"non-voter-delays-abort", "A replica that copies the log keeps writes pending", "internal/core/replication/append.go",
+		"b.progress != backupSilent && b.member.IsVoter &&", "b.progress != backupSilent &&",
+		"operations/TestWriteIsAbortedOnceNoAnsweringBackupMayCommit",
 	},
 	{
 		"relay-ignores-its-budget", "A relay sends the datagrams of other nodes at once", "internal/core/relay/forward_queue.go",

@@ -9,34 +9,37 @@ import (
 )
 
 const (
-	// Two checks within repeatedCheckInterval that the direct path has passed start a comparison. So do timeouts.
+	// Two checks within repeatedCheckInterval that the present path has passed start a comparison. So do timeouts.
 	repeatedCheckInterval = time.Second
-	// A comparison has up to maxSeriesCount series of seriesRoundCount rounds. The relay is taken once it has lost at most
-	// one round trip of each series, and the direct path minExcessLossCount more in all. Even loss on every hop rarely gives that.
+	// A comparison has up to maxSeriesCount series of seriesRoundCount rounds. The alternative is taken once it has lost at most
+	// one round trip of each series, and the present path minExcessLossCount more in all. Even loss on every hop rarely gives that.
 	seriesRoundCount   = 12
 	maxSeriesCount     = 4
 	minExcessLossCount = 4
-	// Each comparison that takes no relay doubles the pause before the next, so a node that is slow, or a network that loses
+	// Each comparison that keeps the path doubles the pause before the next, so a node that is slow, or a network that loses
 	// packets everywhere, causes few. The pause starts again after twice maxComparisonPause without one.
 	minComparisonPause = 100 * time.Millisecond
 	maxComparisonPause = 10 * time.Second
 )
 
-// lossComparison compares the loss of the direct path with that of a relay. A link that flaps faster than a check lasts, or loses
-// much, passes most checks. An overloaded node fails both paths alike, and so gets no relay.
+// lossComparison compares the loss of the present path with that of an alternative: a relay for the direct path, and the direct
+// path for a relay. A link that flaps faster than a check lasts, or loses much, passes most checks. An overloaded node fails both
+// paths alike, and so keeps its path.
 type lossComparison struct {
-	path  *path
-	timer timer.Timer
-	// relay is 0 unless a comparison is running.
-	relay            topology.NodeID
+	path      *path
+	timer     timer.Timer
+	isRunning bool
+	// alternative is 0 for the direct path.
+	alternative      topology.NodeID
 	beganAt, endedAt time.Duration
 	pause            time.Duration
 	attempt, round   int
 	// isSiteSuspected reports that another path to the node's site has failed. All series are then needed to clear this one.
 	isSiteSuspected bool
 
-	directCount, relayedCount int
-	relayRoundTrip            time.Duration
+	presentCount, alternativeCount int
+	// relayRoundTrip is that of the latest reply through a relay.
+	relayRoundTrip time.Duration
 }
 
 func (c *lossComparison) init(p *path) {
@@ -48,31 +51,35 @@ func (c *lossComparison) init(p *path) {
 func (c *lossComparison) beginForSite() {
 	c.pause = 0
 	c.begin()
-	c.isSiteSuspected = c.relay != 0
+	c.isSiteSuspected = c.isRunning
 }
 
 func (c *lossComparison) begin() {
 	p, now := c.path, c.path.router.Clock.Now
-	if p.relay != 0 || c.relay != 0 || now < c.endedAt+c.pause {
+	// A direct path that does not answer its recovery probes is no alternative.
+	if c.isRunning || now < c.endedAt+c.pause || p.relay != 0 && !p.isRecovering() {
 		return
 	}
-	c.relay, c.beganAt = p.chooseCandidate(c.attempt), now
-	c.round, c.directCount, c.relayedCount, c.relayRoundTrip = 0, 0, 0, 0
-	c.attempt++
-	if c.relay != 0 {
+	if p.relay == 0 {
+		c.alternative = p.chooseCandidate(c.attempt)
+		c.attempt++
+	}
+	c.isRunning, c.beganAt = c.alternative != p.relay, now
+	c.round, c.presentCount, c.alternativeCount, c.relayRoundTrip = 0, 0, 0, 0
+	if c.isRunning {
 		c.runRound()
 	}
 }
 
 func (c *lossComparison) end() {
-	c.relay, c.isSiteSuspected = 0, false
+	c.isRunning, c.alternative, c.isSiteSuspected = false, 0, false
 	c.timer.Stop()
 }
 
 func (c *lossComparison) runRound() {
 	p := c.path
-	p.sendProbe(0, wire.ProbeForLoss, false)
-	p.sendProbe(c.relay, wire.ProbeForLoss, false)
+	p.sendProbe(p.relay, wire.ProbeForLoss, false)
+	p.sendProbe(c.alternative, wire.ProbeForLoss, false)
 	c.round++
 	if c.round%seriesRoundCount != 0 {
 		c.timer.SetAfter(p.getTimeout() / 2)
@@ -82,25 +89,28 @@ func (c *lossComparison) runRound() {
 }
 
 func (c *lossComparison) handleReply(relay topology.NodeID, sentAt time.Duration) {
-	switch {
-	case c.relay == 0 || sentAt < c.beganAt:
-	case relay == 0:
-		c.directCount++
-	default:
-		c.relayedCount++
+	if !c.isRunning || sentAt < c.beganAt {
+		return
+	}
+	if relay == c.path.relay {
+		c.presentCount++
+	} else {
+		c.alternativeCount++
+	}
+	if relay != 0 {
 		c.relayRoundTrip = c.path.router.Clock.Now - sentAt
 	}
 }
 
 func (c *lossComparison) handleTimer() {
-	seriesCount, excessLossCount := c.round/seriesRoundCount, c.relayedCount-c.directCount
+	seriesCount, excessLossCount := c.round/seriesRoundCount, c.alternativeCount-c.presentCount
 	switch {
 	case c.round%seriesRoundCount != 0:
 		c.runRound()
-	case c.round-c.relayedCount > seriesCount:
+	case c.round-c.alternativeCount > seriesCount:
 		c.giveUp()
 	case excessLossCount >= minExcessLossCount:
-		c.path.switchTo(c.relay, c.relayRoundTrip)
+		c.path.switchTo(c.alternative, c.relayRoundTrip)
 	case seriesCount < maxSeriesCount && (excessLossCount > 0 || c.isSiteSuspected):
 		c.runRound()
 	default:

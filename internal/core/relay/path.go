@@ -62,7 +62,7 @@ func newPath(r *Router, node topology.NodeID) *path {
 
 // listNodes returns the nodes on which the path depends. Some may be 0.
 func (p *path) listNodes() []topology.NodeID {
-	return []topology.NodeID{p.node, p.relay, p.check.alternative, p.lossComparison.relay}
+	return []topology.NodeID{p.node, p.relay, p.check.alternative, p.lossComparison.alternative}
 }
 
 func computeTimeout(roundTrip time.Duration) time.Duration {
@@ -110,7 +110,7 @@ func (p *path) sendProbe(relay topology.NodeID, purpose wire.ProbePurpose, isReq
 // handleRequest takes a probe that asks this node to examine its own path. The probe has come directly if relay is 0.
 func (p *path) handleRequest(relay topology.NodeID, purpose wire.ProbePurpose) {
 	switch {
-	case purpose == wire.ProbeForAdoption && relay != 0:
+	case purpose == wire.ProbeForAdoption:
 		p.relayRoundTrip = 0
 		p.setRelay(relay, true)
 	case relay != 0 || p.relay != 0:
@@ -166,9 +166,7 @@ func (p *path) probeRecovery() {
 func (p *path) switchTo(relay topology.NodeID, roundTrip time.Duration) {
 	p.relayRoundTrip = roundTrip
 	p.setRelay(relay, true)
-	if relay != 0 {
-		p.sendProbe(relay, wire.ProbeForAdoption, true)
-	}
+	p.sendProbe(relay, wire.ProbeForAdoption, true)
 }
 
 // setRelay ends the search for a path.

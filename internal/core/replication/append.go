@@ -410,7 +410,7 @@ func (b *backup) handleTimeout() {
 	b.inFlight, b.rewindTime = b.inFlight[:0], b.host.Clock.LastUniqueTime
 }
 
-// becomeSilent aborts at once if no other replica is in reach, so that no write waits in front of the refusals.
+// becomeSilent aborts at once if no voter that may commit is in reach, so that no write waits in front of the refusals.
 func (b *backup) becomeSilent() {
 	o := b.owner
 	if b.progress == backupSilent {
@@ -422,7 +422,12 @@ func (b *backup) becomeSilent() {
 	}
 	o.choosePrimary()
 	o.reviewSoon()
-	if o.pending.Len() > 0 && !slices.ContainsFunc(o.backups, func(other *backup) bool { return other.progress != backupSilent }) {
+	if o.pending.Len() > 0 && !slices.ContainsFunc(o.backups, (*backup).mayCommit) {
 		o.abort()
 	}
+}
+
+// mayCommit is false for a replica that still copies the log, and for the other voter of the owner's site.
+func (b *backup) mayCommit() bool {
+	return b.progress != backupSilent && b.member.IsVoter && !b.isGroupedWithOwner()
 }

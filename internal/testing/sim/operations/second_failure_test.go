@@ -158,3 +158,19 @@ func TestStopAdviceWithTemporaryReplicas(t *testing.T) {
 	actual := slices.Sorted(maps.Keys(reasons))
 	r.require(slices.Equal(actual, []string{"s0", "s1"}), "both sites and no machine to be required, but those are %v", actual)
 }
+
+// The temporary replica in the owner's site still answers, and so does a returning replica that is no voter yet.
+func TestWriteIsAbortedOnceNoAnsweringBackupMayCommit(t *testing.T) {
+	for _, isSiteReturning := range []bool{false, true} {
+		r, _ := startRingWithoutSite(t, 6)
+		r.RunFor(5 * time.Second)
+		if isSiteReturning {
+			r.StartAll()
+		}
+		r.RunFor(time.Second)
+		r.stopSite("s1")
+		outcome, duration := r.tryWrite("t0")
+		r.require(outcome == promise.OutcomeAborted && duration < time.Second,
+			"an abort before the commit timeout, but the write is %v after %v", outcome, duration)
+	}
+}

@@ -169,7 +169,30 @@ func TestLossyLinkIsBypassed(t *testing.T) {
 	r.RunFor(8 * time.Second)
 	sentCount = 0
 	r.RunFor(4 * time.Second)
-	r.require(sentCount <= healthyCount/4, "rounds to avoid the lossy link, but it has had %d datagrams, and %d before", sentCount, healthyCount)
+	r.require(sentCount <= healthyCount/2, "rounds to avoid the lossy link, but it has had %d datagrams, and %d before", sentCount, healthyCount)
+	r.requireAgreed(2 * time.Second)
+	r.requireNoFailover()
+}
+
+// The first link fails often enough for its hold time to outlast the failure of the second.
+func TestLossyRelayIsLeft(t *testing.T) {
+	r := startDistantRing(t, nil)
+	for _, healthyTime := range []time.Duration{4 * time.Second, 7 * time.Second, time.Second} {
+		r.cutLink("s0", "s1")
+		r.RunFor(time.Second)
+		r.Network.Heal()
+		r.RunFor(healthyTime)
+	}
+	lastRelayedAt, failedAt := r.Now(), r.Now()
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		from, to := packet.From.Local.Self.Site, packet.To.Local.Self.Site
+		if packet.MessageType() == wire.TypeRelayRequest && to == "s2" && packet.Class == wire.ClassAgreement {
+			lastRelayedAt = r.Now()
+		}
+		return from != to && from != "s0" && to != "s0" && r.Random.Float64() < 0.15
+	}
+	r.RunFor(8 * time.Second)
+	r.require(lastRelayedAt-failedAt <= 3*time.Second, "rounds to leave the relays in s2 within 3s, but they took %v", lastRelayedAt-failedAt)
 	r.requireAgreed(2 * time.Second)
 	r.requireNoFailover()
 }

@@ -134,6 +134,7 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 		output.sendSummary(&result.Summary)
 		output.sendRedundancy(&result)
 		output.sendTiles(&result, local.Self)
+		output.sendSites(&result, local)
 	}
 	if summaries, err := s.collector.SummarizeNode(context.Background()); err == nil {
 		output.sendDisagreements(summaries)
@@ -236,6 +237,31 @@ func (o metricOutput) sendTiles(result *node.Survey, self *topology.Peer) {
 		const help = "Failovers to the node and handovers from it."
 		o.sendCounter("sheaf_owner_changes_total", help, count, "cause", replication.ChangeCause(cause).String())
 	}
+}
+
+// sendSites sends nothing in a cluster without sites.
+func (o metricOutput) sendSites(result *node.Survey, local *topology.Local) {
+	if local.Self.Site == "" {
+		return
+	}
+	isSent := map[string]bool{local.Self.Site: true}
+	for _, peer := range local.Nodes {
+		if !isSent[peer.Site] {
+			isSent[peer.Site] = true
+			count := float64(result.Relays.RelayedPeerCounts[peer.Site])
+			o.sendGauge("sheaf_relayed_peers", "Nodes of a site that the node reaches through a third site.", count, "peer_site", peer.Site)
+		}
+	}
+	const packetsHelp = "Packets of other nodes that the node has got as their relay."
+	o.sendCounter("sheaf_relay_packets_total", packetsHelp, result.Relays.ForwardedPacketCount, "result", "forwarded")
+	o.sendCounter("sheaf_relay_packets_total", packetsHelp, result.Relays.DroppedPacketCount, "result", "dropped")
+	var temporaryCount, displacedCount float64
+	for _, tile := range result.Tiles {
+		temporaryCount += countIf(tile.Route.IsTemporary(local.Self.ID))
+		displacedCount += countIf(tile.IsOwned && tile.Route.Node.Site != local.Self.Site)
+	}
+	o.sendGauge("sheaf_temporary_replicas", "Replicas that the node holds only while a site is down.", temporaryCount)
+	o.sendGauge("sheaf_displaced_tiles", "Owned tiles whose preferred node is in another site.", displacedCount)
 }
 
 // sendController takes nil at every node but the controller.

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,6 +109,16 @@ func TestForwardedCallsCrossTheThirdSite(t *testing.T) {
 		requireWithin(t, time.Second, "the calls after the cut", checkCalls)
 		time.Sleep(transferTimeout + time.Second)
 		requireWithin(t, 100*time.Millisecond, "the calls during the cut", checkCalls)
+		metrics := entry.sendHTTP(t, "/metrics", "").body
+		for _, expected := range []string{
+			fmt.Sprintf("sheaf_relayed_peers{peer_site=%q} 1", owner.local.Self.Site),
+			fmt.Sprintf("sheaf_relayed_peers{peer_site=%q} 0", cluster.central.local.Self.Site),
+			"sheaf_temporary_replicas 0", "sheaf_displaced_tiles 0",
+		} {
+			if !strings.Contains(metrics, expected) {
+				t.Errorf("/metrics lacks %q", expected)
+			}
+		}
 
 		entry.unreachable.Store(nil)
 		owner.unreachable.Store(nil)

@@ -95,6 +95,8 @@ export interface Probe {
   lowestGeneration: bigint;
   overlapCount: number;
   nodeCount: number;
+  /** Empty in a cluster without sites. */
+  sites: { name: string; nodeCount: number; unreachableNodeCount: number; ownedTileCount: number }[];
   /** "Rebuilding" if the nodes report full redundancy, but the controller still replaces or copies replicas. */
   redundancy: "Full" | "Rebuilding" | "Reduced";
   /** By machine. Only "drained" means that the machine can stop. */

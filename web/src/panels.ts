@@ -3,7 +3,7 @@
 import { createElement, type Child } from "./dom";
 import { formatAmount, formatCount, formatNumber, formatReason } from "./format";
 import { renderList } from "./list";
-import { NodeCondition, OverlapCondition, TileCondition, type ClusterState, type Graph } from "./model";
+import { NodeCondition, OverlapCondition, TileCondition, type ClusterState, type Graph, type Probe } from "./model";
 import type { OwnerChange } from "./owner_log";
 import { formatFragment, getName, getTitle, type Selection } from "./selection";
 import { escapeText, renderText } from "./text";
@@ -18,6 +18,19 @@ const tileBadges: Badge[] = [["no owner", "failure"], ["read-only", "unsettled"]
 const renderNote = (text: string) => [createElement("p", "note", text)];
 const joinParts = (...parts: (string | false | undefined)[]) => parts.filter(Boolean).join(" · ");
 
+/** A site is down if none of its nodes answers. */
+function renderSites(sites: Probe["sites"]): Child[] {
+  if (sites.length === 0) return [];
+  const downNames = sites.filter((site) => site.unreachableNodeCount === site.nodeCount).map(({ name }) => name);
+  const value = createElement("b", "", `${sites.length - downNames.length}/${sites.length}`);
+  const label = downNames.length === 0 ? "sites up" : `sites up, not ${downNames.join(", ")}`;
+  const figure = createElement("div", `figure ${downNames.length > 0 ? "failure" : ""}`, value, label);
+  const lines = sites.map(({ name, nodeCount, unreachableNodeCount, ownedTileCount }) => {
+    return `${name}: ${nodeCount - unreachableNodeCount} of ${nodeCount} nodes answer and own ${formatAmount(ownedTileCount, "tile")}`;
+  });
+  return [Object.assign(figure, { title: lines.join("\n") })];
+}
+
 export function renderSummary(state: ClusterState | undefined, age: string): Child[] {
   const renderFigure = (className: string, value: string, label: string) => createElement("div", `figure ${className}`, createElement("b", "", value), label);
   const renderCount = (className: string, count: number, label: string) => renderFigure(count > 0 ? className : "", formatCount(count), label);
@@ -28,6 +41,7 @@ export function renderSummary(state: ClusterState | undefined, age: string): Chi
     renderCount("agreed", agreedCount, `of ${formatCount(overlapCount)} overlaps agreed ${age}`),
     renderCount("unsettled", overlapCount - agreedCount, "unsettled"),
     renderFigure(readyCount < nodes.length ? "failure" : "", `${formatCount(readyCount)}/${formatCount(nodes.length)}`, "nodes ready"),
+    ...renderSites(probe.sites),
     renderFigure(probe.redundancy === "Full" ? "" : "unsettled", probe.redundancy, "redundancy"),
     renderCount("failure", tiles.filter((tile) => tile.owner === undefined).length, "without owner"),
     renderCount("moved", tiles.filter((tile) => tile.isMoved).length, "moved"),

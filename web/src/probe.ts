@@ -36,5 +36,11 @@ export function createProbe(status: GetClusterStatusResponse): Probe {
     [...drainStates],
   ]);
   const control = { revision, controller, lowestRevision, lowestGeneration, drainStates };
-  return { ...control, topologyDigest, overlapCount, nodeCount, redundancy, failingNodes, failingTiles, owners, failoverCount, handoverCount, signature };
+  const sites = status.sites.map(({ name, nodeCount, unreachableNodeCount, ownedTileCount }) => ({
+    name,
+    nodeCount,
+    unreachableNodeCount,
+    ownedTileCount,
+  }));
+  return { ...control, sites, topologyDigest, overlapCount, nodeCount, redundancy, failingNodes, failingTiles, owners, failoverCount, handoverCount, signature };
 }

@@ -120,6 +120,18 @@ test("a tile without an owner is unsettled, and a tile that has failed over is a
   await waitForText("#failing-nodes", "n0unreachable");
 });
 
+test("the summary names a site of which no node answers", async (context) => {
+  const cluster = new MockCluster();
+  const sites = ["east", "north", "west"].map((name) => ({ name, nodeCount: 2, unreachableNodeCount: 0, ownedTileCount: 1 }));
+  cluster.status = { sites };
+  const { page, waitForText } = await openDashboard(context, cluster);
+  await waitForText("#summary", /3\/3sites up/);
+  [sites[0].unreachableNodeCount, sites[2].unreachableNodeCount] = [1, 2];
+  await page.clock.runFor(1000);
+  await waitForText("#summary", /2\/3sites up, not west/);
+  assert.match((await page.getAttribute("#summary .figure:has-text('sites')", "title")) ?? "", /^east: 1 of 2 nodes answer and own 1 tile/);
+});
+
 for (const [width, height] of [[1280, 720], [1024, 768], [768, 1024], [600, 960], [960, 600]]) {
   test(`the page fits ${width}x${height}`, async (context) => {
     const cluster = Object.assign(createDistrict(), { unreachableNodes: ["n1"], faultMessage: "" });

@@ -12,8 +12,5 @@ func (n *Node) SuspectPath(node topology.NodeID) {
 	}
 }
 
-// RelayStatistics describes the paths of this node that use a relay, and its own work as one.
-func (n *Node) RelayStatistics() relay.Statistics { return n.router.Statistics() }
-
 // ObservePaths passes onChange each path to another node that has a relay now, and every later change. It must not block or call the node.
 func (n *Node) ObservePaths(onChange func(relay.Change)) { n.router.Observe(onChange) }

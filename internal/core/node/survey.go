@@ -8,6 +8,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
+	"github.com/sarnhold-transit/sheafstore/internal/core/relay"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
@@ -31,6 +32,8 @@ type Survey struct {
 	Tiles []TileState
 	// Backups sums the TileState.Replicas of each node.
 	Backups []BackupState
+	// Relays is empty in a cluster without sites.
+	Relays relay.Statistics
 	// RequiredMachines is the result of replication.Host.ListRequiredMachines.
 	RequiredMachines map[string]string
 	// IsRedundant reports that every tile is redundant, that no replica waits for its release or has a fault, and that the
@@ -88,6 +91,7 @@ func (n *Node) advanceSurveys() {
 		result.IsRedundant = result.IsRedundant && (n.installed.State == nil || n.installed.State.QuorumMinEpoch == n.installed.Local.StateRoute.MinEpoch)
 		result.IsRedundant = result.IsRedundant && !n.installed.State.IsRestoring()
 		result.ReturnedNodes = n.abandonment.ListReturnedNodes()
+		result.Relays = n.router.Statistics()
 		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
 		for _, status := range n.host.ListStatuses(s.check) {
 			status.IsWritable = status.IsWritable && !n.installed.State.IsRestoring()

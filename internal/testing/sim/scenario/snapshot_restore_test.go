@@ -406,3 +406,26 @@ func TestOnlyACompleteRestoreReplacesACluster(t *testing.T) {
 		s.require(reflect.DeepEqual(actual, expected), fmt.Sprintf("%s to replace %v, but it replaces %v", n.Name, expected, actual))
 	}
 }
+
+// The saved cluster has no sites. Each restored cell must be durable in two sites once the command has ended.
+func TestRestoreIntoSitesSurvivesTheLossOfAnySite(t *testing.T) {
+	saved := saveLine(t, 1, 3)
+	for _, site := range []string{"uv", "wx", "yz"} {
+		file := saved.makeTargetFile()
+		file.Nodes = makeSiteFile("uv wx yz").Nodes
+		for index := range file.Tiles {
+			file.Tiles[index].Node = file.Nodes[index%len(file.Nodes)].Name
+		}
+		s := newScenario(t, file, 2, nil)
+		s.checker.ExpectRestore(saved.source, saved.checker)
+		s.startAll()
+		s.requireRestore(saved)
+		for _, name := range site {
+			s.GetNode(string(name)).Machine.Wipe()
+		}
+		s.RunFor(2 * time.Second)
+		s.requireCells(saved.shown)
+		s.commitRequests(makeTileRequest("t/line/peak/conflict"))
+		s.requireConvergence()
+	}
+}

@@ -49,6 +49,9 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 			if options.TopologyPath != "" && !command.Flags().Changed("purge-delay") {
 				options.PurgeDelay = 0
 			}
+			if options.SiteCount > 0 && !command.Flags().Changed("machines") {
+				options.MachineCount = options.SiteCount * verify.MinMachinesPerSite
+			}
 			if options.BinaryPath == "" {
 				if options.BinaryPath, err = os.Executable(); err != nil {
 					return fmt.Errorf("find the sheaf binary; set --binary: %w", err)
@@ -75,6 +78,7 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 		fmt.Sprintf("number of tiles; with --topology, the most to use, and %d unless set", defaultAttachedTileCount))
 	flags.IntVar(&options.NodeCount, "nodes", options.NodeCount, "number of node processes")
 	flags.IntVar(&options.MachineCount, "machines", options.MachineCount, "number of failure domains")
+	flags.IntVar(&options.SiteCount, "sites", 0, "number of sites, 0 or at least 3; each has two machines unless --machines is set")
 	registerSiteRoundTripsFlag(flags, &options.SiteRoundTrips)
 	flags.DurationVar(&options.RepairDelay, "repair-delay", options.RepairDelay, "the nodes' --repair-delay")
 	flags.DurationVar(&options.PurgeDelay, "purge-delay", options.PurgeDelay,
@@ -88,7 +92,10 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 	flags.DurationVar(&options.HealTimeout, "heal-timeout", options.HealTimeout, "how long the cluster may take to recover or converge")
 	flags.StringVar(&options.HistoryPath, "history", "", "save the history in this file")
 	flags.StringVar(&options.TopologyPath, "topology", "", "attach to the running cluster with this topology file")
-	for _, localOnly := range []string{"faults", "binary", "previous-binary", "nodes", "machines", "repair-delay", "busiest-rate", siteRoundTripsFlagName} {
+	command.MarkFlagsMutuallyExclusive("sites", "previous-binary")
+	for _, localOnly := range []string{
+		"faults", "binary", "previous-binary", "nodes", "machines", "sites", "repair-delay", "busiest-rate", siteRoundTripsFlagName,
+	} {
 		command.MarkFlagsMutuallyExclusive("topology", localOnly)
 	}
 	command.AddCommand(&cobra.Command{

@@ -30,7 +30,7 @@ type faultType struct {
 
 // Process faults and network faults follow two independent schedules, so that they also coincide.
 var (
-	processFaults = []faultType{
+	processFaults = slices.Concat(siteFaults, []faultType{
 		{name: "kill", inject: (*injector).killNodes},
 		{name: "pause", inject: (*injector).pauseNodes},
 		{name: "kill-all", inject: (*injector).killAllNodes},
@@ -65,7 +65,7 @@ var (
 		{"slow-backup", (*injector).slowDownBackup, replicaCount, slowDisk.kind},
 		{"slow-cluster", (*injector).slowDownCluster, 0, slowDisk.kind},
 		{name: faultOutage, inject: (*injector).replaceMachineAfterOutage},
-	}
+	})
 	networkFaults = []faultType{
 		{name: "partition", inject: (*injector).partitionNetwork},
 		{name: "one-way", inject: (*injector).cutOneWay},
@@ -176,6 +176,9 @@ func (i *injector) checkPossible(fault faultType) error {
 	if fault.name == faultFrozenClock || fault.name == faultSlewedClock {
 		return clock.CheckSupport()
 	}
+	if i.options.SiteCount == 0 && slices.ContainsFunc(siteFaults, func(other faultType) bool { return other.name == fault.name }) {
+		return errors.New("the cluster has no sites; set --sites")
+	}
 	if i.options.MachineCount < fault.minMachineCount {
 		return fmt.Errorf("--machines is %d, expected at least %d", i.options.MachineCount, fault.minMachineCount)
 	}
@@ -260,7 +263,8 @@ func (i *injector) injectFault(ctx context.Context, random *rand.Rand, fault fau
 	i.injectedNames.Store(fault.name, true)
 	if fault.name != faultDegraded {
 		i.options.Logger.Info("injected a fault", "fault", cmp.Or(fault.name, "step"), "start", current.start.Round(time.Millisecond),
-			"end", i.history.Now().Round(time.Millisecond), "down", current.Down, "cuts", current.Cuts)
+			"end", i.history.Now().Round(time.Millisecond), "down", current.Down,
+			"cuts", slices.Concat(current.Cuts, current.BypassedCuts))
 	}
 	return err
 }

@@ -60,6 +60,7 @@ func (i *injector) createStrayFile(tiles []string) (file *model.File, strays []m
 	getName := func(index int) string { return fmt.Sprint("stray-", index%replicaCount) }
 	for index := range replicaCount {
 		node := model.Node{Name: getName(index), Machine: getName(index), Backups: []string{getName(index + 1), getName(index + 2)}}
+		node.Site = i.options.getSiteName(index)
 		if node.PeerAddress, node.ClientAddress, err = i.builder.ports.AllocateNodeAddresses(node.Name); err != nil {
 			return nil, nil, err
 		}

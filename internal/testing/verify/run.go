@@ -50,6 +50,8 @@ type Options struct {
 	PreviousBinaryPath string
 	NodeCount          int
 	MachineCount       int
+	// SiteCount is 0 for a cluster without sites. Consecutive machines share a site.
+	SiteCount int
 	// SiteRoundTrips is that of localcluster.Options.
 	SiteRoundTrips []time.Duration
 	// RepairDelay is the nodes' --repair-delay.
@@ -86,6 +88,9 @@ func (o *Options) validate() error {
 	case o.TopologyPath == "" && (o.MachineCount < 2 || o.NodeCount < o.MachineCount || o.TileCount < max(3, o.NodeCount)):
 		return fmt.Errorf("--machines is %d, --nodes is %d and --tiles is %d, expected 2 <= machines <= nodes <= tiles, and at least 3 tiles",
 			o.MachineCount, o.NodeCount, o.TileCount)
+	case o.SiteCount != 0 && (o.SiteCount < minSiteCount || o.MachineCount/MinMachinesPerSite < o.SiteCount):
+		return fmt.Errorf("--sites is %d and --machines is %d, expected 0 or at least %d sites, with %d machines for each",
+			o.SiteCount, o.MachineCount, minSiteCount, MinMachinesPerSite)
 	}
 	return validateFaultNames(o.Faults)
 }

@@ -88,7 +88,9 @@ func TestControllerKeepsPromises(t *testing.T) {
 		"failed-move", "failed-change", "remove-writer", "reuse-names", "stray-bootstrap", faultForeignDirectory)
 }
 
-func runEachFault(t *testing.T, faults ...string) {
+func runEachFault(t *testing.T, faults ...string) { runEachFaultInSites(t, 0, faults...) }
+
+func runEachFaultInSites(t *testing.T, siteCount int, faults ...string) {
 	// A run's nodes, clients and relay need a core, and its load does not slow down without one. Other packages' tests share the cores.
 	slots := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/8))
 	for _, fault := range faults {
@@ -99,6 +101,10 @@ func runEachFault(t *testing.T, faults ...string) {
 			options := newTestOptions(t)
 			options.BinaryPath, options.Faults = clustertest.BuildBinary(t), []string{fault}
 			options.MachineCount, options.RepairDelay = 4, time.Second
+			if count := siteCount * MinMachinesPerSite; count > 0 {
+				options.SiteCount, options.MachineCount, options.NodeCount, options.TileCount = siteCount, count, count, count
+				options.Duration = 6 * time.Second
+			}
 			if report := runWithoutViolation(t, options); report.Faults[fault] == 0 {
 				t.Errorf("injected %v, expected %s", report.Faults, fault)
 			}
@@ -186,4 +192,8 @@ func TestInvalidOptionsAreRefusedByName(t *testing.T) {
 			t.Errorf("the error is %v, expected one that names %s", err, flag)
 		}
 	}
+}
+
+func TestSitesKeepPromises(t *testing.T) {
+	runEachFaultInSites(t, minSiteCount, "site-failure", "site-wipe", "site-outage", "site-link", "flapping-link")
 }

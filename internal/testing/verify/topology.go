@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -37,7 +38,9 @@ func generateTopology(random *rand.Rand, options *Options, ports *localcluster.P
 		},
 	}
 	for index := range options.NodeCount {
-		node := model.Node{Name: fmt.Sprintf("n%d", index), Machine: fmt.Sprintf("m%d", index*options.MachineCount/options.NodeCount)}
+		machineIndex := index * options.MachineCount / options.NodeCount
+		site := options.getSiteName(machineIndex * options.SiteCount / options.MachineCount)
+		node := model.Node{Name: fmt.Sprintf("n%d", index), Machine: fmt.Sprintf("m%d", machineIndex), Site: site}
 		var err error
 		if node.PeerAddress, node.ClientAddress, err = ports.AllocateNodeAddresses(node.Name); err != nil {
 			return nil, err
@@ -73,16 +76,16 @@ func generateTopology(random *rand.Rand, options *Options, ports *localcluster.P
 	return builder, nil
 }
 
-// listBackupCandidates returns the nodes that share a machine neither with owner nor with any of backups.
+// listBackupCandidates returns the nodes that share a site, or without sites a machine, neither with owner nor with any of backups.
 func listBackupCandidates(file *model.File, owner string, backups []string) []string {
-	var usedMachines, candidates []string
+	var usedDomains, candidates []string
 	for _, node := range file.Nodes {
 		if node.Name == owner || slices.Contains(backups, node.Name) {
-			usedMachines = append(usedMachines, node.Machine)
+			usedDomains = append(usedDomains, cmp.Or(node.Site, node.Machine))
 		}
 	}
 	for _, node := range file.Nodes {
-		if !slices.Contains(usedMachines, node.Machine) {
+		if !slices.Contains(usedDomains, cmp.Or(node.Site, node.Machine)) {
 			candidates = append(candidates, node.Name)
 		}
 	}
@@ -146,7 +149,7 @@ func (b *topologyBuilder) createNextGeneration() (*model.File, error) {
 	next.Nodes, next.Tiles, next.Overlaps = shuffle(b.random, next.Nodes), shuffle(b.random, next.Tiles), shuffle(b.random, next.Overlaps)
 	next.Fields = append(shuffle(b.random, next.Fields), model.Field{Name: name, Type: model.TypeText})
 	if next.Generation%2 == 0 {
-		node := model.Node{Name: name, Machine: name}
+		node := model.Node{Name: name, Machine: name, Site: next.Nodes[0].Site}
 		var err error
 		if node.PeerAddress, node.ClientAddress, err = b.ports.AllocateNodeAddresses(name); err != nil {
 			return nil, err

@@ -50,7 +50,7 @@ func (e *environment) findAvailability(tile *tileFacts) *availability {
 		tile.availability = &availability{byPair: map[[2]string]intervals{}, byReplica: map[string]intervals{}}
 		var pairs []*pairState
 		for _, placement := range tile.placements {
-			pairs = listPairs(placement, pairs)
+			pairs = e.listPairs(placement, pairs)
 			placement.from = max(placement.from, tile.addedBy.to)
 			e.addAvailability(tile.availability, placement, pairs)
 		}
@@ -59,14 +59,15 @@ func (e *environment) findAvailability(tile *tileFacts) *availability {
 }
 
 // listPairs returns the pairs of placement's nodes. previous holds those of the placement before it.
-func listPairs(placement placement, previous []*pairState) (pairs []*pairState) {
+func (e *environment) listPairs(placement placement, previous []*pairState) (pairs []*pairState) {
 	for index, first := range placement.nodes {
 		for _, second := range placement.nodes[index+1:] {
 			pair := &pairState{nodes: [2]string{min(first, second), max(first, second)}}
 			if third := slices.IndexFunc(placement.nodes, func(name string) bool { return name != first && name != second }); third >= 0 {
 				pair.third = placement.nodes[third]
 			}
-			pair.isCertain = slices.Contains(placement.certainNodes, first) && slices.Contains(placement.certainNodes, second)
+			pair.isCertain = slices.Contains(placement.certainNodes, first) && slices.Contains(placement.certainNodes, second) &&
+				e.mayServeAsPair(placement, first, second)
 			pair.isVerified = pair.isCertain && slices.ContainsFunc(previous, func(old *pairState) bool {
 				return old.isVerified && slices.Contains(old.nodes[:], first) && slices.Contains(old.nodes[:], second)
 			})

@@ -23,6 +23,7 @@ const (
 
 // nodeFacts is what the history proves about one node.
 type nodeFacts struct {
+	site string
 	// responsive: the node and the checker were both running.
 	responsive intervals
 	// sameProcess: the node did not restart.
@@ -80,8 +81,8 @@ func newEnvironment(topology *model.Model, added *additions, externalFaults bool
 	e := &environment{
 		nodes: map[string]*nodeFacts{}, tiles: map[*model.Tile]*tileFacts{}, externalFaults: externalFaults, links: map[[2]string]*linkFacts{},
 	}
-	for name := range topology.Nodes {
-		e.findNode(name)
+	for name, node := range topology.Nodes {
+		e.findNode(name).site = node.Site
 	}
 	for _, tile := range topology.Tiles {
 		e.tiles[tile] = newTileFacts(tile, added.tiles[tile.Name])
@@ -183,9 +184,12 @@ func (e *environment) findLink(sender, receiver string) *linkFacts {
 	}
 	link := &linkFacts{certainlySilent: slices.Clone(e.findNode(sender).certainlyDown)}
 	for _, cut := range e.cuts {
-		if slices.Contains(cut.Senders, sender) && slices.Contains(cut.Receivers, receiver) {
+		if !slices.Contains(cut.Senders, sender) || !slices.Contains(cut.Receivers, receiver) {
+			continue
+		}
+		link.possiblyCut = append(link.possiblyCut, cut.possible)
+		if !e.mayBypass(cut.Cut, sender, receiver) {
 			link.certainlySilent = append(link.certainlySilent, cut.certain)
-			link.possiblyCut = append(link.possiblyCut, cut.possible)
 		}
 	}
 	link.certainlySilent, link.possiblyCut = link.certainlySilent.merge(), link.possiblyCut.merge()
@@ -194,11 +198,12 @@ func (e *environment) findLink(sender, receiver string) *linkFacts {
 }
 
 // lackedBackup reports whether each of nodes certainly could exchange messages with no other replica of tile from
-// from to to.
+// from to to. Replicas in its own site do not count (P12).
 func (e *environment) lackedBackup(tile *tileFacts, nodes []string, from, to time.Duration) bool {
 	return all(nodes, func(name string) bool {
 		return all(tile.listReplicas(from, to), func(other string) bool {
-			return other == name || e.findLink(other, name).certainlySilent.contains(from, to) || e.findLink(name, other).certainlySilent.contains(from, to)
+			return other == name || e.shareSite(other, name) ||
+				e.findLink(other, name).certainlySilent.contains(from, to) || e.findLink(name, other).certainlySilent.contains(from, to)
 		})
 	})
 }

@@ -159,6 +159,8 @@ type Fault struct {
 	// DiskLost lists the nodes whose data directory was wiped, rolled back or damaged.
 	DiskLost []string `json:"disk_lost,omitempty"`
 	Cuts     []Cut    `json:"cuts,omitempty"`
+	// BypassedCuts are those of one link between two sites, during some or all of the fault. They excuse nothing.
+	BypassedCuts []Cut `json:"bypassed_cuts,omitempty"`
 	// Lossy means that any peer message may have been lost or delayed.
 	Lossy bool `json:"lossy,omitempty"`
 	// SlewedClocks and FrozenClocks list the nodes whose monotonic clock ran up to 10% fast or slow, or stood still.
@@ -168,7 +170,8 @@ type Fault struct {
 	DeclaredLost []string `json:"declared_lost,omitempty"`
 	// Foreign lists the nodes that ran on the directory of another cluster.
 	Foreign []string `json:"foreign,omitempty"`
-	// IsOnlyFailure means that the cluster was healthy and redundant before, and had no other fault until the end.
+	// IsOnlyFailure means that the cluster was healthy and redundant before, and had no other fault until the end. Down may
+	// also list a site that failed earlier, if no tile then needed the other nodes.
 	IsOnlyFailure bool `json:"is_only_failure,omitempty"`
 	// Unhealthy lists the nodes that ran with a slow or full disk, with lossy links, or with one port unreachable.
 	Unhealthy []string `json:"unhealthy,omitempty"`

@@ -19,6 +19,7 @@ type File struct {
 type Node struct {
 	Name          string   `json:"name"`
 	Machine       string   `json:"machine"`
+	Site          string   `json:"site,omitempty"`
 	PeerAddress   string   `json:"peer_address"`
 	ClientAddress string   `json:"client_address"`
 	Backups       []string `json:"backups,omitempty"`

@@ -140,3 +140,25 @@ func (w *Workload) WaitUntilRedundant(ctx context.Context, settled bool) error {
 		return fmt.Errorf("the last survey has %s", description)
 	}
 }
+
+// WaitUntilDispensable waits until all nodes but downCount answer, and none of them requires machine for its tiles to be written.
+func (w *Workload) WaitUntilDispensable(ctx context.Context, machine string, downCount int) error {
+	random := w.newRandom()
+	for {
+		status, err := w.chooseLiveNode(random).grpc.GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{IncludeNodes: true})
+		if err == nil && len(status.UnreachableNodes)+len(status.OwnerlessTiles) > downCount {
+			err = fmt.Errorf("the nodes %v are unreachable and the tiles %v have no owner", status.UnreachableNodes, status.OwnerlessTiles)
+		}
+		for _, node := range status.GetNodes() {
+			if reason := node.RequiredMachines[machine]; reason != "" {
+				err = fmt.Errorf("node %s reports that %s", node.Node, reason)
+			}
+		}
+		if err == nil {
+			return nil
+		}
+		if !Sleep(ctx, failureDelay) {
+			return fmt.Errorf("machine %s has not become dispensable: %w", machine, err)
+		}
+	}
+}

@@ -25,6 +25,14 @@ groups:
           summary: "Only {{ $value }} tiles have an owner that accepts writes"
           description: "`sheaf status` lists the others and what they wait for. If a machine will never return, use `sheaf cluster declare-lost`."
 
+      - alert: SheafSiteLinkFailed
+        expr: sum by (job, peer_site) (sheaf_relayed_peers) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.peer_site }} is reached only through a third site"
+          description: The link between two sites is cut or loses packets. Each of its ends raises this alert. Repair it before another link or site fails.
+
       - alert: SheafFailoversRecur
         expr: changes(sheaf_failovers_total[30m]) > 3
         labels: {severity: warning}

@@ -12,6 +12,8 @@ tests:
       - {series: 'sheaf_topology_tiles{job="sheaf"}', values: 3x1500}
       - {series: sheaf_failovers_total, values: 0+1x1500}
       - {series: sheaf_moved_tiles, values: 1x1500}
+      - {series: 'sheaf_relayed_peers{peer_site="s1"}', values: 1x1500}
+      - {series: 'sheaf_relayed_peers{peer_site="s2"}', values: 0x1500}
       - {series: 'sheaf_node_state{state="recovering"}', values: 1x1500}
       - {series: 'sheaf_node_unhealthy{reason="slow_disk"}', values: 1x1500}
       - {series: sheaf_disk_full, values: 1x1500}
@@ -39,6 +41,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="SheafNodeDown"}', value: 1}
           - {labels: '{alertname="SheafTilesUnavailable"}', value: 1}
+          - {labels: '{alertname="SheafSiteLinkFailed"}', value: 1}
           - {labels: '{alertname="SheafFailoversRecur"}', value: 1}
           - {labels: '{alertname="SheafTilesNotReturned"}', value: 1}
           - {labels: '{alertname="SheafNodeNotReady"}', value: 1}

@@ -39,6 +39,8 @@ The path changes after about 150 ms. The rest is reads that miss their timeout, 
   sent on both paths while the direct one answers.
 - On a path with little traffic, a link that flapped in one direction caused neither three unanswered sends nor repeated checks. Timeouts of rounds now
   start the comparison too, the first failed path to a site has the others tested, and a node that takes a relay tells its peer to take the same.
+- A second link flapped while the first had healed but was still held unused, and the relay behind it passed each check. The comparison now also sets a relay
+  against the direct path.
 - A peer came back with an empty disk while its relay was in use. It ignored the relayed datagrams and the probes, so it never got the cluster state.
   A relay that brings no reply is now dropped even if no other path does.
 - A node whose health partners were all in one site blamed itself for the loss of the flapping link, and gave up its tiles. Two of three in one site likewise

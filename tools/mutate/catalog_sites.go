@@ -39,7 +39,7 @@ var siteMutations = []mutation{
 	},
 	{
 		"non-voter-delays-abort", "A replica that copies the log keeps writes pending", "internal/core/replication/append.go",
-		"b.progress != backupSilent && b.member.IsVoter &&", "b.progress != backupSilent &&",
+		"b.member.IsVoter && b.progress != backupSilent", "b.progress != backupSilent",
 		"operations/TestWriteIsAbortedOnceNoAnsweringBackupMayCommit",
 	},
 	{

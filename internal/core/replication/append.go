@@ -429,5 +429,5 @@ func (b *backup) becomeSilent() {
 
 // mayCommit is false for a replica that still copies the log, and for the other voter of the owner's site.
 func (b *backup) mayCommit() bool {
-	return b.progress != backupSilent && b.member.IsVoter && !b.isGroupedWithOwner()
+	return !b.isGroupedWithOwner() && b.member.IsVoter && b.progress != backupSilent
 }

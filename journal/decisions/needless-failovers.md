@@ -16,3 +16,28 @@ Each node ran pinned to a core, behind a user-space tunnel on that core which sp
 
 The answer thus follows from the guessed parameters. **The question for real machines:** when a node answers no probe for 150 ms, is it the host that withholds the core, the tunnel that queues
 the packets, or the process that does not run its event loop? Twelve machines with the regional load for each, and one generator, suffice.
+
+**The second question for real machines:** the imitation gave a killed site an outage of 0.8 to 1.5 s where the machines gave 4.3 s, so it cannot tell whether the
+changes of [site-failover.md](site-failover.md) reach 1 s on them, or whether ten minutes of their stalls cause a failover.
+
+## What the machines showed
+
+Twelve one-core machines in three sites, with half the regional city. Each figure is one run. Latency is write-to-agreed, in ms.
+
+| Machines | Build | Run | Failovers | p50 / p99 | Floor |
+|---|---|---|---|---|---|
+| First set | 6f7d712 | 30 s | 0 | 35 / 217 | 20 / 113 |
+| First set | before the changes below | 45 s | 0 | 29 / 84 | 13 / 35 |
+| First set | the same | rush hour, 120 s | 0 | 34 / 115 | 12 / 34 |
+| Second set, 35 to 60% steal on several nodes | without the early send | 60 s | 397, from 209 verdicts; 1,221 failed writes | p99 8,782 | p99 651 |
+| Second set | with it | 60 s | 346, from 80 verdicts; no failed write | p99 1,106 | p99 664 |
+
+Only the second set had failovers. There, an iteration of the event loop took 0.27 to 2.1 s and used 18 to 235 ms of CPU, while a real-time thread on the same core was almost never late.
+So the host did not stop the machine: the loop shared a saturated core with the tunnel and the process's other threads. It had often handled a probe early in the iteration, and the reply waited for its end.
+
+## Decision
+
+A long iteration sends the datagrams that it has produced so far (`daemon/late_send.go`). The failure timeout is unchanged, so a real failure costs no more.
+
+**This reduces the problem and does not remove it.** A node whose loop does not run at all for the failure timeout still loses its tiles, and it should: its writers wait as they would for a frozen one.
+The two runs on the second set saw different steal, so their ratio is no measurement of the gain. The original count, on 24 machines, was not reproduced with 12.

@@ -197,6 +197,19 @@ func (n *Node) Flush() Output { return n.flush(false) }
 // which returns them. If it completes the write first, the acknowledgements share those datagrams.
 func (n *Node) FlushDisk() Output { return n.flush(true) }
 
+// TakeDatagrams returns the datagrams that the inputs so far have caused, as Output.Datagrams does. The driver may call it
+// between two inputs, and must still call Flush.
+func (n *Node) TakeDatagrams() []wire.Datagram {
+	if n.err != nil {
+		return nil
+	}
+	datagrams := n.router.Route(n.link.TakeDatagrams())
+	if n.judge.IsMuted() {
+		return nil
+	}
+	return datagrams
+}
+
 func (n *Node) flush(defersDatagrams bool) Output {
 	if n.err == nil {
 		n.router.Flush()
@@ -211,10 +224,7 @@ func (n *Node) flush(defersDatagrams bool) Output {
 	}
 	output := Output{DiskWrite: n.disk.TakeBlock(), Tasks: n.tasks}
 	if output.DiskWrite == nil || !defersDatagrams {
-		output.Datagrams = n.router.Route(n.link.TakeDatagrams())
-	}
-	if n.judge.IsMuted() {
-		output.Datagrams = nil
+		output.Datagrams = n.TakeDatagrams()
 	}
 	output.Deadline = n.clock.NextDeadline()
 	n.tasks = nil

@@ -386,7 +386,8 @@ func (b *backup) handleTimeout() {
 		b.retryTimer.SetAfter(b.roundTrip.GetTimeout(1))
 		return
 	}
-	if b.timeoutCount++; b.timeoutCount > 1 {
+	// Without another ready backup no hedge can commit, and a paced catch-up ends only with the verdict on this one.
+	if b.timeoutCount++; b.timeoutCount > 1 || !o.hasPartnerBesides(b) {
 		b.suspect()
 	}
 	b.reportTimeout()

@@ -76,6 +76,21 @@ func TestSilentVoterIsExcludedSoThatTheOthersCanRestart(t *testing.T) {
 	c.waitUntil("the returning voter is included", c.isRedundant)
 }
 
+func TestLastBackupIsProbedAtItsFirstTimeout(t *testing.T) {
+	c := newTestCluster(t)
+	c.c.crash()
+	c.waitUntil("two voters remain", func() bool { return len(c.a.getLog().header.Members) == 2 })
+	c.check(c.a.write("first"))
+	c.runFor(50 * time.Millisecond)
+	lastBackup := c.a.owner.primary
+	c.b.crash()
+	c.a.owner.Append([]byte("second"), finishFunc(func(error) {}))
+	c.waitUntil("the append times out", func() bool { return lastBackup.timeoutCount == 1 })
+	if lastBackup.state != contactSuspected {
+		t.Errorf("the last backup has the contact state %d after its first timeout, expected contactSuspected", lastBackup.state)
+	}
+}
+
 func TestColdStartWaitsForEveryVoterOrADeclaration(t *testing.T) {
 	c := newTestCluster(t)
 	c.check(c.a.write("first"))

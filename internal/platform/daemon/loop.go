@@ -68,8 +68,8 @@ type eventLoop struct {
 	// busySince is the start of the first iteration since the loop has parked or yielded.
 	busySince      time.Time
 	monitorWokenAt time.Time
-	// receivedAt is the node time of the last datagram.
-	receivedAt time.Duration
+	// receivedAt and sentAt are the node times of the last datagram in each direction.
+	receivedAt, sentAt time.Duration
 	// signals wakes the client connections that the iteration has given output.
 	signals wait.SignalBatch
 	// tuner is nil until the loop runs.
@@ -160,6 +160,7 @@ func (l *eventLoop) run() {
 		if l.isClosed {
 			return
 		}
+		l.sendIfLate(l.Now())
 		deadline := l.flushNode()
 		l.signals.NotifyAll() // A node that has stopped fails its requests without an output.
 		if admissionTime := l.pacer.getAdmissionTime(); hasQueued && admissionTime.Before(deadline) {
@@ -214,6 +215,7 @@ func (l *eventLoop) deliverDatagram(peer topology.NodeID, payload []byte) {
 		l.receivedAt = l.Now()
 		l.node.SetTime(l.receivedAt, l.now)
 		l.node.Receive(peer, payload)
+		l.sendIfLate(l.receivedAt)
 	}
 }
 
@@ -290,7 +292,7 @@ func (l *eventLoop) performOutput(output node.Output) (deadline time.Time) {
 	if len(output.DiskWrite) > 0 {
 		l.disk.startWrite(&output)
 	}
-	l.transport.Send(l.now, output.Datagrams)
+	l.sendDatagrams(output.Datagrams)
 	return l.convertDeadline(output.Deadline)
 }
 

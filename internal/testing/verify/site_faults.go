@@ -21,6 +21,8 @@ const (
 	// A flapping link changes its state more often than a relay is found, or less often.
 	minFlapDuration = 20 * time.Millisecond
 	maxFlapDuration = time.Second
+
+	defaultReadTimeout = 100 * time.Millisecond
 )
 
 var siteFaults = []faultType{
@@ -37,6 +39,15 @@ func (o *Options) getSiteName(index int) string {
 		return ""
 	}
 	return fmt.Sprint("s", index%o.SiteCount)
+}
+
+// computeOverlapTimeoutMs adds to the default what docs/operate/sites.md advises for a relayed link. It is 0 without delays.
+func (o *Options) computeOverlapTimeoutMs() uint32 {
+	if len(o.SiteRoundTrips) == 0 {
+		return 0
+	}
+	relayedRoundTrip := 2 * slices.Max(o.SiteRoundTrips)
+	return uint32((defaultReadTimeout + 3*relayedRoundTrip).Milliseconds())
 }
 
 func (i *injector) shuffleSites(current *injection) (sites []localcluster.Group) {

@@ -37,6 +37,8 @@ type Options struct {
 	// WatchersPerTile is the number of streams that watch all of a tile's overlaps.
 	WatchersPerTile   int
 	HeartbeatInterval time.Duration
+	// OverlapTimeoutMs is the timeoutMs of the reads from which P8 demands agreement, or 0 for the default.
+	OverlapTimeoutMs uint32
 }
 
 // Workload is the set of clients of one generation of the topology.

@@ -31,8 +31,9 @@ Twelve one-core machines in three sites, with half the regional city. Each figur
 | First set | the same | rush hour, 120 s | 0 | 34 / 115 | 12 / 34 |
 | Second set, 35 to 60% steal on several nodes | without the early send | 60 s | 397, from 209 verdicts; 1,221 failed writes | p99 8,782 | p99 651 |
 | Second set | with it | 60 s | 346, from 80 verdicts; no failed write | p99 1,106 | p99 664 |
+| Third set, 13 to 38% steal on some nodes | with it | 600 s | 12, and 48 handovers, 34 of them the balancer's; no failed write | 35 / 114 | 15 / 57 |
 
-Only the second set had failovers. There, an iteration of the event loop took 0.27 to 2.1 s and used 18 to 235 ms of CPU, while a real-time thread on the same core was almost never late.
+Only the second set had many failovers. There, an iteration of the event loop took 0.27 to 2.1 s and used 18 to 235 ms of CPU, while a real-time thread on the same core was almost never late.
 So the host did not stop the machine: the loop shared a saturated core with the tunnel and the process's other threads. It had often handled a probe early in the iteration, and the reply waited for its end.
 
 ## Decision
@@ -41,3 +42,6 @@ A long iteration sends the datagrams that it has produced so far (`daemon/late_s
 
 **This reduces the problem and does not remove it.** A node whose loop does not run at all for the failure timeout still loses its tiles, and it should: its writers wait as they would for a frozen one.
 The two runs on the second set saw different steal, so their ratio is no measurement of the gain. The original count, on 24 machines, was not reproduced with 12.
+
+**The targets are missed.** The ten minutes had a p99 of twice the floor's, 99.47% of reads agreed, and nine verdicts, of which one ended in failovers.
+That one followed an iteration of 350 ms with 38 ms of CPU, 283 ms of it while receiving. The real-time thread saw no gap. Whether the loop was runnable or blocked is unknown; the thread's scheduler statistics would tell.

@@ -79,7 +79,14 @@ func (a *remoteAttempt) run(ctx context.Context, call func(context.Context) erro
 			cancel(errSuperseded)
 		}).Stop()
 	}
-	return a.convertError(ctx, call(a.Attach(ctx)))
+	err := call(a.Attach(ctx))
+	if connect.CodeOf(err) == connect.CodeUnauthenticated {
+		// This node has accepted the token, so a revocation or a new hash has reached only one of the two. A client renews its
+		// token only if the node that it calls refuses it.
+		message := fmt.Sprintf("node %q and this node do not accept the same tokens yet; retry: %v", a.target.Name, err)
+		return &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: message}
+	}
+	return a.convertError(ctx, err)
 }
 
 // cancelWhenSilent applies timeout until ctx ends, or until the returned timer is stopped in time.

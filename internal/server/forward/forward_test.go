@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -134,6 +135,18 @@ func TestOnlyTheFirstRequestOfAnOutageWaitsForTheOwnerTimeout(t *testing.T) {
 			if _, isRefused := codec.ClassifyError(err); !isRefused || IsNotOwner(err) || time.Since(startTime) != expected {
 				t.Errorf("error %v after %v of simulated time, expected a refusal without a redirection after %v", err, time.Since(startTime), expected)
 			}
+		}
+	})
+}
+
+func TestTokenThatOnlyTheOwnerRefusesIsATransientRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCall(t, nil)
+		err := c.newAttempt(c.Owners.Topology().NodesByName["n1"]).run(t.Context(), func(context.Context) error {
+			return connect.NewWireError(connect.CodeUnauthenticated, errors.New("the token has been revoked"))
+		})
+		if code, isRefused := codec.ClassifyError(err); code != connect.CodeUnavailable || !isRefused {
+			t.Errorf("error %v, expected a refusal with the code unavailable", err)
 		}
 	})
 }

@@ -55,9 +55,14 @@ type member struct {
 	toRoot topology.FieldMaps
 }
 
+// listWritableFields omits the exclusive fields, whose writes may share no request with others and go to another tile.
+func listWritableFields(compiled *topology.Topology) []*topology.Field {
+	return slices.DeleteFunc(slices.Clone(compiled.Fields), func(field *topology.Field) bool { return field.IsExclusive })
+}
+
 func newModel(compiled *topology.Topology) *model {
 	file := compiled.File
-	m := &model{fields: compiled.Fields, tilesByName: map[string]*tile{}, nodesByName: map[string]*node{}}
+	m := &model{fields: listWritableFields(compiled), tilesByName: map[string]*tile{}, nodesByName: map[string]*node{}}
 	machines := map[string]bool{}
 	for _, peer := range compiled.Nodes {
 		m.nodesByName[peer.Name] = &node{name: peer.Name, machine: peer.Machine, site: peer.Site, address: peer.ClientAddress}

@@ -123,7 +123,7 @@ func Run(ctx context.Context, workload Workload, options Options) (*Result, erro
 	if workload.Pauses && options.Local == nil && options.StartAt.IsZero() {
 		return nil, errors.New("pauses on an existing cluster need --start-at, shared with 'sheaf bench pause' on each machine")
 	}
-	if len(options.Topology.Fields) == 0 || len(options.Topology.Routes) == 0 {
+	if len(listWritableFields(options.Topology)) == 0 || len(options.Topology.Routes) == 0 {
 		return nil, errors.New("the topology has no field or no tile to write to")
 	}
 	p, err := newPlan(newModel(options.Topology), workload, options.Shard)

@@ -26,6 +26,10 @@ The join now compares the write and not the flag; a property test covers it.
 These come from `go test ./internal/core/expiry -bench .`, with simulated commits of 10 ms. On three real processes, 8 single values were
 flagged 58 to 202 ms late at the neighbour. A value with a TTL costs its owner about 130 bytes.
 
+**Both clocks fast.** `sheaf verify` slews both clocks of a machine by 8.3%, which the simulator did not, and saw a TTL of 700 ms end after 683.
+One machine cannot tell that from health. A margin of a tenth, at most 300 ms, now covers TTLs up to 3 s; the figures above precede it. Beyond
+that, K222 needs the backups' clocks, and with every machine fast "never early" and "at most 1 s late" exclude each other.
+
 **Limits.** Time without an owner does not count, and a restore starts the time again: both err towards late.
 
 **Observation times.** `observed_at_ms` is compared only with other observation times, never with a node's clock, which may be the wrong one.

@@ -99,12 +99,12 @@ var readingMutations = []mutation{
 	},
 	{
 		"expiry-halves-ttl", "A value expires after half of its TTL", expiryDirectory + "deadlines.go",
-		"v.cell.Field.TTL + expiryMargin", "v.cell.Field.TTL / 2",
+		"addMargins(v.cell.Field.TTL)", "v.cell.Field.TTL / 2",
 		"TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks",
 	},
 	{
 		"expiry-doubles-ttl", "A value expires seconds late", expiryDirectory + "deadlines.go",
-		"v.cell.Field.TTL + expiryMargin", "2*v.cell.Field.TTL + 2e9",
+		"addMargins(v.cell.Field.TTL)", "2*v.cell.Field.TTL + 2e9",
 		"TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks",
 	},
 	{
@@ -114,7 +114,7 @@ var readingMutations = []mutation{
 	},
 	{
 		"expiry-only-at-writer", "Only the tile that wrote a value expires it", expiryDirectory + "deadlines.go",
-		"v.cell.Field.TTL + expiryMargin", "v.cell.Field.TTL + expiryMargin\nif v.origin != v.cell.Strip.Origin {\nv.deadline += 1e12\n}",
+		"addMargins(v.cell.Field.TTL)", "addMargins(v.cell.Field.TTL)\nif v.origin != v.cell.Strip.Origin {\nv.deadline += 1e12\n}",
 		"TestReadingOfACutOffTileExpiresAtTheOthers",
 	},
 	{

@@ -18,6 +18,12 @@ type tileClock struct {
 	wall uint64
 }
 
+// addMargins returns the tile time for which a value stays fresh. Two clocks that are equally fast look healthy, and allowing for them
+// in full would make every long TTL a tenth late. They are therefore covered up to maxRateMargin (known issue K222).
+func addMargins(ttl time.Duration) time.Duration {
+	return ttl + expiryMargin + min(ttl/100*(maxRatePercent-100), maxRateMargin)
+}
+
 // resume continues from elapsed, without the time in which the tile had no owner.
 func (c *tileClock) resume(clock *timer.Clock) { c.now, c.wall = clock.Now, clock.Wall }
 

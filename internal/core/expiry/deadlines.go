@@ -28,7 +28,7 @@ func (h *deadlineHeap) Pop() any {
 
 // schedule adds v, or moves it to the deadline of its present stamp.
 func (h *deadlineHeap) schedule(v *heldValue) {
-	v.deadline = v.stamp + v.cell.Field.TTL + expiryMargin
+	v.deadline = v.stamp + addMargins(v.cell.Field.TTL)
 	if v.position == 0 {
 		heap.Push(h, v)
 	} else {

@@ -60,6 +60,16 @@ func (o *testOwner) writeKeys(count int) {
 	}
 }
 
+func TestShortTTLIsNotEarlyWhileBothClocksAreFast(t *testing.T) {
+	o := startTestOwner(t)
+	o.Field.TTL = 3 * time.Second
+	o.writeKeys(1)
+	o.runFor(o.Field.TTL / 100 * maxRatePercent)
+	if o.updateCount != 0 {
+		t.Fatalf("%d cells have expired at the true TTL, expected none", o.updateCount)
+	}
+}
+
 func TestManyValuesExpireWithinASecondAndThenCostNothing(t *testing.T) {
 	const keyCount = 200_000
 	o := startTestOwner(t)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what the size of the topology costs one node, the controller and the commands, and compares that with the targets.
 
-Node n0 has 80 tiles and 240 replicas, and the controller z has no tile. Each has one core to itself. Twelve further nodes hold all
+Node n0 has 80 tiles and 240 replicas, and the controller z has no tile. Each has one core to itself. The bulk nodes hold all
 other tiles, with a failure timeout that suits their size. The default size takes about 3 minutes, 6 cores and 16 GB, and the
 loopback ports from 17000. The exit status is 1 if a target is missed.
 """
@@ -22,7 +22,6 @@ from typing import Any
 BASE_PORT = 17000
 OVERLAPS_PER_TILE = 20
 NODE_TILE_COUNT = 80
-BULK_NODE_COUNT = 12
 NODE_FLAGS = ["--failure-timeout", "10s", "--repair-delay", "1h", "--disable-balancing"]
 CORES = sorted(os.sched_getaffinity(0))
 JSONObject = dict[str, Any]
@@ -91,7 +90,7 @@ class Node:
 
 
 class Measurement:
-    def __init__(self, binary: str, directory: str, tile_count: int) -> None:
+    def __init__(self, binary: str, directory: str, tile_count: int, bulk_node_count: int) -> None:
         self.binary, self.directory = binary, directory
         self.missed_count = 0
         node_count = str(tile_count // NODE_TILE_COUNT)
@@ -100,11 +99,11 @@ class Measurement:
         head, separator, overlaps = text.partition(',\n  "overlaps": [')
         self.outline: JSONObject = json.loads(head + "}")
         self.overlaps_text = separator + overlaps
-        self.tiles_by_node = self.place_tiles(int(node_count))
+        self.tiles_by_node = self.place_tiles(int(node_count), bulk_node_count)
         self.write_file("topology.json")
 
-    def place_tiles(self, generated_count: int) -> dict[str, list[JSONObject]]:
-        small, bulk = ["n0", "n1", "n2"], [f"bulk{index}" for index in range(BULK_NODE_COUNT)]
+    def place_tiles(self, generated_count: int, bulk_node_count: int) -> dict[str, list[JSONObject]]:
+        small, bulk = ["n0", "n1", "n2"], [f"bulk{index}" for index in range(bulk_node_count)]
         groups = [small, *(bulk[start:start + 3] for start in range(0, len(bulk), 3))]
         backups = {name: [other for other in group if other != name] for group in groups for name in group} | {"z": small[1:]}
         self.outline["nodes"] = [make_node_spec(name, index, backups[name]) for index, name in enumerate(backups)]
@@ -178,6 +177,12 @@ class Measurement:
         self.report("restart, until the client port opens", time.monotonic() - start_time, "s", 1)
         self.report("  peak", node.get_peak_mb(), "MB", 150)
 
+    def measure_status(self, node: Node) -> None:
+        status = ["status", "--address", f"127.0.0.1:{node.port}"]
+        # The added node does not run, and holds no replica.
+        self.run(*status, "--wait")
+        self.report("status, median of 3", sorted(self.time_command(*status) for _ in range(3))[1], "s", 2)
+
     def measure(self, cleanups: contextlib.ExitStack) -> None:
         nodes = []
         for spec in self.outline["nodes"]:
@@ -191,18 +196,21 @@ class Measurement:
         self.measure_node(node)
         self.measure_applies(node, controller)
         self.measure_restart(node)
+        self.measure_status(controller)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", help="the sheaf executable")
     parser.add_argument("--tiles", type=int, default=20_000, help="at least 2,000 (default %(default)s)")
+    parser.add_argument("--bulk-nodes", type=int, default=12, choices=range(3, 250, 3), metavar="COUNT",
+                        help="a multiple of 3; each takes 600 MB at first, and 'sheaf status' is as slow as the largest (default 12)")
     options = parser.parse_args()
     if len(CORES) < 3 or options.tiles < 2000:
         parser.error(f"there are {len(CORES)} cores and {options.tiles} tiles, expected at least 3 and 2000")
     os.sched_setaffinity(0, CORES[2:])
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanups:
-        measurement = Measurement(os.path.abspath(options.binary), directory, options.tiles)
+        measurement = Measurement(os.path.abspath(options.binary), directory, options.tiles, options.bulk_nodes)
         measurement.measure(cleanups)
     return 1 if measurement.missed_count else 0
 

@@ -77,7 +77,7 @@ func (s *Store) CheckFiles() error {
 // pace before each read, and returns its error. Any goroutine may call it before Close.
 func (s *Store) VerifyBlocks(bypassesCache bool, pace func(byteCount uint64) error) error {
 	return s.runCheck(func(r *reader, _ uint64) error {
-		r.readOptions = readOptions{pace: pace, bypassesCache: bypassesCache}
+		r.readOptions = readOptions{pace: pace, bypassesCache: bypassesCache, omitsLargeBlocks: true}
 		if err := r.visitBlocks(skipBlock); err != nil || !bypassesCache {
 			return err
 		}

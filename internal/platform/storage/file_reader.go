@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"slices"
 	"syscall"
+
+	"github.com/zeebo/xxh3"
 )
 
 // readAheadBytes batches small records into few system calls.
@@ -30,6 +32,9 @@ type readOptions struct {
 	// pace, unless nil, precedes each read after the header. Its error ends that read.
 	pace          func(byteCount uint64) error
 	bypassesCache bool
+	// omitsLargeBlocks verifies a block above readAheadBytes in pieces, and then passes it on as empty. A scrub would otherwise
+	// allocate the whole cluster state every few seconds.
+	omitsLargeBlocks bool
 }
 
 // classifyReadError returns ErrDamaged for a missing or shortened file, and for the errors with which Linux reports
@@ -97,11 +102,31 @@ func (f *fileReader) readRecord(offset, sequence uint64) ([]byte, error) {
 	if err != nil || !hasRecordHeader(data, f.header.salt) {
 		return nil, err
 	}
+	if f.omitsLargeBlocks && byteOrder.Uint64(data[8:]) > readAheadBytes {
+		return f.verifyLargeRecord(bytes.Clone(data), offset, sequence)
+	}
 	data, err = f.readBytes(offset, recordHeaderSize+byteOrder.Uint64(data[8:]))
 	if _, ok := decodeRecord(data, f.header.salt, sequence); !ok {
 		return nil, err
 	}
 	return data, nil
+}
+
+// verifyLargeRecord is readRecord for the record with header, except that it returns only that header.
+func (f *fileReader) verifyLargeRecord(header []byte, offset, sequence uint64) ([]byte, error) {
+	hasher, length := xxh3.New(), byteOrder.Uint64(header[8:])
+	for readCount := uint64(0); readCount < length; {
+		piece, err := f.readBytes(offset+recordHeaderSize+readCount, min(length-readCount, readAheadBytes))
+		if len(piece) == 0 {
+			return nil, err
+		}
+		_, _ = hasher.Write(piece) // A hasher never fails.
+		readCount += uint64(len(piece))
+	}
+	if byteOrder.Uint64(header) != sequence || hasher.Sum64() != byteOrder.Uint64(header[16:]) {
+		return nil, nil
+	}
+	return header, nil
 }
 
 // visitRecords advances position over the file's intact records, of which the first must have position.sequence.
@@ -111,7 +136,8 @@ func (f *fileReader) visitRecords(position *Position, visit func(record []byte) 
 		if record == nil {
 			return err
 		}
-		*position = Position{segment: f.header.number, offset: offset + uint64(len(record)), sequence: position.sequence + 1}
+		endOffset := offset + recordHeaderSize + byteOrder.Uint64(record[8:])
+		*position = Position{segment: f.header.number, offset: endOffset, sequence: position.sequence + 1}
 		if err := visit(slices.Clip(record)); err != nil {
 			return err
 		}

@@ -45,7 +45,9 @@ would have shifted the indexes in error messages.
 of the whole file, for random edits whose names include colliding keys. In 300 seeds it found one difference: the default backups of a new
 tile, which were chosen from the keys alone. Overlaps of tiles that share a key are now decoded.
 
-A changed field redefines every tile, so they are compiled in batches of 500. A file that changes most overlaps is still validated in one piece.
+A changed field redefines every tile, so they are compiled in batches of 500. A dry run of that took 80 s and 500 MB at the limit of 40,000 tiles.
+A file that changes most overlaps is still validated in one piece: with all 400,000 changed it took 89 CPU-s and 2.5 GB, and a second run 280 CPU-s,
+during which the log shows two aborted records. A quarter is the list of changed properties, and the rest is spread evenly.
 
 ## Sending it
 
@@ -60,6 +62,11 @@ previous file, which `base_digest` defines over the whole text.
 
 Decoding all tiles took each node 0.1 s for each generation, and the collection after its 30 MB of garbage as long again. Faster sorting gained
 a seventh. Decoding only the changed tiles removed both.
+
+## The scrub
+
+`measure_scale.py` gave 1.8 to 10.7 ms of process CPU time for each revision, against 0.3 to 1.7 at a tenth of the size. The window included a scrub,
+which allocated the checkpoint's 19 MB record every 8 s, and sometimes the collection that this caused. It now verifies large records in pieces.
 
 ## The upgrade
 

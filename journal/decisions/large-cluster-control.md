@@ -19,13 +19,20 @@ so they include the budgets and no CPU time. The repair includes a repair delay 
 A plan still visits every tile. `BenchmarkController` gives 0.07 to 0.08 cores for 1,000 machines on a busy host, of which the plans are about 40 ms
 each second in the event loop of the controller's node.
 
+## The whole state as one record
+
+When its log reaches three states, the controller writes the next revision whole: 19 MB. With every revision forced to be whole, on a host with a load
+average of 300, 11 such records were aborted during five moves. The next proposal was whole again, so a replica that is always too slow would have
+stopped all revisions. The simulator showed that. After an abort the controller now writes deltas for a minute.
+
 ## Commands
 
 A status described each drained machine with a pass over all tiles, so a drained site of 84 machines cost 84. One pass now sorts the placements by
 machine. A waiting move or apply built the whole model twice in each poll of 50 ms, and needs only its nodes.
 
 After any fault, `sheaf status` repeated its survey with 100 µs for each overlap of the cluster: the limit of 10 s. That allowance is for nodes that share
-cores, so it now counts the overlaps of one host.
+cores, so it now counts the overlaps of one host. On one busy host with 16 nodes, a settled status took 1.9 s in one run, failed after 3 s in
+another for a reason that was not recorded, and took 5 s with 40 nodes. It has not been measured on separate machines.
 
 ## Three processes with 20,000 replicas each
 

@@ -43,6 +43,8 @@ const (
 	idlePlanInterval = time.Second
 	// rewriteGrowthFactor is the length of the log, in whole states, at which the next revision is written whole.
 	rewriteGrowthFactor = 3
+	// rewriteRetryDelay is how long revisions are written as deltas after a whole one was aborted. Its megabytes may be the cause.
+	rewriteRetryDelay = time.Minute
 	// maxNotifiedOwnerCount bounds the nodes that NotifyOwners makes fetch one revision from the controller's node.
 	maxNotifiedOwnerCount = 16
 )
@@ -82,6 +84,7 @@ type Controller struct {
 	// rewriteStart is the offset of proposed if that is written whole, and stateBytes the size of the last whole state.
 	rewriteStart, stateBytes uint64
 	isRewrite                bool
+	nextRewriteAt            time.Duration
 	// isFirstSinceStart reports that the cluster has had a controller, but none that this process knows of, and no gap since.
 	isFirstSinceStart bool
 
@@ -251,7 +254,8 @@ func (c *Controller) propose(next *clusterstate.State) {
 	c.latchIfFinal(next)
 	from := c.state.Revision
 	c.proposed, c.rewriteStart = next, c.owner.CommitEnd()
-	if c.isRewrite = c.rewriteStart-c.owner.GetRetention().Start > rewriteGrowthFactor*c.stateBytes; c.isRewrite {
+	c.isRewrite = c.rewriteStart-c.owner.GetRetention().Start > rewriteGrowthFactor*c.stateBytes && c.Clock.Now >= c.nextRewriteAt
+	if c.isRewrite {
 		from = 0
 	}
 	c.owner.Append(next.AppendDelta(nil, from), c)
@@ -260,7 +264,11 @@ func (c *Controller) propose(next *clusterstate.State) {
 // Finish implements replication.Pending.
 func (c *Controller) Finish(err error) {
 	next := c.proposed
-	if c.proposed = nil; err != nil {
+	c.proposed = nil
+	if err != nil && c.isRewrite {
+		c.nextRewriteAt = c.Clock.Now + rewriteRetryDelay
+	}
+	if err != nil {
 		return
 	}
 	if c.isRewrite {

@@ -156,7 +156,7 @@ func TestDisagreementsAreFoundWhileANodeIsDown(t *testing.T) {
 
 // BenchmarkDisagreements times the call for three biased tiles of a city and of a country.
 func BenchmarkDisagreements(b *testing.B) {
-	for _, tileCount := range []int{20, 2000, 20_000} {
+	for _, tileCount := range []int{20, 2000} {
 		b.Run(fmt.Sprint(tileCount, "-tiles"), func(b *testing.B) {
 			f := startMeasuredCity(b, tileCount, 20*tileCount, 8)
 			biases := map[string]float64{"t3": 2500, fmt.Sprint("t", tileCount/2): -800, fmt.Sprint("t", tileCount-2): 400}

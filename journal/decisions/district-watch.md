@@ -21,9 +21,9 @@ The sequences describe a tile's present cells, but an agreed view is usually old
 not claim them, and uses those that it noted at an earlier event (`source-claims-later-cells`). The randomized simulator checks every proof, also
 against sources that have ended: 54,118 in 2,500 seeds.
 
-The proof covers writes. An expiry has no sequence, so the copy has the source's flags (K217). Requiring equal flags was not built: the tiles
-of a line expire a value up to 200 ms apart, an event waits only 50 ms, and each expiry would thus unsettle overlaps of a healthy cluster.
-A fix needs a mark that tolerates that lag, such as each origin's oldest unexpired timestamp at the source.
+An expiry has no sequence, so the source must also have had the same set of expired values, by a digest. An overlap can therefore be unsettled
+for a heartbeat while an expiry spreads. The strip's definitions must be equal too. A tester found both gaps (K217, K221), and that tiles
+of two generations can send one subject (K220).
 
 Values of a wide strip are in the coordinates of the request's first tile, so that positions do not jump when the source changes.
 A strip of two tiles has no sequences. If parallel overlaps share one, each delivers it.

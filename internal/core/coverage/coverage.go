@@ -7,13 +7,22 @@
 //	other overlap   for each origin, the highest sequence that its tile has seen
 //
 // If the first is at least the second for every origin, the copy includes or supersedes every write that the overlap's tile
-// holds, and so its agreed version. Equal digests prove the same, and need no sequence to have spread. An expiry or a purge has no
-// sequence, so the copy may lack one that the overlap has.
+// holds, and so its agreed version. Equal digests prove the same, and need no sequence to have spread.
+//
+// An expiry has no sequence, so the source must also have had exactly the expired values of the overlap's tile. Both must have
+// the same definition of the strip, which fixes the coordinates.
 //
 // A stream reports only the sequences that have risen since its previous event.
 package coverage
 
-import "github.com/sarnhold-transit/sheafstore/internal/model/cell"
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// expiryDigestCount is the number of changes of its expired values by which a source may be ahead of an overlap.
+const expiryDigestCount = 32
 
 // Mark is a sequence of one origin.
 type Mark struct {
@@ -27,6 +36,8 @@ type Report struct {
 	// Digest identifies the cells to which Marks refers.
 	Digest uint64
 	Marks  []Mark
+	// Definition is that of the strip. ExpiryDigest identifies the expired values, and is 0 if there is none, or no claim.
+	Definition, ExpiryDigest uint64
 	// IsFirst marks the first report of a stream, which replaces all earlier ones.
 	IsFirst bool
 }
@@ -56,8 +67,11 @@ func (r *Reporter) CreateReport(strip string, digest uint64, marks []Mark) Repor
 
 // State is the sum of the reports of one stream. The zero value has had none.
 type State struct {
-	digest    uint64
-	sequences map[cell.TileID]uint64
+	digest     uint64
+	sequences  map[cell.TileID]uint64
+	definition uint64
+	// expiryDigests holds the last distinct ones, the latest last.
+	expiryDigests []uint64
 	// isSuspended is set while the copy is incomplete.
 	isSuspended bool
 }
@@ -65,13 +79,23 @@ type State struct {
 // Apply adds a report.
 func (s *State) Apply(report Report) {
 	// Whatever was known of equal cells is still true.
-	if s.sequences == nil || report.IsFirst && report.Digest != s.digest {
-		s.sequences = map[cell.TileID]uint64{}
+	if s.sequences == nil || report.IsFirst && report.Digest != s.digest || report.Definition != s.definition {
+		s.sequences, s.expiryDigests = map[cell.TileID]uint64{}, nil
 	}
-	s.digest, s.isSuspended = report.Digest, false
+	s.digest, s.definition, s.isSuspended = report.Digest, report.Definition, false
+	if s.getExpiryDigest() != report.ExpiryDigest {
+		s.expiryDigests = append(s.expiryDigests[max(len(s.expiryDigests)+1-expiryDigestCount, 0):], report.ExpiryDigest)
+	}
 	for _, mark := range report.Marks {
 		s.sequences[mark.Origin] = max(s.sequences[mark.Origin], mark.Sequence)
 	}
+}
+
+func (s *State) getExpiryDigest() uint64 {
+	if len(s.expiryDigests) == 0 {
+		return 0
+	}
+	return s.expiryDigests[len(s.expiryDigests)-1]
 }
 
 // Suspend makes the state of a source prove nothing until the next Apply.
@@ -79,11 +103,14 @@ func (s *State) Suspend() { s.isSuspended = true }
 
 // Includes reports whether s, the state of a source, proves that the copy includes the cells of required.
 func (s *State) Includes(required *State) bool {
-	if s.sequences == nil || s.isSuspended {
+	if s.sequences == nil || s.isSuspended || s.definition != required.definition {
 		return false
 	}
 	if s.digest == required.digest {
 		return true
+	}
+	if expected := required.getExpiryDigest(); expected != 0 && !slices.Contains(s.expiryDigests, expected) {
+		return false
 	}
 	for origin, sequence := range required.sequences {
 		if s.sequences[origin] < sequence {

@@ -5,6 +5,8 @@ package section
 import (
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -128,12 +130,24 @@ func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 	strip.addToDigest(c, difference)
 	strip.changes.recordChange(c.position, s.sequence)
 	c.QueueIfGarbage()
+	if c.Field.TTL != 0 || strip.ExpiryDigest != 0 {
+		strip.ExpiryDigest += c.hashExpiredValues(register) - c.hashExpiredValues(previous)
+	}
 	if c.Field.TTL != 0 && strip.Section.OnExpiringChange != nil {
 		strip.Section.OnExpiringChange(c, previous)
 	}
 	if strip.Section.recent != nil {
 		strip.Section.recordChange(c, difference)
 	}
+}
+
+func (c *Cell) hashExpiredValues(register cell.Register) (sum uint64) {
+	for entry := range register.Entries() {
+		if entry.IsExpired {
+			sum += xxh3.HashStringSeed(c.Key, uint64(entry.Origin)+entry.Timestamp)
+		}
+	}
+	return sum
 }
 
 // Join joins an update into its cell, which must not be removed. It returns the previous register, and whether that changed.

@@ -44,6 +44,8 @@ type Strip struct {
 
 	// ConflictCount is the number of cells that count as conflicts.
 	ConflictCount int
+	// ExpiryDigest identifies the expired values, and is 0 if there is none.
+	ExpiryDigest uint64
 	// NextSerial is that of the next cell.
 	NextSerial uint32
 	// IsRecreated reports that the tile has lost its log during its present membership, and so joins the strip again.

@@ -16,6 +16,8 @@ type coveredStrip struct {
 	// marks is a buffer, except at a source. There it holds the complete sequences as of the store's change markedAt.
 	marks    []coverage.Mark
 	markedAt uint64
+	// expiryDigest is that of the strip at markedAt.
+	expiryDigest uint64
 }
 
 func (w *Watch) listCoveredStrips(selection topology.Selection) []coveredStrip {
@@ -34,6 +36,13 @@ func (w *Watch) listCoveredStrips(selection topology.Selection) []coveredStrip {
 
 func (c *coveredStrip) recordComplete() {
 	c.marks, c.markedAt = c.sequences.AppendComplete(c.marks[:0]), c.strip.GetLastSequence()
+	c.expiryDigest = c.strip.ExpiryDigest
+}
+
+func (c *coveredStrip) completeReport(digest, expiryDigest uint64, marks []coverage.Mark) coverage.Report {
+	report := c.reporter.CreateReport(c.strip.Name, digest, marks)
+	report.Definition, report.ExpiryDigest = c.strip.Definition, expiryDigest
+	return report
 }
 
 // createReport describes an event with view. For another overlap, it describes the tile's present cells, which include the view's.
@@ -41,15 +50,15 @@ func (c *coveredStrip) recordComplete() {
 func (c *coveredStrip) createReport(view *section.View) coverage.Report {
 	if !c.isSource {
 		c.marks = c.sequences.AppendSeen(c.marks[:0])
-		return c.reporter.CreateReport(c.strip.Name, c.strip.GetDigest().Low^c.strip.Definition, c.marks)
+		return c.completeReport(c.strip.GetDigest().Low^c.strip.Definition, c.strip.ExpiryDigest, c.marks)
 	}
 	digest, isCurrent := view.Digest.Low^c.strip.Definition, view.Digest == c.strip.GetDigest()
 	if isCurrent {
 		c.recordComplete()
 	} else if view.Sequence < c.markedAt {
-		return c.reporter.CreateReport(c.strip.Name, digest, nil)
+		return c.completeReport(digest, 0, nil)
 	}
-	report := c.reporter.CreateReport(c.strip.Name, digest, c.marks)
+	report := c.completeReport(digest, c.expiryDigest, c.marks)
 	if !isCurrent {
 		c.recordComplete()
 	}

@@ -195,6 +195,7 @@ func (e *WatchEvent) appendDetail(buffer []byte) []byte {
 	}
 	for _, report := range e.Coverage {
 		message := &sheafv1.CoverageReport{Strip: report.Strip, Digest: report.Digest, IsFirst: report.IsFirst}
+		message.Definition, message.ExpiryDigest = report.Definition, report.ExpiryDigest
 		for _, mark := range report.Marks {
 			message.Marks = append(message.Marks, uint64(mark.Origin), mark.Sequence)
 		}
@@ -215,6 +216,7 @@ func (e *WatchEvent) decodeDetail(data []byte) error {
 	}
 	for _, message := range detail.Coverage {
 		report := coverage.Report{Strip: message.Strip, Digest: message.Digest, IsFirst: message.IsFirst}
+		report.Definition, report.ExpiryDigest = message.Definition, message.ExpiryDigest
 		for index := 0; index+1 < len(message.Marks); index += 2 {
 			report.Marks = append(report.Marks, coverage.Mark{Origin: cell.TileID(message.Marks[index]), Sequence: message.Marks[index+1]})
 		}

@@ -9,8 +9,12 @@ import (
 // RequireFeature refuses a read that needs feature. A node without a cluster state cannot tell, so its refusal is transient.
 func RequireFeature(local *topology.Local, feature version.Feature) error {
 	err := local.ClusterVersion.Require(feature)
-	if err != nil && local.ClusterVersion == 0 {
+	switch {
+	case err == nil:
+		return nil
+	case local.ClusterVersion == 0:
 		return newRefusal(node.CodeUnavailable, "%v", err)
+	default:
+		return newRefusal(node.CodeFailedPrecondition, "%v", err)
 	}
-	return err
 }

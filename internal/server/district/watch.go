@@ -14,6 +14,7 @@
 //  2. An overlap is sent as agreed only once the client's copy of each of its wide strips includes that version; see package
 //     coverage. Its event waits briefly for the source, and is then sent as unsettled.
 //  3. If a copy is replaced by one that may lack something, the overlaps that relied on it are unsettled first.
+//  4. Each copy has one sender at a time; see subject.go.
 //
 // A feed waits until its response has been written, so a slow client makes the owners coalesce, as with one tile.
 // The goroutine of Run owns all state (journal/decisions/district-watch.md).
@@ -73,6 +74,8 @@ type watch struct {
 	// pending holds the submissions that have been received and not sent, at most one of each feed.
 	pending []*submission
 	strips  map[string]*wideStrip
+	// sendersBySubject is by the name of an overlap, or of a strip with topology.PrivatePrefix.
+	sendersBySubject map[string]*subjectSenders
 	// stripDigests holds the resume points of the strips.
 	stripDigests map[string]uint64
 	// unansweredCount counts the tiles without a manifest, and unmatchedStrips lists the requested strips that none has had.
@@ -109,7 +112,7 @@ type submission struct {
 func Run(ctx context.Context, config Config) (err error) {
 	w := &watch{Config: config, submissions: make(chan *submission), strips: map[string]*wideStrip{}, stripDigests: map[string]uint64{}}
 	w.unansweredCount, w.unmatchedStrips = len(config.Tiles), slices.Clone(config.Request.Strips)
-	w.sentAt, w.clockID = -time.Hour, rand.Uint64()|1
+	w.sentAt, w.clockID, w.sendersBySubject = -time.Hour, rand.Uint64()|1, map[string]*subjectSenders{}
 	if w.timeout, w.heartbeatInterval, err = codec.ResolveWatchDurations(config.Request); err != nil {
 		return err
 	}
@@ -311,6 +314,16 @@ func (w *watch) sendResponse(batch []*submission, size int) error {
 			event := &next.events[index]
 			if !next.isForClient(event) {
 				continue
+			}
+			isAdmitted, isContested, err := w.admitEvent(next.feed, event)
+			if err != nil {
+				return err
+			}
+			if !isAdmitted {
+				continue
+			}
+			if isContested && event.Status == node.StatusAgreed {
+				event.Withhold()
 			}
 			if source := next.feed.source; source != nil {
 				events = append(events, source.applyEvent(event)...)

@@ -79,14 +79,20 @@ func (w *Watch) checkCoverage(view *watchedOverlap, event *node.WatchEvent) {
 }
 
 func (c *Checker) checkProof(source, required *coveredCopy) {
-	if source.strip.Definition != required.strip.Definition || !source.state.Includes(&required.state) || maps.Equal(source.cells, required.cells) {
+	if !source.state.Includes(&required.state) || maps.Equal(source.cells, required.cells) {
 		return
 	}
 	c.CoverageProofCount++
+	if source.strip.Definition != required.strip.Definition {
+		c.cluster.Failf("P3: the copy of %s from %s counts as including %s, which has another definition",
+			source.strip.Name, source.overlap.Name, required.overlap.Name)
+	}
 	for _, history := range listKeysWithField(c.listKeys([]*topology.LocalStrip{source.strip})) {
 		held := required.cells[history.Key]
 		isMissing := func(entry cell.Entry) bool {
-			return entry.IsLive() && !history.covers(source.cells[history.Key], entry.Version)
+			copied := findEntry(source.cells[history.Key], entry.Origin)
+			lacksExpiry := entry.IsExpired && copied.Version == entry.Version && copied.IsLive() && !copied.IsExpired
+			return lacksExpiry || entry.IsLive() && !history.covers(source.cells[history.Key], entry.Version)
 		}
 		if slices.ContainsFunc(slices.Collect(held.Entries()), isMissing) {
 			c.cluster.Failf("P3: the copy from %s at %s has %s = %s, and counts as including %s at %s, which holds %s",

@@ -19,6 +19,10 @@ func (r *run) checkDoubleDiskLoss() {
 	if len(replicas) < 3 || r.cluster.Err() != nil {
 		return
 	}
+	if r.cluster.State.Find(tile.ID).Added != 0 {
+		// A move has just begun, so replicas need not be the voters, and wiping two may lose only one copy.
+		return
+	}
 	survivor, state := pick(r.random, replicas...), r.cluster.State
 	if r.random.IntN(2) == 0 {
 		r.cluster.Network.Isolate(survivor)

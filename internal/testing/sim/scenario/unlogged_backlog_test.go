@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -167,10 +168,14 @@ func TestBacklogThatCommitsFirstAbortsNoWriteOnASlowLink(t *testing.T) {
 	}
 	s.RunFor(100 * time.Millisecond)
 	s.Network.Intercept, s.Network.BytesPerSecond, s.Network.MaxQueueDelay = nil, 1_000_000, 200*time.Millisecond
+	var longestCommit time.Duration
 	for range 400 {
+		beganAt := s.Now()
 		s.commitTexts(textBatch{"west", "west", 0, 1, 1000})
+		longestCommit = max(longestCommit, s.Now()-beganAt)
 		s.RunFor(100 * time.Millisecond)
 	}
+	s.require(longestCommit < 500*time.Millisecond, fmt.Sprint("each write to commit within 500 ms, but one took ", longestCommit))
 	result := s.readOverlap("west", "west-east")
 	s.require(result.Status == node.StatusAgreed && len(result.Cells) == keyCount, "an agreed read of all cells")
 }

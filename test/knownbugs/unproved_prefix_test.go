@@ -73,7 +73,7 @@ func simulateFinalizationWithoutWriter(t *testing.T, hasTrigger bool) string {
 func simulateNewOwnerCutOff(t *testing.T, hasTrigger bool) string {
 	c := startCluster(t, junctionGroups, junctionEntries...)
 	c.cutOffFirstTile()
-	c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: "first"})
+	c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: "first", text: strings.Repeat("x", 2000)})
 	c.commitWrite(textWrite{tile: "t2", strip: sharedStrip, key: "second"})
 	c.crashNodes("a")
 	// The new owner's first exchange is lost, so its cells leave before it has those of t2.

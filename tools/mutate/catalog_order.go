@@ -31,7 +31,7 @@ var orderMutations = []mutation{
 	},
 	{
 		"unmatched-exchange-completes", "A new owner's exchange completes its prefixes before the digests have matched", agreementDirectory + "marks.go",
-		"completesView := e.digests == digestsMatched && (", "completesView := (",
+		"completesView := isBacklogComplete && (", "completesView := (isBacklogComplete || true) && (",
 		"TestNewOwnersGuessIsNoWholeView",
 	},
 	{
@@ -46,7 +46,7 @@ var orderMutations = []mutation{
 	},
 	{
 		"wide-cells-wait-for-border", "The cells of a wide strip share a partial exchange like any others", agreementDirectory + "send.go",
-		"quota.PrefersWideCells = e.needsAllWideCells()", "quota.PrefersWideCells = false",
+		"(isCovered || e.needsAllWideCells())", "isCovered",
 		"TestBacklogOfABorderDelaysNoAgreementOnTheJunction",
 	},
 	{

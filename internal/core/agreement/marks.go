@@ -3,6 +3,7 @@ package agreement
 import (
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -72,6 +73,22 @@ func (e *Endpoint) needsAllWideCells() bool {
 	return e.tile.tracker.IsEnabled() && (e.backlog.HasEagerWideCells() || e.hasDueMarks())
 }
 
+// coverSmallStrips runs before the cells of a message are selected. Until the digests match, only all cells of a strip prove
+// their marks. Without that the neighbour would commit a gap, which lasts if this tile fails in the next round trip.
+func (e *Endpoint) coverSmallStrips() (isAnyCovered bool) {
+	if e.digests == digestsMatched || !e.tile.tracker.IsEnabled() {
+		return false
+	}
+	for index, strip := range e.backlog.Strips {
+		cursor := e.getCursor(index)
+		if !cursor.IsCovered && order.IsWide(strip) {
+			cursor.IsCovered = e.backlog.ExtendToWholeStrip(strip, gossip.MinCellBytes, e.engine.Clock.Now)
+		}
+		isAnyCovered = isAnyCovered || cursor.IsCovered
+	}
+	return isAnyCovered
+}
+
 // addMarks completes message, which has cells. The first backlogCellCount are from the backlog.
 func (e *Endpoint) addMarks(message *wire.Exchange, cells []*section.Cell, backlogCellCount int, batches []sentMarks) []sentMarks {
 	g, tracker := e.engine, e.tile.tracker
@@ -84,8 +101,9 @@ func (e *Endpoint) addMarks(message *wire.Exchange, cells []*section.Cell, backl
 	hasAllWideCells := !message.IsPartial || e.backlog.AreAllWideCellsIn(cells[:backlogCellCount])
 	g.marks = g.marks[:0]
 	for index, strip := range e.backlog.Strips {
-		// Once the digests have matched between two owners, the backlog has every cell that the neighbour lacks.
-		completesView := e.digests == digestsMatched && (!message.IsPartial || hasAllWideCells && order.IsWide(strip))
+		// The backlog then has every cell that the neighbour lacks.
+		isBacklogComplete := e.digests == digestsMatched || e.getCursor(index).IsCovered
+		completesView := isBacklogComplete && (!message.IsPartial || hasAllWideCells && order.IsWide(strip))
 		exchange := order.Exchange{Cells: cells, StripIndex: index, CompletesView: completesView, NeighbourLacksPrefix: e.received.LacksPrefix}
 		batch := sentMarks{cursor: e.getCursor(index)}
 		g.marks, batch.changeNumber = batch.cursor.AppendGroup(g.marks, tracker.Find(strip), exchange)

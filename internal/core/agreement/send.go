@@ -89,7 +89,8 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 	quota.Bytes = e.consumeGrant(class, quota.Bytes)
 	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
 	// A contended budget goes to the largest differences first, unless the overlap has readers. Its fair turn closes the gap.
-	quota.PrefersWideCells = e.needsAllWideCells() && (quota.MinEnergyPerByte == 0 || e.IsInUse())
+	isCovered := e.received.ID != 0 && e.coverSmallStrips()
+	quota.PrefersWideCells = (isCovered || e.needsAllWideCells()) && (quota.MinEnergyPerByte == 0 || e.IsInUse())
 	var cells []*section.Cell
 	if cap(s.cells) <= maxRetainedCells {
 		clear(s.cells)

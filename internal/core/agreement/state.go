@@ -39,6 +39,9 @@ const (
 )
 
 func (e *Endpoint) forgetDigestMatch() {
+	for index := range e.cursors {
+		e.cursors[index].IsCovered = false
+	}
 	if e.digests == digestsMatched {
 		e.digests = digestsUnknown
 	}

@@ -10,6 +10,8 @@ const maxChangeCount = 32
 type Cursor struct {
 	// Both are values of Strip.changeCount. The changes up to due cause a message.
 	acknowledged, due uint64
+	// IsCovered reports that the backlog has had every cell of the strip since the digests last ceased to match.
+	IsCovered bool
 }
 
 // Reset runs when the neighbour has a new owner, which may have lost the marks that its predecessor had not logged.
@@ -17,7 +19,7 @@ func (c *Cursor) Reset() {
 	if c.due <= c.acknowledged {
 		c.due = 0
 	}
-	c.acknowledged = 0
+	c.acknowledged, c.IsCovered = 0, false
 }
 
 // Push makes the present marks of s due.

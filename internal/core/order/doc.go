@@ -16,7 +16,8 @@
 //  1. Cells travel with the sender's seen for each origin of their live writes. The receiver raises its own only if it
 //     gains such a write. A write without a mark counts as lower than all that have one.
 //  2. An exchange raises complete to the sender's if the receiver then holds the sender's view of the strip. Either the
-//     digests have matched between these two owners and the message has the strip's whole backlog, or the receiver's digest proves it.
+//     message has the strip's whole backlog, and the digests have matched between these two owners or that backlog began with
+//     every cell. Or the receiver's digest proves it.
 //  3. A broadcast holds its origin's requests in (After, Complete]. It raises complete if that has reached After.
 //  4. An origin's own complete is the sequence of its last committed request. That covers its writes without a sequence too:
 //     those from before the finalization, from a restore, or from a time when the strip had two tiles.
@@ -33,7 +34,7 @@
 //	C -> B      Exchange(LacksPrefix)            a read's round, or a request after a delay
 //	B -> C      Exchange(cells, Complete 2)      B - C is agreed with both writes
 //
-// A gap therefore arises only while a backlog exceeds one message, after a change of owner until the digests match, and from
+// A gap therefore arises only while a backlog exceeds one message, on a larger strip after a change of owner, and from
 // contended cells. The rejected alternatives stage every partial exchange, or make timestamps the sequences
 // (journal/decisions/ordered-agreement.md).
 package order

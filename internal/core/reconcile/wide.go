@@ -53,3 +53,21 @@ func (b *Backlog) AreAllWideCellsIn(selected []*section.Cell) bool {
 	}
 	return wideCount == len(b.wide.cells)
 }
+
+// ExtendToWholeStrip adds every cell of strip if the set has one, and all take at most maxBytes. It reports whether it has.
+func (b *Backlog) ExtendToWholeStrip(strip *section.Strip, maxBytes int, now time.Duration) bool {
+	byteCount, hasCell := 0, false
+	for _, c := range strip.Cells {
+		byteCount += section.EstimateCellSize(c)
+		if byteCount > maxBytes {
+			return false
+		}
+		hasCell = hasCell || b.Has(c)
+	}
+	for index := 0; hasCell && index < len(strip.Cells); index++ {
+		if c := strip.Cells[index]; !c.Register().IsEmpty() && !b.Has(c) {
+			b.Add(c, "", true, now)
+		}
+	}
+	return hasCell
+}

@@ -141,21 +141,35 @@ func TestWholeRequestsOfAnUnreachableTileStayAgreedThroughFailoverAndLogRewrite(
 	}
 }
 
-// A new owner has no backlog. It guesses that its neighbour lacks the latest writes, and its message is not partial.
-func TestNewOwnersGuessIsNoWholeView(t *testing.T) {
+// cutOffNewOwner isolates a new owner of t1 as soon as t2 has one of its two last writes, of which only the second is recent.
+// All tiles hold commonCount earlier keys.
+func cutOffNewOwner(t *testing.T, commonCount int) junction {
 	s := startJunction(t, makeThreeTileFile(1), version.Highest, nil)
+	s.commitKeys("t2", "line", "common", commonCount)
+	s.RunFor(settleTime)
 	gossip := s.cutGossip("a")
 	s.commitKeys("t1", "line", "old", 1)
 	s.RunFor(settleTime)
 	s.commitKeys("t1", "line", "recent", 1)
 	s.GetNode("a").Crash()
 	s.remove(gossip)
-	s.waitUntil("t2 to learn the recent write", func() bool { return s.countCells("t2") > 0 })
+	s.waitUntil("t2 to learn the recent write", func() bool { return s.countCells("t2") > commonCount })
 	s.isolate(s.listNodes("abc")...)
 	s.RunFor(settleTime)
-	s.require(s.countCells("t2") == 1, "t2 to lack the old write")
+	return s
+}
+
+// A new owner has no backlog. It guesses that its neighbour lacks the latest writes, and its message is not partial.
+func TestNewOwnersGuessIsNoWholeView(t *testing.T) {
+	const commonCount = 100
+	s := cutOffNewOwner(t, commonCount)
+	s.require(s.countCells("t2") == commonCount+1, "t2 to lack the old write")
 	s.requireGap()
-	s.healAndRequireAgreedCount(2)
+	s.healAndRequireAgreedCount(commonCount + 2)
+}
+
+func TestNewOwnerSendsASmallStripWhole(t *testing.T) {
+	cutOffNewOwner(t, 1).requireAgreedCount(3)
 }
 
 func TestBacklogOfABorderDelaysNoAgreementOnTheJunction(t *testing.T) {

@@ -67,6 +67,7 @@ a seventh. Decoding only the changed tiles removed both.
 
 `measure_scale.py` gave 1.8 to 10.7 ms of process CPU time for each revision, against 0.3 to 1.7 at a tenth of the size. The window included a scrub,
 which allocated the checkpoint's 19 MB record every 8 s, and sometimes the collection that this caused. It now verifies large records in pieces.
+The next run allocated 0.3 MB for each revision at both sizes, in place of 2.6 to 4.8, and took 2.7 and 0.4 ms, so that figure is mostly noise.
 
 ## The upgrade
 

@@ -15,6 +15,7 @@ so they include the budgets and no CPU time. The repair includes a repair delay 
 | Machines, tiles | Creation | Apply | Drain | Repair |
 |---|---|---|---|---|
 | 252, 20,000 | 1.3 s | 0.2 s | 0.4 s | 69 s, in 66 revisions |
+| 1,002, 20,000 | 1.7 s | 0.2 s | 0.3 s | 69 s, in 66 revisions |
 
 A plan still visits every tile. `BenchmarkController` gives 0.07 to 0.08 cores for 1,000 machines on a busy host, of which the plans are about 40 ms
 each second in the event loop of the controller's node.
@@ -31,7 +32,7 @@ A status described each drained machine with a pass over all tiles, so a drained
 machine. A waiting move or apply built the whole model twice in each poll of 50 ms, and needs only its nodes.
 
 After any fault, `sheaf status` repeated its survey with 100 µs for each overlap of the cluster: the limit of 10 s. That allowance is for nodes that share
-cores, so it now counts the overlaps of one host. On one busy host with 16 nodes, a settled status took 1.9 s in one run, failed after 3 s in
+cores, so it now counts the overlaps of one host. On one busy host with 16 nodes, a settled status took 1.9 and 3.8 s in two runs, failed after 3 s in
 another for a reason that was not recorded, and took 5 s with 40 nodes. It has not been measured on separate machines.
 
 ## Three processes with 20,000 replicas each

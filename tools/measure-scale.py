@@ -90,8 +90,8 @@ class Node:
 
 
 class Measurement:
-    def __init__(self, binary: str, directory: str, tile_count: int, bulk_node_count: int) -> None:
-        self.binary, self.directory = binary, directory
+    def __init__(self, binary: str, directory: str, tile_count: int, bulk_node_count: int, screenshot_directory: str) -> None:
+        self.binary, self.directory, self.screenshot_directory = binary, directory, screenshot_directory
         self.missed_count = 0
         node_count = str(tile_count // NODE_TILE_COUNT)
         text = self.run("topology", "generate", "--tiles", str(tile_count), "--overlaps", str(OVERLAPS_PER_TILE * tile_count),
@@ -169,6 +169,15 @@ class Measurement:
         for flags in (address, ["--topology", f"{self.directory}/topology.json"]):
             self.report(f"put {flags[0]}, median of 5", sorted(self.time_command(*put, *flags) for _ in range(5))[2], "s", 0.3)
 
+    def measure_dashboard(self, node: Node) -> None:
+        node.reset_peak()
+        start_mb, cpu_seconds, start_time = node.get_peak_mb(), node.get_cpu_seconds(), time.monotonic()
+        web_directory = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../web")
+        arguments = [f"http://127.0.0.1:{node.port}/", self.tiles_by_node["n1"][NODE_TILE_COUNT // 2]["name"], self.screenshot_directory]
+        subprocess.run(["npm", "--prefix", web_directory, "run", "--silent", "measure-freshness", "--", *arguments], check=True)
+        self.report("an open dashboard, on its node", node.get_peak_mb() - start_mb, "MB", 50)
+        self.report("  on its node", (node.get_cpu_seconds() - cpu_seconds) / (time.monotonic() - start_time), "cores")
+
     def measure_restart(self, node: Node) -> None:
         node.kill()
         start_time = time.monotonic()
@@ -193,6 +202,8 @@ class Measurement:
         self.report("creation, on the node that creates", controller.get_cpu_seconds(), "CPU-s")
         self.report("  peak", controller.get_peak_mb(), "MB", 3000)
         time.sleep(10)
+        if self.screenshot_directory:
+            self.measure_dashboard(node)
         self.measure_node(node)
         self.measure_applies(node, controller)
         self.measure_restart(node)
@@ -205,12 +216,14 @@ def main() -> int:
     parser.add_argument("--tiles", type=int, default=20_000, help="at least 2,000 (default %(default)s)")
     parser.add_argument("--bulk-nodes", type=int, default=12, choices=range(3, 250, 3), metavar="COUNT",
                         help="a multiple of 3; each takes 600 MB at first, and 'sheaf status' is as slow as the largest (default 12)")
+    parser.add_argument("--dashboard", metavar="DIRECTORY", type=os.path.abspath,
+                        help="also measure the dashboard, and save screenshots there; needs 'npm ci' in web, and CHROMIUM_PATH")
     options = parser.parse_args()
     if len(CORES) < 3 or options.tiles < 2000:
         parser.error(f"there are {len(CORES)} cores and {options.tiles} tiles, expected at least 3 and 2000")
     os.sched_setaffinity(0, CORES[2:])
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanups:
-        measurement = Measurement(os.path.abspath(options.binary), directory, options.tiles, options.bulk_nodes)
+        measurement = Measurement(os.path.abspath(options.binary), directory, options.tiles, options.bulk_nodes, options.dashboard or "")
         measurement.measure(cleanups)
     return 1 if measurement.missed_count else 0
 

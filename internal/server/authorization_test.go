@@ -142,6 +142,7 @@ func TestEachRouteAdmitsOnlyItsRoles(t *testing.T) {
 		limitedReader := slices.Concat(public, []string{
 			"GetTopology", "GetTopologyFile", "GetNodeStatus", "GetClusterStatus", "WatchOwners", "LocateTile", "ReadOverlap", "ReadTile", "Watch",
 			"ReadClock", "ForwardWatch", "grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection", getRouteName(multiplex.Path),
+			"GetTileLinks", "FindOverlaps",
 		})
 		wholeReads := []string{"metrics", "GetHistory", "SurveySubtree", "GetDisagreements", "CollectPairs"}
 		writes := []string{"Write", "WriteStream", "ForwardWrites"}
@@ -263,6 +264,39 @@ func TestStatusListsOnlyTheOverlapsOfTheScope(t *testing.T) {
 		if len(status.UnreachableNodes) > 0 || len(status.Overlaps) == 0 || len(status.Overlaps) == int(status.OverlapCount) ||
 			slices.ContainsFunc(slices.Concat(status.Overlaps, status.WorstOverlaps), isOutside) {
 			t.Errorf("the status is %v, expected all nodes and only the overlaps of west", status)
+		}
+	})
+}
+
+func TestLinksAndSelectionsShowNothingOutsideTheScope(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := startSecuredCluster(t)
+		whole := c.east.newService(formatBearer(c.createToken(&sheafv1.Token{Name: "whole", Role: "read"}))...)
+		limited := c.east.newService(formatBearer(c.createToken(&sheafv1.Token{Name: "west", Role: "read", Tiles: []string{"west"}}))...)
+		getStatus := func(service sheafv1connect.SheafServiceClient, request *sheafv1.GetClusterStatusRequest) *sheafv1.GetClusterStatusResponse {
+			status, err := service.GetClusterStatus(t.Context(), request)
+			requireNoError(t, err)
+			return status
+		}
+		totals := &sheafv1.GetClusterStatusRequest{IncludeLinks: true, Passive: true}
+		stored, err := limited.GetTileLinks(t.Context(), new(sheafv1.GetTileLinksRequest))
+		requireNoError(t, err)
+		all, restricted := getStatus(whole, totals), getStatus(limited, totals)
+		if linkCount := len(stored.Links.Followers); stored.TopologyDigest != all.TopologyDigest || linkCount != 2 ||
+			len(all.AgreedLinks.Followers) != linkCount || len(restricted.AgreedLinks.Followers) != 1 {
+			t.Errorf("the links are %v, with %v agreed and %v permitted; expected 2, 2 and 1", stored, all.AgreedLinks, restricted.AgreedLinks)
+		}
+
+		selection := &sheafv1.GetClusterStatusRequest{IncludeOverlaps: true, SelectedTiles: []string{"central", "east"}}
+		if overlaps := getStatus(whole, selection).Overlaps; len(overlaps) != 1 || overlaps[0].Status != sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED {
+			t.Errorf("the selection has the overlaps %v, expected one that is agreed", overlaps)
+		}
+		if status := getStatus(limited, selection); len(status.Overlaps) > 0 || status.UnsettledOverlapCount != status.OverlapCount {
+			t.Errorf("the status is %v, expected nothing about the selected overlap", status)
+		}
+		found, err := limited.FindOverlaps(t.Context(), &sheafv1.FindOverlapsRequest{Name: "central"})
+		if requireNoError(t, err); len(found.Overlaps) != 2 {
+			t.Errorf("tile central has the overlaps %v, expected 2", found.Overlaps)
 		}
 	})
 }

@@ -90,6 +90,7 @@ func (s *Server) newHandler() http.Handler {
 	path = sheafv1connect.ForwardServiceTryAddressesProcedure
 	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleTryAddresses, options))
 
+	s.addTopologyPartRoutes(handle, options)
 	s.addDisagreementRoutes(handle, options)
 	s.addSnapshotRoutes(handle, options)
 	s.addRestoreRoutes(handle, options)

@@ -13,6 +13,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/permission"
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
 func isInScope(token *access.Token, local *topology.Local, tile string) bool {
@@ -146,12 +147,31 @@ func restrictStatus(
 	}
 	restricted.Overlaps = slices.DeleteFunc(slices.Clone(status.Overlaps), isHidden)
 	restricted.WorstOverlaps = slices.DeleteFunc(slices.Clone(status.WorstOverlaps), isHidden)
+	restricted.AgreedLinks = restrictLinks(status.AgreedLinks, token, local)
 	restricted.TokenScope = new(sheafv1.TokenScope)
 	if listsTiles {
 		for route := range local.Routes.Values() {
 			if token.Scope.Includes(route.Tile, route.Labels) {
 				restricted.TokenScope.Tiles = append(restricted.TokenScope.Tiles, route.Tile)
 			}
+		}
+	}
+	return restricted
+}
+
+// restrictLinks returns those of links, which may be nil, that have a tile in the token's scope. local is the topology of their wave.
+func restrictLinks(links *sheafv1.TileLinks, token *access.Token, local *topology.Local) *sheafv1.TileLinks {
+	if links == nil {
+		return nil
+	}
+	isPermitted := make([]bool, 0, local.Routes.Len())
+	for route := range local.Routes.Values() {
+		isPermitted = append(isPermitted, token.Scope.Includes(route.Tile, route.Labels))
+	}
+	restricted := new(sheafv1.TileLinks)
+	for index, coordinator := range links.Coordinators {
+		if follower := links.Followers[index]; isPermitted[coordinator] || isPermitted[follower] {
+			survey.AppendLink(restricted, int(coordinator), int(follower), links.OverlapCounts[index])
 		}
 	}
 	return restricted

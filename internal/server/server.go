@@ -114,6 +114,7 @@ type Server struct {
 	collector         *disagreement.Collector
 	metrics           *metrics
 	limits            limits
+	linkCache         linkCache
 	topologyCache     topologyCache
 	sharedClocks      forward.SharedClocks
 	streams           *streamRegistry

@@ -108,10 +108,10 @@ func (s *Server) handleGetNodeStatus(ctx context.Context, _ *sheafv1.GetNodeStat
 }
 
 // surveyNode is this node's part of a wave.
-func (s *Server) surveyNode(ctx context.Context, timeout time.Duration, readsOverlaps bool) (*survey.NodeResult, error) {
+func (s *Server) surveyNode(ctx context.Context, request *node.SurveyRequest) (*survey.NodeResult, error) {
 	// The routing is taken first, so that the survey shows the tiles of its revision or of a later one.
-	routing, controller := s.owners.Routing(), s.queryController(ctx, timeout)
-	result, err := s.runSurvey(ctx, &node.SurveyRequest{Timeout: timeout, ReadsOverlaps: readsOverlaps})
+	routing, controller := s.owners.Routing(), s.queryController(ctx, request.Timeout)
+	result, err := s.runSurvey(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -210,7 +210,11 @@ func (s *Server) handleGetClusterStatus(ctx context.Context, request *sheafv1.Ge
 	if err != nil {
 		return nil, err
 	}
-	response = restrictStatus(response, request.IncludeOverlaps, getCaller(ctx).token, s.owners.Topology())
+	local := s.owners.Topology()
+	if response.AgreedLinks != nil && response.TopologyDigest != s.surveyor.GetTopologyDigest(local) {
+		return nil, errTopologyChanged // The links hold indexes of tiles.
+	}
+	response = restrictStatus(response, request.IncludeOverlaps, getCaller(ctx).token, local)
 	if err := s.reserveResponse(ctx, proto.Size(response)); err != nil {
 		return nil, err
 	}

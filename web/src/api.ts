@@ -6,6 +6,7 @@ import { createService, type Service } from "../../client/typescript/src/transpo
 
 export * from "../../client/typescript/src/gen/sheaf/v1/sheaf_pb";
 export type { Service };
+export { Code, ConnectError };
 
 export function createNodeService(token: string): Service {
   return createService("/", { token });

@@ -11,10 +11,14 @@
 //
 // Without 1 there is no state at all, and everything is unknown. Without 2 or 3 the overlap is unsettled.
 // No agreement is older than the request of the last survey, and the page shows that age with each.
+//
+// In a large cluster (overview.ts), an overlap that the last survey has not read is unknown. Its link is agreed if
+// 1 holds, the totals are within their maximum age and found all its overlaps agreed, and neither its tiles nor
+// its overlaps have failed since they were requested. The page shows the age of the totals with the links.
 
 import type { Timing } from "./clock";
 import { UnsettledReason } from "./api";
-import { NodeCondition, OverlapCondition, TileCondition, type ClusterState, type Graph, type Probe, type Survey, type TileReport } from "./model";
+import { NodeCondition, OverlapCondition, replacedLink, TileCondition, type ClusterState, type Graph, type Overview, type Probe, type Survey, type TileReport, type Totals } from "./model";
 
 /** With the interval of the page's check, a frozen node shows within 3 s. */
 export const maxProbeAgeMs = 2500;
@@ -25,12 +29,24 @@ const minSurveyIntervalMs = 1000;
 const intervalMsPerOverlap = 0.25;
 const intervalMsPerNode = 5;
 
-export function computeSurveyIntervalMs({ overlapCount, nodeCount }: Probe): number {
-  return Math.max(minSurveyIntervalMs, overlapCount * intervalMsPerOverlap + nodeCount * intervalMsPerNode);
+/** The totals cost each node a round on each of its overlaps, and the page's node little. */
+const totalsIntervalMsPerNodeOverlap = 3;
+const minTotalsIntervalMs = 5000;
+
+export function computeTotalsIntervalMs({ overlapCount, nodeCount }: Probe): number {
+  return Math.max(minTotalsIntervalMs, (totalsIntervalMsPerNodeOverlap * overlapCount) / nodeCount);
 }
 
-export function computeMaxSurveyAgeMs(probe: Probe): number {
-  return computeSurveyIntervalMs(probe) + surveyMarginMs;
+export function computeMaxTotalsAgeMs(probe: Probe): number {
+  return computeTotalsIntervalMs(probe) + surveyMarginMs;
+}
+
+export function computeSurveyIntervalMs({ overlapCount, nodeCount }: Probe, isLarge: boolean): number {
+  return isLarge ? minSurveyIntervalMs : Math.max(minSurveyIntervalMs, overlapCount * intervalMsPerOverlap + nodeCount * intervalMsPerNode);
+}
+
+export function computeMaxSurveyAgeMs(probe: Probe, isLarge: boolean): number {
+  return computeSurveyIntervalMs(probe, isLarge) + surveyMarginMs;
 }
 
 /** What one response said about one overlap. */
@@ -41,11 +57,16 @@ export interface Observation {
   residual: number;
 }
 
-const isEqualArray = (left: Uint8Array, right: Uint8Array) => left.length === right.length && left.every((value, index) => value === right[index]);
+const isEqualArray = (left?: Uint8Array, right?: Uint8Array) => left?.length === right?.length && !left?.some((value, index) => value !== right![index]);
+
+const isSurveyed = ({ surveyedTiles }: Survey, endpoints: Uint32Array, index: number) =>
+  surveyedTiles === undefined || (surveyedTiles[endpoints[2 * index]] === 1 && surveyedTiles[endpoints[2 * index + 1]] === 1);
 
 /** Holds what is known about one cluster in one generation. */
 export class Evidence {
   surveyRequestMs = -Infinity;
+  /** Undefined once they have expired. */
+  totals?: Totals & Timing;
   /** The latest probe. That of an unchanged state may be older. */
   probe: Probe;
   private probeRequestMs = -Infinity;
@@ -69,10 +90,16 @@ export class Evidence {
   addSurvey(survey: Survey, timing: Timing): void {
     [this.survey, this.surveyRequestMs] = [survey, timing.requestMs];
     survey.conditions.forEach((condition, overlap) => {
+      if (!isSurveyed(survey, this.graph.endpoints, overlap)) return;
       const isAgreed = condition === OverlapCondition.Agreed;
       this.addObservation(overlap, { isAgreed, reason: survey.reasons[overlap], residual: survey.residuals[overlap] }, timing);
     });
     this.addProbe(survey.probe, timing);
+  }
+
+  addTotals(totals: Totals, timing: Timing): void {
+    if (totals.topologyDigest !== this.graph.topologyDigest || totals.agreedCounts.length !== this.graph.overview?.overlapCounts.length) return;
+    [this.totals, this.isStateCurrent] = [{ ...totals, ...timing }, false];
   }
 
   addProbe(probe: Probe, { requestMs, responseMs }: Timing): void {
@@ -122,13 +149,17 @@ export class Evidence {
 
   /** Returns undefined if the evidence is too old, and the same object for as long as nothing has changed. */
   getState(nowMs: number): ClusterState | undefined {
-    const isFresh = nowMs - this.probeRequestMs < maxProbeAgeMs && nowMs - this.surveyRequestMs < computeMaxSurveyAgeMs(this.probe);
+    const maxSurveyAgeMs = computeMaxSurveyAgeMs(this.probe, this.graph.overview !== undefined);
+    const isFresh = nowMs - this.probeRequestMs < maxProbeAgeMs && nowMs - this.surveyRequestMs < maxSurveyAgeMs;
+    if (this.totals !== undefined && nowMs - this.totals.requestMs >= computeMaxTotalsAgeMs(this.probe)) [this.totals, this.isStateCurrent] = [undefined, false];
     if (!isFresh || this.isSuperseded) return undefined;
     if (!this.isStateCurrent) {
       const [previous, next] = [this.state, this.computeState()];
       const isUnchanged =
         previous?.messageRates === next.messageRates &&
         previous.probe.signature === next.probe.signature &&
+        Object.is(previous.agreedCount, next.agreedCount) &&
+        isEqualArray(previous.linkConditions, next.linkConditions) &&
         isEqualArray(previous.conditions, next.conditions) &&
         isEqualArray(previous.reasons, next.reasons);
       [this.state, this.isStateCurrent] = [isUnchanged ? previous : next, true];
@@ -138,10 +169,11 @@ export class Evidence {
 
   private computeState(): ClusterState {
     const { graph, probe, survey, tileFailedMs, displayedFailure } = this;
-    const size = this.overlaps.length;
-    const [conditions, reasons, residuals] = [new Uint8Array(size), new Uint8Array(size), new Float32Array(size)];
+    const size = survey.conditions.length;
+    const [conditions, reasons, residuals] = [new Uint8Array(size), new Uint8Array(size), new Float32Array(size).fill(NaN)];
     let agreedCount = 0;
     this.overlaps.forEach((record, overlap) => {
+      if (!isSurveyed(survey, graph.endpoints, overlap)) return;
       const { isAgreed, reason, residual } = record.isAgreed && overlap === displayedFailure?.overlap ? displayedFailure.observation : record;
       const haveTilesFailed = record.agreedMs <= Math.max(tileFailedMs[graph.endpoints[2 * overlap]], tileFailedMs[graph.endpoints[2 * overlap + 1]]);
       const isRefuted = isAgreed && haveTilesFailed;
@@ -152,6 +184,34 @@ export class Evidence {
     });
     const nodes = graph.nodes.map(({ name }) => probe.failingNodes.get(name) ?? { condition: NodeCondition.Ready, detail: "" });
     const overlapCount = graph.permittedTiles && graph.hasAllNames ? size : Math.max(probe.overlapCount, size);
-    return { ...survey, probe, conditions, reasons, residuals, nodes, tiles: this.describeTiles(probe), agreedCount, overlapCount };
+    const counts = graph.overview === undefined ? { agreedCount, overlapCount } : this.describeLinks(graph.overview, conditions);
+    return { ...survey, probe, conditions, reasons, residuals, nodes, tiles: this.describeTiles(probe), ...counts };
+  }
+
+  /** conditions are those of the overlaps. */
+  private describeLinks({ endpoints, overlapCounts, overlapLinks }: Overview, conditions: Uint8Array) {
+    const { survey, totals, tileFailedMs } = this;
+    const [knownCounts, agreedCounts, failedCounts] = [0, 1, 2].map(() => new Uint32Array(overlapCounts.length));
+    overlapLinks.forEach((link, overlap) => {
+      knownCounts[link]++;
+      if (conditions[overlap] === OverlapCondition.Agreed) agreedCounts[link]++;
+      if (totals !== undefined && this.overlaps[overlap]?.failedMs >= totals.requestMs) failedCounts[link]++;
+    });
+    const linkConditions = new Uint8Array(overlapCounts.length);
+    let [agreedCount, overlapCount] = [totals === undefined ? NaN : 0, 0];
+    overlapCounts.forEach((count, link) => {
+      overlapCount += count;
+      if (isSurveyed(survey, endpoints, link)) {
+        // No node reports the overlaps of two tiles that have no owner.
+        linkConditions[link] = knownCounts[link] < count ? OverlapCondition.Unsettled : replacedLink;
+        agreedCount += agreedCounts[link];
+      } else if (totals !== undefined) {
+        const haveTilesFailed = totals.requestMs <= Math.max(tileFailedMs[endpoints[2 * link]], tileFailedMs[endpoints[2 * link + 1]]);
+        const linkAgreedCount = haveTilesFailed ? 0 : Math.min(totals.agreedCounts[link], count - failedCounts[link]);
+        linkConditions[link] = linkAgreedCount === count ? OverlapCondition.Agreed : OverlapCondition.Unsettled;
+        agreedCount += linkAgreedCount;
+      }
+    });
+    return { linkConditions, agreedCount, overlapCount };
   }
 }

@@ -36,9 +36,6 @@ export function formatAgreementAge(milliseconds: number): string {
   return `${formatCount(Math.max(1, Math.ceil(milliseconds / 1000)))} s ago`;
 }
 
-/** What the page says instead of denying a name while Graph.hasAllNames is false. */
-export const missingNamesText = "No node has reported this name, and the topology's names have not arrived yet.";
-
 export function formatReason(reason: UnsettledReason): string {
   if (reason === UnsettledReason.UNSPECIFIED) return "not reported";
   return (UnsettledReason[reason] ?? `reason ${reason}`).toLowerCase().replaceAll("_", " ");

@@ -14,6 +14,14 @@ export interface Point {
   y: number;
 }
 
+/** A rectangle in the units of positions. */
+export interface Bounds {
+  left: number;
+  top: number;
+  right: number;
+  bottom: number;
+}
+
 /** A quadratic Bézier curve. */
 export interface Curve {
   start: Point;
@@ -55,6 +63,26 @@ export function isCurveNear({ start, control, end }: Curve, left: number, top: n
     Math.max(start.y, control.y, end.y) >= top &&
     Math.min(start.y, control.y, end.y) <= bottom
   );
+}
+
+/** Reports whether the line between the two tiles of link intersects bounds. */
+export function isLinkInBounds(positions: Float32Array, endpoints: Uint32Array, link: number, { left, top, right, bottom }: Bounds): boolean {
+  const start = 2 * endpoints[2 * link];
+  const end = 2 * endpoints[2 * link + 1];
+  const dx = positions[end] - positions[start];
+  const dy = positions[end + 1] - positions[start + 1];
+  // The separating axes are x, y and the line's normal.
+  const offsetX = positions[start] + (dx - left - right) / 2;
+  const offsetY = positions[start + 1] + (dy - top - bottom) / 2;
+  return (
+    2 * Math.abs(offsetX) <= right - left + Math.abs(dx) &&
+    2 * Math.abs(offsetY) <= bottom - top + Math.abs(dy) &&
+    2 * Math.abs(offsetX * dy - offsetY * dx) <= (right - left) * Math.abs(dy) + (bottom - top) * Math.abs(dx)
+  );
+}
+
+export function computeBounds({ scale, offsetX, offsetY }: View, width: number, height: number): Bounds {
+  return { left: -offsetX / scale, top: -offsetY / scale, right: (width - offsetX) / scale, bottom: (height - offsetY) / scale };
 }
 
 export function traceCurve(path: CanvasPath, { start, control, end }: Curve): void {

@@ -145,6 +145,7 @@ function renderStatus(state: ClusterState, overlap: number, result: SideResult, 
   if (typeof result === "string") return [createElement("span", "badge failure", "no answer"), createElement("small", "", result)];
   const { version, reason } = result;
   if (isAgreed(result) && hasExpired(reading)) return [createElement("span", "badge unknown", "stale"), createElement("small", "", "reading again")];
+  if (isAgreed(result) && state.conditions[overlap] === OverlapCondition.Unknown) return [createElement("span", "badge unknown", "unknown"), createElement("small", "", "surveying")];
   if (isAgreed(result) && state.conditions[overlap] === OverlapCondition.Agreed) {
     return [createElement("span", "badge agreed", `agreed ${formatAgreementAge(readClockMs() - reading.requestMs)}`), createElement("small", "", `version ${version}`)];
   }

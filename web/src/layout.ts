@@ -5,7 +5,9 @@ import { forceLink, forceManyBody, forceSimulation, type SimulationNodeDatum } f
 /** The distance between neighbours, in the units for which d3-force's defaults are tuned. */
 const tileSpacing = 30;
 /** The start positions are already untangled, so few iterations suffice; 2,000 tiles take about a second. */
-const iterationCount = 80;
+const maxIterationCount = 80;
+/** More tiles get fewer iterations, so that they take no longer. */
+const maxTileIterationCount = 2000 * maxIterationCount;
 const goldenAngle = Math.PI * (3 - Math.sqrt(5));
 
 /** Returns x and y of each tile. A location is longitude and latitude, or empty. */
@@ -24,7 +26,7 @@ export function computePositions(locations: number[][], endpoints: Uint32Array):
       .force("link", forceLink(links).distance(tileSpacing))
       .force("repulsion", forceManyBody().distanceMax(4 * tileSpacing))
       .stop()
-      .tick(iterationCount);
+      .tick(Math.min(maxIterationCount, Math.floor(maxTileIterationCount / points.length)));
   }
   return Float32Array.from(points.flatMap((point) => [point.x ?? 0, point.y ?? 0]));
 }

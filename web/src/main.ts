@@ -5,18 +5,19 @@ import { ControllerPanel } from "./controller_panel";
 import { createElement, findElement, updateChildren, type Child } from "./dom";
 import { Evidence } from "./evidence";
 import { FaultControls } from "./faults";
-import { formatAge, formatAgreementAge, formatCount, missingNamesText } from "./format";
+import { formatAge, formatAgreementAge, formatCount } from "./format";
 import { addToHistory, clearHistory } from "./history";
 import { findFailure, hasExpired, inspectOverlap, renderComparison, type InspectionListener, type Reading } from "./inspector";
 import { listenToPagers, resetPage } from "./list";
 import { MapView } from "./map";
 import type { ClusterState, Graph, SurveyResult } from "./model";
+import { describeMissingName, selectFocusTiles } from "./overview";
 import { OwnerLog } from "./owner_log";
 import { Panels, renderSummary } from "./panels";
 import { Poller } from "./poller";
 import { ReadingsLayer } from "./readings";
 import { SearchBox } from "./search_box";
-import { formatFragment, getTitle, listTiles, parseFragment, type Selection } from "./selection";
+import { formatFragment, getTitle, listTiles, parseFragment, splitFragment, type Selection } from "./selection";
 import { escapeText, renderText } from "./text";
 import { TokenDialog } from "./token";
 
@@ -35,16 +36,26 @@ let inspection = new AbortController();
 let reading: Reading | undefined;
 /** The age of the last survey, as it is displayed with every agreement. */
 let agreementAge = "";
+/** That of the totals of a large cluster, or "". */
+let totalsAge = "";
 /** What describeReadingAge returned when the selection was rendered. */
 let displayedReadingAge = "";
 
 const describeScope = ({ permittedTiles }: Graph) => (permittedTiles ? `${formatCount(permittedTiles.size)} of ` : "");
-const createPanels = () => new Panels(graph!, state, agreementAge);
+const createPanels = () => new Panels(graph!, state, agreementAge, totalsAge);
 const describeReadingAge = () => (reading === undefined ? "" : hasExpired(reading) ? "expired" : formatAgreementAge(readClockMs() - reading.requestMs));
 const controllerPanel = new ControllerPanel();
 const tokenDialog = new TokenDialog(() => poller.pollSoon());
 const poller = new Poller({
   onSurvey: handleSurvey,
+  onTotals(totals, timing) {
+    evidence?.addTotals(totals, timing);
+    refreshState();
+  },
+  getFocus: () => ({
+    tileNames: graph === undefined ? [] : selectFocusTiles(graph, map.getBounds(), selection, evidence?.totals?.worstLinks ?? []),
+    soughtNames: [splitFragment(location.hash)?.name ?? "", searchBox.query].filter((name) => name !== ""),
+  }),
   onProbe(probe, timing) {
     evidence?.addProbe(probe, timing);
     refreshState();
@@ -79,13 +90,14 @@ function handleSurvey(result: SurveyResult, timing: Timing): void {
   graph = result.graph ?? graph!;
   if (evidence === undefined || result.isNewCluster) {
     [evidence, state, selection] = [new Evidence(graph, result.survey, timing), undefined, undefined];
-    const isLaterRevision = graph.clusterId === previous?.clusterId && graph.revision > previous.revision;
-    if (!isLaterRevision) {
+    const isReloaded = graph.overview !== undefined && graph.topologyDigest === previous?.topologyDigest && graph.revision === previous.revision;
+    const isSameCluster = isReloaded || (graph.clusterId === previous?.clusterId && graph.revision > previous.revision);
+    if (!isSameCluster) {
       ownerLog = new OwnerLog();
       clearHistory();
     }
-    map.replaceGraph(graph, isLaterRevision);
-    applyFragment(!isLaterRevision);
+    map.replaceGraph(graph, isSameCluster);
+    applyFragment(!isSameCluster);
   } else {
     evidence.graph = graph;
     evidence.addSurvey(result.survey, timing);
@@ -96,16 +108,17 @@ function handleSurvey(result: SurveyResult, timing: Timing): void {
   if (graph === previous) return;
   renderCluster();
   if (selection === undefined && location.hash !== "") applyFragment(true);
-  else if (selection?.kind === "node") map.setSelection(selection, false);
+  else if (selection?.kind === "node" || selection?.kind === "strip") map.setSelection(selection, false);
   searchBox.resumeSubmit();
 }
 
 function refreshState(): void {
   const [previous, nowMs] = [state, readClockMs()];
   state = evidence?.getState(nowMs);
-  const [previousAge, surveyAgeMs] = [agreementAge, nowMs - (evidence?.surveyRequestMs ?? nowMs)];
+  const [previousAges, surveyAgeMs] = [agreementAge + totalsAge, nowMs - (evidence?.surveyRequestMs ?? nowMs)];
   const age = formatAge(surveyAgeMs);
   agreementAge = state === undefined ? "" : formatAgreementAge(surveyAgeMs);
+  totalsAge = state === undefined || evidence!.totals === undefined ? "" : formatAgreementAge(nowMs - evidence!.totals.requestMs);
   document.body.classList.toggle("stale", state === undefined);
   updateChildren(findElement("freshness"), [state === undefined ? "Not live" : `Surveyed ${agreementAge}`]);
   const banner = findElement("banner");
@@ -117,7 +130,7 @@ function refreshState(): void {
   if (state !== previous) {
     if (state !== undefined) ownerLog.addState(graph!, state);
     renderCluster();
-  } else if (agreementAge !== previousAge) {
+  } else if (agreementAge + totalsAge !== previousAges) {
     map.refreshTooltip();
     renderLists();
   } else if (describeReadingAge() !== displayedReadingAge) {
@@ -136,8 +149,10 @@ function renderCluster(): void {
 function renderLists(): void {
   if (graph === undefined) return;
   const panels = createPanels();
-  updateChildren(findElement("summary"), renderSummary(state, agreementAge));
+  updateChildren(findElement("summary"), renderSummary(state, graph.overview ? totalsAge : agreementAge));
   updateChildren(findElement("legend-agreed"), [`agreed ${agreementAge}`]);
+  findElement("legend-links").hidden = graph.overview === undefined;
+  updateChildren(findElement("legend-links-age"), [totalsAge === "" ? "not surveyed yet" : `all agreed ${totalsAge}`]);
   updateChildren(findElement("failing-nodes"), panels.renderFailingNodes());
   updateChildren(findElement("failing-tiles"), panels.renderFailingTiles());
   updateChildren(findElement("owner-changes"), panels.renderOwnerChanges(ownerLog.changes));
@@ -158,10 +173,11 @@ function renderSelection(): void {
   const node = selection?.kind === "node" ? selection.index : tile === undefined ? undefined : (state?.tiles[tile].owner ?? graph.tiles[tile].nodeIndex);
   faultControls.setTarget({ tile: tile === undefined ? undefined : graph.tiles[tile].name, node: node === undefined ? undefined : graph.nodes[node].name });
   const panels = createPanels();
-  let body: Child[] = [createElement("p", "note", graph.hasAllNames ? "This cluster has nothing with the name in the URL." : missingNamesText)];
+  const missingNameText = describeMissingName(graph, splitFragment(location.hash)?.name ?? "");
+  let body: Child[] = [createElement("p", "note", missingNameText ?? "This cluster has nothing with the name in the URL.")];
   if (selection?.kind === "overlap") body = renderComparison(graph, state, selection.index, reading, keyFilter.value);
   else if (selection !== undefined) body = panels.renderMembers(selection);
-  updateChildren(findElement("selection-kind"), [selection?.kind ?? (graph.hasAllNames ? "Not found" : "Unknown")]);
+  updateChildren(findElement("selection-kind"), [selection?.kind ?? (missingNameText === undefined ? "Not found" : "Unknown")]);
   updateChildren(findElement("selection-name"), selection ? [renderText(getTitle(graph, selection))] : []);
   updateChildren(findElement("selection-state"), selection ? [describeSelection(graph, selection)] : []);
   updateChildren(findElement("selection-body"), body);

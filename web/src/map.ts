@@ -2,7 +2,7 @@
 // animation of gossip.
 
 import { findElement } from "./dom";
-import { findOverlap, findTile, fitView, interpolateCurve, locateOverlap, locateTile, measureNeighbourDistance, traceCurve, type Point, type View } from "./geometry";
+import { computeBounds, findOverlap, findTile, fitView, interpolateCurve, locateOverlap, locateTile, measureNeighbourDistance, traceCurve, type Bounds, type Point, type View } from "./geometry";
 import { OverlapCondition, type ClusterState, type Graph, type ReadingMarks } from "./model";
 import { colours, getOverlapColour } from "./palette";
 import type { RasterRequest } from "./raster.worker";
@@ -76,6 +76,10 @@ export class MapView {
     if (hasNewGraph && this.isFitted) this.fitAll();
     else this.setView(this.view, this.isFitted);
     this.refreshTooltip();
+  }
+
+  getBounds(): Bounds {
+    return computeBounds(this.view, this.size.width, this.size.height);
   }
 
   refreshTooltip(): void {
@@ -159,6 +163,7 @@ export class MapView {
       conditions: state?.conditions ?? new Uint8Array(zeros.length).fill(OverlapCondition.Unknown),
       residuals: state?.residuals ?? zeros,
       messageRates: state?.messageRates ?? zeros,
+      links: graph.overview && { endpoints: graph.overview.endpoints, conditions: state?.linkConditions ?? new Uint8Array(graph.overview.overlapCounts.length) },
       readings: this.readings,
       view: this.view,
       pixelRatio: devicePixelRatio,

@@ -39,6 +39,8 @@ export enum ReadingLevel {
 export interface ReadingMarks {
   /** A ReadingLevel for each overlap. */
   levels: Uint8Array;
+  /** The highest ReadingLevel of each link of Graph.overview. */
+  linkLevels: Uint8Array;
   /** The biased tiles, the worst first, and then the undecided ones, which have no label. */
   tiles: { index: number; label: string | undefined }[];
 }
@@ -51,6 +53,30 @@ export interface Geometry {
   endpoints: Uint32Array;
   /** For each overlap, the number of earlier overlaps between the same two tiles. */
   parallelIndexes: Uint16Array;
+}
+
+/** A link stands for the overlaps that have the same coordinator and the same follower. */
+export interface Links {
+  /** The two tile indexes of each link, coordinator first. */
+  endpoints: Uint32Array;
+  overlapCounts: Uint32Array;
+}
+
+/** What the page knows of all overlaps of a large cluster. overview.ts explains it. */
+export interface Overview extends Links {
+  /** The link of each overlap of the graph. */
+  overlapLinks: Uint32Array;
+  /** The names that were looked up last. The graph has everything with such a name. */
+  resolvedNames: string[];
+}
+
+/** What one survey of all overlaps of a large cluster reported. */
+export interface Totals {
+  topologyDigest: bigint;
+  /** The number of agreed overlaps of each link. */
+  agreedCounts: Uint32Array;
+  /** The links of the worst overlaps. */
+  worstLinks: number[];
 }
 
 /** What changes only with the topology, when its file arrives, or when a node reports an overlap for the first time. */
@@ -71,6 +97,8 @@ export interface Graph extends Geometry {
   hasAllNames: boolean;
   /** The names of the tiles to which a limited token applies. The graph then has only their overlaps. */
   permittedTiles?: Set<string>;
+  /** Set in a large cluster. The graph then has only the overlaps that were surveyed or looked up, and never all names. */
+  overview?: Overview;
 }
 
 export interface NodeReport {
@@ -124,6 +152,8 @@ export interface Survey {
   /** Messages per second since the previous survey; NaN if unknown. */
   messageRates: Float32Array;
   metrics: Metrics;
+  /** In a large cluster, 1 for each selected tile. Only the overlaps between two of them were read. */
+  surveyedTiles?: Uint8Array;
 }
 
 /** What the page displays: the last survey, corrected by evidence.ts with all later responses. */
@@ -133,13 +163,37 @@ export interface ClusterState extends Survey {
   /** Parallel to Graph.tiles. */
   tiles: TileReport[];
   overlapCount: number;
+  /** NaN while a large cluster has no current totals. */
   agreedCount: number;
+  /** An OverlapCondition for each link of Graph.overview, or replacedLink. */
+  linkConditions?: Uint8Array;
 }
+
+/** The condition of a link in place of which the map draws its overlaps. */
+export const replacedLink = 255;
 
 export interface SurveyRequest {
   token: string;
   timeoutMs: number;
   roundTimeoutMs: number;
+  /** Set if the cluster is large. */
+  focus?: Focus;
+}
+
+/** What the page shows of a large cluster. */
+export interface Focus {
+  tileNames: string[];
+  /** The names in the URL and in the search field. */
+  soughtNames: string[];
+}
+
+export interface TotalsRequest extends Omit<SurveyRequest, "focus"> {
+  isTotals: true;
+}
+
+export interface TotalsResult {
+  /** Undefined after a failure. */
+  totals: Totals | undefined;
 }
 
 export interface SurveyResult {

@@ -4,6 +4,7 @@ import { createElement, type Child } from "./dom";
 import { formatAmount, formatCount, formatNumber, formatReason } from "./format";
 import { renderList } from "./list";
 import { NodeCondition, OverlapCondition, TileCondition, type ClusterState, type Graph, type Probe } from "./model";
+import { describeMissingName } from "./overview";
 import type { OwnerChange } from "./owner_log";
 import { formatFragment, getName, getTitle, type Selection } from "./selection";
 import { escapeText, renderText } from "./text";
@@ -37,9 +38,11 @@ export function renderSummary(state: ClusterState | undefined, age: string): Chi
   if (state === undefined) return [renderFigure("unknown", "–", "state unknown")];
   const { agreedCount, overlapCount, nodes, tiles, probe } = state;
   const readyCount = nodes.filter((node) => node.condition === NodeCondition.Ready).length;
+  const overlapFigures = Number.isNaN(agreedCount)
+    ? [renderFigure("unknown", "–", `of ${formatCount(overlapCount)} overlaps; surveying`)]
+    : [renderCount("agreed", agreedCount, `of ${formatCount(overlapCount)} overlaps agreed ${age}`), renderCount("unsettled", overlapCount - agreedCount, "unsettled")];
   return [
-    renderCount("agreed", agreedCount, `of ${formatCount(overlapCount)} overlaps agreed ${age}`),
-    renderCount("unsettled", overlapCount - agreedCount, "unsettled"),
+    ...overlapFigures,
     renderFigure(readyCount < nodes.length ? "failure" : "", `${formatCount(readyCount)}/${formatCount(nodes.length)}`, "nodes ready"),
     ...renderSites(probe.sites),
     renderFigure(probe.redundancy === "Full" ? "" : "unsettled", probe.redundancy, "redundancy"),
@@ -51,12 +54,13 @@ export function renderSummary(state: ClusterState | undefined, age: string): Chi
   ];
 }
 
-/** Renders what one state says about the parts of one graph. No agreement of state is older than age. */
+/** Renders what one state says about the parts of one graph. No agreement of state is older than age, and none of a link older than totalsAge. */
 export class Panels {
   constructor(
     private readonly graph: Graph,
     private readonly state: ClusterState | undefined,
     private readonly age: string,
+    private readonly totalsAge: string,
   ) {}
 
   describeSelection(selection: Selection): string {
@@ -90,7 +94,12 @@ export class Panels {
   renderWorstOverlaps(): Child[] {
     const { graph, state } = this;
     if (state === undefined) return renderNote("Unknown.");
-    const overlaps = [...state.conditions.keys()].filter((overlap) => state.conditions[overlap] !== OverlapCondition.Agreed || state.residuals[overlap] > 0);
+    const overlaps = [...state.conditions.keys()].filter((overlap) => state.conditions[overlap] === OverlapCondition.Unsettled || state.residuals[overlap] > 0);
+    if (graph.overview !== undefined) {
+      const unsettledCount = state.overlapCount - state.agreedCount;
+      const emptyText = unsettledCount === 0 ? `Every overlap was agreed ${this.totalsAge}.` : unsettledCount > 0 ? "Zoom in on an unsettled line to list its overlaps." : "Unknown.";
+      return this.renderOverlaps("worst overlaps", overlaps, emptyText);
+    }
     const missingCount = state.overlapCount - graph.overlapNames.length;
     return this.renderOverlaps("worst overlaps", overlaps, missingCount > 0 ? `No node has reported ${formatAmount(missingCount, "overlap")}.` : `Every overlap was agreed ${this.age}.`);
   }
@@ -142,7 +151,7 @@ export class Panels {
   private getBadge({ kind, index }: Selection): Badge {
     const { state } = this;
     if (kind === "strip") return ["", ""];
-    if (state === undefined) return unknownBadge;
+    if (state === undefined || (kind === "overlap" && state.conditions[index] === OverlapCondition.Unknown)) return unknownBadge;
     if (kind === "overlap") return state.conditions[index] === OverlapCondition.Agreed ? [`agreed ${this.age}`, "agreed"] : ["unsettled", "unsettled"];
     return kind === "tile" ? tileBadges[state.tiles[index].condition] : nodeBadges[state.nodes[index].condition];
   }
@@ -153,7 +162,7 @@ export class Panels {
     if (kind === "strip") {
       const { overlaps, privateTile } = graph.strips[index];
       if (privateTile !== undefined) return `private to ${escapeText(getTitle(graph, { kind: "tile", index: privateTile }))}`;
-      return `${graph.hasAllNames ? "" : "at least "}${formatAmount(overlaps.length, "overlap")}`;
+      return `${describeMissingName(graph, graph.strips[index].name) === undefined ? "" : "at least "}${formatAmount(overlaps.length, "overlap")}`;
     }
     if (kind === "node") {
       const { machine, site } = graph.nodes[index];
@@ -168,7 +177,7 @@ export class Panels {
         detail,
       );
     }
-    if (state === undefined) return "no current survey";
+    if (state === undefined || state.conditions[index] === OverlapCondition.Unknown) return "no current survey";
     return joinParts(
       state.conditions[index] !== OverlapCondition.Agreed && formatReason(state.reasons[index]),
       `residual ${Number.isNaN(state.residuals[index]) ? "unknown" : formatNumber(state.residuals[index])}`,

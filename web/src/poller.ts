@@ -2,8 +2,9 @@
 
 import { createNodeService, describeFailure, type Failure } from "./api";
 import { readClockMs, type Timing } from "./clock";
-import { computeMaxSurveyAgeMs, computeSurveyIntervalMs, maxProbeAgeMs } from "./evidence";
-import type { Probe, SurveyRequest, SurveyResult } from "./model";
+import { computeMaxSurveyAgeMs, computeMaxTotalsAgeMs, computeSurveyIntervalMs, computeTotalsIntervalMs, maxProbeAgeMs } from "./evidence";
+import type { Focus, Probe, SurveyRequest, SurveyResult, Totals, TotalsRequest, TotalsResult } from "./model";
+import { maxWholeOverlapCount } from "./overview";
 import { createProbe } from "./probe";
 import { getToken } from "./token";
 
@@ -14,10 +15,17 @@ const maxSurveySpeedup = 4;
 const roundTimeoutMsPerOverlap = 0.3;
 const minRoundTimeoutMs = 200;
 const maxRoundTimeoutMs = 2000;
+/** With the interval, this keeps the overlaps in view of a large cluster within 2 s. */
+const maxFocusRoundTimeoutMs = 600;
+
+const computeRoundTimeoutMs = ({ overlapCount, nodeCount }: Probe, maxTimeoutMs: number) =>
+  Math.ceil(Math.min(maxTimeoutMs, minRoundTimeoutMs + (roundTimeoutMsPerOverlap * overlapCount) / nodeCount));
 
 export interface PollListener {
   onProbe(probe: Probe, timing: Timing): void;
   onSurvey(result: SurveyResult, timing: Timing): void;
+  onTotals(totals: Totals, timing: Timing): void;
+  getFocus(): Focus;
   /** token is the one that the failed request had. */
   onFailure(failure: Failure, token: string): void;
 }
@@ -32,11 +40,20 @@ export class Poller {
   private needsToken = false;
   private surveyTimer = 0;
   private surveyToken = "";
+  /** The last graph has an overview. */
+  private isLarge = false;
+  private totalsRequestMs = -Infinity;
+  private isTotalsInFlight = false;
+  private areTotalsOutdated = false;
 
   constructor(private readonly listener: PollListener) {
-    this.worker.onmessage = ({ data: result }: MessageEvent<SurveyResult | Failure>) => {
+    this.worker.onmessage = ({ data: result }: MessageEvent<SurveyResult | TotalsResult | Failure>) => {
+      if ("totals" in result) return this.handleTotals(result);
       this.isSurveyInFlight = false;
       if ("survey" in result) {
+        if (result.graph !== undefined) this.isLarge = result.graph.overview !== undefined;
+        if (result.isNewCluster && !this.isTotalsInFlight) this.totalsRequestMs = -Infinity;
+        this.areTotalsOutdated ||= result.isNewCluster && this.isTotalsInFlight;
         listener.onSurvey(result, { requestMs: this.surveyRequestMs, responseMs: readClockMs() });
       } else {
         this.hasChanged = true;
@@ -65,8 +82,8 @@ export class Poller {
       this.handleFailure(describeFailure(cause), token);
       return;
     }
-    this.hasChanged ||= this.probe !== undefined && probe.signature !== this.probe.signature;
-    [this.probe, this.intervalMs] = [probe, computeSurveyIntervalMs(probe)];
+    if (this.probe !== undefined && probe.signature !== this.probe.signature) this.hasChanged = this.areTotalsOutdated = true;
+    this.probe = probe;
     this.listener.onProbe(probe, { requestMs, responseMs: readClockMs() });
     this.scheduleSurvey();
   }
@@ -77,16 +94,34 @@ export class Poller {
     this.listener.onFailure(failure, token);
   }
 
+  private handleTotals({ totals }: TotalsResult): void {
+    this.isTotalsInFlight = false;
+    if (totals === undefined) this.areTotalsOutdated = true;
+    else this.listener.onTotals(totals, { requestMs: this.totalsRequestMs, responseMs: readClockMs() });
+  }
+
+  private requestTotalsIfDue(probe: Probe): void {
+    const intervalMs = computeTotalsIntervalMs(probe) / (this.areTotalsOutdated ? maxSurveySpeedup : 1);
+    if (!this.isLarge || this.isTotalsInFlight || readClockMs() < this.totalsRequestMs + intervalMs) return;
+    [this.totalsRequestMs, this.isTotalsInFlight, this.areTotalsOutdated] = [readClockMs(), true, false];
+    const [roundTimeoutMs, timeoutMs] = [computeRoundTimeoutMs(probe, maxRoundTimeoutMs), Math.ceil(computeMaxTotalsAgeMs(probe))];
+    this.worker.postMessage({ isTotals: true, token: getToken(), roundTimeoutMs, timeoutMs } satisfies TotalsRequest);
+  }
+
   private scheduleSurvey(): void {
-    const { probe } = this;
+    const { probe, isLarge } = this;
     clearTimeout(this.surveyTimer);
+    if (probe !== undefined) this.intervalMs = computeSurveyIntervalMs(probe, isLarge);
     if (probe === undefined || this.isSurveyInFlight || document.hidden || this.needsToken) return;
+    this.requestTotalsIfDue(probe);
     const intervalMs = this.hasChanged ? Math.max(probeIntervalMs, this.intervalMs / maxSurveySpeedup) : this.intervalMs;
     this.surveyTimer = window.setTimeout(
       () => {
         [this.surveyRequestMs, this.isSurveyInFlight, this.hasChanged, this.surveyToken] = [readClockMs(), true, false, getToken()];
-        const roundTimeoutMs = Math.ceil(Math.min(maxRoundTimeoutMs, minRoundTimeoutMs + (roundTimeoutMsPerOverlap * probe.overlapCount) / probe.nodeCount));
-        this.worker.postMessage({ token: this.surveyToken, roundTimeoutMs, timeoutMs: Math.ceil(computeMaxSurveyAgeMs(probe)) } satisfies SurveyRequest);
+        const roundTimeoutMs = computeRoundTimeoutMs(probe, isLarge ? maxFocusRoundTimeoutMs : maxRoundTimeoutMs);
+        const timeoutMs = Math.ceil(computeMaxSurveyAgeMs(probe, isLarge));
+        const focus = probe.overlapCount > maxWholeOverlapCount ? this.listener.getFocus() : undefined;
+        this.worker.postMessage({ token: this.surveyToken, roundTimeoutMs, timeoutMs, focus } satisfies SurveyRequest);
       },
       Math.max(0, this.surveyRequestMs + intervalMs - readClockMs()),
     );

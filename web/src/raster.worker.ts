@@ -1,7 +1,7 @@
 // Draws the overlaps and tiles into a bitmap. At 40,000 overlaps that takes many frames, so it runs
 // here while the page moves and scales the previous bitmap.
 
-import { isCurveNear, locateOverlap, locateTile, traceCurve, type Curve, type View } from "./geometry";
+import { computeBounds, isCurveNear, isLinkInBounds, locateOverlap, locateTile, traceCurve, type Curve, type View } from "./geometry";
 import { OverlapCondition, ReadingLevel, TileCondition, type Geometry, type ReadingMarks, type Survey } from "./model";
 import { colours, getOverlapColour } from "./palette";
 
@@ -11,6 +11,8 @@ export interface RasterRequest extends Pick<Survey, "conditions" | "residuals" |
   tileNames: string[];
   /** A TileCondition for each tile; undefined if unknown. */
   tileConditions: Uint8Array | undefined;
+  /** Set in a large cluster, whose unknown overlaps are not drawn. */
+  links: { endpoints: Uint32Array; conditions: Uint8Array } | undefined;
   /** Unless undefined, the overlaps show their readings in place of their agreement. */
   readings: ReadingMarks | undefined;
   view: View;
@@ -28,9 +30,40 @@ const maxRateLevel = 4;
 
 type Context = OffscreenCanvasRenderingContext2D;
 
+/** A stroke costs less than its lines one by one, but grows faster than their number. */
+const linksPerStroke = 64;
+
+/** Draws the links for which values holds value, in the context's style. */
+function drawLinks(context: Context, { geometry, links, view, width, height }: RasterRequest, values: Uint8Array, value: number): void {
+  const bounds = computeBounds(view, width, height);
+  let lineCount = 0;
+  context.beginPath();
+  for (let link = 0; link < values.length; link++) {
+    if (values[link] !== value || !isLinkInBounds(geometry.positions, links!.endpoints, link, bounds)) continue;
+    const start = locateTile(geometry, view, links!.endpoints[2 * link]);
+    const end = locateTile(geometry, view, links!.endpoints[2 * link + 1]);
+    context.moveTo(start.x, start.y);
+    context.lineTo(end.x, end.y);
+    lineCount++;
+    if (lineCount % linksPerStroke !== 0) continue;
+    context.stroke();
+    context.beginPath();
+  }
+  context.stroke();
+}
+
+function drawLinkConditions(context: Context, request: RasterRequest, conditions: Uint8Array): void {
+  for (const condition of [OverlapCondition.Agreed, OverlapCondition.Unknown, OverlapCondition.Unsettled]) {
+    const globalAlpha = condition === OverlapCondition.Unsettled ? 0.95 : 0.45;
+    Object.assign(context, { strokeStyle: getOverlapColour(condition, NaN), globalAlpha, lineWidth: 1 / request.pixelRatio });
+    drawLinks(context, request, conditions, condition);
+  }
+}
+
 function drawOverlaps(context: Context, request: RasterRequest): void {
   const layers: { overlap: number; curve: Curve }[][] = [[], [], []];
   for (let overlap = 0; overlap < request.conditions.length; overlap++) {
+    if (request.links !== undefined && request.conditions[overlap] === OverlapCondition.Unknown) continue;
     const curve = locateOverlap(request.geometry, request.view, overlap);
     if (isCurveNear(curve, 0, 0, request.width, request.height)) layers[request.conditions[overlap]].push({ overlap, curve });
   }
@@ -58,9 +91,10 @@ function drawOverlaps(context: Context, request: RasterRequest): void {
 /** The colour, opacity and width of each ReadingLevel. None is green, which means agreed. */
 const readingStyles = [[colours.label, 0.2, 1], [colours.accent, 0.55, 1.2], [colours.warning, 0.95, 2.2], [colours.failure, 0.95, 3.2]] as const;
 
-function drawReadingLevels(context: Context, request: RasterRequest, { levels }: ReadingMarks): void {
+function drawReadingLevels(context: Context, request: RasterRequest, { levels, linkLevels }: ReadingMarks): void {
   for (const [level, [strokeStyle, globalAlpha, lineWidth]] of readingStyles.entries()) {
     Object.assign(context, { strokeStyle, globalAlpha, lineWidth });
+    drawLinks(context, request, linkLevels, level);
     for (let overlap = 0; overlap < levels.length; overlap++) {
       // Parallel overlaps without a finding would cover those with one.
       if (levels[overlap] !== level || (level === ReadingLevel.Unlisted && request.geometry.parallelIndexes[overlap] > 0)) continue;
@@ -154,6 +188,7 @@ onmessage = ({ data: request }: MessageEvent<RasterRequest>) => {
   // out of the GPU process, where it would delay the page's frames.
   const context = canvas.getContext("2d", { willReadFrequently: true })!;
   context.scale(request.pixelRatio, request.pixelRatio);
+  if (request.readings === undefined && request.links !== undefined) drawLinkConditions(context, request, request.links.conditions);
   if (request.readings === undefined) drawOverlaps(context, request);
   else drawReadingLevels(context, request, request.readings);
   drawTiles(context, request);

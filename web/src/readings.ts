@@ -6,7 +6,8 @@ import { createElement, findElement, updateChildren, type Child } from "./dom";
 import { formatAge, formatAmount, formatCount } from "./format";
 import { renderList } from "./list";
 import { ReadingLevel, type Graph, type ReadingMarks } from "./model";
-import { formatFragment, getTitle, type Selection } from "./selection";
+import { LinkIndex } from "./overview";
+import { getTitle, joinFragment, type Selection } from "./selection";
 import { escapeText, renderText } from "./text";
 import { getToken } from "./token";
 
@@ -53,6 +54,7 @@ export class ReadingsLayer {
   private requestMs = 0;
   private failureMessage = "";
   private indexedGraph?: Graph;
+  private linkIndex?: LinkIndex;
   private indexes = { tile: new Map<string, number>(), overlap: new Map<string, number>() };
 
   constructor(private readonly onChange: () => void) {
@@ -93,6 +95,7 @@ export class ReadingsLayer {
   private findIndex(graph: Graph, kind: "tile" | "overlap", name: string): number | undefined {
     if (graph !== this.indexedGraph) {
       this.indexedGraph = graph;
+      this.linkIndex = graph.overview && new LinkIndex(graph.overview);
       this.indexes.tile = new Map(graph.tiles.map((tile, index) => [tile.name, index]));
       this.indexes.overlap = new Map(graph.overlapNames.map((overlap, index) => [overlap, index]));
     }
@@ -103,11 +106,13 @@ export class ReadingsLayer {
   createMarks(graph: Graph): ReadingMarks | undefined {
     if (this.polling === undefined) return undefined;
     const { field } = this;
-    const marks: ReadingMarks = { levels: new Uint8Array(graph.overlapNames.length), tiles: [] };
+    const marks: ReadingMarks = { levels: new Uint8Array(graph.overlapNames.length), linkLevels: new Uint8Array(graph.overview?.overlapCounts.length ?? 0), tiles: [] };
     if (field === undefined) return marks;
-    for (const { overlap, rms } of field.overlaps) {
+    for (const { overlap, tiles, rms } of field.overlaps) {
       const index = this.findIndex(graph, "overlap", overlap);
+      const link = this.linkIndex?.findLink(this.findIndex(graph, "tile", tiles[0]), this.findIndex(graph, "tile", tiles[1]));
       if (index !== undefined) marks.levels[index] = Math.max(marks.levels[index], selectLevel(rms, field));
+      else if (link !== undefined) marks.linkLevels[link] = Math.max(marks.linkLevels[link], selectLevel(rms, field));
     }
     for (const { tile, verdict, bias } of field.tiles) {
       const index = this.findIndex(graph, "tile", tile);
@@ -145,7 +150,7 @@ export class ReadingsLayer {
       const index = this.findIndex(graph, kind, name);
       const title = createElement("span", "name", renderText(index === undefined ? name : getTitle(graph, { kind, index })));
       const entry = createElement("a", "entry", title, createElement("span", `badge ${className}`, badge), createElement("small", "", details));
-      if (index !== undefined) entry.href = entry.dataset.key = formatFragment(graph, { kind, index });
+      if (index !== undefined || graph.overview !== undefined) entry.href = entry.dataset.key = joinFragment(kind, name);
       return entry;
     };
     const renderTile = (tile: TileBias) => {

@@ -1,11 +1,11 @@
 // The search field and its list of matches.
 
 import { createElement, findElement, updateChildren, type Child } from "./dom";
-import { missingNamesText } from "./format";
 import { renderList, resetPage } from "./list";
 import type { Graph } from "./model";
+import { describeMissingName } from "./overview";
 import { SearchIndex } from "./search";
-import type { Selection } from "./selection";
+import { getName, type Selection } from "./selection";
 
 export class SearchBox {
   private readonly form = findElement("search-form");
@@ -36,6 +36,11 @@ export class SearchBox {
     document.addEventListener("focusin", (event) => this.form.contains(event.target as Node) || this.closeMatches());
   }
 
+  /** The text whose matches are shown or awaited, or "". */
+  get query(): string {
+    return this.list.hidden ? "" : this.input.value.trim();
+  }
+
   /** Completes a search that was submitted before the graph had arrived. */
   resumeSubmit(): void {
     if (this.isSubmitPending) this.openMatches();
@@ -48,7 +53,9 @@ export class SearchBox {
   renderMatches(): void {
     if (this.list.hidden) return;
     if (this.index?.graph !== this.getGraph()) this.updateMatches();
-    const emptyText = this.index?.graph.hasAllNames ? "Nothing has this name or label." : missingNamesText;
+    const graph = this.index?.graph;
+    const denial = `Nothing has this name or label.${graph?.overview ? " In a cluster of this size, enter the whole name of an overlap or a strip." : ""}`;
+    const emptyText = (graph && describeMissingName(graph, this.query)) ?? denial;
     const children = this.index === undefined ? [createElement("p", "note", "Loading the names…")] : renderList("matches", this.matches, emptyText, this.renderMatch);
     updateChildren(this.list, children);
   }
@@ -65,6 +72,9 @@ export class SearchBox {
     resetPage("matches");
     this.renderMatches();
     if (!this.isSubmitPending || this.index === undefined) return;
+    const [{ graph }, best] = [this.index, this.matches.at(0)];
+    // The lookup may still find something with exactly this name.
+    if (graph.overview && describeMissingName(graph, this.query) !== undefined && (best && getName(graph, best)) !== this.query) return;
     this.isSubmitPending = false;
     if (this.matches.length > 0) this.onSelect(this.matches[0]);
   }

@@ -24,15 +24,24 @@ export function getTitle(graph: Graph, selection: Selection): string {
   return (selection.kind === "tile" && graph.tiles[selection.index].labels.name) || getName(graph, selection);
 }
 
+export function joinFragment(kind: SelectionKind, name: string): string {
+  return `#${new URLSearchParams({ [kind]: name })}`;
+}
+
 export function formatFragment(graph: Graph, selection: Selection): string {
-  return `#${new URLSearchParams({ [selection.kind]: getName(graph, selection) })}`;
+  return joinFragment(selection.kind, getName(graph, selection));
+}
+
+export function splitFragment(fragment: string): { kind: SelectionKind; name: string } | undefined {
+  const parameters = new URLSearchParams(fragment.slice(1));
+  const kind = selectionKinds.find((candidate) => parameters.has(candidate));
+  return kind && { kind, name: parameters.get(kind)! };
 }
 
 export function parseFragment(graph: Graph, fragment: string): Selection | undefined {
-  const parameters = new URLSearchParams(fragment.slice(1));
-  const kind = selectionKinds.find((candidate) => parameters.has(candidate));
-  const index = kind === undefined ? -1 : listNames(graph, kind).indexOf(parameters.get(kind)!);
-  return index < 0 ? undefined : { kind: kind!, index };
+  const target = splitFragment(fragment);
+  const index = target === undefined ? -1 : listNames(graph, target.kind).indexOf(target.name);
+  return index < 0 ? undefined : { kind: target!.kind, index };
 }
 
 export function listOverlapTiles({ endpoints }: Graph, overlap: number): number[] {

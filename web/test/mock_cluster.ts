@@ -9,7 +9,7 @@ import type { TestContext } from "node:test";
 import * as api from "../src/api";
 import { createPage, waitUntil } from "./page";
 
-type CallKind = "probe" | "survey" | "read" | "file";
+type CallKind = "probe" | "survey" | "read" | "file" | "totals";
 const contentTypes: Record<string, string> = { html: "text/html", js: "text/javascript", css: "text/css", svg: "image/svg+xml" };
 
 /** Tile i is PREFIXi on node n(i mod nodeCount). Overlap oi joins tile i mod tileCount to a later one, and carries strip si. */
@@ -44,6 +44,12 @@ export class MockCluster {
   /** The responses to calls of these kinds are queued in heldResponses. */
   heldKinds: CallKind[] = [];
   heldResponses: (() => void)[] = [];
+  /** The stored topology has no index, as during an upgrade. */
+  lacksIndex = false;
+  /** The tiles of the token's limit. */
+  permittedTiles?: string[];
+  /** The number of GetTopologyFile calls, and the most overlaps that a cluster status has listed. */
+  costs = { fileCount: 0, maxListedOverlapCount: 0 };
 
   constructor(
     public tileCount = 2,
@@ -73,18 +79,52 @@ export class MockCluster {
       if (atVersion !== 0n) return void response.writeHead(404).end();
       return respond(api.ReadOverlapResponseSchema, { cells: this.cells, ...this.describeOverlap(overlap), ...this.sides[tile] }, "read");
     }
-    if (name === "GetTopologyFile") return respond(api.GetTopologyFileResponseSchema, { generation: this.generation, file: Buffer.from(this.formatTopologyFile()) }, "file");
-    const { nodesOnly, includeStrips } = fromBinary(api.GetClusterStatusRequestSchema, body);
     const { topologyDigest, revision, overlapCount, nodeCount, unreachableNodes, ownerlessTiles, movedTiles, failoverCount } = this;
-    const overlaps = Array.from({ length: nodesOnly ? 0 : overlapCount }, (_, index) => {
-      return { overlap: `o${index}`, tiles: this.listOverlapTiles(index), strips: includeStrips ? [`s${index}`] : [], ...this.describeOverlap(`o${index}`) };
-    }).filter(({ overlap }) => !this.unreportedOverlaps.has(overlap));
+    if (name === "GetTopologyFile") {
+      this.costs.fileCount++;
+      return respond(api.GetTopologyFileResponseSchema, { generation: this.generation, file: Buffer.from(this.formatTopologyFile()) }, "file");
+    }
+    if (name === "GetTileLinks" && this.lacksIndex) return void response.writeHead(400, { "Content-Type": "application/json" }).end('{"code":"failed_precondition"}');
+    if (name === "GetTileLinks") return respond(api.GetTileLinksResponseSchema, { topologyDigest, links: this.listLinks(() => true) });
+    if (name === "FindOverlaps") return respond(api.FindOverlapsResponseSchema, { topologyDigest, ...this.findOverlaps(fromBinary(api.FindOverlapsRequestSchema, body).name) });
+    const { nodesOnly, includeOverlaps, includeStrips, includeLinks, selectedTiles } = fromBinary(api.GetClusterStatusRequestSchema, body);
+    const selected = new Set(selectedTiles);
+    const overlaps = [...Array(nodesOnly || !includeOverlaps ? 0 : overlapCount).keys()]
+      .filter((index) => !this.unreportedOverlaps.has(`o${index}`) && (selected.size === 0 || this.listOverlapTiles(index).every((tile) => selected.has(tile))))
+      .map((index) => ({ overlap: `o${index}`, tiles: this.listOverlapTiles(index), strips: includeStrips ? [`s${index}`] : [], ...this.describeOverlap(`o${index}`) }));
+    this.costs.maxListedOverlapCount = Math.max(this.costs.maxListedOverlapCount, overlaps.length);
     const status = { ...this.status, topologyDigest, revision, overlapCount, nodeCount, unreachableNodes, ownerlessTiles, movedTiles, failoverCount, overlaps };
-    respond(api.GetClusterStatusResponseSchema, status, nodesOnly ? "probe" : "survey");
+    const tokenScope = this.permittedTiles && { tiles: includeOverlaps ? this.permittedTiles : [] };
+    const totals = includeLinks ? this.describeTotals() : {};
+    respond(api.GetClusterStatusResponseSchema, { ...status, ...totals, tokenScope }, includeLinks ? "totals" : includeOverlaps ? "survey" : "probe");
+  }
+
+  private describeTotals() {
+    const worstOverlaps = [...this.cutOverlaps].slice(0, 20).map((overlap) => ({ overlap, tiles: this.listOverlapTiles(Number(overlap.slice(1))) }));
+    return { worstOverlaps, agreedLinks: this.listLinks((overlap) => !this.cutOverlaps.has(overlap) && !this.unreportedOverlaps.has(overlap)) };
+  }
+
+  /** Each overlap is a link of its own. */
+  private listLinks(isCounted: (overlap: string) => boolean) {
+    const overlaps = [...Array(this.overlapCount).keys()].filter((index) => isCounted(`o${index}`));
+    const [coordinators, followers] = [0, 1].map((side) => overlaps.map((index) => this.listOverlapTileIndexes(index)[side]));
+    return { coordinators, followers, overlapCounts: overlaps.map(() => 1) };
+  }
+
+  private findOverlaps(name: string) {
+    const overlaps = [...Array(this.overlapCount).keys()].filter((index) => [`o${index}`, `s${index}`, ...this.listOverlapTiles(index)].includes(name));
+    return {
+      overlaps: overlaps.map((index) => ({ name: `o${index}`, tiles: this.listOverlapTiles(index), strips: [`s${index}`] })),
+      privateStripTile: this.privateStrips.includes(name) ? `${this.prefix}0` : "",
+    };
+  }
+
+  private listOverlapTileIndexes(index: number): number[] {
+    return [index, index + 1 + Math.floor(index / this.tileCount)].map((tile) => tile % this.tileCount);
   }
 
   private listOverlapTiles(index: number): string[] {
-    return [index, index + 1 + Math.floor(index / this.tileCount)].map((tile) => `${this.prefix}${tile % this.tileCount}`);
+    return this.listOverlapTileIndexes(index).map((tile) => `${this.prefix}${tile}`);
   }
 
   private formatTopologyFile(): string {

@@ -3201,6 +3201,263 @@ func (x *GetTopologyFileResponse) GetRevision() uint64 {
 	return 0
 }
 
+// A link is the set of overlaps that have the same coordinator and the same follower. The three lists are parallel.
+type TileLinks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexes into GetTopologyResponse.tiles of the same topology_digest.
+	Coordinators  []uint32 `protobuf:"varint,1,rep,packed,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Followers     []uint32 `protobuf:"varint,2,rep,packed,name=followers,proto3" json:"followers,omitempty"`
+	OverlapCounts []uint32 `protobuf:"varint,3,rep,packed,name=overlap_counts,json=overlapCounts,proto3" json:"overlap_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TileLinks) Reset() {
+	*x = TileLinks{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TileLinks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TileLinks) ProtoMessage() {}
+
+func (x *TileLinks) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TileLinks.ProtoReflect.Descriptor instead.
+func (*TileLinks) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *TileLinks) GetCoordinators() []uint32 {
+	if x != nil {
+		return x.Coordinators
+	}
+	return nil
+}
+
+func (x *TileLinks) GetFollowers() []uint32 {
+	if x != nil {
+		return x.Followers
+	}
+	return nil
+}
+
+func (x *TileLinks) GetOverlapCounts() []uint32 {
+	if x != nil {
+		return x.OverlapCounts
+	}
+	return nil
+}
+
+type GetTileLinksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTileLinksRequest) Reset() {
+	*x = GetTileLinksRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTileLinksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTileLinksRequest) ProtoMessage() {}
+
+func (x *GetTileLinksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTileLinksRequest.ProtoReflect.Descriptor instead.
+func (*GetTileLinksRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
+}
+
+type GetTileLinksResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Links          *TileLinks             `protobuf:"bytes,1,opt,name=links,proto3" json:"links,omitempty"`
+	TopologyDigest uint64                 `protobuf:"fixed64,2,opt,name=topology_digest,json=topologyDigest,proto3" json:"topology_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GetTileLinksResponse) Reset() {
+	*x = GetTileLinksResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTileLinksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTileLinksResponse) ProtoMessage() {}
+
+func (x *GetTileLinksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTileLinksResponse.ProtoReflect.Descriptor instead.
+func (*GetTileLinksResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *GetTileLinksResponse) GetLinks() *TileLinks {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *GetTileLinksResponse) GetTopologyDigest() uint64 {
+	if x != nil {
+		return x.TopologyDigest
+	}
+	return 0
+}
+
+type FindOverlapsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The exact name of an overlap, a tile or a strip.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindOverlapsRequest) Reset() {
+	*x = FindOverlapsRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindOverlapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindOverlapsRequest) ProtoMessage() {}
+
+func (x *FindOverlapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindOverlapsRequest.ProtoReflect.Descriptor instead.
+func (*FindOverlapsRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *FindOverlapsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type FindOverlapsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The overlap with the name, and those of the tile and of the strip with it, without restrictions.
+	Overlaps []*OverlapRoute `protobuf:"bytes,1,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	// The tile that has a private strip with the name, or empty.
+	PrivateStripTile string `protobuf:"bytes,2,opt,name=private_strip_tile,json=privateStripTile,proto3" json:"private_strip_tile,omitempty"`
+	TopologyDigest   uint64 `protobuf:"fixed64,3,opt,name=topology_digest,json=topologyDigest,proto3" json:"topology_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FindOverlapsResponse) Reset() {
+	*x = FindOverlapsResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindOverlapsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindOverlapsResponse) ProtoMessage() {}
+
+func (x *FindOverlapsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindOverlapsResponse.ProtoReflect.Descriptor instead.
+func (*FindOverlapsResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *FindOverlapsResponse) GetOverlaps() []*OverlapRoute {
+	if x != nil {
+		return x.Overlaps
+	}
+	return nil
+}
+
+func (x *FindOverlapsResponse) GetPrivateStripTile() string {
+	if x != nil {
+		return x.PrivateStripTile
+	}
+	return ""
+}
+
+func (x *FindOverlapsResponse) GetTopologyDigest() uint64 {
+	if x != nil {
+		return x.TopologyDigest
+	}
+	return 0
+}
+
 // CommandProgress is sent when it changes, and at least once a second.
 type CommandProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3216,7 +3473,7 @@ type CommandProgress struct {
 
 func (x *CommandProgress) Reset() {
 	*x = CommandProgress{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3485,7 @@ func (x *CommandProgress) String() string {
 func (*CommandProgress) ProtoMessage() {}
 
 func (x *CommandProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3498,7 @@ func (x *CommandProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandProgress.ProtoReflect.Descriptor instead.
 func (*CommandProgress) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CommandProgress) GetComplete() bool {
@@ -3283,7 +3540,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3552,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3565,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ApplyTopologyRequest) GetFile() []byte {
@@ -3365,7 +3622,7 @@ type TopologyDifference struct {
 
 func (x *TopologyDifference) Reset() {
 	*x = TopologyDifference{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3634,7 @@ func (x *TopologyDifference) String() string {
 func (*TopologyDifference) ProtoMessage() {}
 
 func (x *TopologyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3647,7 @@ func (x *TopologyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyDifference.ProtoReflect.Descriptor instead.
 func (*TopologyDifference) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TopologyDifference) GetPreviousGeneration() uint64 {
@@ -3455,7 +3712,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3724,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3737,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{42}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ApplyTopologyResponse) GetProgress() *CommandProgress {
@@ -3514,7 +3771,7 @@ type MoveTileRequest struct {
 
 func (x *MoveTileRequest) Reset() {
 	*x = MoveTileRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3783,7 @@ func (x *MoveTileRequest) String() string {
 func (*MoveTileRequest) ProtoMessage() {}
 
 func (x *MoveTileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3796,7 @@ func (x *MoveTileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTileRequest.ProtoReflect.Descriptor instead.
 func (*MoveTileRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MoveTileRequest) GetTile() string {
@@ -3565,7 +3822,7 @@ type MoveTileResponse struct {
 
 func (x *MoveTileResponse) Reset() {
 	*x = MoveTileResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3834,7 @@ func (x *MoveTileResponse) String() string {
 func (*MoveTileResponse) ProtoMessage() {}
 
 func (x *MoveTileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3847,7 @@ func (x *MoveTileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTileResponse.ProtoReflect.Descriptor instead.
 func (*MoveTileResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MoveTileResponse) GetProgress() *CommandProgress {
@@ -3610,7 +3867,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3879,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3892,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DrainRequest) GetMachine() string {
@@ -3654,7 +3911,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +3923,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +3936,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DrainResponse) GetProgress() *CommandProgress {
@@ -3698,7 +3955,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3967,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3980,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UndrainRequest) GetMachine() string {
@@ -3742,7 +3999,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +4011,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +4024,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UndrainResponse) GetProgress() *CommandProgress {
@@ -3785,7 +4042,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +4054,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +4067,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -3824,7 +4081,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +4093,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +4106,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FinalizeUpgradeResponse) GetProgress() *CommandProgress {
@@ -3880,7 +4137,7 @@ type ControllerActivity struct {
 
 func (x *ControllerActivity) Reset() {
 	*x = ControllerActivity{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +4149,7 @@ func (x *ControllerActivity) String() string {
 func (*ControllerActivity) ProtoMessage() {}
 
 func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +4162,7 @@ func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerActivity.ProtoReflect.Descriptor instead.
 func (*ControllerActivity) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ControllerActivity) GetKind() string {
@@ -3954,7 +4211,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4223,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4236,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ControllerStatus) GetNode() string {
@@ -4073,7 +4330,7 @@ type FieldDefinition struct {
 
 func (x *FieldDefinition) Reset() {
 	*x = FieldDefinition{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4085,7 +4342,7 @@ func (x *FieldDefinition) String() string {
 func (*FieldDefinition) ProtoMessage() {}
 
 func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4098,7 +4355,7 @@ func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldDefinition.ProtoReflect.Descriptor instead.
 func (*FieldDefinition) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *FieldDefinition) GetName() string {
@@ -4177,7 +4434,7 @@ type OverlapRoute struct {
 
 func (x *OverlapRoute) Reset() {
 	*x = OverlapRoute{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4189,7 +4446,7 @@ func (x *OverlapRoute) String() string {
 func (*OverlapRoute) ProtoMessage() {}
 
 func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4202,7 +4459,7 @@ func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapRoute.ProtoReflect.Descriptor instead.
 func (*OverlapRoute) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *OverlapRoute) GetName() string {
@@ -4246,7 +4503,7 @@ type FieldRestriction struct {
 
 func (x *FieldRestriction) Reset() {
 	*x = FieldRestriction{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4258,7 +4515,7 @@ func (x *FieldRestriction) String() string {
 func (*FieldRestriction) ProtoMessage() {}
 
 func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4271,7 +4528,7 @@ func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldRestriction.ProtoReflect.Descriptor instead.
 func (*FieldRestriction) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FieldRestriction) GetStrip() string {
@@ -4307,7 +4564,7 @@ type RestrictionMap struct {
 
 func (x *RestrictionMap) Reset() {
 	*x = RestrictionMap{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4576,7 @@ func (x *RestrictionMap) String() string {
 func (*RestrictionMap) ProtoMessage() {}
 
 func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4589,7 @@ func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictionMap.ProtoReflect.Descriptor instead.
 func (*RestrictionMap) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{56}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RestrictionMap) GetScale() int32 {
@@ -4375,7 +4632,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4387,7 +4644,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4400,7 +4657,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{57}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetTopologyResponse) GetClusterId() string {
@@ -4495,7 +4752,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4507,7 +4764,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[58]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4520,7 +4777,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{58}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{63}
 }
 
 type BackupStatus struct {
@@ -4539,7 +4796,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4551,7 +4808,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[59]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4564,7 +4821,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{59}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BackupStatus) GetNode() string {
@@ -4631,7 +4888,7 @@ type TileStatus struct {
 
 func (x *TileStatus) Reset() {
 	*x = TileStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[60]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4900,7 @@ func (x *TileStatus) String() string {
 func (*TileStatus) ProtoMessage() {}
 
 func (x *TileStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[60]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +4913,7 @@ func (x *TileStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileStatus.ProtoReflect.Descriptor instead.
 func (*TileStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{60}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *TileStatus) GetTile() string {
@@ -4731,7 +4988,7 @@ type TrafficStatus struct {
 
 func (x *TrafficStatus) Reset() {
 	*x = TrafficStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[61]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +5000,7 @@ func (x *TrafficStatus) String() string {
 func (*TrafficStatus) ProtoMessage() {}
 
 func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[61]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +5013,7 @@ func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
 func (*TrafficStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{61}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *TrafficStatus) GetClass() string {
@@ -4806,7 +5063,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4818,7 +5075,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[62]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4831,7 +5088,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{62}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -4903,7 +5160,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[63]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +5172,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[63]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +5185,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{63}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetNodeStatusResponse) GetNode() string {
@@ -5163,13 +5420,19 @@ type GetClusterStatusRequest struct {
 	NodesOnly bool `protobuf:"varint,5,opt,name=nodes_only,json=nodesOnly,proto3" json:"nodes_only,omitempty"`
 	// Adds the names of its strips to each overlap.
 	IncludeStrips bool `protobuf:"varint,6,opt,name=include_strips,json=includeStrips,proto3" json:"include_strips,omitempty"`
+	// Unless empty, one wave reads only the overlaps that have both tiles in this list of at most 4,000.
+	// The response is never settled, and its energy and its counts of overlaps are those of nodes_only.
+	SelectedTiles []string `protobuf:"bytes,150,rep,name=selected_tiles,json=selectedTiles,proto3" json:"selected_tiles,omitempty"`
+	// Adds agreed_links. Without include_overlaps, the wave then carries no list that grows with the unsettled overlaps,
+	// so the energy may omit what only their followers know.
+	IncludeLinks  bool `protobuf:"varint,151,opt,name=include_links,json=includeLinks,proto3" json:"include_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[64]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5181,7 +5444,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[64]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5194,7 +5457,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{64}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetClusterStatusRequest) GetTimeoutMs() uint32 {
@@ -5239,6 +5502,20 @@ func (x *GetClusterStatusRequest) GetIncludeStrips() bool {
 	return false
 }
 
+func (x *GetClusterStatusRequest) GetSelectedTiles() []string {
+	if x != nil {
+		return x.SelectedTiles
+	}
+	return nil
+}
+
+func (x *GetClusterStatusRequest) GetIncludeLinks() bool {
+	if x != nil {
+		return x.IncludeLinks
+	}
+	return false
+}
+
 type SiteStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Name                 string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -5251,7 +5528,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[65]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5263,7 +5540,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[65]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5276,7 +5553,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{65}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -5363,14 +5640,16 @@ type GetClusterStatusResponse struct {
 	// Those of unreachable_nodes that run, but refused the caller's token.
 	RefusingNodes []string `protobuf:"bytes,80,rep,name=refusing_nodes,json=refusingNodes,proto3" json:"refusing_nodes,omitempty"`
 	// Set if the caller's token is limited to some tiles. overlaps and worst_overlaps then list only the overlaps of those.
-	TokenScope    *TokenScope `protobuf:"bytes,120,opt,name=token_scope,json=tokenScope,proto3" json:"token_scope,omitempty"`
+	TokenScope *TokenScope `protobuf:"bytes,120,opt,name=token_scope,json=tokenScope,proto3" json:"token_scope,omitempty"`
+	// With include_links: each link that has an agreed overlap, with the number of those.
+	AgreedLinks   *TileLinks `protobuf:"bytes,150,opt,name=agreed_links,json=agreedLinks,proto3" json:"agreed_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[66]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5382,7 +5661,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[66]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5395,7 +5674,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{66}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetClusterStatusResponse) GetSettled() bool {
@@ -5643,6 +5922,13 @@ func (x *GetClusterStatusResponse) GetTokenScope() *TokenScope {
 	return nil
 }
 
+func (x *GetClusterStatusResponse) GetAgreedLinks() *TileLinks {
+	if x != nil {
+		return x.AgreedLinks
+	}
+	return nil
+}
+
 // A pair is two readings of one key, one from each tile of an overlap. Each reading is in at most one pair, with the other
 // tile's reading that is nearest in time. A pair's difference is the second tile's reading minus the first's, in overlap coordinates.
 type GetDisagreementsRequest struct {
@@ -5664,7 +5950,7 @@ type GetDisagreementsRequest struct {
 
 func (x *GetDisagreementsRequest) Reset() {
 	*x = GetDisagreementsRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[67]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5676,7 +5962,7 @@ func (x *GetDisagreementsRequest) String() string {
 func (*GetDisagreementsRequest) ProtoMessage() {}
 
 func (x *GetDisagreementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[67]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5689,7 +5975,7 @@ func (x *GetDisagreementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisagreementsRequest.ProtoReflect.Descriptor instead.
 func (*GetDisagreementsRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{67}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetDisagreementsRequest) GetWindowMs() uint32 {
@@ -5743,7 +6029,7 @@ type GetDisagreementsResponse struct {
 
 func (x *GetDisagreementsResponse) Reset() {
 	*x = GetDisagreementsResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[68]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5755,7 +6041,7 @@ func (x *GetDisagreementsResponse) String() string {
 func (*GetDisagreementsResponse) ProtoMessage() {}
 
 func (x *GetDisagreementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[68]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5768,7 +6054,7 @@ func (x *GetDisagreementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisagreementsResponse.ProtoReflect.Descriptor instead.
 func (*GetDisagreementsResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{68}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetDisagreementsResponse) GetFields() []*FieldDisagreements {
@@ -5841,7 +6127,7 @@ type FieldDisagreements struct {
 
 func (x *FieldDisagreements) Reset() {
 	*x = FieldDisagreements{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[69]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5853,7 +6139,7 @@ func (x *FieldDisagreements) String() string {
 func (*FieldDisagreements) ProtoMessage() {}
 
 func (x *FieldDisagreements) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[69]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5866,7 +6152,7 @@ func (x *FieldDisagreements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldDisagreements.ProtoReflect.Descriptor instead.
 func (*FieldDisagreements) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{69}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *FieldDisagreements) GetField() string {
@@ -6010,7 +6296,7 @@ type OverlapDisagreement struct {
 
 func (x *OverlapDisagreement) Reset() {
 	*x = OverlapDisagreement{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[70]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6022,7 +6308,7 @@ func (x *OverlapDisagreement) String() string {
 func (*OverlapDisagreement) ProtoMessage() {}
 
 func (x *OverlapDisagreement) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[70]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6035,7 +6321,7 @@ func (x *OverlapDisagreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapDisagreement.ProtoReflect.Descriptor instead.
 func (*OverlapDisagreement) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{70}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *OverlapDisagreement) GetOverlap() string {
@@ -6118,7 +6404,7 @@ type TileBias struct {
 
 func (x *TileBias) Reset() {
 	*x = TileBias{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[71]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6130,7 +6416,7 @@ func (x *TileBias) String() string {
 func (*TileBias) ProtoMessage() {}
 
 func (x *TileBias) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[71]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6143,7 +6429,7 @@ func (x *TileBias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileBias.ProtoReflect.Descriptor instead.
 func (*TileBias) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{71}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *TileBias) GetTile() string {
@@ -6191,7 +6477,7 @@ type TokenScope struct {
 
 func (x *TokenScope) Reset() {
 	*x = TokenScope{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[72]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6203,7 +6489,7 @@ func (x *TokenScope) String() string {
 func (*TokenScope) ProtoMessage() {}
 
 func (x *TokenScope) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[72]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6216,7 +6502,7 @@ func (x *TokenScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenScope.ProtoReflect.Descriptor instead.
 func (*TokenScope) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{72}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *TokenScope) GetTiles() []string {
@@ -6474,7 +6760,21 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"t\n" +
+	"\tTileLinks\x12\"\n" +
+	"\fcoordinators\x18\x01 \x03(\rR\fcoordinators\x12\x1c\n" +
+	"\tfollowers\x18\x02 \x03(\rR\tfollowers\x12%\n" +
+	"\x0eoverlap_counts\x18\x03 \x03(\rR\roverlapCounts\"\x15\n" +
+	"\x13GetTileLinksRequest\"j\n" +
+	"\x14GetTileLinksResponse\x12)\n" +
+	"\x05links\x18\x01 \x01(\v2\x13.sheaf.v1.TileLinksR\x05links\x12'\n" +
+	"\x0ftopology_digest\x18\x02 \x01(\x06R\x0etopologyDigest\")\n" +
+	"\x13FindOverlapsRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa1\x01\n" +
+	"\x14FindOverlapsResponse\x122\n" +
+	"\boverlaps\x18\x01 \x03(\v2\x16.sheaf.v1.OverlapRouteR\boverlaps\x12,\n" +
+	"\x12private_strip_tile\x18\x02 \x01(\tR\x10privateStripTile\x12'\n" +
+	"\x0ftopology_digest\x18\x03 \x01(\x06R\x0etopologyDigest\"a\n" +
 	"\x0fCommandProgress\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -6658,7 +6958,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15RequiredMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb6\x02\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12)\n" +
@@ -6667,14 +6967,16 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\apassive\x18\x04 \x01(\bR\apassive\x12\x1d\n" +
 	"\n" +
 	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\x12%\n" +
-	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\x9f\x01\n" +
+	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\x12&\n" +
+	"\x0eselected_tiles\x18\x96\x01 \x03(\tR\rselectedTiles\x12$\n" +
+	"\rinclude_links\x18\x97\x01 \x01(\bR\fincludeLinks\"\x9f\x01\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x02 \x01(\rR\tnodeCount\x124\n" +
 	"\x16unreachable_node_count\x18\x03 \x01(\rR\x14unreachableNodeCount\x12(\n" +
-	"\x10owned_tile_count\x18\x04 \x01(\rR\x0eownedTileCount\"\x9d\f\n" +
+	"\x10owned_tile_count\x18\x04 \x01(\rR\x0eownedTileCount\"\xd6\f\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
@@ -6718,7 +7020,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x12unspread_log_count\x18H \x01(\rR\x10unspreadLogCount\x12%\n" +
 	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodes\x125\n" +
 	"\vtoken_scope\x18x \x01(\v2\x14.sheaf.v1.TokenScopeR\n" +
-	"tokenScope\"\xa2\x01\n" +
+	"tokenScope\x127\n" +
+	"\fagreed_links\x18\x96\x01 \x01(\v2\x13.sheaf.v1.TileLinksR\vagreedLinks\"\xa2\x01\n" +
 	"\x17GetDisagreementsRequest\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
@@ -6811,7 +7114,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x1dBIAS_VERDICT_TOO_FEW_READINGS\x10\x03\x12\x1c\n" +
 	"\x18BIAS_VERDICT_NO_MAJORITY\x10\x04\x12\x1e\n" +
 	"\x1aBIAS_VERDICT_SHIFTED_GROUP\x10\x05\x12\x1d\n" +
-	"\x19BIAS_VERDICT_INCONSISTENT\x10\x062\xcc\f\n" +
+	"\x19BIAS_VERDICT_INCONSISTENT\x10\x062\xea\r\n" +
 	"\fSheafService\x128\n" +
 	"\x05Write\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse\x12B\n" +
 	"\vWriteStream\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse(\x010\x01\x12J\n" +
@@ -6828,7 +7131,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"LocateTile\x12\x1b.sheaf.v1.LocateTileRequest\x1a\x1c.sheaf.v1.LocateTileResponse\x12J\n" +
 	"\vDeclareLost\x12\x1c.sheaf.v1.DeclareLostRequest\x1a\x1d.sheaf.v1.DeclareLostResponse\x12J\n" +
 	"\vInitCluster\x12\x1c.sheaf.v1.InitClusterRequest\x1a\x1d.sheaf.v1.InitClusterResponse\x12V\n" +
-	"\x0fGetTopologyFile\x12 .sheaf.v1.GetTopologyFileRequest\x1a!.sheaf.v1.GetTopologyFileResponse\x12R\n" +
+	"\x0fGetTopologyFile\x12 .sheaf.v1.GetTopologyFileRequest\x1a!.sheaf.v1.GetTopologyFileResponse\x12M\n" +
+	"\fGetTileLinks\x12\x1d.sheaf.v1.GetTileLinksRequest\x1a\x1e.sheaf.v1.GetTileLinksResponse\x12M\n" +
+	"\fFindOverlaps\x12\x1d.sheaf.v1.FindOverlapsRequest\x1a\x1e.sheaf.v1.FindOverlapsResponse\x12R\n" +
 	"\rApplyTopology\x12\x1e.sheaf.v1.ApplyTopologyRequest\x1a\x1f.sheaf.v1.ApplyTopologyResponse0\x01\x12C\n" +
 	"\bMoveTile\x12\x19.sheaf.v1.MoveTileRequest\x1a\x1a.sheaf.v1.MoveTileResponse0\x01\x12:\n" +
 	"\x05Drain\x12\x16.sheaf.v1.DrainRequest\x1a\x17.sheaf.v1.DrainResponse0\x01\x12@\n" +
@@ -6849,7 +7154,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                  // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),                 // 1: sheaf.v1.OverlapStatus
@@ -6895,169 +7200,181 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(*AbandonedTile)(nil),              // 41: sheaf.v1.AbandonedTile
 	(*GetTopologyFileRequest)(nil),     // 42: sheaf.v1.GetTopologyFileRequest
 	(*GetTopologyFileResponse)(nil),    // 43: sheaf.v1.GetTopologyFileResponse
-	(*CommandProgress)(nil),            // 44: sheaf.v1.CommandProgress
-	(*ApplyTopologyRequest)(nil),       // 45: sheaf.v1.ApplyTopologyRequest
-	(*TopologyDifference)(nil),         // 46: sheaf.v1.TopologyDifference
-	(*ApplyTopologyResponse)(nil),      // 47: sheaf.v1.ApplyTopologyResponse
-	(*MoveTileRequest)(nil),            // 48: sheaf.v1.MoveTileRequest
-	(*MoveTileResponse)(nil),           // 49: sheaf.v1.MoveTileResponse
-	(*DrainRequest)(nil),               // 50: sheaf.v1.DrainRequest
-	(*DrainResponse)(nil),              // 51: sheaf.v1.DrainResponse
-	(*UndrainRequest)(nil),             // 52: sheaf.v1.UndrainRequest
-	(*UndrainResponse)(nil),            // 53: sheaf.v1.UndrainResponse
-	(*FinalizeUpgradeRequest)(nil),     // 54: sheaf.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),    // 55: sheaf.v1.FinalizeUpgradeResponse
-	(*ControllerActivity)(nil),         // 56: sheaf.v1.ControllerActivity
-	(*ControllerStatus)(nil),           // 57: sheaf.v1.ControllerStatus
-	(*FieldDefinition)(nil),            // 58: sheaf.v1.FieldDefinition
-	(*OverlapRoute)(nil),               // 59: sheaf.v1.OverlapRoute
-	(*FieldRestriction)(nil),           // 60: sheaf.v1.FieldRestriction
-	(*RestrictionMap)(nil),             // 61: sheaf.v1.RestrictionMap
-	(*GetTopologyResponse)(nil),        // 62: sheaf.v1.GetTopologyResponse
-	(*GetNodeStatusRequest)(nil),       // 63: sheaf.v1.GetNodeStatusRequest
-	(*BackupStatus)(nil),               // 64: sheaf.v1.BackupStatus
-	(*TileStatus)(nil),                 // 65: sheaf.v1.TileStatus
-	(*TrafficStatus)(nil),              // 66: sheaf.v1.TrafficStatus
-	(*LatencyHistogram)(nil),           // 67: sheaf.v1.LatencyHistogram
-	(*GetNodeStatusResponse)(nil),      // 68: sheaf.v1.GetNodeStatusResponse
-	(*GetClusterStatusRequest)(nil),    // 69: sheaf.v1.GetClusterStatusRequest
-	(*SiteStatus)(nil),                 // 70: sheaf.v1.SiteStatus
-	(*GetClusterStatusResponse)(nil),   // 71: sheaf.v1.GetClusterStatusResponse
-	(*GetDisagreementsRequest)(nil),    // 72: sheaf.v1.GetDisagreementsRequest
-	(*GetDisagreementsResponse)(nil),   // 73: sheaf.v1.GetDisagreementsResponse
-	(*FieldDisagreements)(nil),         // 74: sheaf.v1.FieldDisagreements
-	(*OverlapDisagreement)(nil),        // 75: sheaf.v1.OverlapDisagreement
-	(*TileBias)(nil),                   // 76: sheaf.v1.TileBias
-	(*TokenScope)(nil),                 // 77: sheaf.v1.TokenScope
-	nil,                                // 78: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                                // 79: sheaf.v1.TileRoute.LabelsEntry
-	nil,                                // 80: sheaf.v1.ControllerStatus.PendingDrainsEntry
-	nil,                                // 81: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	nil,                                // 82: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
-	nil,                                // 83: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	(*TileLinks)(nil),                  // 44: sheaf.v1.TileLinks
+	(*GetTileLinksRequest)(nil),        // 45: sheaf.v1.GetTileLinksRequest
+	(*GetTileLinksResponse)(nil),       // 46: sheaf.v1.GetTileLinksResponse
+	(*FindOverlapsRequest)(nil),        // 47: sheaf.v1.FindOverlapsRequest
+	(*FindOverlapsResponse)(nil),       // 48: sheaf.v1.FindOverlapsResponse
+	(*CommandProgress)(nil),            // 49: sheaf.v1.CommandProgress
+	(*ApplyTopologyRequest)(nil),       // 50: sheaf.v1.ApplyTopologyRequest
+	(*TopologyDifference)(nil),         // 51: sheaf.v1.TopologyDifference
+	(*ApplyTopologyResponse)(nil),      // 52: sheaf.v1.ApplyTopologyResponse
+	(*MoveTileRequest)(nil),            // 53: sheaf.v1.MoveTileRequest
+	(*MoveTileResponse)(nil),           // 54: sheaf.v1.MoveTileResponse
+	(*DrainRequest)(nil),               // 55: sheaf.v1.DrainRequest
+	(*DrainResponse)(nil),              // 56: sheaf.v1.DrainResponse
+	(*UndrainRequest)(nil),             // 57: sheaf.v1.UndrainRequest
+	(*UndrainResponse)(nil),            // 58: sheaf.v1.UndrainResponse
+	(*FinalizeUpgradeRequest)(nil),     // 59: sheaf.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),    // 60: sheaf.v1.FinalizeUpgradeResponse
+	(*ControllerActivity)(nil),         // 61: sheaf.v1.ControllerActivity
+	(*ControllerStatus)(nil),           // 62: sheaf.v1.ControllerStatus
+	(*FieldDefinition)(nil),            // 63: sheaf.v1.FieldDefinition
+	(*OverlapRoute)(nil),               // 64: sheaf.v1.OverlapRoute
+	(*FieldRestriction)(nil),           // 65: sheaf.v1.FieldRestriction
+	(*RestrictionMap)(nil),             // 66: sheaf.v1.RestrictionMap
+	(*GetTopologyResponse)(nil),        // 67: sheaf.v1.GetTopologyResponse
+	(*GetNodeStatusRequest)(nil),       // 68: sheaf.v1.GetNodeStatusRequest
+	(*BackupStatus)(nil),               // 69: sheaf.v1.BackupStatus
+	(*TileStatus)(nil),                 // 70: sheaf.v1.TileStatus
+	(*TrafficStatus)(nil),              // 71: sheaf.v1.TrafficStatus
+	(*LatencyHistogram)(nil),           // 72: sheaf.v1.LatencyHistogram
+	(*GetNodeStatusResponse)(nil),      // 73: sheaf.v1.GetNodeStatusResponse
+	(*GetClusterStatusRequest)(nil),    // 74: sheaf.v1.GetClusterStatusRequest
+	(*SiteStatus)(nil),                 // 75: sheaf.v1.SiteStatus
+	(*GetClusterStatusResponse)(nil),   // 76: sheaf.v1.GetClusterStatusResponse
+	(*GetDisagreementsRequest)(nil),    // 77: sheaf.v1.GetDisagreementsRequest
+	(*GetDisagreementsResponse)(nil),   // 78: sheaf.v1.GetDisagreementsResponse
+	(*FieldDisagreements)(nil),         // 79: sheaf.v1.FieldDisagreements
+	(*OverlapDisagreement)(nil),        // 80: sheaf.v1.OverlapDisagreement
+	(*TileBias)(nil),                   // 81: sheaf.v1.TileBias
+	(*TokenScope)(nil),                 // 82: sheaf.v1.TokenScope
+	nil,                                // 83: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                                // 84: sheaf.v1.TileRoute.LabelsEntry
+	nil,                                // 85: sheaf.v1.ControllerStatus.PendingDrainsEntry
+	nil,                                // 86: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	nil,                                // 87: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	nil,                                // 88: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
-	6,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
-	5,  // 1: sheaf.v1.Write.value:type_name -> sheaf.v1.Value
-	7,  // 2: sheaf.v1.Write.precondition:type_name -> sheaf.v1.Precondition
-	8,  // 3: sheaf.v1.WriteRequest.writes:type_name -> sheaf.v1.Write
-	6,  // 4: sheaf.v1.WriteResult.version:type_name -> sheaf.v1.Version
-	6,  // 5: sheaf.v1.WriteResult.supersedes:type_name -> sheaf.v1.Version
-	10, // 6: sheaf.v1.WriteResponse.results:type_name -> sheaf.v1.WriteResult
-	0,  // 7: sheaf.v1.WriteResponse.outcome:type_name -> sheaf.v1.WriteOutcome
-	11, // 8: sheaf.v1.WriteResponse.error:type_name -> sheaf.v1.WriteError
-	5,  // 9: sheaf.v1.Conflict.value:type_name -> sheaf.v1.Value
-	6,  // 10: sheaf.v1.Conflict.version:type_name -> sheaf.v1.Version
-	5,  // 11: sheaf.v1.Conflict.overlap_value:type_name -> sheaf.v1.Value
-	5,  // 12: sheaf.v1.Cell.value:type_name -> sheaf.v1.Value
-	6,  // 13: sheaf.v1.Cell.version:type_name -> sheaf.v1.Version
-	13, // 14: sheaf.v1.Cell.conflicts:type_name -> sheaf.v1.Conflict
-	5,  // 15: sheaf.v1.Cell.overlap_value:type_name -> sheaf.v1.Value
-	1,  // 16: sheaf.v1.ReadOverlapResponse.status:type_name -> sheaf.v1.OverlapStatus
-	2,  // 17: sheaf.v1.ReadOverlapResponse.reason:type_name -> sheaf.v1.UnsettledReason
-	14, // 18: sheaf.v1.ReadOverlapResponse.cells:type_name -> sheaf.v1.Cell
-	17, // 19: sheaf.v1.ReadTileRequest.keys:type_name -> sheaf.v1.CellKey
-	1,  // 20: sheaf.v1.OverlapState.status:type_name -> sheaf.v1.OverlapStatus
-	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
-	14, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
-	19, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	78, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
-	22, // 25: sheaf.v1.WatchRequest.resume_points:type_name -> sheaf.v1.ResumePoint
-	1,  // 26: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
-	2,  // 27: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
-	14, // 28: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
-	23, // 29: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	79, // 30: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
-	30, // 31: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
-	29, // 32: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
-	30, // 33: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
-	29, // 34: sheaf.v1.LocateTileResponse.route:type_name -> sheaf.v1.TileRoute
-	44, // 35: sheaf.v1.RecordLostMachinesResponse.progress:type_name -> sheaf.v1.CommandProgress
-	14, // 36: sheaf.v1.AbandonedTile.cells:type_name -> sheaf.v1.Cell
-	44, // 37: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
-	46, // 38: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
-	44, // 39: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
-	44, // 40: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	44, // 41: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	44, // 42: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
-	56, // 43: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
-	80, // 44: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
-	81, // 45: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	60, // 46: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
-	61, // 47: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
-	28, // 48: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
-	29, // 49: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
-	58, // 50: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
-	59, // 51: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
-	64, // 52: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
-	3,  // 53: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
-	64, // 54: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
-	66, // 55: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	65, // 56: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	82, // 57: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
-	83, // 58: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
-	19, // 59: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	68, // 60: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	19, // 61: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	66, // 62: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	67, // 63: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	67, // 64: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	30, // 65: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	57, // 66: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
-	70, // 67: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
-	77, // 68: sheaf.v1.GetClusterStatusResponse.token_scope:type_name -> sheaf.v1.TokenScope
-	74, // 69: sheaf.v1.GetDisagreementsResponse.fields:type_name -> sheaf.v1.FieldDisagreements
-	75, // 70: sheaf.v1.FieldDisagreements.overlaps:type_name -> sheaf.v1.OverlapDisagreement
-	75, // 71: sheaf.v1.FieldDisagreements.unexplained_overlaps:type_name -> sheaf.v1.OverlapDisagreement
-	76, // 72: sheaf.v1.FieldDisagreements.tiles:type_name -> sheaf.v1.TileBias
-	4,  // 73: sheaf.v1.TileBias.verdict:type_name -> sheaf.v1.BiasVerdict
-	9,  // 74: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	9,  // 75: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	15, // 76: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	18, // 77: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	21, // 78: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	25, // 79: sheaf.v1.SheafService.ReadClock:input_type -> sheaf.v1.ReadClockRequest
-	27, // 80: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	63, // 81: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	69, // 82: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	72, // 83: sheaf.v1.SheafService.GetDisagreements:input_type -> sheaf.v1.GetDisagreementsRequest
-	31, // 84: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	33, // 85: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	37, // 86: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	35, // 87: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	42, // 88: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	45, // 89: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	48, // 90: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	50, // 91: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	52, // 92: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	54, // 93: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
-	39, // 94: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
-	12, // 95: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	12, // 96: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	16, // 97: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	20, // 98: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	24, // 99: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	26, // 100: sheaf.v1.SheafService.ReadClock:output_type -> sheaf.v1.ReadClockResponse
-	62, // 101: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	68, // 102: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	71, // 103: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	73, // 104: sheaf.v1.SheafService.GetDisagreements:output_type -> sheaf.v1.GetDisagreementsResponse
-	32, // 105: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	34, // 106: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	38, // 107: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	36, // 108: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	43, // 109: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	47, // 110: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	49, // 111: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	51, // 112: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	53, // 113: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	55, // 114: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
-	40, // 115: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
-	95, // [95:116] is the sub-list for method output_type
-	74, // [74:95] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	6,   // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
+	5,   // 1: sheaf.v1.Write.value:type_name -> sheaf.v1.Value
+	7,   // 2: sheaf.v1.Write.precondition:type_name -> sheaf.v1.Precondition
+	8,   // 3: sheaf.v1.WriteRequest.writes:type_name -> sheaf.v1.Write
+	6,   // 4: sheaf.v1.WriteResult.version:type_name -> sheaf.v1.Version
+	6,   // 5: sheaf.v1.WriteResult.supersedes:type_name -> sheaf.v1.Version
+	10,  // 6: sheaf.v1.WriteResponse.results:type_name -> sheaf.v1.WriteResult
+	0,   // 7: sheaf.v1.WriteResponse.outcome:type_name -> sheaf.v1.WriteOutcome
+	11,  // 8: sheaf.v1.WriteResponse.error:type_name -> sheaf.v1.WriteError
+	5,   // 9: sheaf.v1.Conflict.value:type_name -> sheaf.v1.Value
+	6,   // 10: sheaf.v1.Conflict.version:type_name -> sheaf.v1.Version
+	5,   // 11: sheaf.v1.Conflict.overlap_value:type_name -> sheaf.v1.Value
+	5,   // 12: sheaf.v1.Cell.value:type_name -> sheaf.v1.Value
+	6,   // 13: sheaf.v1.Cell.version:type_name -> sheaf.v1.Version
+	13,  // 14: sheaf.v1.Cell.conflicts:type_name -> sheaf.v1.Conflict
+	5,   // 15: sheaf.v1.Cell.overlap_value:type_name -> sheaf.v1.Value
+	1,   // 16: sheaf.v1.ReadOverlapResponse.status:type_name -> sheaf.v1.OverlapStatus
+	2,   // 17: sheaf.v1.ReadOverlapResponse.reason:type_name -> sheaf.v1.UnsettledReason
+	14,  // 18: sheaf.v1.ReadOverlapResponse.cells:type_name -> sheaf.v1.Cell
+	17,  // 19: sheaf.v1.ReadTileRequest.keys:type_name -> sheaf.v1.CellKey
+	1,   // 20: sheaf.v1.OverlapState.status:type_name -> sheaf.v1.OverlapStatus
+	2,   // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
+	14,  // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
+	19,  // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	83,  // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	22,  // 25: sheaf.v1.WatchRequest.resume_points:type_name -> sheaf.v1.ResumePoint
+	1,   // 26: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
+	2,   // 27: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
+	14,  // 28: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
+	23,  // 29: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
+	84,  // 30: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	30,  // 31: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
+	29,  // 32: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
+	30,  // 33: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
+	29,  // 34: sheaf.v1.LocateTileResponse.route:type_name -> sheaf.v1.TileRoute
+	49,  // 35: sheaf.v1.RecordLostMachinesResponse.progress:type_name -> sheaf.v1.CommandProgress
+	14,  // 36: sheaf.v1.AbandonedTile.cells:type_name -> sheaf.v1.Cell
+	44,  // 37: sheaf.v1.GetTileLinksResponse.links:type_name -> sheaf.v1.TileLinks
+	64,  // 38: sheaf.v1.FindOverlapsResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	49,  // 39: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
+	51,  // 40: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
+	49,  // 41: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
+	49,  // 42: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	49,  // 43: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	49,  // 44: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
+	61,  // 45: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
+	85,  // 46: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
+	86,  // 47: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	65,  // 48: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
+	66,  // 49: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
+	28,  // 50: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
+	29,  // 51: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
+	63,  // 52: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
+	64,  // 53: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	69,  // 54: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
+	3,   // 55: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
+	69,  // 56: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
+	71,  // 57: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	70,  // 58: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
+	87,  // 59: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	88,  // 60: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	19,  // 61: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	73,  // 62: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	19,  // 63: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	71,  // 64: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	72,  // 65: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	72,  // 66: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	30,  // 67: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	62,  // 68: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
+	75,  // 69: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
+	82,  // 70: sheaf.v1.GetClusterStatusResponse.token_scope:type_name -> sheaf.v1.TokenScope
+	44,  // 71: sheaf.v1.GetClusterStatusResponse.agreed_links:type_name -> sheaf.v1.TileLinks
+	79,  // 72: sheaf.v1.GetDisagreementsResponse.fields:type_name -> sheaf.v1.FieldDisagreements
+	80,  // 73: sheaf.v1.FieldDisagreements.overlaps:type_name -> sheaf.v1.OverlapDisagreement
+	80,  // 74: sheaf.v1.FieldDisagreements.unexplained_overlaps:type_name -> sheaf.v1.OverlapDisagreement
+	81,  // 75: sheaf.v1.FieldDisagreements.tiles:type_name -> sheaf.v1.TileBias
+	4,   // 76: sheaf.v1.TileBias.verdict:type_name -> sheaf.v1.BiasVerdict
+	9,   // 77: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	9,   // 78: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	15,  // 79: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	18,  // 80: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	21,  // 81: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	25,  // 82: sheaf.v1.SheafService.ReadClock:input_type -> sheaf.v1.ReadClockRequest
+	27,  // 83: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	68,  // 84: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	74,  // 85: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	77,  // 86: sheaf.v1.SheafService.GetDisagreements:input_type -> sheaf.v1.GetDisagreementsRequest
+	31,  // 87: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	33,  // 88: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	37,  // 89: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	35,  // 90: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	42,  // 91: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	45,  // 92: sheaf.v1.SheafService.GetTileLinks:input_type -> sheaf.v1.GetTileLinksRequest
+	47,  // 93: sheaf.v1.SheafService.FindOverlaps:input_type -> sheaf.v1.FindOverlapsRequest
+	50,  // 94: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	53,  // 95: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	55,  // 96: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	57,  // 97: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	59,  // 98: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
+	39,  // 99: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
+	12,  // 100: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	12,  // 101: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	16,  // 102: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	20,  // 103: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	24,  // 104: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	26,  // 105: sheaf.v1.SheafService.ReadClock:output_type -> sheaf.v1.ReadClockResponse
+	67,  // 106: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	73,  // 107: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	76,  // 108: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	78,  // 109: sheaf.v1.SheafService.GetDisagreements:output_type -> sheaf.v1.GetDisagreementsResponse
+	32,  // 110: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	34,  // 111: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	38,  // 112: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	36,  // 113: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	43,  // 114: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	46,  // 115: sheaf.v1.SheafService.GetTileLinks:output_type -> sheaf.v1.GetTileLinksResponse
+	48,  // 116: sheaf.v1.SheafService.FindOverlaps:output_type -> sheaf.v1.FindOverlapsResponse
+	52,  // 117: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	54,  // 118: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	56,  // 119: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	58,  // 120: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	60,  // 121: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
+	40,  // 122: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
+	100, // [100:123] is the sub-list for method output_type
+	77,  // [77:100] is the sub-list for method input_type
+	77,  // [77:77] is the sub-list for extension type_name
+	77,  // [77:77] is the sub-list for extension extendee
+	0,   // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -7074,14 +7391,14 @@ func file_sheaf_v1_sheaf_proto_init() {
 	file_sheaf_v1_sheaf_proto_msgTypes[11].OneofWrappers = []any{}
 	file_sheaf_v1_sheaf_proto_msgTypes[14].OneofWrappers = []any{}
 	file_sheaf_v1_sheaf_proto_msgTypes[18].OneofWrappers = []any{}
-	file_sheaf_v1_sheaf_proto_msgTypes[69].OneofWrappers = []any{}
+	file_sheaf_v1_sheaf_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   79,
+			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -362,8 +362,11 @@ type TileReport struct {
 	VersionSumLow      uint64  `protobuf:"fixed64,6,opt,name=version_sum_low,json=versionSumLow,proto3" json:"version_sum_low,omitempty"`
 	KnownResidualCount uint32  `protobuf:"varint,7,opt,name=known_residual_count,json=knownResidualCount,proto3" json:"known_residual_count,omitempty"`
 	Energy             float64 `protobuf:"fixed64,8,opt,name=energy,proto3" json:"energy,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With include_links: agreed_overlap_count by the follower's tile ID, in parallel lists.
+	FollowerIds          []uint64 `protobuf:"fixed64,150,rep,packed,name=follower_ids,json=followerIds,proto3" json:"follower_ids,omitempty"`
+	FollowerAgreedCounts []uint32 `protobuf:"varint,151,rep,packed,name=follower_agreed_counts,json=followerAgreedCounts,proto3" json:"follower_agreed_counts,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TileReport) Reset() {
@@ -450,6 +453,20 @@ func (x *TileReport) GetEnergy() float64 {
 		return x.Energy
 	}
 	return 0
+}
+
+func (x *TileReport) GetFollowerIds() []uint64 {
+	if x != nil {
+		return x.FollowerIds
+	}
+	return nil
+}
+
+func (x *TileReport) GetFollowerAgreedCounts() []uint32 {
+	if x != nil {
+		return x.FollowerAgreedCounts
+	}
+	return nil
 }
 
 type CollectPairsRequest struct {
@@ -781,7 +798,7 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodesB\x12\n" +
 	"\x10_lowest_revisionB\x14\n" +
 	"\x12_lowest_generationJ\x04\b\x05\x10\n" +
-	"\"\x98\x02\n" +
+	"\"\xf3\x02\n" +
 	"\n" +
 	"TileReport\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x12\n" +
@@ -791,7 +808,9 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\x10version_sum_high\x18\x05 \x01(\x06R\x0eversionSumHigh\x12&\n" +
 	"\x0fversion_sum_low\x18\x06 \x01(\x06R\rversionSumLow\x120\n" +
 	"\x14known_residual_count\x18\a \x01(\rR\x12knownResidualCount\x12\x16\n" +
-	"\x06energy\x18\b \x01(\x01R\x06energy\"h\n" +
+	"\x06energy\x18\b \x01(\x01R\x06energy\x12\"\n" +
+	"\ffollower_ids\x18\x96\x01 \x03(\x06R\vfollowerIds\x125\n" +
+	"\x16follower_agreed_counts\x18\x97\x01 \x03(\rR\x14followerAgreedCounts\"h\n" +
 	"\x13CollectPairsRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -20,6 +20,8 @@ import (
 type SurveyRequest struct {
 	Timeout       time.Duration
 	ReadsOverlaps bool
+	// IsSelected, unless nil, limits the reads to some overlaps.
+	IsSelected func(*topology.LocalOverlap) bool
 	// MaxAge, unless 0, reuses backup acknowledgements up to this old.
 	MaxAge time.Duration
 	Done   func(Survey)
@@ -71,6 +73,7 @@ type survey struct {
 // Survey submits a survey.
 func (n *Node) Survey(request *SurveyRequest) {
 	s := &survey{request: request, check: n.host.BeginCheck(request.MaxAge)}
+	s.overlaps.IsSelected = request.IsSelected
 	n.clock.Init(&s.deadline, func() {})
 	s.deadline.SetAfter(request.Timeout)
 	n.surveys = append(n.surveys, s)

@@ -1,10 +1,12 @@
 package tile
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // Statistics describes the tiles of a Host. The counts of requests and purges are those since it was created.
@@ -78,6 +80,8 @@ type OverlapSurvey struct {
 	// Overlaps is complete once PendingCount, the number of tiles that are still being read, is 0.
 	Overlaps     []OverlapState
 	PendingCount int
+	// IsSelected, unless nil, limits the survey to some overlaps.
+	IsSelected func(*topology.LocalOverlap) bool
 }
 
 // SurveyOverlaps begins the reads of survey.
@@ -88,11 +92,18 @@ func (h *Host) SurveyOverlaps(survey *OverlapSurvey, timeout time.Duration) {
 }
 
 func (s *OverlapSurvey) readOverlaps(t *ownedTile, timeout time.Duration) {
-	r, outcomes := new(pendingRead), make([]agreement.Outcome, len(t.endpoints.Endpoints))
+	endpoints := t.endpoints.Endpoints
+	if s.IsSelected != nil {
+		endpoints = slices.DeleteFunc(slices.Clone(endpoints), func(e *agreement.Endpoint) bool { return !s.IsSelected(e.Overlap) })
+		if len(endpoints) == 0 {
+			return
+		}
+	}
+	r, outcomes := new(pendingRead), make([]agreement.Outcome, len(endpoints))
 	s.PendingCount++
 	r.begin(t, Consistency{AllowsStale: true}, timeout, func() {
 		for index := 0; t.isActive && index < len(outcomes); index++ {
-			state := r.describeRound(t.endpoints.Endpoints[index], &outcomes[index])
+			state := r.describeRound(endpoints[index], &outcomes[index])
 			for _, strip := range state.Overlap.Strips {
 				state.ConflictCount += uint32(t.section.Strips[strip.Index].ConflictCount)
 			}
@@ -100,7 +111,7 @@ func (s *OverlapSurvey) readOverlaps(t *ownedTile, timeout time.Duration) {
 		}
 		s.PendingCount--
 	})
-	for index, endpoint := range t.endpoints.Endpoints {
+	for index, endpoint := range endpoints {
 		r.readEndpoint(endpoint, timeout, &outcomes[index])
 	}
 	r.completeOne()

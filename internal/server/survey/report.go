@@ -92,6 +92,9 @@ func addOverlap(report *sheafv1.SubtreeReport, tile *sheafv1.TileReport, state *
 	}
 	if isAgreed {
 		tile.AgreedOverlapCount++
+		if options.GetIncludeLinks() {
+			countAgreedLink(tile, state.Overlap.NeighbourID)
+		}
 		var input [16]byte
 		binary.LittleEndian.PutUint64(input[:], uint64(state.Overlap.ID))
 		binary.LittleEndian.PutUint64(input[8:], state.Version)
@@ -111,7 +114,7 @@ func addOverlap(report *sheafv1.SubtreeReport, tile *sheafv1.TileReport, state *
 		report.WorstOverlaps = append(report.WorstOverlaps, message)
 	}
 	// The root compares the residual of an unsettled overlap with that of its follower.
-	if includesOverlaps || !isAgreed {
+	if includesOverlaps || !isAgreed && !options.GetIncludeLinks() {
 		report.Overlaps = append(report.Overlaps, message)
 	}
 }
@@ -220,14 +223,14 @@ func addTraffic(sums, classes []*sheafv1.TrafficStatus) []*sheafv1.TrafficStatus
 	return sums
 }
 
-// truncateLists shortens the lists at every level of the tree, unless options ask for every overlap. It keeps each
-// follower's residual, which the energy needs.
+// truncateLists shortens the lists at every level of the tree, unless options ask for every overlap. Unless they ask for
+// links, it keeps each follower's residual, which the energy needs.
 func truncateLists(report *sheafv1.SubtreeReport, options *sheafv1.GetClusterStatusRequest) {
 	report.WorstOverlaps = selectWorst(report.WorstOverlaps)
 	if !options.GetIncludeOverlaps() {
 		var known, unknown []*sheafv1.OverlapState
 		for _, overlap := range report.FollowerOverlaps {
-			if overlap.Residual != nil {
+			if overlap.Residual != nil && !options.GetIncludeLinks() {
 				known = append(known, overlap)
 			} else {
 				unknown = append(unknown, overlap)

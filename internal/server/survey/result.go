@@ -130,6 +130,9 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 	if options.GetIncludeOverlaps() {
 		response.Overlaps = overlaps
 	}
+	if options.GetIncludeLinks() {
+		response.AgreedLinks = r.listAgreedLinks()
+	}
 	return response
 }
 

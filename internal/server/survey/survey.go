@@ -20,6 +20,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
@@ -40,8 +41,8 @@ const (
 	maxReportBytes = 128 << 20
 )
 
-// NodeFunction surveys this node, with the Timeout and ReadsOverlaps of a node.SurveyRequest.
-type NodeFunction func(ctx context.Context, timeout time.Duration, readsOverlaps bool) (*NodeResult, error)
+// NodeFunction surveys this node. It sets the request's Done.
+type NodeFunction func(ctx context.Context, request *node.SurveyRequest) (*NodeResult, error)
 
 // Surveyor starts waves on one node, and takes part in those of others.
 type Surveyor struct {
@@ -49,14 +50,16 @@ type Surveyor struct {
 	surveyNode  NodeFunction
 	client      sheafv1connect.SurveyServiceClient
 	// activeCalls has a semaphore for each value of wave.isLong.
-	activeCalls  map[bool]*semaphore.Weighted
-	cachedDigest atomic.Pointer[cachedDigest]
+	activeCalls map[bool]*semaphore.Weighted
+	// selectionCalls limits the calls with selected tiles, which cannot share a wave.
+	selectionCalls *semaphore.Weighted
+	cachedDigest   atomic.Pointer[cachedDigest]
 
 	mutex        sync.Mutex
 	passiveWaves map[passiveKey]*passiveWave
 }
 
-type passiveKey struct{ includesOverlaps, includesNodes, isNodesOnly, includesStrips, isLong bool }
+type passiveKey struct{ includesOverlaps, includesNodes, isNodesOnly, includesStrips, includesLinks, isLong bool }
 
 // passiveWave is a wave that callers share. response is set when isDone is closed.
 type passiveWave struct {
@@ -71,9 +74,10 @@ type passiveWave struct {
 func NewSurveyor(getTopology func() *topology.Local, surveyNode NodeFunction, peers *peer.Client) *Surveyor {
 	return &Surveyor{
 		getTopology: getTopology, surveyNode: surveyNode,
-		client:       sheafv1connect.NewSurveyServiceClient(peers, peer.BaseURL, connect.WithReadMaxBytes(maxReportBytes), peer.WithoutCompression),
-		activeCalls:  map[bool]*semaphore.Weighted{false: semaphore.NewWeighted(maxActiveCallCount), true: semaphore.NewWeighted(maxActiveCallCount)},
-		passiveWaves: make(map[passiveKey]*passiveWave),
+		client:         sheafv1connect.NewSurveyServiceClient(peers, peer.BaseURL, connect.WithReadMaxBytes(maxReportBytes), peer.WithoutCompression),
+		activeCalls:    map[bool]*semaphore.Weighted{false: semaphore.NewWeighted(maxActiveCallCount), true: semaphore.NewWeighted(maxActiveCallCount)},
+		selectionCalls: semaphore.NewWeighted(maxActiveCallCount),
+		passiveWaves:   make(map[passiveKey]*passiveWave),
 	}
 }
 
@@ -84,11 +88,14 @@ func resolveTimeout(options *sheafv1.GetClusterStatusRequest) (time.Duration, er
 // GetClusterStatus implements SheafService.GetClusterStatus. It sends the header value authorization
 // to the other nodes. Callers may share the response and must not modify it.
 func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClusterStatusRequest, authorization string) (*sheafv1.GetClusterStatusResponse, error) {
-	if _, err := resolveTimeout(options); err != nil {
+	if err := validateOptions(options); err != nil {
 		return nil, err
 	}
 	local := s.getTopology()
 	w := &wave{s, local, extendOptions(options, local), local.Generation, authorization}
+	if len(options.SelectedTiles) > 0 {
+		return w.surveySelection(ctx, options)
+	}
 	if options.Passive {
 		shared := w.joinPassiveWave(context.WithoutCancel(ctx), options)
 		select {
@@ -151,7 +158,7 @@ func (w *wave) surveyCluster(ctx context.Context) *waveResult {
 // joinPassiveWave returns the pending passive wave with the caller's options, or schedules w as one. A caller never
 // joins a wave that has started, so nothing in its response is older than its request.
 func (w *wave) joinPassiveWave(ctx context.Context, options *sheafv1.GetClusterStatusRequest) *passiveWave {
-	key := passiveKey{options.IncludeOverlaps, options.IncludeNodes, options.NodesOnly, options.IncludeStrips, w.isLong()}
+	key := passiveKey{options.IncludeOverlaps, options.IncludeNodes, options.NodesOnly, options.IncludeStrips, options.IncludeLinks, w.isLong()}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	previous := w.passiveWaves[key]

@@ -173,7 +173,7 @@ func (n *testNode) isServing() bool {
 	return !slices.Contains([]fault{faultKilled, faultPaused, faultPausedLater, faultRecovering}, n.fault)
 }
 
-func (n *testNode) surveyNode(_ context.Context, _ time.Duration, readsOverlaps bool) (*NodeResult, error) {
+func (n *testNode) surveyNode(_ context.Context, request *node.SurveyRequest) (*NodeResult, error) {
 	count, version := n.surveyCount.Add(1), uint64(1)
 	if n.getVersion != nil {
 		version = n.getVersion(count)
@@ -200,7 +200,7 @@ func (n *testNode) surveyNode(_ context.Context, _ time.Duration, readsOverlaps 
 				residual := n.getResidual(overlap)
 				state = node.OverlapState{Overlap: overlap, Status: node.StatusUnsettled, Reason: agreement.ReasonNeighbourUnreachable, HasResidual: residual > 0, Residual: residual}
 			}
-			if readsOverlaps {
+			if request.ReadsOverlaps && (request.IsSelected == nil || request.IsSelected(overlap)) {
 				result.Overlaps = append(result.Overlaps, state)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 )
@@ -56,7 +57,7 @@ func (s *Surveyor) ServeSubtree(ctx context.Context, request *sheafv1.SurveySubt
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("this is node %q of cluster %q, not node %.80q of cluster %.80q",
 			local.Self.Name, local.ClusterID, request.Node, request.ClusterId))
 	}
-	if _, err := resolveTimeout(request.Options); err != nil {
+	if err := validateOptions(request.Options); err != nil {
 		return err
 	}
 	index, _ := slices.BinarySearchFunc(local.Nodes, request.Node, func(peer *topology.Peer, name string) int {
@@ -142,7 +143,9 @@ func (w *wave) getTimeout() time.Duration {
 func (w *wave) isLong() bool { return w.getTimeout() > maxShortTimeout }
 
 func (w *wave) surveySelf(ctx context.Context) *sheafv1.SubtreeReport {
-	result, err := w.surveyNode(ctx, w.getTimeout(), !w.options.GetNodesOnly())
+	result, err := w.surveyNode(ctx, &node.SurveyRequest{
+		Timeout: w.getTimeout(), ReadsOverlaps: !w.options.GetNodesOnly(), IsSelected: newOverlapFilter(w.options.GetSelectedTiles()),
+	})
 	if err != nil {
 		return &sheafv1.SubtreeReport{UnreachableNodes: []string{w.local.Self.Name}}
 	}

@@ -46,6 +46,8 @@ var Routes = map[string]Requirement{
 	"/grpc.reflection.v1alpha.ServerReflection/": Metadata,
 	api.SheafServiceGetTopologyProcedure:         Metadata,
 	api.SheafServiceGetTopologyFileProcedure:     Metadata,
+	api.SheafServiceGetTileLinksProcedure:        Metadata,
+	api.SheafServiceFindOverlapsProcedure:        Metadata,
 	api.SheafServiceGetNodeStatusProcedure:       Metadata,
 	api.SheafServiceGetClusterStatusProcedure:    Metadata,
 	api.SheafServiceWatchOwnersProcedure:         Metadata,

@@ -73,6 +73,12 @@ const (
 	// SheafServiceGetTopologyFileProcedure is the fully-qualified name of the SheafService's
 	// GetTopologyFile RPC.
 	SheafServiceGetTopologyFileProcedure = "/sheaf.v1.SheafService/GetTopologyFile"
+	// SheafServiceGetTileLinksProcedure is the fully-qualified name of the SheafService's GetTileLinks
+	// RPC.
+	SheafServiceGetTileLinksProcedure = "/sheaf.v1.SheafService/GetTileLinks"
+	// SheafServiceFindOverlapsProcedure is the fully-qualified name of the SheafService's FindOverlaps
+	// RPC.
+	SheafServiceFindOverlapsProcedure = "/sheaf.v1.SheafService/FindOverlaps"
 	// SheafServiceApplyTopologyProcedure is the fully-qualified name of the SheafService's
 	// ApplyTopology RPC.
 	SheafServiceApplyTopologyProcedure = "/sheaf.v1.SheafService/ApplyTopology"
@@ -125,6 +131,10 @@ type SheafServiceClient interface {
 	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
 	// GetTopologyFile returns the topology in the called node's copy of the cluster state.
 	GetTopologyFile(context.Context, *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error)
+	// GetTileLinks and FindOverlaps return parts of that topology, for a cluster whose file is too large to load.
+	// They fail with failed_precondition until a topology has been applied after the finalization of cluster version 6.
+	GetTileLinks(context.Context, *v1.GetTileLinksRequest) (*v1.GetTileLinksResponse, error)
+	FindOverlaps(context.Context, *v1.FindOverlapsRequest) (*v1.FindOverlapsResponse, error)
 	// ApplyTopology checks and applies the next generation, and waits until every reachable node has it.
 	ApplyTopology(context.Context, *v1.ApplyTopologyRequest) (*connect.ServerStreamForClient[v1.ApplyTopologyResponse], error)
 	// MoveTile makes a node the preferred owner of a tile, and waits until it owns it.
@@ -241,6 +251,18 @@ func NewSheafServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(sheafServiceMethods.ByName("GetTopologyFile")),
 			connect.WithClientOptions(opts...),
 		),
+		getTileLinks: connect.NewClient[v1.GetTileLinksRequest, v1.GetTileLinksResponse](
+			httpClient,
+			baseURL+SheafServiceGetTileLinksProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("GetTileLinks")),
+			connect.WithClientOptions(opts...),
+		),
+		findOverlaps: connect.NewClient[v1.FindOverlapsRequest, v1.FindOverlapsResponse](
+			httpClient,
+			baseURL+SheafServiceFindOverlapsProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("FindOverlaps")),
+			connect.WithClientOptions(opts...),
+		),
 		applyTopology: connect.NewClient[v1.ApplyTopologyRequest, v1.ApplyTopologyResponse](
 			httpClient,
 			baseURL+SheafServiceApplyTopologyProcedure,
@@ -297,6 +319,8 @@ type sheafServiceClient struct {
 	declareLost        *connect.Client[v1.DeclareLostRequest, v1.DeclareLostResponse]
 	initCluster        *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
 	getTopologyFile    *connect.Client[v1.GetTopologyFileRequest, v1.GetTopologyFileResponse]
+	getTileLinks       *connect.Client[v1.GetTileLinksRequest, v1.GetTileLinksResponse]
+	findOverlaps       *connect.Client[v1.FindOverlapsRequest, v1.FindOverlapsResponse]
 	applyTopology      *connect.Client[v1.ApplyTopologyRequest, v1.ApplyTopologyResponse]
 	moveTile           *connect.Client[v1.MoveTileRequest, v1.MoveTileResponse]
 	drain              *connect.Client[v1.DrainRequest, v1.DrainResponse]
@@ -428,6 +452,24 @@ func (c *sheafServiceClient) GetTopologyFile(ctx context.Context, req *v1.GetTop
 	return nil, err
 }
 
+// GetTileLinks calls sheaf.v1.SheafService.GetTileLinks.
+func (c *sheafServiceClient) GetTileLinks(ctx context.Context, req *v1.GetTileLinksRequest) (*v1.GetTileLinksResponse, error) {
+	response, err := c.getTileLinks.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindOverlaps calls sheaf.v1.SheafService.FindOverlaps.
+func (c *sheafServiceClient) FindOverlaps(ctx context.Context, req *v1.FindOverlapsRequest) (*v1.FindOverlapsResponse, error) {
+	response, err := c.findOverlaps.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ApplyTopology calls sheaf.v1.SheafService.ApplyTopology.
 func (c *sheafServiceClient) ApplyTopology(ctx context.Context, req *v1.ApplyTopologyRequest) (*connect.ServerStreamForClient[v1.ApplyTopologyResponse], error) {
 	return c.applyTopology.CallServerStream(ctx, connect.NewRequest(req))
@@ -493,6 +535,10 @@ type SheafServiceHandler interface {
 	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
 	// GetTopologyFile returns the topology in the called node's copy of the cluster state.
 	GetTopologyFile(context.Context, *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error)
+	// GetTileLinks and FindOverlaps return parts of that topology, for a cluster whose file is too large to load.
+	// They fail with failed_precondition until a topology has been applied after the finalization of cluster version 6.
+	GetTileLinks(context.Context, *v1.GetTileLinksRequest) (*v1.GetTileLinksResponse, error)
+	FindOverlaps(context.Context, *v1.FindOverlapsRequest) (*v1.FindOverlapsResponse, error)
 	// ApplyTopology checks and applies the next generation, and waits until every reachable node has it.
 	ApplyTopology(context.Context, *v1.ApplyTopologyRequest, *connect.ServerStream[v1.ApplyTopologyResponse]) error
 	// MoveTile makes a node the preferred owner of a tile, and waits until it owns it.
@@ -605,6 +651,18 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(sheafServiceMethods.ByName("GetTopologyFile")),
 		connect.WithHandlerOptions(opts...),
 	)
+	sheafServiceGetTileLinksHandler := connect.NewUnaryHandlerSimple(
+		SheafServiceGetTileLinksProcedure,
+		svc.GetTileLinks,
+		connect.WithSchema(sheafServiceMethods.ByName("GetTileLinks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sheafServiceFindOverlapsHandler := connect.NewUnaryHandlerSimple(
+		SheafServiceFindOverlapsProcedure,
+		svc.FindOverlaps,
+		connect.WithSchema(sheafServiceMethods.ByName("FindOverlaps")),
+		connect.WithHandlerOptions(opts...),
+	)
 	sheafServiceApplyTopologyHandler := connect.NewServerStreamHandlerSimple(
 		SheafServiceApplyTopologyProcedure,
 		svc.ApplyTopology,
@@ -673,6 +731,10 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 			sheafServiceInitClusterHandler.ServeHTTP(w, r)
 		case SheafServiceGetTopologyFileProcedure:
 			sheafServiceGetTopologyFileHandler.ServeHTTP(w, r)
+		case SheafServiceGetTileLinksProcedure:
+			sheafServiceGetTileLinksHandler.ServeHTTP(w, r)
+		case SheafServiceFindOverlapsProcedure:
+			sheafServiceFindOverlapsHandler.ServeHTTP(w, r)
 		case SheafServiceApplyTopologyProcedure:
 			sheafServiceApplyTopologyHandler.ServeHTTP(w, r)
 		case SheafServiceMoveTileProcedure:
@@ -752,6 +814,14 @@ func (UnimplementedSheafServiceHandler) InitCluster(context.Context, *v1.InitClu
 
 func (UnimplementedSheafServiceHandler) GetTopologyFile(context.Context, *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.GetTopologyFile is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) GetTileLinks(context.Context, *v1.GetTileLinksRequest) (*v1.GetTileLinksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.GetTileLinks is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) FindOverlaps(context.Context, *v1.FindOverlapsRequest) (*v1.FindOverlapsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.FindOverlaps is not implemented"))
 }
 
 func (UnimplementedSheafServiceHandler) ApplyTopology(context.Context, *v1.ApplyTopologyRequest, *connect.ServerStream[v1.ApplyTopologyResponse]) error {

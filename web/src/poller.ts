@@ -35,6 +35,8 @@ export class Poller {
   private readonly worker = new Worker("status.worker.js", { type: "module" });
   private probe?: Probe;
   private surveyRequestMs = -Infinity;
+  /** The request of the last survey that has succeeded. */
+  private answeredRequestMs = -Infinity;
   private isSurveyInFlight = false;
   private hasChanged = false;
   private needsToken = false;
@@ -54,6 +56,8 @@ export class Poller {
         if (result.graph !== undefined) this.isLarge = result.graph.overview !== undefined;
         if (result.isNewCluster && !this.isTotalsInFlight) this.totalsRequestMs = -Infinity;
         this.areTotalsOutdated ||= result.isNewCluster && this.isTotalsInFlight;
+        if (this.isLarge) this.recordProbe(result.survey.probe);
+        this.answeredRequestMs = this.surveyRequestMs;
         listener.onSurvey(result, { requestMs: this.surveyRequestMs, responseMs: readClockMs() });
       } else {
         this.hasChanged = true;
@@ -62,7 +66,8 @@ export class Poller {
       this.scheduleSurvey();
     };
     // Probes overlap, so that one that is lost does not delay the next.
-    setInterval(() => this.probeNodes(), probeIntervalMs);
+    // The surveys of a large cluster are as frequent, and take their place while they answer in time.
+    setInterval(() => this.hasRecentFocus() || this.probeNodes(), probeIntervalMs);
     document.addEventListener("visibilitychange", () => this.pollSoon());
   }
 
@@ -82,10 +87,18 @@ export class Poller {
       this.handleFailure(describeFailure(cause), token);
       return;
     }
-    if (this.probe !== undefined && probe.signature !== this.probe.signature) this.hasChanged = this.areTotalsOutdated = true;
-    this.probe = probe;
+    this.recordProbe(probe);
     this.listener.onProbe(probe, { requestMs, responseMs: readClockMs() });
     this.scheduleSurvey();
+  }
+
+  private hasRecentFocus(): boolean {
+    return this.isLarge && readClockMs() - this.answeredRequestMs < probeIntervalMs + maxFocusRoundTimeoutMs / 2;
+  }
+
+  private recordProbe(probe: Probe): void {
+    if (this.probe !== undefined && probe.signature !== this.probe.signature) this.hasChanged = this.areTotalsOutdated = true;
+    this.probe = probe;
   }
 
   private handleFailure(failure: Failure, token: string): void {

@@ -164,7 +164,11 @@ func addToVersionSum(report *sheafv1.TileReport, high, low uint64) {
 
 // mergeReports returns the report of the union of disjoint sets of nodes.
 func mergeReports(reports []*sheafv1.SubtreeReport, options *sheafv1.GetClusterStatusRequest) *sheafv1.SubtreeReport {
-	sum := new(sheafv1.SubtreeReport)
+	tileCount := 0
+	for _, report := range reports {
+		tileCount += len(report.Tiles)
+	}
+	sum := &sheafv1.SubtreeReport{Tiles: make([]*sheafv1.TileReport, 0, tileCount)}
 	for _, report := range reports {
 		sum.RecoveredNodeCount += report.RecoveredNodeCount
 		sum.RedundantNodeCount += report.RedundantNodeCount

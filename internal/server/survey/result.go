@@ -22,7 +22,7 @@ type waveResult struct {
 }
 
 func newWaveResult(local *topology.Local, report *sheafv1.SubtreeReport) *waveResult {
-	r := &waveResult{local: local, report: report, owners: make(map[string]*sheafv1.TileReport), total: new(sheafv1.TileReport)}
+	r := &waveResult{local: local, report: report, owners: make(map[string]*sheafv1.TileReport, len(report.Tiles)), total: new(sheafv1.TileReport)}
 	for _, tile := range report.Tiles {
 		if known := r.owners[tile.Tile]; local.GetRouteByName(tile.Tile) != nil && (known == nil || tile.Epoch > known.Epoch) {
 			r.owners[tile.Tile] = tile

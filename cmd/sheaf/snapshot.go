@@ -26,8 +26,8 @@ func newSnapshotCommand() *cobra.Command {
 type snapshotFile struct {
 	*snapshot.Reader
 	io.Closer
-	state    *clusterstate.State
-	topology *topology.Topology
+	state   *clusterstate.State
+	outline *topology.Topology
 }
 
 // openSnapshot verifies the whole file at path. The caller must close the result.
@@ -61,7 +61,7 @@ func readSnapshot(file *os.File) (*snapshotFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened.state, opened.topology, err = clusterstate.DecodeAndCompile(opened.Header.ClusterState)
+	opened.state, opened.outline, err = clusterstate.DecodeOutline(opened.Header.ClusterState)
 	if err != nil {
 		return nil, fmt.Errorf("the snapshot's cluster state is invalid, or needs a later release: %w", err)
 	}

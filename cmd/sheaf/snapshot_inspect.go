@@ -61,10 +61,10 @@ func inspectSnapshot(output io.Writer, path string, isJSON bool) error {
 }
 
 func (f *snapshotFile) summarize() snapshotSummary {
-	source := f.topology.File
+	source := f.outline.File
 	return snapshotSummary{
 		ClusterID: source.ClusterID, Identity: topology.FormatIdentity(f.state.Origin), Generation: source.Generation, Time: f.Header.Time,
-		NodeCount: len(source.Nodes), TileCount: len(source.Tiles), OverlapCount: len(source.Overlaps),
+		NodeCount: len(source.Nodes), TileCount: len(source.Tiles), OverlapCount: int(f.state.Document.OverlapCount),
 		KeyCount: f.Counts.CellCount - f.Counts.DeletedCellCount, DeletedKeyCount: f.Counts.DeletedCellCount,
 		ReceiptCount: f.Counts.ReceiptCount, FormatVersion: f.FormatVersion, SizeBytes: f.Size, Checksum: hex.EncodeToString(f.Checksum[:]),
 	}

@@ -47,7 +47,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			return err
 		}
 		defer file.Close()
-		if source, err = restorer.NewSource(file.Reader, file.state, file.topology); err != nil {
+		if source, err = restorer.NewSource(file.Reader, file.state, file.outline); err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
 		return connectAndRestore(command, arguments)

@@ -38,7 +38,11 @@ func newSnapshotTopologyCommand() *cobra.Command {
 			return err
 		}
 		defer saved.Close()
-		file := saved.topology.File
+		compiled, err := saved.state.Document.Compile()
+		if err != nil {
+			return err
+		}
+		file := compiled.File
 		file.Generation = 1
 		switch hasDeployment := slices.ContainsFunc(deploymentFlags, command.Flags().Changed); {
 		case hasDeployment && nodesPath != "":

@@ -22,14 +22,14 @@
 //
 // All logs must be of one generation of the topology. A stopped cluster's logs need no tails.
 //
-// Memory grows with the topology, the largest log and the largest strip, and not with their number: each log is reduced to one sorted
-// segment for each of its strips, which waits in a spill.Store until the strip is merged.
+// Memory grows with the topology's outline, the largest log and the largest strip, and not with the number of keys: each log is reduced
+// to one sorted segment for each of its strips, which waits in a spill.Store until the strip is merged. A segment keeps 40 bytes here.
 package cut
 
 import (
+	"cmp"
 	"fmt"
 	"io"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -42,9 +42,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
-
-// definitionBatchSize is the number of tiles that are defined at once. Each batch costs a pass over all overlaps.
-const definitionBatchSize = 512
 
 // Log is a copy of a tile's log from its start. Both parts are whole, committed records as the replicas store them.
 type Log struct {
@@ -61,13 +58,13 @@ type Merger struct {
 	store    *spill.Store
 
 	mutex    sync.Mutex
-	segments map[topology.StripID][]segment
+	segments []segment
 	// producers holds the frames of each added tile's producer records.
 	producers     map[cell.TileID]spill.Extent
 	maxOwnerEpoch uint64
 }
 
-// NewMerger begins a snapshot of the cluster with state, whose document is compiled.
+// NewMerger begins a snapshot of the cluster with state. compiled is its topology, or only the outline.
 func NewMerger(state *clusterstate.State, compiled *topology.Topology, store *spill.Store) (*Merger, error) {
 	outline, err := compiled.LocalizeOutline(compiled.Nodes[0].Name)
 	if err != nil {
@@ -75,26 +72,13 @@ func NewMerger(state *clusterstate.State, compiled *topology.Topology, store *sp
 	}
 	return &Merger{
 		state: state, compiled: compiled, local: state.Localize(outline, outline), store: store,
-		segments: map[topology.StripID][]segment{}, producers: map[cell.TileID]spill.Extent{},
+		producers: map[cell.TileID]spill.Extent{},
 	}, nil
 }
 
-// DefineTiles yields each tile for AddLog. Only one goroutine may iterate at a time.
-func (m *Merger) DefineTiles() iter.Seq[*topology.LocalTile] {
-	return func(yield func(*topology.LocalTile) bool) {
-		for routes := range slices.Chunk(m.compiled.Routes, definitionBatchSize) {
-			isSelected := map[cell.TileID]bool{}
-			for _, route := range routes {
-				isSelected[route.ID] = true
-			}
-			tiles := m.compiled.DefineTiles(func(id cell.TileID) bool { return isSelected[id] }, m.state.Document.FieldVersion)
-			for _, tile := range tiles {
-				if !yield(tile) {
-					return
-				}
-			}
-		}
-	}
+// VisitTiles passes visit each tile for AddLog, and stops at the first error.
+func (m *Merger) VisitTiles(visit func(*topology.LocalTile) error) error {
+	return m.state.Document.VisitTiles(m.compiled, visit)
 }
 
 // AddLog must be called once for each tile, in any order. It is safe for concurrent use, and does not retain log.
@@ -114,7 +98,7 @@ func (m *Merger) AddLog(tile *topology.LocalTile, log Log) error {
 	}
 	for _, added := range reduced.segments {
 		added.cells.Offset += extent.Offset
-		m.segments[added.ID] = append(m.segments[added.ID], added)
+		m.segments = append(m.segments, added)
 	}
 	reduced.producers.Offset += extent.Offset
 	m.producers[tile.ID], m.maxOwnerEpoch = reduced.producers, max(m.maxOwnerEpoch, log.OwnerEpoch)
@@ -131,17 +115,8 @@ func (m *Merger) Write(output io.Writer, beganAt time.Time, onProgress func(done
 	// The state holds no credentials. A part that comes to hold any must be removed here.
 	header := snapshot.Header{Time: beganAt, MaxOwnerEpoch: m.maxOwnerEpoch, ClusterState: m.state.AppendDelta(nil, 0)}
 	writer := snapshot.NewWriter(output, header)
-	for index, id := range slices.Sorted(maps.Keys(m.segments)) {
-		var err error
-		if onProgress != nil {
-			err = onProgress(index, len(m.segments))
-		}
-		if err == nil {
-			err = writeStrip(writer, m.store, m.segments[id])
-		}
-		if err != nil {
-			return err
-		}
+	if err := m.writeStrips(writer, onProgress); err != nil {
+		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(m.producers)) {
 		frames, err := m.store.Read(nil, m.producers[id])
@@ -154,4 +129,29 @@ func (m *Merger) Write(output io.Writer, beganAt time.Time, onProgress func(done
 	}
 	_, err := writer.Close()
 	return err
+}
+
+func (m *Merger) writeStrips(writer *snapshot.Writer, onProgress func(doneCount, stripCount int) error) error {
+	slices.SortFunc(m.segments, func(a, b segment) int { return cmp.Compare(a.ID, b.ID) })
+	var endIndexes []int
+	for index := range m.segments {
+		if index+1 == len(m.segments) || m.segments[index+1].ID != m.segments[index].ID {
+			endIndexes = append(endIndexes, index+1)
+		}
+	}
+	startIndex := 0
+	for doneCount, endIndex := range endIndexes {
+		var err error
+		if onProgress != nil {
+			err = onProgress(doneCount, len(endIndexes))
+		}
+		if err == nil {
+			err = writeStrip(writer, m.store, m.segments[startIndex:endIndex])
+		}
+		if err != nil {
+			return err
+		}
+		startIndex = endIndex
+	}
+	return nil
 }

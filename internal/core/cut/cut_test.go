@@ -75,12 +75,20 @@ func newTestMerger() *Merger {
 	return must(NewMerger(state, compiled, spill.NewStore(new(spill.MemoryFile))))
 }
 
+func listTiles(merger *Merger) (tiles []*topology.LocalTile) {
+	err := merger.VisitTiles(func(tile *topology.LocalTile) error {
+		tiles = append(tiles, tile)
+		return nil
+	})
+	return must(tiles, err)
+}
+
 // mergeLogs requires the same file for each order of the tiles.
 func mergeLogs(t *testing.T, logs map[string]Log) *snapshot.Reader {
 	var first []byte
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
 		merger, output := newTestMerger(), new(bytes.Buffer)
-		tiles := slices.Collect(merger.DefineTiles())
+		tiles := listTiles(merger)
 		for _, index := range order {
 			if err := merger.AddLog(tiles[index], logs[tiles[index].Name]); err != nil {
 				t.Fatal(err)
@@ -228,7 +236,7 @@ func TestReceiptsIncludeTheTail(t *testing.T) {
 
 func TestMergerRefusesMalformedRepeatedAndMissingLogs(t *testing.T) {
 	merger := newTestMerger()
-	first := slices.Collect(merger.DefineTiles())[0]
+	first := listTiles(merger)[0]
 	checkError := func(err error, expected string) {
 		t.Helper()
 		if err == nil || !strings.Contains(err.Error(), expected) {

@@ -90,7 +90,7 @@ func (c *Copier) handleState(delta []byte, err error) {
 		c.handleStateFailure(err)
 		return
 	}
-	state, compiled, err := clusterstate.DecodeAndCompile(delta)
+	state, compiled, err := clusterstate.DecodeOutline(delta)
 	if err != nil {
 		c.finish(fmt.Errorf("decode the cluster state, which may be of a later release than this command: %w", err))
 		return
@@ -154,7 +154,7 @@ func (c *Copier) ReadLog(id cell.TileID) (cut.Log, error) {
 	return cut.Log{Prefix: data[:t.prefixEnd-t.start], Tail: data[t.prefixEnd-t.start : t.tailEnd-t.start], OwnerEpoch: t.ownerEpoch}, nil
 }
 
-// Topology returns that of a complete copy.
+// Topology returns the outline of a complete copy.
 func (c *Copier) Topology() *topology.Topology { return c.attempt.compiled }
 
 func getCode(err error) tile.Code {

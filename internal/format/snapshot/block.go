@@ -24,8 +24,8 @@ const (
 
 const (
 	blockHeaderSize = 17
-	// targetBlockBytes is the payload at which a writer ends a block. Reading one strip decompresses about this much.
-	targetBlockBytes = 32 << 10
+	// targetBlockBytes is the payload at which a writer ends a block. A restore decompresses about this much for each strip of each tile.
+	targetBlockBytes = 8 << 10
 	// maxBlockBytes bounds what a reader allocates for one block. It exceeds the largest topology and the largest register.
 	maxBlockBytes = 256 << 20
 )

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -87,7 +88,7 @@ const (
 	maxOwnerEpochOffset = stored.MaxEpochNumber / 2
 )
 
-// DeriveRestoredLineage returns the argument of PrepareRestore. target and source are the topologies of s and of sourceState.
+// DeriveRestoredLineage returns the argument of PrepareRestore. target and source are the outlines of s and of sourceState.
 func (s *State) DeriveRestoredLineage(target *topology.Topology, sourceState *State, source *topology.Topology, random uint64,
 	now time.Time) topology.Lineage {
 	skip := minRestoreSkip + random%restoreSkipRange
@@ -113,7 +114,7 @@ func (s *State) DeriveRestoredLineage(target *topology.Topology, sourceState *St
 // The file and its generation stay. tileRevision is the new Restore.TileRevision.
 func PrepareRestore(state *State, lineage topology.Lineage) (change *Change, tileRevision uint64, err error) {
 	current := state.Document
-	previous, err := current.Compile()
+	previous, err := current.CompileOutline()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -121,16 +122,30 @@ func PrepareRestore(state *State, lineage topology.Lineage) (change *Change, til
 		return nil, 0, fmt.Errorf("the versions would begin at owner epoch %d, expected %d to %d",
 			offset, current.OwnerEpochOffset+1, maxOwnerEpochOffset)
 	}
-	if err := previous.CheckRestoredLineage(lineage, current.Revision+1); err != nil {
+	memberships, err := current.ListMemberships(previous)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := previous.CheckRestoredLineage(lineage, current.Revision+1, memberships); err != nil {
 		return nil, 0, err
 	}
 	next, err := previous.WithLineage(lineage)
 	if err != nil {
 		return nil, 0, err
 	}
-	if change, err = newWholeChange(next, current.FieldVersion, current.Indexed != nil); err != nil {
+	document, err := current.withLineage(lineage)
+	if err != nil {
 		return nil, 0, err
 	}
+	definitions := make(map[cell.TileID]uint64, len(next.Routes))
+	err = document.VisitTiles(next, func(tile *topology.LocalTile) error {
+		definitions[tile.ID] = tile.Definition
+		return nil
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	change = newChange(document, next, definitions)
 	change.BaseRevision = current.Revision
 	change.Document.FieldsRevision = current.FieldsRevision
 	change.Document.OwnerEpochOffset = lineage.MinOwnerEpochOffset

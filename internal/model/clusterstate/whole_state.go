@@ -7,6 +7,15 @@ import (
 
 // DecodeAndCompile returns the state of a delta from revision 0, and its whole topology.
 func DecodeAndCompile(delta []byte) (*State, *topology.Topology, error) {
+	return decodeState(delta, (*Document).Compile)
+}
+
+// DecodeOutline is DecodeAndCompile with Document.CompileOutline.
+func DecodeOutline(delta []byte) (*State, *topology.Topology, error) {
+	return decodeState(delta, (*Document).CompileOutline)
+}
+
+func decodeState(delta []byte, compile func(*Document) (*topology.Topology, error)) (*State, *topology.Topology, error) {
 	state, err := (*State)(nil).ApplyDelta(delta)
 	if err != nil {
 		return nil, nil, err
@@ -14,6 +23,6 @@ func DecodeAndCompile(delta []byte) (*State, *topology.Topology, error) {
 	if state == nil {
 		return nil, nil, codec.ErrMalformed
 	}
-	compiled, err := state.Document.Compile()
+	compiled, err := compile(state.Document)
 	return state, compiled, err
 }

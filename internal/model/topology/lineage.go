@@ -108,16 +108,17 @@ func (t *Topology) WithLineage(lineage Lineage) (*Topology, error) {
 
 // applyLineage gives a strip whose members have their tiles and maps its identities and its former members.
 func (t *Topology) applyLineage(strip *Strip) {
-	lineage := t.Lineage.Strips[NewStripID(strip.Name)]
-	strip.ID = deriveID(NewStripID(strip.Name), lineage.Revision)
+	nameID := NewStripID(strip.Name)
+	lineage := t.Lineage.Strips[nameID]
+	strip.ID = t.Lineage.GetStripID(nameID)
 	strip.DeciderSuccession = lineage.Decider
 	foundersRevision := lineage.getFoundersRevision(len(strip.Members))
 	for index := range strip.Members {
 		member := &strip.Members[index]
 		member.JoinRevision = lineage.Joins[NewTileID(member.Name)]
 		member.Origin, member.StoredID, member.IsFounder = member.Tile, strip.ID, member.JoinRevision <= foundersRevision
-		if member.JoinRevision > t.Lineage.Format2Revision {
-			member.Origin, member.StoredID = deriveID(member.Tile, member.JoinRevision), deriveID(strip.ID, member.JoinRevision)
+		if revision := t.Lineage.getMembershipRevision(nameID, member.Name); revision != 0 {
+			member.Origin, member.StoredID = deriveID(member.Tile, revision), deriveID(strip.ID, revision)
 			strip.addOrigin(member)
 		}
 	}

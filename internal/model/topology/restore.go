@@ -19,9 +19,10 @@ import (
 //   - the source's former members keep their origins, names and maps, which their cells still need;
 //   - the versions of every overlap begin above those of both clusters.
 
-// ListMissingDefinitions describes what t, the target, lacks of the source's fields, tiles and overlaps or defines otherwise.
-// A restore would drop or misread data unless the result is empty. t may define more, and may have other nodes.
-func (t *Topology) ListMissingDefinitions(source *Topology) (problems []string) {
+// ListMissingDefinitions describes what t, the target, lacks of the source's fields and tiles or defines otherwise.
+// A restore would drop or misread data unless this and ListMissingOverlaps are empty. t may define more, and may have other nodes.
+// Both topologies may be outlines, and memberships are those of t.
+func (t *Topology) ListMissingDefinitions(source *Topology, memberships *Memberships) (problems []string) {
 	addProblem := func(format string, arguments ...any) { problems = append(problems, fmt.Sprintf(format, arguments...)) }
 	for _, expected := range source.Fields {
 		switch actual := t.FieldsByName[expected.Name]; {
@@ -45,16 +46,23 @@ func (t *Topology) ListMissingDefinitions(source *Topology) (problems []string) 
 			continue
 		}
 		for _, strip := range tile.PrivateStrips {
-			if !t.hasMember(strip, tile.Name) {
+			if !memberships.hasMember(NewStripID(strip), tile.Name) {
 				addProblem("tile %q lacks strip %q", tile.Name, strip)
 			}
 		}
 	}
-	overlaps := t.indexOverlaps()
-	for index := range source.File.Overlaps {
-		expected := &source.File.Overlaps[index]
-		if problem := compareRestoredOverlap(expected, overlaps[expected.Name], source.Fields); problem != "" {
-			addProblem("overlap %q %s", expected.Name, problem)
+	return problems
+}
+
+// ListMissingOverlaps describes what actual, of the target, lacks of the overlaps expected, whose topology has fields.
+func ListMissingOverlaps(expected, actual []OverlapSpec, fields []*Field) (problems []string) {
+	overlaps := make(map[string]*OverlapSpec, len(actual))
+	for index := range actual {
+		overlaps[actual[index].Name] = &actual[index]
+	}
+	for index := range expected {
+		if problem := compareRestoredOverlap(&expected[index], overlaps[expected[index].Name], fields); problem != "" {
+			problems = append(problems, fmt.Sprintf("overlap %q %s", expected[index].Name, problem))
 		}
 	}
 	return problems
@@ -83,12 +91,6 @@ func compareRestoredOverlap(expected, actual *OverlapSpec, fields []*Field) stri
 		}
 	}
 	return ""
-}
-
-// hasMember reports whether the named tile shares the named strip. It builds no definition of the strip.
-func (t *Topology) hasMember(strip, tile string) bool {
-	_, isMember := t.listNeighbours(strip)[tile]
-	return isMember
 }
 
 // DeriveRestoredLineage returns the lineage with which t takes the cells of source. ListMissingDefinitions must be empty.
@@ -143,7 +145,7 @@ func (t *Topology) convertFormerMembers(source *Topology, members []FormerMember
 }
 
 // CheckRestoredLineage refuses a lineage that DeriveRestoredLineage cannot have returned for t and a Succession with revision.
-func (t *Topology) CheckRestoredLineage(lineage Lineage, revision uint64) error {
+func (t *Topology) CheckRestoredLineage(lineage Lineage, revision uint64, memberships *Memberships) error {
 	if lineage.RevisionOffset < t.Lineage.RevisionOffset || lineage.RevisionOffset > maxRevisionOffset {
 		return fmt.Errorf("the revision offset is %d, expected %d to %d",
 			lineage.RevisionOffset, t.Lineage.RevisionOffset, maxRevisionOffset)
@@ -156,23 +158,11 @@ func (t *Topology) CheckRestoredLineage(lineage Lineage, revision uint64) error 
 			return fmt.Errorf("tile %q has revision %d, expected %d", name, actual, expected)
 		}
 	}
-	return t.CheckAnchors(lineage)
+	return memberships.CheckAnchors(lineage)
 }
 
 // maxRevisionOffset keeps a tile's revision within the 7 bytes that a session has for it.
 const maxRevisionOffset = 1 << 54
-
-// CheckAnchors refuses a lineage in which the anchor of a former member does not share that member's strip in t.
-func (t *Topology) CheckAnchors(lineage Lineage) error {
-	for id, strip := range lineage.Strips {
-		for _, former := range strip.FormerMembers {
-			if record := t.strips[id]; record == nil || !t.hasMember(record.name, former.Anchor) {
-				return fmt.Errorf("the former member %q has the anchor %q, which does not share its strip", former.Name, former.Anchor)
-			}
-		}
-	}
-	return nil
-}
 
 // GetOwnerEpochOffset returns the LocalOverlap.OwnerEpochOffset of the named overlap.
 func (l *Lineage) GetOwnerEpochOffset(overlap string) uint64 {

@@ -29,6 +29,14 @@ func compileRestoreFixture(t *testing.T, edit func(*File)) *Topology {
 	return compiled
 }
 
+func listMemberships(t *testing.T, compiled *Topology) *Memberships {
+	memberships, err := compiled.ListMemberships(func(visit func([]OverlapSpec) error) error { return visit(compiled.File.Overlaps) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return memberships
+}
+
 func TestListMissingDefinitions(t *testing.T) {
 	source := compileRestoreFixture(t, func(*File) {})
 	for name, test := range map[string]struct {
@@ -63,7 +71,10 @@ func TestListMissingDefinitions(t *testing.T) {
 			[]string{`overlap "border" has the maps x+0 and x+0 for field "position" of strip "line", expected x+5 and x+0`},
 		},
 	} {
-		if actual := compileRestoreFixture(t, test.edit).ListMissingDefinitions(source); !slices.Equal(actual, test.expected) {
+		target := compileRestoreFixture(t, test.edit)
+		actual := slices.Concat(target.ListMissingDefinitions(source, listMemberships(t, target)),
+			ListMissingOverlaps(source.File.Overlaps, target.File.Overlaps, source.Fields))
+		if !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: the problems are %q, expected %q", name, actual, test.expected)
 		}
 	}
@@ -81,7 +92,7 @@ func TestCheckRestoredLineageRefusesWhatNoRestoreDerives(t *testing.T) {
 	} {
 		lineage := compiled.DeriveRestoredLineage(compiled, Succession{Revision: 2, OwnerEpochOffset: 9}, 100)
 		edit(&lineage)
-		if err := compiled.CheckRestoredLineage(lineage, 2); (err == nil) != (name == "") {
+		if err := compiled.CheckRestoredLineage(lineage, 2, listMemberships(t, compiled)); (err == nil) != (name == "") {
 			t.Errorf("case %q: the error is %v", name, err)
 		}
 	}

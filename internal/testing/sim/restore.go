@@ -27,7 +27,7 @@ func OpenSnapshot(file []byte) (*restorer.Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, compiled, err := clusterstate.DecodeAndCompile(reader.Header.ClusterState)
+	state, compiled, err := clusterstate.DecodeOutline(reader.Header.ClusterState)
 	if err != nil {
 		return nil, err
 	}

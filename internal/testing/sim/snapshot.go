@@ -13,6 +13,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // saveCallTimeout is the time after which a Saver gives up a call that a node has received.
@@ -90,14 +91,15 @@ func (s *Saver) mergeLogs() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	for definition := range merger.DefineTiles() {
+	err = merger.VisitTiles(func(definition *topology.LocalTile) error {
 		log, err := s.copier.ReadLog(definition.ID)
-		if err == nil {
-			err = merger.AddLog(definition, log)
-		}
 		if err != nil {
-			return nil, err
+			return err
 		}
+		return merger.AddLog(definition, log)
+	})
+	if err != nil {
+		return nil, err
 	}
 	var file bytes.Buffer
 	err = merger.Write(&file, wallClockOrigin.Add(s.BeganAt), nil)

@@ -77,9 +77,10 @@ type run struct {
 	cluster Cluster
 	source  *Source
 	options Options
-	// state and target are the cluster's as the command has found them.
-	state  *clusterstate.State
-	target *topology.Topology
+	// state, the outline target and memberships are the cluster's as the command has found them.
+	state       *clusterstate.State
+	target      *topology.Topology
+	memberships *topology.Memberships
 	// attempt and revision are those of the next restore.TileRequest.
 	attempt, revision uint64
 	progressReporter
@@ -134,19 +135,35 @@ func (r *run) examineCluster(ctx context.Context) (err error) {
 	if earlier := &r.state.Restore; earlier.Phase == clusterstate.RestoreComplete && earlier.FileDigest != r.source.getDigest() {
 		return fmt.Errorf("the cluster holds another snapshot, of cluster %016x; %w", earlier.SourceOrigin, ErrHasWrites)
 	}
-	if r.target, err = r.state.Document.Compile(); err != nil {
-		return err
-	}
-	return describeProblems(r.target.ListMissingDefinitions(r.source.Topology))
+	return r.examineTopology()
 }
 
-func describeProblems(problems []string) error {
-	if len(problems) == 0 {
-		return nil
+func (r *run) examineTopology() (err error) {
+	document, source := r.state.Document, r.source
+	r.target, err = document.CompileOutline()
+	if err != nil {
+		return err
 	}
-	listed := strings.Join(problems[:min(len(problems), maxListedProblemCount)], "; ")
-	if len(problems) > maxListedProblemCount {
-		listed += fmt.Sprintf("; and %d more", len(problems)-maxListedProblemCount)
+	r.memberships, err = document.ListMemberships(r.target)
+	if err != nil {
+		return err
+	}
+	var firstProblems []string
+	problemCount := 0
+	addProblems := func(problems []string) {
+		firstProblems = append(firstProblems, problems[:min(len(problems), maxListedProblemCount-len(firstProblems))]...)
+		problemCount += len(problems)
+	}
+	addProblems(r.target.ListMissingDefinitions(source.Topology, r.memberships))
+	err = source.State.Document.VisitDifferentOverlaps(document, func(expected, actual []topology.OverlapSpec) {
+		addProblems(topology.ListMissingOverlaps(expected, actual, source.Topology.Fields))
+	})
+	if err != nil || problemCount == 0 {
+		return err
+	}
+	listed := strings.Join(firstProblems, "; ")
+	if problemCount > maxListedProblemCount {
+		listed += fmt.Sprintf("; and %d more", problemCount-maxListedProblemCount)
 	}
 	return fmt.Errorf("%w: %s. Create the cluster from the output of 'sheaf snapshot topology'", ErrOtherTopology, listed)
 }
@@ -214,7 +231,7 @@ func (r *run) loadTiles(ctx context.Context) (err error) {
 	if err := r.runStep(ctx, clusterstate.RestoreLoading, &lineage); err != nil {
 		return err
 	}
-	translator := newTranslator(r.source, r.target, cmp.Or(r.options.PartBytes, defaultPartBytes))
+	translator := newTranslator(r.source, r.target, r.memberships, cmp.Or(r.options.PartBytes, defaultPartBytes))
 	return r.visitTiles(ctx, StageLoading, func(ctx context.Context, route *topology.Route) error {
 		return translator.sendTile(route.Tile, func(part *restore.Part) error {
 			return r.callTile(ctx, route, part, nil)

@@ -1,6 +1,7 @@
 package restorer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -15,17 +16,21 @@ import (
 // Source is a snapshot whose content its own topology defines.
 type Source struct {
 	Reader *snapshot.Reader
-	// State and Topology are those of the cluster that was saved.
-	State    *clusterstate.State
-	Topology *topology.Topology
+	// State is that of the cluster that was saved, and Topology its outline.
+	State       *clusterstate.State
+	Topology    *topology.Topology
+	memberships *topology.Memberships
 }
 
 // NewSource checks every strip, cell and tile of a verified file against the file's topology.
-// state and compiled are those of its header.
-func NewSource(reader *snapshot.Reader, state *clusterstate.State, compiled *topology.Topology) (*Source, error) {
-	source := &Source{Reader: reader, State: new(*state), Topology: compiled}
+// state and outline are those of its header.
+func NewSource(reader *snapshot.Reader, state *clusterstate.State, outline *topology.Topology) (*Source, error) {
+	memberships, err := state.Document.ListMemberships(outline)
+	source := &Source{Reader: reader, State: new(*state), Topology: outline, memberships: memberships}
 	source.State.MaxOwnerEpoch = max(state.MaxOwnerEpoch, reader.Header.MaxOwnerEpoch)
-	err := compiled.CheckAnchors(compiled.Lineage)
+	if err == nil {
+		err = memberships.CheckAnchors(outline.Lineage)
+	}
 	if err == nil {
 		err = source.checkStrips()
 	}
@@ -42,34 +47,46 @@ func NewSource(reader *snapshot.Reader, state *clusterstate.State, compiled *top
 func (s *Source) getDigest() uint64 { return binary.LittleEndian.Uint64(s.Reader.Checksum[:]) }
 
 func (s *Source) checkStrips() error {
-	stripsByID := map[topology.StripID]*topology.Strip{}
-	for _, names := range s.Topology.ListStripsByTile() {
-		for _, name := range names {
-			strip := s.Topology.GetStrip(name)
-			stripsByID[strip.ID] = strip
-		}
+	lineage, nameIDs := &s.Topology.Lineage, map[topology.StripID]topology.StripID{}
+	for nameID := range lineage.Strips {
+		nameIDs[lineage.GetStripID(nameID)] = nameID
 	}
 	return s.Reader.VisitStrips(func(part snapshot.StripPart) error {
-		strip := stripsByID[part.ID]
-		if strip == nil {
+		nameID := cmp.Or(nameIDs[part.ID], part.ID)
+		origins := s.Topology.IndexStripOrigins(s.memberships, nameID)
+		if len(origins) == 0 || lineage.GetStripID(nameID) != part.ID {
 			return fmt.Errorf("its topology has no strip with ID %016x", part.ID)
 		}
 		for key, register := range part.Cells() {
-			if err := s.checkCell(strip, key, register); err != nil {
-				return fmt.Errorf("strip %q, key %q: %w", strip.Name, key[section.FieldIDSize:], err)
+			if err := s.checkCell(origins, key, register); err != nil {
+				return fmt.Errorf("strip %q, key %q: %w", s.findStripName(part.ID, nameID), key[section.FieldIDSize:], err)
 			}
 		}
 		return nil
 	})
 }
 
-func (s *Source) checkCell(strip *topology.Strip, key []byte, register cell.Register) error {
+// findStripName is slow, and meant for an error. It returns the ID as text if the strip's definition is invalid too.
+func (s *Source) findStripName(id, nameID topology.StripID) string {
+	tiles, _ := s.State.Document.DefineTiles(s.memberships.ListMembers(nameID)[:1])
+	for _, tile := range tiles {
+		for _, strip := range tile.Strips {
+			if strip.ID == id {
+				return strip.Name
+			}
+		}
+	}
+	return fmt.Sprintf("%016x", id)
+}
+
+// checkCell takes the result of topology.Topology.IndexStripOrigins.
+func (s *Source) checkCell(origins map[cell.TileID]string, key []byte, register cell.Register) error {
 	field := s.findField(key)
 	if field == nil {
 		return fmt.Errorf("its topology has no field with ID %x", key[:section.FieldIDSize])
 	}
 	for entry := range register.Entries() {
-		if !entry.IsFloor() && strip.FindOrigin(entry.Origin) == nil {
+		if _, isKnown := origins[entry.Origin]; !isKnown && !entry.IsFloor() {
 			return fmt.Errorf("no present or former member has origin %016x", entry.Origin)
 		}
 		if entry.Value.Kind > cell.KindDeleted && entry.Value.Kind != field.Type {

@@ -16,16 +16,16 @@ import (
 // the same name has in the target. It is safe for concurrent use.
 type translator struct {
 	source *Source
-	// target has the lineage of the restore.
+	// target is an outline with the lineage of the restore.
 	target       *topology.Topology
-	stripsByTile map[string][]string
+	stripsByTile map[string][]topology.StripID
 	// originNames is the source's topology.Topology.IndexOrigins.
 	originNames  map[cell.TileID]string
 	maxPartBytes int
 }
 
-func newTranslator(source *Source, target *topology.Topology, maxPartBytes int) *translator {
-	return &translator{source, target, target.ListStripsByTile(), source.Topology.IndexOrigins(), maxPartBytes}
+func newTranslator(source *Source, target *topology.Topology, memberships *topology.Memberships, maxPartBytes int) *translator {
+	return &translator{source, target, memberships.ListStripsByTile(), source.Topology.IndexOrigins(), maxPartBytes}
 }
 
 // partWriter cuts the records of one tile into parts.
@@ -95,18 +95,16 @@ func (t *translator) convertResultOrigin(origin cell.TileID) cell.TileID {
 	return origin
 }
 
-// addStrip adds the cells of the named strip, and then its cutoff and watermark. Every member gets the same.
-func (t *translator) addStrip(writer *partWriter, name string) error {
-	source := t.source.Topology.GetStrip(name)
-	if source == nil {
-		return nil
-	}
+// addStrip adds the cells of the strip whose name has nameID, and then its cutoff and watermark. Every member gets the same.
+func (t *translator) addStrip(writer *partWriter, nameID topology.StripID) error {
+	source := t.source.Topology
+	origins := source.IndexStripOrigins(t.source.memberships, nameID)
 	// Each member of the target is a founder, whose log stores the strip under its ID.
-	targetID := t.target.GetStrip(name).ID
+	targetID := t.target.Lineage.GetStripID(nameID)
 	var saved snapshot.Strip
-	err := t.source.Reader.VisitStrip(source.ID, func(part snapshot.StripPart) error {
+	err := t.source.Reader.VisitStrip(source.Lineage.GetStripID(nameID), func(part snapshot.StripPart) error {
 		saved = part.Strip
-		return t.addCells(writer, source, targetID, part)
+		return t.addCells(writer, origins, targetID, part)
 	})
 	if err != nil || saved.Cutoff == 0 {
 		return err
@@ -115,10 +113,10 @@ func (t *translator) addStrip(writer *partWriter, name string) error {
 	return writer.addRecord(watermark.Append(nil))
 }
 
-func (t *translator) addCells(writer *partWriter, source *topology.Strip, targetID topology.StripID, part snapshot.StripPart) error {
+func (t *translator) addCells(writer *partWriter, origins map[cell.TileID]string, targetID topology.StripID, part snapshot.StripPart) error {
 	convertOrigin := func(origin cell.TileID) cell.TileID {
-		if member := source.FindOrigin(origin); !member.IsFormer() {
-			return t.target.RoutesByTile[member.Name].ID
+		if name := origins[origin]; name != "" {
+			return t.target.RoutesByTile[name].ID
 		}
 		return origin
 	}

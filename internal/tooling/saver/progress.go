@@ -1,6 +1,7 @@
 package saver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -51,10 +52,7 @@ func (p *Progress) AddLogs(ctx context.Context, merger *cut.Merger, tileCount in
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(min(max(runtime.GOMAXPROCS(0)/2, 1), maxDecoderCount))
 	var doneCount atomic.Int64
-	for definition := range merger.DefineTiles() {
-		if groupContext.Err() != nil {
-			break
-		}
+	visitErr := merger.VisitTiles(func(definition *topology.LocalTile) error {
 		p.ReportIfDue("decoding tiles: %d of %d", doneCount.Load(), tileCount)
 		group.Go(func() error {
 			defer doneCount.Add(1)
@@ -64,12 +62,9 @@ func (p *Progress) AddLogs(ctx context.Context, merger *cut.Merger, tileCount in
 			}
 			return merger.AddLog(definition, log)
 		})
-	}
-	err := group.Wait()
-	if err != nil {
-		return err
-	}
-	return context.Cause(ctx)
+		return groupContext.Err()
+	})
+	return cmp.Or(group.Wait(), context.Cause(ctx), visitErr)
 }
 
 // WriteSnapshot follows AddLogs.

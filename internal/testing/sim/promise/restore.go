@@ -105,14 +105,18 @@ func (c *Checker) checkNotReplacedBefore(tile *topology.LocalTile, start time.Du
 // readSnapshot registers the values of a snapshot, so that the checker notes the disks that they reach.
 func (c *Checker) readSnapshot(expected expectedSnapshot) {
 	c.restoredWrites, c.restoredCells, c.restoredCutoffs = nil, Cells{}, map[string]uint64{}
-	source := expected.Topology
+	source, err := expected.State.Document.Compile()
+	if err != nil {
+		c.cluster.Failf("P14: the topology of the restored snapshot is invalid: %w", err)
+		return
+	}
 	stripsByID := map[topology.StripID]*topology.Strip{}
 	for _, tile := range source.DefineTiles(isAnyTile, 0) {
 		for _, strip := range tile.Strips {
 			stripsByID[strip.ID] = strip.Strip
 		}
 	}
-	err := expected.Reader.VisitStrips(func(part snapshot.StripPart) error {
+	err = expected.Reader.VisitStrips(func(part snapshot.StripPart) error {
 		strip := stripsByID[part.ID]
 		c.restoredCutoffs[c.QualifyKey(Key{Strip: strip.Name}).Strip] = part.Cutoff
 		for encoded, register := range part.Cells() {

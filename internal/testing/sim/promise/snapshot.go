@@ -69,7 +69,12 @@ func (c *Checker) recordSnapshot(saver *sim.Saver, minRevision uint64) {
 	for _, field := range source.Topology.Fields {
 		saved.fields[c.fields.names[field.ID]] = true
 	}
-	for _, tile := range source.Topology.DefineTiles(isAnyTile, 0) {
+	compiled, err := source.State.Document.Compile()
+	if err != nil {
+		c.cluster.Failf("P14: the topology of the snapshot of %v is invalid: %w", saver.BeganAt, err)
+		return
+	}
+	for _, tile := range compiled.DefineTiles(isAnyTile, 0) {
 		for _, strip := range tile.Strips {
 			saved.strips[c.qualifyStrip(strip.Strip)] = snapshot.Strip{}
 		}

@@ -9,8 +9,18 @@ const (
 var restoreMutations = []mutation{
 	{
 		"restore-checks-writes-once", "A restore does not look for writes again once the tiles are closed", restorerDirectory + "restorer.go",
-		"return requireNoWrites(tile, status)", "return nil",
+		"if status.HasWrites {\n\t\t\t\t// It need not", "if false {\n\t\t\t\t// It need not",
 		"scenario/TestWriteThatRacesWithARestoreIsKeptOrRefused",
+	},
+	{
+		"late-closing-lasts", "A cluster with writes stays closed after a delayed step of a restore", controllerDirectory + "controller.go",
+		"\tp.endRefusedRestore()\n", "",
+		"scenario/TestLateClosingOfARefusedClusterEndsByItself",
+	},
+	{
+		"ended-restore-waits", "A restore that the controller has ended waits for its tiles to close", tileDirectory + "restore.go",
+		"state.Restore.Phase == clusterstate.RestoreNone &&", "state.Restore.Phase == clusterstate.RestoreNone && false &&",
+		"scenario/TestRestoreIsRefusedIfTheControllerFindsTheWriteFirst",
 	},
 	{
 		"restore-overlooks-purged-writes", "A tile whose writes are all purged counts as never written", restoreDirectory + "summary.go",

@@ -340,6 +340,7 @@ func (c *Controller) planRevision() *clusterstate.State {
 	p.recordMaxOwnerEpoch()
 	p.forgetFencedNames()
 	p.forgetFencedTiles()
+	p.endRefusedRestore()
 	c.activities = p.listActivities()
 	return p.next
 }

@@ -51,6 +51,8 @@ type Source interface {
 	CountBackupMessages() uint64
 	// ListDistances is that of replication.Host.
 	ListDistances() wire.Distances
+	// HasClosedWrites returns that field of wire.Report.
+	HasClosedWrites() bool
 	// SearchState asks a few more nodes for their revision.
 	SearchState()
 	// AfterDurable calls done once the installed cluster state is on disk.
@@ -247,7 +249,7 @@ func (r *Reporter) makeReport() wire.Report {
 		Load: uint64(r.backupUsage.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed),
 		BusyShare: uint64(r.busyShare.value), StateMinEpoch: r.stateMinEpoch, Health: r.health, Tiles: r.source.ListOwnedTiles(),
 		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.Memory.IsExhausted(), DurableRevision: r.durableRevision, PairedVoters: r.pairedVoters,
-		MaxVersion: r.MaxVersion, Memory: describeMemory(r.Memory),
+		MaxVersion: r.MaxVersion, Memory: describeMemory(r.Memory), HasClosedWrites: r.source.HasClosedWrites(),
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]
@@ -269,7 +271,7 @@ func differsBy(previous, current uint64, fraction float64) bool {
 
 func hasChanged(previous, current *wire.Report) bool {
 	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) || previous.HasCurrentState != current.HasCurrentState ||
-		hasMemoryChanged(previous, current) ||
+		hasMemoryChanged(previous, current) || previous.HasClosedWrites != current.HasClosedWrites ||
 		previous.StateMinEpoch != current.StateMinEpoch || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
 		return a.Tile == b.Tile && a.OwnerEpoch == b.OwnerEpoch && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
 			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)

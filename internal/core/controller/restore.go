@@ -57,7 +57,8 @@ func (s *RestoreStep) mayFollow(current *clusterstate.Restore) bool {
 		// A complete restore can still name the cluster that it replaces.
 		return isOwn && current.Phase >= clusterstate.RestoreLoading
 	default:
-		return (isOwn || takesOver) && current.Phase == clusterstate.RestoreClosing
+		// endRefusedRestore may have come first.
+		return (isOwn || takesOver) && current.Phase <= clusterstate.RestoreClosing
 	}
 }
 
@@ -113,6 +114,20 @@ func fenceTiles(next *clusterstate.State) {
 		if placement.Tile != topology.StateTile {
 			next.Edit(placement.Tile).DefinitionRevision = next.Revision
 		}
+	}
+}
+
+// endRefusedRestore opens the tiles if one of them has a write. No restore can then succeed, and no command may be left to end this
+// one: the step that closed the tiles may be a delayed request, which has arrived after its repeat was refused.
+func (p *plan) endRefusedRestore() {
+	isClosing, hasWrites := p.state.Restore.Phase == clusterstate.RestoreClosing, false
+	for _, record := range p.nodes {
+		// A report of an earlier restore may describe a tile that has been removed since.
+		record.HasClosedWrites = record.HasClosedWrites && isClosing
+		hasWrites = hasWrites || record.HasClosedWrites
+	}
+	if hasWrites {
+		p.editState().Restore.Phase = clusterstate.RestoreNone
 	}
 }
 

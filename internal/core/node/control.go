@@ -128,6 +128,8 @@ func (n *reportSource) ListOwnedTiles() []wire.TileReport {
 	return n.tiles.AppendReports(reports)
 }
 
+func (n *reportSource) HasClosedWrites() bool { return n.tiles.HasClosedWrites() }
+
 func (n *reportSource) SearchState() { n.syncer.Search(n.installed.Local) }
 
 func (n *reportSource) AfterDurable(done func()) { n.disk.AfterDurable(done) }

@@ -17,7 +17,7 @@ var ErrMissingParts = errors.New("the tile's log has lost parts of the snapshot"
 type Status struct {
 	// IsClosed reports that the answer is from a ClosedTile which has committed a record since the request.
 	IsClosed bool
-	// HasWrites is that of the Summary.
+	// HasWrites is that of the Summary, or reports that the controller has ended the attempt for another tile's.
 	HasWrites bool
 }
 
@@ -76,6 +76,9 @@ func (t *ClosedTile) PrepareHeartbeat() {}
 
 // PrepareHandover implements replication.StateMachine.
 func (t *ClosedTile) PrepareHandover() {}
+
+// HasWrites is that of the Summary.
+func (t *ClosedTile) HasWrites() bool { return t.summary.HasWrites() }
 
 type finishFunc func(error)
 

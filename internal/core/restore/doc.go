@@ -6,7 +6,7 @@
 //	command -> tiles       Inspect             any write ends the command before it changes anything
 //	command -> controller  RestoreClosing      each owner hands its tile over to a ClosedTile
 //	command -> tiles       Inspect             the tile commits a record, and so elects no node that lacks that revision.
-//	                                           If a write has come first, the command ends the restore
+//	                                           If a write has come first, the command or the controller ends the restore
 //	command -> controller  RestoreLoading      one revision replaces every tile with a new one of the same name
 //	command -> tiles       Load(part 0, 1 ...) the records of a part, and then a stored.RecordRestore that counts it
 //	command -> controller  RestoreComplete     each owner hands its tile over to the ordinary state machine

@@ -3,12 +3,14 @@ package tile
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 )
 
 // While the cluster state has an incomplete restore, each owner epoch runs a restore.ClosedTile in place of an ownedTile. An
@@ -70,6 +72,11 @@ func (h *Host) appendClosedReports(reports []wire.TileReport) []wire.TileReport 
 	return reports
 }
 
+// HasClosedWrites returns that field of wire.Report.
+func (h *Host) HasClosedWrites() bool {
+	return slices.ContainsFunc(h.listClosedTiles(), (*restore.ClosedTile).HasWrites)
+}
+
 // lacksSnapshot reports that the content is from a replica which has not caught up with the restore of its tile.
 func (c *tileContent) lacksSnapshot() bool {
 	return c.host.Installed.State.IsRestoredTile(c.section.LocalTile) && !c.restoreSummary.IsComplete()
@@ -85,6 +92,8 @@ func (h *Host) Restore(request *RestoreRequest) {
 		request.Done(restore.Status{}, err)
 	case request.Attempt != 0 && request.Attempt != state.Restore.Attempt:
 		request.Done(restore.Status{}, NewRefusal(CodeFailedPrecondition, "%v", controller.ErrRestoreSuperseded))
+	case request.Attempt != 0 && state.Restore.Phase == clusterstate.RestoreNone && request.Part == nil:
+		request.Done(restore.Status{HasWrites: true}, nil)
 	case state.Find(request.Tile) == nil || h.Installed.Local.GetRoute(request.Tile) == h.Installed.Local.StateRoute:
 		request.Done(restore.Status{}, NewRefusal(CodeFailedPrecondition,
 			"another restore or a 'sheaf topology apply' has replaced a tile since this command began; repeat it"))

@@ -54,7 +54,7 @@ func (m *StateConflict) Decode(body []byte) error {
 // Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Sequence.
 //
 //	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateMinEpoch: v | Health: v | count: v | Tiles |
-//	| HasCurrentState, IsOwnerMemoryExhausted: 1 | DurableRevision: v | count: v | PairedVoters: 8 ... |
+//	| HasCurrentState, IsOwnerMemoryExhausted, HasClosedWrites: 1 | DurableRevision: v | count: v | PairedVoters: 8 ... |
 //	| MaxVersion: 1, unless version.Lowest | Memory |
 type Report struct {
 	// Sequence rises with each report of a process.
@@ -71,6 +71,8 @@ type Report struct {
 	HasCurrentState bool
 	// IsOwnerMemoryExhausted is that of Grant.
 	IsOwnerMemoryExhausted bool
+	// HasClosedWrites reports that the sender owns a tile which a restore has closed, and which has been written.
+	HasClosedWrites bool
 	// DurableRevision is that of the cluster state on the node's disk. The revision of a datagram may be only in memory.
 	DurableRevision uint64
 	// PairedVoters lists each holder of a removed tile that may have been its only voter besides the sender.
@@ -122,7 +124,8 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
 		}
 	}
-	buffer = codec.AppendVarints(codec.AppendFlags(buffer, m.HasCurrentState, m.IsOwnerMemoryExhausted), m.DurableRevision, uint64(len(m.PairedVoters)))
+	buffer = codec.AppendFlags(buffer, m.HasCurrentState, m.IsOwnerMemoryExhausted, m.HasClosedWrites)
+	buffer = codec.AppendVarints(buffer, m.DurableRevision, uint64(len(m.PairedVoters)))
 	for _, node := range m.PairedVoters {
 		buffer = codec.AppendFixed(buffer, node)
 	}
@@ -145,7 +148,7 @@ func (m *Report) Decode(body []byte) error {
 		}
 		m.Tiles = append(m.Tiles, tile)
 	}
-	d.ReadFlags(&m.HasCurrentState, &m.IsOwnerMemoryExhausted)
+	d.ReadFlags(&m.HasCurrentState, &m.IsOwnerMemoryExhausted, &m.HasClosedWrites)
 	m.DurableRevision = d.ReadVarint()
 	for range d.ReadCount(8) {
 		m.PairedVoters = append(m.PairedVoters, readNode(&d))

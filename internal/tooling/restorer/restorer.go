@@ -196,7 +196,11 @@ func (r *run) closeTiles(ctx context.Context) error {
 			if !status.IsClosed && !status.HasWrites {
 				return TransientError{fmt.Errorf("tile %q is still open", tile)}
 			}
-			return requireNoWrites(tile, status)
+			if status.HasWrites {
+				// It need not be this tile.
+				return fmt.Errorf("a tile has been written since the command began; %w", ErrHasWrites)
+			}
+			return nil
 		})
 	}
 	if isClosed && errors.Is(err, ErrHasWrites) {

@@ -429,3 +429,39 @@ func TestRestoreIntoSitesSurvivesTheLossOfAnySite(t *testing.T) {
 		s.requireConvergence()
 	}
 }
+
+func TestLateClosingOfARefusedClusterEndsByItself(t *testing.T) {
+	saved := saveLine(t, 1, 0)
+	s := startTarget(t, 2, nil, saved)
+	interrupted := s.NewRestorer()
+	step := controller.RestoreStep{
+		Next:         clusterstate.Restore{Phase: clusterstate.RestoreClosing, Attempt: interrupted.Options.Attempt},
+		BaseRevision: s.State.Document.Revision,
+	}
+	s.commitRequests(makeTileRequest("t/t/note/first"))
+	err := s.restoreWithHook(saved, nil)
+	s.require(errors.Is(err, restorer.ErrHasWrites), fmt.Sprint("a refusal, but: ", err))
+	s.require(s.RunUntil(stepTimeout, func() bool { return s.GetController() != nil }), "a controller")
+	s.GetController().Submit(func(machine *node.Node) {
+		machine.Control(&node.ControlRequest{Command: controller.Command{Restore: &step}, Done: func(controller.Progress, error) {}})
+	})
+	s.require(s.RunUntil(stepTimeout, func() bool { return s.State.IsRestoring() }), "the late step to close the tiles")
+	s.require(s.RunUntil(stepTimeout, func() bool { return !s.State.IsRestoring() }), "the controller to open them again")
+	s.requireConvergence()
+	s.commitRequests(makeTileRequest("q/line/note/later"))
+}
+
+func TestRestoreIsRefusedIfTheControllerFindsTheWriteFirst(t *testing.T) {
+	saved := saveLine(t, 1, 0)
+	s := startTarget(t, 2, nil, saved)
+	err := s.restoreWithHook(saved, func(_ int, description string) error {
+		if description == fmt.Sprint("step ", clusterstate.RestoreClosing) {
+			s.commitRequests(makeTileRequest("t/t/note/racing"))
+		} else if s.State.IsRestoring() {
+			s.RunFor(stepTimeout)
+		}
+		return nil
+	})
+	s.require(errors.Is(err, restorer.ErrHasWrites) && !strings.Contains(err.Error(), "serve nothing"), fmt.Sprint("a refusal, but: ", err))
+	s.requireConvergence()
+}

@@ -37,19 +37,13 @@ func (d *Document) ListMemberships(outline *topology.Topology) (*topology.Member
 
 // VisitTiles passes visit the definition of each tile, and stops at the first error. outline is the result of CompileOutline.
 func (d *Document) VisitTiles(outline *topology.Topology, visit func(*topology.LocalTile) error) error {
-	defineTiles := d.DefineTiles
+	names, batchSize := listTileNames(outline.File), definitionBatchSize
 	if d.Indexed == nil {
-		compiled, err := d.Compile()
-		if err != nil {
-			return err
-		}
-		defineTiles = func(names []string) ([]*topology.LocalTile, error) {
-			return compiled.DefineNamedTiles(names, d.FieldVersion), nil
-		}
+		batchSize = max(len(names), 1) // Each batch would compile the whole file.
 	}
 	// Neighbours in the file usually share blocks and strips.
-	for names := range slices.Chunk(listTileNames(outline.File), definitionBatchSize) {
-		tiles, err := defineTiles(names)
+	for batch := range slices.Chunk(names, batchSize) {
+		tiles, err := d.DefineTiles(batch)
 		for index := 0; err == nil && index < len(tiles); index++ {
 			err = visit(tiles[index])
 		}

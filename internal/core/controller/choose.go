@@ -93,13 +93,18 @@ func (p *plan) listNodes(ids []topology.NodeID) (nodes []*nodeModel) {
 
 // findPartners returns the nodes that share a tile with node.
 func (p *plan) findPartners(id topology.NodeID) map[*nodeModel]bool {
-	partners := map[*nodeModel]bool{}
-	if node := p.nodesByID[id]; node != nil {
+	node := p.nodesByID[id]
+	if node == nil {
+		return nil
+	}
+	// One plan may place all tiles of a restore anew.
+	if node.partners == nil {
+		node.partners = map[*nodeModel]bool{}
 		for _, shared := range node.placements {
 			for _, other := range shared.Replicas {
-				partners[p.nodesByID[other]] = true
+				node.partners[p.nodesByID[other]] = true
 			}
 		}
 	}
-	return partners
+	return node.partners
 }

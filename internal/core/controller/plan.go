@@ -68,6 +68,8 @@ type nodeModel struct {
 	// placements lists those that name it.
 	placements              []*clusterstate.Placement
 	replicaCount, copyCount int
+	// partners caches the result of findPartners.
+	partners map[*nodeModel]bool
 	// isAlive reports that it has reported since anyone found it silent. isUsable adds that it is healthy and not
 	// retiring, and isEligible that it is not drained either, so that it may get replicas.
 	isAlive, isUsable, isEligible, isRetiring bool

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Times the snapshot commands on a packed city, and compares the load's latency without a save (seconds 0 to 15) and during
-# consecutive saves (15 to 30). Usage: tools/measure-snapshot.sh SHEAF [TILES]
+# consecutive saves (15 to 30). It needs GNU time. Usage: tools/measure-snapshot.sh SHEAF [TILES]
 set -euo pipefail
 sheaf=$(realpath "$1") tile_count=${2:-2000}
 directory=$(mktemp -d)
@@ -19,8 +19,8 @@ start_cluster() { # FILE DATA_DIRECTORY
   "$sheaf" status --topology "$1" --wait >/dev/null 2>&1
 }
 time_command() { # LABEL ARGUMENT...
-  local TIMEFORMAT="$1: %1R s"
-  time "$sheaf" snapshot "${@:2}" >command.log 2>&1 || { cat command.log && false; }
+  command time --output usage --format "$1: %e s, %U CPU-s, %M kB" "$sheaf" snapshot "${@:2}" >command.log 2>&1 || { cat command.log && false; }
+  cat usage
 }
 
 "$sheaf" topology generate --tiles "$tile_count" --nodes 12 --machines 4 --base-port 13000 >city.json

@@ -41,12 +41,12 @@ var lineageMutations = []mutation{
 	},
 	{
 		"reuse-origin", "A tile that joins a strip again writes with its earlier origin", topologyDirectory + "lineage.go",
-		"deriveID(member.Tile, member.JoinRevision)", "member.Tile",
+		"deriveID(member.Tile, revision)", "member.Tile",
 		"TestWriteOfEarlierMembershipDoesNotEraseNewWrite",
 	},
 	{
 		"load-earlier-membership", "A tile that joins a strip again loads its old cells", topologyDirectory + "lineage.go",
-		"deriveID(strip.ID, member.JoinRevision)", "strip.ID",
+		"deriveID(strip.ID, revision)", "strip.ID",
 		"TestTileThatJoinsAgainLoadsNoOldCell",
 	},
 	{

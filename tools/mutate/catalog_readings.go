@@ -39,7 +39,7 @@ var readingMutations = []mutation{
 	},
 	{
 		"restore-changes-decider", "A restore gives a strip another deciding tile", "internal/model/topology/restore.go",
-		"t.restoreDeciders(source, &lineage)", "",
+		"restoreDeciders(source, memberships, &lineage)", "",
 		"TestRestoredClusterRecognizesTheRetryOfAClaim",
 	},
 	{

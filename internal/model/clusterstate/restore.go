@@ -89,8 +89,8 @@ const (
 )
 
 // DeriveRestoredLineage returns the argument of PrepareRestore. target and source are the outlines of s and of sourceState.
-func (s *State) DeriveRestoredLineage(target *topology.Topology, sourceState *State, source *topology.Topology, random uint64,
-	now time.Time) topology.Lineage {
+func (s *State) DeriveRestoredLineage(target *topology.Topology, sourceState *State, source *topology.Topology,
+	memberships topology.RestoreMemberships, random uint64, now time.Time) topology.Lineage {
 	skip := minRestoreSkip + random%restoreSkipRange
 	// The skip applies only to the source, so that repeated attempts use up few owner epochs.
 	ownOffset := s.Document.OwnerEpochOffset + s.GetOwnerEpochLimit()
@@ -99,7 +99,7 @@ func (s *State) DeriveRestoredLineage(target *topology.Topology, sourceState *St
 		Revision: s.Document.Revision + 1, OwnerEpochOffset: max(ownOffset, sourceOffset+skip), Time: uint64(max(now.UnixMilli(), 1)),
 	}
 	revisionOffset := max(target.Lineage.RevisionOffset, source.Lineage.RevisionOffset+sourceState.Document.Revision) + skip
-	lineage := target.DeriveRestoredLineage(source, succession, revisionOffset)
+	lineage := target.DeriveRestoredLineage(source, memberships, succession, revisionOffset)
 	for _, route := range source.Routes {
 		// The new tile has a placement of its own, and continues the range of issue times that the source's last log had.
 		if placement := sourceState.Find(route.ID); placement != nil && placement.Recreation.IssueTimeFloor != 0 {

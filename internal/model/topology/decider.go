@@ -52,15 +52,18 @@ func (s stripStep) deriveDeciderSuccession(generation uint64, mayLoseClaims bool
 	return succession
 }
 
-// restoreDeciders gives each strip of t, in lineage, the deciding tile that it has in source.
-func (t *Topology) restoreDeciders(source *Topology, lineage *Lineage) {
+// restoreDeciders gives each strip of the target, in lineage, the deciding tile that it has in source.
+func restoreDeciders(source *Topology, memberships RestoreMemberships, lineage *Lineage) {
 	if !HasExclusiveField(source.Fields) {
 		return
 	}
-	for id, record := range source.strips {
-		saved := source.GetStrip(record.name)
+	for id := range memberships.Source.listStrips() {
+		saved := Strip{DeciderSuccession: source.Lineage.Strips[id].Decider}
+		for _, name := range memberships.Source.ListMembers(id) {
+			saved.Members = append(saved.Members, Member{Name: name, JoinRevision: source.Lineage.Strips[id].Joins[NewTileID(name)]})
+		}
 		succession, decider := DeciderSuccession{TakeoverCount: saved.TakeoverCount}, saved.FindDecider().Name
-		if slices.ContainsFunc(t.GetStrip(record.name).Members, func(member Member) bool { return member.Name < decider }) {
+		if slices.ContainsFunc(memberships.Target.ListMembers(id), func(name string) bool { return name < decider }) {
 			succession.RestoredTile = decider
 		}
 		if succession != (DeciderSuccession{}) {

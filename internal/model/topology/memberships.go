@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 
@@ -63,6 +64,16 @@ func (m *Memberships) ListMembers(strip StripID) (names []string) {
 		names = append(names, m.routes[m.entries[index].tile].Tile)
 	}
 	return names
+}
+
+func (m *Memberships) listStrips() iter.Seq[StripID] {
+	return func(yield func(StripID) bool) {
+		for index, entry := range m.entries {
+			if (index == 0 || m.entries[index-1].strip != entry.strip) && !yield(entry.strip) {
+				return
+			}
+		}
+	}
 }
 
 func (m *Memberships) hasMember(strip StripID, tile string) bool {

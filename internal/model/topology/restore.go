@@ -93,9 +93,13 @@ func compareRestoredOverlap(expected, actual *OverlapSpec, fields []*Field) stri
 	return ""
 }
 
+// RestoreMemberships holds those of both topologies, which a restore has only as outlines, without strips.
+type RestoreMemberships struct{ Source, Target *Memberships }
+
 // DeriveRestoredLineage returns the lineage with which t takes the cells of source. ListMissingDefinitions must be empty.
 // revisionOffset is the new Lineage.RevisionOffset, and succession has a Revision without it, as for DeriveSuccessor.
-func (t *Topology) DeriveRestoredLineage(source *Topology, succession Succession, revisionOffset uint64) Lineage {
+func (t *Topology) DeriveRestoredLineage(source *Topology, memberships RestoreMemberships, succession Succession,
+	revisionOffset uint64) Lineage {
 	lineage := t.Lineage
 	succession.Revision += revisionOffset
 	lineage.RevisionOffset = revisionOffset
@@ -118,8 +122,8 @@ func (t *Topology) DeriveRestoredLineage(source *Topology, succession Succession
 			}
 		}
 	}
+	restoreDeciders(source, memberships, &lineage)
 	// The receipts of the source's producers refer to the rest.
-	t.restoreDeciders(source, &lineage)
 	lineage.RemovedOrigins = source.Lineage.RemovedOrigins
 	lineage.ReuseTimes = source.deriveReuseTimes(t, source.Lineage.UnknownRemovals != nil)
 	lineage.Format3Names = source.Lineage.deriveFormat3Names()

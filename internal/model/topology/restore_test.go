@@ -90,9 +90,10 @@ func TestCheckRestoredLineageRefusesWhatNoRestoreDerives(t *testing.T) {
 			l.Strips[NewStripID("line")] = StripLineage{FormerMembers: []FormerMember{{Origin: 1, Name: "gone", Anchor: "island"}}}
 		},
 	} {
-		lineage := compiled.DeriveRestoredLineage(compiled, Succession{Revision: 2, OwnerEpochOffset: 9}, 100)
+		memberships := listMemberships(t, compiled)
+		lineage := compiled.DeriveRestoredLineage(compiled, RestoreMemberships{memberships, memberships}, Succession{Revision: 2, OwnerEpochOffset: 9}, 100)
 		edit(&lineage)
-		if err := compiled.CheckRestoredLineage(lineage, 2, listMemberships(t, compiled)); (err == nil) != (name == "") {
+		if err := compiled.CheckRestoredLineage(lineage, 2, memberships); (err == nil) != (name == "") {
 			t.Errorf("case %q: the error is %v", name, err)
 		}
 	}

@@ -228,7 +228,8 @@ func requireOpen(tile string, status restore.Status) error {
 // loadTiles replaces the tiles, and commits the snapshot in the new ones.
 func (r *run) loadTiles(ctx context.Context) (err error) {
 	r.beginStage(StageCreating, 0)
-	lineage := r.state.DeriveRestoredLineage(r.target, r.source.State, r.source.Topology, r.options.Random, r.cluster.Now())
+	memberships := topology.RestoreMemberships{Source: r.source.memberships, Target: r.memberships}
+	lineage := r.state.DeriveRestoredLineage(r.target, r.source.State, r.source.Topology, memberships, r.options.Random, r.cluster.Now())
 	if r.target, err = r.target.WithLineage(lineage); err != nil {
 		return err
 	}

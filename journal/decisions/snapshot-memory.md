@@ -1,0 +1,19 @@
+# Snapshots without a compiled topology
+
+**Problem.** A compiled topology takes 1.3 kB for each overlap. A save held one, a restore two, and the controller a third.
+
+The commands now keep the outline and a table of memberships, 16 bytes for each tile of each strip. A save and the controller define the tiles 500 at a time.
+A restore defines none: it derives origins and deciding tiles from the table, and compares only the blocks of overlaps that differ.
+
+**Measured** once each, with 20,000 tiles, 400,000 overlaps and 10,562,700 keys on 24 nodes of one overloaded host.
+
+| Command | Before | After |
+|---|---|---|
+| `save` | 1,795 MB, 77 CPU-s | 615 MB, 75 CPU-s |
+| `restore`, blocks of 32 KiB | not measured | 525 MB, 121 CPU-s |
+| `restore`, blocks of 8 KiB, into a stub | | 133 MB live, 46 CPU-s |
+
+A restore decompresses one block for each strip of each tile. The smaller blocks make the file 6% larger. The memory still grows with the topology.
+
+The first restore failed. A node was late, and one plan placed 6,946 new tiles anew, scanning 2,500 placements for each. The controller stalled until
+the command gave up. A plan now scans each node once. The repeat, still without that change, took 224 s.

@@ -46,6 +46,7 @@ func newHandler(faults *faultInjector, credentialsDirectory string) (http.Handle
 	mux.Handle("POST "+faultsPath, requireAccess(authorizer, access.RoleWrite, faults.handleFault))
 	for _, path := range []string{
 		sheafv1connect.SheafServiceGetTopologyProcedure, sheafv1connect.SheafServiceGetTopologyFileProcedure,
+		sheafv1connect.SheafServiceGetTileLinksProcedure, sheafv1connect.SheafServiceFindOverlapsProcedure,
 		sheafv1connect.SheafServiceGetClusterStatusProcedure, sheafv1connect.SheafServiceReadOverlapProcedure,
 		sheafv1connect.SheafServiceGetDisagreementsProcedure,
 	} {

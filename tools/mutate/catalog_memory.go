@@ -33,6 +33,11 @@ var memoryMutations = []mutation{
 		"TestPlannedChangeRefusesNoWriteWhileTheNeighbourOutrunsTheLogging",
 	},
 	{
+		"write-misses-hidden-part", "A write does not supersede a part that a replica can show", "internal/core/tile/bulk_learning.go",
+		"t.recordHiddenCells(changes)", "t.recordHiddenCells(nil)",
+		"TestWriteSupersedesTheCommittedPartOfAMessage",
+	},
+	{
 		"bulk-message-in-one-record", "A large message that must commit first is one record", "internal/core/tile/bulk_learning.go",
 		"case !t.needsParts(updates):", "case true:",
 		"TestBacklogThatCommitsFirstAbortsNoWriteOnASlowLink",

@@ -1,6 +1,7 @@
 package tile
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 // A message may hold megabytes. If its cells must commit before they are shown, one record of them would make the clients'
@@ -25,6 +27,7 @@ import (
 //  1. No part is shown before the whole message. A view with cells of a message that it does not echo could be agreed,
 //     and would split a request (P3(d)).
 //  2. No log rewrite begins between the first part and the join, because it would trim parts that it does not restate.
+//  3. A write supersedes the committed parts, since a read of a replica shows them (P4).
 
 // minPartDivisor gives the size of a part that needs no window, as a fraction of Settings.MaxUnloggedBytes.
 const minPartDivisor = 64
@@ -113,6 +116,8 @@ func (t *ownedTile) appendPart(m *bulkMessage) bool {
 		window.ReleaseBytes(windowBytes, duration-m.minCommitDuration, h.Clock.Now)
 		if err != nil {
 			t.bulkMessages = nil
+		} else {
+			t.recordHiddenCells(changes)
 		}
 		t.advanceBulkMessages()
 	}))
@@ -143,5 +148,30 @@ func (t *ownedTile) completeBulkMessage(m *bulkMessage) {
 		}
 	}
 	// Unlike learn, this waits for one record at most, which a log rewrite that begins now also waits for.
-	t.admitUpdates(m.source, wideUpdates, m.groups, m.done)
+	t.admitUpdates(m.source, wideUpdates, m.groups, func() {
+		m.done()
+		t.dropShownCells()
+	})
+}
+
+// recordHiddenCells follows the commit of a part.
+func (t *ownedTile) recordHiddenCells(changes []section.Update) {
+	if t.hiddenCells == nil {
+		t.hiddenCells = map[*section.Cell]cell.Register{}
+	}
+	for _, change := range changes {
+		change.Resolve()
+		t.hiddenCells[change.Cell] = cell.Join(t.hiddenCells[change.Cell], change.Register)
+	}
+}
+
+// dropShownCells keeps the parts of a message that was dropped, until the neighbour has repeated them.
+func (t *ownedTile) dropShownCells() {
+	maps.DeleteFunc(t.hiddenCells, func(c *section.Cell, hidden cell.Register) bool {
+		update := section.Update{Cell: c, Register: hidden}
+		return update.GetJoined() == c.Register()
+	})
+	if len(t.hiddenCells) == 0 {
+		t.hiddenCells = nil
+	}
 }

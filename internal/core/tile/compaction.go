@@ -6,6 +6,7 @@ func (h *Host) Compact() {
 		t.producers.DropOldReceipts(h.Clock.Now)
 		t.forgetProducers()
 		t.endRetryWindow()
+		t.dropShownCells()
 		t.logRewriter.advance()
 	}
 }

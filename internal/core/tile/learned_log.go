@@ -7,6 +7,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 // A cell of a two-tile strip is durable in the log of the tile that wrote it, so the other tile shows it at
@@ -64,7 +65,9 @@ type learnedLog struct {
 	isHandingOver bool
 	// bulkMessages is in order of arrival. A part of the first waits for its commit.
 	bulkMessages []*bulkMessage
-	logTimer     timer.Timer
+	// hiddenCells holds the committed parts of those messages that the section lacks.
+	hiddenCells map[*section.Cell]cell.Register
+	logTimer    timer.Timer
 	// probeTimer is armed while a wide strip is open.
 	probeTimer timer.Timer
 }

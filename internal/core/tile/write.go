@@ -90,11 +90,14 @@ func (t *ownedTile) refuseWriteIfConfirmed(request *WriteRequest, refusal *Error
 }
 
 // getAcceptedRegister returns what a new write to c supersedes: its committed and pending writes, and the broadcasts
-// that it would show if they had not been deferred. Their records precede that of the write.
+// and parts of large messages that it would show if they had not been deferred. Their records precede that of the write.
 func (t *ownedTile) getAcceptedRegister(c *section.Cell) cell.Register {
 	switch {
 	case c == nil:
 		return ""
+	case t.hiddenCells[c] != "":
+		hidden := section.Update{Cell: c, Register: t.hiddenCells[c]}
+		return cell.Join(c.Pending, hidden.GetJoined())
 	case t.deferred.pendingCount > 0:
 		return cell.Join(cell.Join(c.Pending, t.pendingCells[c].register), c.Register())
 	case c.PendingCount == 0:

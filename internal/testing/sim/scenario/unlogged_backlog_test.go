@@ -195,3 +195,26 @@ func TestTileShowsNoUncommittedCellOfItsOwnNodeBeyondTheBound(t *testing.T) {
 	s.remove(held)
 	s.waitUntil("west to show the cell", func() bool { return owner.StateMachine().InspectTiles().InspectCell(key) != "" })
 }
+
+// A read of a replica returns a part as soon as that has committed.
+func TestWriteSupersedesTheCommittedPartOfAMessage(t *testing.T) {
+	file := addOverlaps(makeGroupFile(1, "abc def", "west@a", "east@d"), "border", "west-east")
+	s := startUncheckedWithConfig(t, file, 1, func(config *node.Config) { config.MaxUnloggedBytes = 400 })
+	owner, west := s.GetNode("a"), s.GetTileID("west")
+	var firstPartEnd uint64
+	laterParts := intercept(s.scenario, owner, nil, func(m *wire.Append) bool {
+		if m.Tile == west && firstPartEnd == 0 && len(m.Data) > 100 {
+			firstPartEnd = m.Offset + uint64(len(m.Data))
+		}
+		return m.Tile == west && firstPartEnd != 0 && m.Offset+uint64(len(m.Data)) > firstPartEnd
+	})
+	s.commitTexts(textBatch{"east", "border", 0, 5, 200})
+	s.waitUntil("the first part to commit", laterParts.hasMatched)
+	key := resolveKey(owner, "west/border/note/0")
+	s.require(owner.StateMachine().InspectTiles().InspectCell(key) == "", "west to show no part yet")
+	s.submitTexts(textBatch{"west", "border", 0, 1, 10}, func(error) {})
+	s.remove(laterParts)
+	s.RunFor(settleTime)
+	register := owner.StateMachine().InspectTiles().InspectCell(key)
+	s.require(len(listLiveVersions(register)) == 1 && listLiveVersions(register)[0].Origin == west, "only the write of west to be live")
+}

@@ -38,10 +38,11 @@ The simulator runs two clusters with one seed, stops one at the snapshot, and la
 
 - At first only b compared. It has no baseline for a c that restarted after the snapshot, so c now refuses a time that has gone back.
 - The replies to these probes first counted as grants, which shifted the heartbeats, and their irregular period passed for a cost of writes in the mixing experiment.
+- With a margin of 2 s, the hidden suspends of 3 s in `sheaf verify` ended nodes that had no supervisor. 8 s keeps the bound of 20 s.
 - c then ignored b for the age of the snapshot, and b never learned why. c's replies now return b's last time.
 
 ## What remains
 
 A snapshot under 20 s old is within the permitted error of the clocks' rates. A hypervisor that advances the guest's monotonic clock on a restore makes
 it a pause by every observation. `simulateRevertWithMemory` in `test/knownbugs` keeps that case. No real hypervisor was tried.
-A hidden suspend of over 2 to 13 s now costs a restart, so the tile waits if its owner is down at that moment.
+A hidden suspend of over 8 to 20 s now costs a restart, so the tile waits if its owner is down at that moment.

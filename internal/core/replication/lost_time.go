@@ -35,8 +35,8 @@ const (
 	baselineInterval = 30 * time.Second
 	// minRenewalDelay precedes the first probe for a missing baseline. The delay doubles with each round.
 	minRenewalDelay = 500 * time.Millisecond
-	// lostTimeMargin exceeds the pause of a live migration, and the time for which an answer waits for a healthy disk.
-	lostTimeMargin = 2 * time.Second
+	// lostTimeMargin exceeds the hidden suspend of a live migration or a backup, and the time for which an answer waits for a healthy disk.
+	lostTimeMargin = 8 * time.Second
 	// rateErrorDivisor allows a quarter of the elapsed time, which covers two clocks with opposite rate errors of 10%.
 	rateErrorDivisor = 4
 	// witnessTimeout allows several probes and a handshake on the slowest supported path.

@@ -52,5 +52,5 @@ func TestDispatcherExampleProceedsOnlyOnAgreedBorderWithoutConflicts(t *testing.
 	f.selectNodes("n0").Pause()
 	runDispatcher().checkFailure("HOLD: the border is not agreed")
 	f.selectNodes("n1").Kill()
-	runDispatcher().checkFailure("HOLD: [")
+	runDispatcher().checkFailure("HOLD: [unavailable]")
 }

@@ -257,8 +257,9 @@ func dropTime(_ []string, attribute slog.Attr) slog.Attr {
 func (n *Node) handleStop(cause error) {
 	c := n.cluster
 	c.Tracef(n.Name, "stops: %v", cause)
+	hasLeftSlewBound := func(m *Machine) bool { return !m.IsSlewBoundedSince(0) }
 	switch {
-	case memdisk.IsInjected(cause), errors.Is(cause, replication.ErrLostTime):
+	case memdisk.IsInjected(cause), errors.Is(cause, replication.ErrLostTime) && slices.ContainsFunc(c.Machines, hasLeftSlewBound):
 		c.Schedule(restartDelay, n.Start)
 	case errors.Is(cause, node.ErrRemoved):
 		if n.IsRemoved = true; n.wasAlwaysMember && c.Topology.NodesByID[n.ID] != nil {

@@ -148,8 +148,13 @@ func TestOneWayFailureMovesBothDirections(t *testing.T) {
 	r.require(lastLossAt-cutAt <= 250*time.Millisecond, "rounds to leave the link within 250ms, but they took %v", lastLossAt-cutAt)
 }
 
+func TestLossyLinkIsBypassed(t *testing.T) { requireBypassedLink(t, 0.3, 0) }
+
 // A link with this loss passes nearly every check, so only the comparison of losses finds it.
-func TestLossyLinkIsBypassed(t *testing.T) {
+func TestSlightlyLossyLinkIsBypassed(t *testing.T) { requireBypassedLink(t, 0.08, 50) }
+
+// requireBypassedLink requires that a link that loses faultyLossShare carries at most maxTrafficPercent of its healthy rounds.
+func requireBypassedLink(t *testing.T, faultyLossShare float64, maxTrafficPercent int) {
 	r := startDistantRing(t, nil)
 	var lossShare float64
 	sentCount := 0
@@ -165,11 +170,11 @@ func TestLossyLinkIsBypassed(t *testing.T) {
 	}
 	r.RunFor(4 * time.Second)
 	healthyCount := sentCount
-	lossShare = 0.08
+	lossShare = faultyLossShare
 	r.RunFor(8 * time.Second)
 	sentCount = 0
 	r.RunFor(4 * time.Second)
-	r.require(sentCount <= healthyCount/2, "rounds to avoid the lossy link, but it has had %d datagrams, and %d before", sentCount, healthyCount)
+	r.require(sentCount <= healthyCount*maxTrafficPercent/100, "rounds to avoid the lossy link, but it has had %d datagrams, and %d before", sentCount, healthyCount)
 	r.requireAgreed(2 * time.Second)
 	r.requireNoFailover()
 }

@@ -143,7 +143,7 @@ func TestFourthSiteTakesTheReplicasOfAFailedOne(t *testing.T) {
 func TestFirstMachineOfAReturningSiteGetsNoOtherReplicas(t *testing.T) {
 	// The controller may have the first machine's report only after 10 s.
 	const longRepairDelay = 15 * time.Second
-	r := startRing(t, addSites(makeRingFile(1, 9, 9), 3), func(options *sim.Options) {
+	r := startRing(t, addSites(makeRingFile(1, 9, 18), 3), func(options *sim.Options) {
 		options.Configure = func(config *node.Config) { config.RepairDelay = longRepairDelay }
 	})
 	site, before := r.listSiteNodes("s0"), r.State

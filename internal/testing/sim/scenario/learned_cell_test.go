@@ -147,7 +147,13 @@ func permitUnloggedMegabyte(config *node.Config) {
 }
 
 func TestLoggingLearnedCellsAbortsNoWriteOnASlowLink(t *testing.T) {
-	startConfiguredLine(t, permitUnloggedMegabyte).requireNoFailedWriteOnSlowLink()
+	startConfiguredLine(t, permitUnloggedMegabyte).requireNoFailedWriteOnSlowLink(true)
+}
+
+func TestSlowLinkAbortsNoWriteWithDefaultUnloggedLimit(t *testing.T) {
+	startConfiguredLine(t, func(config *node.Config) {
+		config.MinRewriteBytes, config.DisableBalancing = noLogRewrites, false
+	}).requireNoFailedWriteOnSlowLink(false)
 }
 
 func TestBalancingAbortsNoWriteOnASlowLink(t *testing.T) {
@@ -156,11 +162,11 @@ func TestBalancingAbortsNoWriteOnASlowLink(t *testing.T) {
 		config.DisableBalancing = false
 	})
 	replicas := s.ListReplicas("c")
-	s.requireNoFailedWriteOnSlowLink()
+	s.requireNoFailedWriteOnSlowLink(true)
 	s.require(!slices.Equal(s.ListReplicas("c"), replicas), "the balancer to move a replica of c")
 }
 
-func (s line) requireNoFailedWriteOnSlowLink() {
+func (s line) requireNoFailedWriteOnSlowLink(expectsUnloggedCells bool) {
 	const cellCount, textBytes, bytesPerSecond = 900, 1000, 200_000
 	failedCount := 0
 	writeText := func(owner *sim.Node, strip, key string) {
@@ -185,7 +191,7 @@ func (s line) requireNoFailedWriteOnSlowLink() {
 	s.waitUntil("c to learn every cell", func() bool { return s.c.StateMachine().Summarize().CellCount == cellCount })
 	s.RunFor(50 * time.Millisecond)
 	getLogBytes := func() uint64 { return s.c.StateMachine().Summarize().LogBytes }
-	s.require(getLogBytes() < cellCount*textBytes/4, "most cells to be unlogged")
+	s.require(!expectsUnloggedCells || getLogBytes() < cellCount*textBytes/4, "most cells to be unlogged")
 	s.Network.BytesPerSecond, s.Network.MaxQueueDelay = bytesPerSecond, 200*time.Millisecond
 	const writeCount = 300
 	for range writeCount {

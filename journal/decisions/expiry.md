@@ -35,3 +35,8 @@ that, K222 needs the backups' clocks, and with every machine fast "never early" 
 **Observation times.** `observed_at_ms` is compared only with other observation times, never with a node's clock, which may be the wrong one.
 A time in the future therefore blocks its key until a write without one, which the refusal says. Values beyond the year 9999, such as
 microseconds, are refused.
+
+**A false suspend.** With that margin, one `sheaf verify` run still saw 700 ms end after 655, just after a slew began. A stale clock reading
+at the stamp was the first guess, and wrong: each datagram renews it. The injector slewed the monotonic clock but not the boot clock. After
+4 s of a slow slew, the next step of the wall clock made the node add the difference as a suspend. The kernel slews both clocks alike, so the
+injector now hides the boot clock, as it does for a frozen one.

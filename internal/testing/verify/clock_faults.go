@@ -100,6 +100,10 @@ func (i *injector) undoWallClockSteps() (err error) {
 // The wall clocks stay apart until their nodes restart or the faults end.
 func (i *injector) slewClocks(ctx context.Context, current *injection) error {
 	current.SlewedClocks = i.cluster.Nodes().Names()
+	// The kernel slews the boot clock too. One that kept its rate would report a suspend that never happened.
+	if err := stopBootClocks(i.cluster.Nodes()); err != nil {
+		return err
+	}
 	for _, name := range i.cluster.MachineNames() {
 		adjustment := clock.Adjustment{
 			Rate:          1 + workload.Choose(current.random, []float64{-maxSlew, maxSlew}),

@@ -23,14 +23,17 @@ const (
 	maxFlapDuration = time.Second
 
 	defaultReadTimeout = 100 * time.Millisecond
+
+	faultSiteLink     = "site-link"
+	faultFlappingLink = "flapping-link"
 )
 
 var siteFaults = []faultType{
 	{name: "site-failure", inject: (*injector).failSite},
 	{name: "site-wipe", inject: (*injector).wipeSite},
 	{name: "site-outage", inject: (*injector).failMachineWithoutSite},
-	{name: "site-link", inject: (*injector).cutSiteLink},
-	{name: "flapping-link", inject: (*injector).flapSiteLink},
+	{name: faultSiteLink, inject: (*injector).cutSiteLink},
+	{name: faultFlappingLink, inject: (*injector).flapSiteLink},
 }
 
 // getSiteName returns the site with index, or "" if the cluster has none.
@@ -41,9 +44,10 @@ func (o *Options) getSiteName(index int) string {
 	return fmt.Sprint("s", index%o.SiteCount)
 }
 
-// computeOverlapTimeoutMs adds to the default what docs/operate/sites.md advises for a relayed link. It is 0 without delays.
+// computeOverlapTimeoutMs adds to the default what docs/operate/sites.md advises for a relayed link. It is 0 unless a delayed link may fail.
 func (o *Options) computeOverlapTimeoutMs() uint32 {
-	if len(o.SiteRoundTrips) == 0 {
+	failsLink := func(name string) bool { return name == faultSiteLink || name == faultFlappingLink || name == FaultsAll }
+	if len(o.SiteRoundTrips) == 0 || !slices.ContainsFunc(o.Faults, failsLink) {
 		return 0
 	}
 	relayedRoundTrip := 2 * slices.Max(o.SiteRoundTrips)

@@ -15,7 +15,7 @@ and it arrives at successors that are already short of CPU time. For a site of 6
 | The load's writes, and one probe for each tile 30 to 90 ms after the fault | Chosen. The probe waits for the end of the outage, and counts from the fault's start. |
 
 The probe's start is the declared one, so the figure includes the delay of the injection, and the clock skew of an external injector.
-A drain or a SIGTERM stops a tile at a time of the node's choice. There only the load's writes find the pause, which is exact for the worst tile and too short for a quiet one.
+A drain or a SIGTERM stops a tile at a time of the node's choice. One probe missed the later pause of a quiet tile, so these faults now get one for each tile every 60 ms, which can understate its pause by that much. The drain figures that precede this change rest on the load's writes.
 
 ## Both methods on the same nodes
 

@@ -15,8 +15,9 @@ import (
 // A tile's outage is the longest time that a write to it waited until it was both acknowledged and agreed. A quiet tile
 // may get no write of the load while it is down, so each tile of the target also gets one outage probe, just after the
 // fault. The probe waits for the rest of the outage. After an abrupt fault it is therefore timed from the fault's start.
+// Any other fault stops a tile at an unknown time, so its probes repeat at outageProbeSpread until outageWindow ends.
 //
-// Probes at a fixed interval are the rejected alternative: they multiply the load of the tiles that they time, and so
+// Probes at a short interval are the rejected alternative: they multiply the load of the tiles that they time, and so
 // lengthen the outage (journal/decisions/outage-method.md).
 const (
 	// The probes are spread over outageProbeSpread, from outageProbeDelay after the fault's start. That covers the
@@ -173,7 +174,12 @@ func (r *run) hasOwnerElsewhere(ctx context.Context, replica *node, tileName str
 
 func (s *writeSender) probeFault(ctx context.Context, faultIndex int, requests *sync.WaitGroup) {
 	routes, random := s.outageRoutes[faultIndex], s.newRandom(streamOutageProbes, faultIndex)
-	for index, route := range routes {
+	roundCount := 1
+	if f := s.Faults[faultIndex]; !f.isAbrupt() && !f.isOfLink() {
+		roundCount = int((outageWindow - outageLead - outageProbeDelay) / outageProbeSpread)
+	}
+	for index := range roundCount * len(routes) {
+		route := routes[index%len(routes)]
 		at := s.Warmup + s.Faults[faultIndex].Start + outageProbeDelay + outageProbeSpread*time.Duration(index)/time.Duration(len(routes))
 		firstKey, isOwned := s.firstKeys[route.strip.name]
 		if !isOwned {

@@ -117,29 +117,51 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 
 | File | Subject |
 |---|---|
+| [bias-of-readings](decisions/bias-of-readings.md) | Biases come from paired readings and a fit with most tiles held at zero |
+| [bounded-unlogged-cells](decisions/bounded-unlogged-cells.md) | A tile shows at most 256 KiB of cells that it has not logged |
+| [client-routing](decisions/client-routing.md) | Clients judge a tile at a node |
 | [concurrent-ci](decisions/concurrent-ci.md) | CI runs its steps concurrently |
 | [copies-and-names](decisions/copies-and-names.md) | A name belongs to the process at its listed address (K177) |
+| [counted-memory](decisions/counted-memory.md) | Memory is counted and reserved |
+| [counted-stream-buffers](decisions/counted-stream-buffers.md) | The request buffers of HTTP/2 are counted from its frames |
+| [dashboard-focus](decisions/dashboard-focus.md) | The dashboard of a large cluster surveys its focus |
+| [district-watch](decisions/district-watch.md) | A district gets a wide strip from one overlap, and the others prove that it suffices |
 | [drain-needs-its-voters-reports](decisions/drain-needs-its-voters-reports.md) | A drain counts only replicas that have reported since it began |
+| [exclusive-claims](decisions/exclusive-claims.md) | The oldest tile of a strip decides its claims |
 | [expected-identity](decisions/expected-identity.md) | The identity comes from outside the directory (K13, K96) |
+| [expiry](decisions/expiry.md) | Every tile expires every value, by its own elapsed time |
 | [fake-clock-for-server-tests](decisions/fake-clock-for-server-tests.md) | The server's and the client's tests run on a fake clock |
 | [fenced-forced-removal](decisions/fenced-forced-removal.md) | A forced removal needs a declaration, and keeps what it abandons |
 | [finalization-latch](decisions/finalization-latch.md) | The finalization travels ahead of the data that needs it |
 | [gtfs-express-runs](decisions/gtfs-express-runs.md) | Which track an express run uses (K183) |
 | [hedged-writes](decisions/hedged-writes.md) | A gRPC hedging policy cannot be made safe for writes at the server |
+| [indexed-topology](decisions/indexed-topology.md) | The stored topology is a list of indexed blocks |
 | [intended-placement](decisions/intended-placement.md) | Replicas return after a repair |
 | [issued-producer-ranges](decisions/issued-producer-ranges.md) | Each log of a tile's name has its own range of producer IDs |
+| [kubernetes](decisions/kubernetes.md) | The StatefulSet, and DNS outages (K193) |
+| [large-cluster-control](decisions/large-cluster-control.md) | The controller and the commands at 20,000 tiles |
 | [long-fork-history](decisions/long-fork-history.md) | 4,096 restarts instead of 32 (K160, K174, K175) |
 | [memory-snapshots](decisions/memory-snapshots.md) | K203: a virtual machine that is reverted with its memory can lose an acknowledged write |
 | [missing-base](decisions/missing-base.md) | A file without a base is an edit of generation 1 (K15) |
+| [named-tokens](decisions/named-tokens.md) | Named tokens and the history of changes |
+| [needless-failovers](decisions/needless-failovers.md) | Failovers in the regional layout without a fault |
 | [ordered-agreement](decisions/ordered-agreement.md) | Agreed versions keep each writer's order (P3(d), K178) |
+| [outage-method](decisions/outage-method.md) | Timing an outage without multiplying the load |
 | [overdue-confirmations](decisions/overdue-confirmations.md) | A renewal does not wait for an overdue confirmation (K186) |
+| [readings](decisions/readings.md) | A reading is a write without a floor |
+| [relays](decisions/relays.md) | A failed link between two sites is bypassed below the link layer |
+| [repeated-replies](decisions/repeated-replies.md) | A repeated reply is no sample of the round trip |
 | [replacement-notice](decisions/replacement-notice.md) | A replaced cluster is told by a notice, not by a handshake |
 | [restore-into-new-tiles](decisions/restore-into-new-tiles.md) | A restore replaces the new cluster's tiles |
 | [rolled-back-hosts](decisions/rolled-back-hosts.md) | What a restore of directories can still get wrong (K9, K99, K148) |
+| [rotation](decisions/rotation.md) | Rotation of tokens, the cluster key and certificates |
+| [site-failover](decisions/site-failover.md) | The outage of a killed machine, and of a lost site |
 | [site-latency](decisions/site-latency.md) | What a write across sites waited for |
 | [sites](decisions/sites.md) | Sites change the placement, not the commit rule |
 | [snapshot-convert](decisions/snapshot-convert.md) | Convert stopped directories offline, and delete the migration protocol (K10, K98) |
 | [snapshot-cut](decisions/snapshot-cut.md) | A snapshot is log prefixes, own tails and floors (P14, K179) |
+| [snapshot-memory](decisions/snapshot-memory.md) | Snapshots without a compiled topology |
+| [temporary-replicas](decisions/temporary-replicas.md) | Four voters in two sites while the third is down |
 | [two-lost-disks](decisions/two-lost-disks.md) | Two lost disks wait for an operator (K180) |
 | [write-cost](decisions/write-cost.md) | What a healthy write costs |
 

@@ -28,6 +28,9 @@ The parts follow the window that paces log rewrites. The second version joined e
 2,000 seeds then broke P3(d): a view held cells of a message that it did not echo, and the neighbour agreed it. The message is now joined
 whole after its last part, and no log rewrite begins in between. A seventh of the seeds keep that small bound.
 
+That broke P4 in seed 7314705371778. A backup's log holds a committed part before the owner joins it, and a replica read showed its value. A later
+write at the owner did not supersede it. Hiding parts from replica reads would have needed the message's end in the log, so a write now starts from them instead.
+
 Lowering the neighbour's credit instead was rejected by reading. It limits neither a round nor the message that is already on its way.
 
 ## Cost

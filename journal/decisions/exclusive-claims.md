@@ -37,3 +37,5 @@ tests broke it three ways: an ordinary write made the producer known, a client's
 | A name for each called tile, strip and takeover, and a claim's timestamp no earlier than its stamp | The cells carry the bound, also into a snapshot. |
 
 The last was chosen. A client whose clock is ahead thus delays the purge of its claims' keys, as a node with that clock would.
+
+After a takeover, that bound also raises the stamps of other clients' claims on the strip, whose keys are then purged late too (K223).

@@ -27,6 +27,7 @@ func simulateRevertWithMemory(t *testing.T, hasTrigger bool) string {
 	reverted.Machine.RollBack(image)
 	configure := c.Options.Configure
 	if hasTrigger {
+		reverted.WasReverted = true
 		c.Options.Configure = func(config *node.Config) {
 			configure(config)
 			config.Seed = seed

@@ -50,7 +50,7 @@ var siteMutations = []mutation{
 	{
 		"lossy-link-is-not-bypassed", "A link that passes each check is never compared with a relay", "internal/core/relay/loss_comparison.go",
 		"excessLossCount >= minExcessLossCount", "excessLossCount > c.round+minExcessLossCount",
-		"operations/TestLossyLinkIsBypassed",
+		"operations/TestSlightlyLossyLinkIsBypassed",
 	},
 	{
 		"replicas-share-site", "Placement takes only machines for failure domains", "internal/model/placement/placement.go",

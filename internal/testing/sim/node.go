@@ -81,6 +81,8 @@ type Node struct {
 	latch *version.Latch
 	// wasAlwaysMember reports that each generation since the latest start has listed the node.
 	wasAlwaysMember bool
+	// WasReverted reports that the node's memory and monotonic clock have gone back, so that it may stop for lost time.
+	WasReverted bool
 }
 
 func newNode(cluster *Cluster, peer *topology.Peer, machine *Machine) *Node {
@@ -258,8 +260,9 @@ func (n *Node) handleStop(cause error) {
 	c := n.cluster
 	c.Tracef(n.Name, "stops: %v", cause)
 	hasLeftSlewBound := func(m *Machine) bool { return !m.IsSlewBoundedSince(0) }
+	mayHaveLostTime := n.WasReverted || slices.ContainsFunc(c.Machines, hasLeftSlewBound)
 	switch {
-	case memdisk.IsInjected(cause), errors.Is(cause, replication.ErrLostTime) && slices.ContainsFunc(c.Machines, hasLeftSlewBound):
+	case memdisk.IsInjected(cause), errors.Is(cause, replication.ErrLostTime) && mayHaveLostTime:
 		c.Schedule(restartDelay, n.Start)
 	case errors.Is(cause, node.ErrRemoved):
 		if n.IsRemoved = true; n.wasAlwaysMember && c.Topology.NodesByID[n.ID] != nil {

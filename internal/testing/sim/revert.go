@@ -10,6 +10,7 @@ func (n *Node) RevertTo(twin *Node) {
 		return
 	}
 	n.ReplaceDisk(twin.Disk)
+	n.WasReverted = true
 	n.cluster.Tracef(n.Name, "is reverted to its memory at %v", twin.cluster.now)
 	p.startTime = n.Machine.readMonotonicClock() - twin.NodeTime()
 	p.node, p.cluster = n, n.cluster

@@ -170,6 +170,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | File | Subject |
 |---|---|
 | [cost-of-fixes](measurements/cost-of-fixes.md) | The cost of the fixes between 94a9312 and 6f7d712 |
+| [site-kill](measurements/site-kill.md) | A killed site in the regional layout on one host |
 | [city-layouts](measurements/city-layouts.md) | The dense, sparse and packed city at 7e5aafe, beside earlier releases |
 | [dense-city](measurements/dense-city.md) | The dense city, beside earlier releases |
 | [false-calm](measurements/false-calm.md) | False calm |

@@ -55,7 +55,7 @@ type Config struct {
 	GetToken func(context.Context) (string, error)
 	// DisableRetries makes every call a single attempt at the tile's owner. It is off
 	// because a write whose connection fails then stays of unknown outcome. Turn it on to observe every
-	// failure (journal/client-writes.md).
+	// failure (journal/decisions/client-writes.md).
 	DisableRetries bool
 	// RetryTimeout is the time after which a call starts no further attempt. Default 10 s.
 	RetryTimeout time.Duration

@@ -25,7 +25,7 @@ const (
 	maxDelayedBytes = 16 << 10
 	// minBatchingRoundTrip is the round trip from which requests wait for a batch. A node that answers sooner has CPU to
 	// spare, so waiting would only add delay. If the smaller batches slow it, the wait returns
-	// (journal/write-path.md).
+	// (journal/decisions/write-path.md).
 	minBatchingRoundTrip = 4 * time.Millisecond
 	// A node whose fastest commit takes minDistance or more is remote, or its backups are. That part of the round trip shows no
 	// load, so it spaces the batches by only 1/batchesPerDistance of itself (journal/decisions/site-latency.md).
@@ -48,7 +48,7 @@ const (
 //
 // A request on an idle connection leaves at once. While a slow node has not answered earlier ones, requests gather
 // and leave together, as in Nagle's algorithm. Each batch costs the node one fsync and one set of
-// peer messages, and a busier node gets larger batches (journal/batching.md, journal/dense-edge.md).
+// peer messages, and a busier node gets larger batches (journal/decisions/batching.md, journal/decisions/dense-edge.md).
 type writeQueue struct {
 	unsent bytes.Buffer
 	// attempts begins with the oldest unanswered one, which firstIndex attempts have preceded on the connection.

@@ -14,7 +14,7 @@ import (
 // ten allocations on a cell. The functions here decode their usual forms directly. They report false
 // for anything else, such as a conflict, a field of a newer server or damaged input, and proto.Unmarshal
 // then decodes that message. The result is therefore always the one that proto.Unmarshal gives
-// (journal/client-decoding.md).
+// (journal/decisions/client-decoding.md).
 
 // The tags of the fields that are decoded directly: a field number of sheaf.proto and a wire type.
 const (

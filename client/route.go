@@ -33,7 +33,7 @@ type target struct {
 }
 
 // route tracks the owner of one tile, and chooses between calling it directly and through a gateway.
-// A wrong choice costs only time, since a node answers only for the tiles that it owns (journal/client-failover.md).
+// A wrong choice costs only time, since a node answers only for the tiles that it owns (journal/decisions/client-failover.md).
 type route struct {
 	router *router
 	tile   string

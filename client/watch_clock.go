@@ -18,7 +18,7 @@ const (
 // The node started the stream no earlier than the request left, so a response left no earlier than that baseline plus
 // its elapsed_ms. A later arrival means a delay in transit or a node whose clock runs slower, and only a round
 // trip can tell which. The baseline therefore never moves forward; a new stream has a new one
-// (journal/watch-clock.md).
+// (journal/decisions/watch-clock.md).
 type watchClock struct {
 	maxDelay time.Duration
 	// The request of the stream left between baseline and openTime. baseline moves back if the node's clock is faster.

@@ -28,7 +28,7 @@ const (
 	// may be paused at all times, and a survey ends as soon as the last one has answered.
 	waitRoundTimeout = time.Second
 	// A survey starts a round on every overlap at once, and the nodes may share a few busy cores. The last round
-	// therefore gets roundTimeoutPerOverlap for each overlap of a host, which is 4 s for a city on one (journal/cluster-status.md).
+	// therefore gets roundTimeoutPerOverlap for each overlap of a host, which is 4 s for a city on one (journal/decisions/cluster-status.md).
 	roundTimeoutPerOverlap = 100 * time.Microsecond
 	maxRoundTimeout        = 10 * time.Second
 	// maxHostImbalance is the ratio of the busiest host's overlaps to the mean that this allows for.

@@ -15,7 +15,7 @@ import (
 const maxBatchedBytes = 64 << 10
 
 // batchingConnection joins the writes of HTTP/2, which flushes each header, message, trailer and window update by itself.
-// A goroutine sends them once the others that are runnable have had their turn (journal/forwarding.md).
+// A goroutine sends them once the others that are runnable have had their turn (journal/decisions/forwarding.md).
 type batchingConnection struct {
 	net.Conn
 	// isEnabled is set once the connection is known to carry HTTP/2.

@@ -1,7 +1,7 @@
 package server
 
 // A name that this node does not know may belong to a generation that it has missed. It then answers unavailable,
-// because clients do not retry not_found (journal/watch-ended-by-outdated-node.md).
+// because clients do not retry not_found (journal/bugs/clients-and-watches/watch-ended-by-outdated-node.md).
 
 import (
 	"context"

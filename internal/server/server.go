@@ -46,7 +46,7 @@ type Backend interface {
 	// RunTask runs a slow computation outside the event loop, and returns when it has ended.
 	RunTask(task func())
 	// NotifyAfterFlush notifies signal once the node has handled its present inputs, so that their results share one wake-up
-	// and one write of each connection (journal/write-stages.md). Only code that runs in the event loop may call it.
+	// and one write of each connection (journal/decisions/write-stages.md). Only code that runs in the event loop may call it.
 	NotifyAfterFlush(signal wait.Signal)
 }
 

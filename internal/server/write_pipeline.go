@@ -8,7 +8,7 @@ package server
 //	                                     +------> writeRelay -> owner ----+
 //
 // submitBatch gives the write its deadline. The relay ends its attempts then, and the pipeline's timer answers
-// a write that still has no result, wherever it waits (journal/write-deadline.md).
+// a write that still has no result, wherever it waits (journal/decisions/write-deadline.md).
 
 import (
 	"cmp"
@@ -48,7 +48,7 @@ const maxStreamPendingBytes = 4 << 20
 
 // While the writes of all streams exceed sharedPendingBytes, each stream stops reading at minStreamPendingBytes.
 // The node's queue then stays short enough to commit, however many streams send without pausing, and a stream
-// that sends little is not held up (journal/overload.md).
+// that sends little is not held up (journal/decisions/overload.md).
 const (
 	sharedPendingBytes    = 8 << 20
 	minStreamPendingBytes = 64 << 10

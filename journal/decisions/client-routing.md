@@ -18,7 +18,7 @@ takes the same probe at the other node and then at the present one. Only the lac
 
 | Option | Result |
 |---|---|
-| Leave after a second of failed or unconfirmed calls | Tried earlier ([K147](../k147-reads-at-cut-off-node.md)). Reads with a short timeout moved a healthy tile each second, and a tile left its only running replica. |
+| Leave after a second of failed or unconfirmed calls | Tried earlier ([K147](../bugs/clients-and-watches/k147-reads-at-cut-off-node.md)). Reads with a short timeout moved a healthy tile each second, and a tile left its only running replica. |
 | Repeat the caller's read at another node | TypeScript did. It cannot probe for a writer, a watch needed a second mechanism, and a probe could fetch a whole page. |
 | Probe only the other node | After an outage of the client every tile would move, since the first probe to succeed is always another node's. |
 | `LocateTile` as the probe | A cut-off node answers it as well as any. |

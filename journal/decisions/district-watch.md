@@ -63,5 +63,5 @@ A new watcher of the stalled overlap still waits for the evictions.
 ## K192: the set-up of a connection
 
 `fetch` does not tell when a request left, so the TypeScript client counted from before the handshake. Trusting the fastest response would forgive a standing delay
-([watch-behind-standing-delay.md](../watch-behind-standing-delay.md)). A client whose responses look late now calls `ReadClock`, which gives a later bound
+([watch-behind-standing-delay.md](../bugs/clients-and-watches/watch-behind-standing-delay.md)). A client whose responses look late now calls `ReadClock`, which gives a later bound
 of the stream's start on a warm connection.

@@ -3,7 +3,7 @@
 ## Problem
 
 Two directories of an earlier cluster formed a quorum on hosts without a record, and acknowledged writes that vanished. Their disks, files and hosts are those of a right cluster
-that has lost its third machine, so [no rule on them](../k13-foreign-cluster.md) can serve one and refuse the other. The attempt to wait for every node had failed only because nothing could end that wait.
+that has lost its third machine, so [no rule on them](../bugs/identity-and-addresses/k13-foreign-cluster.md) can serve one and refuse the other. The attempt to wait for every node had failed only because nothing could end that wait.
 
 ## Decision
 

@@ -1,6 +1,6 @@
 # The server's and the client's tests run on a fake clock
 
-**Problem.** The server's timeouts of 1 s were real, so a stall of the host failed its tests ([earlier repairs](../tests-on-a-busy-host.md)).
+**Problem.** The server's timeouts of 1 s were real, so a stall of the host failed its tests ([earlier repairs](../bugs/tests/tests-on-a-busy-host.md)).
 Five tests of unknown names and forwarded errors, run 20 times in a process that was stopped for 1.2 s after every 30 ms, failed 10 times.
 
 | Option | Result |

@@ -1,7 +1,7 @@
 # A forced removal needs a declaration, and keeps what it abandons
 
 **Problem.** `--abandon-writes` took silence for loss. Replicas that were only cut off went on acknowledging writes, and deleted them at the heal
-([K12](../k12-removed-tile-still-served.md)). After a restore they did not even stop ([K136](../k136-discarded-nodes-serve-after-heal.md)).
+([K12](../bugs/topology-changes/k12-removed-tile-still-served.md)). After a restore they did not even stop ([K136](../bugs/restored-directories/k136-discarded-nodes-serve-after-heal.md)).
 The flag also abandoned the writes of a tile that was running and merely slow.
 
 **What cannot be done.** K12's entry proves that replicas which are cut off from every node and from the operator must acknowledge writes (P8).
@@ -17,7 +17,7 @@ no check can refute, and to lose nothing silently when it happens.
 | A replica returns | Peers refuse all but its requests for the state. It freezes the affected logs, writes them to a file, and only then installs the state. |
 | A removed node, or one of a discarded history, returns | It installs no state, so a peer fences it: by a flag in the handshake's refusal, or by one message from the controller. It writes all its logs to a file. |
 
-The declaration is what [K136](../k136-discarded-nodes-serve-after-heal.md) lacked: an order of the two histories that the operator supplies. Nodes that were
+The declaration is what [K136](../bugs/restored-directories/k136-discarded-nodes-serve-after-heal.md) lacked: an order of the two histories that the operator supplies. Nodes that were
 restored correctly obey a discarded history only if that has a controller and has abandoned their writes, and they then keep their directories.
 
 **Options that lost.**
@@ -42,7 +42,7 @@ minute after its removal, and the controller pings it: the last acknowledgement 
 
 - After a false declaration, the replicas acknowledge writes until their first contact. That takes about 1 s after the heal, or one interval of its reports, 4 s, for a node that was removed over a minute before. Those writes are in the files, not in the cluster.
 - A tile none of whose writes stays on a strip is still removed while it is cut off, without the flag. P1 ends its writes with their strips, so it keeps no file.
-- [K106](../k106-abandoned-delete.md) now needs the declaration too, but a delete that only destroyed machines held leaves nothing to detect.
+- [K106](../bugs/purges/k106-abandoned-delete.md) now needs the declaration too, but a delete that only destroyed machines held leaves nothing to detect.
 - K122 and K164 are waits of a join, which this does not touch. The name of K144 is freed by a declaration and the flag, without removing the node.
 
 **Cost.** A forced removal takes 3 s longer, and `declare-lost` 3 s in all. With one replica left that answers, the flag is refused: the other machines must be started, empty if need be.

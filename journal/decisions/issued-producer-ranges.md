@@ -1,9 +1,9 @@
 # Each log of a tile's name has its own range of producer IDs
 
-**Problem.** A retry committed again on a tile's successor ([K107](../k107-tile-removed-without-a-record.md)) and on its recreated log
-([K168](../k168-retry-on-recreated-tile.md)) if the client's clock was ahead. Both bounded the earlier producers by a clock: that of the first `apply`
+**Problem.** A retry committed again on a tile's successor ([K107](../bugs/retries/k107-tile-removed-without-a-record.md)) and on its recreated log
+([K168](../bugs/retries/k168-retry-on-recreated-tile.md)) if the client's clock was ahead. Both bounded the earlier producers by a clock: that of the first `apply`
 after an upgrade, and that of the recreating node. The third bound, a report at the removal, made the tile refuse new producers until a controller ran
-([K162](../k162-interrupted-removal.md)). A fourth already existed for a tile that was removed while out of reach: a range of stamps above all clocks.
+([K162](../bugs/retries/k162-interrupted-removal.md)). A fourth already existed for a tile that was removed while out of reach: a range of stamps above all clocks.
 
 **Decision.** Only the fourth remains. It needs no knowledge of the earlier producers, so it covers every case.
 

@@ -1,7 +1,7 @@
 # A file without a base is an edit of generation 1 (K15)
 
 **Problem.** `apply` guessed the base of a file that named none, from hashes of the sentences that would revert each generation. Four versions of
-that guess each let an outdated file through ([the history](../k15-outdated-file.md)). That entry also shows why no guess can work: a single operator's
+that guess each let an outdated file through ([the history](../bugs/topology-changes/k15-outdated-file.md)). That entry also shows why no guess can work: a single operator's
 edit and a second operator's outdated file can be the same bytes.
 
 **Decision.** Take the information from the operator. A missing base means generation 1, so the one three-way rule decides every file.

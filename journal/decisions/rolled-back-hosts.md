@@ -5,7 +5,7 @@ Snapshots replace the rolling copy, so no documented procedure mixes directories
 ## A later topology (K9)
 
 One directory that a restore left out spread its later generation, which deleted restored tiles with the writes that they had acknowledged.
-[All disks and messages](../mixed-restore.md) are those of a cluster in which some nodes merely missed that generation. The hosts differ: a restored node's host has already stored the later one.
+[All disks and messages](../bugs/restored-directories/mixed-restore.md) are those of a cluster in which some nodes merely missed that generation. The hosts differ: a restored node's host has already stored the later one.
 
 The host's record now holds the generation. A node that is behind it says so in its handshakes. Two such machines refuse an unconfirmed peer with a later generation, and name it in their status.
 One alone is an ordinary old copy, and waits 5 s for a second before it accepts such a peer. The record is written only after the state is durable, or a power cut during an `apply` would look like a restore.

@@ -71,5 +71,5 @@ Of 480,000 writes/s, single runs acknowledged 371,000 on 12 nodes and 402,000 on
 | A, B and C | 15, 16 | 49, 50 |
 | Two processors for each node instead of four | 19, 17 | 90, 75 |
 
-Larger batches help. A, B and C together deserve more runs, but B and C need a rule for when they apply: [earlier runs](../write-stages.md) show their cost under overload and at 60,000 writes/s.
+Larger batches help. A, B and C together deserve more runs, but B and C need a rule for when they apply: [earlier runs](write-stages.md) show their cost under overload and at 60,000 writes/s.
 At that rate, one run without garbage collection, also in the generator, had a p99 of 15 ms instead of 25.

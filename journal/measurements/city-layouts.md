@@ -1,7 +1,7 @@
 # The city's three layouts at 7e5aafe
 
 [The manual](../../docs/reference/performance.md) has the method. The commits alternated on the same machines, with seeds that nothing was tuned on.
-Each used its own load generator and its own `topology generate`, so 7e5aafe also has [fewer overlaps between nodes](../placement.md). Times are in milliseconds.
+Each used its own load generator and its own `topology generate`, so 7e5aafe also has [fewer overlaps between nodes](../decisions/placement.md). Times are in milliseconds.
 
 ## Dense
 
@@ -41,7 +41,7 @@ A tenth of the city on those 50 machines had a p99 of 15.3 against a floor of 13
 In the run of 111 ms, one machine had both tiles of the busiest overlap and 96% of the tail. The floor's probes through it took 197 ms at the p99.
 The placements differ, so the two commits did not give that overlap to the same machine.
 
-The [pacing of admissions](../sparse-tail.md), which lies between fd0816a and 7e5aafe, was meant to close this gap and did not. The cause is unknown.
+The [pacing of admissions](../decisions/sparse-tail.md), which lies between fd0816a and 7e5aafe, was meant to close this gap and did not. The cause is unknown.
 Four candidates were not isolated on 500 machines: the grouped placement, the pacing, direct I/O, and first accesses to a heap that is now twice as large.
 
 ## Packed
@@ -55,4 +55,4 @@ Two benchmarks with seed 107. The last column is the time for which the machine'
 | 7e5aafe, earlier | 4.2, 34, 9.2 | 16.2, 106, 32.8 | 750, 418, 694 | 231, 178, 204 | 355, 294, 318 | 18, 242, 71 |
 | c8d0076, earlier | 93, 4.8, 39 | 1,606, 18.2, 244 | 211, 119, 536 | 206, 265, 224 | 580, 710, 612 | 295, 173, 111 |
 
-The targets of 7 ms, 900,000 writes/s and 175 µs are missed. That of 350 bytes is met in the median. On a quiet host, [nearly the same code](../write-stages.md) had a p99 of 9 to 13.
+The targets of 7 ms, 900,000 writes/s and 175 µs are missed. That of 350 bytes is met in the median. On a quiet host, [nearly the same code](../decisions/write-stages.md) had a p99 of 9 to 13.

@@ -54,7 +54,7 @@ The naive policy answers only the overlap reads. It needs no fault to be wrong: 
 neighbour, whose estimate is still 0.
 
 About 98% of the results are watch events, most of them heartbeats, so the 25,000 overlap reads of a run are the harder cases. The
-check can fail: before tiles failed over, it reported each of four [planted bugs](../false-calm.md#the-whole-city-against-ground-truth) in the agreement round.
+check can fail: before tiles failed over, it reported each of four [planted bugs](../decisions/false-calm.md#the-whole-city-against-ground-truth) in the agreement round.
 
 ## Real processes
 

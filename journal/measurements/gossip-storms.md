@@ -40,7 +40,7 @@ return to its preferred node. If that other replica fails meanwhile, and the ret
 
 ## Congestion control
 
-It has no settings, and sends no packet in the steady state. [The journal](../congestion.md) has the alternatives.
+It has no settings, and sends no packet in the steady state. [The journal](../decisions/congestion.md) has the alternatives.
 
 | Rule | Detail |
 |---|---|

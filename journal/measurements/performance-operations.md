@@ -35,7 +35,7 @@ Its first runs, at 6fef7fd on a shared host, served only to rank the gaps to the
 
 | interface | small calls | 10,000 cells | cause |
 |---|---|---|---|
-| gRPC | 1.6 times as long | 1 to 1.3 | HTTP/2; [reduced](../forwarding.md#socket-writes) |
+| gRPC | 1.6 times as long | 1 to 1.3 | HTTP/2; [reduced](../decisions/forwarding.md#socket-writes) |
 | forwarded gRPC | 2.6 to 3.5 | 1 to 1.3 | the same, twice, and all of it on the nodes |
 | JSON | 1.7 to 2 | 3 to 5 | mostly protojson in the caller |
 | TypeScript | 6 to 7 | 2.5 to 3.3 | once warm, a call takes as long as a bare `fetch` of Node.js 20 |

@@ -50,7 +50,7 @@ These figures are of commit d250a01, before failover, from three runs:
 ## What limits it
 
 - **Latency.** A write waits for a group commit on two nodes, on a disk that serves all nodes in turn. The p99 also follows the time
-  for which the VM's cores wait for its host. [The journal](../packed-tail.md) has the time of each stage, before failover.
+  for which the VM's cores wait for its host. [The journal](../decisions/packed-tail.md) has the time of each stage, before failover.
 - **Saturation.** The busiest node's event loop is full, and the requests in flight queue there. More nodes divide that load.
 
 ## Settings for a large machine

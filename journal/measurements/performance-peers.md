@@ -92,4 +92,4 @@ virtio disk. A cell gives the median of five runs, and the worst in parentheses.
 | acknowledgement | The median is 1.9 ms, and 1.6 ms at 5,000 writes/s: thread wake-ups on a VM, and an fsync of 0.35 ms on a disk that three nodes share. A garbage collection of the owner raises the p99 of the run that contains it. |
 | watcher | An agreed event needs one more message and the neighbour's fsync, about 1.4 ms. Valkey's replica notifies before its fsync. |
 
-The journal has [each change's gain](../write-path.md) and [the earlier comparisons](../peer-comparison.md).
+The journal has [each change's gain](../decisions/write-path.md) and [the earlier comparisons](../decisions/peer-comparison.md).

@@ -8,7 +8,7 @@ Latencies are write-to-agreed over all tiles and the whole run. The Go client re
 
 | Fault | Commit | Seed | The tiles have left after | p99, ms | p99.9 | Slowest |
 |---|---|---|---|---|---|---|
-| Disk | 6a3080a with the first three changes of [health.md](../health.md#what-variants-and-real-processes-found) | 71 | 0.80 s | 126 | 459 | 926 |
+| Disk | 6a3080a with the first three changes of [health.md](../decisions/health.md#what-variants-and-real-processes-found) | 71 | 0.80 s | 126 | 459 | 926 |
 | | bb6f8ac | 72 | 0.66 s | 49 | 291 | 754 |
 | | d293d46 | 73 | 0.66 s | 73 | 528 | 918 |
 | | c8d0076 | 71 | 8.1 s | 1,966 | 5,210 | 8,913 |

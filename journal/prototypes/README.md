@@ -15,4 +15,4 @@ Each figure is the p99 write-to-agreed of one run on one-core machines.
 | the same with rare collections | | 1.18, 1.27 | |
 | the same with no wait for the previous batch | | 1.13, 1.10 | 1,303 |
 
-The three-hop write was rejected. [watch-cost.md](../watch-cost.md) and [replication-cost.md](../replication-cost.md) describe what was built.
+The three-hop write was rejected. [watch-cost.md](../decisions/watch-cost.md) and [replication-cost.md](../decisions/replication-cost.md) describe what was built.

@@ -25,7 +25,7 @@ export const maxProbeAgeMs = 2500;
 /** How much later than planned a survey may arrive. */
 const surveyMarginMs = 4000;
 const minSurveyIntervalMs = 1000;
-/** A survey's cost grows with the overlaps and nodes, so the interval does too (journal/dashboard.md). */
+/** A survey's cost grows with the overlaps and nodes, so the interval does too (journal/decisions/dashboard.md). */
 const intervalMsPerOverlap = 0.25;
 const intervalMsPerNode = 5;
 

@@ -6,7 +6,7 @@ import "time"
 // A node refuses new writes while its uncommitted ones would take longer than MaxDrainTime to commit, at
 // the rate seen since the oldest of them was appended. A limit in bytes alone admits more than a slow link
 // or a busy processor can commit within the commit timeout, and every write of a burst then ends with an
-// unknown outcome (journal/first-use.md).
+// unknown outcome (journal/decisions/first-use.md).
 const (
 	// MaxDrainTime meets the commit timeout even if the rate halves.
 	MaxDrainTime = 400 * time.Millisecond

@@ -24,7 +24,7 @@
 // coordinator accepts n+1 only if it has issued no later number, and every later number includes it.
 // Agreed versions therefore form a chain, and a read takes one round trip on either side. The
 // alternative, versions that are always states of the coordinator, costs a read at the coordinator
-// two round trips whenever the participant is written (journal/agreement.md).
+// two round trips whenever the participant is written (journal/decisions/agreement.md).
 //
 // One exchange at a time. A side has at most one unanswered message. If two cross, the participant
 // answers and the coordinator waits for that answer, which merges the two exchanges. A push on a quiet overlap

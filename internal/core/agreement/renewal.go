@@ -17,7 +17,7 @@ import (
 //	C -> A   RenewalReply(z)                     the heartbeats of x and z leave together
 //
 // Like a round, a renewal begins after the watch's previous event and needs both leases. If its reply is late, a round
-// for each overlap would only lengthen the queue, so it is repeated instead (journal/watch-cost.md).
+// for each overlap would only lengthen the queue, so it is repeated instead (journal/decisions/watch-cost.md).
 
 // renewalTimeout is how long a renewal may take. A watch with a shorter timeout uses rounds, as does one whose
 // timeout and round trip are both longer.

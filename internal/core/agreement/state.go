@@ -96,7 +96,7 @@ func (e *Endpoint) hasMessage() bool {
 
 // maySendBeforeReply reports that new cells need not wait for the reply to the last message. Under a binding gossip budget,
 // that reply waits for the neighbour's scheduler, and the overlaps with the most energy would be absent from this node's
-// queue meanwhile (journal/gossip-scheduler.md).
+// queue meanwhile (journal/decisions/gossip-scheduler.md).
 func (e *Endpoint) maySendBeforeReply() bool {
 	if e.sentMessages[e.awaitedID%sentMessageCount].awaitsConfirmation && e.missCount == 0 {
 		return true

@@ -114,7 +114,7 @@ const (
 	// DeliveryByOverlap leaves the update to the overlaps.
 	DeliveryByOverlap Delivery = iota
 	// DeliveryByOwnBroadcast follows a write of this tile. Unless an overlap is watched, the
-	// cell then waits for its next message or probe. An earlier comparison would double the cost of a write (journal/mixing.md).
+	// cell then waits for its next message or probe. An earlier comparison would double the cost of a write (journal/decisions/mixing.md).
 	DeliveryByOwnBroadcast
 	// DeliveryByRelayedBroadcast is the same for another tile's write.
 	DeliveryByRelayedBroadcast

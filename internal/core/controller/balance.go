@@ -14,7 +14,7 @@ import (
 // rules keep it from oscillating: it starts after some time above one threshold and stops at a lower one; a move must
 // lower the greater utilization of its two machines; a machine that has gained or lost a tile rests until its
 // reports show the effect; one whose moves had no effect backs off; and a tile that has moved stays for a while
-// (journal/balancing.md).
+// (journal/decisions/balancing.md).
 
 const (
 	// warmUpDuration lets a new controller collect reports whose averages have settled.

@@ -36,7 +36,7 @@ import (
 
 const (
 	// The plan delay gathers the reports that lead to one revision. A plan, and the installation of its revision
-	// on every node, take about 2 µs for each tile, so a large cluster waits longer (journal/controller.md).
+	// on every node, take about 2 µs for each tile, so a large cluster waits longer (journal/decisions/controller.md).
 	minPlanDelay     = 250 * time.Millisecond
 	planDelayPerTile = 50 * time.Microsecond
 	// idlePlanInterval is how often delays are checked and load is compared when no report has changed.

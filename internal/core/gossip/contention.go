@@ -14,7 +14,7 @@ import (
 // When n tiles write one key at once, their broadcasts cost n² deliveries, each a join with a register of up to n
 // writes. A tile therefore relays a cell from only maxRootCount roots in a contentionWindow. It joins what else arrives,
 // and sends that to the cell's collector, a member chosen by the key's hash. The collector joins these reports, and
-// broadcasts the result as one register, which no tile withholds (journal/contended-keys.md).
+// broadcasts the result as one register, which no tile withholds (journal/decisions/contended-keys.md).
 //
 // Nothing here is durable or repeated for long. Every write is in the backlogs of its origin's overlaps.
 

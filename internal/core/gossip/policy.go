@@ -14,7 +14,7 @@ import (
 // Policy is a rule for sharing the gossip budget among overlaps. It is a pflag.Value.
 type Policy uint8
 
-// The policies. All but the first are baselines for measurements (journal/gossip-scheduler.md);
+// The policies. All but the first are baselines for measurements (journal/decisions/gossip-scheduler.md);
 // none of them gains anything in production.
 const (
 	// PolicyResidual serves the overlap with the highest residual, and keeps a share for the oldest.

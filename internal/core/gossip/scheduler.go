@@ -43,7 +43,7 @@ type Ticket struct {
 // out the cells that remove less for their size than a datagram of the next overlap would.
 //
 // Acknowledgements have no priority. Sending them first, the rejected alternative, lets them take the
-// whole budget of a tile with many neighbours (journal/gossip-scheduler.md).
+// whole budget of a tile with many neighbours (journal/decisions/gossip-scheduler.md).
 type Scheduler struct {
 	policy Policy
 	budget *link.Budget

@@ -2,7 +2,7 @@
 //
 // A healthy node sends nothing for this. A symptom starts a check, in which the node compares itself with partners on
 // other machines, and finds a fault only if most of them lack it. A cluster that is slow or lossy everywhere therefore has
-// no unhealthy node (journal/health.md).
+// no unhealthy node (journal/decisions/health.md).
 //
 //	A            three ticks of slow disk writes
 //	A -> B, C    HealthQuery(TestsDisk)     repeated each roundInterval; B and C each time one write

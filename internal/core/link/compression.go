@@ -13,7 +13,7 @@ const (
 	// minCompressedRepairBytes is the smallest repair message that holds enough cells to shrink.
 	minCompressedRepairBytes = 256
 	// appendSampleInterval is how often an append is tried while they shrink by less than a third. Log records are
-	// already compressed, except for their text values (journal/log-compression.md).
+	// already compressed, except for their text values (journal/decisions/log-compression.md).
 	appendSampleInterval = 32
 	// maxSkippedBytes is the largest append that is ever left untried. Larger ones are rare, and may meet a slow link.
 	maxSkippedBytes = 48 << 10

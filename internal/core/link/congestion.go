@@ -21,7 +21,7 @@ import (
 // route. The window then tolerates more of it, so that it cannot stay closed.
 //
 // The rejected alternatives are a window of at least one datagram, which keeps the queue that commits
-// wait in, and a fixed share of the node's traffic, which slows a fast network (journal/congestion.md).
+// wait in, and a fixed share of the node's traffic, which slows a fast network (journal/decisions/congestion.md).
 
 const (
 	// MinGrantBytes is the least that a flow may send in its turn: a datagram less the fields of a message.

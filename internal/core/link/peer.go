@@ -89,7 +89,7 @@ func (p *Peer) RecordTimeout(sentAt time.Duration) {
 
 // RecordReply times the answer to a request that was sent at sentAt. If answers are late, those that were
 // in flight together count once. A pause of either node delays all of them, each would multiply the
-// timeout, and the next loss would then outlast a read (journal/false-calm.md).
+// timeout, and the next loss would then outlast a read (journal/decisions/false-calm.md).
 func (p *Peer) RecordReply(sentAt time.Duration) {
 	now := p.link.clock.Now
 	p.lossScore = max(p.lossScore-1, 0)

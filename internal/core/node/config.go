@@ -56,7 +56,7 @@ type Config struct {
 	// restores redundancy sooner, and copies logs for a machine that was only restarting.
 	RepairDelay time.Duration
 	// DisableBalancing keeps the controller from moving tiles for their load. It saves the handovers, and leaves
-	// the busiest machines to decide the p99, which is why it is off (journal/controller.md). Turn it on to keep a
+	// the busiest machines to decide the p99, which is why it is off (journal/decisions/controller.md). Turn it on to keep a
 	// placement that was chosen by hand.
 	DisableBalancing bool
 
@@ -67,10 +67,10 @@ type Config struct {
 	// the time to notice the failure of a tile that nobody uses. Above 500 ms an idle owner refuses writes late.
 	HeartbeatInterval time.Duration
 	// IgnoresSuspicions leaves failure detection to the heartbeats. It is the baseline of
-	// journal/failure-detection.md, needs a HeartbeatInterval below FailureTimeout, and gains nothing.
+	// journal/decisions/failure-detection.md, needs a HeartbeatInterval below FailureTimeout, and gains nothing.
 	IgnoresSuspicions bool
 	// SlowRoundTrip is the round trip from which a tile shows a neighbour's cells of a wide strip before it has committed
-	// them. A shorter time speeds up more rounds, and makes more new owners wait for neighbours (journal/open-wide-strips.md).
+	// them. A shorter time speeds up more rounds, and makes more new owners wait for neighbours (journal/decisions/open-wide-strips.md).
 	SlowRoundTrip time.Duration
 
 	// GossipBytesPerSecond and GossipPacketsPerSecond limit gossip and catch-up. A higher limit
@@ -82,7 +82,7 @@ type Config struct {
 	// DefaultBudgets marks the budgets that follow the default as the controller changes the node's tiles.
 	DefaultBudgets struct{ GossipBytes, GossipPackets, AgreementBytes bool }
 	// CoreCount is the number of cores that the node may use, or 0. The default agreement budget grows with it, because
-	// one overlap on a large machine takes more writes than the budget of a few tiles can agree (journal/peer-comparison.md).
+	// one overlap on a large machine takes more writes than the budget of a few tiles can agree (journal/decisions/peer-comparison.md).
 	CoreCount int
 	// GossipPolicy shares the gossip budget among the overlaps.
 	GossipPolicy gossip.Policy
@@ -91,7 +91,7 @@ type Config struct {
 	ProbeInterval time.Duration
 	// SendToBothBackups sends each record to both backups at once instead of hedging to the second.
 	// It removes the hedge delay from the tail and doubles commit packets and backup fsyncs, which is
-	// why it is off (journal/hedging.md). Turn it on for lossy links between idle machines.
+	// why it is off (journal/decisions/hedging.md). Turn it on for lossy links between idle machines.
 	SendToBothBackups bool
 
 	// HistoryBytes limits the superseded cell states that serve atVersion and rounds in flight.

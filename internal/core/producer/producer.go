@@ -6,7 +6,7 @@
 //	                commit         Finish stores the receipt
 //	client -> node  Write(p, 7)    Classify: StatusCommitted. The receipt's results answer it
 //
-// A tile bounds this state in two independent ways (journal/forgetting-producers.md).
+// A tile bounds this state in two independent ways (journal/decisions/forgetting-producers.md).
 //
 // It drops old receipts, and keeps the highest sequence among them. A retry then learns no outcome, and is not applied.
 // That needs no record, because a log with more receipts gives answers that are just as true.

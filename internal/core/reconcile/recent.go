@@ -12,7 +12,7 @@ import (
 
 // A change of owner loses the backlog of one side, and the learned cells that it had not logged. Both consist of
 // recent writes, so each side sends those with its first answer. The search, which takes two more round trips for
-// each level, then only finds what that guess has missed (journal/dense-failover.md).
+// each level, then only finds what that guess has missed (journal/decisions/dense-failover.md).
 
 const (
 	// recentWriteAge exceeds the time for which an owner leaves a learned cell out of its log.

@@ -12,7 +12,7 @@ const (
 	// beyond that share a datagram, whatever their tiles, so packets and fsyncs per write fall as the load rises.
 	maxBatchesInFlight = 2
 	// With minPipelinedCoreCount cores, packets are cheap and the wait for a batch's answer is the largest stage of a slow
-	// commit. Such a node has pipelineFactor times as many batches and appends in flight (journal/write-stages.md).
+	// commit. Such a node has pipelineFactor times as many batches and appends in flight (journal/decisions/write-stages.md).
 	minPipelinedCoreCount = 8
 	pipelineFactor        = 3
 	// A round trip of minRemoteRoundTrip or more, as between two sites, is mostly distance. Waiting for an answer would add up to

@@ -48,7 +48,7 @@
 //  7. An owner confirms nothing until its present epoch, an abort's included, has committed.
 //
 // Log rewrites are ordinary records: the owner rewrites its live state into the log and then trims what came
-// before. A lagging replica therefore needs no second transfer protocol (journal/log-snapshots.md).
+// before. A lagging replica therefore needs no second transfer protocol (journal/decisions/log-snapshots.md).
 package replication
 
 import "fmt"

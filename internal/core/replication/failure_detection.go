@@ -11,7 +11,7 @@ import (
 // Failures are detected on demand. A late acknowledgement, or the suspicion of a neighbour or a client,
 // starts a series of probes, and the node is silent if none is answered within the failure timeout. Only a
 // slow heartbeat runs otherwise. Heartbeats at the pace of the timeout are the rejected alternative: they
-// cost an idle city more packets than its writes do (journal/failure-detection.md).
+// cost an idle city more packets than its writes do (journal/decisions/failure-detection.md).
 //
 // When owner A freezes, with backups B and C:
 //

@@ -141,7 +141,7 @@ func (o *Owner) continueHandover() {
 }
 
 // mayAwaitCommits reports that a handover may outlast handoverTimeout, because resigning would leave the pending records with
-// an unknown outcome. A node that is stopping or unhealthy must not wait (journal/slow-handover.md).
+// an unknown outcome. A node that is stopping or unhealthy must not wait (journal/decisions/slow-handover.md).
 func (o *Owner) mayAwaitCommits() bool {
 	h := o.host
 	return o.pending.Len() > 0 && o.canCommit() && !h.isLeaving && !o.hasFault() && !o.hasWorstDisk() &&

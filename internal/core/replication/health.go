@@ -44,7 +44,7 @@ const (
 )
 
 // isPathHandoverDue reports that the tile should try the path between the backups. That path may be no better, so each
-// handover needs an abort in this owner epoch, and their rate is limited (journal/large-datagrams-on-every-path.md).
+// handover needs an abort in this owner epoch, and their rate is limited (journal/bugs/health/large-datagrams-on-every-path.md).
 func (o *Owner) isPathHandoverDue() bool {
 	return o.truncationCount > 0 && o.reachesNoBackupWithLargeDatagrams() &&
 		o.log.pathHandoversExpireAt <= o.host.Clock.Now+(maxPathHandoverBurst-1)*pathHandoverInterval

@@ -14,7 +14,7 @@ import (
 
 // "All voters have answered" is a quorum because at most one of them has lost its disk. That does not hold for a set
 // that has been replaced: its members may be wiped one after the other, and are never repaired. The cluster state
-// therefore holds a minimum epoch for each log, below which no epoch is adopted (journal/voters-and-disks.md).
+// therefore holds a minimum epoch for each log, below which no epoch is adopted (journal/decisions/voters-and-disks.md).
 //
 //	controller        commits placement [A C D] in revision r, which removes B
 //	A                 commits epoch n, whose header has revision r and the voters A, C and D

@@ -16,7 +16,7 @@ import (
 // appends also wait for the congestion window, as do those to a wiped backup, which have no schedule.
 //
 // A fixed lower budget is the rejected alternative: any value is too high for a quiet node's link or
-// too low for a busy node's log, and it also delays a wiped node (journal/gossip-storms.md).
+// too low for a busy node's log, and it also delays a wiped node (journal/decisions/gossip-storms.md).
 
 const (
 	// maxPacingDuration bounds the time for which pacing leaves the owner with one current backup.

@@ -19,7 +19,7 @@ func AppendKey(buffer []byte, field *topology.Field, name string) []byte {
 // Cell is one key of one tile. A delete is a write; garbage.go describes how a cell is removed.
 //
 // Cells are most of a node's objects, so the collector follows only two pointers to other memory for each: one from
-// Strip.Cells, and one to the register. The index, the order of changes and the history use integers (journal/cell-layout.md).
+// Strip.Cells, and one to the register. The index, the order of changes and the history use integers (journal/decisions/cell-layout.md).
 type Cell struct {
 	Strip *Strip
 	Field *topology.Field

@@ -10,7 +10,7 @@ const minSlotCount = 8
 var indexSeed = maphash.MakeSeed()
 
 // cellIndex is a hash table with linear probing from keys to positions in Strip.Cells. Unlike a Go map, it holds no
-// pointer for the collector to follow (journal/cell-layout.md).
+// pointer for the collector to follow (journal/decisions/cell-layout.md).
 type cellIndex []indexSlot
 
 // indexSlot is empty if hash is 0.

@@ -8,7 +8,7 @@ import (
 // Using a cell reads a slot, an element of Strip.Cells, the cell and its register, each through
 // the one before. In a large section each is a cache miss. The functions here take one step
 // for many cells before the next, so that the processor waits for those misses together. They change
-// nothing (journal/cell-layout.md).
+// nothing (journal/decisions/cell-layout.md).
 
 // prefetchCount exceeds the misses that a core can have outstanding, and its cells fit in the L1 cache.
 const prefetchCount = 64

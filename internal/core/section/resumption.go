@@ -10,7 +10,7 @@ import (
 // A watch that moves to a tile's next owner brings only the digest of its cells. Digests are sums, so the owner finds
 // the changes that the watch lacks by subtracting its latest ones until the digests match. The tile's own writes and
 // the cells that it has learned reach its log in another order than they reached the watch, so each kind is undone
-// separately (journal/resumed-watches.md).
+// separately (journal/decisions/resumed-watches.md).
 
 // maxRecentChangeCount is the least number of changes that a tile keeps. The pairs of up to twice as many give a
 // false match of 64 bits with a probability of 2^-42.

@@ -10,7 +10,7 @@ import (
 )
 
 // Nobody waits for a broadcast at a tile that nobody reads, so its record leaves with the tile's next one, or in place of the
-// next heartbeat. A line then pays for each write only the broadcast and its acknowledgement (journal/mixing.md).
+// next heartbeat. A line then pays for each write only the broadcast and its acknowledgement (journal/decisions/mixing.md).
 //
 // A client does not notice the delay: its first read waits for the commit, and its write supersedes the deferred cells.
 

@@ -15,7 +15,7 @@ import (
 // is idle, its neighbour is silent or the tile is handed over, the owner logs the remaining cells and seals
 // the strip. The next owner then needs no neighbour before it accepts writes; see stale_strips.go.
 //
-// Committing each learned cell before showing it adds a round trip and two fsyncs to every write (journal/learned-cells.md).
+// Committing each learned cell before showing it adds a round trip and two fsyncs to every write (journal/decisions/learned-cells.md).
 // Sealed strips and broadcasts work that way, and so does every message that would take the unlogged cells beyond
 // Settings.MaxUnloggedBytes. The neighbour's next message then waits for that commit; see bulk_learning.go.
 //

@@ -4,7 +4,7 @@ package tile
 const maxFlushPageCells = 2 * maxPageCells
 
 // pageQueue spreads the pages of tile reads over several calls of Flush. One round can end thousands of
-// reads, and building all their pages at once would hold up the commits (journal/review.md). A later
+// reads, and building all their pages at once would hold up the commits (journal/decisions/review.md). A later
 // page is as valid, because its cells are compared with the agreed versions when it is built.
 type pageQueue struct {
 	// reads is bounded by the server's limit on pending reads.

@@ -10,11 +10,11 @@ const defaultMaxUnloggedBytes = 256 << 10
 // Settings holds the settings of a node's tiles. Start from NewSettings.
 type Settings struct {
 	// HasColdBackups logs the cells that a tile learns only when their strip is sealed. It saves log bytes and
-	// makes a new owner fetch those cells from its neighbours, which is why it is off (journal/learned-cells.md).
+	// makes a new owner fetch those cells from its neighbours, which is why it is off (journal/decisions/learned-cells.md).
 	// Turn it on if links to the backups are scarcer than the time of a failover.
 	HasColdBackups bool
 	// DisableShortcuts leaves a wide strip to its overlaps alone. It is the baseline for mixing
-	// measurements (journal/mixing.md): it saves the broadcast and costs one hop per tile. Turn it on
+	// measurements (journal/decisions/mixing.md): it saves the broadcast and costs one hop per tile. Turn it on
 	// only if tiles that share no overlap cannot reach each other.
 	DisableShortcuts bool
 	// ProducerRetention is how long a tile remembers an idle producer at least, and so the retry window of a

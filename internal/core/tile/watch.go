@@ -19,7 +19,7 @@ const heartbeatDelayDivisor = 4
 const maxPhaseOverlaps = 512
 
 // Watch is a running watch. The watches of a node that have the same phase and interval check together, so they share their
-// renewals, and their heartbeats share one response to each client (journal/watch-cost.md).
+// renewals, and their heartbeats share one response to each client (journal/decisions/watch-cost.md).
 type Watch struct {
 	host *Host
 	tile *ownedTile

@@ -9,7 +9,7 @@ import (
 )
 
 // All watches of a tile arrive at its next owner together. Encoding a large snapshot for each would keep the node from
-// answering probes, so most get only their changes, and the other snapshots are paced (journal/resumed-watches.md).
+// answering probes, so most get only their changes, and the other snapshots are paced (journal/decisions/resumed-watches.md).
 
 const (
 	// resumptionDuration is how long after the start of an owner epoch a watch can resume with its changes.

@@ -13,7 +13,7 @@ import (
 )
 
 // The records of one log repeat a few IDs and producers, and their timestamps are close. A compressed record refers
-// to those of the records before it, which shrinks a small write from 137 bytes to about 45 (journal/log-compression.md).
+// to those of the records before it, which shrinks a small write from 137 bytes to about 45 (journal/decisions/log-compression.md).
 // Compression is lossless: a Decompressor returns the bytes that the Compressor was given.
 //
 // The type byte of a compressed record has flagCompressed. With flagReset, it refers to no earlier record. "z" is

@@ -16,7 +16,7 @@ const (
 )
 
 // ChangeHistory records when each entry and property of the file was last added, changed or removed. It replaces the
-// base file in a three-way comparison (journal/k15-outdated-file.md). Its JSON encoding is part of the stored format.
+// base file in a three-way comparison (journal/bugs/topology-changes/k15-outdated-file.md). Its JSON encoding is part of the stored format.
 type ChangeHistory struct {
 	// StartGeneration is the generation after which the record is complete.
 	StartGeneration uint64 `json:"start_generation"`

@@ -15,7 +15,7 @@ import (
 var backupSteps = [...]int{1, -1, 2, -2}
 
 // minSpreadTileCount is the number of tiles from which Place gives a node maxNodeBackupCount backups. Two successors
-// that each take over more than eight tiles at once have no CPU time to spare for that (journal/dense-failover.md).
+// that each take over more than eight tiles at once have no CPU time to spare for that (journal/decisions/dense-failover.md).
 const minSpreadTileCount = 17
 
 type machine struct {

@@ -3,7 +3,7 @@
 // A disk with one queue, as in many virtual machines, interrupts one core. At 10,000 fsyncs a second that
 // core has little time left, but the scheduler does not know unless the kernel accounts for interrupt time.
 // It even prefers the core for the threads that those interrupts wake. An event loop that lands there
-// stalls for 5 to 20 ms, which doubled the packed city's p99 (journal/packed-tail.md).
+// stalls for 5 to 20 ms, which doubled the packed city's p99 (journal/decisions/packed-tail.md).
 package affinity
 
 import (

@@ -3,7 +3,7 @@
 //
 // Reading CLOCK_BOOTTIME is a system call in Go. A suspend also moves the wall clock ahead of the monotonic one,
 // and time.Now reads both without one. The call is therefore made only when their difference has changed
-// (journal/suspend-clock.md).
+// (journal/decisions/suspend-clock.md).
 package bootclock
 
 import (

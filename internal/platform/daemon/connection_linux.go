@@ -43,7 +43,7 @@ func (l *rawListener) closeConnections() {
 
 // rawConnection reads and writes with raw system calls, which is safe because the socket never blocks.
 // An ordinary call wakes the runtime's monitor thread, which then polls every 20 µs until the process
-// is idle again. On a lightly loaded node that costs more than the request (journal/wake-ups.md).
+// is idle again. On a lightly loaded node that costs more than the request (journal/decisions/wake-ups.md).
 type rawConnection struct {
 	net.Conn
 	raw      syscall.RawConn

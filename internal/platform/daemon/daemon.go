@@ -68,7 +68,7 @@ type Config struct {
 	ProfileAddress string
 	// DisableIOURing makes a thread block in fdatasync, as happens anyway where io_uring is unavailable.
 	// That shows each sync to strace, and costs CPU and latency, which is why it is off
-	// (journal/wake-ups.md). Turn it on to trace the disk, or if a policy forbids io_uring.
+	// (journal/decisions/wake-ups.md). Turn it on to trace the disk, or if a policy forbids io_uring.
 	DisableIOURing  bool
 	SoftwareVersion string
 }

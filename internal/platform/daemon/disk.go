@@ -35,7 +35,7 @@ const (
 )
 
 // maxRingProcessorCount is the most processors with which appends use io_uring. With more, a thread that
-// blocks in fdatasync leaves enough of them, and saves the two wake-ups of the ring (journal/write-path.md).
+// blocks in fdatasync leaves enough of them, and saves the two wake-ups of the ring (journal/decisions/write-path.md).
 const maxRingProcessorCount = 2
 
 // diskWriter performs one node's disk writes outside the event loop and reports their completion.

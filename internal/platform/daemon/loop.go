@@ -19,7 +19,7 @@ import (
 const maxBusyDuration = time.Millisecond
 
 // monitorWakeInterval limits how often a busy loop wakes the runtime's monitor thread. That thread
-// sleeps at every idle moment, and polls every 20 µs after each wake-up (journal/sparse-tail.md).
+// sleeps at every idle moment, and polls every 20 µs after each wake-up (journal/decisions/sparse-tail.md).
 const monitorWakeInterval = 50 * time.Millisecond
 
 // maxYieldingProcessorCount is the most processors with which the loop yields. With more, the collector
@@ -27,7 +27,7 @@ const monitorWakeInterval = 50 * time.Millisecond
 const maxYieldingProcessorCount = 2
 
 // maxRequestDuration is how long one iteration runs client requests. The rest wait for the next, so
-// that under overload acknowledgements and rounds do not queue behind new writes (journal/packed-node.md).
+// that under overload acknowledgements and rounds do not queue behind new writes (journal/decisions/packed-node.md).
 const maxRequestDuration = 500 * time.Microsecond
 
 // maxWaitDuration stands in for a deadline of "never", which would overflow a time.Time.

@@ -20,7 +20,7 @@ const (
 
 // memoryReleaser returns memory to the operating system once a node has become quiet after a burst, or
 // after its state has shrunk. The runtime does so only after a collection, for which a quiet process waits two
-// minutes, and then slowly. A busy node collects by itself, and would reuse the memory (journal/freeing-space.md).
+// minutes, and then slowly. A busy node collects by itself, and would reuse the memory (journal/decisions/freeing-space.md).
 type memoryReleaser struct {
 	heap           *heapReader
 	filter         taskFilter

@@ -48,7 +48,7 @@ func (r pacingRamp) adjustInterval(interval time.Duration, busyShare, usedCores 
 //  5. The loop sleeps, and keeps the processor. Arriving requests then wake no thread, and the
 //     garbage collector cannot fill the idle time, in which the kernel handles the packets.
 //
-// journal/dense-tail.md and journal/sparse-tail.md have the alternatives.
+// journal/decisions/dense-tail.md and journal/decisions/sparse-tail.md have the alternatives.
 type loopPacer struct {
 	admissionInterval, iterationInterval time.Duration
 	admittedAt                           time.Time

@@ -34,7 +34,7 @@ type taskRunner struct {
 //
 // The goroutine keeps its thread, since only a privileged process can raise a priority again. The thread must not
 // exit either. An exiting thread waits for the io_uring workers that it started earlier, so a SIGSTOP that stops
-// those workers first never completes (journal/incomplete-stop.md).
+// those workers first never completes (journal/decisions/incomplete-stop.md).
 var taskQueue = sync.OnceValue(func() chan<- func() {
 	queue := make(chan func())
 	go runTasks(queue)

@@ -9,7 +9,7 @@ import (
 
 // loopTimeSlice is the scheduler's time slice for the event loop on a machine with one core. The kernel runs
 // threads with the shorter default first, so the disk and network threads finish their work before an iteration
-// begins. Nodes that share the core also interrupt each other less often (journal/sparse-tail.md).
+// begins. Nodes that share the core also interrupt each other less often (journal/decisions/sparse-tail.md).
 const loopTimeSlice = 10 * time.Millisecond
 
 // setTimeSlice applies to the calling thread, and 0 selects the default. It needs no privilege and does not change

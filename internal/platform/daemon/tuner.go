@@ -22,22 +22,22 @@ const (
 	shrinkUtilization = 0.35
 	shrinkDelay       = 2 * time.Second
 	// packedProcessorCount is the least that a packed node uses. With four, the collector has a processor
-	// of its own, and one is usually free to poll for disk completions (journal/packed-node.md).
+	// of its own, and one is usually free to poll for disk completions (journal/decisions/packed-node.md).
 	packedProcessorCount = 4
 	// largeRecoveryBytes is the heap from which a node starts with as many. It applies its log in two long
-	// iterations, during which nothing is tuned and the collector would share its processor (journal/recovery-time.md).
+	// iterations, during which nothing is tuned and the collector would share its processor (journal/measurements/recovery-time.md).
 	largeRecoveryBytes = 16 << 20
 
 	// The heap's headroom aims for a garbage collection each minCollectionInterval, or less often if that would mark more
-	// than markedBytesPerSecond. The collector's share of a core is then the same for any heap (journal/freeing-space.md).
+	// than markedBytesPerSecond. The collector's share of a core is then the same for any heap (journal/decisions/freeing-space.md).
 	minCollectionInterval = time.Second
 	markedBytesPerSecond  = 64 << 20
 	// preferredCollectionInterval applies on one core, where a collection delays the event loop, as long as the
-	// whole heap stays within the limit of the headroom and within maxPreferredHeapBytes (journal/dense-tail.md).
+	// whole heap stays within the limit of the headroom and within maxPreferredHeapBytes (journal/decisions/dense-tail.md).
 	preferredCollectionInterval = time.Minute
 	maxPreferredHeapBytes       = 200 << 20
 	// packedCollectionInterval applies to a packed node on several cores, within half the limit of the headroom. It
-	// doubles the node's memory, for 5% more throughput (journal/cell-layout.md).
+	// doubles the node's memory, for 5% more throughput (journal/decisions/cell-layout.md).
 	packedCollectionInterval = 10 * time.Second
 	// allocationSmoothing is the weight of one tuneInterval in the allocation rate.
 	allocationSmoothing = 0.1
@@ -80,7 +80,7 @@ func reserveHeap(tileCount int) *hugepage.Prefaulter {
 }
 
 // runtimeTuner fits the Go runtime to the node's load. Load differs a hundredfold between tiles and
-// over time, so no fixed setting suits a given tile count (journal/wake-ups.md).
+// over time, so no fixed setting suits a given tile count (journal/decisions/wake-ups.md).
 //
 // A quiet node runs on one processor, where passing work between goroutines wakes no thread, and
 // keeps a small heap. A busy node gets more processors and collects garbage less often. The

@@ -2,7 +2,7 @@
 //
 // A node's cells and overlaps are far larger than the TLB's reach with 4 KiB pages, and in a virtual
 // machine each miss walks two page tables. Where the kernel's policy is "madvise", a heap gets huge
-// pages only on request, and the Go runtime never asks (journal/packed-node.md).
+// pages only on request, and the Go runtime never asks (journal/decisions/packed-node.md).
 package hugepage
 
 import (

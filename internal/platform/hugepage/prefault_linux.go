@@ -30,7 +30,7 @@ const (
 //
 // The first access to a huge page clears it. In a virtual machine whose host has not backed that memory
 // yet, this takes 512 host faults, or about 9 ms, during which the allocating goroutine cannot run or be
-// preempted. The Prefaulter takes those faults on other threads (journal/page-faults.md).
+// preempted. The Prefaulter takes those faults on other threads (journal/decisions/page-faults.md).
 //
 // A nil Prefaulter populates nothing. Only ReleaseHeap may run on another goroutine.
 type Prefaulter struct {

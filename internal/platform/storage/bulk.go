@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// bulkSyncBytes is the most of a spare segment or a checkpoint between two fsyncs. Every append
-	// that shares the disk waits for such an fsync, whichever node it belongs to (journal/packed-node.md).
+	// that shares the disk waits for such an fsync, whichever node it belongs to (journal/decisions/packed-node.md).
 	bulkSyncBytes = 512 << 10
 	// A file that is not urgent is written in steps of bulkStepBytes with bulkPause between them, which is 3 MiB/s.
 	bulkStepBytes = 128 << 10
@@ -15,7 +15,7 @@ const (
 )
 
 // bulkWriter writes a large file from start to end, beside the appends. Unpaced, such a file fills the disk's queue and
-// a small machine's core for hundreds of milliseconds, and every commit in that time is late (journal/dense-tail.md).
+// a small machine's core for hundreds of milliseconds, and every commit in that time is late (journal/decisions/dense-tail.md).
 type bulkWriter struct {
 	store                        *Store
 	file                         File

@@ -179,7 +179,7 @@ const (
 )
 
 // Remove frees a large file in steps. Freeing the files that a checkpoint replaces all at once stalled
-// every append on the disk for several milliseconds each (journal/write-path.md).
+// every append on the disk for several milliseconds each (journal/decisions/write-path.md).
 func (d osDirectory) Remove(name string) error {
 	opened, _ := d.Open(name)
 	file, isOpen := opened.(osFile)

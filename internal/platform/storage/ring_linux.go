@@ -53,13 +53,13 @@ type ringCompletion struct {
 
 // ring is an io_uring with one entry, through which a kernel thread performs a durable write while the
 // caller waits in the runtime's network poller. A goroutine that blocks in fdatasync instead holds its
-// processor until the monitor thread notices and starts another thread (journal/wake-ups.md).
+// processor until the monitor thread notices and starts another thread (journal/decisions/wake-ups.md).
 //
 // The Go libraries for io_uring run a completion thread or block in io_uring_enter, either of which
 // brings those wake-ups back.
 //
 // The file must not have O_DIRECT. A buffered write runs on a worker thread of the process, so a killed process holds
-// the directory's lock until the write ends. A direct write outlives the process (journal/late-direct-write.md).
+// the directory's lock until the write ends. A direct write outlives the process (journal/bugs/storage/late-direct-write.md).
 type ring struct {
 	file                *os.File
 	raw                 syscall.RawConn

@@ -19,7 +19,7 @@ const (
 )
 
 // zeros is the source of preallocation. fallocate would be cheaper, but it leaves unwritten extents
-// whose conversion costs a journal commit in the fdatasync of an append (journal/storage.md).
+// whose conversion costs a journal commit in the fdatasync of an append (journal/decisions/storage.md).
 var zeros [bulkStepBytes]byte
 
 type segment struct {

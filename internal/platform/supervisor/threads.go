@@ -10,7 +10,7 @@ import (
 const (
 	// With more than manyNodesThreshold nodes, each gets GOMAXPROCS=2. The Go runtime creates threads
 	// for every core of the host while a node loads its topology, and never ends them: 17 threads per
-	// node on 32 cores, against 10 (journal/local-cluster.md).
+	// node on 32 cores, against 10 (journal/decisions/local-cluster.md).
 	manyNodesThreshold = 500
 	// minThreadsPerNode includes the thread of this process that waits for the node.
 	minThreadsPerNode = 12

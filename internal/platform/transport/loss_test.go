@@ -18,7 +18,7 @@ import (
 const (
 	echoRequestSize = 128
 	echoDuration    = 10 * time.Second
-	// echoRetransmitInterval is about twice the round trip of the network in journal/transport.md.
+	// echoRetransmitInterval is about twice the round trip of the network in journal/decisions/transport.md.
 	echoRetransmitInterval = 5 * time.Millisecond
 )
 
@@ -40,7 +40,7 @@ func encodeEchoRequest(index int) []byte {
 }
 
 // BenchmarkEchoLatency compares retransmitted datagrams with TCP, which is kept as the baseline. It
-// is meant for a lossy network namespace, with -benchtime 1x; see journal/transport.md.
+// is meant for a lossy network namespace, with -benchtime 1x; see journal/decisions/transport.md.
 func BenchmarkEchoLatency(b *testing.B) {
 	for _, load := range []struct{ linkCount, requestsPerSecond int }{{50, 10}, {5, 100}, {1, 2000}} {
 		for _, protocol := range []struct {

@@ -26,7 +26,7 @@ const (
 //     wakes a thread at its old time, and the runtime's monitor thread too.
 //
 // So the runtime polls only an epoll instance, which holds the socket, for input, and a timerfd.
-// journal/wake-ups.md has the measurements.
+// journal/decisions/wake-ups.md has the measurements.
 type poller struct {
 	epollFile *os.File
 	epoll     syscall.RawConn

@@ -24,7 +24,7 @@ var errNotTranscoded = errors.New("the message is malformed, repeats a field, or
 // prototype gives the type, and may be a nil pointer.
 //
 // Responses with cells or write results are transcoded directly, which is several times faster than
-// building the generated structs (journal/json-responses.md). Anything else goes through those structs.
+// building the generated structs (journal/decisions/json-responses.md). Anything else goes through those structs.
 func AppendJSON(buffer []byte, prototype proto.Message, data []byte) ([]byte, error) {
 	defer limitConcurrency(JSONExpansion * len(data))()
 	return transcodeJSON(buffer, prototype, data)

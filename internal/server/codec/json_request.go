@@ -16,7 +16,7 @@ import (
 var jsonDecoderPool = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
 
 // appendFromJSON appends the wire format of the message that protojson reads from text, several times faster
-// (journal/json-responses.md). It reports false for anything but the usual spelling, and for every invalid text.
+// (journal/decisions/json-responses.md). It reports false for anything but the usual spelling, and for every invalid text.
 func appendFromJSON(buffer []byte, prototype proto.Message, text []byte) (_ []byte, isTranscoded bool) {
 	decoder := jsonDecoderPool.Get().(*jsontext.Decoder)
 	// appendFields finds duplicates itself, and the decoder reads a bytes.Buffer in place.

@@ -2,7 +2,7 @@
 // It resolves names and enforces the limits of one request; every error is a refusal (*node.Error).
 //
 // Writes, cells and watch events are read and written in the protobuf wire format directly, because
-// the generated structs cost several allocations for each cell (journal/client-api.md). The tests
+// the generated structs cost several allocations for each cell (journal/decisions/client-api.md). The tests
 // compare both directions with the generated code.
 package codec
 

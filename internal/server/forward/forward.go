@@ -1,6 +1,6 @@
 // Package forward repeats a client's request at the node that owns its tile. The owner
 // forwards nothing further, so a request takes one hop and cannot loop: a node that does not own the tile
-// refuses with the owner that it knows, and the first node tries again (journal/forwarding.md).
+// refuses with the owner that it knows, and the first node tries again (journal/decisions/forwarding.md).
 //
 // When a client calls node F just after B has taken the tile from A:
 //

@@ -14,7 +14,7 @@ import (
 )
 
 // TCP repeats a lost SYN after 1 s, which is longer than a survey waits. At 2% loss, a wave without
-// connections would list one running node in 30 (journal/cluster-status.md).
+// connections would list one running node in 30 (journal/decisions/cluster-status.md).
 const (
 	dialHedgeInterval = 100 * time.Millisecond
 	// maxDialAttemptCount fits in the time that a survey waits.

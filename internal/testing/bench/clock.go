@@ -27,7 +27,7 @@ func sleepUntil(ctx context.Context, deadline time.Time) error {
 
 // preciseTimer sleeps on a timerfd. Go's timers wake up to 1 ms late in an idle process, and
 // nanosleep(2) holds the goroutine's processor, which on a one-core machine delays every response
-// (journal/load-generator.md).
+// (journal/decisions/load-generator.md).
 type preciseTimer struct {
 	descriptor int
 	file       *os.File

@@ -13,7 +13,7 @@ const checkedReadInterval = 64
 
 // statusCodec is the protobuf codec of the timed reads. It skips the cells of most responses, which the
 // nodes still encode and send. The city's reads return a million cells a second, and decoding them took
-// a quarter of the generator's CPU and most of its garbage (journal/load-generator.md).
+// a quarter of the generator's CPU and most of its garbage (journal/decisions/load-generator.md).
 type statusCodec struct{ responseCount atomic.Uint64 }
 
 // Name implements connect.Codec.

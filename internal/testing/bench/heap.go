@@ -16,7 +16,7 @@ const (
 
 // prepareHeap collects the garbage of the preparation, and makes the heap resident up to the size of
 // the next collection. A page fault during the load would be charged to the cluster, and in a new
-// virtual machine one for a huge page takes 9 ms (journal/packed-tail.md).
+// virtual machine one for a huge page takes 9 ms (journal/decisions/packed-tail.md).
 func prepareHeap() {
 	runtime.GC()
 	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}

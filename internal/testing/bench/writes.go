@@ -20,7 +20,7 @@ const (
 	// coresPerSender leaves cores for the responses and events that each closed-loop sender causes.
 	coresPerSender = 6
 	// The open loop uses processorsPerPacer processors for each pacer, and at least minProcessorCount. More
-	// only wake each other, and their idle collector workers take the cores of local nodes (journal/packed-tail.md).
+	// only wake each other, and their idle collector workers take the cores of local nodes (journal/decisions/packed-tail.md).
 	processorsPerPacer = 2
 	minProcessorCount  = 6
 )

@@ -44,7 +44,7 @@ type Options struct {
 	Output               *os.File
 	// RelayNetwork routes peer datagrams through this process so that Network can inject faults.
 	// It adds a hop to each datagram, so it is off for
-	// measurements (journal/local-cluster.md).
+	// measurements (journal/decisions/local-cluster.md).
 	RelayNetwork bool
 	// SiteRoundTrips delays the datagrams between the sites of the first topology, and implies RelayNetwork. It has one value
 	// for all pairs of sites, or one for each pair in name order: (a, b), (a, c), (b, c). TCP is not delayed, as if each

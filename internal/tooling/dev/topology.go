@@ -27,7 +27,7 @@ const (
 	cityMachineCount = 12
 )
 
-// minNodeBytes is a lower bound of the private memory of an idle node (journal/local-cluster.md).
+// minNodeBytes is a lower bound of the private memory of an idle node (journal/decisions/local-cluster.md).
 const minNodeBytes = 6 << 20
 
 // prepareTopology returns the topology to run and its path, after checking that it can run here.

@@ -34,7 +34,7 @@ type Deployment struct {
 	// port BasePort+2k+1.
 	BasePort int
 	// GroupsNeighbours swaps tiles between the nodes so that fewer overlaps join two nodes. The commands set it. It is
-	// off for tests and experiments, which derive a tile's node from its number (journal/placement.md).
+	// off for tests and experiments, which derive a tile's node from its number (journal/decisions/placement.md).
 	GroupsNeighbours bool
 }
 

@@ -30,7 +30,7 @@ type partition struct {
 // fewer overlaps join two nodes. If it finds none, it returns nodes. Equal arguments give equal results.
 //
 // An overlap inside a node needs no packet for a write, a read or a watch. The search is simulated annealing over swaps
-// of two tiles. It uses only the graph, since the load is not known yet (journal/placement.md).
+// of two tiles. It uses only the graph, since the load is not known yet (journal/decisions/placement.md).
 func reduceCut(file *topology.File, nodes []int) []int {
 	p := newPartition(file, slices.Clone(nodes))
 	tilesByNode := make([][]int, len(file.Nodes))

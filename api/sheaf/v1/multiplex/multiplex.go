@@ -2,7 +2,7 @@
 //
 // It carries the messages of sheaf.proto without HTTP/2, whose implementation sends headers, data and
 // window updates in separate segments and passes each message through three goroutines. Here each side
-// sends everything that is ready with one write (journal/multiplexed-calls.md).
+// sends everything that is ready with one write (journal/decisions/multiplexed-calls.md).
 //
 // The client sends "GET Path" over HTTP/1.1, with its token and "Upgrade: Protocol". After the status
 // 101, both directions consist of frames, with big-endian numbers:

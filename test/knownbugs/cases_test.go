@@ -23,13 +23,13 @@ func readText(t *testing.T, path string) string {
 	return string(content)
 }
 
-func readCases(t *testing.T) []bugCase {
+func readCases(t *testing.T, path string) []bugCase {
 	t.Helper()
 	var cases []bugCase
-	for line := range strings.Lines(readText(t, "cases.txt")) {
+	for line := range strings.Lines(readText(t, path)) {
 		fields := strings.Fields(line)
 		if len(fields) < 2 {
-			t.Fatalf("cases.txt has the line %q, expected a bug ID and a script", line)
+			t.Fatalf("%s has the line %q, expected a bug ID and a script", path, line)
 		}
 		if _, err := os.Stat(fields[1]); err != nil {
 			t.Fatal(err)
@@ -44,7 +44,7 @@ func TestManualListsExactlyTheBugsWithCases(t *testing.T) {
 	for _, match := range regexp.MustCompile(`(?m)^\| (K\w+) \|`).FindAllStringSubmatch(readText(t, "../../docs/reference/known-issues.md"), -1) {
 		listedIDs = append(listedIDs, match[1])
 	}
-	for _, testCase := range readCases(t) {
+	for _, testCase := range readCases(t, "cases.txt") {
 		testedIDs = append(testedIDs, testCase.bugID)
 		if !slices.Contains(listedIDs, testCase.bugID) {
 			t.Errorf("known-issues.md lacks %s", testCase.bugID)

@@ -52,8 +52,22 @@ func runScript(t *testing.T, arguments []string) (exitStatus int, output string)
 	return command.ProcessState.ExitCode(), strings.TrimSpace(string(outputBytes))
 }
 
-func TestExpectedFailures(t *testing.T) {
-	t.Parallel()
+// runUntilVerdict returns the last line of the script's output.
+func runUntilVerdict(t *testing.T, arguments []string) (hasBug bool, verdict string) {
+	for range maxSetupAttempts {
+		exitStatus, output := runScript(t, arguments)
+		// Python also exits with status 1 if an import fails.
+		if (exitStatus == 0 || exitStatus == 1) && !strings.Contains(output, "Traceback (most recent call last)") {
+			return exitStatus == 1, output[strings.LastIndexByte(output, '\n')+1:]
+		}
+		t.Logf("exit status %d:\n%s", exitStatus, output)
+	}
+	t.Fatalf("%s reached no verdict in %d attempts", arguments[0], maxSetupAttempts)
+	return false, ""
+}
+
+// runScriptCases runs the scripts that casesPath lists as parallel subtests.
+func runScriptCases(t *testing.T, casesPath string, checkVerdict func(t *testing.T, hasBug bool, verdict string)) {
 	// Without privileges unshare exits with status 1, which would read as a bug.
 	runCommand(t, "unshare", "--pid", "--mount-proc", "--kill-child", "python3", "--version")
 	checkout, err := filepath.Abs("../..")
@@ -62,7 +76,7 @@ func TestExpectedFailures(t *testing.T) {
 	}
 	binary := clustertest.BuildBinary(t)
 	clustertest.DownloadModules(t)
-	for _, testCase := range readCases(t) {
+	for _, testCase := range readCases(t, casesPath) {
 		if testCase.script == simulatorFile {
 			continue
 		}
@@ -77,22 +91,28 @@ func TestExpectedFailures(t *testing.T) {
 				}
 				arguments = append(arguments, argument)
 			}
-			for range maxSetupAttempts {
-				exitStatus, output := runScript(t, arguments)
-				verdict := output[strings.LastIndexByte(output, '\n')+1:]
-				switch {
-				case strings.Contains(output, "Traceback (most recent call last)"):
-					// Python also exits with status 1 if an import fails.
-				case exitStatus == 1:
-					t.Logf("expected failure: %s", verdict)
-					return
-				case exitStatus == 0:
-					t.Logf("unexpected pass, by chance or after a fix: %s", verdict)
-					return
-				}
-				t.Logf("exit status %d:\n%s", exitStatus, output)
-			}
-			t.Errorf("%s reached no verdict in %d attempts", testCase.script, maxSetupAttempts)
+			hasBug, verdict := runUntilVerdict(t, arguments)
+			checkVerdict(t, hasBug, verdict)
 		})
 	}
+}
+
+func TestExpectedFailures(t *testing.T) {
+	t.Parallel()
+	runScriptCases(t, "cases.txt", func(t *testing.T, hasBug bool, verdict string) {
+		if hasBug {
+			t.Logf("expected failure: %s", verdict)
+		} else {
+			t.Logf("unexpected pass, by chance or after a fix: %s", verdict)
+		}
+	})
+}
+
+func TestFixedBugsStayFixed(t *testing.T) {
+	t.Parallel()
+	runScriptCases(t, "fixed_cases.txt", func(t *testing.T, hasBug bool, verdict string) {
+		if hasBug {
+			t.Error(verdict)
+		}
+	})
 }

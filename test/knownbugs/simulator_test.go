@@ -48,7 +48,7 @@ func simulateHealOnCappedLinks(t *testing.T) string {
 }
 
 func TestExpectedSimulatorFailures(t *testing.T) {
-	for _, testCase := range readCases(t) {
+	for _, testCase := range readCases(t, "cases.txt") {
 		if testCase.script != simulatorFile {
 			continue
 		}

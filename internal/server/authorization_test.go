@@ -142,7 +142,7 @@ func TestEachRouteAdmitsOnlyItsRoles(t *testing.T) {
 		limitedReader := slices.Concat(public, []string{
 			"GetTopology", "GetTopologyFile", "GetNodeStatus", "GetClusterStatus", "WatchOwners", "LocateTile", "ReadOverlap", "ReadTile", "Watch",
 			"ReadClock", "ForwardWatch", "grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection", getRouteName(multiplex.Path),
-			"GetTileLinks", "FindOverlaps",
+			"GetTileLinks", "FindOverlaps", "StreamChanges", "ForwardChanges",
 		})
 		wholeReads := []string{"metrics", "GetHistory", "SurveySubtree", "GetDisagreements", "CollectPairs"}
 		writes := []string{"Write", "WriteStream", "ForwardWrites"}

@@ -96,9 +96,10 @@ func (s *Server) newHandler() http.Handler {
 	s.addRestoreRoutes(handle, options)
 	s.addAccessRoutes(handle, options)
 	s.addClaimRoutes(handle, options)
+	s.addChangeRoutes(handle, options)
 
 	smallRequests := connect.WithReadMaxBytes(largeMessageBytes)
-	reflector := grpcreflect.NewStaticReflector(sheafv1connect.SheafServiceName, grpchealth.HealthV1ServiceName)
+	reflector := grpcreflect.NewStaticReflector(sheafv1connect.SheafServiceName, sheafv1connect.ChangeServiceName, grpchealth.HealthV1ServiceName)
 	path, handler := grpcreflect.NewHandlerV1(reflector, smallRequests)
 	handle(path, bidiStreamCall, handler)
 	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, smallRequests)
@@ -109,7 +110,7 @@ func (s *Server) newHandler() http.Handler {
 	for _, service := range []string{
 		sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName, sheafv1connect.RecoveryServiceName,
 		sheafv1connect.SnapshotServiceName, sheafv1connect.RestoreServiceName, sheafv1connect.AccessServiceName,
-		sheafv1connect.ClaimServiceName,
+		sheafv1connect.ClaimServiceName, sheafv1connect.ChangeServiceName,
 	} {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)
 	}

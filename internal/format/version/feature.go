@@ -46,6 +46,8 @@ var (
 
 	// DistrictWatches is WatchRequest.tiles and strips, which the owners must know.
 	DistrictWatches = Feature{"a watch of tiles or strips", 6}
+	// Changes is StreamChanges, with the records and the retained logs that it needs.
+	Changes = Feature{"a stream of changes", 6}
 	// RouteIDs is the strip property "route_id".
 	RouteIDs = Feature{`the strip property "route_id"`, 6}
 	// Sites is the node property "site".

@@ -59,6 +59,9 @@ var Routes = map[string]Requirement{
 	api.SheafServiceWatchProcedure:          ReadTiles,
 	api.ForwardServiceForwardWatchProcedure: ReadTiles,
 
+	api.ChangeServiceStreamChangesProcedure:  ReadTiles,
+	api.ChangeServiceForwardChangesProcedure: ReadTiles,
+
 	"GET /metrics": ReadCluster,
 	api.SheafServiceGetDisagreementsProcedure: ReadCluster,
 	api.SurveyServiceCollectPairsProcedure:    ReadCluster,

@@ -2,7 +2,7 @@
 # Runs the regional layout on this host: three sites, one core and 80 tiles for each node, at peak load. Each scenario has a
 # cluster of its own, and its report has rows for the time before its fault, the first 2 s, the rest, and the time after it.
 #
-# Usage: [REGIONAL_NODES=24] [SEED=1] tools/measure-sites.sh SHEAF [SCENARIO...] [-- BENCH_FLAG...]
+# Usage: [REGIONAL_NODES=24] [SEED=1] [SURGE_FACTOR=2] tools/measure-sites.sh SHEAF [SCENARIO...] [-- BENCH_FLAG...]
 # It needs a third more cores than nodes. Without a scenario, it runs all.
 set -euo pipefail
 sheaf=$1 node_count=${REGIONAL_NODES:-24}
@@ -39,11 +39,9 @@ for scenario in "${scenarios[@]}"; do
   upgrade) run_fault stop:s0 4 14 ;;
   # The machine fails after the default repair delay.
   second-failure) run_fault kill:s0 80 10 --fault "kill:m$((node_count - 1))@73s-78s" --interval 73-78 ;;
-  surge) run_bench 22 --surge 2@3s-13s --interval 0-3 --interval 3-13 --interval 13-18 --interval 18-22 ;;
-  reconnect)
-    run_bench 12 --watch-clients "$tile_count" --interval 0-2 --interval 5-7 --interval 7-12 \
-      --fault client-port:s0@3s-5s --fault client-port:s1@3s-5s --fault client-port:s2@3s-5s
-    ;;
+  surge) run_bench 22 --surge "${SURGE_FACTOR:-2}@3s-13s" --interval 0-3 --interval 3-13 --interval 13-18 --interval 18-22 ;;
+  # The watch gap, less the second of the fault, is the time until all overlaps are agreed again.
+  reconnect) run_bench 10 --watch-clients "$tile_count" --fault disconnect:clients@3s-4s --interval 0-2 --interval 4-6 --interval 6-10 ;;
   *)
     echo "the scenario is \"$scenario\", expected one that $0 lists" >&2
     exit 2

@@ -67,7 +67,7 @@ func newBenchCommand() *cobra.Command {
 	for _, name := range benchLocalFlagNames {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
-	command.AddCommand(newBenchMergeCommand(), newBenchPauseCommand(), newBenchFloorCommand(), newBenchTrainsCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchPauseCommand(), newBenchFloorCommand(), newBenchTrainsCommand(), newBenchRelayCommand())
 	return command
 }
 
@@ -125,7 +125,7 @@ func (f *benchFlags) registerWorkloadFlags(flags *pflag.FlagSet) {
 		return err
 	})
 	faultUsage := fmt.Sprintf("time the outage of `KIND:TARGET@START-END`, where KIND is one of %v, and TARGET a machine or a site, "+
-		"or two for a link; repeatable; with --topology, you inject all but a drain", bench.FaultKinds)
+		"two for a link, or 'clients' for a disconnect; repeatable; with --topology, you inject all but a drain and a disconnect", bench.FaultKinds)
 	flags.Func("fault", faultUsage, func(text string) error {
 		fault, err := bench.ParseFault(text)
 		w.Faults = append(w.Faults, fault)
@@ -232,6 +232,7 @@ func (f *benchFlags) startLocalCluster(command *cobra.Command, nodeFlags []strin
 		return nil, err
 	}
 	f.local.BinaryPath = cmp.Or(f.local.BinaryPath, executablePath)
+	f.local.RelayCommand = []string{executablePath, "bench", "relay"}
 	if f.options.FloorRate > 0 {
 		f.local.ResponderBinaryPath = executablePath
 	}

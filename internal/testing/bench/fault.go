@@ -23,6 +23,8 @@ const (
 	FaultLinkOneWay localcluster.FaultKind = "link-one-way"
 	// FaultLinkFlap cuts and heals that link, for flapInterval each.
 	FaultLinkFlap localcluster.FaultKind = "link-flap"
+	// FaultDisconnect resets every connection of the run's clients, and fails their dials. Its target is clientsTarget.
+	FaultDisconnect localcluster.FaultKind = "disconnect"
 )
 
 // flapInterval exceeds the default failure timeout, and is below the delay of a tile's return.
@@ -31,7 +33,7 @@ const flapInterval = 500 * time.Millisecond
 var linkFaultKinds = []localcluster.FaultKind{FaultLinkCut, FaultLinkOneWay, FaultLinkFlap}
 
 // FaultKinds lists every valid Fault.Kind.
-var FaultKinds = slices.Concat(localcluster.FaultKinds, []localcluster.FaultKind{FaultWipe, FaultDrain}, linkFaultKinds)
+var FaultKinds = slices.Concat(localcluster.FaultKinds, []localcluster.FaultKind{FaultWipe, FaultDrain, FaultDisconnect}, linkFaultKinds)
 
 var faultPattern = regexp.MustCompile(`^([^:]+):(.+)@([^-]+)-(.+)$`)
 
@@ -69,11 +71,17 @@ func (f Fault) isAbrupt() bool {
 
 // listDomains returns the names of the machines or sites in Target.
 func (f Fault) listDomains() []string {
+	if f.Kind == FaultDisconnect {
+		return nil
+	}
 	if f.isOfLink() {
 		return strings.Split(f.Target, ",")
 	}
 	return []string{f.Target}
 }
+
+// needsInjector reports that only a local cluster or another program can carry out the fault.
+func (f Fault) needsInjector() bool { return f.Kind != FaultDrain && f.Kind != FaultDisconnect }
 
 func (f Fault) affects(n *node) bool { return slices.ContainsFunc(f.listDomains(), n.isIn) }
 
@@ -94,6 +102,8 @@ func (w Workload) validateFaults() error {
 			return fmt.Errorf("--fault %v has the kind %q, expected one of %q", f, f.Kind, FaultKinds)
 		case f.isOfLink() && (len(domains) != 2 || domains[0] == domains[1]):
 			return fmt.Errorf("--fault %v has the target %q, expected two different machines or sites, such as s0,s1", f, f.Target)
+		case f.Kind == FaultDisconnect && f.Target != clientsTarget:
+			return fmt.Errorf("--fault %v has the target %q, expected %q", f, f.Target, clientsTarget)
 		case f.Start < earliestStart || f.Start > w.Duration-outageWindow || f.End <= f.Start:
 			return fmt.Errorf("--fault is %v, expected a start from %v to %v before the end of --duration, and a later end",
 				f, earliestStart, outageWindow)
@@ -142,7 +152,7 @@ func (r *run) applyFaults(ctx context.Context) {
 func (r *run) applyFault(ctx context.Context, f Fault) error {
 	origin := r.startAt.Add(r.Warmup)
 	endAt := origin.Add(f.End)
-	if isInjected := r.options.Local != nil || f.Kind == FaultDrain && r.options.Shard.Index == 0; !isInjected {
+	if isInjected := r.options.Local != nil || f.Kind == FaultDisconnect || f.Kind == FaultDrain && r.options.Shard.Index == 0; !isInjected {
 		return sleepUntil(ctx, endAt)
 	}
 	if err := sleepUntil(ctx, origin.Add(f.Start)); err != nil {
@@ -162,6 +172,10 @@ func (r *run) applyFault(ctx context.Context, f Fault) error {
 }
 
 func (r *run) beginFault(ctx context.Context, f Fault) (end func(context.Context) error, err error) {
+	if f.Kind == FaultDisconnect {
+		r.dialer.setBlocked(true)
+		return func(context.Context) error { r.dialer.setBlocked(false); return nil }, nil
+	}
 	if f.Kind == FaultDrain {
 		undrain := func(ctx context.Context) error { return r.watchStore.Undrain(ctx, f.Target, nil) }
 		return undrain, r.watchStore.Drain(ctx, f.Target, nil)

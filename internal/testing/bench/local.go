@@ -25,14 +25,16 @@ type LocalOptions struct {
 	BinaryPath string
 	// ResponderBinaryPath, unless empty, is the sheaf executable that answers floor probes for each machine.
 	ResponderBinaryPath string
-	Generate            generate.Options
+	// RelayCommand is that of localcluster.Options.
+	RelayCommand []string
+	Generate     generate.Options
 	// ParentDirectory receives the cluster's directory, and so selects the disk under test.
 	ParentDirectory string
 	KeepsDirectory  bool
 	// UsesTLS gives the cluster credentials. Peer datagrams are encrypted in any case.
 	UsesTLS   bool
 	NodeFlags []string
-	// A LossPercent, a Cut, or one of Faults that drops datagrams routes all peer datagrams through a relay in this process.
+	// A LossPercent, a Cut, or one of Faults that drops datagrams routes all peer datagrams through a relay.
 	LossPercent float64
 	Cut         Cut
 	Faults      []Fault
@@ -116,7 +118,7 @@ func (c *LocalCluster) startNodes(ctx context.Context, file *topology.File, opti
 	c.Cluster, err = localcluster.Start(ctx, localcluster.Options{
 		BinaryPath: options.BinaryPath, TopologyPath: topologyPath, DataDirectory: c.Directory, Bootstrap: true,
 		CredentialsDirectory: c.CredentialsDirectory, NodeFlags: options.NodeFlags,
-		RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil, Faults: kinds,
+		RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil, RelayCommand: options.RelayCommand, Faults: kinds,
 		SiteRoundTrips: options.SiteRoundTrips, CoresByNode: coresByNode,
 	})
 	if err != nil {
@@ -184,7 +186,9 @@ func (c *LocalCluster) Resume(nodeName string) error {
 }
 
 // CheckRunning returns the exit status and last output of every node that has exited.
-func (c *LocalCluster) CheckRunning() error { return c.Nodes().CheckRunning() }
+func (c *LocalCluster) CheckRunning() error {
+	return errors.Join(c.Nodes().CheckRunning(), c.Network().CheckRunning())
+}
 
 // Close stops the nodes, and deletes the directory unless it is to be kept.
 func (c *LocalCluster) Close() (err error) {

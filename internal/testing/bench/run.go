@@ -85,6 +85,7 @@ type run struct {
 	pauses  *PauseSchedule
 	// Watches have a client of their own: they always reconnect, and a large read cannot delay an event.
 	store, watchStore *client.Client
+	dialer            blockableDialer
 
 	// Watchers read the clock before the start is known, so it counts from createdAt less startOffset.
 	createdAt   time.Time
@@ -115,7 +116,7 @@ func Run(ctx context.Context, workload Workload, options Options) (*Result, erro
 	if workload.HealAt != 0 && !options.Local.hasCut() && options.OnStart == nil && options.StartAt.IsZero() {
 		return nil, errors.New("--heal-at needs --cut-tiles, or --start-at for a partition that something else makes")
 	}
-	hasExternalFault := slices.ContainsFunc(workload.Faults, func(f Fault) bool { return f.Kind != FaultDrain })
+	hasExternalFault := slices.ContainsFunc(workload.Faults, Fault.needsInjector)
 	if hasExternalFault && options.Local == nil && options.StartAt.IsZero() {
 		return nil, errors.New("--fault on an existing cluster needs --start-at, shared with whatever injects the faults")
 	}
@@ -166,7 +167,7 @@ func (r *run) reportProgress(format string, arguments ...any) {
 func (r *run) connect(ctx context.Context, retryTimeout time.Duration, codec connect.Codec) (*client.Client, error) {
 	config := client.Config{
 		CredentialsDirectory: r.options.CredentialsDirectory,
-		RetryTimeout:         retryTimeout, DisableRetries: retryTimeout == 0, Codec: codec,
+		RetryTimeout:         retryTimeout, DisableRetries: retryTimeout == 0, Codec: codec, DialContext: r.getDialFunction(),
 	}
 	// The shard's own nodes come first, so that the shards do not all ask one node for the topology.
 	for _, n := range slices.Concat(r.nodes, r.model.nodes) {

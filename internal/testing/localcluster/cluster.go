@@ -46,6 +46,8 @@ type Options struct {
 	// It adds a hop to each datagram, so it is off for
 	// measurements (journal/decisions/local-cluster.md).
 	RelayNetwork bool
+	// RelayCommand, unless empty, is a program and its arguments. It runs RunRelay, and relays in place of this process.
+	RelayCommand []string
 	// SiteRoundTrips delays the datagrams between the sites of the first topology, and implies RelayNetwork. It has one value
 	// for all pairs of sites, or one for each pair in name order: (a, b), (a, c), (b, c). TCP is not delayed, as if each
 	// client were in the site of the node that it calls.
@@ -94,7 +96,11 @@ func New(options Options) (*Cluster, error) {
 	options.Environment = append([]string{"XDG_STATE_HOME=" + filepath.Join(options.DataDirectory, "state")}, options.Environment...)
 	c := &Cluster{options: options, nodes: make(map[string]*Node)}
 	if options.RelayNetwork || len(options.SiteRoundTrips) > 0 || slices.ContainsFunc(options.Faults, FaultKind.dropsDatagrams) {
-		c.network = newNetwork()
+		network, err := newNetwork(options.RelayCommand)
+		if err != nil {
+			return nil, err
+		}
+		c.network = network
 	}
 	err := c.SetTopology(options.TopologyPath)
 	if err == nil && len(options.SiteRoundTrips) > 0 {

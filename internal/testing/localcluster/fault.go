@@ -89,7 +89,7 @@ func (c *Cluster) BeginFault(kind FaultKind, nodes Group) (end func(context.Cont
 	case FaultCut:
 		undo = c.network.Isolate(nodes.Names())
 	case FaultPacketLoss:
-		undo = c.network.dropDatagrams(nodes.Names(), packetLossProbability)
+		undo = c.network.dropDatagrams(selectNames(nodes.Names()), packetLossProbability)
 	case FaultSlowDisk, FaultStallingDisk, FaultFullDisk:
 		nodes.setDiskConditions(diskConditions[kind])
 		undo = func() { nodes.setDiskConditions(faultydisk.Conditions{}) }

@@ -1,25 +1,16 @@
 package localcluster
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"math/rand/v2"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
-)
-
-const (
-	// relayBufferBytes is the requested receive buffer of a relay socket; the kernel may grant less.
-	relayBufferBytes = 4 << 20
-	maxDatagramBytes = 65535
-	// maxDelayedDatagrams bounds the memory of delayed datagrams, about 120 MB. More are dropped.
-	maxDelayedDatagrams = 100_000
 )
 
 // Conditions degrades every datagram between two nodes.
@@ -36,51 +27,65 @@ type Conditions struct {
 // and no fault code in the node: the relay listens on each node's peer_address, and the node on its
 // --peer-listen-address. Client connections are not affected.
 type Network struct {
-	mutex     sync.RWMutex
-	endpoints map[string]*endpoint
-	ports     PortAllocator
-	// sockets holds one for each peer_address that any topology has had.
-	sockets          map[netip.AddrPort]*relaySocket
-	endpointsByPeer  map[netip.AddrPort]*endpoint
-	cuts             []*cut
-	conditions       Conditions
-	delayLines       map[siteLink]*delayLine
-	delayedDatagrams atomic.Int64
-	relays           sync.WaitGroup
+	mutex           sync.Mutex
+	config          relayConfig
+	listenAddresses map[string]netip.AddrPort
+	ports           PortAllocator
+	relay           configurableRelay
+	// err is the first failure to change a fault.
+	err error
 }
 
-// endpoint stands in for one node, which listens on listenAddress. socket is that of its latest peer_address.
-type endpoint struct {
-	name, site    string
-	socket        *relaySocket
-	listenAddress netip.AddrPort
+// configurableRelay is a *relay or a *relayProcess.
+type configurableRelay interface {
+	configure(*relayConfig) error
+	close()
 }
 
-// relaySocket forwards what it receives to destination.
-type relaySocket struct {
-	*net.UDPConn
-	destination *endpoint
-}
-
-// cut reports whether datagrams from source to destination are dropped.
-type cut func(source, destination *endpoint) bool
-
-func newNetwork() *Network {
-	return &Network{
-		endpoints: make(map[string]*endpoint), sockets: make(map[netip.AddrPort]*relaySocket),
-		endpointsByPeer: make(map[netip.AddrPort]*endpoint), delayLines: make(map[siteLink]*delayLine),
+// newNetwork takes Options.RelayCommand.
+func newNetwork(relayCommand []string) (n *Network, err error) {
+	n = &Network{listenAddresses: map[string]netip.AddrPort{}, relay: newRelay()}
+	n.config = relayConfig{Endpoints: map[netip.AddrPort]endpoint{}, Destinations: map[netip.AddrPort]netip.AddrPort{}}
+	if len(relayCommand) > 0 {
+		n.relay, err = startRelayProcess(relayCommand)
 	}
+	return n, err
+}
+
+// publishConfig returns once the relay follows n.config. The caller holds the mutex.
+func (n *Network) publishConfig() error {
+	config := n.config
+	config.Endpoints, config.Destinations, config.Cuts = maps.Clone(config.Endpoints), maps.Clone(config.Destinations), slices.Clone(config.Cuts)
+	return n.relay.configure(&config)
+}
+
+func (n *Network) changeFaults(change func(*relayConfig)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change(&n.config)
+	n.err = cmp.Or(n.err, n.publishConfig())
+}
+
+// CheckRunning returns an error if the relay's process has ended, or has missed a change. A nil Network has none.
+func (n *Network) CheckRunning() error {
+	if n == nil {
+		return nil
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return cmp.Or(n.err, n.publishConfig())
 }
 
 // Isolate drops all datagrams between the named nodes and the other nodes. Like every cut, it adds
 // to earlier ones, and lasts until Heal or until a call of the function that it returns.
-func (n *Network) Isolate(names []string) (undo func()) { return n.dropDatagrams(names, 1) }
+func (n *Network) Isolate(names []string) (undo func()) {
+	return n.dropDatagrams(selectNames(names), 1)
+}
 
-func (n *Network) dropDatagrams(names []string, probability float64) (undo func()) {
-	isInside := newNameSet(names)
-	return n.addCut(func(source, destination *endpoint) bool {
-		return isInside[source.name] != isInside[destination.name] && rand.Float64() < probability
-	})
+func (n *Network) dropDatagrams(inside nodeSet, probability float64) (undo func()) {
+	outside := inside
+	outside.IsComplement = true
+	return n.addCuts(&cut{inside, outside, probability}, &cut{outside, inside, probability})
 }
 
 // Partition drops all datagrams between nodes on different sides. A node on no side reaches all.
@@ -93,41 +98,32 @@ func (n *Network) Partition(sides ...[]string) {
 
 // CutOneWay drops the datagrams that any of sources sends to any of destinations.
 func (n *Network) CutOneWay(sources, destinations []string) (undo func()) {
-	isSource, isDestination := newNameSet(sources), newNameSet(destinations)
-	return n.addCut(func(source, destination *endpoint) bool {
-		return isSource[source.name] && isDestination[destination.name]
-	})
+	return n.addCuts(&cut{selectNames(sources), selectNames(destinations), 1})
 }
 
 // Heal removes every cut. Conditions stay.
 func (n *Network) Heal() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.cuts = nil
+	n.changeFaults(func(config *relayConfig) { config.Cuts = nil })
 }
 
 // SetConditions replaces the conditions of all links. The zero value removes them.
 func (n *Network) SetConditions(conditions Conditions) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.conditions = conditions
+	n.changeFaults(func(config *relayConfig) { config.Conditions = conditions })
 }
 
-func (n *Network) addCut(isCut cut) (undo func()) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.cuts = append(n.cuts, &isCut)
+func (n *Network) addCuts(cuts ...*cut) (undo func()) {
+	n.changeFaults(func(config *relayConfig) { config.Cuts = append(config.Cuts, cuts...) })
 	return func() {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == &isCut })
+		n.changeFaults(func(config *relayConfig) {
+			config.Cuts = slices.DeleteFunc(config.Cuts, func(other *cut) bool { return slices.Contains(cuts, other) })
+		})
 	}
 }
 
-func newNameSet(names []string) map[string]bool {
-	set := make(map[string]bool, len(names))
+func selectNames(names []string) nodeSet {
+	set := nodeSet{Names: make(map[string]bool, len(names))}
 	for _, name := range names {
-		set[name] = true
+		set.Names[name] = true
 	}
 	return set
 }
@@ -141,38 +137,27 @@ func (n *Network) addNodes(entries []topology.NodeSpec) error {
 		if err != nil || !resolved.IP.IsLoopback() {
 			return fmt.Errorf("node %s: peer_address is %s, expected an IPv4 loopback address to relay", entry.Name, entry.PeerAddress)
 		}
-		target := n.endpoints[entry.Name]
-		if target == nil {
+		if !n.listenAddresses[entry.Name].IsValid() {
 			address, err := n.ports.allocateAddress()
 			if err != nil {
 				return err
 			}
-			target = &endpoint{name: entry.Name, listenAddress: netip.MustParseAddrPort(address)}
-			n.endpoints[entry.Name], n.endpointsByPeer[target.listenAddress] = target, target
+			n.listenAddresses[entry.Name] = netip.MustParseAddrPort(address)
 		}
-		target.site = entry.Site
-		if err := n.attachSocket(target, resolved.AddrPort()); err != nil {
-			return fmt.Errorf("node %s: listen on peer_address: %w", entry.Name, err)
-		}
+		relayAddress := netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port())
+		n.addEndpoint(n.listenAddresses[entry.Name], endpoint{entry.Name, entry.Site, relayAddress})
 	}
-	return nil
+	return n.publishConfig()
 }
 
-// attachSocket forwards the datagrams for relayAddress to target. The caller holds the mutex.
-func (n *Network) attachSocket(target *endpoint, relayAddress netip.AddrPort) error {
-	socket := n.sockets[relayAddress]
-	if socket == nil {
-		connection, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(relayAddress))
-		if err != nil {
-			return err
-		}
-		_ = connection.SetReadBuffer(relayBufferBytes) // A smaller buffer only adds loss.
-		socket = &relaySocket{UDPConn: connection}
-		n.sockets[relayAddress] = socket
-		n.relays.Go(func() { n.relayFrom(socket) })
-	}
-	target.socket, socket.destination = socket, target
-	return nil
+// addEndpoint needs the mutex.
+func (n *Network) addEndpoint(listenAddress netip.AddrPort, added endpoint) {
+	n.config.Endpoints[listenAddress], n.config.Destinations[added.RelayAddress] = added, listenAddress
+}
+
+// getSite needs the mutex.
+func (n *Network) getSite(nodeName string) string {
+	return n.config.Endpoints[n.listenAddresses[nodeName]].Site
 }
 
 // RelayPort gives another program, which sends and receives at listenAddress, the delays and faults of the named node. Other
@@ -183,9 +168,8 @@ func (n *Network) RelayPort(nodeName string, listenAddress netip.AddrPort) (rela
 	if relayAddress, err = n.ports.allocateAddress(); err != nil {
 		return "", err
 	}
-	target := &endpoint{name: nodeName, site: n.endpoints[nodeName].site, listenAddress: listenAddress}
-	n.endpointsByPeer[listenAddress] = target
-	return relayAddress, n.attachSocket(target, netip.MustParseAddrPort(relayAddress))
+	n.addEndpoint(listenAddress, endpoint{nodeName, n.getSite(nodeName), netip.MustParseAddrPort(relayAddress)})
+	return relayAddress, n.publishConfig()
 }
 
 // listNodeFlags returns none for a nil Network.
@@ -193,74 +177,12 @@ func (n *Network) listNodeFlags(name string) []string {
 	if n == nil {
 		return nil
 	}
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	return []string{"--peer-listen-address", n.endpoints[name].listenAddress.String()}
-}
-
-func (n *Network) relayFrom(socket *relaySocket) {
-	buffer := make([]byte, maxDatagramBytes)
-	for {
-		length, sourceAddress, err := socket.ReadFromUDPAddrPort(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err == nil {
-			n.forwardDatagram(buffer[:length], sourceAddress, socket)
-		}
-	}
-}
-
-func (n *Network) forwardDatagram(datagram []byte, sourceAddress netip.AddrPort, socket *relaySocket) {
-	n.mutex.RLock()
-	source, destination, conditions := n.endpointsByPeer[sourceAddress], socket.destination, n.conditions
-	var sourceSocket *relaySocket
-	var line *delayLine
-	if source != nil && !slices.ContainsFunc(n.cuts, func(isCut *cut) bool { return (*isCut)(source, destination) }) {
-		sourceSocket, line = source.socket, n.delayLines[siteLink{source.site, destination.site}]
-	}
-	n.mutex.RUnlock()
-	if sourceSocket == nil || rand.Float64() < conditions.LossProbability {
-		return
-	}
-	// Sending from the source's relay socket shows the receiver the address in its topology. A failed
-	// send is a lost datagram.
-	send := func(datagram []byte) {
-		if line != nil {
-			line.addDatagram(datagram, sourceSocket.UDPConn, destination.listenAddress)
-		} else {
-			_, _ = sourceSocket.WriteToUDPAddrPort(datagram, destination.listenAddress)
-		}
-	}
-	copyCount := 1
-	if rand.Float64() < conditions.DuplicateProbability {
-		copyCount = 2
-	}
-	for range copyCount {
-		delay := conditions.Delay + time.Duration(rand.Float64()*float64(conditions.Jitter))
-		if delay == 0 {
-			send(datagram)
-		} else if n.delayedDatagrams.Load() < maxDelayedDatagrams {
-			n.delayedDatagrams.Add(1)
-			delayed := slices.Clone(datagram)
-			time.AfterFunc(delay, func() {
-				send(delayed)
-				n.delayedDatagrams.Add(-1)
-			})
-		}
-	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return []string{"--peer-listen-address", n.listenAddresses[name].String()}
 }
 
 func (n *Network) close() {
-	n.mutex.Lock()
-	for _, socket := range n.sockets {
-		socket.Close()
-	}
-	for _, line := range n.delayLines {
-		line.close()
-	}
-	clear(n.delayLines)
-	n.mutex.Unlock()
-	n.relays.Wait()
+	n.relay.close()
 	n.ports.Release()
 }

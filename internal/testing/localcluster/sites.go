@@ -74,48 +74,42 @@ func (c *Cluster) Site(name string) (group Group) {
 // IsolateSite drops all datagrams between a site and the others. Like the other cuts of sites, it also applies to the
 // nodes that a later topology adds.
 func (n *Network) IsolateSite(site string) (undo func()) {
-	return n.addCut(func(source, destination *endpoint) bool { return (source.site == site) != (destination.site == site) })
+	return n.dropDatagrams(nodeSet{Site: site}, 1)
 }
 
 // CutSiteLink drops the datagrams between two sites, which both still reach the others.
 func (n *Network) CutSiteLink(firstSite, secondSite string) (undo func()) {
-	return n.addCut(func(source, destination *endpoint) bool {
-		return source.site == firstSite && destination.site == secondSite || source.site == secondSite && destination.site == firstSite
-	})
+	first, second := nodeSet{Site: firstSite}, nodeSet{Site: secondSite}
+	return n.addCuts(&cut{first, second, 1}, &cut{second, first, 1})
 }
 
 // CutSiteLinkOneWay drops the datagrams that sourceSite sends to destinationSite.
 func (n *Network) CutSiteLinkOneWay(sourceSite, destinationSite string) (undo func()) {
-	return n.addCut(func(source, destination *endpoint) bool {
-		return source.site == sourceSite && destination.site == destinationSite
-	})
+	return n.addCuts(&cut{nodeSet{Site: sourceSite}, nodeSet{Site: destinationSite}, 1})
 }
 
 // GetRoundTrip returns the delay that Options.SiteRoundTrips adds to a round trip between two nodes.
 func (n *Network) GetRoundTrip(firstNode, secondNode string) time.Duration {
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	if line := n.delayLines[siteLink{n.endpoints[firstNode].site, n.endpoints[secondNode].site}]; line != nil {
-		return 2 * line.delay
-	}
-	return 0
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return 2 * n.config.Delays[n.getSite(firstNode)][n.getSite(secondNode)]
 }
 
-// addSiteDelays starts a delay line for each link between siteNames.
+// addSiteDelays starts a delay line for each link between siteNames. Call it at most once.
 func (n *Network) addSiteDelays(siteNames []string, roundTrips []time.Duration) error {
 	byLink, err := assignRoundTrips(siteNames, roundTrips)
 	if err != nil {
 		return err
 	}
+	delays := map[string]map[string]time.Duration{}
+	for _, name := range siteNames {
+		delays[name] = map[string]time.Duration{}
+	}
+	for link, roundTrip := range byLink {
+		delays[link.source][link.destination] = roundTrip / 2
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for link, roundTrip := range byLink {
-		line, err := newDelayLine(roundTrip / 2)
-		if err != nil {
-			return err
-		}
-		n.delayLines[link] = line
-		n.relays.Go(line.sendDueDatagrams)
-	}
-	return nil
+	n.config.Delays = delays
+	return n.publishConfig()
 }

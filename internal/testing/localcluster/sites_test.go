@@ -26,7 +26,9 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func startSiteNetwork(t *testing.T, roundTrips ...time.Duration) *siteNetwork {
-	n := &siteNetwork{Network: newNetwork(), t: t, peerAddresses: map[string]netip.AddrPort{}, listeners: map[string]*net.UDPConn{}}
+	network, err := newNetwork(nil)
+	requireNoError(t, err)
+	n := &siteNetwork{Network: network, t: t, peerAddresses: map[string]netip.AddrPort{}, listeners: map[string]*net.UDPConn{}}
 	t.Cleanup(n.close)
 	var entries []topology.NodeSpec
 	for _, name := range []string{"c", "b", "a"} {
@@ -37,8 +39,8 @@ func startSiteNetwork(t *testing.T, roundTrips ...time.Duration) *siteNetwork {
 	}
 	requireNoError(t, n.addNodes(entries))
 	requireNoError(t, n.addSiteDelays(listSiteNames(entries), roundTrips))
-	for name, node := range n.endpoints {
-		listener, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(node.listenAddress))
+	for name, listenAddress := range n.listenAddresses {
+		listener, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(listenAddress))
 		requireNoError(t, err)
 		requireNoError(t, listener.SetReadDeadline(time.Now().Add(time.Minute)))
 		t.Cleanup(func() { listener.Close() })
@@ -49,7 +51,7 @@ func startSiteNetwork(t *testing.T, roundTrips ...time.Duration) *siteNetwork {
 
 // sendText returns once the relay has accepted or dropped the datagram.
 func (n *siteNetwork) sendText(source, destination, text string) {
-	n.forwardDatagram([]byte(text), n.endpoints[source].listenAddress, n.endpoints[destination].socket)
+	n.relay.(*relay).forwardDatagram([]byte(text), n.listenAddresses[source], n.peerAddresses[destination])
 }
 
 func (n *siteNetwork) requireText(source, destination, expected string) {

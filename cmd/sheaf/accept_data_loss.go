@@ -20,9 +20,11 @@ func newAcceptDataLossCommand() *cobra.Command {
 	request := new(sheafv1.AcceptDataLossRequest)
 	command := &cobra.Command{
 		Use:   "accept-data-loss {TILE... | --all}",
-		Short: "Let tiles that have lost the disks of two replicas go on with the third copy",
+		Short: "Let tiles that may have lost acknowledged writes go on with what remains",
 		Long: "Let tiles that have lost the disks of two replicas go on with the third copy, which may lack acknowledged\n" +
 			"writes. If either disk still exists, start its node on it instead, and nothing is lost.\n\n" +
+			"A tile also waits if a neighbour holds writes that its log lacks, as after a restore of directories from different\n" +
+			"times. It then takes those writes back, without the rest of their requests.\n\n" +
 			"The command concerns only the tiles that wait now. Repeating it is safe.",
 		Example:           "  sheaf cluster accept-data-loss --all --topology city.json --credentials credentials",
 		ValidArgsFunction: flags.completeArguments(listTileNames),

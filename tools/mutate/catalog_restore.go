@@ -8,6 +8,21 @@ const (
 // restoreMutations break the rules by which a snapshot is restored.
 var restoreMutations = []mutation{
 	{
+		"join-lost-own-write", "A tile takes back a write of its own that its log lacks", tileDirectory + "learn.go",
+		"hasLostWrite := t.detectLostWrites(changed)", "hasLostWrite := false",
+		"scenario/TestTileStopsIfANeighbourHoldsAWriteThatItsLogLacks",
+	},
+	{
+		"cutoff-before-synchronization", "A tile raises its cutoff before it has seen its neighbours' floors", "internal/core/purge/watermark.go",
+		"case !s.tree.HasSynchronizedLinks():", "case false:",
+		"scenario/TestTileNoticesAPurgedDeleteWhenItsNeighbourStartsLate",
+	},
+	{
+		"acceptance-not-loaded", "A new owner ignores that a loss was accepted", tileDirectory + "lost_writes.go",
+		"c.lost.acceptedTimestamp = c.lost.loggedTimestamp", "",
+		"scenario/TestAcceptanceOfLostWritesOutlastsARestart",
+	},
+	{
 		"restore-checks-writes-once", "A restore does not look for writes again once the tiles are closed", restorerDirectory + "restorer.go",
 		"if status.HasWrites {\n\t\t\t\t// It need not", "if false {\n\t\t\t\t// It need not",
 		"scenario/TestWriteThatRacesWithARestoreIsKeptOrRefused",

@@ -99,6 +99,11 @@ func (t *Tile) NewTree(strip *section.Strip, cutoff uint64, lacksCells bool) *St
 	return tree
 }
 
+// HasSynchronizedLinks reports that the tile has received, in this owner epoch, a view of each neighbour in the tree.
+func (tree *StripTree) HasSynchronizedLinks() bool {
+	return !slices.ContainsFunc(tree.links, func(link *treeLink) bool { return !link.endpoint.IsSynchronized() })
+}
+
 // getBound returns the timestamp up to which the tile holds the writes of all tiles that are not behind excluded.
 func (tree *StripTree) getBound(excluded *treeLink) uint64 {
 	bound := tree.cutoff

@@ -97,6 +97,9 @@ func (n *Node) advanceSurveys() {
 		result.Relays = n.router.Statistics()
 		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
 		for _, status := range n.host.ListStatuses(s.check) {
+			if detail := n.tiles.DescribeLostWrites(status.Tile); detail != "" {
+				status.Detail, status.IsWritable, status.IsRedundant = detail, false, false
+			}
 			status.IsWritable = status.IsWritable && !n.installed.State.IsRestoring()
 			result.IsRedundant = result.IsRedundant && status.IsRedundant && !n.health.HasFault && !n.installed.Local.LacksReplica(status.Tile)
 			if route := n.installed.Local.GetRoute(status.Tile); status.Tile != topology.StateTile && n.installed.Local.IsPlaced(status.Tile) {
@@ -174,6 +177,9 @@ func (n *Node) describeTiles() (State, string) {
 		}
 		if !log.HasHadOwner() && route.Revision <= n.startRevision {
 			return StateRecovering, fmt.Sprintf("tile %q: %s", route.Tile, log.DescribeWait())
+		}
+		if detail := n.tiles.DescribeLostWrites(route.ID); detail != "" {
+			return StateRecovering, fmt.Sprintf("tile %q: %s", route.Tile, detail)
 		}
 		if state == StateReady && !log.IsArriving() && log.DescribeWait() != "" {
 			state, detail = StateReadOnly, fmt.Sprintf("tile %q: %s", route.Tile, log.DescribeWait())

@@ -142,6 +142,8 @@ func (p *Purger) advanceTree(strip *section.Strip, s *stripState) {
 	switch {
 	case s.tree.NeedsCutoff:
 		cutoff = s.tree.GetInherited()
+	case !s.tree.HasSynchronizedLinks():
+		// A higher cutoff would hide that a neighbour has a floor above this one, which shows that the log is an old copy.
 	case s.tree.Target > cutoff:
 		// A cutoff near the tile's own clock would raise the timestamps of its writes. A slow clock commits an
 		// earlier target, because the present one rises as fast as the clock does.

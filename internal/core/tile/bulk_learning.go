@@ -84,7 +84,7 @@ func (t *ownedTile) advanceBulkMessages() {
 	}
 }
 
-// appendPart reports whether a part of m waits for its commit. If not, m has no further change, or the tile lacks memory for it.
+// appendPart reports whether a part of m waits for its commit. If not, m has no further change, or the tile must drop it.
 func (t *ownedTile) appendPart(m *bulkMessage) bool {
 	h, window, beganAt := t.host, &t.host.Link.Maintenance, t.host.Clock.Now
 	var windowBytes uint64
@@ -93,7 +93,8 @@ func (t *ownedTile) appendPart(m *bulkMessage) bool {
 		windowBytes = window.AcquireBytes(defaultMaxUnloggedBytes, beganAt)
 	}
 	changes, coveredCount := selectPart(m.updates[m.loggedCount:], t.getMinPartBytes()+int(windowBytes))
-	if len(changes) == 0 || t.lacksMemoryToLearn(changes) || slices.ContainsFunc(changes, t.purger.MayBeDead) {
+	hasLostWrite := t.detectLostWrites(changes)
+	if len(changes) == 0 || hasLostWrite || t.lacksMemoryToLearn(changes) || slices.ContainsFunc(changes, t.purger.MayBeDead) {
 		if len(changes) == 0 {
 			m.loggedCount += coveredCount
 		}

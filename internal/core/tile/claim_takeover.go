@@ -32,9 +32,8 @@ func (t *ownedTile) startTakeover() {
 	h := t.host
 	t.takeover.startedAt = h.Clock.Now
 	h.Clock.Init(&t.takeover.timer, t.advanceTakeover)
-	if h.Logs.GetLog(t.section.ID).IsDataLossAccepted() && topology.HasExclusiveField(h.Installed.Local.Fields) {
-		t.takeover.loss = &stored.Record{Type: stored.RecordClaimsLost, Revision: h.Installed.State.Revision}
-		t.authority.ApplyRecord(t.takeover.loss)
+	if h.Logs.GetLog(t.section.ID).IsDataLossAccepted() {
+		t.recordLostClaims()
 	}
 	for _, strip := range t.section.Strips {
 		if t.authority.NeedsTakeover(strip.LocalStrip) {
@@ -43,6 +42,14 @@ func (t *ownedTile) startTakeover() {
 		}
 	}
 	t.advanceTakeover()
+}
+
+// recordLostClaims must precede advanceTakeover if the log may have lost committed requests.
+func (t *ownedTile) recordLostClaims() {
+	if installed := t.host.Installed; topology.HasExclusiveField(installed.Local.Fields) {
+		t.takeover.loss = &stored.Record{Type: stored.RecordClaimsLost, Revision: installed.State.Revision}
+		t.authority.ApplyRecord(t.takeover.loss)
+	}
 }
 
 func (t *ownedTile) advanceTakeover() {

@@ -26,6 +26,7 @@ type tileContent struct {
 	purger    *purge.Purger
 	sequences *order.Tracker
 	authority claim.Authority
+	lost      lostWrites
 	// expiry is nil except in an ownedTile.
 	expiry *expiry.Tracker
 	// restoreSummary covers the loaded records, and the writes that have committed since.

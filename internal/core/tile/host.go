@@ -74,7 +74,9 @@ type Host struct {
 	replicaViews []*replicaView
 	// definitionTimes holds the node time since which the node has had a definition of each tile with a reused name.
 	definitionTimes map[cell.TileID]time.Duration
-	isLeaving       bool
+	// acceptedLosses holds lostWrites.acceptedTimestamp for the later owner epochs of this process.
+	acceptedLosses map[cell.TileID]uint64
+	isLeaving      bool
 
 	pendingWrites admission.Queue
 	prefetcher    section.Prefetcher
@@ -98,6 +100,7 @@ type Host struct {
 func NewHost(options Options) *Host {
 	h := &Host{Options: options, tiles: map[cell.TileID]*ownedTile{}, sharedCells: map[overlapContent][]Cell{}}
 	h.closedTiles = map[cell.TileID]*restore.ClosedTile{}
+	h.acceptedLosses = map[cell.TileID]uint64{}
 	h.Broadcaster = gossip.NewBroadcaster(h.Directory, h.Link, h.Clock, (*relay)(h), h.Random.Uint64())
 	h.Broadcaster.UsesHints = h.DisableShortcuts
 	h.snapshotPacer.queues = map[snapshotQueueKey][]waitingSnapshot{}

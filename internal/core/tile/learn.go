@@ -72,9 +72,10 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 	h.changedUpdates = changed
 	defer clear(changed)
 	needsCommit = needsCommit || !t.hasRoomForUnlogged(changed)
+	hasLostWrite := t.detectLostWrites(changed)
 	// A neighbour repeats an update that is dropped here, but a broadcast may have been acknowledged.
 	if (needsCommit || hasWideChange) && (t.CheckWritable() != nil || slices.ContainsFunc(changed, t.purger.MayBeDead)) ||
-		t.lacksMemoryToLearn(changed) {
+		t.lacksMemoryToLearn(changed) || hasLostWrite {
 		if source == nil {
 			t.suspectLoss(changed)
 		}

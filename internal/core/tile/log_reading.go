@@ -58,6 +58,9 @@ func (h *Host) findLogOwner(request LogRequest) (*ownedTile, *Error) {
 	case h.getTile(definition) == nil || !h.getTile(definition).hasCurrentDefinition():
 		return nil, h.Node.NewNotOwnerError(definition)
 	}
+	if refusal := h.getTile(definition).checkLostWrites(); refusal != nil {
+		return nil, refusal
+	}
 	return h.getTile(definition), CheckSnapshotState(state)
 }
 

@@ -157,6 +157,9 @@ func (s *logRewriter) takeStep() {
 		if record, isRestored := t.restoreSummary.MakeRewriteRecord(); isRestored {
 			s.logMarker(record)
 		}
+		if t.lost.loggedTimestamp != 0 {
+			s.logMarker(stored.Record{Type: stored.RecordLossAccepted, Time: t.lost.loggedTimestamp})
+		}
 		for _, record := range t.authority.ListRewriteRecords() {
 			s.logMarker(record)
 		}

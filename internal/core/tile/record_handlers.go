@@ -17,6 +17,7 @@ var recordHandlers = [math.MaxUint8 + 1]func(*tileContent, *stored.Record){
 	stored.RecordAges:           (*tileContent).loadAges,
 	stored.RecordTakeover:       (*tileContent).loadClaimRecord,
 	stored.RecordClaimsLost:     (*tileContent).loadClaimRecord,
+	stored.RecordLossAccepted:   (*tileContent).loadAcceptedLoss,
 	stored.RecordOpen:           forStrip((*tileContent).loadMarker),
 	stored.RecordOpenTowards:    forStrip((*tileContent).loadMarker),
 	stored.RecordSeal:           forStrip((*tileContent).loadMarker),

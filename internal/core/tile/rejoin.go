@@ -11,10 +11,14 @@ func (c *tileContent) isRejoining(strip *topology.LocalStrip) bool {
 	return c.purger.LacksCells(cells) && cells.HasFormerCells()
 }
 
-// checkRejoined refuses a read of strips if the tile is rejoining one of them, unless consistency lets it miss the tile's writes.
+// checkRejoined refuses a read of strips if the tile is rejoining one of them or has lost writes, unless
+// consistency lets it miss the tile's writes.
 func (c *tileContent) checkRejoined(consistency Consistency, strips ...*topology.LocalStrip) error {
 	if consistency.accepts(0) {
 		return nil
+	}
+	if refusal := c.checkLostWrites(); refusal != nil {
+		return refusal
 	}
 	for _, strip := range strips {
 		if c.isRejoining(strip) {

@@ -23,6 +23,6 @@ func (t *ownedTile) updateSuspensions() {
 	// An overlap can be removed while this tile is out of reach, and its successor's versions begin at the limit.
 	t.exceedsEpochLimit = t.host.Installed.State != nil && t.OwnerEpoch() >= t.host.Installed.State.GetOwnerEpochLimit()
 	for index, endpoint := range t.endpoints.Endpoints {
-		endpoint.SetSuspended(isSuspended[index] || t.exceedsEpochLimit && endpoint.Overlap.IsCoordinator)
+		endpoint.SetSuspended(isSuspended[index] || t.lost.evidence != nil || t.exceedsEpochLimit && endpoint.Overlap.IsCoordinator)
 	}
 }

@@ -62,6 +62,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.shown.barriers = make([]uint64, len(tile.Overlaps))
 	t.endpoints = h.Engine.AddTile(t.section, t.sequences, t)
 	t.startSequences()
+	t.startLostWrites()
 	h.Clock.Init(&t.deferred.timer, t.commitDeferredBroadcasts)
 	h.RecoverBroadcasts(tile)
 	t.logRewriter.start(t)
@@ -137,6 +138,7 @@ func (t *ownedTile) Deactivate() {
 	t.sequences.Stop()
 	t.departure.timer.Stop()
 	t.takeover.timer.Stop()
+	t.lost.timer.Stop()
 }
 
 // HandleExhaustion implements agreement.Owner.

@@ -16,6 +16,7 @@ import (
 var writeChecks = [...]func(*ownedTile, *WriteRequest) *Error{
 	(*ownedTile).checkCapacity,
 	(*ownedTile).checkDefined,
+	func(t *ownedTile, _ *WriteRequest) *Error { return t.checkLostWrites() },
 	(*ownedTile).checkSynchronized,
 	(*ownedTile).checkProducer,
 	(*ownedTile).checkMemory,

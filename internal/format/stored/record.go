@@ -103,6 +103,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = appendAges(buffer, r.Ages)
 	case RecordTakeover:
 		buffer = codec.AppendVarints(codec.AppendFixed(buffer, r.Strip), r.Watermark)
+	case RecordLossAccepted:
+		buffer = codec.AppendVarints(buffer, r.Time)
 	case RecordClaimsLost:
 		buffer = codec.AppendVarints(buffer, r.Revision)
 	case RecordOpenTowards:
@@ -139,6 +141,8 @@ func (r *Record) Decode(frame []byte) error {
 		r.Ages = readAges(&d)
 	case RecordTakeover:
 		r.Strip, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint()
+	case RecordLossAccepted:
+		r.Time = d.ReadVarint()
 	case RecordClaimsLost:
 		r.Revision = d.ReadVarint()
 	case RecordOpenTowards:

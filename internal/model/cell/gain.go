@@ -20,3 +20,13 @@ func (r Register) ListGainedOrigins(previous Register) iter.Seq[TileID] {
 		}
 	}
 }
+
+// GetTimestamp returns that of the entry of origin, live or not, or 0 if r has none.
+func (r Register) GetTimestamp(origin TileID) uint64 {
+	for ; len(r) > 0 && r.firstOrigin() <= origin; r = r[r.firstSize():] {
+		if r.firstOrigin() == origin {
+			return r.firstTimestamp()
+		}
+	}
+	return 0
+}

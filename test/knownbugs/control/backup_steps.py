@@ -9,10 +9,11 @@ NODES = [f"n{index}" for index in range(6)]
 TILE_NODES, STATE_NODES = NODES[:3], NODES[3:]
 
 
-def create_split_topology():
-    """Puts t0 on TILE_NODES, and t1 and the cluster state on STATE_NODES."""
-    topology = create_line_topology(6, 2)
-    topology["tiles"][1]["node"] = "n3"
+def create_split_topology(tile_count=2):
+    """Puts t0 on TILE_NODES, and the other tiles and the cluster state on STATE_NODES."""
+    topology = create_line_topology(6, tile_count)
+    for tile in topology["tiles"][1:]:
+        tile["node"] = "n3"
     for index, node in enumerate(topology["nodes"]):
         node["backups"] = [f"n{index // 3 * 3 + (index + step) % 3}" for step in (1, 2)]
     return topology

@@ -1,14 +1,16 @@
 """Usage: SCRIPT SHEAF_BINARY [--control]
 
-One request writes a private and a shared cell at t0, between the copies of t0's machines and those of t1's.
-Expected after the restore: t0 has both cells or neither. The control writes before the first copy."""
+One request writes a private and a shared cell at t0, between the copies of t0's machines and those of t1 and t2. After the
+restore, the two groups of machines run in turn, so t0 never hears from t1.
+Expected: t0 has the private cell if t1 and t2 agree on the shared one. The control writes before the first copy."""
 
-from backup_steps import NODES, STATE_NODES, copy_directories, create_split_topology, kill_nodes, restore_directories, start_nodes
+from backup_steps import NODES, STATE_NODES, TILE_NODES
+from backup_steps import copy_directories, create_split_topology, kill_nodes, restore_directories, start_nodes
 from sheaf_cluster import Cluster, run_script
 
 
 def check_restore(binary, is_control):
-    with Cluster(binary, create_split_topology(), ["--disable-balancing"]) as cluster:
+    with Cluster(binary, create_split_topology(3), ["--disable-balancing"]) as cluster:
         writes = [{"strip": strip, "field": "position", "key": strip, "value": {"integer": 1}} for strip in ("depot0", "line")]
         for node in NODES:
             if node == (NODES if is_control else STATE_NODES)[0]:
@@ -20,10 +22,13 @@ def check_restore(binary, is_control):
             cluster.wait_until_settled()
         kill_nodes(cluster, NODES)
         restore_directories(cluster, NODES, "backup")
-        start_nodes(cluster, NODES)
-        cluster.wait_until_settled()
-        keys = [cell["key"] for cell in cluster.call_method("n0", "ReadTile", tile="t0").get("cells", [])]
-        return len(keys) == 1, f"t0 has the keys {keys}"
+        start_nodes(cluster, TILE_NODES)
+        private_cells = cluster.call_method("n0", "ReadTile", tile="t0", strips=["depot0"]).get("cells", [])
+        kill_nodes(cluster, TILE_NODES)
+        start_nodes(cluster, STATE_NODES)
+        overlap = cluster.call_method("n3", "ReadOverlap", tile="t1", overlap="o1")
+        has_agreed_part = "AGREED" in str(overlap) and bool(overlap.get("cells"))
+        return has_agreed_part and not private_cells, f"t0 has {len(private_cells)} private cells, and t1 returns {overlap}"
 
 
 run_script(check_restore)

@@ -1,0 +1,173 @@
+package tile
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// A tile commits a request before any other tile learns of it, and a cutoff before any floor reaches that. If a neighbour offers
+// a write of the tile that its log lacks, all replicas are therefore older than the neighbour's, as after a restore of directories
+// that were copied at different times. Joining the write would show a part of its request. The tile stops instead:
+//
+//	N -> T          Exchange(a write of T that T lacks)   T drops it, and every repetition
+//	T -> T'         Probe                                 a deposed owner also lacks writes, those of its successor
+//	T' -> T         ProbeReply                            T refuses requests, and suspends all of its overlaps
+//	operator -> T   AcceptDataLoss                        T logs RecordLossAccepted, and joins such writes up to its Time
+//
+// The stop needs no record. T has neither joined nor overwritten the write, so N offers it to each later owner, and their digests
+// differ until then. A write that T has superseded before it heard from N is no part of any state, and is not noticed.
+
+// acceptanceRetryDelay applies while the record of an acceptance cannot commit.
+const acceptanceRetryDelay = 100 * time.Millisecond
+
+// lostWrites is what a tile knows of committed writes that its log lacks.
+type lostWrites struct {
+	// acceptedTimestamp is the highest that an operator has given up, and loggedTimestamp the highest of a committed record.
+	acceptedTimestamp, loggedTimestamp uint64
+	// evidence is nil unless the tile has stopped.
+	evidence     *lossEvidence
+	isConfirming bool
+	timer        timer.Timer
+}
+
+// lossEvidence describes an update that the tile's log should have known.
+type lossEvidence struct {
+	strip     *section.Strip
+	timestamp uint64
+}
+
+func (c *tileContent) loadAcceptedLoss(record *stored.Record) {
+	c.lost.loggedTimestamp = max(c.lost.loggedTimestamp, record.Time)
+	c.lost.acceptedTimestamp = c.lost.loggedTimestamp
+}
+
+func (t *ownedTile) startLostWrites() {
+	h := t.host
+	h.Clock.Init(&t.lost.timer, t.logAcceptedLoss)
+	isRecreated := slices.ContainsFunc(t.section.Strips, func(strip *section.Strip) bool { return strip.IsRecreated && t.purger.IsJoining(strip) })
+	if isRecreated || h.Logs.GetLog(t.section.ID).IsDataLossAccepted() {
+		t.acceptLossUntil(h.Clock.Wall)
+	}
+	t.acceptLossUntil(h.acceptedLosses[t.section.ID])
+}
+
+// findLostTimestamp returns the timestamp of a write or a floor in change that proves a loss, or 0.
+func (t *ownedTile) findLostTimestamp(change section.Update) uint64 {
+	strip, present := change.Cell.Strip, change.Cell.Register()
+	timestamp := change.Register.GetTimestamp(strip.Origin)
+	if timestamp != 0 && timestamp > max(present.GetTimestamp(strip.Origin), present.GetFloor(), strip.Watermark) && !t.isRejoining(strip.LocalStrip) {
+		return timestamp
+	}
+	// A purged delete leaves only a floor.
+	if floor := change.Register.GetFloor(); floor > strip.Watermark && floor >= t.purger.GetMinTimestamp(strip) && !t.purger.IsJoining(strip) {
+		return floor
+	}
+	return 0
+}
+
+// detectLostWrites reports that the tile must drop changes, and then stops it if it is the present owner.
+func (t *ownedTile) detectLostWrites(changes []section.Update) bool {
+	evidence := lossEvidence{timestamp: t.lost.acceptedTimestamp}
+	for _, change := range changes {
+		if timestamp := t.findLostTimestamp(change); timestamp > evidence.timestamp {
+			evidence = lossEvidence{change.Cell.Strip, timestamp}
+		}
+	}
+	if evidence.strip == nil {
+		return false
+	}
+	t.confirmLoss(evidence)
+	return true
+}
+
+func (t *ownedTile) confirmLoss(evidence lossEvidence) {
+	lost := &t.lost
+	if lost.evidence != nil {
+		lost.evidence.timestamp = max(lost.evidence.timestamp, evidence.timestamp)
+	}
+	if lost.evidence != nil || lost.isConfirming {
+		return
+	}
+	lost.isConfirming = true
+	t.Confirm(func(isConfirmed bool) {
+		lost.isConfirming = false
+		if isConfirmed && t.isActive {
+			lost.evidence = &evidence
+			t.updateSuspensions()
+		}
+	})
+}
+
+// describeLostWrites returns "" unless the tile has stopped.
+func (c *tileContent) describeLostWrites() string {
+	if c.lost.evidence == nil {
+		return ""
+	}
+	return fmt.Sprintf("its log lacks writes to strip %q that a neighbour holds or has purged, as after a restore of directories from "+
+		"different times, so a request may be incomplete; restore a snapshot or the directories of a stopped cluster, or go on with "+
+		"the parts that remain by running 'sheaf cluster accept-data-loss'", c.lost.evidence.strip.Name)
+}
+
+func (c *tileContent) checkLostWrites() *Error {
+	if c.lost.evidence == nil {
+		return nil
+	}
+	return NewRefusal(CodeUnavailable, "tile %q has stopped: %s", c.section.Name, c.describeLostWrites())
+}
+
+// DescribeLostWrites returns why tile has stopped, or "" unless the node owns it and it has.
+func (h *Host) DescribeLostWrites(tile cell.TileID) string {
+	if t := h.tiles[tile]; t != nil {
+		return t.describeLostWrites()
+	}
+	return ""
+}
+
+// AcceptDataLoss lets the selected tiles go on that have stopped for lost writes, and returns their names.
+func (h *Host) AcceptDataLoss(isSelected func(name string) bool) (names []string) {
+	for t := range h.listOwnedTiles() {
+		if t.lost.evidence == nil || !isSelected(t.section.Name) {
+			continue
+		}
+		t.acceptLossUntil(max(t.lost.evidence.timestamp, h.Clock.Wall))
+		t.lost.evidence = nil
+		t.sequences.CoverLostWrites()
+		t.recordLostClaims()
+		t.advanceTakeover()
+		t.updateSuspensions()
+		names = append(names, t.section.Name)
+	}
+	return names
+}
+
+func (t *ownedTile) acceptLossUntil(timestamp uint64) {
+	if timestamp > t.lost.acceptedTimestamp {
+		t.lost.acceptedTimestamp, t.host.acceptedLosses[t.section.ID] = timestamp, timestamp
+		t.lost.timer.SetAfter(0)
+	}
+}
+
+// logAcceptedLoss does nothing before the finalization, when an acceptance holds for one process only.
+func (t *ownedTile) logAcceptedLoss() {
+	lost := &t.lost
+	if lost.acceptedTimestamp <= lost.loggedTimestamp || !t.host.Installed.Local.ClusterVersion.Supports(version.AcceptedLoss) {
+		return
+	}
+	lost.timer.SetAfter(acceptanceRetryDelay)
+	if t.CheckWritable() != nil {
+		return
+	}
+	record := stored.Record{Type: stored.RecordLossAccepted, Time: lost.acceptedTimestamp}
+	t.Append(record.Append(nil), finishFunc(func(err error) {
+		if err == nil {
+			lost.loggedTimestamp = max(lost.loggedTimestamp, record.Time)
+		}
+	}))
+}

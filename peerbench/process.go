@@ -41,7 +41,8 @@ func (g *serverGroup) startServer(configuration string, arguments ...string) err
 	defer logFile.Close()
 	command := exec.Command(g.binary, arguments...)
 	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
-	command.Env = append(os.Environ(), g.environment...)
+	command.Env = append(os.Environ(), "XDG_STATE_HOME="+g.directory)
+	command.Env = append(command.Env, g.environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	start := command.Start
 	if len(g.disks) > 0 {

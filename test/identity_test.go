@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,12 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
-	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/isolation"
 )
 
 func TestInitCreatesTheClusterWithoutAMissingNode(t *testing.T) {
@@ -40,11 +36,11 @@ func TestInitCreatesTheClusterWithoutAMissingNode(t *testing.T) {
 func TestDirectoryAndSessionOfAnEarlierClusterAreRefused(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
 	f.write("west", newPositionWrite("west-depot", "trial", 1))
+	trialIdentity := f.getIdentity()
 	trialSession, trialDirectory := f.store.GetSession("west"), filepath.Join(t.TempDir(), "trial")
 	f.Nodes().Kill()
 	checkNoError(t, os.CopyFS(trialDirectory, os.DirFS(f.Node("n2").DataDirectory())))
-	checkNoError(t, f.Nodes().Wipe())
-	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	f.recreateCluster(trialIdentity)
 	f.store = f.connect(client.Config{}) // The first client stays with the earlier cluster.
 	f.waitUntilRedundant()
 	f.writeKeys("west", "west-depot", 10)
@@ -91,8 +87,7 @@ func startReplacedCluster(t *testing.T) *replacedCluster {
 	pair := f.selectNodes("n1", "n2")
 	pair.Kill()
 	f.restorePair, f.restoreThird = copyDirectories(t, pair), copyDirectories(t, f.selectNodes("n0"))
-	checkNoError(t, f.Nodes().Wipe())
-	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	f.recreateCluster(f.trialIdentity)
 	f.store = f.connect(client.Config{}) // The first client stays with the earlier cluster.
 	f.waitUntilRedundant()
 	waitUntil(t, func() error {
@@ -219,8 +214,7 @@ func TestRestoreWithTheIdentityNeedsNotEveryNode(t *testing.T) {
 	identity := must(f.store.GetClusterStatus(f.ctx, nil))(t).Identity
 	f.Nodes().Kill()
 	restore := copyDirectories(t, f.selectNodes("n1", "n2"))
-	checkNoError(t, f.Nodes().Wipe())
-	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	f.recreateCluster(identity)
 	f.store = f.connect(client.Config{})
 	f.waitUntilRedundant()
 
@@ -270,10 +264,13 @@ func TestEmptyNodeWithAnotherClustersFileWaitsForItsIdentity(t *testing.T) {
 	f, other := newFixture(t, options), newFixture(serialTest{t}, options)
 	other.topology.Nodes[2] = f.topology.Nodes[2]
 	checkNoError(t, other.SetTopology(writeTopologyFile(t, other.topology)))
+	var abandonFlags []string
 	for _, cluster := range []*fixture{other, f} {
-		checkNoError(t, cluster.Nodes().Start(f.ctx, "--bootstrap"))
+		checkNoError(t, cluster.Nodes().Start(f.ctx))
+		cluster.runCommand(append([]string{"cluster", "init", "--topology", cluster.TopologyPath()}, abandonFlags...)...).checkSuccess()
 		cluster.store = cluster.connect(client.Config{})
 		cluster.waitUntilRedundant()
+		abandonFlags = []string{"--abandon", cluster.getIdentity()}
 		checkNoError(t, cluster.selectNodes("n2").Stop())
 		checkNoError(t, cluster.selectNodes("n2").Wipe())
 	}
@@ -286,58 +283,4 @@ func TestEmptyNodeWithAnotherClustersFileWaitsForItsIdentity(t *testing.T) {
 	checkNoError(t, f.selectNodes("n2").Stop())
 	checkNoError(t, f.selectNodes("n2").Start(f.ctx, "--identity", identity))
 	other.waitUntilRedundant()
-}
-
-func TestBootstrapOnWrongDirectoriesCreatesNoCluster(t *testing.T) {
-	f := startFixture(t, localcluster.Options{})
-	f.writeKeys("west", "west-depot", 10)
-	f.waitUntilRecorded(f.topology.Generation)
-	checkNoError(t, f.Nodes().Stop())
-	startOnWrongDirectories := func() {
-		for _, node := range f.Nodes() {
-			checkNoError(t, f.selectNodes(node.Name()).Start(f.ctx, "--bootstrap", "--data-dir", t.TempDir()))
-		}
-	}
-
-	startOnWrongDirectories()
-	f.waitForNodeStatus("n2", func(status *sheafv1.GetNodeStatusResponse) bool {
-		return strings.Contains(status.Detail, "every node of the file is empty")
-	})
-	f.waitForLogText("n0", "ignoring --bootstrap", f.Node("n0").DataDirectory())
-	f.restart(f.Nodes().Names()...)
-	checkEqual(t, 10, len(f.readLocalCells("west")))
-
-	checkNoError(t, f.Nodes().Stop())
-	checkNoError(t, f.Nodes().Wipe())
-	startOnWrongDirectories()
-	f.store = f.connect(client.Config{})
-	f.waitUntilRedundant()
-}
-
-// The nodes' directories are behind a symbolic link, which stands for a mount point.
-func TestBootstrapBesideMissingMountsCreatesNoCluster(t *testing.T) {
-	dataDirectory, volume := t.TempDir(), isolation.CreateDiskDirectory(t)
-	mountPoint := filepath.Join(dataDirectory, "nodes")
-	checkNoError(t, os.Symlink(volume, mountPoint))
-	f := startFixture(t, localcluster.Options{DataDirectory: dataDirectory})
-	var volumeStatus, hostStatus unix.Statfs_t
-	checkNoError(t, errors.Join(unix.Statfs(volume, &volumeStatus), unix.Statfs(dataDirectory, &hostStatus)))
-	if volumeStatus.Fsid == hostStatus.Fsid {
-		t.Skip("the test has only one file system")
-	}
-	f.writeKeys("west", "west-depot", 10)
-	f.waitUntilRecorded(f.topology.Generation)
-	f.Nodes().Kill()
-
-	checkNoError(t, os.Remove(mountPoint))
-	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
-	f.waitForNodeStatus("n2", func(status *sheafv1.GetNodeStatusResponse) bool {
-		return strings.Contains(status.Detail, "every node of the file is empty")
-	})
-	f.waitForLogText("n2", "ignoring --bootstrap", "check the mount")
-
-	f.Nodes().Kill()
-	checkNoError(t, errors.Join(os.RemoveAll(mountPoint), os.Symlink(volume, mountPoint)))
-	f.restart(f.Nodes().Names()...)
-	f.checkKeys("west", "west-depot", 10)
 }

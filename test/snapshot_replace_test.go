@@ -101,7 +101,7 @@ func TestNodeOfTheReplacedClusterStopsAtTheSameAddresses(t *testing.T) {
 	checkNoError(t, pair.Wipe())
 	checkNoError(t, pair.Start(t.Context()))
 	seed := f.Node("n0").ClientAddress()
-	f.runCommand("cluster", "init", "--address", seed).checkSuccess("2 of 3 nodes")
+	f.runCommand("cluster", "init", "--address", seed, "--abandon", earlierIdentity).checkSuccess("2 of 3 nodes")
 	f.runCommand("snapshot", "restore", path, "--address", seed, "--replace", earlierIdentity).checkSuccess("restored 1 keys")
 	third.Resume()
 	f.store = f.connect(client.Config{})

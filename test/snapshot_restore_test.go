@@ -189,8 +189,7 @@ func TestNothingOfTheEarlierClusterIsMisreadAfterARestore(t *testing.T) {
 
 	earlier := must(client.Connect(t.Context(), client.Config{Seeds: []string{f.Node("n0").ClientAddress()}, RetryTimeout: time.Second}))(t)
 	defer earlier.Close()
-	checkNoError(t, f.Nodes().Wipe())
-	checkNoError(t, f.Nodes().Start(t.Context(), "--bootstrap"))
+	f.recreateCluster(f.getIdentity())
 	checkNoError(t, f.Nodes().WaitUntilReady(t.Context()))
 	f.runRestore(path).checkSuccess()
 

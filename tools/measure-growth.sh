@@ -6,7 +6,7 @@ sheaf=$1 tile_count=${2:-2000} core_count=${3:-4}
 directory=$(mktemp -d)
 pids=()
 trap 'kill "${pids[@]}"; wait; rm -r "$directory"' EXIT
-export SHEAF_CREDENTIALS=$directory/credentials
+export SHEAF_CREDENTIALS=$directory/credentials XDG_STATE_HOME=$directory/hosts
 
 "$sheaf" topology generate --tiles "$tile_count" --nodes 12 --machines 3 --base-port 13000 >"$directory/3.json"
 jq '.generation = 2 | .nodes += [range(12; 24) | {name: "n\(.)", machine: "m\(. / 4 | floor)",

@@ -235,6 +235,7 @@ def main() -> int:
         parser.error(f"there are {len(CORES)} cores and {options.tiles} tiles, expected at least 3 and 2000")
     os.sched_setaffinity(0, CORES[2:])
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanups:
+        os.environ["XDG_STATE_HOME"] = f"{directory}/hosts"
         measurement = Measurement(os.path.abspath(options.binary), directory, options.tiles, options.bulk_nodes, options.dashboard or "")
         measurement.measure(cleanups)
     return 1 if measurement.missed_count else 0

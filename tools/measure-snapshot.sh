@@ -13,7 +13,7 @@ export SHEAF_CREDENTIALS=$directory/credentials
 start_cluster() { # FILE DATA_DIRECTORY
   pids=()
   for machine in m0 m1 m2 m3; do
-    "$sheaf" machine --topology "$1" --name "$machine" --data-dir "$2/$machine" --bootstrap 2>"$2-$machine.log" &
+    XDG_STATE_HOME=$directory/$2-hosts "$sheaf" machine --topology "$1" --name "$machine" --data-dir "$2/$machine" --bootstrap 2>"$2-$machine.log" &
     pids+=($!)
   done
   "$sheaf" status --topology "$1" --wait >/dev/null 2>&1

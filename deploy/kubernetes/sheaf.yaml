@@ -79,7 +79,7 @@ spec:
                 ln -sf "/etc/sheaf/secret/$POD_NAME.$name" "$SHEAF_CREDENTIALS/nodes/$POD_NAME/$name"
               done
               gzip -dc /etc/sheaf/config/topology.json.gz > /run/sheaf/topology.json
-              set -- --bootstrap
+              # Never add --bootstrap: on new volumes, it would create an empty cluster.
               [ -z "$SHEAF_IDENTITY" ] || set -- --identity "$SHEAF_IDENTITY"
               exec sheaf node --topology /run/sheaf/topology.json --name "$POD_NAME" --data-dir /var/lib/sheaf/node --log-format json "$@"
           env:

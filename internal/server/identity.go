@@ -8,10 +8,13 @@ import (
 	"strconv"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 )
 
@@ -116,10 +119,18 @@ func (s *Server) rejectOtherClusters(next http.Handler) http.Handler {
 	})
 }
 
-func (s *Server) handleInitCluster(ctx context.Context, _ *sheafv1.InitClusterRequest) (*sheafv1.InitClusterResponse, error) {
+func (s *Server) handleInitCluster(ctx context.Context, request *sheafv1.InitClusterRequest) (*sheafv1.InitClusterResponse, error) {
+	var abandonedOrigins []uint64
+	for _, identity := range request.AbandonedIdentities {
+		origin, err := topology.ParseIdentity(identity)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("abandoned_identities: %w", err))
+		}
+		abandonedOrigins = append(abandonedOrigins, origin)
+	}
 	ctx, cancel := s.withLifetime(ctx)
 	defer cancel(nil)
 	return callNode(ctx, s, func(n *node.Node, done func(*sheafv1.InitClusterResponse, error)) {
-		n.InitCluster(func(err error) { done(new(sheafv1.InitClusterResponse), err) })
+		n.InitCluster(abandonedOrigins, func(err error) { done(new(sheafv1.InitClusterResponse), err) })
 	})
 }

@@ -22,7 +22,7 @@ The first exception went because one wrong path in a shared unit file puts every
 | Without a record, always wait for the flag | Every container without a persistent record, and every upgrade from formats 2 and 3, would stop once. Neither remaining case displaces a cluster: an empty node would join the same running one, and if every node of the file has the directory, no other cluster runs at those addresses. All directories being wrong on hosts that all lack a record stays undetected. |
 | The identity in the topology file | The file exists before the cluster, and a wrong file would bring its own. |
 | A command that confirms the running nodes | It needs no restart, but does not help a container at its next start. |
-| Refuse `--bootstrap` on a host with a record | It would stop a stray flag beside missing mounts, and also every deliberate new cluster on used hosts, as before a snapshot restore. The record holds the directory's file system instead, and the flag is ignored if that has changed. An independent check then got an agreed, empty border from a mistyped `--data-dir` (K205), so the record also holds the path, and the flag is ignored while that directory has data. It still creates a cluster if every directory was emptied or no host has a record, unless the node has `--identity`. |
+| Refuse `--bootstrap` on a host with a record | It would stop a stray flag beside missing mounts, and also every deliberate new cluster on used hosts, as before a snapshot restore. The record holds the directory's file system instead, and the flag is ignored if that has changed. An independent check then got an agreed, empty border from a mistyped `--data-dir` (K205), so the record also holds the path, and the flag is ignored while that directory has data. It still creates a cluster if every directory was emptied or no host has a record, unless the node has `--identity`. [Both tests were later replaced](one-time-creation.md) by this very option. |
 
 An upgrade from format 2 or 3 with a lost disk now needs the flag. Counting the empty node as agreeing would be K13 with a third machine that is new instead of down.
 

@@ -23,6 +23,11 @@ var clusterStateMutations = []mutation{
 		"TestBootstrapWaitsForEqualFiles",
 	},
 	{
+		"create-despite-host-record", "A forgotten --bootstrap creates a second cluster on wrong directories", "internal/core/creation/permission.go",
+		`if names != "" {`, `if names != "" && !merged.Bootstraps {`,
+		"TestBootstrapCreatesNoClusterIfOneNodeExpectsAnother",
+	},
+	{
 		"create-after-one-round", "The creator does not confirm that all nodes are still empty", "internal/core/creation/creation.go",
 		"c.prepared = state", "c.prepared = state\nc.Host.InstallFirstState(state)",
 		"TestStateThatMovesBetweenAnswersIsFound",

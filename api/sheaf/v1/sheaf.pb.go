@@ -2793,9 +2793,11 @@ func (x *LocateTileResponse) GetGeneration() uint64 {
 }
 
 type InitClusterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The clusters whose data the caller gives up. The call fails if a node's host has a record of any other.
+	AbandonedIdentities []string `protobuf:"bytes,177,rep,name=abandoned_identities,json=abandonedIdentities,proto3" json:"abandoned_identities,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *InitClusterRequest) Reset() {
@@ -2826,6 +2828,13 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
 	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *InitClusterRequest) GetAbandonedIdentities() []string {
+	if x != nil {
+		return x.AbandonedIdentities
+	}
+	return nil
 }
 
 type InitClusterResponse struct {
@@ -6736,8 +6745,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05route\x18\x02 \x01(\v2\x13.sheaf.v1.TileRouteR\x05route\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\x14\n" +
-	"\x12InitClusterRequest\"\x15\n" +
+	"generation\"H\n" +
+	"\x12InitClusterRequest\x122\n" +
+	"\x14abandoned_identities\x18\xb1\x01 \x03(\tR\x13abandonedIdentities\"\x15\n" +
 	"\x13InitClusterResponse\".\n" +
 	"\x12DeclareLostRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\"4\n" +

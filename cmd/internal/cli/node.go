@@ -74,7 +74,7 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 	flags.StringVar(&f.topologyPath, "topology", "", "topology `file`; ignored once the node has the cluster state")
 	flags.StringVar(&f.name, "name", "", "name of this `node` in the topology")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "`directory` of the node's log; created if missing")
-	flags.BoolVar(&settings.Bootstrap, "bootstrap", false, "create the cluster once every node of the file runs and is empty")
+	flags.BoolVar(&settings.Bootstrap, "bootstrap", false, "create the cluster once every node of the file runs and is empty, unless one has run before")
 	flags.StringVar(&f.identity, "identity", "", "serve only the cluster with this `identity`, which 'sheaf status' shows; overrides the host's record")
 	flags.BoolVar(&settings.RecreateLostLogs, "recreate-lost-logs", false, "create a tile again, empty, if none of its replicas has its log")
 	flags.BoolVar(&settings.TrustLocalDisk, "trust-local-disk", false,

@@ -14,6 +14,8 @@
 // The same processes must answer two consecutive rounds. All nodes were then empty at one instant, between the rounds.
 // One round would miss a state that moves from a node which answers late to one that has answered. An answer also
 // voids the deltas that are in flight to its sender (see Host.ConfirmEmpty), so no earlier state can reappear.
+//
+// Empty directories do not prove that no cluster exists, so the creation also needs a permission: see permission.go.
 package creation
 
 import (
@@ -101,6 +103,8 @@ type Creator struct {
 	reportedWaitReason string
 	// finishInit is nil unless Init is in progress.
 	finishInit func(error)
+	// abandonedOrigins is the argument of that Init.
+	abandonedOrigins []uint64
 }
 
 // Start returns a creator, which begins to ask if its node is the last of the file.
@@ -135,17 +139,18 @@ func (c *Creator) recordFounding(origin uint64, done func()) {
 }
 
 // Init creates the cluster on the nodes that answer. It fails if one of them comes later in the file, so that
-// nodes which reach each other never have two creators.
-func (c *Creator) Init(done func(error)) {
+// nodes which reach each other never have two creators, or if one has a record of a cluster that abandonedOrigins lacks.
+func (c *Creator) Init(abandonedOrigins []uint64, done func(error)) {
 	c.endInit(errors.New("the command was repeated"))
-	c.finishInit, c.previousVotes = done, nil
+	c.finishInit, c.abandonedOrigins, c.previousVotes = done, abandonedOrigins, nil
 	clear(c.hasOtherFile)
 	c.beginRound(0)
 }
 
 func (c *Creator) endInit(err error) {
 	if done := c.finishInit; done != nil {
-		if c.finishInit = nil; !c.isLast() {
+		c.finishInit, c.abandonedOrigins = nil, nil
+		if !c.isLast() {
 			c.round = 0
 			c.timer.Stop()
 		}
@@ -261,19 +266,18 @@ func chooseVersion(votes map[topology.NodeID]vote) version.Cluster {
 	return chosen
 }
 
-func (c *Creator) isPermitted() bool {
-	merged := mergeVotes(c.previousVotes)
-	return merged.Bootstraps || merged.HasOldData || c.finishInit != nil
-}
-
 func (c *Creator) endRound() {
 	isConfirmed := c.prepared != nil && maps.Equal(c.votes, c.previousVotes)
 	c.round, c.previousVotes = 0, c.votes
 	c.timer.Stop()
+	refusal := c.checkPermission()
 	switch {
-	case !c.isPermitted() || !c.Host.ConfirmEmpty():
+	case refusal != nil || !c.Host.ConfirmEmpty():
 		c.prepared = nil
 		c.beginRound(idleInterval)
+		if refusal != nil {
+			c.endInit(refusal)
+		}
 	case isConfirmed:
 		c.Host.InstallFirstState(c.prepared)
 	default:
@@ -344,12 +348,11 @@ func (c *Creator) describeWaitReason() string {
 		return fmt.Sprintf("the topology file of %s differs from that of node %q; restart all with the same file", names, c.Topology.Self.Name)
 	}
 	// A node has had no time to answer before the second pass.
-	switch names := c.listNames(func(node *topology.Peer) bool { return c.attemptCount > 1 && !c.hasVoted(node) }); {
-	case names != "":
+	if names := c.listNames(func(node *topology.Peer) bool { return c.attemptCount > 1 && !c.hasVoted(node) }); names != "" {
 		return describeAbsence(names)
-	case c.previousVotes != nil && !c.isPermitted():
-		return "every node of the file is empty; if the cluster is new, start it with --bootstrap or run 'sheaf cluster init', " +
-			"which also works if the log says that --bootstrap is ignored; otherwise check --data-dir"
+	}
+	if refusal := c.checkPermission(); refusal != nil && len(c.previousVotes) == len(c.Topology.Nodes) {
+		return "every node of the file is empty; " + refusal.Error()
 	}
 	return "asking every node whether it is empty"
 }

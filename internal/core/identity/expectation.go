@@ -18,6 +18,14 @@ type Expectation struct {
 	IsPinned bool
 }
 
+// GetRecordedOrigin returns the origin of the cluster that last ran on this host, or 0 if there is none or the operator has named one.
+func (e Expectation) GetRecordedOrigin() uint64 {
+	if e.IsPinned {
+		return 0
+	}
+	return e.Origin
+}
+
 // Expect sets the cluster that the node may join.
 func (j *Judge) Expect(expectation Expectation) { j.expectation = expectation }
 
@@ -32,11 +40,11 @@ func (j *Judge) CheckCreation() error {
 // MayFetchFirstState is false for a while after MayJoin has refused a cluster.
 func (j *Judge) MayFetchFirstState() bool { return j.clock.Now >= j.nextFetchAt }
 
-// MayJoin reports whether the empty node may install a state of origin. isCreated reports that the operator has asked for
-// a new cluster on this node, which then replaces the recorded one.
-func (j *Judge) MayJoin(origin uint64, isCreated bool) bool {
+// MayJoin reports whether the empty node may install a state of origin. isFounder reports that the node has taken part in
+// the creation of that cluster, for which the operator has given up the recorded one.
+func (j *Judge) MayJoin(origin uint64, isFounder bool) bool {
 	expected := j.expectation
-	if expected.Origin == 0 || origin == expected.Origin || isCreated && !expected.IsPinned {
+	if expected.Origin == 0 || origin == expected.Origin || isFounder && !expected.IsPinned {
 		return true
 	}
 	j.unexpectedOrigin, j.nextFetchAt = origin, j.clock.Now+refetchInterval

@@ -32,7 +32,7 @@ func (n *Node) startEmpty() error {
 		Host: (*eventHandler)(n), Link: n.link, Clock: &n.clock, Random: n.random, Nonce: n.host.Nonce, Topology: n.installed.Local, LoadTopology: config.LoadTopology,
 		Answer: wire.CreationAnswer{
 			FileDigest: config.TopologyDigest, Bootstraps: config.Bootstrap, MaxVersion: config.InitialClusterVersion,
-			HasOldData: len(n.host.ListStoredTiles()) > 0,
+			HasOldData: len(n.host.ListStoredTiles()) > 0, RecordedOrigin: config.Expectation.GetRecordedOrigin(),
 		},
 	})
 	n.syncer.Search(n.installed.Local)
@@ -68,8 +68,9 @@ func (n *Node) handleMessageWhileEmpty(message link.Message) error {
 	}
 }
 
-// InitCluster creates the cluster without the nodes that do not answer. done is not called if the node stops first.
-func (n *Node) InitCluster(done func(error)) {
+// InitCluster creates the cluster without the nodes that do not answer, in place of the recorded clusters of abandonedOrigins.
+// done is not called if the node stops first.
+func (n *Node) InitCluster(abandonedOrigins []uint64, done func(error)) {
 	finish := func(err error) {
 		if err != nil {
 			err = tile.NewRefusal(CodeFailedPrecondition, "%v", err)
@@ -81,7 +82,7 @@ func (n *Node) InitCluster(done func(error)) {
 	} else if err := n.judge.CheckCreation(); err != nil {
 		finish(err)
 	} else {
-		n.creator.Init(finish)
+		n.creator.Init(abandonedOrigins, finish)
 	}
 }
 

@@ -51,8 +51,7 @@ func (n *eventHandler) MayFetchFirstState() bool {
 
 // MayTakeFirstState implements statesync.Handler.
 func (n *eventHandler) MayTakeFirstState(state *clusterstate.State) bool {
-	isCreated := n.config.Bootstrap || slices.Contains(n.foundedOrigins, state.Origin)
-	return n.judge.MayJoin(state.Origin, isCreated)
+	return n.judge.MayJoin(state.Origin, slices.Contains(n.foundedOrigins, state.Origin))
 }
 
 // IsDirectoryDisputed implements tile.Node.

@@ -31,19 +31,27 @@ func (m *CreationQuery) Decode(body []byte) error {
 
 // CreationAnswer states that the sender has no cluster state.
 //
-//	| type: 1 | Round: 8 | FileDigest: 8 | flags: 1 | MaxVersion: 1, unless version.Lowest |
+//	| type: 1 | Round: 8 | FileDigest: 8 | flags: 1 | MaxVersion: 1 | RecordedOrigin: 8 |
+//
+// A RecordedOrigin of 0 is omitted, and then also a MaxVersion of version.Lowest. The previous release ignores both.
 type CreationAnswer struct {
 	Round, FileDigest uint64
 	// Bootstraps repeats --bootstrap. HasOldData reports logs that an earlier release wrote without a cluster state.
 	Bootstraps, HasOldData bool
 	// MaxVersion is the highest cluster version that the sender supports.
 	MaxVersion version.Cluster
+	// RecordedOrigin is that of the cluster in which the sender has last run on its host, or 0.
+	RecordedOrigin uint64
 }
 
 // Append appends the encoding of m.
 func (m *CreationAnswer) Append(buffer []byte) []byte {
 	buffer = codec.AppendFixed(codec.AppendFixed(append(buffer, byte(TypeCreationAnswer)), m.Round), m.FileDigest)
-	return appendMaxVersion(codec.AppendFlags(buffer, m.Bootstraps, m.HasOldData), m.MaxVersion)
+	buffer = codec.AppendFlags(buffer, m.Bootstraps, m.HasOldData)
+	if m.RecordedOrigin == 0 {
+		return appendMaxVersion(buffer, m.MaxVersion)
+	}
+	return codec.AppendFixed(append(buffer, byte(m.MaxVersion)), m.RecordedOrigin)
 }
 
 // Decode reads a message without its type byte.
@@ -51,7 +59,10 @@ func (m *CreationAnswer) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.Round, m.FileDigest = d.ReadFixed(), d.ReadFixed()
 	d.ReadFlags(&m.Bootstraps, &m.HasOldData)
-	m.MaxVersion = readMaxVersion(&d)
+	m.MaxVersion, m.RecordedOrigin = readMaxVersion(&d), 0
+	if d.HasMore() {
+		m.RecordedOrigin = d.ReadFixed()
+	}
 	return d.Err
 }
 

@@ -16,18 +16,16 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
-// recordFormat holds a hostRecord. The previous release keeps a digest in place of all but the origin, and only under the key of the
-// namespace, where this one reads only the origin.
+// recordFormat holds a hostRecord, with an unused second word. The previous release keeps a digest there and nothing after it,
+// and only under the key of the namespace.
 const recordFormat = "%016x %016x %d %q\n"
 
 // hostRecord is the content of a record. The zero value stands for none.
 type hostRecord struct {
 	origin uint64
-	// fileSystemID is that of the data directory.
-	fileSystemID uint64
 	// generation is the latest that the node has stored, or a lower one that a controller has confirmed since.
 	generation uint64
-	// dataDirectory is an absolute path.
+	// dataDirectory is an absolute path, which shows an operator where the data was.
 	dataDirectory string
 }
 
@@ -37,11 +35,14 @@ type hostRecord struct {
 // Processes in different network namespaces can use one name and address at the same time, so those two do not identify a
 // node. Each record is therefore kept under two keys. The namespace's ID reveals a wrong --data-dir, but a container gets a
 // new one at each start, and a host may with another kernel. The data directory's path outlasts that, and reveals a wrong mount.
+// A directory that XDG_STATE_HOME names belongs to one host or container, so it gets a third record, which outlasts a change of both.
 type recordStore struct {
 	// directory is empty if the process has no state directory.
 	directory                          string
 	clusterID, nodeName, dataDirectory string
 	namespaceID                        uint64
+	// isDedicated reports that directory is from XDG_STATE_HOME.
+	isDedicated bool
 }
 
 func newRecordStore(file *topology.Local, dataDirectory string) (recordStore, error) {
@@ -51,7 +52,8 @@ func newRecordStore(file *topology.Local, dataDirectory string) (recordStore, er
 	}
 	store := recordStore{clusterID: file.ClusterID, nodeName: file.Self.Name, dataDirectory: absolutePath, namespaceID: getNetworkNamespaceID()}
 	stateDirectory := os.Getenv("XDG_STATE_HOME")
-	if stateDirectory == "" {
+	store.isDedicated = stateDirectory != ""
+	if !store.isDedicated {
 		homeDirectory, err := os.UserHomeDir()
 		if err != nil {
 			return store, err
@@ -78,11 +80,21 @@ func (s *recordStore) getPaths(peerAddress string) (byNamespace, byDirectory str
 	if s.directory == "" {
 		return "", ""
 	}
-	getPath := func(suffix string) string {
-		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %s", s.clusterID, s.nodeName, peerAddress, suffix))
-		return filepath.Join(s.directory, fmt.Sprintf("origin-%x", digest[:12]))
+	byNamespace = s.getPath("origin", peerAddress, strconv.FormatUint(s.namespaceID, 10))
+	return byNamespace, s.getPath("origin", peerAddress, strconv.Quote(s.dataDirectory))
+}
+
+// getNodePath returns the third file of the node at peerAddress, or "". Only an empty node reads it.
+func (s *recordStore) getNodePath(peerAddress string) string {
+	if !s.isDedicated {
+		return ""
 	}
-	return getPath(strconv.FormatUint(s.namespaceID, 10)), getPath(strconv.Quote(s.dataDirectory))
+	return s.getPath("node", peerAddress, "")
+}
+
+func (s *recordStore) getPath(prefix, peerAddress, keySuffix string) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %s", s.clusterID, s.nodeName, peerAddress, keySuffix))
+	return filepath.Join(s.directory, fmt.Sprintf("%s-%x", prefix, digest[:12]))
 }
 
 // findOrigin returns the origin that is recorded for peerAddress, or 0. Of two different ones it prefers that which is not actual.
@@ -101,20 +113,26 @@ func (s *recordStore) readOwnRecord(peerAddress string) hostRecord {
 	return readRecord(byDirectory)
 }
 
-// findOtherDirectory returns the directory on which the node at peerAddress last ran, if that is another one and still holds data, or "".
-func (s *recordStore) findOtherDirectory(peerAddress string) string {
-	byNamespace, _ := s.getPaths(peerAddress)
-	directory := readRecord(byNamespace).dataDirectory
-	if directory == s.dataDirectory || !storage.HoldsStore(directory) {
-		return ""
+// checkWritable returns why no record can be written, or nil.
+func (s *recordStore) checkWritable() error {
+	if s.directory == "" {
+		return errors.New("neither XDG_STATE_HOME nor HOME is set")
 	}
-	return directory
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(s.directory, "probe-")
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString("\n")
+	return errors.Join(err, file.Close(), os.Remove(file.Name()))
 }
 
 // write touches only the files that differ, so an ordinary restart writes nothing.
 func (s *recordStore) write(peerAddress string, record hostRecord) (err error) {
 	byNamespace, byDirectory := s.getPaths(peerAddress)
-	for _, path := range []string{byNamespace, byDirectory} {
+	for _, path := range []string{byNamespace, byDirectory, s.getNodePath(peerAddress)} {
 		if path != "" && readRecord(path) != record {
 			err = errors.Join(err, writeRecord(path, record))
 		}
@@ -127,7 +145,7 @@ func readRecord(path string) (record hostRecord) {
 	content, _ := os.ReadFile(path)
 	if strings.HasSuffix(string(content), "\n") {
 		// The origin is read even if the rest fails.
-		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.fileSystemID, &record.generation, &record.dataDirectory)
+		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, new(uint64), &record.generation, &record.dataDirectory)
 	}
 	return record
 }
@@ -141,21 +159,9 @@ func writeRecord(path string, record hostRecord) error {
 	if err != nil {
 		return err
 	}
-	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.fileSystemID, record.generation, record.dataDirectory)
+	size, err := fmt.Fprintf(file, recordFormat, record.origin, 0, record.generation, record.dataDirectory)
 	if err == nil {
 		err = file.Truncate(int64(size))
 	}
 	return errors.Join(err, file.Sync(), file.Close(), storage.SyncDirectory(filepath.Dir(path)))
-}
-
-// getFileSystemID identifies the file system that holds path, or that would hold it. It returns 0 after an error.
-func getFileSystemID(path string) uint64 {
-	var status unix.Statfs_t
-	err := unix.Statfs(path, &status)
-	if parent := filepath.Dir(path); errors.Is(err, os.ErrNotExist) && parent != path {
-		return getFileSystemID(parent)
-	} else if err != nil {
-		return 0
-	}
-	return uint64(uint32(status.Fsid.Val[0]))<<32 | uint64(uint32(status.Fsid.Val[1]))
 }

@@ -67,24 +67,19 @@ func (g *identityGuard) logRecordError(err error) {
 
 // getExpectation returns the cluster that the node may join if its directory is empty.
 func (g *identityGuard) getExpectation() identity.Expectation {
-	return identity.Expectation{Origin: cmp.Or(g.pinnedOrigin, g.records.findOrigin(g.file.Self.PeerAddress, 0)), IsPinned: g.pinnedOrigin != 0}
+	address := g.file.Self.PeerAddress
+	origin := cmp.Or(g.pinnedOrigin, g.records.findOrigin(address, 0), readRecord(g.records.getNodePath(address)).origin)
+	return identity.Expectation{Origin: origin, IsPinned: g.pinnedOrigin != 0}
 }
 
-// mayBootstrap is false if the node's data is in another directory, or if its directory has held a cluster and is now on another file
-// system. That is what a wrong --data-dir and a missing mount look like, beside which a forgotten --bootstrap would create an empty cluster.
+// mayBootstrap is false on a host that cannot record the new cluster, where a forgotten --bootstrap would never lose its effect.
 func (g *identityGuard) mayBootstrap() bool {
-	if directory := g.records.findOtherDirectory(g.file.Self.PeerAddress); directory != "" {
-		g.logger.Warn("ignoring --bootstrap, because the node last ran on another directory, which still holds its data; "+
-			"check --data-dir, or create a new cluster with 'sheaf cluster init'", "recorded_directory", directory)
-		return false
+	err := g.records.checkWritable()
+	if err != nil {
+		g.logger.Warn("ignoring --bootstrap, because this host cannot record whether the node has run before; "+
+			"set XDG_STATE_HOME to a writable directory, or create the cluster with 'sheaf cluster init'", "error", err)
 	}
-	record := g.records.readOwnRecord(g.file.Self.PeerAddress)
-	if record.origin == 0 || record.fileSystemID == getFileSystemID(g.records.dataDirectory) {
-		return true
-	}
-	g.logger.Warn("ignoring --bootstrap, because the data directory was on another file system when the node last ran; "+
-		"check the mount, or create a new cluster with 'sheaf cluster init'", "recorded_identity", topology.FormatIdentity(record.origin))
-	return false
+	return err == nil
 }
 
 // checkDirectory isolates the node unless the origin of local, its stored topology, is the expected one. The loop must not run yet.
@@ -197,8 +192,7 @@ func (g *identityGuard) updateRecord(ctx context.Context) (isCurrent bool) {
 	if local.Origin == 0 {
 		return true
 	}
-	directory := g.records.dataDirectory
-	record := hostRecord{origin: local.Origin, fileSystemID: getFileSystemID(directory), generation: local.Generation, dataDirectory: directory}
+	record := hostRecord{origin: local.Origin, generation: local.Generation, dataDirectory: g.records.dataDirectory}
 	previous := g.records.readOwnRecord(local.Self.PeerAddress)
 	if previous.origin == record.origin && previous.generation > record.generation && !isConfirmed {
 		return false

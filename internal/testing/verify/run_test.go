@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -158,7 +159,9 @@ func TestLostWritesAreDetected(t *testing.T) {
 		defer cancel()
 		nodes := cluster.Nodes()
 		waitForWrites(ctx, nodes[0])
-		if err := errors.Join(nodes.Wipe(), nodes.Start(ctx, "--bootstrap")); err != nil {
+		// The hosts lose their records too, since --bootstrap would otherwise create no second cluster.
+		stateDirectory := filepath.Join(nodes[0].DataDirectory(), "..", "..", "state")
+		if err := errors.Join(nodes.Wipe(), os.RemoveAll(stateDirectory), nodes.Start(ctx, "--bootstrap")); err != nil {
 			t.Error(err)
 			return
 		}

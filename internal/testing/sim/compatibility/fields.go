@@ -18,14 +18,15 @@ var releasedFields string
 
 // ignoredFields lists the new fields that may be set before the finalization, each with the reason.
 var ignoredFields = map[string]string{
-	"wire.Report.MaxVersion":            "it is last, so the previous release ignores it, and no node relays a report",
-	"wire.CreationAnswer.MaxVersion":    "likewise",
-	"wire.Report.Memory":                "likewise",
-	"wire.TileReport.Memory":            "it is encoded with Report.Memory",
-	"wire.Probe.Footprints":             "it is last, so the previous release ignores it",
-	"wire.AppendAck.Memory":             "likewise; the grant still has that release's flags",
-	"wire.Answer.Memory":                "likewise; that release then ranks the candidates without it, which can only delay an election",
-	"clusterstate.State.ClusterVersion": "version.Lowest is not encoded; CheckState refuses any other",
+	"wire.Report.MaxVersion":             "it is last, so the previous release ignores it, and no node relays a report",
+	"wire.CreationAnswer.MaxVersion":     "likewise",
+	"wire.CreationAnswer.RecordedOrigin": "likewise",
+	"wire.Report.Memory":                 "likewise",
+	"wire.TileReport.Memory":             "it is encoded with Report.Memory",
+	"wire.Probe.Footprints":              "it is last, so the previous release ignores it",
+	"wire.AppendAck.Memory":              "likewise; the grant still has that release's flags",
+	"wire.Answer.Memory":                 "likewise; that release then ranks the candidates without it, which can only delay an election",
+	"clusterstate.State.ClusterVersion":  "version.Lowest is not encoded; CheckState refuses any other",
 }
 
 // maxLengths holds the lists that the previous release truncates.

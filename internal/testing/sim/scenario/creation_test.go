@@ -69,10 +69,12 @@ func (s uncheckedScenario) requireOneCluster() {
 	s.writeValue(firstTilePath, cell.NewText("v"))
 }
 
-func (s uncheckedScenario) initCluster(name string) (err error) {
+func (s uncheckedScenario) initCluster(name string, abandonedOrigins ...uint64) (err error) {
 	s.t.Helper()
 	isDone := false
-	s.GetNode(name).Submit(func(machine *node.Node) { machine.InitCluster(func(result error) { isDone, err = true, result }) })
+	s.GetNode(name).Submit(func(machine *node.Node) {
+		machine.InitCluster(abandonedOrigins, func(result error) { isDone, err = true, result })
+	})
 	s.waitUntil("the command to end", func() bool { return isDone })
 	s.RunFor(settleTime)
 	return err

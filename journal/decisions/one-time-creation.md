@@ -20,6 +20,7 @@ The new cluster overwrites the records, so a script that repeats the command can
 
 - A host that cannot write a record ignores the flag, which would never lose its effect there.
 - A directory from `XDG_STATE_HOME` gets a record that depends on neither the namespace nor the path. The default directory does not: tests in separate network namespaces share it, with equal addresses.
+- A record holds the boot ID, because a reboot gives the IDs of all but the initial network namespace to unrelated ones, whose first creation a stale record would block.
 - The unit, the manifest and the manual no longer contain the flag. `sheaf cluster init --wait` replaces it. The tutorial keeps it, in a command that is typed once.
 
 | Option | Verdict |

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -16,13 +17,18 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
-// recordFormat holds a hostRecord, with an unused second word. The previous release keeps a digest there and nothing after it,
-// and only under the key of the namespace.
+// recordFormat holds a hostRecord. The previous release keeps a digest in place of all but the origin, and only under the key of the
+// namespace.
 const recordFormat = "%016x %016x %d %q\n"
+
+// maxInitialNamespaceID is NET_NS_INIT_ID. Earlier kernels give the initial network namespace the ID 1.
+const maxInitialNamespaceID = 7
 
 // hostRecord is the content of a record. The zero value stands for none.
 type hostRecord struct {
 	origin uint64
+	// bootID is that of the kernel which wrote the record.
+	bootID uint64
 	// generation is the latest that the node has stored, or a lower one that a controller has confirmed since.
 	generation uint64
 	// dataDirectory is an absolute path, which shows an operator where the data was.
@@ -40,7 +46,7 @@ type recordStore struct {
 	// directory is empty if the process has no state directory.
 	directory                          string
 	clusterID, nodeName, dataDirectory string
-	namespaceID                        uint64
+	namespaceID, bootID                uint64
 	// isDedicated reports that directory is from XDG_STATE_HOME.
 	isDedicated bool
 }
@@ -51,6 +57,7 @@ func newRecordStore(file *topology.Local, dataDirectory string) (recordStore, er
 		return recordStore{}, err
 	}
 	store := recordStore{clusterID: file.ClusterID, nodeName: file.Self.Name, dataDirectory: absolutePath, namespaceID: getNetworkNamespaceID()}
+	store.bootID = getBootID()
 	stateDirectory := os.Getenv("XDG_STATE_HOME")
 	store.isDedicated = stateDirectory != ""
 	if !store.isDedicated {
@@ -73,6 +80,13 @@ func getNetworkNamespaceID() uint64 {
 	defer unix.Close(descriptor)
 	id, _ := unix.GetsockoptUint64(descriptor, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
 	return id
+}
+
+// getBootID returns a digest of the kernel's boot ID, or a constant if that cannot be read.
+func getBootID() uint64 {
+	content, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	digest := sha256.Sum256(content)
+	return binary.LittleEndian.Uint64(digest[:])
 }
 
 // getPaths returns the two files of the node at peerAddress, or "". The previous release uses the first.
@@ -105,6 +119,18 @@ func (s *recordStore) findOrigin(peerAddress string, actual uint64) uint64 {
 		first, second = second, first
 	}
 	return cmp.Or(first, second)
+}
+
+// findLastOrigin returns that of the cluster in which the node at peerAddress has last run on this host, on any directory, or 0.
+func (s *recordStore) findLastOrigin(peerAddress string) uint64 {
+	byNamespace, byDirectory := s.getPaths(peerAddress)
+	record := readRecord(byNamespace)
+	isFromPreviousRelease := record.dataDirectory == ""
+	if s.namespaceID > maxInitialNamespaceID && record.bootID != s.bootID && !isFromPreviousRelease {
+		// The ID belonged to an unrelated namespace before the reboot.
+		record = hostRecord{}
+	}
+	return cmp.Or(record.origin, readRecord(byDirectory).origin, readRecord(s.getNodePath(peerAddress)).origin)
 }
 
 // readOwnRecord returns the record of the node that has last run on this very directory at peerAddress.
@@ -145,7 +171,7 @@ func readRecord(path string) (record hostRecord) {
 	content, _ := os.ReadFile(path)
 	if strings.HasSuffix(string(content), "\n") {
 		// The origin is read even if the rest fails.
-		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, new(uint64), &record.generation, &record.dataDirectory)
+		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.bootID, &record.generation, &record.dataDirectory)
 	}
 	return record
 }
@@ -159,7 +185,7 @@ func writeRecord(path string, record hostRecord) error {
 	if err != nil {
 		return err
 	}
-	size, err := fmt.Fprintf(file, recordFormat, record.origin, 0, record.generation, record.dataDirectory)
+	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.bootID, record.generation, record.dataDirectory)
 	if err == nil {
 		err = file.Truncate(int64(size))
 	}

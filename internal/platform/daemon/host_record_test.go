@@ -62,3 +62,26 @@ func TestRecordIsSharedWithThePreviousRelease(t *testing.T) {
 		t.Errorf("the previous release reads the origin %d from %q with error %v, expected 12", origin, content, err)
 	}
 }
+
+func TestEmptyNodeFindsItsLastClusterOnAnotherDirectory(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstNamespaceID, namespaceID, bootID uint64
+		isDedicated                           bool
+		expected                              uint64
+	}{
+		"same namespace":                   {100, 100, 1, false, 11},
+		"initial namespace after a reboot": {1, 1, 2, false, 11},
+		"reused ID after a reboot":         {100, 100, 2, false, 0},
+		"other namespace":                  {100, 101, 1, false, 0},
+		"other namespace with XDG":         {100, 101, 2, true, 11},
+	} {
+		store := recordStore{directory: t.TempDir(), dataDirectory: "/data", namespaceID: test.firstNamespaceID, isDedicated: test.isDedicated}
+		if err := store.write(recordedAddress, hostRecord{origin: 11, bootID: 1, dataDirectory: store.dataDirectory}); err != nil {
+			t.Fatal(err)
+		}
+		store.dataDirectory, store.namespaceID, store.bootID = "/other", test.namespaceID, test.bootID
+		if actual := store.findLastOrigin(recordedAddress); actual != test.expected {
+			t.Errorf("%s: the last origin is %d, expected %d", name, actual, test.expected)
+		}
+	}
+}

@@ -67,9 +67,7 @@ func (g *identityGuard) logRecordError(err error) {
 
 // getExpectation returns the cluster that the node may join if its directory is empty.
 func (g *identityGuard) getExpectation() identity.Expectation {
-	address := g.file.Self.PeerAddress
-	origin := cmp.Or(g.pinnedOrigin, g.records.findOrigin(address, 0), readRecord(g.records.getNodePath(address)).origin)
-	return identity.Expectation{Origin: origin, IsPinned: g.pinnedOrigin != 0}
+	return identity.Expectation{Origin: cmp.Or(g.pinnedOrigin, g.records.findLastOrigin(g.file.Self.PeerAddress)), IsPinned: g.pinnedOrigin != 0}
 }
 
 // mayBootstrap is false on a host that cannot record the new cluster, where a forgotten --bootstrap would never lose its effect.
@@ -192,7 +190,7 @@ func (g *identityGuard) updateRecord(ctx context.Context) (isCurrent bool) {
 	if local.Origin == 0 {
 		return true
 	}
-	record := hostRecord{origin: local.Origin, generation: local.Generation, dataDirectory: g.records.dataDirectory}
+	record := hostRecord{origin: local.Origin, bootID: g.records.bootID, generation: local.Generation, dataDirectory: g.records.dataDirectory}
 	previous := g.records.readOwnRecord(local.Self.PeerAddress)
 	if previous.origin == record.origin && previous.generation > record.generation && !isConfirmed {
 		return false

@@ -40,7 +40,7 @@ type benchFlags struct {
 // benchLocalFlagNames lists the flags that describe a local cluster, and so exclude --topology.
 var benchLocalFlagNames = []string{
 	"shape", "tiles", "overlaps", "nodes", "machines", "data-dir", "keep", "tls", "node-binary",
-	"loss-percent", "cut-tiles", "cut-scattered", "cut-one-way", "sites", siteRoundTripsFlagName, "pin-nodes",
+	"loss-percent", "cut-tiles", "cut-scattered", "cut-one-way", "sites", "pin-nodes",
 }
 
 func newBenchCommand() *cobra.Command {
@@ -87,6 +87,7 @@ func (f *benchFlags) registerClusterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.local.Generate.MachineCount, "machines", 0, "local cluster: number of failure domains (default one for every 4 nodes, and at least 3)")
 	flags.IntVar(&f.local.Generate.SiteCount, "sites", 0, "local cluster: number of sites (default none)")
 	registerSiteRoundTripsFlag(flags, &f.local.SiteRoundTrips)
+	flags.Lookup(siteRoundTripsFlagName).Usage += "; with --topology, it only tells the floor probes which backup is the nearest"
 	flags.BoolVar(&f.local.PinsNodes, "pin-nodes", false, "local cluster: give each node a core of its own, and send the load from the others")
 	flags.StringVar(&f.local.ParentDirectory, "data-dir", "", "local cluster: parent `directory` of its data, on the disk under test (default $TMPDIR)")
 	flags.BoolVar(&f.local.KeepsDirectory, "keep", false, "local cluster: keep its data and logs")
@@ -139,7 +140,9 @@ func (f *benchFlags) registerRunFlags(flags *pflag.FlagSet) {
 		f.options.Shard, err = bench.ParseShard(text)
 		return err
 	})
-	flags.IntVar(&f.options.WatchClientCount, "watch-clients", 0, "number of further clients among which the watches are divided")
+	flags.IntVar(&f.options.WriteClientCount, "write-clients", 0, "number of clients that write and read, of all shards (default one each)")
+	flags.IntVar(&f.options.WatchClientCount, "watch-clients", 0, "number of clients that watch, of all shards (default one each)")
+	flags.BoolVar(&f.options.StopsWhenPrepared, "prepare-only", false, "preload, connect and start the watches, and exit without a load")
 	flags.BoolVar(&f.options.Preload, "preload", true, "write every key once before the run")
 	flags.DurationVar(&f.options.SettleTimeout, "settle-timeout", time.Minute, "longest wait for all tiles to converge, before and after the load")
 	flags.DurationVar(&f.options.RetryTimeout, "retry-timeout", 10*time.Second, "how long a failed call is retried; 0 disables retries")
@@ -253,8 +256,11 @@ func (f *benchFlags) measureCluster(command *cobra.Command) error {
 		defer file.Close()
 		f.options.CPUProfile = file
 	}
-	result, err := bench.Run(command.Context(), f.workload, f.options)
-	if err != nil {
+	options := f.options
+	options.SiteRoundTrips = f.local.SiteRoundTrips
+	f.options.Topology = nil // The run releases it before the load.
+	result, err := bench.Run(command.Context(), f.workload, options)
+	if err != nil || f.options.StopsWhenPrepared {
 		return err
 	}
 	return f.printResult(command, result)

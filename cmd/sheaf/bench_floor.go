@@ -1,8 +1,6 @@
 package main
 
 import (
-	"runtime/debug"
-
 	"github.com/spf13/cobra"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -20,7 +18,7 @@ func newBenchFloorCommand() *cobra.Command {
 		Example: "  sheaf bench floor --topology city.json --name m0 --data-dir /var/lib/sheaf",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			compiled, err := topology.LoadTopology(topologyPath)
+			compiled, err := topology.CompileScanned(topologyPath, topology.ScanNodes)
 			if err != nil {
 				return err
 			}
@@ -33,7 +31,6 @@ func newBenchFloorCommand() *cobra.Command {
 					return err
 				}
 			}
-			debug.FreeOSMemory() // The topology is not to be collected during the measurement.
 			return floor.Respond(command.Context(), machines, machineName, directory)
 		},
 	}

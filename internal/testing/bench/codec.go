@@ -2,45 +2,75 @@ package bench
 
 import (
 	"fmt"
-	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
 
-// checkedReadInterval is the number of responses of which one keeps its cells, to be checked.
-const checkedReadInterval = 64
-
-// statusCodec is the protobuf codec of the timed reads. It skips the cells of most responses, which the
-// nodes still encode and send. The city's reads return a million cells a second, and decoding them took
-// a quarter of the generator's CPU and most of its garbage (journal/decisions/load-generator.md).
-type statusCodec struct{ responseCount atomic.Uint64 }
+// packingCodec is the protobuf codec of the timed reads. It leaves the cells of a response encoded, as the unknown fields
+// of a single Cell, which survives the client's joining of pages and sharing of calls. The city's reads return a million
+// cells a second, and decoding them all took a quarter of the generator's CPU (journal/decisions/load-generator.md).
+type packingCodec struct{}
 
 // Name implements connect.Codec.
-func (*statusCodec) Name() string { return "proto" }
+func (packingCodec) Name() string { return "proto" }
 
 // Marshal implements connect.Codec.
-func (*statusCodec) Marshal(message any) ([]byte, error) {
+func (packingCodec) Marshal(message any) ([]byte, error) {
 	return proto.Marshal(message.(proto.Message))
 }
 
 // Unmarshal implements connect.Codec.
-func (c *statusCodec) Unmarshal(data []byte, target any) error {
+func (packingCodec) Unmarshal(data []byte, target any) error {
 	message := target.(proto.Message)
-	cells := message.ProtoReflect().Descriptor().Fields().ByName("cells")
-	if cells == nil || c.responseCount.Add(1)%checkedReadInterval == 1 {
+	var cells *[]*sheafv1.Cell
+	switch response := target.(type) {
+	case *sheafv1.ReadOverlapResponse:
+		cells = &response.Cells
+	case *sheafv1.ReadTileResponse:
+		cells = &response.Cells
+	default:
 		return proto.Unmarshal(data, message)
 	}
-	var kept []byte
-	for skipped := cells.Number(); len(data) > 0; {
+	cellsNumber := message.ProtoReflect().Descriptor().Fields().ByName("cells").Number()
+	var otherFields []byte
+	cellFields := make([]byte, 0, len(data))
+	for len(data) > 0 {
 		number, _, length := protowire.ConsumeField(data)
 		if length < 0 {
 			return fmt.Errorf("decode %T: %w", message, protowire.ParseError(length))
 		}
-		if number != skipped {
-			kept = append(kept, data[:length]...)
+		if number == cellsNumber {
+			cellFields = append(cellFields, data[:length]...)
+		} else {
+			otherFields = append(otherFields, data[:length]...)
 		}
 		data = data[length:]
 	}
-	return proto.Unmarshal(kept, message)
+	err := proto.Unmarshal(otherFields, message)
+	if len(cellFields) > 0 {
+		// The client takes an unsettled first cell of a probe's response for an unconfirmed owner.
+		pack := &sheafv1.Cell{Settled: true}
+		pack.ProtoReflect().SetUnknown(cellFields)
+		*cells = []*sheafv1.Cell{pack}
+	}
+	return err
+}
+
+// visitPackedCells passes the encoding of each cell in the packs of a packingCodec to visit.
+func visitPackedCells(packs []*sheafv1.Cell, visit func(encoded []byte)) {
+	for _, pack := range packs {
+		for fields := pack.ProtoReflect().GetUnknown(); len(fields) > 0; {
+			_, _, tagLength := protowire.ConsumeTag(fields)
+			encoded, length := protowire.ConsumeBytes(fields[tagLength:])
+			if length < 0 {
+				visit(fields) // It is no Cell either, so the caller reports it.
+				break
+			}
+			visit(encoded)
+			fields = fields[tagLength+length:]
+		}
+	}
 }

@@ -177,8 +177,8 @@ func (r *run) beginFault(ctx context.Context, f Fault) (end func(context.Context
 		return func(context.Context) error { r.dialer.setBlocked(false); return nil }, nil
 	}
 	if f.Kind == FaultDrain {
-		undrain := func(ctx context.Context) error { return r.watchStore.Undrain(ctx, f.Target, nil) }
-		return undrain, r.watchStore.Drain(ctx, f.Target, nil)
+		undrain := func(ctx context.Context) error { return r.store.Undrain(ctx, f.Target, nil) }
+		return undrain, r.store.Drain(ctx, f.Target, nil)
 	}
 	var nodes localcluster.Group
 	for _, name := range r.model.listNodeNames(f.Target) {

@@ -111,6 +111,13 @@ func (w Workload) getWindowStart(f Fault) time.Duration { return w.Warmup + f.St
 // sendOutageProbes returns when every probe of every fault has its outcome.
 func (r *run) sendOutageProbes(ctx context.Context) {
 	var group sync.WaitGroup
+	getRouting := sync.OnceValues(func() (*sheafv1.GetTopologyResponse, error) {
+		routing, err := r.store.GetTopology(ctx)
+		if err != nil {
+			r.errors.addf("get the topology: %v", err)
+		}
+		return routing, err
+	})
 	for index, f := range r.Faults {
 		sender := r.newWriteSender(group.Done)
 		sender.probeNumber = int32(index + 1)
@@ -120,7 +127,7 @@ func (r *run) sendOutageProbes(ctx context.Context) {
 				group.Go(func() { r.countOwnedTiles(ctx, index, n) })
 			}
 			if f.affects(n) && !f.isOfLink() {
-				group.Go(func() { r.timeEvacuation(ctx, index, n) })
+				group.Go(func() { r.timeEvacuation(ctx, index, n, getRouting) })
 			}
 		}
 	}
@@ -139,14 +146,11 @@ func (r *run) countOwnedTiles(ctx context.Context, faultIndex int, n *node) {
 }
 
 // timeEvacuation asks the other replicas of the node's tiles for their owners, one tile after another.
-func (r *run) timeEvacuation(ctx context.Context, faultIndex int, failed *node) {
+func (r *run) timeEvacuation(ctx context.Context, faultIndex int, failed *node, getRouting func() (*sheafv1.GetTopologyResponse, error)) {
 	f, evacuation := r.Faults[faultIndex], never
 	ctx, cancel := context.WithDeadline(ctx, r.startAt.Add(r.Warmup+f.End))
 	defer cancel()
-	routing, err := r.store.GetTopology(ctx)
-	if err != nil {
-		r.errors.addf("get the topology: %v", err)
-	}
+	routing, err := getRouting()
 	_ = sleepUntil(ctx, r.startAt.Add(r.Warmup+f.Start)) // A cancellation also ends the loop below.
 	for _, route := range routing.GetTiles() {
 		knowsNewOwner := func(name string) bool {
@@ -180,15 +184,14 @@ func (s *writeSender) probeFault(ctx context.Context, faultIndex int, requests *
 	}
 	for index := range roundCount * len(routes) {
 		route := routes[index%len(routes)]
-		at := s.Warmup + s.Faults[faultIndex].Start + outageProbeDelay + outageProbeSpread*time.Duration(index)/time.Duration(len(routes))
-		firstKey, isOwned := s.firstKeys[route.strip.name]
-		if !isOwned {
+		if route == nil {
 			continue
 		}
+		at := s.Warmup + s.Faults[faultIndex].Start + outageProbeDelay + outageProbeSpread*time.Duration(index)/time.Duration(len(routes))
 		if sleepUntil(ctx, s.startAt.Add(at)) != nil {
 			return
 		}
-		key := firstKey + uint32(random.IntN(s.KeysPerStrip))
+		key := route.firstKey + uint32(random.IntN(s.KeysPerStrip))
 		requests.Add(1)
 		s.sendBatch(ctx, []plannedWrite{{route, key, drawValue(random, s.getField(key)), at}})
 	}

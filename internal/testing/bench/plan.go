@@ -68,7 +68,7 @@ type plan struct {
 	routes       []*route
 	routeSampler sampler
 	watchers     []side
-	// outageRoutes holds, for each fault, the routes that the probes of all shards take.
+	// outageRoutes holds, for each fault, the routes that the probes of all shards take. Those of other shards are nil.
 	outageRoutes [][]*route
 	rush         rushHour
 
@@ -101,12 +101,17 @@ func newPlan(m *model, workload Workload, shard Shard) (*plan, error) {
 	if count := len(workload.ShiftTimes); count > 0 && len(city.busiestOverlaps) <= count {
 		return nil, fmt.Errorf("--shift-at has %d times, but the topology has only %d borders", count, len(city.busiestOverlaps))
 	}
-	shards := assignShards(m.tiles, city.computeTileLoads(), shard.Count)
+	var rush rushHour
+	if workload.HasRushHour {
+		rush = city.planRushHour()
+	}
+	shards := city.assignShards(shard.Count, rush)
 	isOwned := func(t *tile) bool { return shards[t.index] == shard.Index }
 
 	p := &plan{
 		Workload:        workload,
 		model:           m,
+		rush:            rush,
 		raceProbability: workload.getRaceProbability(),
 		firstKeys:       map[string]uint32{},
 		keyRanks:        newSampler(computeZipfRates(workload.KeysPerStrip, 0, workload.ZipfExponent, 1)),
@@ -141,8 +146,8 @@ func newPlan(m *model, workload Workload, shard Shard) (*plan, error) {
 	for _, f := range workload.Faults {
 		p.outageRoutes = append(p.outageRoutes, city.selectOutageRoutes(f))
 	}
-	if workload.HasRushHour {
-		p.rush = city.planRushHour()
+	for _, routes := range slices.Concat(p.outageRoutes, rush.tileRoutes) {
+		p.clearForeignRoutes(routes)
 	}
 	p.selectLoad(city, isOwned)
 	return p, nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/bench/floor"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
 // responderTimeout bounds the wait for the responders, which may still be loading the topology.
@@ -49,8 +50,12 @@ func (r *run) connectProber(ctx context.Context) (*floorProbes, error) {
 	if err != nil {
 		return nil, err
 	}
-	if local := r.options.Local; local != nil && local.Network() != nil {
-		machines.SelectNearestBackups(r.options.Topology.File, local.Network().GetRoundTrip)
+	if len(r.options.SiteRoundTrips) > 0 {
+		getRoundTrip, err := localcluster.MapRoundTrips(r.options.Topology.File.Nodes, r.options.SiteRoundTrips)
+		if err != nil {
+			return nil, err
+		}
+		machines.SelectNearestBackups(r.options.Topology.File, getRoundTrip)
 	}
 	f := &floorProbes{run: r}
 	for _, route := range r.routes {
@@ -93,14 +98,14 @@ func (f *floorProbes) sendProbe(r *route, scheduledAt time.Duration) {
 func (f *floorProbes) closeProber() error {
 	probes, err := f.prober.Close()
 	for index, probe := range probes {
-		if _, isMeasured := f.getSecond(probe.ScheduledAt.Sub(f.startAt)); isMeasured {
-			f.result.countProbe(probe, f.probedRoutes[index])
+		if second, isMeasured := f.getSecond(probe.ScheduledAt.Sub(f.startAt)); isMeasured {
+			f.result.countProbe(probe, f.probedRoutes[index], second)
 		}
 	}
 	return err
 }
 
-func (r *Result) countProbe(probe floor.Probe, probed *route) {
+func (r *Result) countProbe(probe floor.Probe, probed *route, second int) {
 	r.Floor.ProbeCount++
 	r.Floor.FsyncCount += probe.CountFsyncs()
 	if !probe.CommittedAt.IsZero() {
@@ -109,6 +114,7 @@ func (r *Result) countProbe(probe floor.Probe, probed *route) {
 	if !probe.AgreedAt.IsZero() {
 		latency := probe.AgreedAt.Sub(probe.ScheduledAt)
 		r.Latencies[AgreedFloor].Record(latency)
+		r.Timeline[second].AgreedFloor.Record(latency)
 		r.Tiles.getLatencies(probed.member.tile).Floor.Record(latency)
 		r.Tiles.getLatencies(probed.getNeighbour()).Floor.Record(latency)
 	}

@@ -56,38 +56,6 @@ func (r *run) finishRead(scheduledAt time.Duration, reader *tile, err error) tim
 	return r.readClock() - scheduledAt
 }
 
-// checkCells checks each of a read's cells by itself, and records the siblings of an agreed read for the analysis.
-func (r *run) checkCells(reader *tile, cells []*sheafv1.Cell, isAgreed bool) {
-	var siblings []observation
-	for _, listed := range cells {
-		firstKey, isOwned := r.firstKeys[listed.Strip]
-		if !isOwned {
-			continue
-		}
-		s := r.getStrip(firstKey)
-		if !slices.ContainsFunc(s.members, func(m *member) bool { return m.tile == reader }) {
-			r.violations.addf("a read at tile %q lists strip %q, which that tile does not have", reader.name, s.name)
-			continue
-		}
-		view := stripView{firstKey: firstKey, member: s.getMember(reader)}
-		key, exists := r.findKey(view, listed)
-		if !exists {
-			continue
-		}
-		var err error
-		if siblings, err = r.appendSiblings(siblings, view, key, listed); err != nil {
-			r.violations.addf("%s in a read at tile %q: %v", r.describeKey(key), reader.name, err)
-		}
-	}
-	if isAgreed && len(siblings) > 0 {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		for _, sibling := range siblings {
-			r.history.reads.add(sibling)
-		}
-	}
-}
-
 func (p *plan) drawReadSide(random *rand.Rand) side {
 	return side{p.readOverlaps[p.overlapSampler.drawIndex(random)], random.IntN(2)}
 }
@@ -104,7 +72,8 @@ func (r *run) sendOverlapReads(ctx context.Context) {
 }
 
 func (r *run) readOverlap(ctx context.Context, read side, scheduledAt time.Duration) {
-	response, err := r.store.ReadOverlap(ctx, &sheafv1.ReadOverlapRequest{Tile: read.getTile().name, Overlap: read.overlap.name})
+	request := &sheafv1.ReadOverlapRequest{Tile: read.getTile().name, Overlap: read.overlap.name}
+	response, err := r.gateways.getClient(read.getTile()).ReadOverlap(ctx, request)
 	latency, isAgreed := r.finishRead(scheduledAt, read.getTile(), err), response.GetStatus() == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
 	r.checkCells(read.getTile(), response.GetCells(), isAgreed)
 	second, isMeasured := r.getSecond(scheduledAt)
@@ -132,7 +101,7 @@ func (r *run) sendTileReads(ctx context.Context) {
 }
 
 func (r *run) readTile(ctx context.Context, read *tile, scheduledAt time.Duration) {
-	response, err := r.store.ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: read.name})
+	response, err := r.gateways.getClient(read).ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: read.name})
 	latency := r.finishRead(scheduledAt, read, err)
 	isAgreed := err == nil && !slices.ContainsFunc(response.Overlaps, func(state *sheafv1.OverlapState) bool {
 		return state.Status != sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED

@@ -83,7 +83,7 @@ func (r *Result) Summarize() Summary {
 		FsyncsPerWrite:          Figure(total.FsyncCount) / writeCount,
 		ServerCores:             Figure(total.CPUSeconds) / seconds,
 		Heal:                    r.summarizeHeal(),
-		GeneratorCores:          Figure(r.GeneratorCPUSeconds) / seconds,
+		GeneratorCores:          Figure(r.sumGeneratorUsage().CPUSeconds) / seconds,
 	}
 	var residentMegabytes []float64
 	machineCores := map[string]float64{}
@@ -128,6 +128,7 @@ func (r *Result) WriteTable(output io.Writer, options TableOptions) error {
 	if options.IncludesTail {
 		r.writeTail(table)
 	}
+	r.writeGenerators(table)
 	r.writeFaults(table)
 	r.writeLatencies(table)
 	r.writeSummary(table)
@@ -148,6 +149,10 @@ func (r *Result) writeHeader(table io.Writer) {
 	fmt.Fprintf(table, "%s, batch %d, watch %s, seed %d, %v after %v of warm-up\n", load, w.BatchSize, w.Watch, w.Seed, w.Duration, w.Warmup)
 	if len(r.ShardIndexes) < r.ShardCount {
 		fmt.Fprintf(table, "PARTIAL: only %d of %d shards; the costs per write are not valid\n", len(r.ShardIndexes), r.ShardCount)
+	}
+	if indexes := r.listLateShards(); len(indexes) > 0 {
+		fmt.Fprintf(table, "LATE: the send delay of the shards %v exceeds %d ms at the p99, and is part of their latencies\n",
+			indexes, maxSendDelayMilliseconds)
 	}
 }
 
@@ -205,7 +210,10 @@ func (r *Result) writeSummary(table io.Writer) {
 			r.Floor.ProbeCount, r.Floor.LostCount, 100*Figure(r.Floor.FsyncCount)/Figure(r.sumUsage().FsyncCount))
 	}
 	fmt.Fprintf(table, "resident memory\t%v MB for the median node, %v MB for the largest\n", summary.MedianResidentMegabytes, summary.LargestResidentMegabytes)
-	fmt.Fprintf(table, "generator CPU\t%v cores\n", summary.GeneratorCores)
+	fmt.Fprintf(table, "generator CPU\t%v cores, for %d clients\n", summary.GeneratorCores, r.sumGeneratorUsage().ClientCount)
+	if cells := r.ReadCells; cells.Count > 0 {
+		fmt.Fprintf(table, "cells in reads\t%d checked, and %d that the reading shard does not write\n", cells.Count-cells.ForeignCount, cells.ForeignCount)
+	}
 	fmt.Fprintf(table, "checked\t%d final cells and %d agreed values: %d violations\n", r.CheckedCellCount, r.CheckedEventValueCount, r.Violations.Count)
 	for _, example := range r.Violations.Examples {
 		fmt.Fprintf(table, "  violation: %s\n", example)

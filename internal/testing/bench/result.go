@@ -11,7 +11,7 @@ import (
 )
 
 // resultFormatVersion is raised when a result file can no longer be merged with older ones.
-const resultFormatVersion = 2
+const resultFormatVersion = 3
 
 // LatencyClass selects the operations that one histogram counts.
 type LatencyClass int
@@ -123,6 +123,7 @@ type Second struct {
 	AcknowledgedCount int64      `json:"acknowledged_count"`
 	Acknowledgement   Histogram  `json:"acknowledgement"`
 	Agreed            Histogram  `json:"agreed"`
+	AgreedFloor       Histogram  `json:"agreed_floor"`
 	OverlapReads      ReadCounts `json:"overlap_reads"`
 	// Usage is sampled only with Options.SamplesEverySecond or a partition or a fault.
 	Usage Usage `json:"usage,omitzero"`
@@ -150,13 +151,14 @@ type Result struct {
 	Errors     Findings `json:"errors"`
 	Violations Findings `json:"violations"`
 	// CheckedCellCount counts the (tile, key) pairs whose final siblings were checked.
-	CheckedCellCount       int64 `json:"checked_cell_count"`
-	CheckedEventValueCount int64 `json:"checked_event_value_count"`
+	CheckedCellCount       int64          `json:"checked_cell_count"`
+	CheckedEventValueCount int64          `json:"checked_event_value_count"`
+	ReadCells              ReadCellCounts `json:"read_cells"`
 
-	GeneratorCPUSeconds float64     `json:"generator_cpu_seconds"`
-	Nodes               []NodeUsage `json:"nodes"`
-	Tiles               Tiles       `json:"tiles"`
-	Timeline            []Second    `json:"timeline"`
+	Generators []GeneratorUsage `json:"generators"`
+	Nodes      []NodeUsage      `json:"nodes"`
+	Tiles      Tiles            `json:"tiles"`
+	Timeline   []Second         `json:"timeline"`
 }
 
 // Cluster describes the topology under test.
@@ -192,7 +194,8 @@ func (r *Result) addMeasurements(other *Result) {
 	r.Violations.merge(other.Violations)
 	r.CheckedCellCount += other.CheckedCellCount
 	r.CheckedEventValueCount += other.CheckedEventValueCount
-	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds
+	r.ReadCells.merge(other.ReadCells)
+	r.Generators = append(r.Generators, other.Generators...)
 	r.Nodes = append(r.Nodes, other.Nodes...)
 	r.Tiles.merge(other.Tiles)
 	for index, second := range other.Timeline {
@@ -204,6 +207,7 @@ func (s *Second) merge(other Second) {
 	s.AcknowledgedCount += other.AcknowledgedCount
 	s.Acknowledgement.merge(other.Acknowledgement)
 	s.Agreed.merge(other.Agreed)
+	s.AgreedFloor.merge(other.AgreedFloor)
 	s.OverlapReads.merge(other.OverlapReads)
 	s.Usage.add(other.Usage)
 	s.UnrestoredNodeCount += other.UnrestoredNodeCount

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"runtime/pprof"
 	"slices"
 	"sync"
@@ -25,8 +26,8 @@ const (
 	finalEventTimeout = 10 * time.Second
 	// maxFloorRate rejects a rate at which the probes, which share no fsync, would be the load.
 	maxFloorRate = 20_000
-	// maxWatchClientCount is one for each tile of the largest supported topology.
-	maxWatchClientCount = 20_000
+	// maxClientCount is one for each tile of the largest supported topology.
+	maxClientCount = 20_000
 )
 
 // Options holds the settings of one shard that do not define the load.
@@ -42,13 +43,18 @@ type Options struct {
 	SettleTimeout time.Duration
 	// RetryTimeout is the client's; 0 makes each write and read a single attempt.
 	RetryTimeout time.Duration
-	// WatchClientCount adds clients, among which the tiles' watches are divided.
-	WatchClientCount int
+	// The tiles' writes and reads are divided among about WriteClientCount clients of all shards, and their watches
+	// among WatchClientCount others. Each shard has at least one of each kind.
+	WriteClientCount, WatchClientCount int
+	// StopsWhenPrepared makes Run return no result, at the time at which it would wait for StartAt.
+	StopsWhenPrepared bool
 	// SamplesEverySecond adds the nodes' usage to the timeline, at one status call per node and second.
 	SamplesEverySecond bool
 	// FloorRate is the number of floor probes per second of all shards. Unless it is 0, every machine must
 	// run a responder (package floor).
 	FloorRate float64
+	// SiteRoundTrips, in the order of localcluster.Options, makes the floor probes use the nearest backup.
+	SiteRoundTrips []time.Duration
 	// Local, if set, lets the run carry out the workload's pauses, partition and faults itself.
 	Local *LocalCluster
 	// OnStart, if set, receives the time at which the warm-up begins. It must not block. Its caller may
@@ -63,14 +69,14 @@ type Options struct {
 // Validate returns an error for settings that cannot work together.
 func (o Options) Validate(workload Workload) error {
 	switch {
-	case o.StartAt.IsZero() && o.Shard.Count > 1:
+	case o.StartAt.IsZero() && o.Shard.Count > 1 && !o.StopsWhenPrepared:
 		return errors.New("--shard needs --start-at, so that all shards send at the same time")
 	case !o.StartAt.IsZero() && time.Until(o.StartAt) < 0:
 		return fmt.Errorf("--start-at is %v in the past", time.Since(o.StartAt).Round(time.Second))
 	case o.SettleTimeout <= 0 || o.RetryTimeout < 0:
 		return fmt.Errorf("--settle-timeout is %v and --retry-timeout is %v, expected a positive and a non-negative duration", o.SettleTimeout, o.RetryTimeout)
-	case o.WatchClientCount < 0 || o.WatchClientCount > maxWatchClientCount:
-		return fmt.Errorf("--watch-clients is %d, expected 0 to %d", o.WatchClientCount, maxWatchClientCount)
+	case min(o.WriteClientCount, o.WatchClientCount) < 0 || max(o.WriteClientCount, o.WatchClientCount) > maxClientCount:
+		return fmt.Errorf("--write-clients is %d and --watch-clients is %d, expected 0 to %d", o.WriteClientCount, o.WatchClientCount, maxClientCount)
 	case !(o.FloorRate >= 0 && o.FloorRate <= maxFloorRate):
 		return fmt.Errorf("--floor-rate is %g, expected 0 to %d", o.FloorRate, maxFloorRate)
 	default:
@@ -83,9 +89,12 @@ type run struct {
 	*plan
 	options Options
 	pauses  *PauseSchedule
-	// Watches have a client of their own: they always reconnect, and a large read cannot delay an event.
-	store, watchStore *client.Client
-	dialer            blockableDialer
+	// store preloads, samples the nodes and issues commands. gateways sends the writes and reads of the load.
+	store        *client.Client
+	gateways     *clientGroup
+	checkedCells checkedCells
+	usage        GeneratorUsage
+	dialer       blockableDialer
 
 	// Watchers read the clock before the start is known, so it counts from createdAt less startOffset.
 	createdAt   time.Time
@@ -127,50 +136,57 @@ func Run(ctx context.Context, workload Workload, options Options) (*Result, erro
 	if len(listWritableFields(options.Topology)) == 0 || len(options.Topology.Routes) == 0 {
 		return nil, errors.New("the topology has no field or no tile to write to")
 	}
+	createdAt := time.Now()
 	p, err := newPlan(newModel(options.Topology), workload, options.Shard)
 	if err != nil {
 		return nil, err
 	}
-	r := &run{plan: p, options: options, createdAt: time.Now(), result: newResult(workload)}
+	p.releaseForeignParts()
+	r := &run{plan: p, options: options, createdAt: createdAt, result: newResult(workload), checkedCells: newCheckedCells(p.getKeyCount())}
 	r.startOffset.Store(int64(never))
 	if workload.Pauses {
 		r.pauses = &PauseSchedule{Seed: workload.Seed}
 	}
-	if r.store, err = r.connect(ctx, options.RetryTimeout, new(statusCodec)); err != nil {
+	if r.store, err = r.connect(ctx, options.SettleTimeout, nil); err != nil {
 		return nil, err
 	}
 	defer r.store.Close()
-	if r.watchStore, err = r.connect(ctx, options.SettleTimeout, nil); err != nil {
-		return nil, err
-	}
-	defer r.watchStore.Close()
-	if err := r.recordHistory(ctx); err != nil {
+	if err := r.recordHistory(ctx); err != nil || r.options.StopsWhenPrepared {
 		return nil, err
 	}
 
 	r.reportProgress("analysing the history")
-	r.result.Cluster, r.result.StartAt = p.model.cluster, r.startAt.UTC()
-	if !options.StartAt.IsZero() {
-		r.result.StartAt = options.StartAt.UTC()
-	}
-	r.result.ShardCount, r.result.ShardIndexes = options.Shard.Count, []int{options.Shard.Index}
-	r.result.Errors, r.result.Violations = r.errors.findings, r.violations.findings
-	analyzeHistory(p, &r.history, r.pauses, r.result)
+	r.completeResult()
 	return r.result, nil
+}
+
+func (r *run) completeResult() {
+	shard := r.options.Shard
+	r.result.Cluster, r.result.StartAt = r.model.cluster, r.startAt.UTC()
+	if !r.options.StartAt.IsZero() {
+		r.result.StartAt = r.options.StartAt.UTC()
+	}
+	r.result.ShardCount, r.result.ShardIndexes = shard.Count, []int{shard.Index}
+	r.result.Errors, r.result.Violations = r.errors.findings, r.violations.findings
+	analyzeHistory(r.plan, &r.history, r.pauses, r.result)
+	r.usage.ShardIndex, r.usage.CoreCount, r.usage.WatchCount = shard.Index, runtime.NumCPU(), len(r.watchers)
+	r.usage.SendDelay.merge(r.result.Latencies[SendDelay])
+	_, r.usage.PeakResidentBytes = readProcessUsage()
+	r.result.Generators = []GeneratorUsage{r.usage}
 }
 
 func (r *run) reportProgress(format string, arguments ...any) {
 	fmt.Fprintf(r.options.Progress, "%6.1fs %s\n", time.Since(r.createdAt).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
-// connect returns a client. A nil codec selects the default.
-func (r *run) connect(ctx context.Context, retryTimeout time.Duration, codec connect.Codec) (*client.Client, error) {
+// connect returns a client. A nil codec selects the default. It asks firstSeeds for its routes before any other node.
+func (r *run) connect(ctx context.Context, retryTimeout time.Duration, codec connect.Codec, firstSeeds ...*node) (*client.Client, error) {
 	config := client.Config{
 		CredentialsDirectory: r.options.CredentialsDirectory,
 		RetryTimeout:         retryTimeout, DisableRetries: retryTimeout == 0, Codec: codec, DialContext: r.getDialFunction(),
 	}
 	// The shard's own nodes come first, so that the shards do not all ask one node for the topology.
-	for _, n := range slices.Concat(r.nodes, r.model.nodes) {
+	for _, n := range slices.Concat(firstSeeds, r.nodes, r.model.nodes) {
 		config.Seeds = append(config.Seeds, n.address)
 	}
 	return client.Connect(ctx, config)
@@ -189,23 +205,34 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 		defer func() { err = errors.Join(err, probes.closeProber()) }()
 		tasks = append(tasks, probes.sendProbes)
 	}
+	r.options.Topology = nil // It is far larger than the plan.
 	if err := r.prepareKeys(ctx); err != nil {
 		return err
 	}
-	r.reportProgress("starting %d watchers", len(r.watchers))
-	stores := []*client.Client{r.watchStore}
-	for range r.options.WatchClientCount {
-		store, err := r.connect(ctx, r.options.SettleTimeout, nil)
-		if err != nil {
-			return err
-		}
-		defer store.Close()
-		stores = append(stores, store)
+	// Watches have clients of their own: they always reconnect, and a large read cannot delay an event.
+	gatewayTiles := r.divideTiles(r.listWrittenAndReadTiles(), r.options.WriteClientCount)
+	dispatcherTiles := r.divideTiles(r.listWatchedTiles(), r.options.WatchClientCount)
+	r.usage.ClientCount = len(gatewayTiles) + len(dispatcherTiles)
+	r.reportProgress("connecting %d clients", r.usage.ClientCount)
+	if r.gateways, err = r.connectGroup(ctx, gatewayTiles, r.options.RetryTimeout, packingCodec{}); err != nil {
+		return err
 	}
-	watches := r.startWatches(ctx, stores)
+	defer r.gateways.closeClients()
+	dispatchers, err := r.connectGroup(ctx, dispatcherTiles, r.options.SettleTimeout, nil)
+	if err != nil {
+		return err
+	}
+	defer dispatchers.closeClients()
+	r.reportProgress("starting %d watchers", len(r.watchers))
+	watches := r.startWatches(ctx, dispatchers)
 	defer watches.stop()
 	if err := watches.waitUntilAgreed(1, r.options.SettleTimeout); err != nil {
 		return err
+	}
+	prepareHeap()
+	r.reportProgress("prepared")
+	if r.options.StopsWhenPrepared {
+		return nil
 	}
 	if err := r.sendLoad(watches.ctx, tasks); err != nil {
 		return err
@@ -264,7 +291,7 @@ func (r *run) readState(ctx context.Context, onConverged func()) ([]observation,
 func (r *run) prepareKeys(ctx context.Context) (err error) {
 	if r.options.Preload {
 		r.reportProgress("writing %d keys once", r.getKeyCount())
-		if err := r.preloadKeys(ctx, r.watchStore); err != nil {
+		if err := r.preloadKeys(ctx, r.store); err != nil {
 			return err
 		}
 	}
@@ -287,7 +314,6 @@ func (r *run) prepareKeys(ctx context.Context) (err error) {
 func (r *run) sendLoad(ctx context.Context, tasks []func(context.Context)) error {
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
-	prepareHeap()
 	r.startAt = time.Now()
 	if !r.options.StartAt.IsZero() {
 		delay := r.options.StartAt.Sub(r.startAt)

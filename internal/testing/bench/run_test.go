@@ -22,6 +22,24 @@ func (f progressFunc) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// plantWrite returns a progress writer that overwrites the first key of p after the load.
+func plantWrite(t *testing.T, p *plan, options Options) progressFunc {
+	store, err := (&run{plan: p, options: options}).connect(t.Context(), time.Minute, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(store.Close)
+	return func(line string) {
+		if !strings.Contains(line, "reading the final cells") {
+			return
+		}
+		write := client.Put(p.getStrip(0).name, p.getField(0).Name, p.getKeyName(0), drawValue(newRandom(0, 0), p.getField(0)))
+		if _, err := store.Write(t.Context(), p.getStrip(0).members[0].tile.name, write); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 // TestRunOnRealNodes shares one cluster, so the later runs also start from the keys of the earlier ones.
 func TestRunOnRealNodes(t *testing.T) {
 	cluster, err := StartLocalCluster(t.Context(), LocalOptions{
@@ -68,7 +86,7 @@ func TestRunOnRealNodes(t *testing.T) {
 		for index := range results {
 			options := options
 			options.Shard, options.StartAt, options.Preload = Shard{index, len(results)}, startAt, false
-			options.FloorRate = workload.WriteRate
+			options.FloorRate, options.WriteClientCount, options.WatchClientCount = workload.WriteRate, 6, 4
 			group.Go(func() (err error) {
 				results[index], err = Run(t.Context(), workload, options)
 				return err
@@ -119,23 +137,37 @@ func TestRunOnRealNodes(t *testing.T) {
 		}
 	})
 
-	t.Run("a value that the run did not write fails it", func(t *testing.T) {
-		p := createPlan(t, newModel(cluster.Topology), workload, options.Shard)
-		store, err := (&run{plan: p, options: options}).connect(t.Context(), time.Minute, nil)
-		if err != nil {
+	t.Run("each shard detects a planted write", func(t *testing.T) {
+		const shardCount = 3
+		results, startAt := make([]*Result, shardCount), time.Now().Add(5*time.Second)
+		var group errgroup.Group
+		var plantedKeys []string
+		for index := range results {
+			options := options
+			options.Shard, options.StartAt, options.Preload = Shard{index, shardCount}, startAt, false
+			options.WriteClientCount, options.WatchClientCount = 6, 6
+			p := createPlan(t, newModel(cluster.Topology), workload, options.Shard)
+			options.Progress, plantedKeys = plantWrite(t, p, options), append(plantedKeys, p.describeKey(0))
+			group.Go(func() (err error) {
+				results[index], err = Run(t.Context(), workload, options)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
 			t.Fatal(err)
 		}
-		defer store.Close()
+		for index, result := range results {
+			merged, err := MergeResults([]*Result{reloadResult(t, result)})
+			if err != nil || merged.Err() == nil || !strings.Contains(merged.Err().Error(), plantedKeys[index]) {
+				t.Errorf("shard %d has the violations %+v and error %v, expected one for %s", index, result.Violations, err, plantedKeys[index])
+			}
+		}
+	})
+
+	t.Run("a value that the run did not write fails it", func(t *testing.T) {
+		p := createPlan(t, newModel(cluster.Topology), workload, options.Shard)
 		options := options
-		options.Progress = progressFunc(func(line string) {
-			if !strings.Contains(line, "reading the final cells") {
-				return
-			}
-			write := client.Put(p.getStrip(0).name, p.getField(0).Name, p.getKeyName(0), drawValue(newRandom(0, 0), p.getField(0)))
-			if _, err := store.Write(t.Context(), p.getStrip(0).members[0].tile.name, write); err != nil {
-				t.Error(err)
-			}
-		})
+		options.Progress = plantWrite(t, p, options)
 		result, err := Run(t.Context(), workload, options)
 		if err != nil || result.Err() == nil || !strings.Contains(result.Err().Error(), p.describeKey(0)) {
 			t.Fatalf("error is %v, expected a violation for %s: %+v", err, p.describeKey(0), result)

@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 const (
@@ -31,28 +29,42 @@ type rushHour struct {
 }
 
 func (c *cityPlan) planRushHour() (rush rushHour) {
-	routes, locations := make([][]*route, len(c.model.tiles)), make([][2]float64, len(c.model.tiles))
+	routes := make([][]*route, len(c.model.tiles))
 	for _, r := range c.routes {
 		if index := r.member.tile.index; r.border != nil && r.rate > 0 {
 			routes[index] = append(routes[index], r)
 		}
 	}
-	for index, t := range c.model.tiles {
-		locations[index] = t.location
-	}
-	for _, index := range topology.OrderByLocation(locations) {
-		if len(routes[index]) > 0 {
-			rush.tileRoutes = append(rush.tileRoutes, routes[index])
+	for _, t := range sortByLocation(c.model.tiles) {
+		if len(routes[t.index]) > 0 {
+			rush.tileRoutes = append(rush.tileRoutes, routes[t.index])
 		}
 	}
 	rush.firstIndex = c.random.IntN(max(len(rush.tileRoutes), 1))
 	return rush
 }
 
-// drawRoute returns a route of the district at elapsed since the start of the run. It may be of another shard.
+// getDistrict returns the size of the district, and how far it has moved at elapsed since the start of the run.
+func (h rushHour) getDistrict(elapsed time.Duration) (size, offset int) {
+	size = int(math.Ceil(rushTileShare * float64(len(h.tileRoutes))))
+	return size, int(float64(size) * elapsed.Seconds() / rushPeriod.Seconds())
+}
+
+// findRushAnchors returns the tiles whose shards send the writes of rush at some time of the run.
+func (c *cityPlan) findRushAnchors(rush rushHour) map[*tile]bool {
+	anchors := map[*tile]bool{}
+	size, offset := rush.getDistrict(c.Warmup + c.Duration)
+	for index := range min(offset+size, len(rush.tileRoutes)) {
+		for _, r := range rush.tileRoutes[(rush.firstIndex+index)%len(rush.tileRoutes)] {
+			anchors[c.getAnchor(r.strip)] = true
+		}
+	}
+	return anchors
+}
+
+// drawRoute returns a route of the district at elapsed since the start of the run, or nil for one of another shard.
 func (h rushHour) drawRoute(random *rand.Rand, elapsed time.Duration) *route {
-	size := int(math.Ceil(rushTileShare * float64(len(h.tileRoutes))))
-	offset := int(float64(size) * elapsed.Seconds() / rushPeriod.Seconds())
+	size, offset := h.getDistrict(elapsed)
 	routes := h.tileRoutes[(h.firstIndex+offset+random.IntN(size))%len(h.tileRoutes)]
 	return routes[random.IntN(len(routes))]
 }
@@ -67,8 +79,7 @@ func (w Workload) getRushRate() float64 {
 
 // drawRushWrites draws for the whole city, and keeps what belongs to this shard.
 func (s *writeSource) drawRushWrites(scheduledAt time.Duration) {
-	r := s.rush.drawRoute(s.random, scheduledAt)
-	if _, isOwned := s.firstKeys[r.strip.name]; isOwned {
+	if r := s.rush.drawRoute(s.random, scheduledAt); r != nil {
 		s.drawRouteWrites(r, scheduledAt)
 	}
 }

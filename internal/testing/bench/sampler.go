@@ -17,6 +17,7 @@ const (
 	streamCut
 	streamProbes
 	streamOutageProbes
+	streamPreloadOrder
 )
 
 func newRandom(seed, stream uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, stream)) }

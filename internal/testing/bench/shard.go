@@ -2,6 +2,8 @@ package bench
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -27,24 +29,85 @@ func ParseShard(text string) (Shard, error) {
 	return Shard{Index: index, Count: count}, nil
 }
 
-// assignShards returns the shard of each tile, by tile index. Each shard gets a compact region of about
-// equal total load.
-func assignShards(tiles []*tile, loads []float64, shardCount int) []int {
-	locations, remainingLoad := make([][2]float64, len(tiles)), 0.0
-	for index, t := range tiles {
-		locations[index] = t.location
-		remainingLoad += loads[index]
+// assignShards returns the shard of each tile, by tile index. If shardCount is a multiple of the number of sites, each
+// site has consecutive shards of its own, in name order, so that a generator can run in the site of its tiles.
+func (c *cityPlan) assignShards(shardCount int, rush rushHour) []int {
+	tilesBySite := map[string][]*tile{}
+	for _, t := range c.model.tiles {
+		tilesBySite[t.node.site] = append(tilesBySite[t.node.site], t)
 	}
-	shards := make([]int, len(tiles))
-	shardIndex, shardLoad := 0, 0.0
-	for _, tileIndex := range topology.OrderByLocation(locations) {
-		// The target is recomputed for each shard, because one busy tile can exceed it several times over.
-		target := remainingLoad / float64(shardCount-shardIndex)
-		if shardLoad > 0 && shardLoad+loads[tileIndex]/2 > target && shardIndex < shardCount-1 {
-			shardIndex, shardLoad, remainingLoad = shardIndex+1, 0, remainingLoad-shardLoad
+	if shardCount%len(tilesBySite) != 0 {
+		tilesBySite = map[string][]*tile{"": c.model.tiles}
+	}
+	shards, shardsPerSite := make([]int, len(c.model.tiles)), shardCount/len(tilesBySite)
+	loads, rushAnchors := c.computeTileLoads(), c.findRushAnchors(rush)
+	for siteIndex, site := range slices.Sorted(maps.Keys(tilesBySite)) {
+		tiles := sortByLocation(tilesBySite[site])
+		for index, shardIndex := range divideRegion(tiles, loads, rushAnchors, shardsPerSite) {
+			shards[tiles[index].index] = siteIndex*shardsPerSite + shardIndex
 		}
-		shards[tileIndex] = shardIndex
-		shardLoad += loads[tileIndex]
 	}
 	return shards
+}
+
+// divideRegion returns the shard of each of tiles. Each shard gets consecutive tiles of about equal total load. The
+// exception is rushAnchors, which go to the shards in turn, because the rush hour is more than one generator can send.
+func divideRegion(tiles []*tile, loads []float64, rushAnchors map[*tile]bool, shardCount int) []int {
+	remainingLoad := 0.0
+	for _, t := range tiles {
+		if !rushAnchors[t] {
+			remainingLoad += loads[t.index]
+		}
+	}
+	shards := make([]int, len(tiles))
+	shardIndex, shardLoad, rushAnchorCount := 0, 0.0, 0
+	for index, t := range tiles {
+		if rushAnchors[t] {
+			shards[index] = rushAnchorCount % shardCount
+			rushAnchorCount++
+			continue
+		}
+		// The target is recomputed for each shard, because one busy tile can exceed it several times over.
+		target := remainingLoad / float64(shardCount-shardIndex)
+		if shardLoad > 0 && shardLoad+loads[t.index]/2 > target && shardIndex < shardCount-1 {
+			shardIndex, shardLoad, remainingLoad = shardIndex+1, 0, remainingLoad-shardLoad
+		}
+		shards[index] = shardIndex
+		shardLoad += loads[t.index]
+	}
+	return shards
+}
+
+// sortByLocation returns tiles in an order in which consecutive ones are near each other.
+func sortByLocation(tiles []*tile) []*tile {
+	locations := make([][2]float64, len(tiles))
+	for index, t := range tiles {
+		locations[index] = t.location
+	}
+	sorted := make([]*tile, len(tiles))
+	for position, index := range topology.OrderByLocation(locations) {
+		sorted[position] = tiles[index]
+	}
+	return sorted
+}
+
+// clearForeignRoutes replaces the routes of other shards with nil.
+func (p *plan) clearForeignRoutes(routes []*route) {
+	for index, r := range routes {
+		if _, isOwned := p.firstKeys[r.strip.name]; !isOwned {
+			routes[index] = nil
+		}
+	}
+}
+
+// releaseForeignParts unlinks what only the planning needs, so that each garbage collection under load marks only this
+// shard's strips and overlaps. No other plan can be made from the model afterwards.
+func (p *plan) releaseForeignParts() {
+	for _, s := range p.model.strips {
+		s.overlaps = nil
+		if _, isOwned := p.firstKeys[s.name]; !isOwned {
+			s.members = nil
+		}
+	}
+	p.model.strips, p.model.overlaps = nil, nil
 }

@@ -41,7 +41,9 @@ func (p *plan) preloadKeys(ctx context.Context, store *client.Client) error {
 		}
 	}
 	group, ctx := newCallGroup(ctx)
-	for tileIndex, strips := range stripsByTile {
+	// In name order, all concurrent calls would go to the same few nodes.
+	for _, tileIndex := range p.newRandom(streamPreloadOrder, 0).Perm(len(stripsByTile)) {
+		strips := stripsByTile[tileIndex]
 		group.Go(func() error {
 			random, tileName := newRandom(p.Seed, streamPreload|uint64(tileIndex)), p.model.tiles[tileIndex].name
 			var writes []*sheafv1.Write

@@ -31,7 +31,8 @@ func (i Interval) String() string {
 // writeTimeline writes one row for each interval. Writes, cores and traffic are per second.
 func (r *Result) writeTimeline(table io.Writer, intervals []Interval) error {
 	if len(intervals) > 0 {
-		fmt.Fprintln(table, "\nsecond\twrites\tfailed\tack p50\tack p99\tagreed p50\tagreed p99\treads agreed %\tcores\tpackets\tMB\tfailovers\thandovers")
+		fmt.Fprintln(table, "\nsecond\twrites\tfailed\tack p50\tack p99\tagreed p50\tagreed p99\tfloor p99"+
+			"\treads agreed %\tcores\tpackets\tMB\tfailovers\thandovers")
 	}
 	for _, interval := range intervals {
 		if interval.End > len(r.Timeline) {
@@ -42,9 +43,11 @@ func (r *Result) writeTimeline(table io.Writer, intervals []Interval) error {
 			sum.merge(second)
 		}
 		traffic, seconds := sum.Usage.sumTraffic(), interval.End-interval.Start
-		fmt.Fprintf(table, "%v\t%d\t%d\t%v\t%v\t%v\t%v\t%.2f\t%v\t%d\t%v\t%d\t%d\n", interval, sum.AcknowledgedCount/int64(seconds), sum.Acknowledgement.infiniteCount,
+		fmt.Fprintf(table, "%v\t%d\t%d\t%v\t%v\t%v\t%v\t%v\t%.2f\t%v\t%d\t%v\t%d\t%d\n",
+			interval, sum.AcknowledgedCount/int64(seconds), sum.Acknowledgement.infiniteCount,
 			sum.Acknowledgement.computePercentile(50), sum.Acknowledgement.computePercentile(99),
-			sum.Agreed.computePercentile(50), sum.Agreed.computePercentile(99), float64(sum.OverlapReads.computePercent()),
+			sum.Agreed.computePercentile(50), sum.Agreed.computePercentile(99), sum.AgreedFloor.computePercentile(99),
+			float64(sum.OverlapReads.computePercent()),
 			Figure(sum.Usage.CPUSeconds)/Figure(seconds), traffic.PacketCount/uint64(seconds), Figure(traffic.ByteCount)/Figure(seconds)/1e6,
 			sum.Usage.FailoverCount, sum.Usage.HandoverCount)
 	}

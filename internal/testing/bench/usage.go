@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
@@ -108,9 +106,10 @@ func (r *run) sampleUsage(ctx context.Context) {
 	}
 	// After cancellation, the result is discarded.
 	_ = sleepUntil(ctx, r.startAt.Add(r.Warmup))
-	before := readProcessCPUTime()
+	before, _ := readProcessUsage()
 	_ = sleepUntil(ctx, r.startAt.Add(r.Warmup+r.Duration))
-	r.result.GeneratorCPUSeconds = (readProcessCPUTime() - before).Seconds()
+	after, _ := readProcessUsage()
+	r.usage.CPUSeconds = (after - before).Seconds()
 	group.Wait()
 }
 
@@ -168,10 +167,4 @@ func (r *run) sampleNode(ctx context.Context, n *node) {
 		defer r.mutex.Unlock()
 		r.result.Nodes = append(r.result.Nodes, total)
 	}
-}
-
-func readProcessCPUTime() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
-	"github.com/sarnhold-transit/sheafstore/client"
 )
 
 // watchPollInterval is how often the start and the end of a run check the watchers.
@@ -62,7 +61,7 @@ func (r *run) newWatcher(index int) *watcher {
 	return w
 }
 
-func (r *run) startWatches(ctx context.Context, stores []*client.Client) *watchGroup {
+func (r *run) startWatches(ctx context.Context, dispatchers *clientGroup) *watchGroup {
 	g := &watchGroup{}
 	g.ctx, g.cancel = context.WithCancelCause(ctx)
 	watchesByTile := map[*tile]*tileWatch{}
@@ -75,13 +74,14 @@ func (r *run) startWatches(ctx context.Context, stores []*client.Client) *watchG
 		}
 		g.watchers, watchesByTile[t].watchers[w.side.overlap.name] = append(g.watchers, w), w
 	}
-	for index, watch := range g.watches {
+	for _, watch := range g.watches {
 		request := &sheafv1.WatchRequest{Tile: watch.tile.name}
 		for name := range watch.watchers {
 			request.Overlaps = append(request.Overlaps, name)
 		}
 		g.group.Go(func() {
-			g.cancel(fmt.Errorf("watch tile %q: %w", watch.tile.name, stores[index%len(stores)].Watch(g.ctx, request, watch.handleEvent)))
+			err := dispatchers.getClient(watch.tile).Watch(g.ctx, request, watch.handleEvent)
+			g.cancel(fmt.Errorf("watch tile %q: %w", watch.tile.name, err))
 		})
 	}
 	return g

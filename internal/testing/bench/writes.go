@@ -137,7 +137,8 @@ func (s *writeSender) sendBatch(ctx context.Context, batch []plannedWrite) {
 		})
 	}
 	writer := batch[0].route.member.tile
-	s.store.WriteAsync(ctx, writer.name, s.messages[:len(batch)], func(results []*sheafv1.WriteResult, err error) {
+	store := s.gateways.getClient(writer)
+	store.WriteAsync(ctx, writer.name, s.messages[:len(batch)], func(results []*sheafv1.WriteResult, err error) {
 		s.recordResponse(writer, records, results, err)
 		s.onComplete()
 	})

@@ -88,6 +88,9 @@ func (l *Ledger) getReplicaShare() int64 { return l.limitBytes * replicaPercent 
 // IsLow reports that the node's logs should be rewritten as soon as that frees a third of them.
 func (l *Ledger) IsLow() bool { return l.GetFreeBytes() < l.limitBytes/lowDivisor }
 
+// GetCacheBytes returns what uncounted data may take that can be dropped at any time. It is not positive if IsLow.
+func (l *Ledger) GetCacheBytes() int64 { return l.GetFreeBytes() - l.limitBytes/lowDivisor }
+
 // ShouldShed reports that the node should hand tiles to backups with spare memory, before it has to refuse their writes.
 func (l *Ledger) ShouldShed() bool { return l.GetFreeBytes() < l.limitBytes/marginDivisor/2 }
 

@@ -104,6 +104,9 @@ type Config struct {
 	// MinPreloadBytes is the length of a log above which a planned change loads it while the previous owner epoch still
 	// serves. A smaller value shortens the outage, and makes the change take longer.
 	MinPreloadBytes uint64
+	// MinStandbyBytes is the length of a log from which the backup that would take its tile keeps it loaded. A smaller value
+	// shortens the failover of more tiles, and costs their memory and the decoding of their writes a second time.
+	MinStandbyBytes uint64
 	// MinCheckpointBytes is the amount written to disk below which the node writes no checkpoint.
 	// A larger value saves disk writes and lengthens a restart.
 	MinCheckpointBytes int
@@ -136,6 +139,7 @@ func NewConfig(local *topology.Local) Config {
 		HistoryBytes:            68 << 20,
 		ScanCellCount:           20_000,
 		MinPreloadBytes:         16 << 10,
+		MinStandbyBytes:         2 << 20,
 		MinCheckpointBytes:      8 << 20,
 	}
 }

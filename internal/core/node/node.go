@@ -97,7 +97,8 @@ func New(config Config) *Node {
 	n.health = n.newHealthMonitor()
 	n.host = replication.NewHost(replication.Options{
 		Topology: local, Logger: config.Logger, Application: (*eventHandler)(n), Clock: &n.clock, Link: n.link, Disk: n.disk, Random: n.random, Nonce: nonce,
-		Health: n.health, MinPreloadBytes: config.MinPreloadBytes, FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
+		Health: n.health, MinPreloadBytes: config.MinPreloadBytes, MinStandbyBytes: config.MinStandbyBytes,
+		FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
 		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups, CoreCount: config.CoreCount,
 		Memory: &n.memory.Ledger, TestRefusal: n.testRefusal,
 	})

@@ -25,8 +25,9 @@ const (
 	    {"name": "b", "machine": "b", "peer_address": "127.0.0.1:3", "client_address": "127.0.0.1:4", "backups": ["c", "a"]},
 	    {"name": "c", "machine": "c", "peer_address": "127.0.0.1:5", "client_address": "127.0.0.1:6", "backups": ["a", "b"]}],
 	  "fields": [{"name": "note", "type": "text"}], "tiles": [{"name": "tile", "node": "a", "private_strips": ["depot"]}], "overlaps": []}`
-	failureTimeout = 150 * time.Millisecond
-	stepDuration   = time.Millisecond
+	failureTimeout  = 150 * time.Millisecond
+	stepDuration    = time.Millisecond
+	minStandbyBytes = 4 << 20
 )
 
 // testCluster runs three hosts in steps. A datagram and an fsync each take one step.
@@ -84,7 +85,7 @@ func (n *testNode) start(createsLogs bool) {
 	n.owner, n.host = nil, NewHost(Options{
 		Topology: n.local, Logger: slog.New(slog.DiscardHandler), Application: n, Clock: clock, Link: link.New(n.local.Self.ID, clock, n, nonce),
 		Disk: groupcommit.NewWriter(clock), Random: c.random, Nonce: nonce, FailureTimeout: failureTimeout, HeartbeatInterval: 400 * time.Millisecond, RecreateLostLogs: createsLogs,
-		MinPreloadBytes: 64 << 10,
+		MinPreloadBytes: 64 << 10, MinStandbyBytes: minStandbyBytes,
 	})
 	n.host.Health = health.New(health.Options{Clock: clock, Link: n.host.Link, ListPartners: func(int) []topology.NodeID { return nil }})
 	for _, block := range n.blocks {

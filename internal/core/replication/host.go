@@ -85,7 +85,7 @@ type Options struct {
 	TestRefusal func(node *topology.Peer, done func(isRefused bool))
 
 	CoreCount                                           int
-	MinPreloadBytes                                     uint64
+	MinPreloadBytes, MinStandbyBytes                    uint64
 	FailureTimeout, HeartbeatInterval                   time.Duration
 	RecreateLostLogs, TrustLocalDisk, SendToBothBackups bool
 }
@@ -129,6 +129,8 @@ type Host struct {
 	dirtyContacts []*contact
 	loading       []*election
 	preloadTimer  timer.Timer
+	// standbyTimer is armed while a backup has a large log.
+	standbyTimer timer.Timer
 	// flushedAt is the time of the latest Flush.
 	flushedAt time.Duration
 	handoverSlots
@@ -159,6 +161,7 @@ func NewHost(options Options) *Host {
 	}
 	h.ownerWrites, h.pendingAcks = groupcommit.NewWaiters(h.Disk, ownerWrite.complete), groupcommit.NewWaiters(h.Disk, pendingAck.send)
 	h.Clock.Init(&h.preloadTimer, h.advancePreloads)
+	h.Clock.Init(&h.standbyTimer, h.advanceStandbys)
 	h.initClockCheck()
 	return h
 }

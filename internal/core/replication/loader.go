@@ -76,9 +76,7 @@ func (d *loader) loadStep(r *replica, plan *splice, maxBytes int) (byteCount int
 // preload is a loader that runs before its election.
 type preload struct {
 	loader
-	// definition and generation are those with which the machine was created.
-	definition *topology.LocalTile
-	generation uint64
+	loadIdentity
 	// It reads until pausesAt, and is dropped at expiresAt.
 	pausesAt, expiresAt time.Duration
 	// seenEnd is the end of the committed records at the previous step. creditBytes is what their growth still adds to the steps.
@@ -87,6 +85,27 @@ type preload struct {
 	isComplete, hasFailed bool
 	// isUrgent reports that the owner has been suspected.
 	isUrgent bool
+}
+
+// loadIdentity is what a state machine was created with.
+type loadIdentity struct {
+	definition *topology.LocalTile
+	// fieldsRevision distinguishes an added field, which changes no definition. start is the offset of the first record.
+	fieldsRevision, start uint64
+}
+
+func (l *Log) newPreload(definition *topology.LocalTile, machine StateMachine) *preload {
+	identity := loadIdentity{definition: definition, fieldsRevision: l.host.Topology.FieldsRevision, start: l.log.start}
+	return &preload{loader: loader{machine: machine, loadedEnd: l.log.start}, loadIdentity: identity}
+}
+
+// isCurrent reports that p, which may be nil, decodes records as a new state machine for definition would.
+func (l *Log) isCurrent(p *preload, definition *topology.LocalTile) bool {
+	return p != nil && p.definition == definition && p.fieldsRevision == l.host.Topology.FieldsRevision
+}
+
+func (l *Log) isPreloading() bool {
+	return l.preload != nil && !l.preload.isComplete && l.host.Clock.Now < l.preload.pausesAt
 }
 
 // Preload begins or prolongs the loading of a state machine for definition. It reports whether an owner epoch could begin
@@ -100,11 +119,11 @@ func (l *Log) newStateMachine() StateMachine { return l.host.Application.NewStat
 // runPreload lets the preload for definition read for duration.
 func (l *Log) runPreload(definition *topology.LocalTile, newMachine func() StateMachine, duration time.Duration) *preload {
 	h := l.host
-	if p := l.preload; p == nil || p.definition != definition || p.generation != h.Topology.Generation {
-		if p == nil {
-			l.reserveContent()
-		}
-		l.preload = &preload{loader: loader{machine: newMachine(), loadedEnd: l.log.start}, definition: definition, generation: h.Topology.Generation}
+	if l.preload == nil {
+		l.promoteStandby()
+	}
+	if !l.isCurrent(l.preload, definition) {
+		l.preload = l.newPreload(definition, newMachine())
 	}
 	l.preload.pausesAt, l.preload.expiresAt = h.Clock.Now+duration, h.Clock.Now+preloadRetention
 	h.preloadTimer.SetNoLaterThan(h.Clock.Now + preloadStepInterval)
@@ -142,8 +161,11 @@ func (h *Host) advancePreloads() {
 	budget, extraBudget := h.getPreloadBudget(), maxPreloadStepBytes
 	for _, l := range h.logs {
 		p := l.preload
-		if p == nil || h.Clock.Now >= p.expiresAt {
-			l.preload = nil
+		if p == nil {
+			continue
+		}
+		if h.Clock.Now >= p.expiresAt {
+			l.demotePreload()
 			continue
 		}
 		end, _ := l.GetCommitEnd()
@@ -181,11 +203,12 @@ func (p *preload) isPrefixOf(plan *splice) bool {
 
 // takeLoader returns a loader for the log that plan describes, which continues the preload if that is possible.
 func (l *Log) takeLoader(plan *splice) loader {
-	h, p := l.host, l.preload
-	if p == nil {
-		l.reserveContent()
+	if l.preload == nil {
+		l.promoteStandby()
 	}
-	if l.preload = nil; p != nil && !p.hasFailed && p.isPrefixOf(plan) && p.definition == h.Topology.TilesByID[l.tile] && p.generation == h.Topology.Generation {
+	p := l.preload
+	l.preload = nil
+	if l.isCurrent(p, l.host.Topology.TilesByID[l.tile]) && !p.hasFailed && p.isPrefixOf(plan) {
 		return p.loader
 	}
 	return loader{machine: l.newStateMachine(), loadedEnd: plan.Start}

@@ -50,6 +50,9 @@ type Log struct {
 	staged *stagedLog
 	// preload is nil unless the node is about to get an owner epoch by a planned change.
 	preload *preload
+	// standby is nil unless the node would take a large tile at a failover. None is created before standbyRetryAt.
+	standby        *preload
+	standbyRetryAt time.Duration
 	// fetchReply is the latest reply to a candidate's fetch.
 	fetchReply fetchReply
 	// committedEpoch is the latest epoch that its owner has reported as committed.
@@ -115,6 +118,10 @@ func (l *Log) write(entry stored.Entry) {
 	if l.preload != nil && !l.preload.isValidAfter(&entry) {
 		l.preload = nil
 	}
+	if l.standby != nil && !l.standby.isValidAfter(&entry) {
+		l.standby = nil
+	}
+	l.scheduleStandby()
 	l.host.Disk.Append(&entry)
 }
 
@@ -172,6 +179,7 @@ func (l *Log) setLeader(leader sender) {
 		leader.followedCount++
 		leader.armIdleTimer()
 		leader.checkLeader()
+		l.scheduleStandby()
 	}
 }
 

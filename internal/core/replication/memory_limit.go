@@ -31,6 +31,7 @@ func (h *Host) FollowMemory() {
 	if h.Memory.IsExhausted() {
 		h.dropPreloads()
 	}
+	h.dropStandbysWithoutMemory()
 	for _, c := range h.contacts {
 		c.announceFootprints()
 	}

@@ -191,6 +191,9 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		if options.Seed%3 != 0 {
 			config.LargeCellCount, config.MinPreloadBytes = 0, 0
 		}
+		if options.Seed%3 == 1 {
+			config.MinStandbyBytes = 1
+		}
 		// A seventh of the seeds have so little room for unlogged cells that messages commit first, and in parts.
 		if options.Seed%7 == 0 {
 			config.MaxUnloggedBytes = 400

@@ -27,8 +27,21 @@ These come from `go test ./internal/core/expiry -bench .`, with simulated commit
 flagged 58 to 202 ms late at the neighbour. A value with a TTL costs its owner about 130 bytes.
 
 **Both clocks fast.** `sheaf verify` slews both clocks of a machine by 8.3%, which the simulator did not, and saw a TTL of 700 ms end after 683.
-One machine cannot tell that from health. A margin of a tenth, at most 300 ms, now covers TTLs up to 3 s; the figures above precede it. Beyond
-that, K222 needs the backups' clocks, and with every machine fast "never early" and "at most 1 s late" exclude each other.
+One machine cannot tell that from health. A margin of a tenth, at most 300 ms, now covers TTLs up to 3 s; the figures above precede it. Longer
+TTLs still ended early (K222): in the simulator, a TTL of 120 s ended after 119.3 s at a slew of 1%.
+
+| Option | Result |
+|---|---|
+| A margin of a tenth of every TTL | Over 1 s late in a healthy cluster from a TTL of 9 s on. |
+| A backup's elapsed time as the witness | Not built. It needs a probe for each step, and fails when the time daemons of all machines slew at once, as after a step of their common server. |
+| `CLOCK_MONOTONIC_RAW` instead of the monotonic clock | Not built. It has the oscillator's error, which the time daemon would have corrected: at 50 ppm a TTL of one day ends 4 s early. |
+| `CLOCK_MONOTONIC_RAW` as a second witness | Chosen. The tile subtracts what the monotonic clock has gained on it. That needs no message and no format change, and costs one system call for each step. |
+
+A minimum of the two clocks at each step would add up the errors of reading them, so the driver reports gains only in units of at least 1 ms.
+A slow oscillator makes an expiry late by its error. Early expiry now needs an oscillator that is fast and a wall clock that is just as fast, for long
+enough to use up 350 ms: an hour at 100 ppm without any time daemon.
+
+The same review found that a wall clock which had jumped forwards confirmed the whole step of a fast monotonic clock. It now confirms nothing of that step.
 
 **Limits.** Time without an owner does not count, and a restore starts the time again: both err towards late.
 

@@ -103,6 +103,16 @@ var readingMutations = []mutation{
 		"TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks",
 	},
 	{
+		"expiry-ignores-slew", "A value expires early while both clocks of its machine are slewed", expiryDirectory + "clock.go",
+		"monotonic-(c.slew-previous.slew)", "monotonic",
+		"TestSlewOfBothClocksMakesAnExpiryNeitherEarlyNorLate",
+	},
+	{
+		"expiry-trusts-wall-jump", "A jump of the wall clock confirms a fast monotonic clock", expiryDirectory + "clock.go",
+		"wallMicroseconds = 0", "wallMicroseconds = uint64(monotonic.Microseconds())",
+		"TestWallClockThatKeepsJumpingDoesNotHideAFastMonotonicClock",
+	},
+	{
 		"expiry-doubles-ttl", "A value expires seconds late", expiryDirectory + "deadlines.go",
 		"addMargins(v.cell.Field.TTL)", "2*v.cell.Field.TTL + 2e9",
 		"TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks",

@@ -14,7 +14,7 @@ const (
 	stepInterval = 100 * time.Millisecond
 	// expiryMargin lets a client count the TTL from its acknowledgement, which follows the commit.
 	expiryMargin = 50 * time.Millisecond
-	// maxRateMargin is the part of the permitted delay that covers a machine whose two clocks are both fast.
+	// maxRateMargin is the part of the permitted delay that covers a fast oscillator: 100 ppm for 50 minutes.
 	maxRateMargin = 300 * time.Millisecond
 	// One step stamps maxStampCount values and appends one record of each kind, which takes a few milliseconds.
 	// If more are due, the next step follows after stepPause.

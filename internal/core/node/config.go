@@ -26,6 +26,8 @@ type Config struct {
 	Logger       *slog.Logger
 	// Seed is the source of the start nonce and timer offsets. It must differ on every start.
 	Seed [32]byte
+	// MeasureSlew implements timer.Clock.MeasureSlew. It may be nil.
+	MeasureSlew func() time.Duration
 	// Bootstrap permits the creation of a cluster once every node of the file is empty, has the same file and has no Expectation.
 	Bootstrap bool
 	// Finalization is the process's latch, which the driver shares with its transport and its store. New creates one if it is nil.

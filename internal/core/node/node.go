@@ -82,6 +82,7 @@ func New(config Config) *Node {
 	local := config.Topology
 	config.Finalization = cmp.Or(config.Finalization, version.NewLatch())
 	n := &Node{config: config, frozenReplicas: frozenReplicas{}, random: rand.New(rand.NewChaCha8(config.Seed))}
+	n.clock.SlewSource = config.MeasureSlew
 	n.installed = definitions.NewInstaller(local, (*eventHandler)(n), &n.clock, config.Logger)
 	n.judge = identity.NewJudge((*eventHandler)(n), &n.clock, config.Logger)
 	n.judge.Expect(config.Expectation)

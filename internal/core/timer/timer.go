@@ -18,6 +18,17 @@ type Clock struct {
 	armed timerHeap
 	// LastUniqueTime is the latest result of TakeUniqueTime.
 	LastUniqueTime uint64
+	// SlewSource is the driver's part of MeasureSlew, or nil.
+	SlewSource func() time.Duration
+}
+
+// MeasureSlew returns the total time by which the operating system has run Now and Wall ahead of the machine's oscillator.
+// It never decreases, and may cost a system call.
+func (c *Clock) MeasureSlew() time.Duration {
+	if c.SlewSource == nil {
+		return 0
+	}
+	return c.SlewSource()
 }
 
 // TakeUniqueTime returns the node time, raised above every earlier result. The results order events even if the clock stands still.

@@ -100,6 +100,7 @@ type daemon struct {
 // cannot continue. It adjusts the Go runtime's settings, so a process should run only one node.
 func Run(ctx context.Context, config Config) error {
 	config.Node.Finalization = version.NewLatch()
+	config.Node.MeasureSlew = bootclock.NewSlewMeter(bootclock.System{}).Measure
 	d := &daemon{
 		config: config, logger: config.Node.Logger, loop: newEventLoop(bootclock.System{}), owners: owners.NewTable(config.File.Local),
 		topologyChanges: make(chan struct{}, 1), serveErrors: make(chan error, 1),

@@ -31,7 +31,10 @@ type Machine struct {
 	unboundedUntil time.Duration
 	// tooFastUntil is the same for a rate above that bound.
 	tooFastUntil time.Duration
-	transmitEnd  time.Duration
+	// The wall clock follows clockRate while isSlewed is set. slewGain is the result of measureSlew at rateChangedAt.
+	isSlewed    bool
+	slewGain    time.Duration
+	transmitEnd time.Duration
 }
 
 // DiskImage is a copy of a machine's disk, with its topology file.
@@ -48,6 +51,9 @@ func (m *Machine) InstallTopology() { m.Topology = m.cluster.TopologyFile }
 // SetWallClock makes the wall clock show the true time plus offset, and stay there if isFrozen.
 func (m *Machine) SetWallClock(offset time.Duration, isFrozen bool) {
 	m.cluster.Tracef(m.Name, "wall clock offset %v, frozen %t", offset, isFrozen)
+	if m.isSlewed {
+		m.rebaseClocks()
+	}
 	m.wallClockOffset, m.isClockFrozen = offset, isFrozen
 	if isFrozen {
 		m.wallClockOffset += m.cluster.now
@@ -58,7 +64,35 @@ func (m *Machine) readWallClock() time.Time {
 	if m.isClockFrozen {
 		return wallClockOrigin.Add(m.wallClockOffset)
 	}
-	return wallClockOrigin.Add(m.wallClockOffset + m.cluster.now)
+	return wallClockOrigin.Add(m.wallClockOffset + m.cluster.now + m.getPendingSlew())
+}
+
+// getPendingSlew returns what a slew has added to both clocks since rateChangedAt.
+func (m *Machine) getPendingSlew() time.Duration {
+	if !m.isSlewed {
+		return 0
+	}
+	return m.readMonotonicClock() - m.monotonicBase - (m.cluster.now - m.rateChangedAt)
+}
+
+// measureSlew implements node.Config.MeasureSlew.
+func (m *Machine) measureSlew() time.Duration { return m.slewGain + max(m.getPendingSlew(), 0) }
+
+// rebaseClocks moves rateChangedAt to the present, and changes no reading.
+func (m *Machine) rebaseClocks() {
+	if !m.isClockFrozen {
+		m.wallClockOffset += m.getPendingSlew()
+	}
+	m.slewGain = m.measureSlew()
+	m.monotonicBase, m.rateChangedAt = m.readMonotonicClock(), m.cluster.now
+}
+
+// SlewClocks is SetClockRate for the wall clock too, as a time daemon does it: the oscillator keeps the true rate.
+func (m *Machine) SlewClocks(rate float64) {
+	m.SetClockRate(rate)
+	m.rebaseClocks()
+	m.cluster.Tracef(m.Name, "wall clock follows the monotonic clock")
+	m.isSlewed = true
 }
 
 // MaxSlew is the largest error of a monotonic clock's rate under which leases must hold.
@@ -66,7 +100,7 @@ const MaxSlew = 0.1
 
 // SetClockRate makes the monotonic clock advance at rate times the true time. A rate of 0 freezes it.
 func (m *Machine) SetClockRate(rate float64) {
-	if rate == m.clockRate {
+	if rate == m.clockRate && !m.isSlewed {
 		return
 	}
 	m.cluster.Tracef(m.Name, "monotonic clock runs at rate %g", rate)
@@ -76,7 +110,8 @@ func (m *Machine) SetClockRate(rate float64) {
 	if m.clockRate > 1+MaxSlew {
 		m.tooFastUntil = m.cluster.now
 	}
-	m.monotonicBase, m.rateChangedAt, m.clockRate = m.readMonotonicClock(), m.cluster.now, rate
+	m.rebaseClocks()
+	m.clockRate, m.isSlewed = rate, false
 	for _, n := range m.Nodes {
 		if n.process != nil {
 			n.process.scheduleTimer()

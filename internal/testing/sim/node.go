@@ -219,6 +219,7 @@ func (n *Node) makeConfig() (config node.Config, err error) {
 		return config, err
 	}
 	config = node.NewConfig(n.Local)
+	config.MeasureSlew = n.Machine.measureSlew
 	n.latch = version.NewLatch()
 	config.Finalization, config.InitialClusterVersion = n.latch, cmp.Or(c.Options.ClusterVersion, version.Highest)
 	if n.HasPreviousRelease {

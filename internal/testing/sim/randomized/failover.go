@@ -127,8 +127,13 @@ func (r *run) leaveMachine() {
 	}
 }
 
+// setClockRate makes half of the rates within the fault model a slew of both clocks.
 func (r *run) setClockRate(machine *sim.Machine, rate float64) {
-	machine.SetClockRate(rate)
+	if (rate == 1+sim.MaxSlew || rate == 1-sim.MaxSlew) && r.cluster.Now()/time.Microsecond%2 == 0 {
+		machine.SlewClocks(rate)
+	} else {
+		machine.SetClockRate(rate)
+	}
 	r.scheduleAfterFailover(func() { machine.SetClockRate(1) })
 }
 

@@ -62,6 +62,32 @@ func TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks(t *testing.T) {
 	s.requireConvergence()
 }
 
+func TestSlewOfBothClocksMakesAnExpiryNeitherEarlyNorLate(t *testing.T) {
+	for _, slewedCount := range []int{1, 3} {
+		for _, rate := range []float64{1.01, 1 + sim.MaxSlew} {
+			field := sensorField
+			field.TTLMs = new((6 * sensorTTL).Milliseconds())
+			s, a, b, c := startFieldLine(t, field, nil)
+			for _, n := range []*sim.Node{a, b, c}[:slewedCount] {
+				n.Machine.SlewClocks(rate)
+			}
+			write, deadline := s.commit(a, sensorKey), s.getExpiryDeadline()+5*sensorTTL
+			s.requireExpiredBy(deadline, write, a, b, c)
+		}
+	}
+}
+
+func TestWallClockThatKeepsJumpingDoesNotHideAFastMonotonicClock(t *testing.T) {
+	s, a, b, c := startFieldLine(t, sensorField, nil)
+	a.Machine.SetClockRate(1 + sim.MaxSlew)
+	write, deadline := s.commit(a, sensorKey), s.getExpiryDeadline()
+	for offset := time.Second; s.Now() < deadline-time.Second; offset += time.Second {
+		a.Machine.SetWallClock(offset, false)
+		s.RunFor(100 * time.Millisecond)
+	}
+	s.requireExpiredBy(deadline, write, a, b, c)
+}
+
 func TestReadingOfACutOffTileExpiresAtTheOthers(t *testing.T) {
 	s, a, b, c := startFieldLine(t, sensorField, nil)
 	write, deadline := s.commit(a, sensorKey), s.getExpiryDeadline()

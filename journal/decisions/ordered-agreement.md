@@ -69,11 +69,7 @@ The simulator's heap grew by 360 kB for each tile, its three logs included. At 2
 
 ## What remains
 
-- **Writes without a sequence** (K206: from before the finalization, or restored) are unproved until their writer's mark has arrived. If
-  that tile has no quorum then, the strip's overlaps wait for it although they may hold nothing in part. The disks and messages
-  are the same in both cases, so a design that learns of them only after the finalization either waits or may answer wrongly. `finalize-upgrade`
-  therefore waits while such a tile is not served for lack of an absent replica, which leaves only a failure in the same moment. A restore could
-  log the marks itself, since all members get the same cells. That is not built.
+- **Writes without a sequence** (K206) are now [proved before P3(d) begins](proofs-before-finalization.md).
 - **A new owner's first cells** (K207) are unproved until the digests match. If it is cut off within that round trip, its neighbour waits too.
   A strip that fits in one datagram is therefore sent whole, which proves itself. For the city's strips that would add about 1 MB to the failover of 40 tiles, by estimate.
   The receiver could defer the cells of a larger one once, and answer with the digest that it would have after the join. That is not built.

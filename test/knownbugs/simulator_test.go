@@ -15,7 +15,6 @@ import (
 var simulationsByName = map[string]func(t *testing.T) string{
 	"heal_on_capped_links":        simulateHealOnCappedLinks,
 	"removal_during_move":         withControl(simulateRemovalDuringMove),
-	"finalization_without_writer": withControl(simulateFinalizationWithoutWriter),
 	"new_owner_cut_off":           withControl(simulateNewOwnerCutOff),
 	"absent_witness":              withControl(simulateAbsentWitness),
 	"restarts_without_controller": withControl(simulateRestartsWithoutController),

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -50,23 +49,6 @@ func (c simulatedCluster) describeUnsettledJunction(cellCount int) string {
 		return fmt.Sprintf("t2-t3 holds every write, and is unsettled with the reason %d", result.Reason)
 	}
 	return ""
-}
-
-// simulateFinalizationWithoutWriter has the trigger that t1 is cut off before the finalization, instead of after it.
-func simulateFinalizationWithoutWriter(t *testing.T, hasTrigger bool) string {
-	options := sim.NewOptions(1)
-	options.ClusterVersion, options.Configure = version.Lowest, func(config *node.Config) { config.DisableBalancing = true }
-	c := simulatedCluster{sim.NewCluster(makeTopology(t, 1, junctionGroups, junctionEntries...), options), t}
-	c.StartAll()
-	c.RunFor(settleTime)
-	c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: "k"})
-	c.RunFor(time.Second)
-	if hasTrigger {
-		c.cutOffFirstTile()
-	}
-	c.awaitOperation(c.FinalizeUpgrade())
-	c.RunFor(settleTime)
-	return c.describeUnsettledJunction(1)
 }
 
 // simulateNewOwnerCutOff has the trigger that the new owner of t1 is cut off as soon as t2 has its write, instead of a second later.

@@ -5,6 +5,21 @@ const orderDirectory = "internal/core/order/"
 // orderMutations break the rules of P3(d), which package order numbers.
 var orderMutations = []mutation{
 	{
+		"finalize-without-proofs", "The cluster version precedes the proofs of the earlier writes", orderDirectory + "earlier_writes.go",
+		"< min(o.shown.seen, unmarkedSequence)", "< 0",
+		"TestFinalizationWaitsForTheProofsOfEarlierWrites",
+	},
+	{
+		"enforce-with-latch", "A gap unsettles its overlaps before the cluster version", agreementDirectory + "marks.go",
+		"e.tile.tracker.IsEnforced() && ", "",
+		"TestFinalizationWaitsForTheProofsOfEarlierWrites",
+	},
+	{
+		"restore-without-marks", "A restored log has no proof of its writes", restorerDirectory + "translator.go",
+		"t.memberCounts[nameID] > 2", "false",
+		"scenario/TestRestoredStripIsAgreedWithoutHearingFromItsWriter",
+	},
+	{
 		"number-view-with-gap", "A view gets a version although it has a gap", agreementDirectory + "send.go",
 		"e.isRejoining() || message.HasGap;", "e.isRejoining();",
 		"TestPartOfARequestUnsettlesTheOverlapUntilTheRestArrives",

@@ -29,7 +29,7 @@ var upgradeMutations = []mutation{
 	},
 	{
 		"propose-before-latch", "The controller replicates the finalization before it is latched", controllerDirectory + "finalization.go",
-		"c.Finalization.Set()", "",
+		"c.Finalization.Set()", "c.propose(c.makeFinalRevision())",
 		"TestBackupIsMarkedBeforeItHasInstalledTheFinalization",
 	},
 	{

@@ -49,7 +49,9 @@ func (e *Endpoint) hasStripWith(predicate func(*order.Strip) bool) bool {
 	return tracker.IsEnabled() && slices.ContainsFunc(e.backlog.Strips, func(strip *section.Strip) bool { return predicate(tracker.Find(strip)) })
 }
 
-func (e *Endpoint) hasGap() bool { return e.hasStripWith((*order.Strip).HasGap) }
+func (e *Endpoint) hasGap() bool {
+	return e.tile.tracker.IsEnforced() && e.hasStripWith((*order.Strip).HasGap)
+}
 
 // isRoundUseful is hasDemand, except that a gap permits one round for each new read. If both sides had one, each
 // reply would otherwise begin another round.

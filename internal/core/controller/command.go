@@ -72,6 +72,7 @@ func (f finishFunc) Finish(err error) { f(err) }
 func (c *Controller) Execute(command Command, done func(Progress, error)) {
 	if command.FinalizesUpgrade {
 		c.stepFinalization()
+		c.latchIfUpgraded()
 	}
 	if command.Declaration != nil {
 		c.recordDeclarationTime(command.Declaration)

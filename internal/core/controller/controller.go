@@ -251,7 +251,7 @@ func (c *Controller) canPropose() bool {
 
 func (c *Controller) propose(next *clusterstate.State) {
 	next.Controller, next.ControllerEpoch = c.Host.Topology().Self.ID, c.owner.OwnerEpoch()
-	c.latchIfFinal(next)
+	c.recordFinalRevision(next)
 	from := c.state.Revision
 	c.proposed, c.rewriteStart = next, c.owner.CommitEnd()
 	c.isRewrite = c.rewriteStart-c.owner.GetRetention().Start > rewriteGrowthFactor*c.stateBytes && c.Clock.Now >= c.nextRewriteAt

@@ -26,7 +26,7 @@ import (
 // that tile, and would never learn of a later revision. A node that is downgraded after its answer is cut off.
 //
 // It waits too while one replica is absent and the others do not serve a tile of a wide strip. The proofs that earlier writes are
-// whole come from that tile or through it (package order), so the strip's other overlaps would be unsettled until its return.
+// whole come from that tile or through it, so the finalization could not end until its return; see finalization_proofs.go.
 //
 // A node that is declared lost does not count as such a replica, if its last process has reported version.Highest. Should the
 // declaration be false, that process learns of the later revisions at its first contact; see abandonment. The cluster state
@@ -47,6 +47,8 @@ type finalizationProbe struct {
 	// revision, unless 0, is the finalization that this controller proposed at proposedAt.
 	revision   uint64
 	proposedAt time.Duration
+	// tileLostAt, unless 0, is the ping since which some tile of a wide strip has been lost.
+	tileLostAt time.Duration
 	// hasWideStrip, unless nil, describes the tiles of document.
 	document     *clusterstate.Document
 	hasWideStrip map[cell.TileID]bool
@@ -64,6 +66,19 @@ func (c *Controller) stepFinalization() {
 	for _, node := range c.Host.Topology().Nodes {
 		c.Link.Send(c.Link.GetPeer(node.ID), wire.ClassCommit, []byte{byte(wire.TypePing)})
 	}
+	if c.state.ClusterVersion < version.Highest {
+		c.followLostTiles()
+	}
+}
+
+// latchIfUpgraded ends the way back to the previous release, once the command has found no obstacle.
+func (c *Controller) latchIfUpgraded() {
+	if c.Finalization.IsSet() || !c.canPropose() {
+		return
+	}
+	if detail, err := c.checkReleases(); detail == "" && err == nil {
+		c.Finalization.Set()
+	}
 }
 
 // examineFinalization is examine for Command.FinalizesUpgrade.
@@ -72,9 +87,14 @@ func (c *Controller) examineFinalization() (next *clusterstate.State, detail str
 		return nil, c.describeLaggingNodes(), nil
 	}
 	if !c.Finalization.IsSet() {
-		if detail, err = c.checkReleases(); detail != "" || err != nil {
-			return nil, detail, err
+		detail, err = c.checkReleases()
+		if detail == "" && err == nil {
+			detail = "waiting for the next revision of the cluster state"
 		}
+		return nil, detail, err
+	}
+	if detail = c.describeMissingProofs(); detail != "" {
+		return nil, detail, nil
 	}
 	return c.makeFinalRevision(), "", nil
 }
@@ -85,17 +105,18 @@ func (c *Controller) makeFinalRevision() *clusterstate.State {
 	return next
 }
 
-// latchIfFinal precedes the first encoding of next.
-func (c *Controller) latchIfFinal(next *clusterstate.State) {
+// recordFinalRevision runs for each proposal.
+func (c *Controller) recordFinalRevision(next *clusterstate.State) {
 	if next.ClusterVersion > c.state.ClusterVersion {
-		c.Finalization.Set()
 		c.finalizationProbe.revision, c.finalizationProbe.proposedAt = next.Revision, c.Clock.Now
 	}
 }
 
-// resumeFinalization returns the revision that an earlier attempt has failed to commit, or nil.
+// resumeFinalization returns the revision that an interrupted command has not committed, or nil.
 func (c *Controller) resumeFinalization() *clusterstate.State {
-	if !c.Finalization.IsSet() || c.state.ClusterVersion == version.Highest {
+	pingedAt := c.finalizationProbe.pingedAt
+	isAttended := pingedAt != 0 && c.Clock.Now-pingedAt <= finalizationProbeTimeout
+	if !c.Finalization.IsSet() || c.state.ClusterVersion == version.Highest || isAttended || c.describeMissingProofs() != "" {
 		return nil
 	}
 	return c.makeFinalRevision()

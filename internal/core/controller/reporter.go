@@ -53,6 +53,8 @@ type Source interface {
 	ListDistances() wire.Distances
 	// HasClosedWrites returns that field of wire.Report.
 	HasClosedWrites() bool
+	// HasProvedWrites returns that field of wire.Report.
+	HasProvedWrites() bool
 	// SearchState asks a few more nodes for their revision.
 	SearchState()
 	// AfterDurable calls done once the installed cluster state is on disk.
@@ -250,6 +252,7 @@ func (r *Reporter) makeReport() wire.Report {
 		BusyShare: uint64(r.busyShare.value), StateMinEpoch: r.stateMinEpoch, Health: r.health, Tiles: r.source.ListOwnedTiles(),
 		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.Memory.IsExhausted(), DurableRevision: r.durableRevision, PairedVoters: r.pairedVoters,
 		MaxVersion: r.MaxVersion, Memory: describeMemory(r.Memory), HasClosedWrites: r.source.HasClosedWrites(),
+		HasProvedWrites: r.source.HasProvedWrites(),
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]
@@ -272,6 +275,7 @@ func differsBy(previous, current uint64, fraction float64) bool {
 func hasChanged(previous, current *wire.Report) bool {
 	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) || previous.HasCurrentState != current.HasCurrentState ||
 		hasMemoryChanged(previous, current) || previous.HasClosedWrites != current.HasClosedWrites ||
+		previous.HasProvedWrites != current.HasProvedWrites ||
 		previous.StateMinEpoch != current.StateMinEpoch || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
 		return a.Tile == b.Tile && a.OwnerEpoch == b.OwnerEpoch && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
 			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)

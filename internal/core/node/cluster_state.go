@@ -117,3 +117,6 @@ func (n *eventHandler) PrepareDefinition(definition *topology.LocalTile) bool {
 	}
 	return n.host.GetLog(definition.ID).PrepareReload(definition, func() replication.StateMachine { return n.tiles.NewStateMachine(definition) })
 }
+
+// IsLatched implements tile.Node.
+func (n *eventHandler) IsLatched() bool { return n.config.Finalization.IsSet() }

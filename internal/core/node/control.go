@@ -130,6 +130,8 @@ func (n *reportSource) ListOwnedTiles() []wire.TileReport {
 
 func (n *reportSource) HasClosedWrites() bool { return n.tiles.HasClosedWrites() }
 
+func (n *reportSource) HasProvedWrites() bool { return n.tiles.HasProvedWrites() }
+
 func (n *reportSource) SearchState() { n.syncer.Search(n.installed.Local) }
 
 func (n *reportSource) AfterDurable(done func()) { n.disk.AfterDurable(done) }

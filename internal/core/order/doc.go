@@ -20,7 +20,7 @@
 //     every cell. Or the receiver's digest proves it.
 //  3. A broadcast holds its origin's requests in (After, Complete]. It raises complete if that has reached After.
 //  4. An origin's own complete is the sequence of its last committed request. That covers its writes without a sequence too:
-//     those from before the finalization, from a restore, or from a time when the strip had two tiles.
+//     those from before the finalization, or from a time when the strip had two tiles. See earlier_writes.go.
 //  5. A tile that holds a view of every member raises the complete of a former member to its seen, since no more can arrive.
 //     Only abandoned writes can be missing then.
 //  6. When a strip of two tiles becomes wide, each gives the prefix that it holds of the other a sequence of its own, below

@@ -145,3 +145,14 @@ func readStoredGroup(d *codec.Decoder, marks Marks) (topology.StripID, Marks) {
 	id := topology.StripID(d.ReadFixed())
 	return id, readMarks(d, marks, nil)
 }
+
+// ValidateStoredMarks refuses a stored.Record.Marks that a log could not compress or load.
+func ValidateStoredMarks(input []byte) error {
+	d := codec.Decoder{Input: input}
+	for d.HasMore() {
+		if _, marks := readStoredGroup(&d, nil); len(marks) == 0 {
+			d.Fail()
+		}
+	}
+	return d.Err
+}

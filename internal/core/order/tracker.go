@@ -48,6 +48,7 @@ type Tracker struct {
 	// wide keeps its sequences, since its members would otherwise trust an outdated complete when it becomes wide again.
 	strips       []*Strip
 	enabledCount int
+	isEnforced   bool
 	// unlogged lists the origins whose accepted progress exceeds the logged one.
 	unlogged []*originState
 	// owner is nil unless the tracker runs.
@@ -109,7 +110,7 @@ func (t *Tracker) Stop() {
 	}
 }
 
-// EnableWideStrips must run once the cluster version supports version.OrderedAgreement.
+// EnableWideStrips must run once the version.Latch is set.
 func (t *Tracker) EnableWideStrips() {
 	for _, s := range t.strips {
 		if s != nil {
@@ -119,7 +120,7 @@ func (t *Tracker) EnableWideStrips() {
 }
 
 // Enable begins to send and log the marks of strip. It must also run before the tile uses marks from another, which
-// prove that the cluster is finalized: a relay that dropped them would break rule 1.
+// prove that the finalization has begun: a relay that dropped them would break rule 1.
 func (t *Tracker) Enable(strip *section.Strip) {
 	s := t.addStrip(strip)
 	if s.isEnabled {

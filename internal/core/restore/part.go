@@ -3,6 +3,7 @@ package restore
 import (
 	"fmt"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -25,6 +26,9 @@ type Part struct {
 func ValidateRecord(encoded []byte) error {
 	var record stored.Record
 	if err := record.Decode(encoded); err != nil {
+		return err
+	}
+	if err := order.ValidateStoredMarks(record.Marks); err != nil {
 		return err
 	}
 	switch record.Type {

@@ -38,6 +38,8 @@ type Node interface {
 	HandleDepartureCompletion()
 	// IsDirectoryDisputed reports that the replicas may hold cells which are not the cluster's.
 	IsDirectoryDisputed() bool
+	// IsLatched reports that the process's version.Latch is set.
+	IsLatched() bool
 	IsStopped() bool
 	// Fail stops the node.
 	Fail(err error)
@@ -76,7 +78,9 @@ type Host struct {
 	definitionTimes map[cell.TileID]time.Duration
 	// acceptedLosses holds lostWrites.acceptedTimestamp for the later owner epochs of this process.
 	acceptedLosses map[cell.TileID]uint64
-	isLeaving      bool
+	// isLatched follows the version.Latch.
+	isLatched bool
+	isLeaving bool
 
 	pendingWrites admission.Queue
 	prefetcher    section.Prefetcher
@@ -161,6 +165,7 @@ func (h *Host) FollowTopology() {
 
 // Advance takes one step of the reads that build long results.
 func (h *Host) Advance() {
+	h.followLatch()
 	h.pages.advance(maxFlushPageCells)
 	h.advanceListings()
 }

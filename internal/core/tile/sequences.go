@@ -17,18 +17,51 @@ func (t *ownedTile) startSequences() {
 	}
 }
 
-// followClusterVersion begins to mark the writes to wide strips once the upgrade is finalized.
+// followClusterVersion begins to mark the writes to wide strips with the finalization, and to enforce their order at its end.
 func (t *ownedTile) followClusterVersion() {
-	if t.host.Installed.Local.ClusterVersion.Supports(version.OrderedAgreement) {
+	if t.host.usesMarks() {
 		t.sequences.EnableWideStrips()
 	}
+	if t.host.isOrdered() {
+		t.sequences.Enforce()
+	}
+}
+
+func (h *Host) usesMarks() bool { return h.isLatched || h.isOrdered() }
+
+func (h *Host) isOrdered() bool {
+	return h.Installed.Local.ClusterVersion.Supports(version.OrderedAgreement)
+}
+
+// followLatch runs in each flush, because any goroutine may set the latch.
+func (h *Host) followLatch() {
+	if h.isLatched || !h.Node.IsLatched() {
+		return
+	}
+	h.isLatched = true
+	for t := range h.listOwnedTiles() {
+		t.followClusterVersion()
+	}
+}
+
+// HasProvedWrites returns that field of wire.Report.
+func (h *Host) HasProvedWrites() bool {
+	if !h.isLatched || h.isOrdered() {
+		return false
+	}
+	for t := range h.listOwnedTiles() {
+		if !t.sequences.HasProvedEarlierWrites() {
+			return false
+		}
+	}
+	return true
 }
 
 // prepareWideStrips runs before the owner epoch ends. Its successor may get a definition in which a strip of two tiles has more.
 func (t *ownedTile) prepareWideStrips() {
 	local := t.host.Installed.Local
 	next := local.TilesByID[t.section.ID]
-	if next == nil || !t.isOutdated() || !local.ClusterVersion.Supports(version.OrderedAgreement) {
+	if next == nil || !t.isOutdated() || !t.host.usesMarks() {
 		return
 	}
 	lacksWholeView := func(index int32) bool { return !t.endpoints.Endpoints[index].HoldsWholeView() }

@@ -13,7 +13,8 @@ var (
 	// Finalization is the version itself in the cluster state, with the delta's sections, peer protocol 5 and stored format 6.
 	Finalization = Feature{"finalization", 6}
 
-	// OrderedAgreement makes an agreed version include a tile's writes to a strip only in their commit order.
+	// OrderedAgreement makes an agreed version include a tile's writes to a strip only in their commit order. Its
+	// encodings begin with the Latch, so that the proofs for earlier writes precede the version.
 	OrderedAgreement = Feature{"ordered agreement", 6}
 
 	// Snapshots is 'sheaf snapshot save'.

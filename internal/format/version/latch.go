@@ -10,7 +10,7 @@ import (
 // A node stores and relays logs without parsing them, so it may hold data of version Highest before it has installed
 // the revision that raises the version. The latch therefore travels ahead of that data:
 //
-//	controller       sets its latch, and then appends the revision to the cluster state's log
+//	controller       sets its latch, and later appends the revision to the cluster state's log
 //	latched node     marks each datagram, and exchanges none with an executable of the previous release
 //	receiver         sets its latch before it handles a marked datagram
 //	latched store    renames a manifest of stored format 6 into place before it writes a block
@@ -19,7 +19,8 @@ import (
 // Invariant: data of version Highest is only in latched processes and in directories of stored format 6, so the previous
 // release never reads it. To the protocol, a node that still runs that release is partitioned until it is upgraded.
 //
-// The revision may fail to commit after the latch has spread. A latched controller then proposes it again.
+// The revision follows once the latched tiles have exchanged their first marks, and may fail to commit. A latched controller
+// then proposes it again.
 type Latch struct {
 	// isSet spares each datagram the lock of done.
 	isSet  atomic.Bool

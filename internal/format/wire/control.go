@@ -54,8 +54,8 @@ func (m *StateConflict) Decode(body []byte) error {
 // Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Sequence.
 //
 //	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateMinEpoch: v | Health: v | count: v | Tiles |
-//	| HasCurrentState, IsOwnerMemoryExhausted, HasClosedWrites: 1 | DurableRevision: v | count: v | PairedVoters: 8 ... |
-//	| MaxVersion: 1, unless version.Lowest | Memory |
+//	| HasCurrentState, IsOwnerMemoryExhausted, HasClosedWrites, HasProvedWrites: 1 | DurableRevision: v |
+//	| count: v | PairedVoters: 8 ... | MaxVersion: 1, unless version.Lowest | Memory |
 type Report struct {
 	// Sequence rises with each report of a process.
 	Sequence uint64
@@ -73,6 +73,9 @@ type Report struct {
 	IsOwnerMemoryExhausted bool
 	// HasClosedWrites reports that the sender owns a tile which a restore has closed, and which has been written.
 	HasClosedWrites bool
+	// HasProvedWrites reports that the sender's tiles are ready for version.OrderedAgreement. It is set only between the
+	// version.Latch and the installation of that version.
+	HasProvedWrites bool
 	// DurableRevision is that of the cluster state on the node's disk. The revision of a datagram may be only in memory.
 	DurableRevision uint64
 	// PairedVoters lists each holder of a removed tile that may have been its only voter besides the sender.
@@ -124,7 +127,7 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
 		}
 	}
-	buffer = codec.AppendFlags(buffer, m.HasCurrentState, m.IsOwnerMemoryExhausted, m.HasClosedWrites)
+	buffer = codec.AppendFlags(buffer, m.HasCurrentState, m.IsOwnerMemoryExhausted, m.HasClosedWrites, m.HasProvedWrites)
 	buffer = codec.AppendVarints(buffer, m.DurableRevision, uint64(len(m.PairedVoters)))
 	for _, node := range m.PairedVoters {
 		buffer = codec.AppendFixed(buffer, node)
@@ -148,7 +151,7 @@ func (m *Report) Decode(body []byte) error {
 		}
 		m.Tiles = append(m.Tiles, tile)
 	}
-	d.ReadFlags(&m.HasCurrentState, &m.IsOwnerMemoryExhausted, &m.HasClosedWrites)
+	d.ReadFlags(&m.HasCurrentState, &m.IsOwnerMemoryExhausted, &m.HasClosedWrites, &m.HasProvedWrites)
 	m.DurableRevision = d.ReadVarint()
 	for range d.ReadCount(8) {
 		m.PairedVoters = append(m.PairedVoters, readNode(&d))

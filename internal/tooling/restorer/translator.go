@@ -2,7 +2,10 @@ package restorer
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -20,12 +23,20 @@ type translator struct {
 	target       *topology.Topology
 	stripsByTile map[string][]topology.StripID
 	// originNames is the source's topology.Topology.IndexOrigins.
-	originNames  map[cell.TileID]string
+	originNames map[cell.TileID]string
+	// memberCounts holds the number of tiles of each strip of stripsByTile.
+	memberCounts map[topology.StripID]int
 	maxPartBytes int
 }
 
 func newTranslator(source *Source, target *topology.Topology, memberships *topology.Memberships, maxPartBytes int) *translator {
-	return &translator{source, target, memberships.ListStripsByTile(), source.Topology.IndexOrigins(), maxPartBytes}
+	stripsByTile, memberCounts := memberships.ListStripsByTile(), map[topology.StripID]int{}
+	for _, strips := range stripsByTile {
+		for _, strip := range strips {
+			memberCounts[strip]++
+		}
+	}
+	return &translator{source, target, stripsByTile, source.Topology.IndexOrigins(), memberCounts, maxPartBytes}
 }
 
 // partWriter cuts the records of one tile into parts.
@@ -95,17 +106,22 @@ func (t *translator) convertResultOrigin(origin cell.TileID) cell.TileID {
 	return origin
 }
 
-// addStrip adds the cells of the strip whose name has nameID, and then its cutoff and watermark. Every member gets the same.
+// addStrip adds the cells of the strip whose name has nameID, and then its marks, cutoff and watermark. Every member gets the same.
 func (t *translator) addStrip(writer *partWriter, nameID topology.StripID) error {
 	source := t.source.Topology
 	origins := source.IndexStripOrigins(t.source.memberships, nameID)
 	// Each member of the target is a founder, whose log stores the strip under its ID.
 	targetID := t.target.Lineage.GetStripID(nameID)
 	var saved snapshot.Strip
+	writers := map[cell.TileID]bool{}
 	err := t.source.Reader.VisitStrip(source.Lineage.GetStripID(nameID), func(part snapshot.StripPart) error {
 		saved = part.Strip
-		return t.addCells(writer, origins, targetID, part)
+		return t.addCells(writer, origins, targetID, part, writers)
 	})
+	if err == nil && len(writers) > 0 && t.memberCounts[nameID] > 2 {
+		marks := stored.Record{Type: stored.RecordCells, Marks: order.EncodeRestoredMarks(targetID, slices.Collect(maps.Keys(writers)))}
+		err = writer.addRecord(marks.Append(nil))
+	}
 	if err != nil || saved.Cutoff == 0 {
 		return err
 	}
@@ -113,7 +129,9 @@ func (t *translator) addStrip(writer *partWriter, nameID topology.StripID) error
 	return writer.addRecord(watermark.Append(nil))
 }
 
-func (t *translator) addCells(writer *partWriter, origins map[cell.TileID]string, targetID topology.StripID, part snapshot.StripPart) error {
+// addCells also adds the origins of the live writes to writers.
+func (t *translator) addCells(writer *partWriter, origins map[cell.TileID]string, targetID topology.StripID, part snapshot.StripPart,
+	writers map[cell.TileID]bool) error {
 	convertOrigin := func(origin cell.TileID) cell.TileID {
 		if name := origins[origin]; name != "" {
 			return t.target.RoutesByTile[name].ID
@@ -125,6 +143,9 @@ func (t *translator) addCells(writer *partWriter, origins map[cell.TileID]string
 		field := t.target.FieldsByName[t.source.findField(sourceKey).Name]
 		key = append(binary.LittleEndian.AppendUint32(key[:0], uint32(field.ID)), sourceKey[section.FieldIDSize:]...)
 		register = sourceRegister.AppendWithOrigins(register[:0], convertOrigin)
+		for origin := range cell.Register(register).ListGainedOrigins("") {
+			writers[origin] = true
+		}
 		if record == nil {
 			record = []byte{byte(stored.RecordCells)}
 		}

@@ -115,6 +115,10 @@ func TestSitesAreRefusedBeforeTheFinalization(t *testing.T) {
 	r.require(r.await(r.FinalizeUpgrade()) == nil, "the finalization to succeed")
 	r.apply(addSites(makeRingFile(2, 3, 3), 3), false)
 	r.awaitSettled()
+	// No replica has to move, and the checker reads the sites of a generation only at the revision after it.
+	placements := r.State.Placements.ToSlice()
+	r.waitUntil("the checker to know the sites", r.checker.AreAllLogsSpread)
+	r.require(slices.Equal(placements, r.State.Placements.ToSlice()), "no placement to have changed after the report of redundancy")
 	r.requireSpread()
 }
 

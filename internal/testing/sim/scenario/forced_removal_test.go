@@ -161,6 +161,8 @@ func TestWritesAreNotAbandonedBeforeTheFinalization(t *testing.T) {
 	s.startAndSettle("def")
 	s.finalizeUpgrade()
 	s.isolate(s.listNodes("def")...)
+	// A datagram that is still in flight would count as an answer to the declaration.
+	s.RunFor(10 * time.Millisecond)
 	s.applyAbandoning(makeWestFile(2))
 }
 

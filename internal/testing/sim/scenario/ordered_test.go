@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -204,8 +205,12 @@ func TestAbortedRecordCompletesNoPrefix(t *testing.T) {
 
 func TestFinalizationEndsTheAgreementOnAPartOfARequest(t *testing.T) {
 	s := startJunction(t, makeThreeTileFile(1), version.Lowest, useScarceBudgets)
+	s.commitKeys("t1", "line", "earlier", 1)
+	reports := intercept(s.scenario, nil, nil, func(m *wire.Report) bool { return m.HasProvedWrites })
+	operation := s.FinalizeUpgrade()
+	s.RunFor(settleTime)
 	s.cutOffFirstTile()
-	s.require(s.read("t2", "t2-t3").Status == node.StatusAgreed, "the previous release's answer before the finalization")
+	s.require(s.read("t2", "t2-t3").Status == node.StatusAgreed, "the previous release's answer before the end of the finalization")
 	s.checker.StartWatch("t2")
 	s.checker.StartWatch("t3")
 	gossip := s.cutGossip("a")
@@ -213,13 +218,15 @@ func TestFinalizationEndsTheAgreementOnAPartOfARequest(t *testing.T) {
 	s.RunFor(settleTime)
 	// Only renewals can now serve the watches.
 	exchanges := s.cutGossip("dg")
-	s.finalizeUpgrade()
+	s.remove(reports)
+	s.awaitOperation(operation)
+	s.awaitVersion(version.Highest)
 	s.RunFor(time.Second)
 	s.remove(exchanges)
 	s.RunFor(settleTime)
 	s.require(gossip.hasMatched() && s.countCells("t2") < partedKeyCount, "t2 to lack a part of the request")
 	s.requireGap()
-	s.healAndRequireAgreedCount(partedKeyCount)
+	s.healAndRequireAgreedCount(partedKeyCount + 1)
 }
 
 func TestCellsOfAMemberThatLeftBeforeTheFinalizationAreAgreed(t *testing.T) {
@@ -328,11 +335,13 @@ func TestPartOfAFormerMembersRequestWaitsForTheTileThatHoldsTheRest(t *testing.T
 	s.applyFile(makeOverlapsFile(2, overlaps[:2]...))
 	s.remove(gossip)
 	s.waitUntil("t3 to learn a part of the request", func() bool { return s.countCells("t3") > 0 })
-	s.cutGossip("gj")
-	s.finalizeUpgrade()
-	s.RunFor(settleTime)
+	gossip = s.cutGossip("gj")
+	operation := s.FinalizeUpgrade()
+	s.RunFor(5 * settleTime)
 	s.require(s.countCells("t3") < partedKeyCount, "t3 to lack a part of the request")
-	s.requireGap()
+	s.require(strings.Contains(operation.Progress.Detail, `node "g"`) && s.State.ClusterVersion == version.Lowest, "t3 to have no proof")
+	s.remove(gossip)
+	s.awaitOperation(operation)
 	s.healAndRequireAgreedCount(partedKeyCount)
 }
 

@@ -59,8 +59,8 @@ type Config struct {
 	DisableRetries bool
 	// RetryTimeout is the time after which a call starts no further attempt. Default 10 s.
 	RetryTimeout time.Duration
-	// ResponseTimeout is how long a node may stay silent, beyond a request's own timeout and a write's
-	// upload at 150 kB/s, before the attempt fails. Default 3 s.
+	// ResponseTimeout is how long a node may stay silent, beyond a request's own timeout, before the attempt fails.
+	// A write also gets 0.5 s for its upload, or through a proxy the time that it takes at 150 kB/s. Default 3 s.
 	ResponseTimeout time.Duration
 	// MaxQueuedWrites limits the unfinished write requests of one tile. Further ones are refused with
 	// resource_exhausted. Default 65,536.
@@ -86,6 +86,8 @@ type Client struct {
 	transport      *transport
 	router         *router
 	producerPrefix string
+	// maxMemberBytes is the size of the largest request that is merged with others.
+	maxMemberBytes int
 	// clock measures the age of events.
 	clock *bootclock.Clock
 
@@ -122,6 +124,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		transport:      transport,
 		clock:          bootclock.New(bootclock.System{}),
 		producerPrefix: drawProducerPrefix(),
+		maxMemberBytes: defaultMaxMemberBytes,
 		reads:          map[readKey]*readGroup{},
 		connections:    map[endpoint]*connection{},
 	}

@@ -53,6 +53,7 @@ type connection struct {
 	// token is the one that the node has accepted for the upgraded connection, or "".
 	token  string
 	writes writeQueue
+	turns  writerTurns
 	// silentSince is the time of the last input, or of the first call after an idle time.
 	silentSince time.Time
 	// isAwaitingInput is set from the start of a call until the next input, even if the call ends first.
@@ -92,8 +93,9 @@ func (c *connection) fail(cause error) { c.cancel(convertConnectionError(c.addre
 // run carries the calls until the connection fails or clientContext ends.
 func (c *connection) run(clientContext context.Context, transport *transport) {
 	defer context.AfterFunc(clientContext, func() { c.fail(context.Cause(clientContext)) })()
-	socket, token, err := transport.upgrade(c.ctx, c.endpoint)
-	c.setToken(token)
+	socket, err := transport.upgrade(c.ctx, c.endpoint)
+	c.setToken(socket.token)
+	c.writes.hasUploadReports.Store(socket.reportsUploads)
 	isRefused := err != nil
 	if c.isDeclined.Store(errors.Is(err, errUpgradeDeclined)); err == nil || c.isDeclined.Load() {
 		close(c.opened)
@@ -108,6 +110,7 @@ func (c *connection) run(clientContext context.Context, transport *transport) {
 	}
 	c.fail(err)
 	c.failWrites(context.Cause(c.ctx), isRefused)
+	c.grantTurns()
 }
 
 func (c *connection) isOpened() bool {
@@ -146,6 +149,7 @@ func (c *connection) queueFrame(frame multiplex.Frame) {
 // takeFrames waits until frames are due, and appends them to buffer. It appends none once the connection has ended.
 func (c *connection) takeFrames(buffer []byte) []byte {
 	for len(buffer) == 0 && c.ctx.Err() == nil {
+		c.grantTurns()
 		select {
 		case <-c.hasUnsent:
 		case <-c.batchTimer.C:
@@ -154,6 +158,7 @@ func (c *connection) takeFrames(buffer []byte) []byte {
 		c.mutex.Lock()
 		if c.ctx.Err() == nil { // failWrites reports the unsent writes as refused.
 			buffer, c.unsent = c.takeWrites(append(buffer, c.unsent...)), c.unsent[:0]
+			c.updateBacklog()
 		}
 		c.mutex.Unlock()
 	}
@@ -193,6 +198,10 @@ func (c *connection) receiveFrames(socket io.Reader) error {
 		case err != nil:
 		case frame.Kind == multiplex.KindWrite:
 			err = c.completeWrite(frame.CallID, frame.Payload, &response)
+		case frame.Kind == multiplex.KindUploadProgress:
+			c.mutex.Lock()
+			c.recordWriteProgress()
+			c.mutex.Unlock()
 		case frame.Kind == multiplex.KindToken:
 			c.setToken(string(frame.Payload))
 		default:

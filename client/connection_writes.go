@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -61,6 +62,8 @@ type writeQueue struct {
 	// progressTime is that of the last answer, or of the first attempt after an idle time. progressInputCount was then the connection's inputCount.
 	progressTime       time.Time
 	progressInputCount uint64
+	// hasUploadReports is set if the node reports the progress of a large request, which then restarts the timeout.
+	hasUploadReports atomic.Bool
 	// sentAt is when the last batch left. The next is due batchDelay later, unless that is 0.
 	sentAt     time.Time
 	batchDelay time.Duration
@@ -113,6 +116,7 @@ func (c *connection) queueWrite(request *writeRequest) (isDue bool) {
 	if q.attempts.push(writeAttempt{request, size, request.isRepeated}); q.attempts.len() == 1 {
 		c.recordWriteProgress()
 	}
+	c.updateBacklog()
 	if !q.isMonitored {
 		q.isMonitored = true
 		time.AfterFunc(c.responseTimeout, c.monitorWrites)
@@ -218,6 +222,7 @@ func (c *connection) removeAttempt(index uint64, isCommitted bool) (*writeReques
 // monitorWrites fails the writes once none has been answered for responseTimeout beyond its upload, and the connection with
 // them unless it has had other input meanwhile. It runs on a timer while a write is unanswered.
 func (c *connection) monitorWrites() {
+	c.grantTurns() // The waiting requests expire although nothing leaves.
 	c.mutex.Lock()
 	q := &c.writes
 	if q.isMonitored = q.attempts.len() > 0 && c.ctx.Err() == nil; !q.isMonitored {
@@ -246,7 +251,7 @@ func (c *connection) monitorWrites() {
 // estimateUploadEnd returns the time by which the node has the request or the batch that it will answer next.
 func (q *writeQueue) estimateUploadEnd() time.Time {
 	size := min(q.inFlightBytes, maxBatchBytes)
-	if q.attempts.len() > 0 {
+	if q.attempts.len() > 0 && !q.hasUploadReports.Load() {
 		size = max(size, q.attempts.peek().size)
 	}
 	return q.progressTime.Add(estimateUploadTime(size))

@@ -11,6 +11,9 @@ import (
 // SetClockSource must precede the first watch.
 func (c *Client) SetClockSource(source bootclock.Source) { c.clock = bootclock.New(source) }
 
+// DisableMerging must precede the first write.
+func (c *Client) DisableMerging() { c.maxMemberBytes = 0 }
+
 // IsConnected reports whether the client has an owner watch on the node at address.
 func (c *Client) IsConnected(address string) bool { return c.router.isConnected(address) }
 

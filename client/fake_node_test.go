@@ -78,6 +78,8 @@ type fakeCluster struct {
 	namesOwnerOnlyInRefusals atomic.Bool
 	// acceptsUpgrades makes the nodes take writes on multiplexed connections, and answer them in a random order.
 	acceptsUpgrades atomic.Bool
+	// commitLatency delays each response on such a connection.
+	commitLatency time.Duration
 	// writeCounts holds the number of writes by committed producer and sequence.
 	writeCounts map[string]int
 	// clusterID and clusterOrigin, unless nil, make the nodes send and check their headers.
@@ -404,7 +406,7 @@ func (n *fakeNode) serveMultiplexedWrites(writer http.ResponseWriter) {
 		}
 		frame.CallID, writeCount = writeCount, writeCount+1
 		frame.Payload, err = proto.Marshal(response)
-		time.AfterFunc(rand.N(time.Millisecond), func() { _, _ = connection.Write(multiplex.AppendFrame(nil, frame)) })
+		time.AfterFunc(n.commitLatency+rand.N(time.Millisecond), func() { _, _ = connection.Write(multiplex.AppendFrame(nil, frame)) })
 	}
 }
 
@@ -442,6 +444,9 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 
 func (n *fakeNode) applyWrite(request *sheafv1.WriteRequest) *sheafv1.WriteResponse {
 	committed := &sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED, Session: fmt.Sprintf("%08d", n.commitCount+1)}
+	for _, write := range request.Writes {
+		committed.Results = append(committed.Results, &sheafv1.WriteResult{Version: &sheafv1.Version{Origin: write.Key, Timestamp: uint64(write.Value.GetInteger())}})
+	}
 	commits, sequence := n.commits[request.ProducerId], request.GetSequence()
 	sequenceKey := fmt.Sprint(request.ProducerId, " ", sequence)
 	var issueTime uint64

@@ -15,7 +15,7 @@ const (
 	// rest is left to the keys that are pinned to the producer and cannot go elsewhere.
 	producerFillLimit = 80
 	// Busy keys are always in flight, so they never leave their producer, whose window then limits the tile to 128
-	// writes for each round trip. A full window therefore drains, at most once in spreadInterval, and for that long
+	// requests for each round trip. If they cannot merge, a full window therefore drains, at most once in spreadInterval, and for that long
 	// each new pin gets a producer of its own, up to spreadProducerCount.
 	spreadInterval      = time.Second
 	spreadProducerCount = 16
@@ -101,12 +101,8 @@ func (p *producerPool) isSpreading() bool {
 	return !p.spreadAt.IsZero() && time.Since(p.spreadAt) < spreadInterval
 }
 
-// assignSequence reports false if the request must wait for earlier ones to finish.
-func (p *producerPool) assignSequence(request *writeRequest) bool {
-	producer := p.chooseProducer(request)
-	if producer == nil {
-		return false
-	}
+// assignSequence takes the result of chooseProducer.
+func (p *producerPool) assignSequence(request *writeRequest, producer *producer) {
 	// A pin may stand for an abandoned attempt, which only a later commit with the same ID rules out.
 	if producer.getWindowLength() == 0 && (producer.isExpired || len(p.pins) == 0 && time.Since(producer.idleSince) > maxProducerIdleTime) {
 		p.issueID(producer)
@@ -129,7 +125,6 @@ func (p *producerPool) assignSequence(request *writeRequest) bool {
 		p.pins[hash] = pin
 	}
 	p.peakPinCount = max(p.peakPinCount, len(p.pins))
-	return true
 }
 
 func (p *producer) issueSequence(request *writeRequest) {
@@ -165,26 +160,48 @@ func (p *producer) assignFence(fence *writeRequest) bool {
 	return true
 }
 
-func (p *producerPool) chooseProducer(request *writeRequest) *producer {
-	var required *producer
+// findRequiredProducer returns the producer to which a key of request is pinned, or nil. isConflict reports several.
+func (p *producerPool) findRequiredProducer(request *writeRequest) (required *producer, isConflict bool) {
 	for _, hash := range request.keyHashes {
 		switch pin := p.pins[hash]; {
 		case pin.requestCount == 0 && !pin.hasOpenAttempt():
 		case required == nil:
 			required = pin.producer
 		case required != pin.producer:
-			return nil
+			return nil, true
 		}
 	}
+	return required, false
+}
+
+func (p *producerPool) permitsProducer(request *writeRequest, producer *producer) bool {
+	required, isConflict := p.findRequiredProducer(request)
+	return !isConflict && (required == nil || required == producer)
+}
+
+// chooseProducer returns nil if the request must wait for earlier ones to finish.
+func (p *producerPool) chooseProducer(request *writeRequest) *producer {
+	required, isConflict := p.findRequiredProducer(request)
+	if isConflict {
+		return nil
+	}
+	isAlone := request.mergeClass == mergeNever
 	if required != nil {
 		length := required.getWindowLength()
-		if length == producerWindow && len(request.keyHashes) == 1 && !p.isSpreading() && p.pins[request.keyHashes[0]].requestCount < producerFillLimit {
+		if isAlone && length == producerWindow && len(request.keyHashes) == 1 && !p.isSpreading() &&
+			p.pins[request.keyHashes[0]].requestCount < producerFillLimit {
 			required.isDraining, p.spreadAt = true, time.Now()
 		}
 		if required.isDraining = required.isDraining && length > 0 && p.isSpreading(); required.isDraining || length == producerWindow {
 			return nil
 		}
 		return required
+	}
+	// Only the requests of one producer can merge, so those that may are not spread.
+	for index := 0; !isAlone && index < len(p.producers); index++ {
+		if producer := p.producers[index]; producer.getWindowLength() < producerWindow && !producer.isDraining {
+			return producer
+		}
 	}
 	if len(p.producers) > 0 {
 		emptiest := slices.MinFunc(p.producers, func(a, b *producer) int { return cmp.Compare(a.getWindowLength(), b.getWindowLength()) })

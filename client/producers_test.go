@@ -2,6 +2,14 @@ package client
 
 import "testing"
 
+func (p *producerPool) assignAnySequence(request *writeRequest) bool {
+	producer := p.chooseProducer(request)
+	if producer != nil {
+		p.assignSequence(request, producer)
+	}
+	return producer != nil
+}
+
 // An abandoned attempt may still reach the node. Only a commit of a higher sequence of its producer
 // makes the node refuse it, so its key must not move to another producer before then.
 func TestKeyStaysOnProducerOfAbandonedAttempt(t *testing.T) {
@@ -10,7 +18,7 @@ func TestKeyStaysOnProducerOfAbandonedAttempt(t *testing.T) {
 		pool := producerPool{pins: map[uint64]keyPin{}}
 		assign := func(hash uint64) *writeRequest {
 			request := &writeRequest{keyHashes: []uint64{hash}}
-			if !pool.assignSequence(request) {
+			if !pool.assignAnySequence(request) {
 				t.Fatalf("%s: key %d got no sequence", name, hash)
 			}
 			return request
@@ -44,7 +52,7 @@ func TestBusyKeysLeaveAFullWindow(t *testing.T) {
 	fillWindows := func() (requests []*writeRequest) {
 		for {
 			request := &writeRequest{keyHashes: []uint64{uint64(len(requests) % keyCount)}}
-			if !pool.assignSequence(request) {
+			if !pool.assignAnySequence(request) {
 				return requests
 			}
 			requests = append(requests, request)

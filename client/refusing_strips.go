@@ -36,9 +36,19 @@ func (s *refusingStrips) hasProbe(strip string) bool {
 	return probe != nil && probe.producer != nil
 }
 
+func (s *refusingStrips) hasHeldKey(request *writeRequest) bool {
+	return slices.ContainsFunc(request.keyHashes, func(hash uint64) bool { return s.heldKeys[hash] })
+}
+
+// concerns reports that request would be held, or would become a probe.
+func (s *refusingStrips) concerns(request *writeRequest) bool {
+	isRefusing := func(strip string) bool { return s.probes[strip] != nil }
+	return len(s.probes) > 0 && (slices.ContainsFunc(request.strips, isRefusing) || s.hasHeldKey(request))
+}
+
 // holdIfBlocked reports whether it has taken request.
 func (s *refusingStrips) holdIfBlocked(request *writeRequest) bool {
-	if len(s.probes) == 0 || !slices.ContainsFunc(request.strips, s.hasProbe) && !slices.ContainsFunc(request.keyHashes, func(hash uint64) bool { return s.heldKeys[hash] }) {
+	if len(s.probes) == 0 || !slices.ContainsFunc(request.strips, s.hasProbe) && !s.hasHeldKey(request) {
 		return false
 	}
 	if s.held = append(s.held, request); s.heldKeys == nil {

@@ -15,7 +15,8 @@ import (
 
 // tileWriter sends and retries the write requests of one tile.
 //
-// Requests leave in call order, as soon as the producer pool has a sequence for them. After a
+// Requests leave in call order, as soon as the connection takes them and the producer pool has a sequence for them. Those
+// that have waited leave merged; see write_merging.go. After a
 // transient failure nothing new leaves until every attempt has ended, and then a retry round runs:
 //
 //   - If a failed request may have committed, all failed requests are sent again with their sequences.
@@ -54,6 +55,10 @@ type tileWriter struct {
 	backoff                              backoff
 	// targetChangedAt is when target last replaced another.
 	targetChangedAt time.Time
+	turn            connectionTurn
+	mergePacer      mergePacer
+	// mergedCount counts the members of the merged requests that have a sequence, less one for each of those.
+	mergedCount int
 }
 
 func newTileWriter(client *Client, route *route) *tileWriter {
@@ -68,7 +73,8 @@ func newTileWriter(client *Client, route *route) *tileWriter {
 func (w *tileWriter) submit(request *writeRequest) error {
 	w.mutex.Lock()
 	defer w.unlockAndReport()
-	if limit := w.client.config.MaxQueuedWrites; w.queued.len()+len(w.bypass.deferred)+len(w.refusingStrips.held)+len(w.failed)+w.attemptCount >= limit {
+	unfinishedCount := w.queued.len() + len(w.bypass.deferred) + len(w.refusingStrips.held) + len(w.failed) + w.attemptCount + w.mergedCount
+	if limit := w.client.config.MaxQueuedWrites; unfinishedCount >= limit {
 		return newCodedError(connect.CodeResourceExhausted, "tile %q has %d unfinished write requests (MaxQueuedWrites)", w.route.tile, limit)
 	}
 	w.callCount++
@@ -91,8 +97,13 @@ func (w *tileWriter) unlockAndReport() {
 // abandonRequest fails a request that has no attempt in flight.
 func (w *tileWriter) abandonRequest(request *writeRequest, err error) {
 	request.lastError = err
-	w.producers.releaseSequence(request, false)
+	w.releaseSequence(request, false)
 	w.abandoned = append(w.abandoned, request)
+}
+
+func (w *tileWriter) releaseSequence(request *writeRequest, isCommitted bool) {
+	w.mergedCount -= max(len(request.members)-1, 0)
+	w.producers.releaseSequence(request, isCommitted)
 }
 
 // checkQueued returns an error if request must start no attempt at the time now.
@@ -121,19 +132,32 @@ func (w *tileWriter) sendQueued(now time.Time) {
 		if w.attemptCount > 0 && w.target != w.route.target.Load() {
 			return
 		}
-		if !w.producers.assignSequence(request) {
+		if w.attemptCount == 0 {
+			w.chooseConnection()
+		}
+		if w.postponeForTurn() {
+			return
+		}
+		producer := w.producers.chooseProducer(request)
+		if producer == nil {
 			if err := w.sendFences(request); err != nil {
 				w.abandonRequest(w.queued.pop(), err)
 				continue
 			}
 			return
 		}
+		if w.postponeForMerging(producer, now) {
+			return
+		}
+		request = w.popMerged(producer)
+		w.producers.assignSequence(request, producer)
+		w.turn.remainingBytes -= len(request.body)
 		w.refusingStrips.offerProbe(request)
 		// Under DisableRetries the failure of a predecessor is final, and must not fail the requests behind it.
 		if w.route.isFixed.Load() || w.client.config.DisableRetries {
 			request.predecessors, w.producers.hasOmittedPredecessors = nil, true
 		}
-		w.startAttempt(w.queued.pop())
+		w.startAttempt(request)
 	}
 }
 
@@ -190,7 +214,10 @@ func (w *tileWriter) chooseConnection() {
 func (w *tileWriter) abandonAttempts(replaced *target) {
 	w.mutex.Lock()
 	connection, isWaiting := w.connection, w.target == replaced && w.attemptCount > 0
-	w.mutex.Unlock()
+	if !isWaiting {
+		w.sendQueued(time.Now()) // The queue may be waiting for a turn at that target.
+	}
+	w.unlockAndReport()
 	if !isWaiting || w.client.ctx.Err() != nil {
 		return
 	}
@@ -225,6 +252,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 			// A new ID would apply the request twice if an earlier attempt has committed.
 			isFinished = request.mayHaveCommitted
 		}
+		isFinished = isFinished && !request.separateMembers()
 	}
 	if needsAttempt, isWithdrawn := request.advanceWithdrawal(err); needsAttempt {
 		isFinished = false
@@ -235,7 +263,8 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		if err != nil && request.fencedRequest != nil {
 			request.fencedRequest.fenceError = err
 		}
-		if w.producers.releaseSequence(request, err == nil); w.refusingStrips.forgetStrips(request) {
+		w.releaseSequence(request, err == nil)
+		if w.refusingStrips.forgetStrips(request) {
 			w.releaseHeld()
 		}
 	} else {
@@ -291,6 +320,7 @@ func (w *tileWriter) runRetryRound(retry backoff, called *target, isDue bool) {
 	slices.SortFunc(failed, compareCallOrder)
 	cause := failed[len(failed)-1].lastError
 	abandonIfExpired := func(request *writeRequest) bool {
+		request.selectLiveContext()
 		err := w.client.checkContext(request.ctx)
 		if err == nil && !w.client.hasExpired(request.callTime.Add(w.client.getRetryTimeout()), cmp.Or(request.target, called)) {
 			return false
@@ -302,6 +332,7 @@ func (w *tileWriter) runRetryRound(retry backoff, called *target, isDue bool) {
 	queued := slices.DeleteFunc(w.queued.takeAll(), abandonIfExpired)
 
 	if slices.ContainsFunc(failed, (*writeRequest).needsSameSequence) {
+		w.fenceRefusedMerges(failed)
 		for _, request := range failed {
 			request.isRepeated = true
 			w.startAttempt(request)
@@ -339,8 +370,9 @@ func (w *tileWriter) requeueRefused(refused []*writeRequest) {
 				"a later request wrote the same key before this one could be retried: %w", request.lastError))
 			continue
 		}
-		if w.producers.releaseSequence(request, false); request.fencedRequest == nil {
-			w.queued.push(request)
+		w.releaseSequence(request, false)
+		if request.fencedRequest == nil {
+			w.requeue(request)
 		}
 	}
 }

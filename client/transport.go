@@ -212,31 +212,40 @@ func (t *transport) formatBaseURL(address string) string {
 // errUpgradeDeclined means that the address accepts only ordinary calls, as most proxies do.
 var errUpgradeDeclined = errors.New("the node declined the upgrade")
 
+// upgradedSocket is a connection that speaks multiplex.Protocol. token is the one that the node has accepted.
+type upgradedSocket struct {
+	io.ReadWriteCloser
+	token          string
+	reportsUploads bool
+}
+
 // upgrade opens a connection and switches it to multiplex.Protocol. ctx applies only until upgrade returns.
-func (t *transport) upgrade(ctx context.Context, destination endpoint) (_ io.ReadWriteCloser, token string, _ error) {
+func (t *transport) upgrade(ctx context.Context, destination endpoint) (socket upgradedSocket, _ error) {
 	if destination.isGateway {
-		return nil, "", errUpgradeDeclined // A node forwards nothing from an upgraded connection.
+		return socket, errUpgradeDeclined // A node forwards nothing from an upgraded connection.
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.formatBaseURL(destination.address)+multiplex.Path, nil)
 	if err != nil {
-		return nil, "", err
+		return socket, err
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", multiplex.Protocol)
+	request.Header.Set(multiplex.UploadProgressHeader, "true")
 	t.addHeaders(request, destination)
 	response, err := t.checkResponse(t.credentials.send(request, t.upgrader.RoundTrip))
 	// A proxy that accepts only HTTP/2 answers with a frame, which net/http reports without a type.
 	if err != nil && strings.Contains(err.Error(), "malformed HTTP") {
-		return nil, "", errUpgradeDeclined
+		return socket, errUpgradeDeclined
 	} else if err != nil {
-		return nil, "", err
+		return socket, err
 	}
 	if connection, isUpgraded := response.Body.(io.ReadWriteCloser); isUpgraded {
-		return connection, strings.TrimPrefix(response.Request.Header.Get("Authorization"), "Bearer "), nil
+		token := strings.TrimPrefix(response.Request.Header.Get("Authorization"), "Bearer ")
+		return upgradedSocket{connection, token, response.Header.Get(multiplex.UploadProgressHeader) != ""}, nil
 	}
 	defer response.Body.Close()
 	t.http1Addresses.Store(destination.address, true)
-	return nil, "", cmp.Or(decodeRefusal(response), errUpgradeDeclined)
+	return socket, cmp.Or(decodeRefusal(response), errUpgradeDeclined)
 }
 
 func (t *transport) getService(destination endpoint) sheafv1connect.SheafServiceClient {

@@ -46,7 +46,8 @@ func (c *Client) Write(ctx context.Context, tile string, writes ...*sheafv1.Writ
 
 // WriteAsync queues an atomic request and calls done exactly once, possibly before it returns. It
 // blocks only to look up a tile that has no route. The caller may reuse writes once it returns. The
-// end of ctx prevents further attempts; it does not interrupt one.
+// end of ctx prevents further attempts; it does not interrupt one. Small requests that have to wait may share their
+// attempts, which are then repeated until the contexts of all have ended.
 //
 // Requests that write the same key of a tile take effect in the order of their calls, also across
 // retries and changes of the tile's owner. A request with a precondition that could only be retried out of
@@ -87,6 +88,11 @@ type writeRequest struct {
 	// strips names each strip written, and inlineStrip backs it for a single one.
 	strips      []string
 	inlineStrip [1]string
+	mergeClass  mergeClass
+	// members is nil unless this request stands for those calls.
+	members []*writeRequest
+	// isFenced reports that a higher sequence had committed when the latest attempt of such a request began.
+	isFenced bool
 	// fencedRequest is nil unless this request is a fence that the client sends ahead of that one.
 	fencedRequest *writeRequest
 	// fenceError is the error of a fence of this request that has failed permanently.
@@ -177,6 +183,7 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 		}
 		request.hasPrecondition = request.hasPrecondition || write.GetPrecondition() != nil
 	}
+	request.mergeClass = request.writer.classifyRequest(request, writes)
 	return request, nil
 }
 

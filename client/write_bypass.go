@@ -36,9 +36,13 @@ func (b *writeBypass) blockKeys(request *writeRequest) {
 	}
 }
 
+func (b *writeBypass) isBlocked(request *writeRequest) bool {
+	return b.isOpen() && slices.ContainsFunc(request.keyHashes, func(hash uint64) bool { return b.blockedKeys[hash] })
+}
+
 // deferIfBlocked reports whether it has taken request.
 func (b *writeBypass) deferIfBlocked(request *writeRequest) bool {
-	if !b.isOpen() || !slices.ContainsFunc(request.keyHashes, func(hash uint64) bool { return b.blockedKeys[hash] }) {
+	if !b.isBlocked(request) {
 		return false
 	}
 	b.blockKeys(request)

@@ -21,6 +21,9 @@ import (
 // delivers their attempts late.
 func (n *fakeNode) abandonWrites(t *testing.T, store *client.Client, writes []*sheafv1.Write) (deliver func()) {
 	t.Helper()
+	// All requests must be in flight together, each with a sequence of its own.
+	store.DisableMerging()
+	n.acceptsUpgrades.Store(true)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	attemptsByKey := map[string]*sheafv1.WriteRequest{}
@@ -164,8 +167,12 @@ func TestUnconditionalWriteIsNotOvertakenAroundAFailedRequest(t *testing.T) {
 				isFailing := func(value int64) bool { return value%3 == 1 }
 				node.update(func() {
 					node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+						// Like an owner, the node looks the sequence of a merged request up before it refuses the content.
+						commits, writes := node.commits[request.ProducerId], request.Writes
+						isMerged := len(writes) > 0 && writes[0].Value.GetInteger() != writes[len(writes)-1].Value.GetInteger()
+						isDecided := isMerged && len(commits) > 0 && request.GetSequence() <= commits[len(commits)-1]
 						switch {
-						case len(request.Writes) > 0 && isFailing(request.Writes[0].Value.GetInteger()):
+						case !isDecided && slices.ContainsFunc(writes, func(write *sheafv1.Write) bool { return isFailing(write.Value.GetInteger()) }):
 							return test.fault
 						case random.IntN(60) == 0:
 							return faultRefuse + fault(random.IntN(3))

@@ -35,6 +35,10 @@ func (m *multiplexer) receiveWrite(ctx context.Context, frames *multiplex.Reader
 	}
 	var frame multiplex.Frame
 	stop := m.limitFrameTime(frames)
+	if payloadBytes > largeMessageBytes {
+		m.uploadReportTime = time.Now().Add(uploadReportInterval)
+		defer func() { m.uploadReportTime = time.Time{} }()
+	}
 	if refusal == nil {
 		frame, err = frames.ReadFrame()
 	} else {
@@ -46,6 +50,17 @@ func (m *multiplexer) receiveWrite(ctx context.Context, frames *multiplex.Reader
 		err = m.hasCapacity.Wait(ctx)
 	}
 	return err
+}
+
+// uploadReportInterval is below the 430 ms that a client allows for largeMessageBytes without a report.
+const uploadReportInterval = 100 * time.Millisecond
+
+// reportUploadProgress follows each input. The client cannot otherwise tell a slow upload from a frozen node, since buffers hide both.
+func (m *multiplexer) reportUploadProgress() {
+	if !m.uploadReportTime.IsZero() && time.Now().After(m.uploadReportTime) {
+		m.uploadReportTime = time.Now().Add(uploadReportInterval)
+		m.queueReply(reply{kind: multiplex.KindUploadProgress})
+	}
 }
 
 // offer takes a request or its refusal, and reports so. It does not if the client exceeds its window, or the node its memory.

@@ -48,6 +48,8 @@ type multiplexer struct {
 	// inputMemory is what the frame that is arriving holds of limits.receivingBytes.
 	inputMemory   *quota.Account
 	inputProgress quota.Progress
+	// uploadReportTime is zero unless a large write is arriving. Only the receiver uses it.
+	uploadReportTime time.Time
 	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
 	ownerWatches map[uint64]context.CancelFunc
 	// Each of these admits one large response at a time to encoding and sending.

@@ -87,7 +87,7 @@ func (b *meteredBody) readSource(destination []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	size, err := progressReader{b.source, &b.progress}.Read(destination)
+	size, err := progressReader{Reader: b.source, progress: &b.progress}.Read(destination)
 	if b.err = err; errors.Is(err, os.ErrDeadlineExceeded) && b.isEvicted.Load() {
 		b.err = b.quota.Overload
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {

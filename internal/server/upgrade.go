@@ -85,12 +85,18 @@ func (c *upgradedConnection) interruptInput() { _ = c.SetReadDeadline(time.Unix(
 type progressReader struct {
 	io.Reader
 	progress *quota.Progress
+	// onInput, unless nil, follows each read that returns bytes.
+	onInput func()
 }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
 	r.progress.BeginTransfer()
 	defer r.progress.EndTransfer()
-	return r.Reader.Read(buffer)
+	size, err := r.Reader.Read(buffer)
+	if size > 0 && r.onInput != nil {
+		r.onInput()
+	}
+	return size, err
 }
 
 // handleUpgrade switches an HTTP/1.1 connection to the protocol of the package multiplex, and counts it as a stream.
@@ -106,7 +112,11 @@ func (s *Server) handleUpgrade(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	m := s.newMultiplexer(connection)
-	m.serve(multiplex.NewReader(progressReader{reader, &m.inputProgress}, math.MaxInt32)) // receiveFrame checks the size by kind.
+	input := progressReader{Reader: reader, progress: &m.inputProgress}
+	if request.Header.Get(multiplex.UploadProgressHeader) != "" {
+		input.onInput = m.reportUploadProgress
+	}
+	m.serve(multiplex.NewReader(input, math.MaxInt32)) // receiveFrame checks the size by kind.
 }
 
 // upgradeConnection also returns the connection's reader, which may hold input already.
@@ -121,7 +131,8 @@ func upgradeConnection(writer http.ResponseWriter, request *http.Request) (*upgr
 	}
 	// After a failure of either call, the caller's first read fails too.
 	_ = connection.SetDeadline(time.Time{})
-	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
+	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: true\r\n\r\n",
+		protocol, multiplex.UploadProgressHeader)
 	return newUpgradedConnection(connection, request), buffers.Reader, nil
 }
 

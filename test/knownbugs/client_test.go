@@ -17,7 +17,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/client"
 )
 
-// serveSilentConnection accepts the upgrade to a multiplexed connection, reads every request and answers none.
+// serveSilentConnection accepts the upgrade to a multiplexed connection as the previous release does, reads every request and answers none.
 func serveSilentConnection(response http.ResponseWriter, request *http.Request) {
 	connection, buffer, err := http.NewResponseController(response).Hijack()
 	if err != nil {

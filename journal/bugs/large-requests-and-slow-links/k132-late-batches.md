@@ -15,4 +15,8 @@ In a backlog through a proxy, commits fell from 233 to about 30 a second, and a 
 An independent model-run test of that change showed that a backlogged tile starves if another shares its connection. Its requests join the connection's queue just before their deadline,
 and expire behind the other tile's younger ones. Its commits in 10 s fell from 743 to 0. That is worse than a late write, so it was reverted too.
 
-**Test.** `TestWriteBehindAnUnansweredBatchIsNotSentAfterRetryTimeout` is expected to fail, through `test/knownbugs/network/late_batch_is_sent.py`.
+**Fix.** Both attempts removed requests that already had sequences. The connection now takes only what can leave soon: nothing while a proxy has a batch, and otherwise 256 KiB beyond its window.
+The other requests stay in their tiles' queues, where they expire without a sequence. When the connection has room, the waiting tiles get equal shares of it.
+In the test, three tiles offer six times what the node takes. Each gets a third of the commits, no call outlasts `RetryTimeout` by more than 200 ms, and a fourth, quiet tile waits for at most that long.
+
+**Test.** `TestWriteBehindAnUnansweredBatchIsNotSentAfterRetryTimeout` and `TestBackloggedTilesShareAConnectionAndKeepTheirTimeouts`.

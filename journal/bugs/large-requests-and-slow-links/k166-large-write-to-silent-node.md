@@ -6,6 +6,9 @@
 
 **Cause.** Since [K62](k62-slow-transfers-aborted.md), a write also gets the time for its upload at 150 kB/s, because buffers hide its progress.
 
-**Not fixed.** This is a cost of the fix for K62. Nothing has been tried beyond the attempts in that entry.
+**Fix, for a direct connection.** The node reports every 100 ms that parts of a large write are arriving, and each report restarts the client's timeout. The allowance then covers only 64 KiB.
+A ping on a second connection was rejected without building it: on a saturated link it queues behind the upload, which would bring K62 back.
 
-**Test.** `large_write_to_silent_node` in `test/knownbugs` is expected to fail, with a mock node.
+**Still open** through a proxy, which may buffer the whole request, and at a node of the previous release.
+
+**Test.** `TestSlowUploadOutlastsResponseTimeoutUntilItStops`. `large_write_to_silent_node` in `test/knownbugs` is expected to fail, with a mock of the previous release.

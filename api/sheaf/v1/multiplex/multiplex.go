@@ -33,6 +33,8 @@ const (
 	Protocol = "sheaf-multiplex/2"
 	// FirstProtocol is that of earlier Go clients. It ends with KindLocateTile.
 	FirstProtocol = "sheaf-multiplex/1"
+	// UploadProgressHeader asks for KindUploadProgress. A node that will send it has the header in its response too.
+	UploadProgressHeader = "Sheaf-Upload-Progress"
 	// MaxRequestBytes limits the payload of a client's frame, unless it is a write. A larger request needs an ordinary call.
 	MaxRequestBytes = 64 << 10
 	// WriteWindowBytes is the size of the unanswered frames of KindWrite at which a client sends no further one. An
@@ -77,6 +79,9 @@ const (
 	// KindToken holds a bearer token with the role and scope of the connection's, which it replaces. The node answers with the same
 	// frame, or with a KindError. Its call ID is 0.
 	KindToken
+	// KindUploadProgress comes from a node that has answered UploadProgressHeader, while the parts of a large write arrive.
+	// It has no payload, and its call ID is 0.
+	KindUploadProgress
 )
 
 // Frame is one decoded frame.

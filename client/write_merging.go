@@ -1,0 +1,218 @@
+package client
+
+// A key stays on one producer, whose window holds 128 requests. At a commit latency of 27 ms that is 4,700 requests a second, and
+// a faster key would block its tile. A request also costs a node several times as much as one more write in a request. The
+// requests that wait in a tile's queue therefore leave as one:
+//
+//	calls   1 2 3 4 5 6 7        4 has a precondition
+//	sent    [1 2 3] 4 [5 6 7]    one sequence each
+//
+// Invariants:
+//
+//  1. The members of a merged request are consecutive calls, so it is ordered as if the caller had made it in their place.
+//  2. It keeps its members for as long as it has a sequence, so a retry has the same content.
+//  3. No member is refused because of another. Once the request has certainly had no effect, they return to the queue, and after
+//     a permanent refusal each leaves alone. If an earlier attempt may still commit, a fence first ends that possibility, and a
+//     retry then tells the outcome. A proxy can hide it for good, so nothing is merged for one.
+//
+// Requests wait for the sake of merging only while their producer's window is filling (journal/decisions/merged-requests.md).
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+)
+
+const (
+	// maxMergedBytes holds about 300 integer writes. A request above defaultMaxMemberBytes is a batch already.
+	maxMergedBytes        = 16 << 10
+	defaultMaxMemberBytes = maxMergedBytes / 8
+	// maxMergedSpan bounds how much sooner than its RetryTimeout a member can expire.
+	maxMergedSpan = 100 * time.Millisecond
+	// From a window of minPacedWindow, requests leave minMergeInterval apart, and twice as far for each further
+	// windowPerDoubling. The window then lasts for 500 ms at any rate.
+	minPacedWindow    = 48
+	windowPerDoubling = 16
+	minMergeInterval  = time.Millisecond
+	// writesField is the number of sheaf.v1.WriteRequest.writes.
+	writesField = 2
+)
+
+// mergeClass tells which requests may share a sequence.
+type mergeClass uint8
+
+const (
+	mergeNever mergeClass = iota
+	mergePuts
+	// mergeDeletes is apart because a tile without free memory accepts only deletes.
+	mergeDeletes
+)
+
+func (w *tileWriter) classifyRequest(request *writeRequest, writes []*sheafv1.Write) mergeClass {
+	switch {
+	case w.client.config.DisableRetries || w.exclusiveStrip != "" || request.hasPrecondition || len(request.body) > w.client.maxMemberBytes:
+		return mergeNever
+	case len(writes) == 0 || len(request.keyHashes) < len(writes):
+		return mergeNever
+	case slices.ContainsFunc(writes, func(write *sheafv1.Write) bool { return !write.GetDelete() }):
+		return mergePuts
+	}
+	return mergeDeletes
+}
+
+// mergePacer spaces the requests of a tile whose window is filling.
+type mergePacer struct {
+	// The requests up to releasedCallIndex were released at releasedAt.
+	releasedAt        time.Time
+	releasedCallIndex uint64
+	isTimerArmed      bool
+}
+
+// postponeForMerging reports whether the queue's first request must wait for later ones. A timer then sends it.
+func (w *tileWriter) postponeForMerging(producer *producer, now time.Time) bool {
+	p, queued, length := &w.mergePacer, w.queued.list(), producer.getWindowLength()
+	if length < minPacedWindow || queued[0].mergeClass == mergeNever || queued[0].callIndex <= p.releasedCallIndex || !w.callsNode() {
+		return false
+	}
+	remaining := minMergeInterval<<((length-minPacedWindow)/windowPerDoubling) - now.Sub(p.releasedAt)
+	if remaining <= 0 || queued[len(queued)-1].mergeClass == mergeNever {
+		p.releasedAt, p.releasedCallIndex = now, w.callCount
+		return false
+	}
+	if !p.isTimerArmed {
+		p.isTimerArmed = true
+		time.AfterFunc(remaining, w.handleMergeTimer)
+	}
+	return true
+}
+
+func (w *tileWriter) callsNode() bool {
+	return w.client.router.table.Load().hasNode(w.connection.address)
+}
+
+func (w *tileWriter) handleMergeTimer() {
+	w.mutex.Lock()
+	defer w.unlockAndReport()
+	w.mergePacer.isTimerArmed = false
+	w.sendQueued(time.Now())
+}
+
+// popMerged takes the queue's first request, which may go to producer, together with those that can share its sequence.
+func (w *tileWriter) popMerged(producer *producer) *writeRequest {
+	queued := w.queued.list()
+	if len(queued) == 1 || !w.callsNode() {
+		return w.queued.pop()
+	}
+	first, count, size := queued[0], 0, 0
+	for ; count < len(queued); count++ {
+		next := queued[count]
+		size += len(next.body)
+		isAdjacent := next.callIndex == first.callIndex+uint64(count) && next.callTime.Sub(first.callTime) <= maxMergedSpan
+		if !isAdjacent || size > maxMergedBytes || next.mergeClass != first.mergeClass || !w.isMergeable(next, producer) {
+			break
+		}
+	}
+	if count <= 1 {
+		return w.queued.pop()
+	}
+	members := make([]*writeRequest, count)
+	for index := range members {
+		members[index] = w.queued.pop()
+	}
+	w.mergedCount += count - 1
+	return newMergedRequest(members, size)
+}
+
+func (w *tileWriter) isMergeable(request *writeRequest, producer *producer) bool {
+	return request.mergeClass != mergeNever && request.ctx.Err() == nil && !w.refusingStrips.concerns(request) &&
+		!w.bypass.isBlocked(request) && w.producers.permitsProducer(request, producer)
+}
+
+func newMergedRequest(members []*writeRequest, maxBodyBytes int) *writeRequest {
+	first := members[0]
+	merged := &writeRequest{
+		ctx: first.ctx, callTime: first.callTime, writer: first.writer, callIndex: first.callIndex, mergeClass: first.mergeClass,
+		members: members, body: append(make([]byte, 0, maxBodyBytes), first.body...), keyHashes: make([]uint64, 0, len(members)),
+	}
+	merged.done = merged.reportToMembers
+	for _, member := range members {
+		if member != first {
+			merged.body = appendWritesField(merged.body, member.body)
+		}
+		merged.keyHashes = append(merged.keyHashes, member.keyHashes...)
+		for _, strip := range member.strips {
+			if !slices.Contains(merged.strips, strip) {
+				merged.strips = append(merged.strips, strip)
+			}
+		}
+	}
+	return merged
+}
+
+// appendWritesField appends the writes of body, a request that the client has encoded.
+func appendWritesField(buffer, body []byte) []byte {
+	for len(body) > 0 {
+		number, _, size := protowire.ConsumeField(body)
+		if number == writesField {
+			buffer = append(buffer, body[:size]...)
+		}
+		body = body[size:]
+	}
+	return buffer
+}
+
+// reportToMembers is the callback of a merged request. Each write of a member has one key hash and one result.
+func (r *writeRequest) reportToMembers(results []*sheafv1.WriteResult, err error) {
+	for _, member := range r.members {
+		count := min(len(member.keyHashes), len(results))
+		member.done(results[:count:count], err)
+		results = results[count:]
+	}
+}
+
+// separateMembers follows a permanent refusal, and reports whether the request or its members will be retried.
+func (r *writeRequest) separateMembers() bool {
+	isUndecidable := r.isFenced || r.fenceError != nil || r.producer.isExpired || r.producer.getWindowLength() == producerWindow
+	if r.members == nil || r.mayHaveCommitted && isUndecidable {
+		return false
+	}
+	r.mergeClass = mergeNever
+	for _, member := range r.members {
+		member.mergeClass = mergeNever
+	}
+	return true
+}
+
+// fenceRefusedMerges precedes the repetition of failed. A node then answers a request that it would refuse as committed or as aborted.
+func (w *tileWriter) fenceRefusedMerges(failed []*writeRequest) {
+	for _, request := range failed {
+		if request.members == nil || request.mergeClass != mergeNever || !request.mayHaveCommitted {
+			continue
+		}
+		request.isFenced = request.producer.fencedSequence > request.sequence
+		if fence := request.newFence(); !request.isFenced && request.producer.assignFence(fence) {
+			w.startAttempt(fence)
+		}
+	}
+}
+
+// selectLiveContext makes a merged request last until the contexts of all its members have ended.
+func (r *writeRequest) selectLiveContext() {
+	if index := slices.IndexFunc(r.members, func(member *writeRequest) bool { return member.ctx.Err() == nil }); index >= 0 {
+		r.ctx = r.members[index].ctx
+	}
+}
+
+// requeue appends a request that has had no effect, or its members, to the queue.
+func (w *tileWriter) requeue(request *writeRequest) {
+	if request.members == nil {
+		w.queued.push(request)
+	}
+	for _, member := range request.members {
+		member.lastError, member.target = request.lastError, request.target
+		w.queued.push(member)
+	}
+}

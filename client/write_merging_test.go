@@ -1,0 +1,187 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
+)
+
+// The busiest overlap of the national load has 19,000 writes/s, of which its busiest key has a quarter.
+func TestBusiestKeyDoesNotBlockItsTile(t *testing.T) {
+	const keyCount, writesPerMillisecond, tickCount = 25, 19, 1500
+	for _, commitLatency := range []time.Duration{30 * time.Millisecond, 150 * time.Millisecond} {
+		t.Run(commitLatency.String(), func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				node := startFakeNode(t)
+				node.acceptsUpgrades.Store(true)
+				node.commitLatency = commitLatency
+				store, keys := node.connect(t, withoutTimeouts), rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, keyCount-1)
+				var unfinished sync.WaitGroup
+				latencies, histories := make([]time.Duration, writesPerMillisecond*tickCount), map[string][]int64{}
+				for index := range latencies {
+					key, startTime := fmt.Sprint(keys.Uint64()), time.Now()
+					histories[key] = append(histories[key], int64(index))
+					unfinished.Add(1)
+					store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite(key, int64(index))}, func(results []*sheafv1.WriteResult, err error) {
+						defer unfinished.Done()
+						latencies[index] = time.Since(startTime)
+						if len(results) != 1 || results[0].Version.Origin != key || results[0].Version.Timestamp != uint64(index) {
+							t.Errorf("write %d to key %s has the results %v and the error %v, expected its own result", index, key, results, err)
+						}
+					})
+					time.Sleep(time.Millisecond / writesPerMillisecond)
+				}
+				unfinished.Wait()
+				if actual, expected := slices.Max(latencies), commitLatency*3/2; actual > expected {
+					t.Errorf("the slowest write took %v, expected at most %v", actual, expected)
+				}
+				for key, expected := range histories {
+					if actual := node.getHistory(key); !slices.Equal(actual, expected) {
+						t.Errorf("key %s has %d values, expected its %d in call order", key, len(actual), len(expected))
+					}
+				}
+				node.update(func() {
+					if len(node.commits) != 1 || node.commitCount > len(latencies)/4 {
+						t.Errorf("%d writes took %d requests of %d producers, expected a quarter and one", len(latencies), node.commitCount, len(node.commits))
+					}
+				})
+			})
+		})
+	}
+}
+
+// startBacklog makes the calls 1 to count while the node refuses call 0, so that they wait in the tile's queue. choose applies afterwards.
+func (n *fakeNode) startBacklog(
+	t *testing.T, count int, choose func(*sheafv1.WriteRequest) fault, getCall func(int64) (context.Context, *sheafv1.Write),
+) (outcomes []error) {
+	n.acceptsUpgrades.Store(true)
+	store, isRefused := n.connect(t, withoutTimeouts), make(chan struct{})
+	n.update(func() {
+		n.chooseFault = func(*sheafv1.WriteRequest) fault {
+			n.chooseFault = choose
+			close(isRefused)
+			return faultRefuse
+		}
+	})
+	var unfinished sync.WaitGroup
+	outcomes = make([]error, count+1)
+	for index := range outcomes {
+		ctx, write := getCall(int64(index))
+		unfinished.Add(1)
+		store.WriteAsync(ctx, tileName, []*sheafv1.Write{write}, func(_ []*sheafv1.WriteResult, err error) {
+			outcomes[index] = err
+			unfinished.Done()
+		})
+		if index == 0 {
+			<-isRefused
+			time.Sleep(2 * time.Millisecond)
+		}
+	}
+	unfinished.Wait()
+	return outcomes
+}
+
+func listValues(count int, omitted ...int64) (values []int64) {
+	for value := range int64(count) {
+		if !slices.Contains(omitted, value) {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+func TestInvalidMemberFailsAlone(t *testing.T) {
+	const count, invalidValue = 20, 7
+	for name, losesFirstAttempt := range map[string]bool{"refused at once": false, "after an unknown outcome": true} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				node, mergedAttemptCount := startFakeNode(t), 0
+				outcomes := node.startBacklog(t, count, func(request *sheafv1.WriteRequest) fault {
+					if len(request.Writes) > 1 {
+						mergedAttemptCount++
+					}
+					commits := node.commits[request.ProducerId]
+					switch {
+					case losesFirstAttempt && mergedAttemptCount == 1:
+						return faultFailBeforeApply
+					case len(commits) > 0 && request.GetSequence() <= commits[len(commits)-1]:
+					case slices.ContainsFunc(request.Writes, func(write *sheafv1.Write) bool { return write.Value.GetInteger() == invalidValue }):
+						return faultInvalid
+					}
+					return faultNone
+				}, func(value int64) (context.Context, *sheafv1.Write) { return t.Context(), newWrite("k", value) })
+				checkWriteError(t, outcomes[invalidValue], client.ErrRefused, connect.CodeInvalidArgument)
+				if err := errors.Join(slices.Delete(outcomes, invalidValue, invalidValue+1)...); err != nil || mergedAttemptCount == 0 {
+					t.Errorf("the other writes have the error %v after %d merged attempts, expected none after some", err, mergedAttemptCount)
+				}
+				if actual, expected := node.getHistory("k"), listValues(count+1, invalidValue); !slices.Equal(actual, expected) {
+					t.Errorf("the history is %v, expected %v", actual, expected)
+				}
+			})
+		})
+	}
+}
+
+func TestCancelledMemberDoesNotFailTheOthers(t *testing.T) {
+	const count = 20
+	for name, test := range map[string]struct {
+		fault   fault
+		omitted []int64
+	}{"refused": {faultRefuse, []int64{0}}, "unknown outcome": {faultFailAfterApply, nil}} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				node := startFakeNode(t)
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				outcomes := node.startBacklog(t, count, func(request *sheafv1.WriteRequest) fault {
+					if len(request.Writes) <= 1 || ctx.Err() != nil {
+						return faultNone
+					}
+					cancel()
+					return test.fault
+				}, func(value int64) (context.Context, *sheafv1.Write) {
+					if value == 0 {
+						return ctx, newWrite("k", value)
+					}
+					return t.Context(), newWrite("k", value)
+				})
+				if err := errors.Join(outcomes[1:]...); err != nil || ctx.Err() == nil || errors.Is(outcomes[0], client.ErrRefused) != (test.omitted != nil) {
+					t.Errorf("the cancelled write has the error %v, and the others %v", outcomes[0], err)
+				}
+				if actual, expected := node.getHistory("k"), listValues(count+1, test.omitted...); !slices.Equal(actual, expected) {
+					t.Errorf("the history is %v, expected %v", actual, expected)
+				}
+			})
+		})
+	}
+}
+
+// A tile without free memory accepts only deletes.
+func TestDeletesDoNotMergeWithPuts(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node, sizes := startFakeNode(t), []int(nil)
+		node.startBacklog(t, 8, func(request *sheafv1.WriteRequest) fault {
+			sizes = append(sizes, len(request.Writes))
+			return faultNone
+		}, func(value int64) (context.Context, *sheafv1.Write) {
+			if value/3 == 1 {
+				return t.Context(), client.Delete("strip", "position", "k")
+			}
+			return t.Context(), newWrite("k", value)
+		})
+		if expected := []int{3, 3, 3}; !slices.Equal(sizes, expected) {
+			t.Errorf("the requests have %v writes, expected %v", sizes, expected)
+		}
+	})
+}

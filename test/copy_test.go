@@ -7,6 +7,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
@@ -106,5 +107,38 @@ func TestNodeOnItsOwnDirectoryKeepsItsAddressUntilTheFileIsApplied(t *testing.T)
 	f.runCommand("status", "--wait", "--timeout", "1m", "--address", present.Nodes[2].ClientAddress).checkSuccess("3 of 3")
 	f.topology = present
 	f.store = f.connect(client.Config{})
+	f.checkKeys("east", "east-bridge", 20)
+}
+
+// n0 and n1 move while n2 is down, and then restart, which gives them a gap that n2 lacks.
+func TestNodeThatMissedTheMoveOfAllPeersAsksForThePresentFile(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.writeKeys("east", "east-bridge", 20)
+	f.waitUntilRedundant()
+	stalePath := f.TopologyPath()
+	checkNoError(t, f.selectNodes("n2").Stop())
+	path := f.editGeneration(func(file *topology.File) {
+		for index := range file.Nodes[:2] {
+			f.assignAddresses(&file.Nodes[index], "moved "+file.Nodes[index].Name)
+		}
+	})
+	f.runCommand("topology", "apply", path, "--topology", stalePath).checkSuccess("is applied")
+	f.selectNodes("n0", "n1").Kill()
+	f.restart("n0", "n1")
+	f.store = f.connect(client.Config{})
+	for _, name := range []string{"n0", "n1"} {
+		f.waitForNodeStatus(name, func(status *sheafv1.GetNodeStatusResponse) bool { return status.Revision > clusterstate.MinGapSize })
+	}
+
+	checkNoError(t, f.selectNodes("n2").Start(f.ctx, "--topology", stalePath))
+	status := f.waitForNodeStatus("n2", func(status *sheafv1.GetNodeStatusResponse) bool {
+		return strings.Contains(status.Detail, "restart this node with the present topology file")
+	})
+	if strings.Contains(status.Detail, "declare-lost") {
+		t.Errorf("the detail is %q, expected no advice to give up a disk", status.Detail)
+	}
+	checkNoError(t, f.selectNodes("n2").Stop())
+	f.restart("n2")
+	f.waitUntilRedundant()
 	f.checkKeys("east", "east-bridge", 20)
 }

@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
@@ -52,6 +54,88 @@ func TestDirectoryThatARestoreLeftOutDoesNotSpreadItsTopology(t *testing.T) {
 	f.store = f.connect(client.Config{})
 	f.checkKeys("yard", "sidings", 10)
 	f.waitUntilRecorded(f.topology.Generation - 1)
+}
+
+// n2 stops first and is excluded, so the disks alone look like those of one old copy beside a replica that has been down.
+func TestDirectoryThatARestoreLeftOutDoesNotSpreadItsLogs(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.writeKeys("west", "west-depot", 10)
+	f.waitUntilRedundant()
+	restoresByNode := map[string]func(){}
+	for _, name := range []string{"n2", "n1", "n0"} {
+		checkNoError(t, f.selectNodes(name).Stop())
+		restoresByNode[name] = copyDirectories(t, f.selectNodes(name))
+	}
+	f.restart(f.Nodes().Names()...)
+	f.waitUntilRedundant()
+	f.writeKeys("west", "west-depot", 20)
+	f.waitUntilGapIsRecorded()
+
+	checkNoError(t, f.selectNodes("n2").Stop())
+	f.Nodes().Kill()
+	restoresByNode["n1"]()
+	restoresByNode["n2"]()
+	checkNoError(t, f.Nodes().Start(f.ctx))
+	f.store = f.connect(client.Config{})
+	for _, name := range []string{"n1", "n2"} {
+		f.waitForNodeStatus(name, func(status *sheafv1.GetNodeStatusResponse) bool {
+			return strings.Contains(status.Detail, `node "n0" is of another history`)
+		})
+	}
+
+	restoresByNode["n0"]()
+	f.restart("n0")
+	f.store = f.connect(client.Config{})
+	f.waitUntilRedundant()
+	checkEqual(t, 10, len(f.readLocalCells("west")))
+}
+
+// n1 has been restored but has not run since, n2 is down, and n0 returns on a copy from the discarded history.
+func TestDiscardedCopyDoesNotElectWithANodeThatMissedTheRestore(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.writeKeys("west", "west-depot", 10)
+	f.waitUntilRedundant()
+	f.Nodes().Kill()
+	restoreAll, restoreSecond := copyDirectories(t, f.Nodes()), copyDirectories(t, f.selectNodes("n1"))
+	f.restart(f.Nodes().Names()...)
+	f.waitUntilRedundant()
+	checkNoError(t, f.selectNodes("n2").Stop())
+	f.writeKeys("west", "west-depot", 20)
+	f.Nodes().Kill()
+	restoreDiscarded := copyDirectories(t, f.selectNodes("n0"))
+
+	restoreAll()
+	f.restart(f.Nodes().Names()...)
+	f.store = f.connect(client.Config{})
+	f.waitUntilRedundant()
+	f.waitUntilGapIsRecorded()
+	f.Nodes().Kill()
+	restoreSecond()
+	restoreDiscarded()
+	checkNoError(t, f.selectNodes("n0", "n1").Start(f.ctx))
+	f.waitForNodeStatus("n0", func(status *sheafv1.GetNodeStatusResponse) bool {
+		return strings.Contains(status.Detail, "of another history than the one that last ran here")
+	})
+	checkContains(t, f.postJSON("n1", "ReadTile", `{"tile": "west"}`).body, `"unavailable"`)
+}
+
+// waitUntilGapIsRecorded waits until every host record has the gap that the present revision follows.
+func (f *fixture) waitUntilGapIsRecorded() {
+	f.t.Helper()
+	waitUntil(f.t, func() error {
+		status, err := f.store.GetNodeStatus(f.ctx, f.Node("n0").ClientAddress())
+		if err != nil {
+			return err
+		}
+		for _, path := range must(filepath.Glob(filepath.Join(f.options.DataDirectory, "state", "sheaf", "origin-*")))(f.t) {
+			content := strings.TrimSpace(string(must(os.ReadFile(path))(f.t)))
+			gapEnd, _ := strconv.ParseUint(content[strings.LastIndexByte(content, ' ')+1:], 10, 64)
+			if gapEnd == 0 || status.Revision-gapEnd >= clusterstate.MinGapSize {
+				return fmt.Errorf("the record %s is %q, expected a gap that ends just before revision %d", path, content, status.Revision)
+			}
+		}
+		return nil
+	})
 }
 
 // waitUntilRecorded waits until every host record has generation.

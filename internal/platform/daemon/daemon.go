@@ -308,7 +308,7 @@ func (d *daemon) openTransport(local *topology.Local, identity *credentials.Peer
 	config := transport.Config{
 		Topology: local, FileNodes: d.listFileNodes(), HasPortMapping: d.config.PeerListenAddress != "", Identity: identity, Logger: d.logger,
 		Conflicts: d.loop.node, Finalization: d.config.Node.Finalization,
-		RecordedGeneration: d.identityGuard.getRecordedGeneration(local), IsDiskTrusted: d.config.Node.TrustLocalDisk,
+		Mark: d.identityGuard.getMark(local), IsDiskTrusted: d.config.Node.TrustLocalDisk,
 	}
 	if d.relocation != nil {
 		config.IsRelocated, config.UnmovedPeers = true, d.relocation.unmovedPeers

@@ -13,13 +13,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
 // recordFormat holds a hostRecord. The previous release keeps a digest in place of all but the origin, and only under the key of the
 // namespace.
-const recordFormat = "%016x %016x %d %q\n"
+const recordFormat = "%016x %016x %d %q %d %d\n"
 
 // maxInitialNamespaceID is NET_NS_INIT_ID. Earlier kernels give the initial network namespace the ID 1.
 const maxInitialNamespaceID = 7
@@ -29,8 +30,8 @@ type hostRecord struct {
 	origin uint64
 	// bootID is that of the kernel which wrote the record.
 	bootID uint64
-	// generation is the latest that the node has stored, or a lower one that a controller has confirmed since.
-	generation uint64
+	// mark is that of the latest state that the node has stored, or of another that a controller has confirmed since.
+	mark clusterstate.Mark
 	// dataDirectory is an absolute path, which shows an operator where the data was.
 	dataDirectory string
 }
@@ -171,7 +172,8 @@ func readRecord(path string) (record hostRecord) {
 	content, _ := os.ReadFile(path)
 	if strings.HasSuffix(string(content), "\n") {
 		// The origin is read even if the rest fails.
-		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.bootID, &record.generation, &record.dataDirectory)
+		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.bootID, &record.mark.Generation,
+			&record.dataDirectory, &record.mark.Gap.From, &record.mark.Gap.To)
 	}
 	return record
 }
@@ -185,7 +187,8 @@ func writeRecord(path string, record hostRecord) error {
 	if err != nil {
 		return err
 	}
-	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.bootID, record.generation, record.dataDirectory)
+	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.bootID, record.mark.Generation,
+		record.dataDirectory, record.mark.Gap.From, record.mark.Gap.To)
 	if err == nil {
 		err = file.Truncate(int64(size))
 	}

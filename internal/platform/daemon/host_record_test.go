@@ -5,13 +5,17 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 )
 
 const recordedAddress = "127.0.0.1:7000"
 
+var recordedMark = clusterstate.Mark{Generation: 5, Gap: clusterstate.Gap{From: 3, To: 2000}}
+
 func recordOrigin(t *testing.T, store recordStore, origin uint64) {
 	t.Helper()
-	if err := store.write(recordedAddress, hostRecord{origin: origin, generation: 5}); err != nil {
+	if err := store.write(recordedAddress, hostRecord{origin: origin, mark: recordedMark}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -34,7 +38,7 @@ func TestRecordOutlastsAChangeOfTheNamespaceOrOfTheDirectory(t *testing.T) {
 		checkRecord(t, otherDirectory, directoryOrigin, 11)
 		checkRecord(t, otherNode, directoryOrigin, 0)
 	}
-	if otherNamespace.readOwnRecord(recordedAddress) != (hostRecord{origin: 11, generation: 5}) || otherDirectory.readOwnRecord(recordedAddress) != (hostRecord{}) {
+	if otherNamespace.readOwnRecord(recordedAddress) != (hostRecord{origin: 11, mark: recordedMark}) || otherDirectory.readOwnRecord(recordedAddress) != (hostRecord{}) {
 		t.Error("expected only the recorded directory to have run")
 	}
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
@@ -41,8 +42,8 @@ type identityGuard struct {
 	pinnedOrigin uint64
 	records      recordStore
 	isolation    transport.Isolation
-	// generationChanges wakes run.
-	generationChanges chan struct{}
+	// markChanges wakes run.
+	markChanges chan struct{}
 	// isolationReason is nil unless the node is isolated.
 	isolationReason atomic.Pointer[string]
 }
@@ -50,7 +51,7 @@ type identityGuard struct {
 func newIdentityGuard(loop *eventLoop, config *Config) *identityGuard {
 	g := &identityGuard{
 		loop: loop, logger: config.Node.Logger, file: config.File.Local, pinnedOrigin: config.PinnedOrigin,
-		generationChanges: make(chan struct{}, 1),
+		markChanges: make(chan struct{}, 1),
 	}
 	var err error
 	g.records, err = newRecordStore(g.file, config.DataDirectory)
@@ -143,9 +144,9 @@ func (g *identityGuard) checkPeers() {
 		pendingNames[0], topology.FormatIdentity(local.Origin)))
 }
 
-func (g *identityGuard) handleGenerationChange() {
+func (g *identityGuard) handleMarkChange() {
 	select {
-	case g.generationChanges <- struct{}{}:
+	case g.markChanges <- struct{}{}:
 	default:
 	}
 }
@@ -164,7 +165,7 @@ func (g *identityGuard) run(ctx context.Context) {
 			recheck = time.After(maxOriginPollInterval)
 		}
 		select {
-		case <-g.generationChanges:
+		case <-g.markChanges:
 		case <-recheck:
 		case <-ctx.Done():
 			return
@@ -172,14 +173,15 @@ func (g *identityGuard) run(ctx context.Context) {
 	}
 }
 
-// updateRecord writes a generation only once it is durable, so that a crash never looks like a rollback. It lowers the recorded
-// one only after a controller has confirmed the node, and until then returns false.
+// updateRecord writes a mark only once its state is durable, so that a crash never looks like a rollback. It replaces one that the
+// state contradicts only after a controller has confirmed the node, and until then returns false.
 func (g *identityGuard) updateRecord(ctx context.Context) (isCurrent bool) {
 	var local *topology.Local
+	var state *clusterstate.State
 	var isConfirmed bool
 	isDurable := make(chan struct{})
 	g.loop.call(func() {
-		local, isConfirmed = g.loop.node.Topology(), g.loop.node.HasCurrentState()
+		local, state, isConfirmed = g.loop.node.Topology(), g.loop.node.ClusterState(), g.loop.node.HasCurrentState()
 		g.loop.node.AfterDurable(func() { close(isDurable) })
 	})
 	select {
@@ -190,22 +192,22 @@ func (g *identityGuard) updateRecord(ctx context.Context) (isCurrent bool) {
 	if local.Origin == 0 {
 		return true
 	}
-	record := hostRecord{origin: local.Origin, bootID: g.records.bootID, generation: local.Generation, dataDirectory: g.records.dataDirectory}
-	previous := g.records.readOwnRecord(local.Self.PeerAddress)
-	if previous.origin == record.origin && previous.generation > record.generation && !isConfirmed {
+	if previous := g.getMark(local); !isConfirmed && (previous.IsLaterThan(state, local.Generation) || previous.Discards(state)) {
 		return false
 	}
+	mark := clusterstate.Mark{Generation: local.Generation, Gap: state.GetLatestGap()}
+	record := hostRecord{origin: local.Origin, bootID: g.records.bootID, mark: mark, dataDirectory: g.records.dataDirectory}
 	g.logRecordError(g.records.write(local.Self.PeerAddress, record))
 	return true
 }
 
-// getRecordedGeneration returns the latest generation that the node of local has stored on this host, or 0.
-func (g *identityGuard) getRecordedGeneration(local *topology.Local) uint64 {
+// getMark describes the latest state that the node of local has stored on this host.
+func (g *identityGuard) getMark(local *topology.Local) clusterstate.Mark {
 	record := g.records.readOwnRecord(local.Self.PeerAddress)
 	if record.origin != local.Origin {
-		return 0
+		return clusterstate.Mark{}
 	}
-	return record.generation
+	return record.mark
 }
 
 // getIsolationReason returns "" unless the node is isolated. Any goroutine may call it.

@@ -138,5 +138,5 @@ func (d *daemon) getIsolationReason() string {
 	if reason := d.getRefusalReason(); reason != "" {
 		return reason
 	}
-	return cmp.Or(d.identityGuard.getIsolationReason(), d.loop.transport.DescribeLaterPeer(time.Now()))
+	return cmp.Or(d.identityGuard.getIsolationReason(), d.loop.transport.DescribeRefusedPeer(time.Now()))
 }

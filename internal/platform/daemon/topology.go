@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
@@ -127,8 +128,9 @@ func (d *daemon) handleTopologyChange(local *topology.Local) {
 	previous := d.topology.Swap(local)
 	d.owners.SetTopology(local)
 	d.loop.setTopology(local)
-	if local.GetOriginGeneration() != previous.GetOriginGeneration() {
-		d.identityGuard.handleGenerationChange()
+	mayHaveNewGap := local.Revision >= previous.Revision+clusterstate.MinGapSize
+	if local.GetOriginGeneration() != previous.GetOriginGeneration() || mayHaveNewGap {
+		d.identityGuard.handleMarkChange()
 	}
 	d.replacementGuard.changes.Notify()
 	if previous.Revision == 0 && local.Revision != 0 {

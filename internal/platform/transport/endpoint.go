@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -59,6 +60,7 @@ type endpoint struct {
 	ownAddress
 	rollback
 	replacementState
+	refusalReason atomic.Pointer[refusalReason]
 
 	now    time.Time
 	outbox outbox

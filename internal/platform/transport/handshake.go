@@ -213,7 +213,7 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 		e.sendRefusal(p, h, state, &sender, source)
 		return
 	}
-	if e.refuseOutdatedPeer(p, &sender, source) || e.refuseLaterPeer(p, &sender) {
+	if e.refuseOutdatedPeer(p, &sender, source) || e.refuseOtherHistory(p, &sender) {
 		return
 	}
 	if !e.mayJoinThrough(p, &sender, source) {
@@ -281,7 +281,7 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 		e.rejectHandshake(p, source, err)
 		return
 	}
-	if e.refuseOutdatedPeer(p, &sender, source) || e.refuseLaterPeer(p, &sender) {
+	if e.refuseOutdatedPeer(p, &sender, source) || e.refuseOtherHistory(p, &sender) {
 		e.replaceInitiation(p)
 		return
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -53,6 +54,7 @@ func (e *endpoint) sendResponse(p *peer, s *session, source netip.AddrPort) {
 	}
 	if e.now.Sub(s.createdAt) >= claimLifetime {
 		e.reportUnlistedSender(p, source)
+		e.explainMovedPeer(p, s.introduction, source)
 	}
 }
 
@@ -152,4 +154,20 @@ func (e *endpoint) reportUnlistedSender(p *peer, source netip.AddrPort) {
 	e.logger.Error("refused a process that uses a peer's name at another address; stop it if it runs on a copy, "+
 		"and if the peer has moved, apply its new address or restart this node with the file that has it",
 		"peer", p.Name, "source", source, "peer_address", p.hostPort)
+}
+
+// explainMovedPeer covers a node that was down while its peers moved and restarted. They look like a renumbered copy with its own
+// controller, so only the operator can admit them. A node that reaches another machine does not depend on them.
+func (e *endpoint) explainMovedPeer(p *peer, sender *introduction, source netip.AddrPort) {
+	if e.conflicts == nil || e.conflicts.HasCurrentState() || sender.Generation <= e.topology.Generation {
+		return
+	}
+	for _, other := range e.peers {
+		if len(other.sessions) > 0 && other.Machine != e.topology.Self.Machine {
+			return
+		}
+	}
+	e.recordRefusal(fmt.Sprintf("node %q calls from %s with generation %d, but this node has generation %d, which lists it at %s; if the "+
+		"peers have moved, restart this node with the present topology file, and otherwise stop that copy",
+		p.Name, source, sender.Generation, e.topology.Generation, p.hostPort))
 }

@@ -2,63 +2,78 @@ package transport
 
 import (
 	"fmt"
-	"sync/atomic"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 )
 
-// If a restore leaves one directory out, its later topology spreads to the restored nodes like any that they have missed, and
-// deletes the tiles that the restore was meant to bring back. The disks cannot tell the two cases apart, but the hosts can: each
-// records the generation that its node has stored. A node is rolled back while its state is of an earlier one, and no controller has
-// confirmed it.
+// If a restore leaves one directory out, its later topology and logs spread to the restored nodes like any that they have missed, and
+// undo the restore. The disks cannot tell the two cases apart, but the hosts can: each records the generation and the latest gap that
+// its node has stored (clusterstate.Mark). A backup of a stopped cluster always lacks the gap of the start that followed it. Until a
+// controller confirms it, a node is
 //
-// One rolled-back machine is an old copy, and must catch up. Two are more than the fault model has, so they are part of a restore.
-// They then give no session to a peer with a later generation, unless that is confirmed, rolled back too, or trusted by the
-// operator. Both directories stay as they are. Once the restored nodes have a controller, its gap takes over.
+//	rolled back    if its state precedes the mark
+//	discarded      if its state has gone on without the marked gap
+//
+// One rolled-back machine or site is an old copy, and must catch up. Two are more than the fault model has, so they are part of a
+// restore. They then give no session to a peer with a later generation or gap, unless that is confirmed, rolled back too, or trusted
+// by the operator. Once the restored nodes have a controller, its gap takes over.
+//
+// A discarded node gives no session to a peer that lacks its latest gap and would take it for a descendant: one that has not run since
+// the restore, or one that precedes the 32 gaps which are kept before the finalization. If the operator has put every machine on
+// the discarded backup, all have that gap. No refusal changes a directory.
 
 const (
 	// rollbackSurveyTime is how long a rolled-back node waits for a second one to show itself.
 	rollbackSurveyTime = 5 * time.Second
-	// laterPeerLifetime exceeds the interval of a refused peer's handshakes.
-	laterPeerLifetime = 3 * time.Second
 )
 
 // rollback is a node's evidence of a restore.
 type rollback struct {
-	// recordedGeneration and isDiskTrusted are those of Config.
-	recordedGeneration uint64
-	isDiskTrusted      bool
+	// mark and isDiskTrusted are those of Config.
+	mark          clusterstate.Mark
+	isDiskTrusted bool
 	// surveyDeadline is zero until the first handshake.
 	surveyDeadline time.Time
-	// rolledBackPeerName is that of a node on another machine, or "".
+	// rolledBackPeerName is that of a node in another failure domain, or "".
 	rolledBackPeerName string
-	laterPeer          atomic.Pointer[laterPeer]
-}
-
-type laterPeer struct {
-	description string
-	refusedAt   time.Time
-}
-
-// DescribeLaterPeer returns why the node refuses a peer that a restore has left out, or "". Any goroutine may call it.
-func (t *Transport) DescribeLaterPeer(now time.Time) string {
-	if refused := t.endpoint.laterPeer.Load(); refused != nil && now.Sub(refused.refusedAt) < laterPeerLifetime {
-		return refused.description
-	}
-	return ""
 }
 
 func (e *endpoint) isRolledBack() bool {
-	return e.topology.Origin != 0 && e.topology.Generation < e.recordedGeneration && !e.conflicts.HasCurrentState()
+	return e.isMarkInForce() && e.mark.IsLaterThan(e.conflicts.ClusterState(), e.topology.Generation)
+}
+
+func (e *endpoint) isMarkInForce() bool {
+	return e.mark != clusterstate.Mark{} && e.topology.Origin != 0 && !e.conflicts.HasCurrentState()
 }
 
 // noteRolledBackPeer runs for each new session.
 func (e *endpoint) noteRolledBackPeer(p *peer) {
-	if p.introduction.isRolledBack && p.Machine != e.topology.Self.Machine {
+	if p.introduction.isRolledBack && !p.Domain().FailsWith(e.topology.Self.Domain()) {
 		e.rolledBackPeerName = p.Name
 	}
 }
 
-// refuseLaterPeer reports whether the handshake with sender must fail.
+// refuseOtherHistory reports whether the handshake with sender must fail.
+func (e *endpoint) refuseOtherHistory(p *peer, sender *introduction) (isRefused bool) {
+	return e.refuseEarlierPeer(p, sender) || e.refuseLaterPeer(p, sender)
+}
+
+func (e *endpoint) refuseEarlierPeer(p *peer, sender *introduction) (isRefused bool) {
+	if !e.isMarkInForce() || e.isDiskTrusted || sender.Origin == 0 {
+		return false
+	}
+	own := e.conflicts.ClusterState()
+	// A session shows a known fork to the judge of each side.
+	if !e.mark.Discards(own) || sender.history.Revision >= own.GetLatestGap().To || own.HasOtherHistoryThan(&sender.history) {
+		return false
+	}
+	e.counters.drop(dropOtherCluster, 1)
+	e.recordRefusal(fmt.Sprintf("the data directory is of another history than the one that last ran here, and later than that of node %q; "+
+		"keep it, and restart this node on its own directory or on an empty one, or restore every machine from one backup", p.Name))
+	return true
+}
+
 func (e *endpoint) refuseLaterPeer(p *peer, sender *introduction) (isRefused bool) {
 	if !e.isRolledBack() {
 		return false
@@ -66,7 +81,8 @@ func (e *endpoint) refuseLaterPeer(p *peer, sender *introduction) (isRefused boo
 	if e.surveyDeadline.IsZero() {
 		e.surveyDeadline = e.now.Add(rollbackSurveyTime)
 	}
-	if sender.Generation <= e.topology.Generation || sender.isConfirmed || sender.isRolledBack || sender.isDiskTrusted {
+	isLater := sender.Generation > e.topology.Generation || sender.history.GetLatestGap().To > e.conflicts.ClusterState().Revision
+	if !isLater || sender.isConfirmed || sender.isRolledBack || sender.isDiskTrusted {
 		return false
 	}
 	if e.rolledBackPeerName == "" && !e.now.Before(e.surveyDeadline) {
@@ -74,9 +90,8 @@ func (e *endpoint) refuseLaterPeer(p *peer, sender *introduction) (isRefused boo
 	}
 	e.counters.drop(dropOtherCluster, 1)
 	if e.rolledBackPeerName != "" {
-		e.laterPeer.Store(&laterPeer{refusedAt: e.now, description: fmt.Sprintf("node %q is of another history: it has generation %d, while this "+
-			"node and %q were restored to generation %d; stop it, copy its directory elsewhere, and restore it from the same backup",
-			p.Name, sender.Generation, e.rolledBackPeerName, e.topology.Generation)})
+		e.recordRefusal(fmt.Sprintf("node %q is of another history: its directory is later than those to which this node and %q were "+
+			"restored; stop it, copy its directory elsewhere, and restore it from the same backup", p.Name, e.rolledBackPeerName))
 	}
 	return true
 }

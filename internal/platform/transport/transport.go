@@ -22,6 +22,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
@@ -42,8 +43,8 @@ type Config struct {
 	// which they are equal.
 	IsRelocated  bool
 	UnmovedPeers map[topology.NodeID]bool
-	// RecordedGeneration is the latest that the node has stored on this host, or 0. It needs Conflicts.
-	RecordedGeneration uint64
+	// Mark is that of the host's record. It needs Conflicts.
+	Mark clusterstate.Mark
 	// IsDiskTrusted reports that the operator has declared the node's directory current.
 	IsDiskTrusted bool
 	// HasPortMapping reports that the node's peer_address is forwarded to another port.
@@ -107,7 +108,7 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 	t.endpoint.getBufferUsage = func() float64 { return t.socket.getBufferUsage() } // t.socket may change.
 	t.endpoint.isListeningAt = func(address netip.AddrPort) bool { return t.isListeningAt(address, config.HasPortMapping) }
 	t.endpoint.isRelocated, t.endpoint.unmovedPeers = config.IsRelocated, config.UnmovedPeers
-	t.endpoint.recordedGeneration, t.endpoint.isDiskTrusted = config.RecordedGeneration, config.IsDiskTrusted
+	t.endpoint.mark, t.endpoint.isDiskTrusted = config.Mark, config.IsDiskTrusted
 	t.endpoint.checkOwnAddress()
 	t.endpoint.lookUpAddress(t.endpoint.self)
 	return t, nil

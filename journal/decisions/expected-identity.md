@@ -32,3 +32,8 @@ It included `SO_NETNS_COOKIE`, which Linux does not keep: `setup_net` takes it f
 A kernel upgrade, or any restart of a container, therefore dropped the record. A second record is now keyed by the data directory's path.
 
 The first version keyed it by name and address alone, with the boot ID to choose between the two. The second run of one test script then waited for the flag, because the first had used the same addresses in another namespace.
+
+## A wrong `--identity`
+
+The promises excluded it for a while, although 6f7d712 had no such exclusion. It needs none. A node with data refuses a flag that its directory contradicts, an empty one joins no other cluster than the flag's, and neither creates one.
+A node whose flag and directory agree is refused by a running cluster of another identity. If a quorum has both, the nodes are that other cluster, exactly as in its documented restore, and no directory of the first changes.

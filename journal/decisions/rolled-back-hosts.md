@@ -34,3 +34,21 @@ The code is unchanged. The procedure is withdrawn, and a scenario now requires t
 
 `internal/testing/sim/history` copies and restores the stopped cluster, and returns single machines on any copy. 2,000 seeds, with 3,447 restores and 648 discarded copies, found only two mistakes in the test itself.
 In 150 seeds it detects a limit of 32 on either list once, and a missing check of the gaps 12 times. It does not detect a missing comparison of logs, since the gaps refuse those copies first.
+
+## The four triggers of K9
+
+The record now also holds the latest gap. A stopped cluster's backup always lacks the gap of the start that followed it, so this is the count of starts that the table rejected, at one write for each restart of the whole cluster.
+
+| Trigger | Does a procedure lead there? | Result |
+|---|---|---|
+| A restore leaves one machine out, and the copies have excluded a replica | One omission in the documented restore, since stopping machines in turn excludes the first | Two rolled-back hosts refuse its later gap. Before, they looked only at the generation, and a test with real processes elected the later logs. |
+| A discarded copy beside a replica that has not run since the restore | No | The copy's host has recorded a gap that the copy lacks, so it refuses that replica. Until now only a model had shown the loss; with real processes the discarded 20 keys came back in place of 10. |
+| A discarded copy with over 32 later restarts, before the finalization | No | The same rule. Only the handshake's test covers it. |
+| A discarded copy at the upgrade from 94a9312 | No, but the manual only said to check the directories | Those hosts have no record, and headers and digests match a right execution. `snapshot convert` also compares cells: it refused the script's copy and accepted the control, so it is now a step of that upgrade. |
+
+Two rolled-back machines of one site counted as a restore, although a site may return on old copies. They now count as one.
+
+A discarded node refuses only peers that lack its gap, and does not isolate itself: a deliberate restore of the later backup looks the same on each host, and must run.
+The cost for one old copy from before a restart is the wait of 5 s, and only for peers that no controller has confirmed.
+
+What remains needs directories of different times, and hosts that cannot show it: they have no record, the backup was a rolling one with no restart or topology since, only one restored machine runs, or all were restored, from different backups.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -49,12 +50,17 @@ func (f *fixture) listDataDirectories() (directories []string) {
 }
 
 // convertAndRestore takes a stopped cluster through the steps of "Upgrade from stored format 1" in the manual.
+// A later format has an identity, which the hosts may have recorded.
 func (f *fixture) convertAndRestore() {
 	f.t.Helper()
 	snapshotPath, result := f.runConvert(f.TopologyPath(), f.listDataDirectories()...)
 	result.checkSuccess("verified")
-	checkNoError(f.t, f.Nodes().Wipe())
-	checkNoError(f.t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	if match := regexp.MustCompile(`identity +([0-9a-f]{16})`).FindStringSubmatch(result.stdout); match != nil {
+		f.recreateCluster(match[1])
+	} else {
+		checkNoError(f.t, f.Nodes().Wipe())
+		checkNoError(f.t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	}
 	f.runControlCommand("status", "--wait").checkSuccess()
 	f.runRestore(snapshotPath).checkSuccess()
 	f.store = f.connect(client.Config{CredentialsDirectory: f.options.CredentialsDirectory})

@@ -31,6 +31,9 @@ const minRepairDelay = time.Second
 // minPurgeDelay rejects a value at which the tiles would do little else than purge.
 const minPurgeDelay = 100 * time.Millisecond
 
+// minChangeRetention rejects a value at which a stream could not outlast a failover.
+const minChangeRetention = time.Second
+
 // nodeFlags holds the flags of sheaf node.
 type nodeFlags struct {
 	topologyPath, name, dataDirectory, profileAddress string
@@ -85,6 +88,10 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 		"how long a machine is silent before its replicas are rebuilt elsewhere; give every node the same value")
 	flags.DurationVar(&settings.PurgeDelay, "purge-delay", defaults.PurgeDelay,
 		"least time for which a deleted key is shown before it is purged; give every node the same value")
+	flags.DurationVar(&settings.ChangeRetention, "change-retention", defaults.ChangeRetention,
+		"how long a tile keeps its changes once 'sheaf changes' has read it; give every node the same value")
+	flags.Int64Var(&settings.ChangeRetentionBytes, "change-retention-bytes", 0,
+		"most memory for those changes; 0 is a quarter of the memory limit")
 	flags.BoolVar(&settings.DisableBalancing, "disable-balancing", false, "move no tile because of load; give it to every node or to none")
 	flags.Int64Var(&settings.GossipBytesPerSecond, "gossip-bytes-per-second", defaults.GossipBytesPerSecond, "byte budget of gossip and catch-up")
 	flags.Int64Var(&settings.GossipPacketsPerSecond, "gossip-packets-per-second", defaults.GossipPacketsPerSecond, "packet budget of gossip and catch-up")
@@ -129,6 +136,12 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	if f.settings.PurgeDelay < minPurgeDelay {
 		return daemon.Config{}, fmt.Errorf("--purge-delay is %s, expected at least %s", f.settings.PurgeDelay, minPurgeDelay)
 	}
+	if f.settings.ChangeRetention < minChangeRetention {
+		return daemon.Config{}, fmt.Errorf("--change-retention is %s, expected at least %s", f.settings.ChangeRetention, minChangeRetention)
+	}
+	if f.settings.ChangeRetentionBytes < 0 {
+		return daemon.Config{}, fmt.Errorf("--change-retention-bytes is %d, expected at least 0", f.settings.ChangeRetentionBytes)
+	}
 	var pinnedOrigin uint64
 	if command.Flags().Changed("identity") {
 		pinnedOrigin, err = topology.ParseIdentity(f.identity)
@@ -143,6 +156,7 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	config := node.NewConfig(file.Local)
 	config.RepairDelay, config.DisableBalancing = f.settings.RepairDelay, f.settings.DisableBalancing
 	config.PurgeDelay = f.settings.PurgeDelay
+	config.ChangeRetention, config.ChangeRetentionBytes = f.settings.ChangeRetention, f.settings.ChangeRetentionBytes
 	config.Logger = logger.With("node", f.name)
 	config.Bootstrap, config.RecreateLostLogs, config.TrustLocalDisk = f.settings.Bootstrap, f.settings.RecreateLostLogs, f.settings.TrustLocalDisk
 	config.ProbeInterval, config.FailureTimeout = f.settings.ProbeInterval, f.settings.FailureTimeout

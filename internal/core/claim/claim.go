@@ -26,7 +26,9 @@ package claim
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -71,6 +73,20 @@ func IsDecider(strip *topology.LocalStrip) bool { return strip.FindDecider() == 
 // It keeps the issue time.
 func FormatProducer(producer, calledTile string, strip *topology.LocalStrip) string {
 	return fmt.Sprintf("%s at %q on %q after %d takeovers", producer, calledTile, strip.Name, strip.TakeoverCount)
+}
+
+// forwardedProducer matches a result of FormatProducer.
+var forwardedProducer = regexp.MustCompile(`(?s)^(.+) at "(?:[^"\\]|\\.)+" on "(?:[^"\\]|\\.)+" after [0-9]+ takeovers$`)
+
+// ParseProducer returns the producer that was given to FormatProducer, or else its argument.
+func ParseProducer(formatted string) string {
+	if !strings.HasSuffix(formatted, " takeovers") {
+		return formatted
+	}
+	if match := forwardedProducer.FindStringSubmatch(formatted); match != nil {
+		return match[1]
+	}
+	return formatted
 }
 
 // NeedsTakeover reports that the tile has succeeded another as the deciding tile of strip, and may lack its claims.

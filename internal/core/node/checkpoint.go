@@ -98,7 +98,7 @@ func (c *checkpointer) beginIfDue(blockSize int) (blocks iter.Seq[[]byte], shrin
 		c.peakBytes = 0
 	}
 	c.isRunning, c.isRequested, c.isShrinkDue, c.writtenBytes, c.nextLogBytes = true, false, false, 0, int64(n.host.CountCapturedBytes())
-	sources := []iter.Seq[*stored.Entry]{captureState(n.installed.State), n.host.Capture()}
+	sources := []iter.Seq[*stored.Entry]{captureState(n.installed.State), n.host.Capture(), n.host.Retained.Capture()}
 	if n.installed.State == nil {
 		for _, origin := range n.foundedOrigins {
 			sources = append(sources, slices.Values([]*stored.Entry{{Type: stored.EntryFounder, Tile: cell.TileID(origin)}}))

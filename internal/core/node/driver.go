@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/retention"
 	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -28,6 +29,8 @@ type Output struct {
 	// RequiredFreeBytes, unless 0, accompanies a DiskWrite with a part of a copied log. If the disk has less
 	// free space, the driver calls NoteLowDiskSpace.
 	RequiredFreeBytes uint64
+	// RetentionFreeBytes is the same for the retained logs, and NoteLowRetentionSpace.
+	RetentionFreeBytes uint64
 	// Tasks must each run once, on any goroutine, while the node goes on.
 	Tasks []Task
 	// Deadline is the node time at which the driver must call SetTime and Flush again.
@@ -64,6 +67,7 @@ type Summary struct {
 
 	tile.Statistics
 	replication.Counters
+	Retained                                                  retention.Statistics
 	LogBytes, HistoryBytes, PendingWriteBytes, DiskWriteCount uint64
 	// MemoryFreeBytes is the part of MemoryCapacityBytes that the node's tiles may still take. Both are 0 without a limit.
 	MemoryCapacityBytes, MemoryFreeBytes int64

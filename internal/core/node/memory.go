@@ -56,6 +56,7 @@ func (n *Node) countMemoryIfDue() {
 	count := n.host.CountMemory()
 	n.memory.SetCount(count.TotalBytes+n.countBytesBesidesReplicas(), count.RewriteBytes, n.clock.Now)
 	n.host.FollowMemory()
+	n.host.Retained.ApplyLimits()
 	if n.memory.IsExhausted() && !n.memory.wasExhausted {
 		n.config.Logger.Warn("refusing writes other than deletes, because the node has reached its memory limit",
 			"capacity_bytes", n.memory.GetCapacity())

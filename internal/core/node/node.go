@@ -102,6 +102,7 @@ func New(config Config) *Node {
 		FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
 		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups, CoreCount: config.CoreCount,
 		Memory: &n.memory.Ledger, TestRefusal: n.testRefusal,
+		ChangeRetention: config.ChangeRetention, ChangeRetentionBytes: config.ChangeRetentionBytes,
 	})
 	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))
 	n.engine = agreement.NewEngine(agreement.Options{
@@ -234,6 +235,7 @@ func (n *Node) flush(defersDatagrams bool) Output {
 		n.health.BeginDiskWrite()
 		output.Checkpoint, output.ShrinksSegments = n.checkpointer.beginIfDue(len(output.DiskWrite))
 		output.RequiredFreeBytes = n.host.TakeRequiredFreeBytes()
+		output.RetentionFreeBytes = n.takeRetentionFreeBytes()
 	}
 	if n.link.HasLoopback() || n.tiles.HasWork() || n.engine.HasWork() || n.host.IsLoading() {
 		output.Deadline = n.clock.Now

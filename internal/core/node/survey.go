@@ -197,6 +197,7 @@ func (n *Node) Summarize() Summary {
 	summary.Revision, summary.Generation = n.installed.Local.Revision, n.installed.Local.Generation
 	summary.LogBytes, summary.PendingWriteBytes = n.host.CountBytes(), n.host.CountPendingBytes()
 	summary.Counters, summary.DiskWriteCount = n.host.Counters, n.disk.WriteCount
+	summary.Retained = n.host.Retained.GetStatistics()
 	if n.memory.HasLimit() {
 		summary.MemoryCapacityBytes, summary.MemoryFreeBytes = n.memory.GetCapacity(), n.memory.GetFreeBytes()
 	}

@@ -326,6 +326,7 @@ func (b *backup) sendAppend(size uint64, isCatchUp bool) {
 		Tile: l.tile, HasHeader: !b.hasHeader || b.lacksCompletion(), Header: l.header, IsCommitted: o.epoch == epochCommitted && o.phase != ownerStarting, MayLeave: b.mayLeave,
 		Preloads: h.Clock.Now < b.preload.expiresAt, RequestTime: h.Clock.TakeUniqueTime(), Retention: l.getRetention(), CommitEnd: l.commitEnd, Offset: b.next, Data: h.data,
 	}
+	request.RetainsTrimmed = l.retainsTrimmed
 	if request.MinRevision = l.getMinRevision(); request.HasHeader {
 		request.MinRevision = max(request.MinRevision, l.header.Revision)
 		if request.IsUnconfirmed = b.needsConfirmedOwner(); request.IsUnconfirmed {

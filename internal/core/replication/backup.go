@@ -58,6 +58,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		l.follow(from)
 	}
 	h.BackupAppendCount++
+	l.setRetention(request.RetainsTrimmed)
 	if l.mayHaveGranted, l.mayLeave = true, request.MayLeave; request.IsCommitted {
 		// An owner serves only once the leases of its predecessors have ended.
 		l.leaseEnd = 0

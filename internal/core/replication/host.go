@@ -12,6 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/health"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/memory"
+	"github.com/sarnhold-transit/sheafstore/internal/core/retention"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -84,6 +85,8 @@ type Options struct {
 	// TestRefusal, unless nil, dials the client port of a node. It calls done later, as an input.
 	TestRefusal func(node *topology.Peer, done func(isRefused bool))
 
+	ChangeRetention                                     time.Duration
+	ChangeRetentionBytes                                int64
 	CoreCount                                           int
 	MinPreloadBytes, MinStandbyBytes                    uint64
 	FailureTimeout, HeartbeatInterval                   time.Duration
@@ -104,6 +107,7 @@ type Counters struct {
 type Host struct {
 	Options
 	Counters
+	Retained *retention.Store
 
 	self stored.Process
 	// diskID identifies the data directory. hasReplayed reports that this held an entry of a replica, or its ID.
@@ -162,6 +166,10 @@ func NewHost(options Options) *Host {
 	h.ownerWrites, h.pendingAcks = groupcommit.NewWaiters(h.Disk, ownerWrite.complete), groupcommit.NewWaiters(h.Disk, pendingAck.send)
 	h.Clock.Init(&h.preloadTimer, h.advancePreloads)
 	h.Clock.Init(&h.standbyTimer, h.advanceStandbys)
+	h.Retained = retention.NewStore(retention.Options{
+		Replicas: (*retainedReplicas)(h), Clock: h.Clock, Link: h.Link, Disk: h.Disk, Memory: h.Memory, Logger: h.Logger,
+		Duration: h.ChangeRetention, MaxBytes: h.ChangeRetentionBytes,
+	})
 	h.initClockCheck()
 	return h
 }
@@ -183,6 +191,9 @@ func (h *Host) Replay(entry *stored.Entry) error {
 		h.diskID = entry.DiskID
 	case stored.EntryDiskUnconfirmed, stored.EntryDiskConfirmed:
 		h.isDiskUnconfirmed = entry.Type == stored.EntryDiskUnconfirmed
+	case stored.EntryRetainTrimmed, stored.EntryRetainData, stored.EntryRetainOnly:
+		log := &h.GetLog(entry.Tile).log
+		return h.Retained.Replay(entry, stored.Span{Start: log.start, End: log.end})
 	default:
 		return h.GetLog(entry.Tile).apply(entry)
 	}
@@ -199,6 +210,7 @@ func (h *Host) Start(isFounder bool) {
 			h.Disk.Append(&stored.Entry{Type: stored.EntryDiskUnconfirmed})
 		}
 	}
+	h.Retained.Start()
 	h.addPlacedLogs()
 	h.renewBaselinesSoon()
 	for _, l := range h.logs {
@@ -235,6 +247,10 @@ func (h *Host) HandleMessage(message link.Message) error {
 		return h.handleFetch(sender, message.Body)
 	case wire.TypeFetchReply:
 		return h.handleFetchReply(sender, message.Body)
+	case wire.TypeRetainedFetch:
+		return h.Retained.HandleFetch(message)
+	case wire.TypeRetainedReply:
+		return h.Retained.HandleReply(message)
 	default:
 		return codec.ErrMalformed
 	}
@@ -290,9 +306,9 @@ func (h *Host) CountBytes() (total uint64) {
 	return total
 }
 
-// CountCapturedBytes is CountBytes with the staging areas, which a checkpoint holds too.
+// CountCapturedBytes is CountBytes with the staging areas and the retained logs, which a checkpoint holds too.
 func (h *Host) CountCapturedBytes() uint64 {
-	total := h.CountBytes()
+	total := h.CountBytes() + uint64(h.Retained.CountBytes())
 	for _, l := range h.logs {
 		total += l.stagingArea.getLength()
 	}

@@ -61,6 +61,8 @@ type Log struct {
 	ignoredOwner sender
 	// mayLeave repeats wire.Append.MayLeave.
 	mayLeave bool
+	// retainsTrimmed repeats wire.Append.RetainsTrimmed.
+	retainsTrimmed bool
 
 	// mayHaveGranted reports that the fence's candidate may rely on a lease for this tile.
 	mayHaveGranted bool
@@ -112,6 +114,7 @@ func (l *Log) listPlacement() (nodes []topology.NodeID) {
 // write performs an entry and queues it for the disk.
 func (l *Log) write(entry stored.Entry) {
 	entry.Tile = l.tile
+	l.notifyRetention(&entry)
 	if err := l.apply(&entry); err != nil {
 		panic(err)
 	}

@@ -117,7 +117,8 @@ func (o *Owner) chooseChange() (change quorum.VoterChange, isDue bool) {
 		}
 		// A voter that moves is replaced in one epoch, once its replacement has the log.
 		isReplaceable := func(other *backup) bool {
-			return !other.isPlaced && o.hasPartnerBesides(other) && (colocated == 0 || colocated == other.node.ID)
+			return !other.isPlaced && o.hasPartnerBesides(other) && (colocated == 0 || colocated == other.node.ID) &&
+				!other.mayHoldMissingSegments()
 		}
 		if index := slices.IndexFunc(o.backups, isReplaceable); index >= 0 && b.isCurrent() {
 			return quorum.VoterChange{Added: b.node.ID, Removed: o.backups[index].node.ID}, true

@@ -120,6 +120,7 @@ func (l *Log) becomeOwner(e *election) {
 	}
 	header := e.makeHeader(o.ownerEpoch, e.plan.getEnd())
 	l.owner, o.commitEnd, o.durableEnd = o, header.BaseLength, header.BaseLength
+	l.setRetention(isRetaining(e.machine))
 	o.installEpoch(header, e.plan)
 	for _, b := range o.backups {
 		// The first append then carries what the replica lacks, which saves a round trip.

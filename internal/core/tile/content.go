@@ -26,6 +26,7 @@ type tileContent struct {
 	purger    *purge.Purger
 	sequences *order.Tracker
 	authority claim.Authority
+	changes   changeLog
 	lost      lostWrites
 	// expiry is nil except in an ownedTile.
 	expiry *expiry.Tracker

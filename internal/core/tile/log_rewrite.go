@@ -114,7 +114,7 @@ func (s *logRewriter) isOutrun() bool {
 // advance runs whenever the log or its replicas have changed, and after each step.
 func (s *logRewriter) advance() {
 	switch {
-	case s.isStepPending || !s.isRunning && !s.isDue() || s.tile.CheckWritable() != nil:
+	case s.isStepPending || !s.isRunning && !s.isDue() || s.tile.CheckWritable() != nil || s.tile.changes.notices.IsBehind():
 	case s.isRunning:
 		s.takeStep()
 	case !s.tile.hasUnjoinedParts():
@@ -154,6 +154,7 @@ func (s *logRewriter) takeStep() {
 	budget := int(min(max(earnedBytes, minRewriteStep), maxRewriteStep))
 	s.beforeStep = s.rewriteProgress
 	if s.size == 0 {
+		t.changes.lease.Restate()
 		if record, isRestored := t.restoreSummary.MakeRewriteRecord(); isRestored {
 			s.logMarker(record)
 		}
@@ -200,7 +201,7 @@ func (s *logRewriter) getUrgentStepBytes() (byteCount uint64) {
 // first step waits until the tile's state includes all records before that offset.
 func (s *logRewriter) begin() {
 	t := s.tile
-	t.compressor.Reset()
+	t.resetCompression()
 	s.minStepDuration = 0
 	s.isStepPending, s.startOffset, s.stepOffset, s.rewriteProgress = true, t.getLogEnd(), t.getLogEnd(), rewriteProgress{}
 	t.AfterCommit(finishFunc(func(err error) {

@@ -10,6 +10,8 @@ type logWriter struct {
 	// compressedEnd was the end of the log after the last record that compressor has seen.
 	compressedEnd uint64
 	compressor    stored.Compressor
+	// resetOffset was the end of the log at its last reset.
+	resetOffset uint64
 }
 
 // Append adds a record to the tile's log, with the marks that the log lacks, and does not retain it.
@@ -20,13 +22,18 @@ func (t *ownedTile) Append(record []byte, pending replication.Pending) {
 		h.markedRecord, pending = t.sequences.TakeRecord(h.markedRecord[:0], record, pending)
 		record = h.markedRecord
 	}
-	if t.getLogEnd() != t.compressedEnd {
-		// An abort has removed records to which the next could refer.
-		t.compressor.Reset()
+	// An abort may have removed records to which the next could refer.
+	if end := t.getLogEnd(); end != t.compressedEnd || end-t.resetOffset >= resetIntervalBytes && t.RetainsTrimmedLog() {
+		t.resetCompression()
 	}
 	h.compressed = t.compressor.Append(h.compressed[:0], record)
 	t.Owner.Append(h.compressed, pending)
 	t.compressedEnd = t.getLogEnd()
+}
+
+func (t *ownedTile) resetCompression() {
+	t.compressor.Reset()
+	t.resetOffset = t.getLogEnd()
 }
 
 func (t *ownedTile) getLogEnd() uint64 { return t.CommitEnd() + t.CountPendingBytes() }

@@ -15,6 +15,8 @@ var recordHandlers = [math.MaxUint8 + 1]func(*tileContent, *stored.Record){
 	stored.RecordRetryWindowEnd: (*tileContent).loadProducerRecord,
 	stored.RecordProducersLost:  (*tileContent).loadProducerRecord,
 	stored.RecordAges:           (*tileContent).loadAges,
+	stored.RecordChangeLease:    (*tileContent).loadChangeLease,
+	stored.RecordExpiries:       (*tileContent).loadExpiryNotices,
 	stored.RecordTakeover:       (*tileContent).loadClaimRecord,
 	stored.RecordClaimsLost:     (*tileContent).loadClaimRecord,
 	stored.RecordLossAccepted:   (*tileContent).loadAcceptedLoss,

@@ -40,6 +40,8 @@ type Write struct {
 type WriteRequest struct {
 	Tile   *topology.LocalTile
 	Writes []Write
+	// Token is the name of the caller's token, or "".
+	Token string
 	// Producer is "" for a request without retry protection.
 	Producer string
 	Sequence uint64

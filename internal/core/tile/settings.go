@@ -29,6 +29,11 @@ type Settings struct {
 	// While IgnoresCommonWatermark returns true, a tile purges a delete that other tiles may lack, which can lose a conflict. Only tests set it, to
 	// produce the states that releases with stored format 2 or 3 can leave.
 	IgnoresCommonWatermark func() bool
+	// ChangeRetention is how long a tile that a stream of changes has read keeps its trimmed log, and ChangeRetentionBytes how much
+	// memory all those of the node may take, or 0 for the default of package retention. They bound the time for which a consumer may
+	// stop, and cost that memory and up to four times as much disk (journal/decisions/change-retention.md).
+	ChangeRetention      time.Duration
+	ChangeRetentionBytes int64
 	// LargeCellCount is the size from which a new owner records a tile's changes for resumed watches, and from which the
 	// snapshots of an overlap are paced. A smaller value saves snapshots, and slows the loading of small tiles.
 	LargeCellCount int
@@ -46,6 +51,7 @@ func NewSettings() Settings {
 		MaxProducerCount:  1 << 14,
 		ReceiptBytes:      1 << 20,
 		PurgeDelay:        20 * time.Second,
+		ChangeRetention:   15 * time.Minute,
 		LargeCellCount:    2000,
 		MinRewriteBytes:   128 << 10,
 		MaxUnloggedBytes:  defaultMaxUnloggedBytes,

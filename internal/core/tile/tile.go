@@ -48,6 +48,7 @@ func (h *Host) newOwnedTile(definition *topology.LocalTile) *ownedTile {
 	t := &ownedTile{tileContent: h.newContent(definition), privateStrips: map[*section.Strip]*privateStrip{}}
 	t.section.RecordChanges(h.LargeCellCount)
 	t.expiry = expiry.NewTracker(t.section)
+	t.changes.notices.Follow(t.section)
 	return t
 }
 
@@ -61,6 +62,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.sampler = pairing.NewSampler(t.section, h.Clock)
 	t.shown.barriers = make([]uint64, len(tile.Overlaps))
 	t.endpoints = h.Engine.AddTile(t.section, t.sequences, t)
+	t.startChanges()
 	t.startSequences()
 	t.startLostWrites()
 	h.Clock.Init(&t.deferred.timer, t.commitDeferredBroadcasts)
@@ -96,6 +98,7 @@ func (t *ownedTile) PrepareSend(hasRecords bool) {
 		t.commitDeferredBroadcasts()
 		t.addLearnedCells()
 	}
+	t.changes.notices.Flush()
 	t.logRewriter.advance()
 }
 
@@ -135,6 +138,7 @@ func (t *ownedTile) Deactivate() {
 	t.deferred.timer.Stop()
 	t.purger.Stop()
 	t.expiry.Stop()
+	t.stopChanges()
 	t.sequences.Stop()
 	t.departure.timer.Stop()
 	t.takeover.timer.Stop()

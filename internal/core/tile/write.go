@@ -155,7 +155,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 // appendRequest logs the updates and the results of w.
 func (t *ownedTile) appendRequest(w *pendingWrite) {
 	h, request := t.host, w.request
-	record := stored.Record{Type: stored.RecordWrite, Time: h.Clock.Wall, Producer: request.Producer}
+	record := stored.Record{Type: stored.RecordWrite, Time: h.Clock.Wall, Writer: h.getWriter(request), Producer: request.Producer}
 	if request.Producer != "" {
 		w.outcome.Sequence, w.outcome.Digest = request.Sequence, computeRequestDigest(request)
 		record.Receipts = []stored.Receipt{w.outcome.Receipt}

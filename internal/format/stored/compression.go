@@ -19,7 +19,7 @@ import (
 // The type byte of a compressed record has flagCompressed. With flagReset, it refers to no earlier record. "z" is
 // a signed varint.
 //
-//	RecordWrite, RecordReceipts | type: 1 | time | Writer: bytes | producer | count: v | receipt ... | cell ...
+//	RecordWrite, RecordReceipts | type: 1 | time | writer | producer | count: v | receipt ... | cell ...
 //	RecordCells                 | type: 1 | cell ...
 //
 //	receipt  | Sequence: v | Digest: 8 | 0 if Results is empty, or else: writes plus 1: v | origin: id | result ...
@@ -31,6 +31,7 @@ import (
 //	         The kind is kindEscape if the entry has a cell.Freshness.
 //	id       | slot: 1 |, or | literalSlot: 1 | ID: 8 |, which stores the ID in the slot ID mod literalSlot
 //	producer | slot: 1 |, or | slot plus producerSlotCount: 1 | name: bytes |, which stores the name there
+//	writer   | 0: 1 | if it is empty, or else as a producer with writerSlotCount slots, plus 1
 //	time     | difference from the previous time: z |. An age counts back from it.
 //	shared   is the length of the prefix that the name shares with the previous one.
 //
@@ -47,6 +48,7 @@ const (
 	literalSlot = 255
 	// producerSlotCount allows for the 16 producers over which a client spreads a busy tile's keys.
 	producerSlotCount = 64
+	writerSlotCount   = 16
 	maxSharedLength   = 64
 	fieldIDSize       = 4
 )
@@ -59,6 +61,7 @@ type dictionary struct {
 	ids  [literalSlot]uint64
 	// producers is nil until a record has one.
 	producers *[producerSlotCount]string
+	writers   *[writerSlotCount]string
 }
 
 func (d *dictionary) getProducer(slot byte) *string {
@@ -66,6 +69,13 @@ func (d *dictionary) getProducer(slot byte) *string {
 		d.producers = new([producerSlotCount]string)
 	}
 	return &d.producers[slot%producerSlotCount]
+}
+
+func (d *dictionary) getWriter(slot byte) *string {
+	if d.writers == nil {
+		d.writers = new([writerSlotCount]string)
+	}
+	return &d.writers[slot%writerSlotCount]
 }
 
 // Compressor compresses the records of one log. The zero value is ready to use.
@@ -94,7 +104,7 @@ func (c *Compressor) Append(output, record []byte) []byte {
 	}
 	if recordType != RecordCells {
 		output = c.appendTime(output, d.ReadVarint())
-		output = codec.AppendBytes(output, d.ReadBytes())
+		output = c.appendWriter(output, d.ReadBytes())
 		output = c.appendProducer(output, d.ReadBytes())
 		receiptCount := d.ReadVarint()
 		output = binary.AppendUvarint(output, receiptCount)
@@ -136,6 +146,18 @@ func (c *Compressor) appendProducer(output, name []byte) []byte {
 	}
 	*c.getProducer(slot) = string(name)
 	return codec.AppendBytes(append(output, slot+producerSlotCount), name)
+}
+
+func (c *Compressor) appendWriter(output, name []byte) []byte {
+	if len(name) == 0 {
+		return append(output, 0)
+	}
+	slot := byte(xxh3.Hash(name) % writerSlotCount)
+	if *c.getWriter(slot) == string(name) {
+		return append(output, 1+slot)
+	}
+	*c.getWriter(slot) = string(name)
+	return codec.AppendBytes(append(output, 1+slot+writerSlotCount), name)
 }
 
 func (c *Compressor) appendResults(output, results []byte) []byte {

@@ -39,7 +39,7 @@ func (d *Decompressor) Append(output, record []byte) ([]byte, error) {
 	}
 	if recordType != RecordCells {
 		output = binary.AppendUvarint(output, d.readTime())
-		output = codec.AppendBytes(output, input.ReadBytes())
+		output = codec.AppendBytes(output, d.readWriter())
 		output = codec.AppendBytes(output, d.readProducer())
 		receiptCount := input.ReadCount(10)
 		output = binary.AppendUvarint(output, uint64(receiptCount))
@@ -89,6 +89,17 @@ func (d *Decompressor) readProducer() string {
 		*d.getProducer(slot) = string(d.input.ReadBytes())
 	}
 	return *d.getProducer(slot)
+}
+
+func (d *Decompressor) readWriter() string {
+	slot := d.input.ReadUint8()
+	if slot == 0 {
+		return ""
+	}
+	if slot > writerSlotCount {
+		*d.getWriter(slot - 1) = string(d.input.ReadBytes())
+	}
+	return *d.getWriter(slot - 1)
 }
 
 func (d *Decompressor) appendResults(output []byte) []byte {

@@ -67,6 +67,7 @@ type Entry struct {
 	Fence  Fence
 	Header Header
 	Retention
+	Span                                              Span
 	Offset, StagedLength, CommitEnd, MinEpoch, DiskID uint64
 	Data                                              []byte
 }
@@ -93,6 +94,8 @@ func (e *Entry) AppendFrame(block []byte) []byte {
 		prefix = codec.AppendVarints(prefix, e.MinEpoch)
 	case EntryDisk:
 		prefix = codec.AppendFixed(prefix, e.DiskID)
+	case EntryRetainTrimmed, EntryRetainData, EntryRetainOnly:
+		prefix = codec.AppendVarints(AppendSpan(prefix, e.Span), e.Offset)
 	}
 	// Growing by a quarter at a time, as append does, would allocate five times the size of a large block.
 	if size := binary.MaxVarintLen64 + len(prefix) + len(e.Data); cap(block)-len(block) < size {
@@ -123,6 +126,8 @@ func (e *Entry) Decode(frame []byte) error {
 		e.MinEpoch = d.ReadVarint()
 	case EntryDisk:
 		e.DiskID = d.ReadFixed()
+	case EntryRetainTrimmed, EntryRetainData, EntryRetainOnly:
+		e.Span, e.Offset = ReadSpan(&d), d.ReadVarint()
 	case EntryClusterState, EntryFormat1, EntryEmpty, EntryDiskUnconfirmed, EntryDiskConfirmed, EntryFounder:
 	default:
 		d.Fail()

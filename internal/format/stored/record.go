@@ -66,7 +66,7 @@ type Record struct {
 	Type RecordType
 	// Time is the owner's wall clock when it logged the producer's latest request, in microseconds.
 	Time uint64
-	// Writer names the credential of the request. It is empty while tokens have no names.
+	// Writer names the credential of the request. It needs version.Changes.
 	Writer                      string
 	Producer                    string
 	Receipts                    []Receipt
@@ -76,6 +76,8 @@ type Record struct {
 	Forgotten                   []string
 	Restore                     RestoreProgress
 	Ages                        Ages
+	Lease                       ChangeLease
+	Expiries                    []Expiry
 	// Cells is a sequence of section.AppendCell encodings.
 	Cells []byte
 	// Marks is empty unless the record has the prefix RecordMarks.
@@ -101,6 +103,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = appendRestoreProgress(buffer, r.Restore)
 	case RecordAges:
 		buffer = appendAges(buffer, r.Ages)
+	case RecordChangeLease, RecordExpiries:
+		buffer = appendChangeRecord(buffer, r)
 	case RecordTakeover:
 		buffer = codec.AppendVarints(codec.AppendFixed(buffer, r.Strip), r.Watermark)
 	case RecordLossAccepted:
@@ -139,6 +143,8 @@ func (r *Record) Decode(frame []byte) error {
 		r.Restore = readRestoreProgress(&d)
 	case RecordAges:
 		r.Ages = readAges(&d)
+	case RecordChangeLease, RecordExpiries:
+		readChangeRecord(&d, r)
 	case RecordTakeover:
 		r.Strip, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint()
 	case RecordLossAccepted:

@@ -150,7 +150,9 @@ type Append struct {
 	Preloads bool
 	// IsUnconfirmed means that Header has a full list of branches and omits the receiver, and that no voter has confirmed the owner recently.
 	IsUnconfirmed bool
-	Header        stored.Header
+	// RetainsTrimmed asks the receiver to keep what it trims; see package retention. It needs version.Changes.
+	RetainsTrimmed bool
+	Header         stored.Header
 	// RequestTime is as in Probe.
 	RequestTime uint64
 	stored.Retention
@@ -161,7 +163,8 @@ type Append struct {
 
 // Append appends the encoding of m.
 func (m *Append) Append(buffer []byte) []byte {
-	buffer = codec.AppendFlags(appendTile(buffer, TypeAppend, m.Tile), m.HasHeader, m.IsCommitted, m.MayLeave, m.Preloads, m.IsUnconfirmed)
+	buffer = appendTile(buffer, TypeAppend, m.Tile)
+	buffer = codec.AppendFlags(buffer, m.HasHeader, m.IsCommitted, m.MayLeave, m.Preloads, m.IsUnconfirmed, m.RetainsTrimmed)
 	if m.HasHeader {
 		buffer = stored.AppendHeader(buffer, &m.Header)
 	} else {
@@ -175,7 +178,7 @@ func (m *Append) Append(buffer []byte) []byte {
 func (m *Append) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.Tile = readTile(&d)
-	d.ReadFlags(&m.HasHeader, &m.IsCommitted, &m.MayLeave, &m.Preloads, &m.IsUnconfirmed)
+	d.ReadFlags(&m.HasHeader, &m.IsCommitted, &m.MayLeave, &m.Preloads, &m.IsUnconfirmed, &m.RetainsTrimmed)
 	if m.HasHeader {
 		m.Header = stored.ReadHeader(&d)
 	} else {

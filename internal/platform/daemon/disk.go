@@ -63,10 +63,11 @@ type diskWriter struct {
 
 type diskWrite struct {
 	// block is nil once only checkpoint holds all entries of the write.
-	block             []byte
-	checkpoint        iter.Seq[[]byte]
-	shrinksSegments   bool
-	requiredFreeBytes uint64
+	block              []byte
+	checkpoint         iter.Seq[[]byte]
+	shrinksSegments    bool
+	requiredFreeBytes  uint64
+	retentionFreeBytes uint64
 }
 
 // countCopiedBytes returns the size of the block's entries that stage the copy of a log.
@@ -153,7 +154,10 @@ func (w *diskWriter) startWrite(output *node.Output) {
 	case <-w.writeEnds:
 	default:
 	}
-	w.writes <- diskWrite{block: output.DiskWrite, checkpoint: output.Checkpoint, shrinksSegments: output.ShrinksSegments, requiredFreeBytes: output.RequiredFreeBytes}
+	w.writes <- diskWrite{
+		block: output.DiskWrite, checkpoint: output.Checkpoint, shrinksSegments: output.ShrinksSegments,
+		requiredFreeBytes: output.RequiredFreeBytes, retentionFreeBytes: output.RetentionFreeBytes,
+	}
 }
 
 // waitForWrite returns when the write of startWrite is durable, or after timeout.
@@ -173,6 +177,9 @@ func (w *diskWriter) run() {
 		if write.requiredFreeBytes > 0 && !w.store.HasFreeSpace(write.requiredFreeBytes) {
 			w.logger.Warn("the disk has little space for a copied log, so it is stored in one write, which may delay other tiles", "required_bytes", write.requiredFreeBytes)
 			w.loop.submitCompletion(w.loop.skipIfStopped((*node.Node).NoteLowDiskSpace))
+		}
+		if write.retentionFreeBytes > 0 && !w.store.HasFreeSpace(write.retentionFreeBytes) {
+			w.loop.submitCompletion(w.loop.skipIfStopped((*node.Node).NoteLowRetentionSpace))
 		}
 		if err := w.storeBlock(&write); err != nil {
 			w.stopNode(err)

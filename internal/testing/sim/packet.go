@@ -99,6 +99,10 @@ func DecodeMessage(frame []byte) any {
 		message = new(wire.Owner)
 	case wire.TypeFetch, wire.TypeFetchReply:
 		message = new(wire.Fetch)
+	case wire.TypeRetainedFetch:
+		message = new(wire.RetainedFetch)
+	case wire.TypeRetainedReply:
+		message = new(wire.RetainedReply)
 	case wire.TypeAppend:
 		message = new(wire.Append)
 	case wire.TypeAppendAck:

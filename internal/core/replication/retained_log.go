@@ -1,0 +1,111 @@
+package replication
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/retention"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// Package retention keeps what the replicas trim while their owner says so in each append. It learns of every trim and
+// replacement from Log.write. Its only effect here is that an owner which still copies segments keeps the voters that may hold them.
+
+// Retaining is a StateMachine whose log may have to be retained.
+type Retaining interface {
+	// RetainsTrimmedLog follows the loaded records. Later changes go through Owner.RetainTrimmedLog.
+	RetainsTrimmedLog() bool
+}
+
+func isRetaining(machine StateMachine) bool {
+	retaining, canRetain := machine.(Retaining)
+	return canRetain && retaining.RetainsTrimmedLog()
+}
+
+func (l *Log) setRetention(retainsTrimmed bool) {
+	if l.retainsTrimmed != retainsTrimmed {
+		l.retainsTrimmed = retainsTrimmed
+		l.host.Retained.SetActive(l.tile, retainsTrimmed)
+	}
+}
+
+// notifyRetention precedes the performance of entry.
+func (l *Log) notifyRetention(entry *stored.Entry) {
+	switch {
+	case entry.Type == stored.EntryTrim:
+		l.host.Retained.HandleTrim(l.tile, stored.Span{Start: l.log.start, End: entry.Start})
+	case entry.Type == stored.EntryInstall && entry.Offset == entry.Start:
+		isDropped := entry.Header.Epoch.Number == 0
+		isSameHistory := !isDropped && !l.isEmpty() && getCommonLength(&entry.Header, &l.header, l.log.end) >= l.log.start
+		l.host.Retained.HandleReplacement(l.tile, entry.Start, isSameHistory)
+		l.setRetention(l.retainsTrimmed && !isDropped)
+	}
+}
+
+// RetainTrimmedLog says whether the replicas retain what they trim from now on. If so, they need nothing before floor.
+func (o *Owner) RetainTrimmedLog(retainsTrimmed bool, floor uint64) {
+	o.log.setRetention(retainsTrimmed)
+	if retainsTrimmed {
+		o.host.Retained.RaiseFloor(o.log.tile, floor)
+	}
+}
+
+// GetLogStart returns the offset of the log's first byte. GetRetention may be ahead of it.
+func (o *Owner) GetLogStart() uint64 { return o.log.log.start }
+
+// FindOldestOffset is retention.Store.FindOldest.
+func (o *Owner) FindOldestOffset() (uint64, error) {
+	return o.host.Retained.FindOldest(o.log.tile, o.log.log.start)
+}
+
+// ReadRetained returns up to maxBytes of the committed bytes from offset on, which is at most CommitEnd. They may have been trimmed.
+// It fails like retention.Store.Read.
+func (o *Owner) ReadRetained(offset uint64, maxBytes int) ([]byte, error) {
+	if offset < o.log.log.start {
+		return o.host.Retained.Read(o.log.tile, offset, maxBytes)
+	}
+	return o.log.log.read(nil, offset, min(o.commitEnd, offset+uint64(maxBytes))), nil
+}
+
+// mayHoldMissingSegments reports that the replica must stay until the owner has copied the retained log. Without that, a series
+// of moves could outrun the copies.
+func (b *backup) mayHoldMissingSegments() bool {
+	l := b.owner.log
+	return l.retainsTrimmed && b.isAvailable() && b.host.Retained.IsCopying(l.tile, l.log.start)
+}
+
+// retainedReplicas implements retention.Replicas.
+type retainedReplicas Host
+
+func (h *retainedReplicas) DescribeReplica(tile cell.TileID) (retention.Replica, bool) {
+	l := h.logsByTile[tile]
+	if l == nil || l.isEmpty() || l.staged != nil || l.committedEpoch.Number != l.header.Epoch.Number || (*Host)(h).isUndefined(tile) {
+		return retention.Replica{}, false
+	}
+	// The nonces tell an epoch from one with the same number in another history.
+	lineage := l.header.Epoch.Number
+	for _, member := range l.header.Members {
+		if member.IsVoter {
+			lineage += member.Nonce
+		}
+	}
+	commitEnd, _ := l.GetCommitEnd()
+	return retention.Replica{Lineage: lineage, Start: l.log.start, CommitEnd: commitEnd}, true
+}
+
+func (h *retainedReplicas) ListOtherReplicas(tile cell.TileID) (nodes []topology.NodeID) {
+	for _, c := range h.logsByTile[tile].listReplicas() {
+		nodes = append(nodes, c.node.ID)
+	}
+	return nodes
+}
+
+func (h *retainedReplicas) ShareLog(tile cell.TileID, span stored.Span) (chunks []retention.Chunk) {
+	log := &h.logsByTile[tile].log
+	for offset := span.Start; offset < span.End; {
+		start := offset % pageSize
+		size := min(pageSize-start, span.End-offset)
+		chunks = append(chunks, retention.Chunk{Offset: offset, Data: log.pages[log.getPageIndex(offset)][start : start+size]})
+		offset += size
+	}
+	return chunks
+}

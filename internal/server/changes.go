@@ -1,15 +1,148 @@
 package server
 
 import (
+	"context"
+	"errors"
+	"io"
 	"net/http"
+	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/changefeed"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
-// addChangeRoutes passes handle the procedures of sheaf.v1.ChangeService, which no node serves yet.
-func (s *Server) addChangeRoutes(handle func(string, callKind, http.Handler), _ connect.HandlerOption) {
-	handle(sheafv1connect.ChangeServiceStreamChangesProcedure, serverStreamCall, http.HandlerFunc(s.handleUnknownMethod))
-	handle(sheafv1connect.ChangeServiceForwardChangesProcedure, bidiStreamCall, http.HandlerFunc(s.handleUnknownMethod))
+// changeBufferBytes is the memory of one response of ForwardChanges or StreamChanges and its copies, unless it has a large request.
+const changeBufferBytes = 512 << 10
+
+// addChangeRoutes passes handle the procedures of sheaf.v1.ChangeService.
+func (s *Server) addChangeRoutes(handle func(string, callKind, http.Handler), options connect.HandlerOption) {
+	path := sheafv1connect.ChangeServiceStreamChangesProcedure
+	handle(path, serverStreamCall, connect.NewServerStreamHandlerSimple(path, s.handleStreamChanges, options))
+	path = sheafv1connect.ChangeServiceForwardChangesProcedure
+	handle(path, bidiStreamCall, connect.NewBidiStreamHandler(path, s.handleForwardChanges, options))
+}
+
+func (s *Server) handleStreamChanges(
+	ctx context.Context, request *sheafv1.StreamChangesRequest, stream *connect.ServerStream[codec.Message],
+) error {
+	current, requester := getCall(ctx), getCaller(ctx)
+	if err := current.reserveRequest(request); err != nil {
+		return err
+	}
+	if err := codec.RequireFeature(s.owners.Topology(), version.Changes); err != nil {
+		return err
+	}
+	ctx, cancel := s.withLifetime(ctx)
+	defer cancel(nil)
+	reserve := newSharedReservation(current)
+	if err := reserve(changeBufferBytes); err != nil {
+		return err
+	}
+	config := changefeed.Config{Request: request, Owners: s.owners, Reserve: reserve}
+	config.IsInScope = func(route *topology.Route) bool {
+		return requester.token.Scope == nil || requester.token.Scope.Includes(route.Tile, route.Labels)
+	}
+	config.AuthorizeTiles = func(names []string) error {
+		return s.checkRead(requester, &sheafv1.StreamChangesRequest{Tiles: names}, true)
+	}
+	config.ConfirmNotFound = func(ctx context.Context, local *topology.Local, tile string, notFound error) error {
+		if err := s.confirmNotFoundByMajority(ctx, local, current.authorization, tile, notFound); !isNotFound(err) {
+			return err
+		}
+		return nil
+	}
+	config.ReserveFeed = func() error { return reserve(callOverheadBytes + changeBufferBytes/2 + s.limits.countedWindowBytes) }
+	config.RunFeed = func(
+		ctx context.Context, target *topology.Peer,
+		requests <-chan *sheafv1.ForwardChangesRequest, deliver func(*sheafv1.ForwardChangesResponse) error,
+	) error {
+		if s.owners.IsSelfNode(target) {
+			return s.newChangeSource(reserve).Run(ctx, requests, deliver)
+		}
+		return s.forwarder.RelayChanges(ctx, target, current.authorization, requests, deliver)
+	}
+	config.SearchOwner = func(tile *owners.Tile) {
+		forward.Call{Forwarder: s.forwarder, Tile: tile, Authorization: current.authorization}.SearchOwner()
+	}
+	config.Send = func(response []byte) error {
+		s.metrics.sentChangeBytes.Add(float64(len(response)))
+		message := &codec.Message{Prototype: (*sheafv1.StreamChangesResponse)(nil), Data: response}
+		return current.sendWithDeadline(func() error { return stream.Send(message) })
+	}
+	s.metrics.changeStreams.Inc()
+	defer s.metrics.changeStreams.Dec()
+	return changefeed.Run(ctx, config)
+}
+
+func (s *Server) handleForwardChanges(
+	ctx context.Context, stream *connect.BidiStream[sheafv1.ForwardChangesRequest, sheafv1.ForwardChangesResponse],
+) error {
+	current := getCall(ctx)
+	if err := current.reserveBytes(changeBufferBytes); err != nil {
+		return err
+	}
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	defer current.body.Close()
+	ctx, cancel := s.withLifetime(ctx)
+	defer cancel(nil)
+	requests := make(chan *sheafv1.ForwardChangesRequest)
+	receiver.Go(func() {
+		for ctx.Err() == nil {
+			request := new(sheafv1.ForwardChangesRequest)
+			if err := current.body.receiveMessage(stream.Conn(), request); err != nil {
+				cancel(err)
+				return
+			}
+			select {
+			case requests <- request:
+			case <-ctx.Done():
+			}
+		}
+	})
+	err := s.newChangeSource(current.reserveBytes).Run(ctx, requests, func(response *sheafv1.ForwardChangesResponse) error {
+		return current.sendWithDeadline(func() error { return stream.Send(response) })
+	})
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (s *Server) newChangeSource(reserve func(byteCount int) error) *changefeed.Source {
+	runInLoop := func(ctx context.Context, function func(*node.Node)) error {
+		_, err := callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) {
+			function(n)
+			done(struct{}{}, nil)
+		})
+		return err
+	}
+	return &changefeed.Source{Owners: s.owners, RunInLoop: runInLoop, Reserve: reserve, AddOwner: s.addRouteOwner}
+}
+
+// newSharedReservation returns call.reserveBytes for goroutines that end before the handler.
+func newSharedReservation(current *call) func(byteCount int) error {
+	var mutex sync.Mutex
+	return func(byteCount int) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return current.reserveBytes(byteCount)
+	}
+}
+
+// sendWithDeadline ends the call of a client that has stopped reading.
+func (c *call) sendWithDeadline(send func() error) error {
+	c.writer.setWriteDeadline(time.Now().Add(transferTimeout))
+	defer c.writer.setWriteDeadline(time.Time{})
+	return send()
 }

@@ -198,6 +198,8 @@ type clusterOptions struct {
 	// starts its cluster within memnet.RunOnFakeClock.
 	usesRealTime bool
 	addedFields  []topology.FieldSpec
+	// configure, unless nil, adjusts the configuration of each node.
+	configure func(*node.Config)
 }
 
 func startCluster(t testing.TB) *testCluster { return startClusterWithOptions(t, clusterOptions{}) }
@@ -258,6 +260,9 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 		config.LoadTopology = func() (*topology.Topology, error) { return compiled, nil }
 		if !options.failsOver {
 			config.FailureTimeout = time.Minute
+		}
+		if options.configure != nil {
+			options.configure(&config)
 		}
 		_, _ = rand.Read(config.Seed[:])
 		machine := node.New(config)

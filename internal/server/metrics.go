@@ -36,6 +36,8 @@ type metrics struct {
 	writeLatency, readLatency                  latencyHistogram
 	failures, forwardedRequests                *prometheus.CounterVec
 	watchEvents, watchResponses, expiredEvents prometheus.Counter
+	sentChangeBytes                            prometheus.Counter
+	changeStreams                              prometheus.Gauge
 }
 
 func newMetrics(s *Server, extraCollectors []prometheus.Collector) *metrics {
@@ -56,6 +58,9 @@ func newMetrics(s *Server, extraCollectors []prometheus.Collector) *metrics {
 	}
 	m.registry.MustRegister(m.failures, m.forwardedRequests, m.watchEvents, m.watchResponses, m.expiredEvents, nodeCollector{s},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.sentChangeBytes = newCounter("sheaf_change_stream_sent_bytes_total", "Bytes of the responses of StreamChanges, in the wire format.")
+	m.changeStreams = prometheus.NewGauge(prometheus.GaugeOpts{Name: "sheaf_change_streams", Help: "Open calls of StreamChanges."})
+	m.registry.MustRegister(m.sentChangeBytes, m.changeStreams)
 	m.registry.MustRegister(extraCollectors...)
 	return m
 }
@@ -177,6 +182,8 @@ func (o metricOutput) sendSummary(summary *node.Summary) {
 	o.sendGauge("sheaf_cells", "Cells that the node's tiles hold.", float64(summary.CellCount))
 	o.sendGauge("sheaf_conflicted_cells", "Cells of the node's tiles that have concurrent writes, or readings beyond their tolerance.", float64(summary.ConflictCount))
 	o.sendGauge("sheaf_log_bytes", "Size of the replicated logs in memory.", float64(summary.LogBytes))
+	o.sendGauge("sheaf_retained_change_bytes", "Memory of the trimmed logs that are kept for StreamChanges.", float64(summary.Retained.RetainedBytes))
+	o.sendCounter("sheaf_evicted_change_bytes_total", "Those dropped before the end of --change-retention.", summary.Retained.EvictedBytes)
 	o.sendGauge("sheaf_memory_capacity_bytes", "Memory for logs, cells and their reservations.", float64(summary.MemoryCapacityBytes))
 	o.sendGauge("sheaf_memory_free_bytes", "Unused part of that capacity. From 0, the node's tiles accept only deletes.", float64(summary.MemoryFreeBytes))
 	o.sendGauge("sheaf_history_bytes", "Size of the superseded cell states that serve atVersion.", float64(summary.HistoryBytes))

@@ -55,6 +55,9 @@ func (s *Server) checkRead(current *caller, message any, isStream bool) error {
 	if forwarded, isForwarded := message.(*sheafv1.ForwardWatchRequest); isForwarded {
 		message = forwarded.Watch
 	}
+	if request, isChanges := message.(*sheafv1.StreamChangesRequest); isChanges && len(request.Tiles) == 0 {
+		return nil // It selects the token's scope, and its handler passes those tiles.
+	}
 	tiles := listRequestedTiles(message)
 	if isStream && current.stream != nil {
 		return current.stream.addTiles(tiles)

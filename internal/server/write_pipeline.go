@@ -141,7 +141,7 @@ func (p *writePipeline) acceptRequest(data []byte, refusal error) *pendingWrite 
 			p.unconfirmed, p.unconfirmedTile = append(p.unconfirmed, write), codec.FindWriteTile(data)
 		}
 	} else {
-		write.pipeline, write.request.Done = p, write.done
+		write.pipeline, write.request.Done, write.request.Token = p, write.done, p.token.Name
 		if p.relay != nil || write.request.FindClaimStrip() != nil {
 			write.Data, write.HasSequence = append(write.Data, data...), write.request.Producer != ""
 		}

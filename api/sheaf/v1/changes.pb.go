@@ -225,8 +225,8 @@ func (x *StreamChangesResponse) GetUnreachableTileCount() uint32 {
 	return 0
 }
 
-// TileChanges continues one tile. The first one of each tile is sent even without changes, and so is one about every 10 s while the
-// tile's cursor moves.
+// TileChanges continues one tile. The first one of each tile is sent even without changes. So are later ones whose cursor will
+// last longer than the previous.
 type TileChanges struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tile    string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
@@ -235,7 +235,7 @@ type TileChanges struct {
 	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Unless unspecified, changes are missing before these, and positions may start again.
 	Gap Gap `protobuf:"varint,4,opt,name=gap,proto3,enum=sheaf.v1.Gap" json:"gap,omitempty"`
-	// With these, the call has sent every change that the tile had committed when the call began. It is set at least once.
+	// With these, the call has sent every change that the tile had committed when the call began. It is set once in each call.
 	CaughtUp      bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"encoding/base64"
 	"errors"
 	"math"
 	"slices"
@@ -75,7 +76,7 @@ var transcodedKinds = map[protoreflect.Kind]protowire.Type{
 	protoreflect.Uint32Kind: protowire.VarintType, protoreflect.Uint64Kind: protowire.VarintType,
 	protoreflect.Int64Kind: protowire.VarintType, protoreflect.DoubleKind: protowire.Fixed64Type,
 	protoreflect.Fixed64Kind: protowire.Fixed64Type,
-	protoreflect.StringKind:  protowire.BytesType, protoreflect.MessageKind: protowire.BytesType,
+	protoreflect.StringKind:  protowire.BytesType, protoreflect.BytesKind: protowire.BytesType, protoreflect.MessageKind: protowire.BytesType,
 }
 
 // jsonSchemas holds a *jsonSchema for each protoreflect.MessageDescriptor.
@@ -90,8 +91,8 @@ func getJSONSchema(descriptor protoreflect.MessageDescriptor) *jsonSchema {
 	for index := range descriptor.Fields().Len() {
 		field := descriptor.Fields().Get(index)
 		wireType, isTranscoded := transcodedKinds[field.Kind()]
-		// A message of another file may be a well-known type, which has a JSON form of its own.
-		isForeign := field.Message() != nil && field.Message().ParentFile() != descriptor.ParentFile()
+		// A message of another package may be a well-known type, which has a JSON form of its own.
+		isForeign := field.Message() != nil && field.Message().ParentFile().Package() != descriptor.ParentFile().Package()
 		if isTranscoded && !isForeign && !field.IsMap() && !field.IsPacked() && int(field.Number()) < len(schema.byNumber) &&
 			index < maxJSONFieldCount {
 			schema.byNumber[field.Number()] = newJSONField(field, wireType)
@@ -201,6 +202,8 @@ func (t *transcoder) appendValue(output []byte, value fieldValue) ([]byte, error
 		return t.appendObject(output, value.message, value.content)
 	case protoreflect.StringKind:
 		return jsontext.AppendQuote(output, value.content)
+	case protoreflect.BytesKind:
+		return append(base64.StdEncoding.AppendEncode(append(output, '"'), value.content), '"'), nil
 	case protoreflect.BoolKind:
 		return strconv.AppendBool(output, number != 0), nil
 	case protoreflect.Uint32Kind:

@@ -35,7 +35,7 @@ func checkElementCount(count int) error {
 
 func hasLists(message proto.Message) bool {
 	switch message.(type) {
-	case *sheafv1.ReadTileRequest, *sheafv1.WatchRequest:
+	case *sheafv1.ReadTileRequest, *sheafv1.WatchRequest, *sheafv1.StreamChangesRequest, *sheafv1.ForwardChangesRequest:
 		return true
 	default:
 		return false
@@ -83,6 +83,8 @@ func MeasureRequest(message proto.Message) (size int, err error) {
 	case *sheafv1.WatchRequest:
 		count = len(request.GetOverlaps()) + len(request.GetResumeDigests()) +
 			len(request.GetTiles()) + len(request.GetStrips()) + len(request.GetResumePoints())
+	case *sheafv1.StreamChangesRequest:
+		count = len(request.Tiles) + len(request.Cursors)
 	case *sheafv1.ForwardWatchRequest:
 		count = len(request.Watch.GetOverlaps()) + len(request.Watch.GetResumeDigests()) + len(request.Part.GetStrips()) +
 			len(request.Part.GetTileIds())/tileIDsPerElement

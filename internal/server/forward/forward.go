@@ -88,6 +88,7 @@ type Forwarder struct {
 
 	writes                *connect.Client[sheafv1.ForwardWritesRequest, sheafv1.ForwardWritesResponse]
 	watch                 *connect.Client[sheafv1.ForwardWatchRequest, codec.Message]
+	changes               *connect.Client[sheafv1.ForwardChangesRequest, sheafv1.ForwardChangesResponse]
 	locateTile            *connect.Client[sheafv1.LocateTileRequest, sheafv1.LocateTileResponse]
 	readOverlap, readTile *connect.Client[codec.Message, codec.Message]
 }
@@ -100,9 +101,11 @@ func New(config Config) *Forwarder {
 		suspicionDelay: min(max(config.FailureTimeout/suspicionDivisor, time.Millisecond), maxSuspicionDelay),
 		writes:         NewClient[sheafv1.ForwardWritesRequest, sheafv1.ForwardWritesResponse](config.Peers, sheafv1connect.ForwardServiceForwardWritesProcedure),
 		watch:          NewClient[sheafv1.ForwardWatchRequest, codec.Message](config.WatchPeers, sheafv1connect.ForwardServiceForwardWatchProcedure),
-		locateTile:     NewClient[sheafv1.LocateTileRequest, sheafv1.LocateTileResponse](config.Peers, sheafv1connect.SheafServiceLocateTileProcedure),
-		readOverlap:    NewClient[codec.Message, codec.Message](config.Peers, sheafv1connect.SheafServiceReadOverlapProcedure),
-		readTile:       NewClient[codec.Message, codec.Message](config.Peers, sheafv1connect.SheafServiceReadTileProcedure),
+		changes: NewClient[sheafv1.ForwardChangesRequest, sheafv1.ForwardChangesResponse](
+			config.WatchPeers, sheafv1connect.ChangeServiceForwardChangesProcedure),
+		locateTile:  NewClient[sheafv1.LocateTileRequest, sheafv1.LocateTileResponse](config.Peers, sheafv1connect.SheafServiceLocateTileProcedure),
+		readOverlap: NewClient[codec.Message, codec.Message](config.Peers, sheafv1connect.SheafServiceReadOverlapProcedure),
+		readTile:    NewClient[codec.Message, codec.Message](config.Peers, sheafv1connect.SheafServiceReadTileProcedure),
 	}
 }
 

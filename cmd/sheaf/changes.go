@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/atomicfile"
+)
+
+func init() { commandConstructors = append(commandConstructors, newChangesCommand) }
+
+// cursorSaveInterval bounds the changes that the next run repeats if this one is killed.
+const cursorSaveInterval = time.Second
+
+var errCaughtUp = errors.New("every tile has caught up")
+
+func newChangesCommand() *cobra.Command {
+	var flags clientFlags
+	var cursors cursorFile
+	var stopsWhenCaughtUp bool
+	request := new(sheafv1.StreamChangesRequest)
+	command := &cobra.Command{
+		Use:   "changes [TILE...]",
+		Short: "Follow every committed write of some tiles, or of all",
+		Long: "Print each committed request of the tiles, in each tile's order, from the oldest retained one until interrupted.\n" +
+			"A line has the time, tile, position, token, strip, field, key, value and version of one write or expiry.\n\n" +
+			"The command follows failovers and moves. With --cursor-file, the next run continues where this one has ended; after a kill\n" +
+			"it repeats up to a second of changes, with the same positions. It fails if changes are missing, unless --allow-gaps is set.\n\n" +
+			"A tile retains its changes from the first time that they are read, for the nodes' --change-retention.",
+		Example:           "  sheaf changes west --until-now\n  sheaf changes --cursor-file cursors.json --json >> changes.jsonl",
+		ValidArgsFunction: flags.completeArguments(listTileNames),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.Tiles = arguments
+			if err := cursors.load(request); err != nil {
+				return err
+			}
+			ctx := command.Context()
+			store, err := flags.connect(ctx)
+			if err != nil {
+				return err
+			}
+			defer store.Close()
+			printer := changePrinter{output: command.OutOrStdout(), warnings: command.ErrOrStderr(), printsJSON: flags.printsJSON}
+			err = store.StreamChanges(ctx, request, func(response *sheafv1.StreamChangesResponse) error {
+				if err := printer.printResponse(response); err != nil {
+					return err
+				}
+				if err := cursors.advance(response); err != nil || !stopsWhenCaughtUp || response.BehindTileCount > 0 {
+					return err
+				}
+				return errCaughtUp
+			})
+			return errors.Join(explainChangesError(ctx, err), cursors.save())
+		},
+	}
+	flags.register(command)
+	command.Flags().StringVar(&cursors.path, "cursor-file", "", "`file` from which to resume, and which is kept up to date; created if missing")
+	command.Flags().BoolVar(&request.FromNow, "from-now", false, "begin with the next change, unless --cursor-file has cursors")
+	command.Flags().BoolVar(&stopsWhenCaughtUp, "until-now", false, "exit after the changes that were committed before the start")
+	command.Flags().BoolVar(&request.AllowGaps, "allow-gaps", false, "report missing changes, and continue with the oldest retained one")
+	return command
+}
+
+func explainChangesError(ctx context.Context, err error) error {
+	switch {
+	case ctx.Err() != nil || errors.Is(err, errCaughtUp):
+		return nil
+	case connect.CodeOf(err) == connect.CodeOutOfRange:
+		return fmt.Errorf("%w\nPass --allow-gaps to continue. The nodes' --change-retention and --change-retention-bytes limit a stop", err)
+	default:
+		return err
+	}
+}
+
+// cursorFile holds a sheaf.v1.StreamChangesRequest in JSON that has only cursors. Without a path, it does nothing.
+type cursorFile struct {
+	path      string
+	content   sheafv1.StreamChangesRequest
+	isUnsaved bool
+	savedAt   time.Time
+}
+
+// load sets the cursors of request. It creates a missing file, so that a wrong path fails before anything is printed.
+func (f *cursorFile) load(request *sheafv1.StreamChangesRequest) error {
+	if f.path == "" {
+		return nil
+	}
+	data, err := os.ReadFile(f.path)
+	if err == nil && len(data) > 0 {
+		err = protojson.Unmarshal(data, &f.content)
+	}
+	f.isUnsaved = errors.Is(err, fs.ErrNotExist)
+	if err != nil && !f.isUnsaved {
+		return fmt.Errorf("--cursor-file %s: %w", f.path, err)
+	}
+	if f.content.Cursors == nil {
+		f.content.Cursors = map[string][]byte{}
+	}
+	// A tile that was added since the last run must not begin with its next change.
+	request.Cursors, request.FromNow = f.content.Cursors, request.FromNow && len(f.content.Cursors) == 0
+	return f.save()
+}
+
+// advance follows the output of response.
+func (f *cursorFile) advance(response *sheafv1.StreamChangesResponse) error {
+	if f.path == "" {
+		return nil
+	}
+	previousCount := len(f.content.Cursors)
+	for _, part := range response.Tiles {
+		f.content.Cursors[part.Tile], f.isUnsaved = part.Cursor, true
+		if part.Gap == sheafv1.Gap_GAP_TILE_REMOVED {
+			delete(f.content.Cursors, part.Tile)
+		}
+	}
+	hasBecomeComplete := previousCount < len(f.content.Cursors) && len(f.content.Cursors) >= int(response.TileCount)
+	if !hasBecomeComplete && time.Since(f.savedAt) < cursorSaveInterval {
+		return nil
+	}
+	return f.save()
+}
+
+func (f *cursorFile) save() error {
+	if !f.isUnsaved {
+		return nil
+	}
+	f.isUnsaved, f.savedAt = false, time.Now()
+	err := atomicfile.Replace(f.path, func(output io.Writer) error { return printMessageJSON(output, &f.content) })
+	if err != nil {
+		return fmt.Errorf("--cursor-file: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,238 @@
+package changefeed
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/changes"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/retention"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+)
+
+const (
+	// A Source polls its tiles, so that a write need not look for readers. The interval is nodePollInterval for each node of the
+	// cluster, which holds a Stream at 2,000 messages a second, but within these bounds. It doubles while nothing changes.
+	nodePollInterval, minPollInterval, maxPollInterval = 500 * time.Microsecond, 10 * time.Millisecond, 100 * time.Millisecond
+	// One poll copies maxPollBytes, which take about a millisecond to decode, and at most maxPageBytes of one tile.
+	maxPollBytes, maxPageBytes = 128 << 10, 64 << 10
+	sourceHeartbeatInterval    = 400 * time.Millisecond
+	// subscriptionBytes is the memory of a subscription, most of which is the dictionary of its decompressor.
+	subscriptionBytes = 6 << 10
+)
+
+// Source reads the tiles of one feed at their owner.
+type Source struct {
+	Owners *owners.Table
+	// RunInLoop returns once the event loop has run function, or with an error.
+	RunInLoop func(ctx context.Context, function func(*node.Node)) error
+	// Reserve counts memory until the call ends.
+	Reserve func(byteCount int) error
+	// AddOwner names the tile's owner in a refusal, if the node knows another.
+	AddOwner func(route *topology.Route, err error) error
+
+	// subscriptions is polled in turn, from nextIndex on. It may still hold those that have ended.
+	subscriptions []*subscription
+	nextIndex     int
+	byTile        map[string]*subscription
+	reservedCount int
+	// parts is the next response.
+	parts []*sheafv1.ForwardedChanges
+}
+
+type subscription struct {
+	id       uint64
+	route    *topology.Route
+	hasEnded bool
+	// reader belongs to the event loop, which leaves its result in page and err.
+	reader  changes.Reader
+	page    changes.Page
+	err     error
+	decoder changes.Decoder
+	// sentCursor is that of the last part, or zero.
+	sentCursor     changes.Cursor
+	hasSentCatchUp bool
+}
+
+// Run handles requests and calls send until that fails or ctx ends.
+func (s *Source) Run(
+	ctx context.Context, requests <-chan *sheafv1.ForwardChangesRequest, send func(*sheafv1.ForwardChangesResponse) error,
+) error {
+	s.byTile = map[string]*subscription{}
+	pollTimer := time.NewTimer(sourceHeartbeatInterval)
+	defer pollTimer.Stop()
+	var interval time.Duration
+	for sentAt := time.Now(); ; pollTimer.Reset(interval) {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case request := <-requests:
+			interval = 0
+			if err := s.handleRequest(request); err != nil {
+				return err
+			}
+		case <-pollTimer.C:
+		}
+		byteCount, hasMore, err := s.poll(ctx)
+		if err != nil {
+			return err
+		}
+		if len(s.parts) > 0 || time.Since(sentAt) >= sourceHeartbeatInterval {
+			if err := send(&sheafv1.ForwardChangesResponse{Parts: s.parts}); err != nil {
+				return err
+			}
+			s.parts, sentAt = nil, time.Now()
+		}
+		interval = s.chooseInterval(interval, byteCount, hasMore)
+	}
+}
+
+func (s *Source) chooseInterval(previous time.Duration, byteCount int, hasMore bool) time.Duration {
+	if hasMore {
+		return 0
+	}
+	interval := max(nodePollInterval*time.Duration(len(s.Owners.Topology().Nodes)), minPollInterval)
+	if byteCount == 0 {
+		interval = max(interval, 2*previous)
+	}
+	return min(interval, maxPollInterval)
+}
+
+func (s *Source) handleRequest(request *sheafv1.ForwardChangesRequest) error {
+	for _, tile := range request.Tiles {
+		if previous := s.byTile[tile]; previous != nil {
+			s.end(previous)
+		}
+	}
+	for _, message := range request.Subscriptions {
+		if int(message.TileIndex) >= len(request.Tiles) || s.byTile[request.Tiles[message.TileIndex]] != nil {
+			return newError(connect.CodeInvalidArgument, "tileIndex %d is repeated, or not below %d", message.TileIndex, len(request.Tiles))
+		}
+		if err := s.subscribe(request.Tiles[message.TileIndex], message); err != nil {
+			s.addFailure(message.Id, err)
+		}
+	}
+	return nil
+}
+
+func (s *Source) subscribe(tile string, message *sheafv1.ChangeSubscription) (err error) {
+	local := s.Owners.Topology()
+	// The token's scope was checked by name, so the ID alone must not select a tile.
+	route := local.GetRouteByName(tile)
+	if route == nil || uint64(route.ID) != message.TileId {
+		return newError(connect.CodeUnavailable, "node %q has another topology, which lacks tile %.80q", local.Self.Name, tile)
+	}
+	start := changes.Start{IsFromNow: message.FromNow}
+	if len(message.Cursor) > 0 {
+		start.Cursor, err = changes.ParseCursor(message.Cursor)
+	}
+	if err == nil && len(s.byTile) == s.reservedCount {
+		err = s.Reserve(subscriptionBytes)
+	}
+	if err != nil {
+		return err
+	}
+	added := &subscription{id: message.Id, route: route, reader: changes.Reader{Start: start}, decoder: changes.Decoder{Start: start}}
+	s.subscriptions, s.byTile[tile] = append(s.subscriptions, added), added
+	s.reservedCount = max(s.reservedCount, len(s.byTile))
+	return nil
+}
+
+func (s *Source) end(ended *subscription) {
+	ended.hasEnded = true
+	delete(s.byTile, ended.route.Tile)
+}
+
+func (s *Source) addFailure(id uint64, err error) {
+	part := &sheafv1.ForwardedChanges{SubscriptionId: id, Failure: codec.ConvertError(err)}
+	switch {
+	case errors.Is(err, retention.ErrTrimmed):
+		part.Gap = sheafv1.Gap_GAP_TRIMMED
+	case errors.Is(err, changes.ErrOtherHistory):
+		part.Gap = sheafv1.Gap_GAP_OTHER_HISTORY
+	}
+	s.parts = append(s.parts, part)
+}
+
+// poll adds the next parts. A backlog then pauses for as long as its decoding has taken, which leaves the writes half of a core.
+func (s *Source) poll(ctx context.Context) (byteCount int, hasMore bool, _ error) {
+	s.subscriptions = slices.DeleteFunc(s.subscriptions, func(polled *subscription) bool { return polled.hasEnded })
+	if len(s.subscriptions) == 0 {
+		return 0, false, nil
+	}
+	var results []*subscription
+	err := s.RunInLoop(ctx, func(n *node.Node) { results, hasMore = s.readPages(n) })
+	if err != nil {
+		return 0, false, err
+	}
+	startTime := time.Now()
+	for _, polled := range results {
+		byteCount += len(polled.page.Data)
+		s.decodePage(polled)
+	}
+	if hasMore {
+		err = wait.Sleep(ctx, time.Since(startTime))
+	}
+	return byteCount, hasMore, err
+}
+
+// readPages runs in the event loop, and returns the subscriptions that have a page or an error.
+func (s *Source) readPages(n *node.Node) (results []*subscription, hasMore bool) {
+	remainingBytes := maxPollBytes
+	for range s.subscriptions {
+		s.nextIndex = (s.nextIndex + 1) % len(s.subscriptions)
+		polled := s.subscriptions[s.nextIndex]
+		page, err := n.ReadChanges(polled.route, &polled.reader, maxPageBytes)
+		if len(page.Data) == 0 && err == nil {
+			continue
+		}
+		polled.page, polled.err, results = page, err, append(results, polled)
+		remainingBytes, hasMore = remainingBytes-len(page.Data), hasMore || page.HasMore
+		if remainingBytes <= 0 {
+			return results, true
+		}
+	}
+	return results, hasMore
+}
+
+func (s *Source) decodePage(polled *subscription) {
+	page, err := polled.page, polled.err
+	polled.page = changes.Page{}
+	var encoded []byte
+	if err == nil {
+		err = polled.decoder.Decode(&page, func(change *changes.Change) {
+			if encoded == nil {
+				encoded = make([]byte, 0, 2*len(page.Data))
+			}
+			encoded = codec.AppendChange(encoded, change)
+		})
+		if err != nil && !errors.Is(err, changes.ErrOtherHistory) {
+			err = newError(connect.CodeInternal, "the log of tile %q cannot be decoded: %v", polled.route.Tile, err)
+		}
+	}
+	if err != nil {
+		s.end(polled)
+		s.addFailure(polled.id, s.AddOwner(polled.route, err))
+		return
+	}
+	cursor, hasCursor := polled.decoder.GetCursor()
+	isFirst, isCaughtUp := polled.sentCursor == changes.Cursor{}, polled.decoder.IsCaughtUp() && !polled.hasSentCatchUp
+	// A cursor lasts as long as its reset point is retained, so one with the same reset point would gain the client nothing.
+	if !hasCursor || !isFirst && !isCaughtUp && len(encoded) == 0 && cursor.ResetOffset == polled.sentCursor.ResetOffset {
+		return
+	}
+	part := &sheafv1.ForwardedChanges{SubscriptionId: polled.id, Changes: encoded, Cursor: cursor.Append(nil), CaughtUp: isCaughtUp}
+	if isFirst && polled.decoder.LacksBeginning() {
+		part.Gap = sheafv1.Gap_GAP_BEFORE_START
+	}
+	polled.sentCursor, polled.hasSentCatchUp = cursor, polled.decoder.IsCaughtUp()
+	s.parts = append(s.parts, part)
+}

@@ -104,12 +104,12 @@ var contentMutations = []mutation{
 	},
 	{
 		"compress-across-log-rewrite", "The first record of a trimmed log refers to earlier ones", tileDirectory + "log_rewrite.go",
-		"t.compressor.Reset()", "",
+		"t.resetCompression()", "",
 		"TestRewriteKeepsSupersededWrite",
 	},
 	{
 		"compress-across-abort", "A record refers to records that an abort has removed", tileDirectory + "log_writer.go",
-		"t.getLogEnd() != t.compressedEnd", "false",
+		"end != t.compressedEnd", "false",
 		"",
 	},
 	{

@@ -2,7 +2,7 @@
 
 No node sees the residual of the whole city, and its estimate for one overlap is as old as the last message. A store that
 takes an estimate of 0 for agreement reports borders as agreed while they differ. Sheafstore uses estimates only to schedule
-gossip: `AGREED` comes from a [round](../../docs/internals/architecture.md#gossip-and-agreement) that began after the read.
+gossip: `AGREED` comes from a [round](../../internal/core/README.md#gossip-and-agreement) that began after the read.
 
 `sheaf-experiment calm` lets both policies answer the same reads, and exits with status 1 if the default is ever wrong.
 `sheaf-experiment calm --tiles 12 --duration 3s` is a first run of about a second.

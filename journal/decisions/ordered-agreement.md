@@ -70,9 +70,7 @@ The simulator's heap grew by 360 kB for each tile, its three logs included. At 2
 ## What remains
 
 - **Writes without a sequence** (K206) are now [proved before P3(d) begins](proofs-before-finalization.md).
-- **A new owner's first cells** (K207) are unproved until the digests match. If it is cut off within that round trip, its neighbour waits too.
-  A strip that fits in one datagram is therefore sent whole, which proves itself. For the city's strips that would add about 1 MB to the failover of 40 tiles, by estimate.
-  The receiver could defer the cells of a larger one once, and answer with the digest that it would have after the join. That is not built.
+- **A new owner's first cells, and partial messages** (K207) now [wait for their proof](staged-cells.md), within a bound.
 - **The probe of P8 first excused both.** That hid the bugs, so it now excuses neither. Its clause for a tile that truly holds a part
   of a request was true in none of 20,000 seeds.
 - **Random seeds fail on K206 and K207.** The 20,000 seeds

@@ -51,11 +51,15 @@ func (c simulatedCluster) describeUnsettledJunction(cellCount int) string {
 	return ""
 }
 
-// simulateNewOwnerCutOff has the trigger that the new owner of t1 is cut off as soon as t2 has its write, instead of a second later.
+// simulateNewOwnerCutOff has the trigger that the new owner of t1 is cut off as soon as t2 has its writes, instead of a second later.
 func simulateNewOwnerCutOff(t *testing.T, hasTrigger bool) string {
 	c := startCluster(t, junctionGroups, junctionEntries...)
 	c.cutOffFirstTile()
-	c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: "first", text: strings.Repeat("x", 2000)})
+	// These exceed the stage of t2.
+	const keyCount = 40
+	for index := range keyCount {
+		c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: fmt.Sprint(index), text: strings.Repeat("x", 2000)})
+	}
 	c.commitWrite(textWrite{tile: "t2", strip: sharedStrip, key: "second"})
 	c.crashNodes("a")
 	// The new owner's first exchange is lost, so its cells leave before it has those of t2.
@@ -66,9 +70,9 @@ func simulateNewOwnerCutOff(t *testing.T, hasTrigger bool) string {
 		})
 	}
 	c.Network.Heal()
-	c.waitUntil("t2 to learn the write of t1", func() bool { return c.countSharedCells("t2") == 2 })
+	c.waitUntil("t2 to learn the writes of t1", func() bool { return c.countSharedCells("t2") == keyCount+1 })
 	if !hasTrigger {
 		c.RunFor(time.Second)
 	}
-	return c.describeUnsettledJunction(2)
+	return c.describeUnsettledJunction(keyCount + 1)
 }

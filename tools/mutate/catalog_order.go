@@ -5,6 +5,21 @@ const orderDirectory = "internal/core/order/"
 // orderMutations break the rules of P3(d), which package order numbers.
 var orderMutations = []mutation{
 	{
+		"join-without-proof", "A tile joins a neighbour's cells before their proof", agreementDirectory + "receive.go",
+		"m.stageCells(e, &message)", "",
+		"TestNewOwnerThatIsCutOffLeavesTheOtherOverlapAgreed",
+	},
+	{
+		"trust-stage-without-proof", "Staged cells complete their prefixes although nothing proves them", agreementDirectory + "staging.go",
+		"stage.Marks, !isProved", "stage.Marks, false",
+		"TestPartOfARequestUnsettlesTheOverlapUntilTheRestArrives",
+	},
+	{
+		"digest-without-stage", "Two tiles that both stage cells never see equal digests", agreementDirectory + "send.go",
+		"e.addStagedCells(&message, &view)", "",
+		"TestNewOwnerThatIsCutOffLeavesTheOtherOverlapAgreed",
+	},
+	{
 		"finalize-without-proofs", "The cluster version precedes the proofs of the earlier writes", orderDirectory + "earlier_writes.go",
 		"< min(o.shown.seen, unmarkedSequence)", "< 0",
 		"TestFinalizationWaitsForTheProofsOfEarlierWrites",

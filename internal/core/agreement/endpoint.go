@@ -90,6 +90,7 @@ type Endpoint struct {
 	resetCount uint32
 
 	markState
+	staging
 	confirmation
 	contact contactState
 	// failingSince is when the first unanswered message was sent, unless contact is contactAnswering.
@@ -126,6 +127,7 @@ func (e *Endpoint) reset() {
 	e.stopWaiting()
 	e.transfer.Cancel()
 	e.resetMarks()
+	e.clearStages()
 	e.setReceived(wire.Exchange{})
 	e.sentMessages, e.missCount, e.search, e.incoming, e.isProbeDue = [sentMessageCount]sentMessage{}, 0, nil, requestNone, true
 	e.confirmation, e.contact = confirmation{}, min(e.contact, contactFailing)

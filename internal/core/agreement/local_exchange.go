@@ -64,7 +64,8 @@ func (e *Endpoint) agreeLocally() bool {
 func (e *Endpoint) isSteady() bool {
 	isIdle := e.incoming == requestNone && e.outgoing == requestNone && e.blocked == nil && e.received.ID == e.opposite.nextID-1
 	isHealthy := e.pairing == pairingComplete && e.digests == digestsMatched && e.contact == contactAnswering && !e.repair.isActive
-	hasOtherWork := e.isProbeDue || e.search != nil || e.step != nil || len(e.dueLinks)+len(e.arrivingLinks) > 0 || e.isOffering
+	hasOtherWork := e.isProbeDue || e.search != nil || e.step != nil || len(e.dueLinks)+len(e.arrivingLinks) > 0 || e.isOffering ||
+		e.stages != nil
 	if !isIdle || !isHealthy || hasOtherWork || !e.mayAgree() || e.tile.isRemoved || !e.isWithinNode() {
 		return false
 	}

@@ -49,8 +49,9 @@ func (e *Endpoint) hasStripWith(predicate func(*order.Strip) bool) bool {
 	return tracker.IsEnabled() && slices.ContainsFunc(e.backlog.Strips, func(strip *section.Strip) bool { return predicate(tracker.Find(strip)) })
 }
 
+// hasGap includes the gap that the staged cells would open.
 func (e *Endpoint) hasGap() bool {
-	return e.tile.tracker.IsEnforced() && e.hasStripWith((*order.Strip).HasGap)
+	return e.stages != nil || e.tile.tracker.IsEnforced() && e.hasStripWith((*order.Strip).HasGap)
 }
 
 // isRoundUseful is hasDemand, except that a gap permits one round for each new read. If both sides had one, each
@@ -92,7 +93,8 @@ func (e *Endpoint) coverSmallStrips() (isAnyCovered bool) {
 }
 
 // addMarks completes message, which has cells. The first backlogCellCount are from the backlog.
-func (e *Endpoint) addMarks(message *wire.Exchange, cells []*section.Cell, backlogCellCount int, batches []sentMarks) []sentMarks {
+func (e *Endpoint) addMarks(message *wire.Exchange, cells []*section.Cell, backlogCellCount int, isByEnergy bool,
+	batches []sentMarks) []sentMarks {
 	g, tracker := e.engine, e.tile.tracker
 	if !tracker.IsEnabled() {
 		return nil
@@ -107,6 +109,7 @@ func (e *Endpoint) addMarks(message *wire.Exchange, cells []*section.Cell, backl
 		isBacklogComplete := e.digests == digestsMatched || e.getCursor(index).IsCovered
 		completesView := isBacklogComplete && (!message.IsPartial || hasAllWideCells && order.IsWide(strip))
 		exchange := order.Exchange{Cells: cells, StripIndex: index, CompletesView: completesView, NeighbourLacksPrefix: e.received.LacksPrefix}
+		exchange.OffersNoProof = isByEnergy && !hasAllWideCells
 		batch := sentMarks{cursor: e.getCursor(index)}
 		g.marks, batch.changeNumber = batch.cursor.AppendGroup(g.marks, tracker.Find(strip), exchange)
 		if batch.changeNumber != 0 {
@@ -174,12 +177,18 @@ func (t *Tile) RequestMarks(strip *section.Strip) {
 // HandleProgress tells the neighbours that wait for a change of the marks of strip.
 func (t *Tile) HandleProgress(strip *section.Strip) {
 	for _, index := range strip.OverlapIndexes {
-		switch e := t.Endpoints[index]; {
-		case e.hasSentGap && !e.hasGap():
-			e.hasSentGap, e.hasUnsentDemand = false, true
-			e.probe()
-		case e.received.LacksPrefix:
+		e := t.Endpoints[index]
+		e.endSentGap()
+		if e.received.LacksPrefix {
 			e.markDirty()
 		}
+	}
+}
+
+// endSentGap tells the neighbour if the gap of the last message has closed.
+func (e *Endpoint) endSentGap() {
+	if e.hasSentGap && !e.hasGap() {
+		e.hasSentGap, e.hasUnsentDemand = false, true
+		e.probe()
 	}
 }

@@ -32,7 +32,7 @@ func (g *Engine) HandleExchange(received link.Message) (err error) {
 	}
 	g.observeSenderTime(received, message.SenderTime)
 	e := g.findEndpoint(received.Peer, message.Envelope)
-	if e == nil || !e.neighbour.checkProcess(received.Nonce) || message.ID <= e.received.ID {
+	if e == nil || !e.neighbour.checkProcess(received.Nonce) || message.ID <= max(e.received.ID, e.stagedID) {
 		return nil
 	}
 	if g.spareMessage == nil {
@@ -47,6 +47,7 @@ func (g *Engine) HandleExchange(received link.Message) (err error) {
 	if m.updates, err = section.DecodeCells(m.updates[:0], e.tile.section, message.Cells); err != nil {
 		return err
 	}
+	m.stageCells(e, &message)
 	m.Exchange, m.endpoint, m.resetCount, m.receivedAt = message, e, e.resetCount, g.Clock.Now
 	m.Cells, m.Marks = nil, nil
 	e.MessageCount++
@@ -78,6 +79,7 @@ func (m *incomingMessage) apply() {
 		hasWideChange = hasWideChange || isChanged && order.IsWide(update.Cell.Strip)
 	}
 	e.applyMarks(m.groups, hasWideChange)
+	e.dropJoinedCells()
 	e.markDirty()
 	if source != nil && m.ID > e.received.ID {
 		e.apply(&m.Exchange, m.updates, m.groups)
@@ -101,10 +103,7 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, group
 	e.confirmFor(message, len(updates) > 0)
 	e.versions.observe(message.Version, message.Digest)
 
-	sent := &e.sentMessages[message.Echo%sentMessageCount]
-	if sent.id != message.Echo || sent.id == 0 {
-		sent = nil
-	}
+	sent := e.findSentMessage(message.Echo)
 	isFirstEcho := sent != nil && !sent.isEchoed
 	if isFirstEcho {
 		e.acknowledge(sent)
@@ -115,8 +114,9 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, group
 			}
 		}
 	}
-	view, isVerified := e.verify(message, sent, updates)
-	e.followMarks(groups, isVerified)
+	view, holdsView := e.verify(message, sent, updates)
+	e.followMarks(groups, holdsView)
+	isVerified := holdsView && !message.HasStagedCells
 	defer e.applyBounds(message.Bounds, isVerified)
 	switch {
 	case isVerified:
@@ -137,6 +137,9 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, group
 		if !wasSynchronized {
 			e.tile.owner.HandleSynchronized(e.Overlap)
 		}
+	case holdsView:
+		// The next message proves the neighbour's staged cells.
+		e.isProbeDue = true
 	case message.Ranges != nil:
 		e.beginStep(e.backlog.ContinueSearch(message.Ranges))
 	case isFirstEcho:
@@ -146,6 +149,14 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, group
 			e.beginStep(e.backlog.BeginSearch())
 		}
 	}
+}
+
+// findSentMessage returns nil if the endpoint no longer remembers the message with id.
+func (e *Endpoint) findSentMessage(id uint64) *sentMessage {
+	if sent := &e.sentMessages[id%sentMessageCount]; sent.id == id && id != 0 {
+		return sent
+	}
+	return nil
 }
 
 // checkUnsettledSubscriptions starts a round for the watches that have timed out during a change of owner or a search, or are

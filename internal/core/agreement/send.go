@@ -86,11 +86,13 @@ func (e *Endpoint) SendGossip(quota reconcile.Quota) {
 func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 	g, s := e.engine, &e.sentMessages[e.nextID%sentMessageCount]
 	assert(e.pairing == pairingComplete && e.blocked == nil, "a view is taken only by a paired owner whose last message has left")
+	e.dropJoinedCells()
 	quota.Bytes = e.consumeGrant(class, quota.Bytes)
 	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
 	// A contended budget goes to the largest differences first, unless the overlap has readers. Its fair turn closes the gap.
 	isCovered := e.received.ID != 0 && e.coverSmallStrips()
-	quota.PrefersWideCells = (isCovered || e.needsAllWideCells()) && (quota.MinEnergyPerByte == 0 || e.IsInUse())
+	isByEnergy := quota.MinEnergyPerByte != 0 && !e.IsInUse()
+	quota.PrefersWideCells = (isCovered || e.needsAllWideCells()) && !isByEnergy
 	var cells []*section.Cell
 	if cap(s.cells) <= maxRetainedCells {
 		clear(s.cells)
@@ -118,7 +120,8 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(floorBatches), Cells: g.cells, HasShortTimeout: e.hasOwnShortTimeout(),
 	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
-	markBatches := e.addMarks(&message, cells, backlogCellCount, s.markBatches[:0])
+	e.addStagedCells(&message, &view)
+	markBatches := e.addMarks(&message, cells, backlogCellCount, isByEnergy, s.markBatches[:0])
 	if message.AllowsLateReply = e.allowsLateReply(&message); len(cells) > 0 {
 		e.busyAt = g.Clock.Now
 	}

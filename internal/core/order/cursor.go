@@ -52,6 +52,9 @@ type Exchange struct {
 	// CompletesView reports that the receiver holds the sender's view of the strip once it has joined Cells.
 	CompletesView        bool
 	NeighbourLacksPrefix bool
+	// OffersNoProof leaves out every Complete, so that the receiver stages no cell. Cells are the largest differences of a backlog
+	// that waits for a contended budget, and would gain nothing by going first if they waited for the rest.
+	OffersNoProof bool
 }
 
 // AppendGroup appends the Group of s for an exchange, if that needs one. s may be nil.
@@ -62,10 +65,10 @@ func (c *Cursor) AppendGroup(buffer []byte, s *Strip, exchange Exchange) (_ []by
 	marks := s.tracker.marks[:0]
 	for _, sent := range exchange.Cells {
 		if sent.Strip == s.cells {
-			marks = s.appendMarks(marks, sent.Register(), true)
+			marks = s.appendMarks(marks, sent.Register(), !exchange.OffersNoProof)
 		}
 	}
-	if exchange.CompletesView || exchange.NeighbourLacksPrefix || len(marks) > 0 {
+	if !exchange.OffersNoProof && (exchange.CompletesView || exchange.NeighbourLacksPrefix || len(marks) > 0) {
 		marks, changeNumber = c.appendChanges(marks, s)
 	}
 	s.tracker.marks = marks

@@ -34,7 +34,7 @@
 //	C -> B      Exchange(LacksPrefix)            a read's round, or a request after a delay
 //	B -> C      Exchange(cells, Complete 2)      B - C is agreed with both writes
 //
-// A gap therefore arises only while a backlog exceeds one message, on a larger strip after a change of owner, and from
-// contended cells. The rejected alternatives stage every partial exchange, or make timestamps the sequences
-// (journal/decisions/ordered-agreement.md).
+// An exchange's cells that lack their proof wait likewise, in a Stage. A gap therefore arises only from a backlog that exceeds
+// the stage or waits for a contended budget, and from contended cells. The rejected alternatives stage without a bound, or make
+// timestamps the sequences (journal/decisions/ordered-agreement.md).
 package order

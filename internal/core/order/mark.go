@@ -89,9 +89,17 @@ type Groups []Group
 
 // Find returns nil if g has no marks for strip.
 func (g Groups) Find(strip *section.Strip) Marks {
+	if group := g.FindGroup(strip); group != nil {
+		return group.Marks
+	}
+	return nil
+}
+
+// FindGroup returns nil if g has no group for strip.
+func (g Groups) FindGroup(strip *section.Strip) *Group {
 	for index := range g {
 		if g[index].Strip == strip {
-			return g[index].Marks
+			return &g[index]
 		}
 	}
 	return nil

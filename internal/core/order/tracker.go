@@ -44,6 +44,9 @@ type Owner interface {
 
 // Tracker holds the sequences of one tile. It follows the load of the log, and between Start and Stop the owner.
 type Tracker struct {
+	// MaxStagedBytes bounds the Stage of each overlap and strip.
+	MaxStagedBytes int
+
 	// strips is parallel to the tile's. An element is nil unless the strip is wide or has had marks. A strip that is no longer
 	// wide keeps its sequences, since its members would otherwise trust an outdated complete when it becomes wide again.
 	strips       []*Strip

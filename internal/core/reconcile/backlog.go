@@ -17,6 +17,8 @@ const maxSpareFactor = 8
 //
 // Invariant: unless either side has restarted, the neighbour durably holds every cell outside the set.
 type Backlog struct {
+	// FindStaged, unless nil, returns what the search must join into a cell before it compares that, or "".
+	FindStaged func(*section.Cell) cell.Register
 	// Strips lists the overlap's strips in the tile's order.
 	Strips []*section.Strip
 

@@ -94,16 +94,21 @@ func (s *Step) Continue(maxCellCount int, now time.Duration) (next *wire.Ranges,
 }
 
 func (s *Step) visitCell(c *section.Cell, now time.Duration) {
-	prefix := getPrefix(c, s.depth)
-	if c.Register().IsEmpty() {
+	prefix, register := getPrefix(c, s.depth), c.Register()
+	if s.backlog.FindStaged != nil {
+		if staged := s.backlog.FindStaged(c); staged != "" {
+			register = section.Update{Cell: c, Register: staged}.GetJoined()
+		}
+	}
+	if register.IsEmpty() {
 		return
 	}
 	if summary := s.byPrefix[prefix]; summary != nil {
 		child := &summary.Children[getPrefix(c, s.depth+1)%wire.RangeFanOut]
-		child.Digest += c.ComputeDigest().Low
+		child.Digest += c.ComputeDigestWith(register).Low
 		child.Count++
 	}
-	if s.isSent[prefix] {
+	if s.isSent[prefix] && !c.Register().IsEmpty() {
 		s.backlog.Add(c, "", false, now)
 	}
 }

@@ -92,6 +92,11 @@ func (c *Cell) GetChangeNumber(register cell.Register) uint64 {
 // ComputeDigest returns the cell's term of its strip's digest.
 func (c *Cell) ComputeDigest() cell.Digest { return c.computeDigest(c.register) }
 
+// ComputeDigestWith returns the term that the cell would have with register.
+func (c *Cell) ComputeDigestWith(register cell.Register) cell.Digest {
+	return c.computeDigest(register)
+}
+
 // HasChangedSince reports whether a change numbered above sequence altered the cell.
 func (c *Cell) HasChangedSince(sequence uint64) bool { return c.sequence > sequence }
 

@@ -10,6 +10,7 @@ import (
 )
 
 func (t *ownedTile) startSequences() {
+	t.sequences.MaxStagedBytes = t.host.MaxStagedBytes
 	t.sequences.Start(orderOwner{t}, t.host.Clock)
 	t.followClusterVersion()
 	if t.host.Logs.GetLog(t.section.ID).IsDataLossAccepted() {

@@ -42,6 +42,9 @@ type Settings struct {
 	MinRewriteBytes int
 	// MaxUnloggedBytes bounds the cells of its neighbours that a tile shows before it has logged them. Only tests lower it.
 	MaxUnloggedBytes int
+	// MaxStagedBytes bounds a neighbour's cells of one wide strip that wait for their proof. One record logs them, so a larger
+	// value delays the clients' commits on slow links. Only tests lower it.
+	MaxStagedBytes int
 }
 
 // NewSettings returns the default settings.
@@ -55,5 +58,6 @@ func NewSettings() Settings {
 		LargeCellCount:    2000,
 		MinRewriteBytes:   128 << 10,
 		MaxUnloggedBytes:  defaultMaxUnloggedBytes,
+		MaxStagedBytes:    64 << 10,
 	}
 }

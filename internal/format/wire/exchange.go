@@ -86,6 +86,8 @@ type Exchange struct {
 	// HasGap means that IsSuspended is set because the view may hold a write without the earlier ones of its origin.
 	// LacksPrefix asks for every change of the receiver's marks. Both need version.OrderedAgreement, as does Marks.
 	HasGap, LacksPrefix bool
+	// HasStagedCells accompanies HasGap if Digest includes cells of the receiver that the sender has not joined.
+	HasStagedCells bool
 	// ID counts the sender's messages on this overlap, from 1.
 	ID uint64
 	// Echo is the ID of the receiver's last message that the view includes, or 0.
@@ -117,7 +119,7 @@ func (m *Exchange) Append(buffer []byte) []byte {
 	buffer = m.append(append(buffer, byte(TypeExchange)))
 	buffer = codec.AppendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.IsLeased, m.IsDelayed, m.Ranges != nil, m.Bounds != nil)
 	buffer = codec.AppendFlags(buffer, m.AllowsLateReply, m.IsSuspended, m.IsEnergyAmbiguous, m.HasShortTimeout,
-		m.HasGap, m.LacksPrefix, len(m.Marks) > 0)
+		m.HasGap, m.LacksPrefix, len(m.Marks) > 0, m.HasStagedCells)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendVarints(buffer, m.ID, m.Echo, m.Version), m.Digest.High), m.Digest.Low)
 	buffer = codec.AppendVarints(buffer, m.ConfirmID, m.ConfirmedID, m.Credit, math.Float64bits(m.Energy))
 	buffer = appendTime(appendTime(buffer, m.SenderTime), m.TakenAfter)
@@ -141,7 +143,8 @@ func (m *Exchange) Decode(body []byte) error {
 	d, hasRanges, hasBounds, hasMarks := codec.Decoder{Input: body}, false, false, false
 	*m = Exchange{Envelope: readEnvelope(&d)}
 	d.ReadFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &m.IsLeased, &m.IsDelayed, &hasRanges, &hasBounds)
-	d.ReadFlags(&m.AllowsLateReply, &m.IsSuspended, &m.IsEnergyAmbiguous, &m.HasShortTimeout, &m.HasGap, &m.LacksPrefix, &hasMarks)
+	d.ReadFlags(&m.AllowsLateReply, &m.IsSuspended, &m.IsEnergyAmbiguous, &m.HasShortTimeout, &m.HasGap, &m.LacksPrefix, &hasMarks,
+		&m.HasStagedCells)
 	m.ID, m.Echo, m.Version = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 	m.Digest = cell.Digest{High: d.ReadFixed(), Low: d.ReadFixed()}
 	m.ConfirmID, m.ConfirmedID = d.ReadVarint(), d.ReadVarint()

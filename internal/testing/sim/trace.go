@@ -26,7 +26,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 			uint16(m.Receiver.Overlap), m.SenderEpoch, m.ReceiverEpoch, m.ID, m.Echo, m.ConfirmID, m.ConfirmedID, m.Version, uint16(m.Digest.Low), len(m.Cells),
 			describeFlag(m.Receiver.IsCoordinator, "to-coordinator"), describeFlag(m.RequestsReply, "requests-reply"), describeFlag(m.IsLeased, "leased"),
 			describeFlag(m.IsRound, "round"), describeFlag(m.IsPartial, "partial"), describeFlag(m.Ranges != nil, "search"),
-			describeFlag(m.HasGap, "gap"), describeFlag(m.LacksPrefix, "lacks-prefix"), describeFlag(len(m.Marks) > 0, "marks"))
+			describeFlag(m.HasGap, "gap")+describeFlag(m.HasStagedCells, "staged"), describeFlag(m.LacksPrefix, "lacks-prefix"), describeFlag(len(m.Marks) > 0, "marks"))
 	case *wire.Renewal:
 		return fmt.Sprintf("renewal %04x of %d overlaps", uint16(m.ID), len(m.Entries))
 	case *wire.RenewalReply:

@@ -24,8 +24,9 @@ const (
 // replicas. The promise.Checker sees its requests.
 type junction struct{ uncheckedScenario }
 
-// useScarceBudgets leaves a request of partedKeyCount to the overlaps, in parts.
+// useScarceBudgets leaves a request of partedKeyCount to the overlaps, in parts that exceed a stage.
 func useScarceBudgets(config *node.Config) {
+	config.MaxStagedBytes = 0
 	config.GossipBytesPerSecond, config.AgreementBytesPerSecond, config.DisableShortcuts = scarceBytesPerSecond, scarceBytesPerSecond, true
 }
 

@@ -143,9 +143,9 @@ func TestWholeRequestsOfAnUnreachableTileStayAgreedThroughFailoverAndLogRewrite(
 }
 
 // cutOffNewOwner isolates a new owner of t1 as soon as t2 has one of its two last writes, of which only the second is recent.
-// All tiles hold commonCount earlier keys.
+// All tiles hold commonCount earlier keys, and t2 has no room to stage the write.
 func cutOffNewOwner(t *testing.T, commonCount int) junction {
-	s := startJunction(t, makeThreeTileFile(1), version.Highest, nil)
+	s := startJunction(t, makeThreeTileFile(1), version.Highest, func(config *node.Config) { config.MaxStagedBytes = 0 })
 	s.commitKeys("t2", "line", "common", commonCount)
 	s.RunFor(settleTime)
 	gossip := s.cutGossip("a")

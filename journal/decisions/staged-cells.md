@@ -1,0 +1,28 @@
+# An exchange's cells wait for their proof (K207)
+
+**Problem.** A partial message, or one of a new owner before the digests match, does not prove that its cells are a prefix. The receiver joined them, and if the sender
+failed within the next round trip, the gap unsettled all overlaps on the receiver's side until its return. In both failing seeds the absent tile had relayed other
+tiles' writes just after a change of owner, and the writers themselves were running.
+
+| Option | Why not |
+|---|---|
+| Keep the unproved cells out of the agreed version | P3(a): a tile that has shown them before the read began must include them. |
+| Send strips whole up to a higher bound | It pays the strip's size on each overlap at each failover, and still ends at some size. |
+| Fetch the prefix from the writer or another member | It needs a new paced path beside the overlaps, and cannot help if the writer is the absent tile. |
+| A digest of each writer's entries | Floors remove entries at different times, so equal digests would prove too much. |
+| Find a writer's later cells by their order in the log | A write can arrive superseded, before its sequence, and a log rewrite destroys the order. |
+| **Stage the cells at the endpoint, within 64 KiB** | Chosen. `agreement/staging.go` has the invariants. |
+
+Only the last was built. [The first design](ordered-agreement.md) had rejected it because two new owners would each stage the other's cells and never match. They do match if the digests of
+the endpoint and of its search include the stage. A stage that overflows is joined as before, so safety never depends on it, and the healthy path only tests that it is empty.
+
+**What went wrong.** Staging every partial message undid the scheduling by energy: after a storm under a budget of 8 kB/s, the default policy's energy integral was 1.58 times the
+uniform one's, against 0.44 before. A message that a contended budget has selected by energy, on an overlap without readers, therefore offers no proof and is joined at once. The ratio is then 0.33.
+
+**What remains** is K207 for such a message, for a backlog above the stage, and for contended keys, whose collector merges parts of requests. The bound exists because one record logs the stage, and the
+clients' writes wait behind it.
+
+**A cause that is not this one.** A rare seed ends without a controller (K227). Two of six machines were cut off from the creation on, and a third lost its replica of the cluster state.
+The three others are no majority, and an empty machine cannot show that it never had a disk.
+
+**Tests.** `TestWriterThatIsCutOffInATransferLeavesTheOtherOverlapAgreed` and `TestNewOwnerThatIsCutOffLeavesTheOtherOverlapAgreed` cut the sender off after each of its messages in turn.

@@ -81,6 +81,8 @@ type Syncer struct {
 	// delta is the latest small one sent, which begins at deltaFrom.
 	delta     []byte
 	deltaFrom uint64
+	// The deltas from all revisions below largeDeltaBound are known to need a transfer.
+	largeDeltaBound uint64
 }
 
 type transfer struct {
@@ -100,6 +102,7 @@ func New(l *link.Link, clock *timer.Clock, handler Handler, round uint64) *Synce
 // SetState makes the node show and serve the state that it has installed as local, in place of previous.
 func (s *Syncer) SetState(state *clusterstate.State, local, previous *topology.Local) {
 	s.state, s.local, s.delta, s.link.Revision = state, local, nil, state.Revision
+	s.largeDeltaBound = 0
 	s.recordRemovals(local, previous)
 	if state.Revision >= s.offered.GetRevision() {
 		s.offered = state
@@ -190,6 +193,11 @@ func (s *Syncer) sendDelta(peer *link.Peer, request wire.StateRequest) {
 	if slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.peer == peer }) {
 		return
 	}
+	// At a creation, hundreds of nodes repeat their requests for a state of many megabytes. Encoding it for each refusal
+	// would leave no time for the transfers.
+	if len(s.transfers) >= maxTransferCount && request.Revision < s.largeDeltaBound {
+		return
+	}
 	if s.delta == nil || s.deltaFrom != request.Revision {
 		s.delta, s.deltaFrom = s.state.AppendDelta(nil, request.Revision), request.Revision
 	}
@@ -201,7 +209,7 @@ func (s *Syncer) sendDelta(peer *link.Peer, request wire.StateRequest) {
 	if len(s.transfers) < maxTransferCount {
 		s.transfers = append(s.transfers, transfer{peer, s.link.SendCatchUp(peer, reply, false)})
 	}
-	s.delta = nil
+	s.delta, s.largeDeltaBound = nil, max(s.largeDeltaBound, request.Revision+1)
 }
 
 // HandleDelta offers the state that a delta leads to.

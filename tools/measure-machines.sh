@@ -8,7 +8,7 @@
 #   measure-machines.sh report LAYOUT SCENARIO START DIRECTORY...      merges copies of the machines' output directories
 # On all machines at once, where MACHINE is: LAYOUT INDEX ROLE SITE DATA_DIRECTORY OUTPUT_DIRECTORY
 #   measure-machines.sh start MACHINE [NODE_FLAG...]      deletes the previous cluster, and creates one
-#   measure-machines.sh preload MACHINE                   writes every key, and prints how long a generator prepares
+#   measure-machines.sh preload MACHINE [BENCH_FLAG...]   writes every key, and prints how long a generator prepares
 #   measure-machines.sh run MACHINE SCENARIO START [BENCH_FLAG...]
 #   measure-machines.sh status MACHINE                    waits until the cluster is settled
 #   measure-machines.sh restart MACHINE [NODE_FLAG...]    restarts every node with its data, as after replacing LAYOUT/sheaf
@@ -131,7 +131,7 @@ wait_for_cluster() {
   local status=0
   "$sheaf" status --topology "$topology" --wait --timeout 8m >"$output_directory/status.txt" 2>&1 || status=$?
   echo "status $status after $SECONDS s"
-  head -n 12 "$output_directory/status.txt"
+  grep -v '^waiting:' "$output_directory/status.txt" | cut -c 1-200 | sed -n 1,12p
   return $status
 }
 
@@ -162,19 +162,22 @@ start_machine() { # NODE_FLAG...
 }
 
 run_shard() { # BENCH_FLAG...
-  local percent=${LOAD_PERCENT:-100}
+  local percent=${LOAD_PERCENT:-100} heap_kilobytes
+  # A collection delays the sends and the events for tens of milliseconds, so the generator collects only at a limit.
+  heap_kilobytes=$(awk '$1 == "MemTotal:" { printf "%d", ($2 / 2 < 7e6 ? $2 / 2 : 7e6) }' /proc/meminfo)
   ulimit -n "$(ulimit -Hn)"
-  "$sheaf" bench --topology "$topology" --shard "$shard_index/$generator_count" --seed "${SEED:-1}" --settle-timeout 2m \
+  GOGC=${GOGC:-off} GOMEMLIMIT=${GOMEMLIMIT:-${heap_kilobytes}KiB} \
+    "$sheaf" bench --topology "$topology" --shard "$shard_index/$generator_count" --seed "${SEED:-1}" --settle-timeout 2m \
     --rate $((15 * tile_count * percent / 100)) --overlap-read-rate $((25 * tile_count * percent / 1000)) \
     --tile-read-rate $((125 * tile_count * percent / 100000)) --write-clients $((tile_count / 20)) --watch-clients $((tile_count / 20)) \
     --floor-rate $((8 * node_count)) --site-round-trips "${SITE_ROUND_TRIPS:-7ms,15ms,20ms}" "$@"
 }
 
-preload_keys() {
+preload_keys() { # BENCH_FLAG...
   [[ $role == generator ]] || return 0
-  run_shard --prepare-only 2>"$output_directory/preload.txt" || fail "$(tail -n 2 "$output_directory/preload.txt")"
+  run_shard --prepare-only "$@" 2>"$output_directory/preload.txt" || fail "$(tail -n 2 "$output_directory/preload.txt")"
   local preload_seconds=$SECONDS
-  run_shard --prepare-only --preload=false 2>>"$output_directory/preload.txt" || fail "$(tail -n 2 "$output_directory/preload.txt")"
+  run_shard --prepare-only --preload=false "$@" 2>>"$output_directory/preload.txt" || fail "$(tail -n 2 "$output_directory/preload.txt")"
   echo "preloaded in $preload_seconds s; prepares in $((SECONDS - preload_seconds)) s"
 }
 
@@ -331,7 +334,7 @@ define_machine "${@:1:5}"
 shift 5
 case $step in
 start) start_machine "$@" ;;
-preload) preload_keys ;;
+preload) preload_keys "$@" ;;
 run) run_scenario "$@" ;;
 status) wait_for_cluster ;;
 restart) restart_machine "$@" ;;

@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"math"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 )
@@ -10,7 +12,7 @@ import (
 const (
 	// heapChunkBytes is the unit in which prepareHeap touches memory.
 	heapChunkBytes = 4 << 20
-	// maxPreparedBytes covers the packed city, and applies when the collector is off.
+	// maxPreparedBytes covers the packed city, and applies when the collector is off. With $GOMEMLIMIT, that limit does.
 	maxPreparedBytes = 2 << 30
 )
 
@@ -22,7 +24,10 @@ func prepareHeap() {
 	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	goalBytes, liveBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-	chunks := make([][]byte, (min(goalBytes, liveBytes+maxPreparedBytes)-min(liveBytes, goalBytes))/heapChunkBytes)
+	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		goalBytes = min(goalBytes, liveBytes+maxPreparedBytes)
+	}
+	chunks := make([][]byte, (goalBytes-min(liveBytes, goalBytes))/heapChunkBytes)
 	var group sync.WaitGroup
 	for index := range chunks {
 		group.Go(func() {

@@ -35,21 +35,30 @@ func AvoidDiskInterruptCore() error {
 	if err != nil {
 		return err
 	}
-	interrupts, err := files.Softirqs()
-	if err != nil {
-		return err
-	}
 	// /proc/softirqs also lists cores that could be added to the machine, and /proc/stat does not.
 	statistics, err := files.Stat()
 	if err != nil || allowed.Count() < len(statistics.CPU) {
 		return err
 	}
-	core := chooseCore(interrupts.Block)
+	core, err := findDiskInterruptCore()
 	if core < 0 {
-		return nil
+		return err
 	}
 	allowed.Clear(core)
 	return setProcessAffinity(&allowed)
+}
+
+// findDiskInterruptCore returns the result of chooseCore for this machine, or -1 with an error.
+func findDiskInterruptCore() (int, error) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return -1, err
+	}
+	interrupts, err := files.Softirqs()
+	if err != nil {
+		return -1, err
+	}
+	return chooseCore(interrupts.Block), nil
 }
 
 // chooseCore returns the core to avoid or -1, given the disk completions of each core.

@@ -4,12 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
-// ReserveCores removes the last count cores from the affinity of all threads of this process, which keeps at least one,
-// and returns them.
+// ReserveCores removes count cores from the affinity of all threads of this process, which keeps at least one, and returns them.
+// The core that completes the disk's requests is not among them: a node there would pay for the fsyncs of all others.
 func ReserveCores(count int) (cores []int, err error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
@@ -18,16 +19,23 @@ func ReserveCores(count int) (cores []int, err error) {
 	if allowed.Count() <= count {
 		return nil, fmt.Errorf("this process may use %d cores, expected at least %d", allowed.Count(), count+1)
 	}
+	diskCore, _ := findDiskInterruptCore() // Without the kernel's counts no core is avoided.
+	cores = selectReservedCores(&allowed, count, diskCore)
+	for _, core := range cores {
+		allowed.Clear(core)
+	}
+	return cores, setProcessAffinity(&allowed)
+}
+
+// selectReservedCores returns the last count cores of allowed other than diskCore.
+func selectReservedCores(allowed *unix.CPUSet, count, diskCore int) (cores []int) {
 	for core := 0; len(cores) < allowed.Count(); core++ {
 		if allowed.IsSet(core) {
 			cores = append(cores, core)
 		}
 	}
-	cores = cores[len(cores)-count:]
-	for _, core := range cores {
-		allowed.Clear(core)
-	}
-	return cores, setProcessAffinity(&allowed)
+	cores = slices.DeleteFunc(cores, func(core int) bool { return core == diskCore })
+	return cores[len(cores)-count:]
 }
 
 // RunOnCore runs task with the calling thread restricted to core, so that a process that it starts inherits that

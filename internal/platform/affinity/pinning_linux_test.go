@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,5 +38,17 @@ func TestChildRunsOnAReservedCore(t *testing.T) {
 	}
 	if err := setProcessAffinity(&original); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestDiskInterruptCoreIsNotReserved(t *testing.T) {
+	var allowed unix.CPUSet
+	for _, core := range []int{2, 3, 5, 7} {
+		allowed.Set(core)
+	}
+	for diskCore, expected := range map[int][]int{-1: {3, 5, 7}, 0: {3, 5, 7}, 5: {2, 3, 7}, 7: {2, 3, 5}} {
+		if actual := selectReservedCores(&allowed, 3, diskCore); !slices.Equal(actual, expected) {
+			t.Errorf("reserved %v with the disk's interrupts on core %d, expected %v", actual, diskCore, expected)
+		}
 	}
 }

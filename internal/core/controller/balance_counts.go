@@ -23,6 +23,7 @@ func (b *balancer) evenCounts(p *plan, machines, usable []*machineModel) {
 		}
 		donors := slices.DeleteFunc(slices.Clone(machines), func(donor *machineModel) bool { return !b.mayFillFrom(donor, target, meanCount) })
 		for target.ownedCount < meanCount && b.canMove(target) {
+			p.countVisits(len(donors))
 			donor := slices.MaxFunc(donors, func(a, b *machineModel) int { return a.ownedCount - b.ownedCount })
 			tiles := b.listMovable(p, donor)
 			if donor.ownedCount <= target.ownedCount+1 || len(tiles) == 0 || !tiles[len(tiles)-1].fitsOnMachine(target) {
@@ -33,27 +34,31 @@ func (b *balancer) evenCounts(p *plan, machines, usable []*machineModel) {
 	}
 }
 
+func (m *machineModel) countPermanentReplicas() float64 {
+	return float64(m.replicaCount - m.temporaryCount)
+}
+
 // evenReplicas gives a machine with far less than its share of the replicas and of the load some backups of those
 // with more than theirs.
 func (b *balancer) evenReplicas(p *plan, usable []*machineModel) {
 	var replicaCount, coreCount float64
 	for _, machine := range usable {
-		replicaCount, coreCount = replicaCount+float64(machine.replicaCount), coreCount+machine.coreCount
+		replicaCount, coreCount = replicaCount+machine.countPermanentReplicas(), coreCount+machine.coreCount
 	}
 	getShare := func(m *machineModel) float64 { return replicaCount * m.coreCount / coreCount }
 	for _, target := range usable {
-		if float64(target.replicaCount+1) > minReplicaShare*getShare(target) || target.isSilent || target.load >= minDonorLoad && target.getUtilization() > fillRatio*b.mean {
+		if target.countPermanentReplicas()+1 > minReplicaShare*getShare(target) || target.isSilent || target.load >= minDonorLoad && target.getUtilization() > fillRatio*b.mean {
 			continue
 		}
-		for _, tile := range p.reported {
-			if float64(target.replicaCount+1) > getShare(target) || !b.canMove(target) {
+		for tile := range p.visitReported() {
+			if target.countPermanentReplicas()+1 > getShare(target) || !b.canMove(target) {
 				break
 			}
 			if !b.isMovable(p, tile) || p.findReplica(tile, target) != 0 {
 				continue
 			}
 			getExcess := func(id topology.NodeID) float64 {
-				return float64(p.nodesByID[id].machine.replicaCount) - getShare(p.nodesByID[id].machine)
+				return p.nodesByID[id].machine.countPermanentReplicas() - getShare(p.nodesByID[id].machine)
 			}
 			removed := slices.MaxFunc(tile.Replicas[1:], func(a, b topology.NodeID) int { return cmp.Compare(getExcess(a), getExcess(b)) })
 			removed = cmp.Or(p.findColocatedReplica(tile, target), removed)

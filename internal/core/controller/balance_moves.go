@@ -34,6 +34,7 @@ func (b *balancer) listMovable(p *plan, machine *machineModel) []tileModel {
 		return tiles
 	}
 	for _, node := range machine.nodes {
+		p.countVisits(len(node.owned))
 		for _, tile := range node.owned {
 			if _, hasMoved := b.movedAt[tile.Tile]; !hasMoved && tile.report.LogBytes <= maxMovedLogBytes && b.isMovable(p, tile) {
 				tiles = append(tiles, tile)
@@ -115,7 +116,7 @@ func (b *balancer) chooseExchanged(p *plan, load float64, donor, target *machine
 func (b *balancer) hasLink(p *plan, owner, backup *machineModel) bool {
 	if b.links == nil {
 		b.links = map[[2]*machineModel]bool{}
-		for placement := range p.state.Placements.Values() {
+		for placement := range p.visitPlacements() {
 			b.links[[2]*machineModel{p.nodesByID[placement.Replicas[0]].machine, p.nodesByID[placement.Replicas[1]].machine}] = true
 		}
 	}
@@ -131,6 +132,7 @@ func (b *balancer) addLink(p *plan, owner, backup *machineModel) {
 // chooseTarget returns the machine that would be the least busy with a load of donor, or nil. Among those that would
 // stay below the mean, it prefers one that needs no new link, and then one that needs no copy.
 func (b *balancer) chooseTarget(p *plan, tile tileModel, load float64, donor *machineModel, targets []*machineModel, isLinked func(*machineModel) bool) (best *machineModel) {
+	p.countVisits(len(targets))
 	var bestCost float64
 	for _, target := range targets {
 		cost := target.predictUtilization(load, donor)
@@ -235,6 +237,7 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 				continue
 			}
 			tiles := b.listMovable(p, donor)
+			p.countVisits(len(tiles))
 			index := slices.IndexFunc(tiles, func(tile tileModel) bool {
 				load := float64(tile.report.Load) / 1e6
 				return load >= donor.getMinTileLoad() && !b.hasLeft(tile, target) && tile.fitsOnMachine(target) &&

@@ -50,6 +50,7 @@ func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, request rep
 	if !p.hasUsableSiteBesides(kept) {
 		return nil
 	}
+	p.countVisits(len(p.nodeList))
 	candidates := placement.Select(p.nodeList, 0, func(node *nodeModel) bool {
 		return isCandidate(node) && node.hasSpareBytes(request.byteCount) && (avoided == nil || node.machine != avoided.machine)
 	})

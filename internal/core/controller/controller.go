@@ -98,6 +98,7 @@ type Controller struct {
 	activities []Activity
 	moveCount  uint64
 	planTimer  timer.Timer
+	planner    stepper
 	// attemptsBeganAt holds the time of the first plan that saw each present Placement.AttemptRevision.
 	attemptsBeganAt map[uint64]time.Duration
 	// creationsBeganAt holds that of each new tile's first attempt.
@@ -152,6 +153,7 @@ func New(options Options) *Controller {
 	c.livenessChecks = map[livenessKey]livenessCheck{}
 	c.balancer = balancer{histories: map[string]*machineHistory{}, movedAt: map[cell.TileID]time.Duration{}, leftAt: map[residence]time.Duration{}}
 	c.Clock.Init(&c.planTimer, c.plan)
+	c.planner.init(c.Clock)
 	return c
 }
 
@@ -174,7 +176,10 @@ func (c *Controller) Activate(owner *replication.Owner) {
 }
 
 // Deactivate ends the owner epoch.
-func (c *Controller) Deactivate() { c.planTimer.Stop() }
+func (c *Controller) Deactivate() {
+	c.planTimer.Stop()
+	c.planner.cancel()
+}
 
 // HandleReport records a report, and answers once the controller is confirmed.
 func (c *Controller) HandleReport(message link.Message) error {
@@ -246,7 +251,8 @@ func (c *Controller) getNodeRecord(node topology.NodeID) *nodeRecord {
 
 // canPropose also requires that the node has installed the committed state, whose topology planning uses.
 func (c *Controller) canPropose() bool {
-	return c.proposed == nil && c.owner.CheckWritable() == nil && c.Host.Topology().Revision == c.state.Revision && !c.needsGap()
+	isIdle := c.proposed == nil && !c.planner.isRunning()
+	return isIdle && c.owner.CheckWritable() == nil && c.Host.Topology().Revision == c.state.Revision && !c.needsGap()
 }
 
 func (c *Controller) propose(next *clusterstate.State) {
@@ -300,47 +306,4 @@ func (c *Controller) NotifyOwners(previousRevision uint64) {
 			c.Link.SendPong(c.Link.GetPeer(report.owner))
 		}
 	}
-}
-
-func (c *Controller) plan() {
-	c.planTimer.SetAfter(idlePlanInterval)
-	if c.needsGap() {
-		c.proposeGap()
-	}
-	if !c.canPropose() {
-		c.planSoon()
-		return
-	}
-	if next := c.resumeFinalization(); next != nil {
-		c.propose(next)
-		c.planSoon()
-		return
-	}
-	next := c.cancelUnattendedChange(c.planRevision())
-	if next == nil && c.state.ControllerEpoch != c.owner.OwnerEpoch() {
-		next = c.state.BeginRevision()
-	}
-	if next != nil {
-		c.propose(next)
-	}
-}
-
-// planRevision returns nil if no placement changes.
-func (c *Controller) planRevision() *clusterstate.State {
-	p := c.newPlan()
-	p.advanceTiles()
-	p.retryCreations()
-	p.searchSilentNode()
-	if !c.DisableBalancing {
-		c.balancer.balance(p)
-	}
-	p.grantRecreations()
-	p.followLostNodes()
-	p.recordConfirmedNodes()
-	p.recordMaxOwnerEpoch()
-	p.forgetFencedNames()
-	p.forgetFencedTiles()
-	p.endRefusedRestore()
-	c.activities = p.listActivities()
-	return p.next
 }

@@ -42,7 +42,7 @@ func (p *plan) retryCreations() {
 		placement := p.state.Find(tile)
 		return placement == nil || !placement.IsNew
 	})
-	for placement := range p.state.Placements.Values() {
+	for placement := range p.visitPlacements() {
 		if !placement.IsNew || placement.AttemptRevision == 0 || p.isEdited(placement.Tile) {
 			continue
 		}

@@ -41,6 +41,8 @@ type fleet struct {
 	getBusyShare func(node topology.NodeID, load float64) float64
 	// silentSince is by machine.
 	silentSince map[string]time.Duration
+	// isCatchingUp, unless nil, selects replicas of running nodes that are not ready, and so own nothing.
+	isCatchingUp func(route *topology.Route, node *topology.Peer) bool
 	// reports holds each node's next report, and is nil after a change.
 	reports   map[topology.NodeID]*wire.Report
 	stepCount int
@@ -124,10 +126,14 @@ func (f *fleet) OfferState(state *clusterstate.State) {
 // planAndInstall replaces Controller.plan. It commits at once, and encodes the delta for the log and for the disk.
 func (f *fleet) planAndInstall() {
 	f.planTimer.SetAfter(idlePlanInterval)
-	if next := f.planRevision(); next != nil {
+	if next := f.planAtOnce(); next != nil {
 		next.AppendDelta(next.AppendDelta(nil, f.state.Revision), f.state.Revision)
 		f.OfferState(next)
 	}
+}
+
+func (f *fleet) planAtOnce() *clusterstate.State {
+	return f.planRevision(func(int) {})
 }
 
 func (f *fleet) isSilent(node *topology.Peer) bool {
@@ -146,9 +152,11 @@ func (f *fleet) buildReports() {
 		tile := wire.TileReport{Tile: route.ID, OwnerEpoch: route.Revision, Revision: route.Revision, MinEpoch: route.RemovalRevision, Load: uint64(1e6 * f.loads[route.ID])}
 		var running []*wire.Report
 		for _, node := range route.Replicas {
-			if tile.Voters = append(tile.Voters, wire.VoterReport{Node: node.ID, IsReady: !f.isSilent(node)}); f.isSilent(node) {
+			isReady := !f.isSilent(node) && (f.isCatchingUp == nil || !f.isCatchingUp(route, node))
+			tile.Voters = append(tile.Voters, wire.VoterReport{Node: node.ID, IsReady: isReady})
+			if f.isSilent(node) {
 				tile.Silent = node.ID
-			} else {
+			} else if isReady {
 				running = append(running, f.reports[node.ID])
 			}
 		}

@@ -77,7 +77,7 @@ func (t tileModel) isRefusedByPreferred() bool {
 
 // reserveRunningMoves subtracts the copies and loads that earlier plans have begun. A node's report may include them already.
 func (p *plan) reserveRunningMoves() {
-	for _, tile := range p.reported {
+	for tile := range p.visitReported() {
 		if tile.Added != 0 && !tile.isReady(tile.Added) {
 			p.nodesByID[tile.Added].spareBytes -= tile.getReplicaBytes()
 		}
@@ -170,7 +170,7 @@ func (p *plan) simulateFailures(getDomain func(*nodeModel) string) map[string]sh
 		survivor *nodeModel
 	}
 	takenBytes, shortfalls := map[takeover]int64{}, map[string]shortfall{}
-	for _, tile := range p.reported {
+	for tile := range p.visitReported() {
 		owner := p.nodesByID[tile.report.owner]
 		if owner == nil || getDomain(owner) == "" || tile.getContentBytes() == 0 {
 			continue

@@ -40,6 +40,8 @@ type machineModel struct {
 	// busyShare is the highest that its nodes report. capacity is the load at which it would be full.
 	busyShare, capacity      float64
 	ownedCount, replicaCount int
+	// temporaryCount is the part of replicaCount that is temporary.
+	temporaryCount int
 	// isSilent reports that one of its nodes is silent or unhealthy. isChanging reports that a tile is moving to or from it.
 	isSilent, isChanging bool
 }
@@ -100,6 +102,8 @@ func (t tileModel) isReady(node topology.NodeID) bool {
 type plan struct {
 	*Controller
 	local *topology.Local
+	// countVisits is that of stepper.start. A visit is the work for one tile, or for one node in a search.
+	countVisits func(count int)
 	// next is nil until something changes.
 	next      *clusterstate.State
 	machines  []*machineModel
@@ -117,28 +121,14 @@ type plan struct {
 	activityLog
 }
 
-func (c *Controller) newPlan() *plan {
-	p := &plan{Controller: c, local: c.Host.Topology(), nodesByID: map[topology.NodeID]*nodeModel{}}
-	p.reported = make([]tileModel, 0, c.state.Placements.Len())
-	for placement := range c.state.Placements.Values() {
-		if known := c.tiles[placement.Tile]; known != nil && known.Revision < placement.AttemptRevision {
-			// It describes an earlier log of this name, whose owner epoch may exceed those of the present one.
-			delete(c.tiles, placement.Tile)
-		}
-		if report := c.getCurrentReport(placement.Tile); report == nil {
-			p.unreportedCount++
-		} else if report.Revision == placement.Revision {
-			if p.reported = append(p.reported, tileModel{placement, report}); report.Silent != 0 {
-				// The report repeats only on a change, so the accusation lasts until the node's own next report.
-				c.getNodeRecord(report.Silent).reportedSilentAt = max(c.getNodeRecord(report.Silent).reportedSilentAt, c.Clock.Now)
-			}
-		}
-	}
+func (c *Controller) newPlan(countVisits func(int)) *plan {
+	p := &plan{Controller: c, local: c.Host.Topology(), nodesByID: map[topology.NodeID]*nodeModel{}, countVisits: countVisits}
+	p.collectReports()
 	p.isSiteBusy = map[*machineModel]bool{}
 	p.addNodes()
 	p.recordSites()
 	p.measureDistances()
-	for placement := range c.state.Placements.Values() {
+	for placement := range p.visitPlacements() {
 		p.addPlacement(placement)
 	}
 	p.reserveRunningMoves()
@@ -148,17 +138,51 @@ func (c *Controller) newPlan() *plan {
 			p.silentMachineCount++
 		}
 	}
-	for _, tile := range p.reported {
-		if owner := p.nodesByID[tile.report.owner]; owner != nil && owner.ID == tile.Replicas[0] && tile.Tile != topology.StateTile {
-			owner.owned = append(owner.owned, tile)
-		}
+	for tile := range p.visitReported() {
+		p.addOwner(tile)
 	}
 	return p
 }
 
+// collectReports fills plan.reported, and notes the nodes that the reports find silent.
+func (p *plan) collectReports() {
+	isAccused := map[topology.NodeID]bool{}
+	p.reported = make([]tileModel, 0, p.state.Placements.Len())
+	for placement := range p.visitPlacements() {
+		if known := p.tiles[placement.Tile]; known != nil && known.Revision < placement.AttemptRevision {
+			// It describes an earlier log of this name, whose owner epoch may exceed those of the present one.
+			delete(p.tiles, placement.Tile)
+		}
+		if report := p.getCurrentReport(placement.Tile); report == nil {
+			p.unreportedCount++
+		} else if report.Revision == placement.Revision {
+			p.reported = append(p.reported, tileModel{placement, report})
+			isAccused[report.Silent] = true
+		}
+	}
+	delete(isAccused, 0)
+	// The report repeats only on a change, so the accusation lasts until the node's own next report.
+	for node := range isAccused {
+		p.getNodeRecord(node).reportedSilentAt = max(p.getNodeRecord(node).reportedSilentAt, p.Clock.Now)
+	}
+}
+
+// addOwner lists the tile at its owner. If it is about to return to its preferred node instead, the loads of both machines are not yet
+// those to balance. A catch-up may outlast machineCooldown, and a returned site would be filled with other sites' tiles meanwhile.
+func (p *plan) addOwner(tile tileModel) {
+	owner, preferred := p.nodesByID[tile.report.owner], p.nodesByID[tile.Replicas[0]]
+	switch {
+	case owner == nil || tile.Tile == topology.StateTile:
+	case owner == preferred:
+		owner.owned = append(owner.owned, tile)
+	case preferred.acceptsTiles() && !tile.isRefusedByPreferred():
+		owner.machine.isChanging, preferred.machine.isChanging = true, true
+	}
+}
+
 // newNodePlan returns a plan that knows the nodes and no tile. A command needs no more, and is examined 40 times a second.
 func (c *Controller) newNodePlan() *plan {
-	p := &plan{Controller: c, local: c.Host.Topology(), nodesByID: map[topology.NodeID]*nodeModel{}}
+	p := &plan{Controller: c, local: c.Host.Topology(), nodesByID: map[topology.NodeID]*nodeModel{}, countVisits: func(int) {}}
 	p.addNodes()
 	return p
 }

@@ -15,12 +15,12 @@ import (
 
 // advanceTiles takes each tile's next step. Repairs come first, so that they get the slots for copies.
 func (p *plan) advanceTiles() {
-	for _, tile := range p.reported {
+	for tile := range p.visitReported() {
 		if !tile.IsNew && !p.reviewTemporaryReplicas(tile) {
 			p.repair(tile)
 		}
 	}
-	for _, tile := range p.reported {
+	for tile := range p.visitReported() {
 		switch {
 		case p.isEdited(tile.Tile):
 		case tile.IsNew:
@@ -53,8 +53,11 @@ func (p *plan) endDrainsOfRemovedMachines() {
 // preferReportingReplicas lets an owner that cannot reach the controller hand its tile to a replica that can, since
 // nothing is repaired without the owner's reports. It changes no set of replicas, and so needs no report itself.
 func (p *plan) preferReportingReplicas() {
-	for index := 0; p.unreportedCount > 0 && !p.isMassFailure() && index < p.state.Placements.Len(); index++ {
-		placement, reportedAt := p.state.Placements.At(index), p.startedAt
+	if p.unreportedCount == 0 || p.isMassFailure() {
+		return
+	}
+	for placement := range p.visitPlacements() {
+		reportedAt := p.startedAt
 		if placement.IsNew || placement.Tile == topology.StateTile || p.getCurrentReport(placement.Tile) != nil {
 			continue
 		}
@@ -126,6 +129,7 @@ func (p *plan) repair(tile tileModel) {
 		}
 		return
 	}
+	p.countVisits(degradedVisitCount)
 	delay := p.RepairDelay
 	if failed.ID == tile.Added || failed.isRetiring {
 		delay = min(delay, newReplicaTimeout)

@@ -22,9 +22,12 @@ import (
 // limit for a mass failure does not apply: it saves copies that the return of the machines makes needless, as it does all of these.
 const maxNodeTemporaryCopyCount = 32
 
+// maxDissolvedCount bounds the tiles that lose their temporary replicas in one revision. Every node installs that in its event loop.
+const maxDissolvedCount = 2048
+
 // temporaryCopies is the part of a plan that limits the copies and the searches for temporary replicas.
 type temporaryCopies struct {
-	temporaryCopyCount int
+	temporaryCopyCount, dissolvedCount int
 	// isSiteBusy holds the machines beside which no node can get a temporary replica in this plan.
 	isSiteBusy map[*machineModel]bool
 }
@@ -34,6 +37,7 @@ func (p *plan) countTemporaryReplicas(placed *clusterstate.Placement) {
 	for _, node := range p.listNodes(placed.TemporaryReplicas) {
 		node.replicaCount++
 		node.machine.replicaCount++
+		node.machine.temporaryCount++
 		if report != nil && !(tileModel{placed, report}).isReady(node.ID) && node.isUsable {
 			node.copyCount++
 			p.temporaryCopyCount++
@@ -104,18 +108,26 @@ func (p *plan) addTemporaryReplica(tile tileModel, kept *nodeModel) bool {
 	target.copyCount++
 	target.replicaCount++
 	target.machine.replicaCount++
+	target.machine.temporaryCount++
 	p.temporaryCopyCount++
 	p.moveCount++
 	return true
 }
 
 // reviewTemporaryReplicas removes those that the tile no longer needs or that have failed, or lets one replace a failed
-// replica of its site. It reports whether it has changed the placement.
+// replica of its site. It reports whether it has changed the placement, or a later plan will.
 func (p *plan) reviewTemporaryReplicas(tile tileModel) bool {
 	if len(tile.TemporaryReplicas) == 0 {
 		return false
 	}
+	p.countVisits(degradedVisitCount)
 	isNeeded := p.mayHaveTemporaryReplicas(tile) && topology.CountFailureDomains(p.listVoters(tile, true)) < placement.MinSiteCount
+	if !isNeeded && p.dissolvedCount >= maxDissolvedCount {
+		return true
+	}
+	if !isNeeded {
+		p.dissolvedCount++
+	}
 	p.removeTemporaryReplicas(tile, func(node *nodeModel) bool {
 		// A change of the sites may have left it in one of its own, or beside the other.
 		isBeside := !p.canPlace(node, tile.Replicas) && p.findTemporaryReplica(tile, node) == node
@@ -154,6 +166,7 @@ func (p *plan) removeTemporaryReplicas(tile tileModel, isRemoved func(*nodeModel
 		}
 		node.replicaCount--
 		node.machine.replicaCount--
+		node.machine.temporaryCount--
 	}
 }
 

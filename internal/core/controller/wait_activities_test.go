@@ -11,12 +11,12 @@ func (f *fleet) formatActivities() string { return fmt.Sprint(f.activities) }
 
 func TestNewControllerCallsNoMachineSilentBeforeItsReportIsDue(t *testing.T) {
 	f := newFleet(t, 20, 20, 100, 0.05)
-	f.planRevision()
+	f.planAtOnce()
 	if actual := f.formatActivities(); strings.Contains(actual, "silent") || !strings.Contains(actual, "20 machines have not reported") {
 		t.Errorf("the activities before the first report are %s, expected 20 machines that have not reported", actual)
 	}
 	f.Clock.Now += maxReportAge + time.Second
-	f.planRevision()
+	f.planAtOnce()
 	if actual := f.formatActivities(); !strings.Contains(actual, "20 machines are silent") {
 		t.Errorf("the activities after maxReportAge are %s, expected 20 silent machines", actual)
 	}

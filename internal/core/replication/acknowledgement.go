@@ -102,7 +102,7 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 	case previous == backupSilent && b.host.Clock.Now-time.Duration(ack.RequestTime) >= reachTimeout:
 		// A record would miss its commit timeout, so the replica stays silent.
 		b.isDue = true
-	case previous == backupSilent && !ack.IsEmpty && b.startPacing():
+	case previous == backupSilent && b.startPacing(ack.IsEmpty):
 	case (isReturning || hasLostLog) && end-b.received > minCatchUpBytes:
 		b.pacing.endAt = 0
 		b.beginCatchUp()

@@ -115,6 +115,7 @@ func (o *Owner) newBackup(c *contact) *backup {
 	b := &backup{contact: c, owner: o, unansweredSince: o.host.Clock.Now}
 	b.markDue()
 	b.nonce, b.pacing.flow.HandleGrant = o.log.header.GetMember(c.node.ID).Nonce, o.log.markDirty
+	b.pacing.firstEnd = o.log.log.end
 	if c.isLost {
 		b.progress = backupSilent
 	}

@@ -31,6 +31,8 @@ type contact struct {
 	exitTest
 	// returnBackoff counts its recent failures, each of which doubles the wait before it gets its tiles back.
 	returnBackoff int
+	// pacedUntil is the latest end of a schedule for its catch-ups.
+	pacedUntil time.Duration
 	// hasFailed reports that it has been silent or has restarted since its first answer.
 	hasFailed bool
 	// isDiskFailed lasts from an append that timed out on its disk until it no longer suspects that disk.

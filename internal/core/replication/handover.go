@@ -77,7 +77,7 @@ func (o *Owner) beginHandoverIfDue() bool {
 	if !isReturn && !isEvacuation && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted {
 		return false
 	}
-	if !o.prepareSuccessor(successor) || !h.acquireHandoverSlot(o.log) {
+	if !o.prepareSuccessor(successor) || !h.acquireHandoverSlot(successor) {
 		return false
 	}
 	successor.markDue()
@@ -86,12 +86,13 @@ func (o *Owner) beginHandoverIfDue() bool {
 }
 
 // getReturnTime returns when the preferred node may get the tile. A node that the controller has chosen since the
-// owner epoch began has not just lost the tile, so it waits only if it has failed.
+// owner epoch began has not just lost the tile, so it waits only if it has failed. One that returns first catches up on
+// all logs. The traffic of the handovers would otherwise add to that, and neighbours would be apart until the longest log is current.
 func (o *Owner) getReturnTime(b *backup) time.Duration {
 	switch {
 	case o.log.route.SkipsReturnDelay:
 	case b.node.ID == o.firstPreferred:
-		return max(b.changedAt, o.servingSince) + b.getReturnDelay()
+		return max(max(b.changedAt, o.servingSince)+b.getReturnDelay(), b.pacedUntil)
 	case b.hasFailed:
 		return b.changedAt + b.getReturnDelay()
 	}

@@ -8,10 +8,15 @@ import (
 // A node hands its tiles over a few at a time. A tile first takes a preload slot, and exchanges that for a handover slot once
 // its successor has loaded the log. More handovers at once would queue behind each other's fsyncs and exchanges, and so
 // lengthen each one's outage. More preloads would only add polls, and loaded tiles that wait.
+//
+// Nothing waits for the return of tiles after a failure, so that has fewer slots: each pause delays the tile's writes and its
+// neighbours' watches, and a whole site's returns would otherwise be the cluster's p99 (journal/decisions/site-return.md).
 
 const (
 	// maxHandoverCount is the number of tiles of a node that may be between two owners at once.
 	maxHandoverCount = 4
+	// replicasPerReturnSlot keeps the tiles that return at once below 1% of the third of its replicas that a node owns.
+	replicasPerReturnSlot = 300
 	// preloadsPerHandover keeps a loaded tile ready for each handover slot that becomes free.
 	preloadsPerHandover = 2
 	// handoverSlotDuration is how long a handover keeps its slot if no new owner appears.
@@ -29,11 +34,22 @@ type handoverSlots struct {
 	leaveBeganAt time.Duration
 }
 
-func (h *Host) countHandoverSlots() int {
-	if !h.isLeaving {
-		return maxHandoverCount
+// countHandoverSlots returns the node's limit for a handover of this tile to successor.
+func (o *Owner) countHandoverSlots(successor *backup) int {
+	switch h := o.host; {
+	case h.isLeaving:
+		return maxHandoverCount << min((h.Clock.Now-h.leaveBeganAt)/slotDoublingInterval, maxSlotDoublingCount)
+	case o.isPlainReturn(successor):
+		return min(max(len(h.logs)/replicasPerReturnSlot, 1), maxHandoverCount)
 	}
-	return maxHandoverCount << min((h.Clock.Now-h.leaveBeganAt)/slotDoublingInterval, maxSlotDoublingCount)
+	return maxHandoverCount
+}
+
+// isPlainReturn reports that a handover to successor only undoes an earlier one or a failover: no move, drain or lack of memory needs it.
+func (o *Owner) isPlainReturn(successor *backup) bool {
+	h, route := o.host, o.log.route
+	isReturn := successor.node == route.Node && route.Node.ID == o.firstPreferred && !route.SkipsReturnDelay
+	return isReturn && !h.Topology.IsDrained(h.Topology.Self) && !o.shouldEvacuate()
 }
 
 // acquirePreloadSlot reports whether b may be asked to preload. If not, its owner is reviewed when a handover ends.
@@ -41,18 +57,18 @@ func (h *Host) acquirePreloadSlot(b *backup) bool {
 	h.preparations = slices.DeleteFunc(h.preparations, func(other *backup) bool {
 		return other == b || other.owner.phase != ownerServing || h.Clock.Now >= other.preload.expiresAt
 	})
-	if len(h.preparations) >= preloadsPerHandover*h.countHandoverSlots() {
+	if len(h.preparations) >= preloadsPerHandover*b.owner.countHandoverSlots(b) {
 		return false
 	}
 	h.preparations = append(h.preparations, b)
 	return true
 }
 
-// acquireHandoverSlot reports whether l may begin a handover. If not, its owner is reviewed when a slot is free.
-func (h *Host) acquireHandoverSlot(l *Log) bool {
-	now := h.Clock.Now
+// acquireHandoverSlot reports whether a handover to successor may begin. If not, its owner is reviewed when a slot is free.
+func (h *Host) acquireHandoverSlot(successor *backup) bool {
+	now, l := h.Clock.Now, successor.owner.log
 	h.handovers = slices.DeleteFunc(h.handovers, func(other *Log) bool { return now-other.handoverBeganAt > handoverSlotDuration })
-	if len(h.handovers) >= h.countHandoverSlots() {
+	if len(h.handovers) >= successor.owner.countHandoverSlots(successor) {
 		return false
 	}
 	h.handovers, l.handoverBeganAt = append(h.handovers, l), now

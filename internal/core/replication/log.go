@@ -147,9 +147,11 @@ func (l *Log) markDirty() {
 
 // raiseFence durably promises to follow fence, and records for how long the previous owner may keep its lease.
 func (l *Log) raiseFence(fence stored.Fence) {
-	if previous := l.host.getContact(l.fence.Candidate.Node); previous != nil && previous.node.ID != fence.Candidate.Node {
+	// An owner that has resigned uses no grant for this tile. A count would make it ask again for those of all its others.
+	previous, hasResigned := l.host.getContact(l.fence.Candidate.Node), l.resignation.Number == l.fence.Number
+	if previous != nil && previous.node.ID != fence.Candidate.Node && !hasResigned {
 		previous.ownChangeCount++
-		if l.mayHaveGranted && l.resignation.Number != l.fence.Number {
+		if l.mayHaveGranted {
 			l.leaseEnd = max(l.leaseEnd, quorum.ComputeLeaseExpiry(previous.grantedAt, l.host.FailureTimeout))
 		}
 	}

@@ -13,14 +13,18 @@ import (
 // at the gossip budget, the logs of all such backups would fill the links in the first second after a
 // partition heals. The owner therefore reduces the lag at the rate at which it grew. That doubles one
 // backup's stream, whatever the load and the link, and takes at most as long as the outage. The
-// appends also wait for the congestion window, as do those to a wiped backup, which have no schedule.
+// appends also wait for the congestion window, as do those to a wiped backup. That has a schedule only
+// if it is remote, since the links between sites would carry a whole site's logs at once.
 //
 // A fixed lower budget is the rejected alternative: any value is too high for a quiet node's link or
 // too low for a busy node's log, and it also delays a wiped node (journal/decisions/gossip-storms.md).
 
 const (
-	// maxPacingDuration bounds the time for which pacing leaves the owner with one current backup.
-	maxPacingDuration = time.Minute
+	// maxPacingDuration bounds the time for which pacing leaves the owner with one current backup. It leaves
+	// a third of a minute for the changes of voters and the releases that restore redundancy.
+	maxPacingDuration = 40 * time.Second
+	// minCopyDuration is the least that the schedule of a wiped backup takes. Its rate is then about that of a busy node's logs.
+	minCopyDuration = 20 * time.Second
 	// pacedAppendBytes is about one datagram. The lag falls by at least this much
 	// each second, and a lag below it is not paced.
 	pacedAppendBytes = 1 << 10
@@ -36,24 +40,29 @@ type pacing struct {
 	bytesPerSecond float64
 	// isActive is also set without a schedule, for any catch-up that no commit waits for.
 	isActive bool
-	// silentEnd is the backup's position when it fell silent.
-	silentEnd uint64
-	flow      link.Flow
-	timer     timer.Timer
+	// silentEnd is the backup's position when it fell silent, and firstEnd the log's end when this owner first listed the backup.
+	silentEnd, firstEnd uint64
+	flow                link.Flow
+	timer               timer.Timer
 }
 
 // startPacing runs when a silent backup has answered, and reports whether its lag needs a schedule.
-func (b *backup) startPacing() bool {
+func (b *backup) startPacing(isWiped bool) bool {
 	log, now, p := &b.owner.log.log, b.host.Clock.Now, &b.pacing
 	lag := float64(b.getLag())
-	if lag <= pacedAppendBytes || !b.host.Link.IsBudgeted() {
+	if lag <= pacedAppendBytes || !b.host.Link.IsBudgeted() || isWiped && !b.isRemote() {
 		return false
 	}
 	// The log may have been trimmed meanwhile, so its growth can exceed the lag.
-	growth, outage := float64(log.end-min(max(p.silentEnd, b.received), log.end)), max(now-b.unansweredSince, reachTimeout)
+	growth, outage := float64(log.end-min(max(p.silentEnd, p.firstEnd, b.received), log.end)), max(now-b.unansweredSince, reachTimeout)
 	// A replica with an old disk lacks more than that growth, and still takes no longer than its outage.
-	p.bytesPerSecond = max(growth/outage.Seconds(), lag/min(outage, maxPacingDuration).Seconds(), pacedAppendBytes)
+	duration := min(outage, maxPacingDuration)
+	if isWiped {
+		duration = max(duration, minCopyDuration)
+	}
+	p.bytesPerSecond = max(growth/outage.Seconds(), lag/duration.Seconds(), pacedAppendBytes)
 	p.endAt = now + time.Duration(lag/p.bytesPerSecond*float64(time.Second))
+	b.pacedUntil = max(b.pacedUntil, p.endAt)
 	b.beginCatchUp()
 	return true
 }

@@ -25,11 +25,15 @@ type City struct {
 
 // Start returns a city whose tiles hold every key of workload. Its disks store nothing, so no node may restart.
 func Start(ctx context.Context, shape generate.Options, settings sim.Options, workload bench.Workload) (*City, error) {
+	settings.DiscardsDiskWrites = true
+	return startCity(ctx, shape, settings, workload)
+}
+
+func startCity(ctx context.Context, shape generate.Options, settings sim.Options, workload bench.Workload) (*City, error) {
 	file, err := generate.Generate(shape)
 	if err != nil {
 		return nil, err
 	}
-	settings.DiscardsDiskWrites = true
 	c := &City{Workload: workload, Gateways: map[string]*Gateway{}}
 	if c.Cluster, err = StartCluster(file, settings); err != nil {
 		return nil, err

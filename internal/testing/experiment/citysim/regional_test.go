@@ -41,16 +41,26 @@ type regionalMeter struct {
 	// byKey holds the writes of each key in commit order, and seenCounts how many of them each watcher has had.
 	byKey      map[keyName][]cell.Version
 	seenCounts map[watchedKey]int
+	// unsettledCells is by the watchedKey of no key.
+	unsettledCells map[watchedKey][]node.Cell
 	// commitDelays holds how long each commit took beyond its floor.
 	commitDelays, readTimes []time.Duration
 	packetCount             int
+}
+
+func newRegionalMeter(city *City) *regionalMeter {
+	return &regionalMeter{
+		city: city, writes: map[cell.Version]*timedWrite{}, byKey: map[keyName][]cell.Version{}, seenCounts: map[watchedKey]int{},
+		unsettledCells: map[watchedKey][]node.Cell{},
+	}
 }
 
 type keyName struct{ strip, field, key string }
 
 type watchedKey struct {
 	keyName
-	overlap *topology.LocalOverlap
+	overlap   string
+	neighbour cell.TileID
 }
 
 func getCommitFloor(site string) time.Duration {
@@ -77,12 +87,17 @@ func (m *regionalMeter) sendWrite(gateway *Gateway, write bench.Write) {
 func (*regionalMeter) Interrupt() {}
 
 func (m *regionalMeter) Deliver(owner *sim.Node, event node.WatchEvent) {
+	side := watchedKey{overlap: event.Overlap.Name, neighbour: event.Overlap.NeighbourID}
+	// An agreed event does not repeat the cells of the unsettled ones before it.
+	cells := slices.Concat(m.unsettledCells[side], event.Cells)
 	if event.Status != node.StatusAgreed {
+		m.unsettledCells[side] = cells
 		return
 	}
+	delete(m.unsettledCells, side)
 	neighbour, _ := m.city.Gateways[owner.Local.GetRoute(event.Overlap.NeighbourID).Tile].GetOwner()
-	for _, c := range event.Cells {
-		key := watchedKey{keyName{c.Strip.Name, c.Field.Name, c.Name}, event.Overlap}
+	for _, c := range cells {
+		key := watchedKey{keyName{c.Strip.Name, c.Field.Name, c.Name}, event.Overlap.Name, event.Overlap.NeighbourID}
 		for _, version := range m.byKey[key.keyName][m.seenCounts[key]:] {
 			if len(c.Strip.Members) > maxJunctionSize || !includesVersion(c.Register, version) {
 				break
@@ -143,7 +158,7 @@ func runRegionalCity(t testing.TB, seed uint64, tilesPerNode, nodeCount int, dur
 	if err != nil {
 		t.Fatal(err)
 	}
-	m := &regionalMeter{city: city, writes: map[cell.Version]*timedWrite{}, byKey: map[keyName][]cell.Version{}, seenCounts: map[watchedKey]int{}}
+	m := newRegionalMeter(city)
 	city.Network.Latency = sim.Latency{Min: hopLatency}
 	city.Network.GetPathDelay = func(from, to *sim.Node) time.Duration {
 		m.packetCount++

@@ -1,0 +1,125 @@
+package citysim
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+var (
+	siteSeed         = flag.Uint64("site-seed", 1, "seed of BenchmarkSiteFault")
+	siteNodeCount    = flag.Int("site-nodes", 6, "node count of BenchmarkSiteFault")
+	siteBatchLatency = flag.Duration("site-batch-latency", 0, "time that a node of BenchmarkSiteFault takes for each step")
+	siteAfterSeconds = flag.Int("site-after-seconds", 16, "seconds that BenchmarkSiteFault runs after the end of its fault")
+)
+
+// siteFault fails the nodes of a site, and returns the function that ends the fault.
+type siteFault func(m *siteTimeline, nodes []*sim.Node) (end func())
+
+func applyToNodes(begin, end func(*sim.Node)) siteFault {
+	return func(_ *siteTimeline, nodes []*sim.Node) func() {
+		for _, n := range nodes {
+			begin(n)
+		}
+		return func() {
+			for _, n := range nodes {
+				end(n)
+			}
+		}
+	}
+}
+
+var siteFaults = map[string]siteFault{
+	"kill":   applyToNodes((*sim.Node).Kill, (*sim.Node).Start),
+	"freeze": applyToNodes((*sim.Node).Pause, (*sim.Node).Resume),
+	"wipe":   applyToNodes(func(n *sim.Node) { n.Machine.Wipe() }, (*sim.Node).Start),
+	"stop":   applyToNodes(func(n *sim.Node) { n.Leave(nil) }, (*sim.Node).Start),
+	"cut": func(m *siteTimeline, nodes []*sim.Node) func() {
+		m.city.Network.Isolate(nodes...)
+		return m.city.Network.Heal
+	},
+	"drain": func(m *siteTimeline, _ []*sim.Node) func() {
+		m.city.Control(controller.Command{Drain: "s0"})
+		return func() { m.city.Control(controller.Command{Undrain: "s0"}) }
+	},
+}
+
+// runSiteOutage returns the merged seconds before and during the outage of site s0, and each second after it.
+func runSiteOutage(t *testing.T, m *siteTimeline, fault string, secondCount int) (healthy, down *second, after []*second) {
+	healthy = mergeSeconds(m.runSeconds(t, 1))
+	end := siteFaults[fault](m, m.listSiteNodes("s0"))
+	m.runSeconds(t, 2)
+	down = mergeSeconds(m.runSeconds(t, 3))
+	end()
+	after = m.runSeconds(t, secondCount)
+	t.Logf("\n%v", m)
+	if last := after[len(after)-1]; !last.isRedundant || mergeSeconds(m.seconds).ownerChangeCount != 2*80 {
+		t.Errorf("%d owners changed and redundancy is %t after %d s, expected 80 failovers, their returns and redundancy",
+			mergeSeconds(m.seconds).ownerChangeCount, last.isRedundant, secondCount)
+	}
+	return healthy, down, after
+}
+
+func TestReturnOfASiteIsPaced(t *testing.T) {
+	t.Parallel()
+	m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 80, nodeCount: 3, batchLatency: time.Millisecond})
+	emptyAppendCounts := map[*second]int{}
+	m.city.OnReceive = func(packet *sim.Packet) {
+		if m.getSecond().ownerChangeCount == 0 || packet.Class != wire.ClassCommit {
+			return
+		}
+		for _, part := range packet.Split() {
+			if request, isAppend := part.DecodeMessage().(*wire.Append); isAppend && len(request.Data) == 0 {
+				emptyAppendCounts[m.getSecond()]++
+			}
+		}
+	}
+	healthy, down, after := runSiteOutage(t, m, "kill", 10)
+	for index, s := range after {
+		// A resignation that made the owner ask about all of its tiles again would cost over 1,000 a second.
+		if s.ownerChangeCount > 40 || emptyAppendCounts[s] > 900 {
+			t.Errorf("second %d of the return has %d handovers and %d empty appends, expected at most 40 and 900",
+				index, s.ownerChangeCount, emptyAppendCounts[s])
+		}
+		if s.byteCount > healthy.byteCount*3/2 || s.getLatency(99) > down.getLatency(99)*3/2 {
+			t.Errorf("second %d of the return has %d bytes and a p99 of %v, expected at most 1.5 times the healthy %d and the outage's %v",
+				index, s.byteCount, s.getLatency(99), healthy.byteCount, down.getLatency(99))
+		}
+	}
+}
+
+func TestWipedSiteIsCopiedAtTheRateOfItsWrites(t *testing.T) {
+	t.Parallel()
+	m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 80, nodeCount: 3, batchLatency: 4 * time.Millisecond})
+	healthy, _, after := runSiteOutage(t, m, "wipe", 25)
+	for index, s := range after {
+		maxBytes := healthy.byteCount * 3 / 2
+		if index == 0 {
+			maxBytes = 2 * healthy.byteCount // It also has an election for each log.
+		}
+		if s.byteCount > maxBytes {
+			t.Errorf("second %d of the return has %d bytes, expected at most %d", index, s.byteCount, maxBytes)
+		}
+	}
+}
+
+// BenchmarkSiteFault prints each simulated second of a run in which a site fails from second 2 to second 10.
+func BenchmarkSiteFault(b *testing.B) {
+	for name, fault := range siteFaults {
+		b.Run(name, func(b *testing.B) {
+			m := startSiteTimeline(b, siteLayout{seed: *siteSeed, tilesPerNode: 80, nodeCount: *siteNodeCount, batchLatency: *siteBatchLatency})
+			m.runSeconds(b, 2)
+			defer startTrace(b, m.city)()
+			end := fault(m, m.listSiteNodes("s0"))
+			m.runSeconds(b, 8)
+			end()
+			m.runSeconds(b, *siteAfterSeconds)
+			fmt.Printf("\n%vThe slowest acknowledgement took %v.\n", m, m.slowestAcknowledgement.Round(time.Millisecond))
+		})
+	}
+}

@@ -43,6 +43,16 @@ var answerMutations = []mutation{
 		"TestReadIsNotAgreedWithDeposedNeighbour",
 	},
 	{
+		"unconfirmed-separate-reply", "A neighbour answers a confirmation request before its backup has", agreementDirectory + "separate_confirmation.go",
+		"e.tile.owner.Confirm(func(isConfirmed bool) {", "func(done func(bool)) { done(true) }(func(isConfirmed bool) {",
+		"TestDeposedNeighbourGivesNoSeparateConfirmation",
+	},
+	{
+		"reused-separate-reply", "A confirmation serves a read that began after its request", agreementDirectory + "separate_confirmation.go",
+		"r.startTime > reply.RequestTime", "false",
+		"TestSeparateConfirmationServesNoLaterRead",
+	},
+	{
 		"ignore-own-lease", "A watch reports agreement without its tile's lease", agreementDirectory + "read.go",
 		"case e.tile.owner.IsLeasedAt(e.lastAgreed.BeganAt):", "case true:",
 		"TestWatchNeedsTheLeaseOfEachSide",

@@ -25,6 +25,8 @@ type confirmation struct {
 	mayDelayReply bool
 	// isReplyDelayed reports that the next message has waited for a confirmation or a commit.
 	isReplyDelayed bool
+
+	separateConfirmation
 }
 
 // pair reports whether the endpoint may send to the neighbour's present owner. If not, it marks the endpoint dirty once it may.
@@ -75,7 +77,7 @@ func (e *Endpoint) isReplyDue() bool {
 // getConfirmID returns the message after which the neighbour must confirm its ownership for the open reads.
 func (e *Endpoint) getConfirmID() uint64 {
 	for _, r := range slices.Backward(e.reads) {
-		if r.state == readUnconfirmed {
+		if r.state == readUnconfirmed && e.engine.Clock.Now >= r.separateUntil {
 			return r.minID
 		}
 	}

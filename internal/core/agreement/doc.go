@@ -19,6 +19,8 @@
 //	B' -> B   ProbeReply
 //	B -> A    Exchange(Echo 7, ConfirmedID 7)    the read is agreed
 //
+// On a busy overlap between two sites the neighbour is asked beside the round; see separate_confirmation.go.
+//
 // Versions. The coordinator numbers its views (owner epoch, count) in steps of two. The participant
 // gives the first changed view that it takes after receiving version n the number n+1. The
 // coordinator accepts n+1 only if it has issued no later number, and every later number includes it.

@@ -135,7 +135,7 @@ func (e *Endpoint) reset() {
 	e.resetCount++
 	e.step, e.arrivingLinks, e.blocked = nil, nil, nil
 	for _, r := range e.reads {
-		r.state = readUnconfirmed
+		r.state, r.separateUntil = readUnconfirmed, 0
 	}
 	e.versions.forgetNeighbour()
 	e.repeatJoinRequests()

@@ -40,6 +40,9 @@ type read struct {
 	minID      uint64
 	beganAt    time.Duration
 	resetCount uint32
+	// startTime is a unique time at beganAt. Until separateUntil, the read awaits a wire.TypeConfirmationReply and needs no ConfirmID.
+	startTime     uint64
+	separateUntil time.Duration
 	// done is nil once the read has ended. isAwaitingOwner is set until the owner on this node has called confirmFunc.
 	done            func(*Outcome)
 	isAwaitingOwner bool
@@ -79,9 +82,11 @@ func (e *Endpoint) Read(timeout time.Duration, done func(*Outcome)) {
 	}
 	r := e.engine.takeRead()
 	r.endpoint, r.state, r.minID, r.beganAt, r.resetCount, r.done = e, readUnconfirmed, e.nextID, beganAt, e.resetCount, done
+	r.startTime, r.separateUntil = e.engine.Clock.TakeUniqueTime(), 0
 	r.timer.SetAfter(timeout)
 	e.recordTimeout(timeout)
 	if e.reads = append(e.reads, r); !e.isWithinNode() {
+		e.requestSeparateConfirmation(r)
 		e.hasUnsentDemand = true
 		e.markDirty()
 		return
@@ -162,6 +167,9 @@ func (e *Endpoint) reportAgreed(outcome Outcome, sentID uint64, message *wire.Ex
 	}
 	if count > 0 {
 		e.finishReads(count, new(outcome))
+	}
+	if len(e.reads) > 0 {
+		e.unconfirmedRound, e.unconfirmedRoundID = outcome, sentID
 	}
 	if isLeased && message.TakenAfter <= e.engine.Clock.Now && message.Digest == e.TakeView().Digest {
 		outcome.BeganAt = max(outcome.BeganAt, message.TakenAfter)

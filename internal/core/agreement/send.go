@@ -40,6 +40,7 @@ func (e *Endpoint) plan() {
 	}
 	e.isDirty = false
 	e.checkInvariants()
+	e.sendConfirmationRequest()
 	switch {
 	case e.blocked != nil:
 		e.sendBlockedMessage()

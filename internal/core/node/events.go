@@ -56,6 +56,10 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		return n.engine.HandleRenewal(message)
 	case wire.TypeWriteNotice:
 		return n.engine.HandleWriteNotice(message)
+	case wire.TypeConfirmationRequest:
+		return n.engine.HandleConfirmationRequest(message)
+	case wire.TypeConfirmationReply:
+		return n.engine.HandleConfirmationReply(message)
 	case wire.TypeRenewalReply:
 		return n.engine.HandleRenewalReply(message)
 	case wire.TypeMismatch:

@@ -59,6 +59,8 @@ var (
 	UnconfirmedReads = Feature{"the mark of unconfirmed reads", 6}
 	// WriteNotices let a tile open a strip while its neighbour commits the first write.
 	WriteNotices = Feature{"write notices", 6}
+	// SeparateConfirmations let a read ask for the neighbour's confirmation beside its round.
+	SeparateConfirmations = Feature{"separate confirmations", 6}
 	// TemporaryReplicas gives a tile a second voter in each of two sites while the third is down.
 	TemporaryReplicas = Feature{"temporary replicas", 6}
 	// IntendedPlacements lets replicas return to the machines from which a repair has moved them.

@@ -75,6 +75,7 @@ func listEncodings() []encoding {
 		newEncoding(Renewal{time.Second, 7, []RenewalEntry{{envelope, 1 << 42}, {envelope, 3}}}, encodeBody),
 		newEncoding(RenewalReply{7, 5, true}, encodeBody),
 		newEncoding(WriteNotice{envelope, 2}, encodeBody),
+		newEncoding(Confirmation{envelope, 9}, func(m *Confirmation) []byte { return m.Append(nil, TypeConfirmationReply)[1:] }),
 		newEncoding(Mismatch{envelope, true}, encodeBody),
 		newEncoding(Broadcast{BroadcastID{1, 2, 3, 4}, BroadcastMerged, 5, data[:2], 6, 7, data}, func(m *Broadcast) []byte { return m.Append(nil, TypeBroadcast)[1:] }),
 		newEncoding(stored.Record{Type: stored.RecordWrite, Time: 1 << 50, Writer: "token", Producer: "gateway", Receipts: []stored.Receipt{{Sequence: 1, Digest: 2, Results: "results"}}, Cells: data}, encodeRecord),

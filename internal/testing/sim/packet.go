@@ -111,6 +111,8 @@ func DecodeMessage(frame []byte) any {
 		message = new(wire.Renewal)
 	case wire.TypeWriteNotice:
 		message = new(wire.WriteNotice)
+	case wire.TypeConfirmationRequest, wire.TypeConfirmationReply:
+		message = new(wire.Confirmation)
 	case wire.TypeRenewalReply:
 		message = new(wire.RenewalReply)
 	case wire.TypeExchange:

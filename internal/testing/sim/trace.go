@@ -31,6 +31,9 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 		return fmt.Sprintf("renewal %04x of %d overlaps", uint16(m.ID), len(m.Entries))
 	case *wire.RenewalReply:
 		return fmt.Sprintf("renewal-reply %04x, unchanged %b", uint16(m.ID), m.UnchangedMask)
+	case *wire.Confirmation:
+		return fmt.Sprintf("confirmation on %04x (%d>%d) for time %d%s", uint16(m.Receiver.Overlap), m.SenderEpoch, m.ReceiverEpoch,
+			m.RequestTime, describeFlag(messageType == wire.TypeConfirmationReply, "reply"))
 	case *wire.Mismatch:
 		return fmt.Sprintf("mismatch on %04x (%d>%d)%s", uint16(m.Receiver.Overlap), m.SenderEpoch, m.ReceiverEpoch, describeFlag(m.IsNotOwner, "not-owner"))
 	case *wire.Broadcast:

@@ -31,6 +31,8 @@ type scenario struct {
 	rules   []*rule
 	// allowsEarlyPurges is the result of node.Config.IgnoresCommonWatermark after startWithEarlyPurges.
 	allowsEarlyPurges bool
+	// hopDelay is the time that a message takes unless a rule intercepts it.
+	hopDelay time.Duration
 }
 
 func makeNode(name, machine string, backups ...string) topology.NodeSpec {
@@ -66,7 +68,7 @@ func newScenario(t *testing.T, file *topology.File, seed uint64, configure func(
 	var trace strings.Builder
 	options := sim.NewOptions(seed)
 	options.Trace, options.Configure = &trace, withoutBalancing(configure)
-	s := &scenario{t: t}
+	s := &scenario{t: t, hopDelay: time.Millisecond}
 	s.Cluster = sim.NewCluster(s.compile(file), options)
 	s.checker = promise.NewChecker(s.Cluster)
 	s.Network.Intercept = s.applyRules
@@ -235,7 +237,7 @@ func (s *scenario) applyRules(packet *sim.Packet) bool {
 			}
 		}
 		if !isIntercepted {
-			s.Schedule(time.Millisecond, func() { s.Network.Deliver(part) })
+			s.Schedule(s.hopDelay, func() { s.Network.Deliver(part) })
 		} else {
 			s.Tracef("network", "holds from %s to %s: %s", part.From, part.To, part)
 		}

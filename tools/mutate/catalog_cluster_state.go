@@ -143,7 +143,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"two-uncommitted-revisions", "The controller proposes a revision while another is uncommitted", controllerDirectory + "controller.go",
-		"return c.proposed == nil && ", "return ", "",
+		"isIdle := c.proposed == nil && ", "isIdle := ", "",
 	},
 	{
 		"apply-on-any-base", "A generation replaces another than the one against which it was checked", controllerDirectory + "command.go",

@@ -28,7 +28,7 @@ var restoreMutations = []mutation{
 		"scenario/TestWriteThatRacesWithARestoreIsKeptOrRefused",
 	},
 	{
-		"late-closing-lasts", "A cluster with writes stays closed after a delayed step of a restore", controllerDirectory + "controller.go",
+		"late-closing-lasts", "A cluster with writes stays closed after a delayed step of a restore", controllerDirectory + "planning.go",
 		"\tp.endRefusedRestore()\n", "",
 		"scenario/TestLateClosingOfARefusedClusterEndsByItself",
 	},

@@ -38,7 +38,7 @@ var upgradeMutations = []mutation{
 		"TestBackupIsMarkedBeforeItHasInstalledTheFinalization",
 	},
 	{
-		"abandon-finalization", "A latched controller does not propose the finalization again", controllerDirectory + "controller.go",
+		"abandon-finalization", "A latched controller does not propose the finalization again", controllerDirectory + "planning.go",
 		"c.resumeFinalization(); next != nil", "c.resumeFinalization(); false",
 		"TestInterruptedFinalizationCompletesByItself",
 	},

@@ -169,7 +169,8 @@ run_shard() { # BENCH_FLAG...
   GOGC=${GOGC:-off} GOMEMLIMIT=${GOMEMLIMIT:-${heap_kilobytes}KiB} \
     "$sheaf" bench --topology "$topology" --shard "$shard_index/$generator_count" --seed "${SEED:-1}" --settle-timeout 2m \
     --rate $((15 * tile_count * percent / 100)) --overlap-read-rate $((25 * tile_count * percent / 1000)) \
-    --tile-read-rate $((125 * tile_count * percent / 100000)) --write-clients $((tile_count / 20)) --watch-clients $((tile_count / 20)) \
+    --tile-read-rate $((125 * tile_count * percent / 100000)) --wide-rate "$((tile_count * percent / 2))e-4" \
+    --write-clients $((tile_count / 20)) --watch-clients $((tile_count / 20)) \
     --floor-rate $((8 * node_count)) --site-round-trips "${SITE_ROUND_TRIPS:-7ms,15ms,20ms}" "$@"
 }
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,8 +12,22 @@ import (
 )
 
 // maxReadsInFlight bounds the goroutines of one kind of read: a second of the city's overlap reads.
-// At the limit the pacer waits, and the wait is part of the latency of the later reads.
-const maxReadsInFlight = 10_000
+// At the limit the pacer waits, and the wait is part of the latency of the later reads. A read that has waited for
+// maxReadDelay fails unsent, so that a run ends soon after its load however slow the cluster is.
+const (
+	maxReadsInFlight = 10_000
+	maxReadDelay     = 5 * time.Second
+)
+
+var errReadNotSent = fmt.Errorf("not sent within %v, because %d earlier reads were unanswered", maxReadDelay, maxReadsInFlight)
+
+// sendUnlessLate returns the result of send, or errReadNotSent.
+func sendUnlessLate[Response any](delay time.Duration, send func() (*Response, error)) (*Response, error) {
+	if delay > maxReadDelay {
+		return nil, errReadNotSent
+	}
+	return send()
+}
 
 // sendReads paces reads at rate. drawRead chooses one, and returns the function that performs it.
 func (r *run) sendReads(ctx context.Context, stream uint64, rate float64, drawRead func(*rand.Rand) func(scheduledAt time.Duration)) {
@@ -73,7 +88,9 @@ func (r *run) sendOverlapReads(ctx context.Context) {
 
 func (r *run) readOverlap(ctx context.Context, read side, scheduledAt time.Duration) {
 	request := &sheafv1.ReadOverlapRequest{Tile: read.getTile().name, Overlap: read.overlap.name}
-	response, err := r.gateways.getClient(read.getTile()).ReadOverlap(ctx, request)
+	response, err := sendUnlessLate(r.readClock()-scheduledAt, func() (*sheafv1.ReadOverlapResponse, error) {
+		return r.gateways.getClient(read.getTile()).ReadOverlap(ctx, request)
+	})
 	latency, isAgreed := r.finishRead(scheduledAt, read.getTile(), err), response.GetStatus() == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
 	r.checkCells(read.getTile(), response.GetCells(), isAgreed)
 	second, isMeasured := r.getSecond(scheduledAt)
@@ -101,7 +118,9 @@ func (r *run) sendTileReads(ctx context.Context) {
 }
 
 func (r *run) readTile(ctx context.Context, read *tile, scheduledAt time.Duration) {
-	response, err := r.gateways.getClient(read).ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: read.name})
+	response, err := sendUnlessLate(r.readClock()-scheduledAt, func() (*sheafv1.ReadTileResponse, error) {
+		return r.gateways.getClient(read).ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: read.name})
+	})
 	latency := r.finishRead(scheduledAt, read, err)
 	isAgreed := err == nil && !slices.ContainsFunc(response.Overlaps, func(state *sheafv1.OverlapState) bool {
 		return state.Status != sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED

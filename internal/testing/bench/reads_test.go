@@ -3,6 +3,7 @@ package bench
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -57,5 +58,16 @@ func TestOneWrongCellAmongTheTimedReadsIsAViolation(t *testing.T) {
 				t.Errorf("%d values were analysed, expected 1 for equal cells", r.result.CheckedEventValueCount)
 			}
 		})
+	}
+}
+
+func TestReadThatWaitedTooLongFailsUnsent(t *testing.T) {
+	p := createPairPlan(t)
+	// The run has no client, so it could send nothing.
+	r := &run{plan: p, result: newResult(p.Workload), createdAt: time.Now().Add(-p.Warmup - 2*maxReadDelay)}
+	r.readTile(t.Context(), p.tiles[0], p.Warmup)
+	r.readOverlap(t.Context(), side{p.readOverlaps[0], 0}, p.Warmup)
+	if tiles, overlaps := r.result.Latencies[TileRead].infiniteCount, r.result.Latencies[OverlapRead].infiniteCount; tiles != 1 || overlaps != 1 {
+		t.Errorf("%d tile reads and %d overlap reads count as infinite, expected one of each", tiles, overlaps)
 	}
 }

@@ -26,6 +26,8 @@ const (
 	finalEventTimeout = 10 * time.Second
 	// maxFloorRate rejects a rate at which the probes, which share no fsync, would be the load.
 	maxFloorRate = 20_000
+	// spreadSeedCount is the number of seeds that a client takes from the whole cluster. An application lists a few too.
+	spreadSeedCount = 3
 	// maxClientCount is one for each tile of the largest supported topology.
 	maxClientCount = 20_000
 )
@@ -185,8 +187,12 @@ func (r *run) connect(ctx context.Context, retryTimeout time.Duration, codec con
 		CredentialsDirectory: r.options.CredentialsDirectory,
 		RetryTimeout:         retryTimeout, DisableRetries: retryTimeout == 0, Codec: codec, DialContext: r.getDialFunction(),
 	}
-	// The shard's own nodes come first, so that the shards do not all ask one node for the topology.
-	for _, n := range slices.Concat(firstSeeds, r.nodes, r.model.nodes) {
+	// A node of the shard comes first, so that the shards do not all ask one node for the topology.
+	seeds := slices.Concat(firstSeeds, r.nodes[:min(len(r.nodes), 1)])
+	for index := range min(len(r.model.nodes), spreadSeedCount) {
+		seeds = append(seeds, r.model.nodes[index*len(r.model.nodes)/min(len(r.model.nodes), spreadSeedCount)])
+	}
+	for _, n := range seeds {
 		config.Seeds = append(config.Seeds, n.address)
 	}
 	return client.Connect(ctx, config)

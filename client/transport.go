@@ -27,7 +27,8 @@ const maxIdleHTTP1ConnectionCount = 64
 
 // transport opens connections to nodes and authenticates requests.
 type transport struct {
-	pool *http.Transport
+	pool      *http.Transport
+	dialGates dialGates
 	// http1Pool serves the addresses in http1Addresses: proxies without TLS that do not accept HTTP/2.
 	http1Pool      *http.Transport
 	http1Addresses sync.Map
@@ -57,7 +58,9 @@ func newTransport(config Config) (*transport, error) {
 			DialContext:         (&net.Dialer{Timeout: config.ResponseTimeout}).DialContext,
 			DisableCompression:  true,
 			MaxIdleConnsPerHost: maxIdleHTTP1ConnectionCount,
-			Protocols:           new(http.Protocols),
+			// A connection that served one topology request or probe would otherwise be pinged for ever.
+			IdleConnTimeout: connectionIdleTimeout,
+			Protocols:       new(http.Protocols),
 			// Without pings, a connection to a machine that lost power would stay in the pool.
 			HTTP2: &http.HTTP2Config{SendPingTimeout: config.ResponseTimeout, PingTimeout: config.ResponseTimeout},
 		},
@@ -143,8 +146,10 @@ func (t *transport) checkResponse(response *http.Response, err error) (*http.Res
 }
 
 func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
-	// TLS negotiates the protocol, and a request without GetBody is a bidirectional stream.
-	if t.scheme == "https" || request.GetBody == nil {
+	if t.scheme == "https" { // TLS negotiates the protocol.
+		return t.dialGates.roundTrip(t.pool, request)
+	}
+	if request.GetBody == nil { // It is a bidirectional stream.
 		return t.pool.RoundTrip(request)
 	}
 	_, isHTTP1 := t.http1Addresses.Load(request.URL.Host)

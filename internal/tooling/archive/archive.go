@@ -1,0 +1,187 @@
+// Package archive is `sheaf archive`: a client that stores a cluster's changes and the agreement of its overlaps.
+//
+// StreamChanges says who wrote what, and resumes without a gap. Watches say what each overlap held and whether that was agreed,
+// which the cluster does not retain, so a time without an archiver stays unknown. Package store has the files.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/archive/store"
+)
+
+const (
+	// syncInterval is the time between two batches, and so about the agreement that a crash loses.
+	syncInterval = 250 * time.Millisecond
+	// An overlap is unknown after silenceHeartbeatCount intervals without an event. The client reports most silences after two.
+	silenceHeartbeatCount = 3
+	// retryInterval is the pause after a failed call.
+	retryInterval = 500 * time.Millisecond
+	// lagWarningDelay outlasts a failover.
+	lagWarningDelay = 10 * time.Second
+)
+
+// Options holds the settings of an archiver.
+type Options struct {
+	Directory string
+	// Tiles limits the archive to their changes and overlaps, unless it is empty.
+	Tiles []string
+	// Timeout and HeartbeatInterval are those of the watches.
+	Timeout, HeartbeatInterval time.Duration
+	// SegmentDuration is the longest time until a record is in a Parquet file.
+	SegmentDuration time.Duration
+	Logger          *slog.Logger
+}
+
+// Run archives until ctx ends, which is not an error, or until the directory fails or the cluster refuses the archiver.
+func Run(ctx context.Context, cluster *client.Client, options Options) error {
+	identity, tiles, err := identifyCluster(ctx, cluster, options.Tiles)
+	for err == nil && ctx.Err() == nil {
+		err = executeRun(ctx, &run{client: cluster, options: options}, identity, tiles)
+		if errors.Is(err, errClockWentBack) {
+			options.Logger.Warn("the wall clock has gone back, so a new run begins; times that two runs cover need 'sheaf replay --run'")
+			err = nil
+		}
+	}
+	return err
+}
+
+// identifyCluster also returns the selected tiles.
+func identifyCluster(ctx context.Context, cluster *client.Client, selection []string) (_ store.Cluster, tiles []string, _ error) {
+	routing, err := cluster.GetTopology(ctx)
+	if err != nil {
+		return store.Cluster{}, nil, err
+	}
+	exists := map[string]bool{}
+	for _, tile := range routing.Tiles {
+		exists[tile.Name] = true
+	}
+	if index := slices.IndexFunc(selection, func(tile string) bool { return !exists[tile] }); index >= 0 {
+		return store.Cluster{}, nil, fmt.Errorf("the cluster has no tile %q", selection[index])
+	}
+	tiles = selection
+	if len(tiles) == 0 {
+		tiles = slices.Collect(maps.Keys(exists))
+	}
+	identity, err := cluster.GetClusterIdentity(ctx)
+	return store.Cluster{ID: routing.ClusterId, Identity: identity}, tiles, err
+}
+
+// run is the time for which the archive is open and the wall clock has not gone back.
+type run struct {
+	client   *client.Client
+	options  Options
+	recorder *recorder
+	// stop ends the run with an error.
+	stop context.CancelCauseFunc
+}
+
+func executeRun(parent context.Context, r *run, identity store.Cluster, tiles []string) error {
+	options := r.options
+	writer, err := store.Open(options.Directory, store.Options{Cluster: identity, SegmentDuration: options.SegmentDuration, Logger: options.Logger})
+	if err != nil {
+		return err
+	}
+	options.Logger.Info("archiving", "directory", options.Directory, "cluster", identity.ID, "identity", identity.Identity)
+	ctx, stop := context.WithCancelCause(context.WithoutCancel(parent))
+	r.stop, r.recorder = stop, newRecorder(time.Now, silenceHeartbeatCount*options.HeartbeatInterval, writer.IsSealingBehind)
+	defer context.AfterFunc(parent, func() { stop(errStopped) })()
+	var sources sync.WaitGroup
+	sources.Go(func() { stop(r.followChanges(ctx, writer.Cursors)) })
+	sources.Go(func() { stop((&watchSet{run: r, tiles: tiles, watches: map[string]*tileWatch{}}).followTopology(ctx)) })
+	err = r.appendBatches(ctx, writer)
+	stop(err)
+	r.recorder.stop()
+	sources.Wait()
+	err = cmp.Or(err, writer.Close())
+	if cause := context.Cause(ctx); !errors.Is(cause, errStopped) {
+		return cause
+	}
+	return err
+}
+
+// appendBatches returns after the batch that follows the end of ctx.
+func (r *run) appendBatches(ctx context.Context, writer *store.Writer) error {
+	ticker := time.NewTicker(syncInterval)
+	defer ticker.Stop()
+	for batch := new(store.Batch); ; batch.Reset() {
+		isLast := ctx.Err() != nil
+		full, horizon, recorderError := r.recorder.takeBatch(batch)
+		batch = full
+		if err := cmp.Or(writer.Append(batch, horizon), recorderError); err != nil || isLast {
+			return err
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// followChanges owns cursors. It returns the error that ends the run.
+func (r *run) followChanges(ctx context.Context, cursors map[string][]byte) error {
+	request := &sheafv1.StreamChangesRequest{Tiles: r.options.Tiles, Cursors: cursors, AllowGaps: true}
+	if len(request.Tiles) > 0 {
+		maps.DeleteFunc(cursors, func(tile string, _ []byte) bool { return !slices.Contains(request.Tiles, tile) })
+	}
+	progress := &progressLog{logger: r.options.Logger, reachedAllAt: time.Now()}
+	for {
+		err := r.client.StreamChanges(ctx, request, func(response *sheafv1.StreamChangesResponse) error {
+			for _, part := range response.Tiles {
+				cursors[part.Tile] = part.Cursor
+				if part.Gap == sheafv1.Gap_GAP_TILE_REMOVED {
+					delete(cursors, part.Tile)
+				}
+			}
+			progress.logResponse(response)
+			return r.recorder.addChanges(response.Tiles)
+		})
+		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
+			return fmt.Errorf("stream the changes: %w", err)
+		}
+		r.options.Logger.Warn("no node streams the changes", "error", err)
+		if err := wait.Sleep(ctx, retryInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// progressLog tells the operator about gaps and delays of the changes.
+type progressLog struct {
+	logger       *slog.Logger
+	hasCaughtUp  bool
+	reachedAllAt time.Time
+}
+
+func (p *progressLog) logResponse(response *sheafv1.StreamChangesResponse) {
+	for _, part := range response.Tiles {
+		if part.Gap == sheafv1.Gap_GAP_TRIMMED || part.Gap == sheafv1.Gap_GAP_OTHER_HISTORY {
+			p.logger.Warn("changes are lost, and recorded as a gap", "tile", part.Tile, "kind", strings.ToLower(part.Gap.String()))
+		}
+	}
+	if !p.hasCaughtUp && response.BehindTileCount == 0 {
+		p.hasCaughtUp = true
+		p.logger.Info("caught up with the changes", "tiles", response.TileCount)
+	}
+	if response.UnreachableTileCount > 0 && time.Since(p.reachedAllAt) < lagWarningDelay {
+		return
+	}
+	p.reachedAllAt = time.Now()
+	if response.UnreachableTileCount > 0 {
+		p.logger.Warn("the changes of some tiles are delayed, since they have no owner in reach", "tiles", response.UnreachableTileCount)
+	}
+}

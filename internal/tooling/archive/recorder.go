@@ -1,0 +1,207 @@
+package archive
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/archive/store"
+)
+
+const (
+	// maxClockRegression is the largest step back of the wall clock that the recorder bridges by holding its time.
+	maxClockRegression = 100 * time.Millisecond
+	// Changes wait once a batch has maxChangesBatchBytes, since the cluster retains them. Events wait only at maxBatchBytes.
+	maxChangesBatchBytes, maxBatchBytes = 16 << 20, 64 << 20
+	// reasonNoContact, with store.StatusUnknown, begins a time in which the archiver had no current events of the overlap.
+	reasonNoContact = "no_contact"
+)
+
+var (
+	errClockWentBack = errors.New("the wall clock has gone back")
+	errStopped       = errors.New("the archiver is stopping")
+)
+
+// recorder turns events and changes into batches. It stores no heartbeat that changes nothing.
+//
+// A live watcher trusts an agreed event until the next. The recorder knows the next, so it backdates any loss of agreement or
+// contact to just after the last event:
+//
+//	events    agreed V1   agreed V1   agreed V2   unsettled   unsettled   (silence)   agreed V3   agreed V3
+//	record    agreed V1 ------------- V2 unsettled ---------------------- unknown --------------- agreed V3
+//
+// Invariants:
+//
+//  1. A time is recorded as agreed only between two agreed events that are at most silenceTimeout apart.
+//  2. The horizon is at or before the last event of each overlap that is not unknown, so nothing is backdated across it.
+//  3. The first event after a silence may have waited for any time, so only its cells count.
+type recorder struct {
+	readClock      func() time.Time
+	silenceTimeout int64
+	// isSealingBehind makes changes wait.
+	isSealingBehind func() bool
+
+	mutex sync.Mutex
+	// hasRoom is signalled by takeBatch and stop.
+	hasRoom  sync.Cond
+	batch    *store.Batch
+	overlaps map[string]*overlapRecord
+	// latestTime is the highest reading of the clock. All times are in microseconds.
+	latestTime, horizon int64
+	// err ends the run.
+	err error
+}
+
+// overlapRecord holds the last stored state of an overlap.
+type overlapRecord struct {
+	store.State
+	lastEventTime int64
+}
+
+func newRecorder(readClock func() time.Time, silenceTimeout time.Duration, isSealingBehind func() bool) *recorder {
+	r := &recorder{readClock: readClock, silenceTimeout: silenceTimeout.Microseconds(), isSealingBehind: isSealingBehind}
+	r.hasRoom.L, r.batch, r.overlaps = &r.mutex, new(store.Batch), map[string]*overlapRecord{}
+	return r
+}
+
+// takeTime returns a time above the horizon, or sets r.err.
+func (r *recorder) takeTime() int64 {
+	now := r.readClock().UnixMicro()
+	if now < r.latestTime-maxClockRegression.Microseconds() && r.err == nil {
+		r.err = errClockWentBack
+	}
+	r.latestTime = max(r.latestTime, now)
+	return max(r.latestTime, r.horizon+1)
+}
+
+func (r *recorder) addChanges(parts []*sheafv1.TileChanges) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for r.err == nil && (r.batch.Len() >= maxChangesBatchBytes || r.batch.Len() >= maxChangesBatchBytes/4 && r.isSealingBehind()) {
+		r.hasRoom.Wait()
+	}
+	now := r.takeTime()
+	for index := 0; index < len(parts) && r.err == nil; index++ {
+		r.err = r.batch.AddChanges(now, parts[index])
+	}
+	return r.err
+}
+
+// reasonNames has the stored form of each sheafv1.UnsettledReason.
+var reasonNames = func() map[sheafv1.UnsettledReason]string {
+	names := map[sheafv1.UnsettledReason]string{}
+	for number, name := range sheafv1.UnsettledReason_name {
+		names[sheafv1.UnsettledReason(number)] = strings.ToLower(strings.TrimPrefix(name, "UNSETTLED_REASON_"))
+	}
+	return names
+}()
+
+func convertEvent(tile string, event *sheafv1.WatchEvent) store.State {
+	switch {
+	case event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED:
+		return store.State{Tile: tile, Status: store.StatusAgreed, Version: event.Version}
+	case event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE:
+		return store.State{Tile: tile, Status: store.StatusUnknown, Reason: reasonNoContact}
+	default:
+		return store.State{Tile: tile, Status: store.StatusUnsettled, Reason: reasonNames[event.Reason]}
+	}
+}
+
+// addEvent takes each event of a watch of tile.
+func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for r.err == nil && r.batch.Len() >= maxBatchBytes {
+		r.hasRoom.Wait()
+	}
+	now, next, record := r.takeTime(), convertEvent(tile, event), r.overlaps[event.Overlap]
+	if r.err != nil || record == nil && !event.Snapshot {
+		return r.err
+	}
+	if record == nil {
+		record = &overlapRecord{State: store.State{Tile: tile, Status: store.StatusUnknown}, lastEventTime: now - 1}
+		r.overlaps[event.Overlap] = record
+	}
+	if now-record.lastEventTime > r.silenceTimeout {
+		next = store.State{Tile: tile, Status: store.StatusUnknown, Reason: reasonNoContact}
+	}
+	if next.Status == store.StatusUnknown || next.Status == store.StatusUnsettled && record.Status == store.StatusAgreed {
+		r.backdateState(event.Overlap, record, next)
+	}
+	record.lastEventTime = max(now, record.lastEventTime+1)
+	next.Time = record.Time
+	if event.Snapshot || len(event.Cells) > 0 || next != record.State {
+		next.Time = record.lastEventTime
+		r.storeEvent(event.Overlap, record, next, event.Snapshot, event.Cells)
+	}
+	return r.err
+}
+
+// backdateState ends the state of an overlap just after its last event, unless that is unknown.
+func (r *recorder) backdateState(overlap string, record *overlapRecord, next store.State) {
+	if record.Status != store.StatusUnknown {
+		next.Time, next.Tile = record.lastEventTime+1, record.Tile
+		r.storeEvent(overlap, record, next, false, nil)
+	}
+}
+
+func (r *recorder) storeEvent(overlap string, record *overlapRecord, next store.State, isSnapshot bool, cells []*sheafv1.Cell) {
+	record.State = next
+	if err := r.batch.AddEvent(overlap, next, isSnapshot, cells); err != nil {
+		r.err = err
+	}
+}
+
+// loseContact follows the end of the watch of overlaps.
+func (r *recorder) loseContact(overlaps []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, overlap := range overlaps {
+		if record := r.overlaps[overlap]; record != nil && r.err == nil {
+			r.backdateState(overlap, record, store.State{Status: store.StatusUnknown, Reason: reasonNoContact})
+		}
+	}
+}
+
+// removeOverlap follows loseContact if the overlap will not be watched again.
+func (r *recorder) removeOverlap(overlap string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now, record := r.takeTime(), r.overlaps[overlap]
+	if record != nil && r.err == nil {
+		removal := store.State{Time: max(now, record.Time), Tile: record.Tile, Status: store.StatusUnknown, Reason: store.ReasonRemoved}
+		r.storeEvent(overlap, record, removal, true, nil)
+		delete(r.overlaps, overlap)
+	}
+}
+
+// takeBatch exchanges the batch for an empty one. The batch and its horizon are valid even with an error, which ends the run.
+func (r *recorder) takeBatch(empty *store.Batch) (full *store.Batch, horizon int64, _ error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := r.takeTime()
+	horizon = now - 1
+	for overlap, record := range r.overlaps {
+		if now-record.lastEventTime > r.silenceTimeout {
+			r.backdateState(overlap, record, store.State{Status: store.StatusUnknown, Reason: reasonNoContact})
+		}
+		if record.Status != store.StatusUnknown {
+			horizon = min(horizon, record.lastEventTime)
+		}
+	}
+	full, r.batch, r.horizon = r.batch, empty, horizon
+	r.hasRoom.Broadcast()
+	return full, horizon, r.err
+}
+
+// stop makes the recorder refuse further events and changes.
+func (r *recorder) stop() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.err == nil {
+		r.err = errStopped
+	}
+	r.hasRoom.Broadcast()
+}

@@ -1,0 +1,152 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/archive/store"
+)
+
+var startTime = time.Date(2027, 1, 10, 8, 0, 0, 0, time.UTC)
+
+// recording drives a recorder with a manual clock in milliseconds.
+type recording struct {
+	*recorder
+	t      *testing.T
+	path   string
+	writer *store.Writer
+	nowMs  int
+}
+
+func startRecording(t *testing.T) *recording {
+	r := &recording{t: t, path: t.TempDir()}
+	r.recorder = newRecorder(func() time.Time { return convertMilliseconds(r.nowMs) }, 750*time.Millisecond, func() bool { return false })
+	var err error
+	r.writer, err = store.Open(r.path, store.Options{SegmentDuration: time.Hour, Logger: slog.New(slog.DiscardHandler)})
+	r.checkNoError(err)
+	t.Cleanup(func() { r.checkNoError(r.writer.Close()) })
+	r.appendBatch(0)
+	return r
+}
+
+func convertMilliseconds(count int) time.Time {
+	return startTime.Add(time.Duration(count) * time.Millisecond)
+}
+
+func (r *recording) checkNoError(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *recording) appendBatch(nowMs int) {
+	r.nowMs = nowMs
+	batch, horizon, err := r.takeBatch(new(store.Batch))
+	r.checkNoError(errors.Join(err, r.writer.Append(batch, horizon)))
+}
+
+// receiveEvent sends an agreed event of the overlap "a" if reason is unspecified. Its only cell has value, unless that is 0.
+func (r *recording) receiveEvent(nowMs int, reason sheafv1.UnsettledReason, version uint64, value int64) {
+	r.nowMs = nowMs
+	event := &sheafv1.WatchEvent{Overlap: "a", Status: sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, Reason: reason, Snapshot: value == 1}
+	if reason == agreed {
+		event.Status, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED, version
+	}
+	if value != 0 {
+		event.Cells = []*sheafv1.Cell{{Strip: "s", Field: "f", Key: "k", Value: client.Integer(value), Version: &sheafv1.Version{Timestamp: 1}}}
+	}
+	r.checkNoError(r.addEvent("west", event))
+}
+
+func (r *recording) checkReplays(expectedByMs map[int]string) {
+	r.t.Helper()
+	reader, err := store.OpenReader(r.path)
+	r.checkNoError(err)
+	for atMs, expected := range expectedByMs {
+		border, err := reader.Replay("a", convertMilliseconds(atMs), 0)
+		r.checkNoError(err)
+		actual := fmt.Sprintf("%s %s%.0d", border.Status, border.Reason, border.Version)
+		for _, cell := range border.Cells {
+			actual += fmt.Sprint(" = ", cell.Value.GetInteger())
+		}
+		if actual != expected {
+			r.t.Errorf("at %d ms the replay is %q, expected %q", atMs, actual, expected)
+		}
+	}
+}
+
+const (
+	agreed      = sheafv1.UnsettledReason_UNSETTLED_REASON_UNSPECIFIED
+	timeout     = sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT
+	unreachable = sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE
+)
+
+func TestTimeIsAgreedOnlyBetweenTwoAgreedEvents(t *testing.T) {
+	r := startRecording(t)
+	r.receiveEvent(50, unreachable, 0, 0)
+	r.receiveEvent(100, agreed, 7, 1)
+	r.receiveEvent(350, agreed, 7, 0)
+	r.receiveEvent(400, agreed, 8, 2)
+	r.appendBatch(600)
+	r.checkReplays(map[int]string{99: "unknown no_record", 100: "agreed 7 = 1", 399: "agreed 7 = 1", 400: "agreed 8 = 2", 401: "unknown no_record"})
+	r.receiveEvent(750, timeout, 0, 3)
+	r.receiveEvent(1000, agreed, 9, 0)
+	r.receiveEvent(1250, agreed, 9, 0)
+	r.receiveEvent(1750, unreachable, 0, 0)
+	r.receiveEvent(1800, agreed, 10, 4)
+	r.receiveEvent(1900, agreed, 10, 0)
+	r.appendBatch(2000)
+	r.checkReplays(map[int]string{
+		400: "agreed 8 = 2", 401: "unsettled timeout = 2", 750: "unsettled timeout = 3", 999: "unsettled timeout = 3", 1250: "agreed 9 = 3",
+		1251: "unknown no_contact", 1799: "unknown no_contact", 1800: "agreed 10 = 4", 1901: "unknown no_record",
+	})
+}
+
+// A pause of the archiver and a step forwards of its clock look the same.
+func TestSilenceIsUnknownUntilTheSecondEvent(t *testing.T) {
+	for _, appendsInSilence := range []bool{false, true} {
+		r := startRecording(t)
+		r.receiveEvent(100, agreed, 7, 1)
+		r.receiveEvent(350, agreed, 7, 0)
+		if appendsInSilence {
+			r.appendBatch(4000)
+			r.checkReplays(map[int]string{350: "agreed 7 = 1", 3000: "unknown no_contact"})
+		}
+		r.receiveEvent(5000, agreed, 8, 2)
+		r.receiveEvent(5100, agreed, 8, 0)
+		r.appendBatch(5200)
+		r.checkReplays(map[int]string{350: "agreed 7 = 1", 351: "unknown no_contact", 5000: "unknown no_contact", 5100: "agreed 8 = 2"})
+	}
+}
+
+func TestRemovedOverlapIsUnknownUntilItsNextSnapshot(t *testing.T) {
+	r := startRecording(t)
+	r.receiveEvent(100, agreed, 7, 1)
+	r.receiveEvent(200, agreed, 8, 2)
+	r.nowMs = 300
+	r.loseContact([]string{"a"})
+	r.removeOverlap("a")
+	r.receiveEvent(400, agreed, 1, 1)
+	r.appendBatch(500)
+	r.checkReplays(map[int]string{200: "agreed 8 = 2", 201: "unknown no_contact", 300: "unknown removed", 400: "agreed 1 = 1"})
+}
+
+func TestClockThatGoesBackEndsTheRun(t *testing.T) {
+	r := startRecording(t)
+	r.receiveEvent(1000, agreed, 7, 1)
+	r.appendBatch(1001)
+	r.receiveEvent(950, agreed, 8, 2)
+	r.receiveEvent(1010, agreed, 8, 0)
+	r.appendBatch(1020)
+	r.checkReplays(map[int]string{999: "unknown no_record", 1000: "agreed 7 = 1", 1002: "agreed 8 = 2"})
+	r.nowMs = 500
+	if err := r.addChanges([]*sheafv1.TileChanges{{Tile: "west"}}); !errors.Is(err, errClockWentBack) || r.batch.Len() > 0 {
+		t.Errorf("the error is %v and the batch has %d bytes, expected %v and none", err, r.batch.Len(), errClockWentBack)
+	}
+}

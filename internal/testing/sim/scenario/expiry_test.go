@@ -81,8 +81,8 @@ func TestWallClockThatKeepsJumpingDoesNotHideAFastMonotonicClock(t *testing.T) {
 	s, a, b, c := startFieldLine(t, sensorField, nil)
 	a.Machine.SetClockRate(1 + sim.MaxSlew)
 	write, deadline := s.commit(a, sensorKey), s.getExpiryDeadline()
-	for offset := time.Second; s.Now() < deadline-time.Second; offset += time.Second {
-		a.Machine.SetWallClock(offset, false)
+	for count := range sensorTTL / (100 * time.Millisecond) {
+		a.Machine.SetWallClock(count*time.Second, false)
 		s.RunFor(100 * time.Millisecond)
 	}
 	s.requireExpiredBy(deadline, write, a, b, c)

@@ -38,4 +38,13 @@ tests broke it three ways: an ordinary write made the producer known, a client's
 
 The last was chosen. A client whose clock is ahead thus delays the purge of its claims' keys, as a node with that clock would.
 
-After a takeover, that bound also raises the stamps of other clients' claims on the strip, whose keys are then purged late too (K223).
+After a takeover, other clients must take stamps above that bound, which gave their claims the same future timestamps (K223).
+
+| Option | Result |
+|---|---|
+| Refuse a stamp that is far ahead | Not built. The deciding tile's clock may be the wrong one, and a client with a wrong clock could claim nothing. |
+| Leave the timestamps of advised stamps alone | The next successor computes the same bound, and admits their retries (`takeovers-share-margin`). |
+| The same, and the nth takeover adds n times 10 s to its bound | Chosen. The cell that caused the bound cannot be purged before its time, so every later bound is higher. No format changes. |
+
+Only cells of the claim's own field count, because another field may be removed with the cell that caused the bound. With several exclusive
+fields on a strip, the first claim of each other field therefore still gets the future timestamp: one key for each field.

@@ -34,8 +34,18 @@ var readingMutations = []mutation{
 	},
 	{
 		"successor-trusts-its-clock", "A claim's timestamp does not cover its producer's issue time", tileDirectory + "claims.go",
-		"producer.GetClockTime(r.Producer) * 1000", "0",
+		"producer.GetClockTime(request.Producer) * 1000", "producer.GetClockTime(request.Producer) * 0",
 		"TestSuccessorRecognizesEveryRetry",
+	},
+	{
+		"advised-stamp-raises-timestamps", "After a takeover, one client's wrong clock delays the purges of all claims", tileDirectory + "claim_takeover.go",
+		"c.Strip.TakeoverCount+1", "c.Strip.TakeoverCount",
+		"TestFutureProducerDelaysNoOtherPurgeAfterATakeover",
+	},
+	{
+		"takeovers-share-margin", "A second successor admits the retries of the first", tileDirectory + "claim_takeover.go",
+		"nil), strip.TakeoverCount)", "nil), 1)",
+		"TestFutureProducerDelaysNoOtherPurgeAfterATakeover",
 	},
 	{
 		"restore-changes-decider", "A restore gives a strip another deciding tile", "internal/model/topology/restore.go",

@@ -16,6 +16,8 @@
 //   - FormatProducer keeps the sequences of claims apart from all that the tile counts for another strip, term or called tile.
 //   - A claim's timestamp is no earlier than its producer's issue time. The strip's cells and watermark therefore bound the issue
 //     times of all earlier claims, whatever any clock shows, and the takeover logs that bound.
+//   - Each takeover adds a TakeoverMargin more to the bound. A claim whose issue time is within the next bound keeps the timestamp
+//     of the tile's clock. If one client's clock was far ahead, the others must take such issue times, and their keys are still purged.
 //
 // Four operations can lose a granted claim: a restore, an abandonment of the deciding tile or of one that relays to its successor,
 // the recreation of such a tile's log, and an accepted loss of its data. The holder may still act, so conditional claims are then
@@ -64,6 +66,14 @@ func (a *Authority) ListRewriteRecords() (records []stored.Record) {
 		records = append(records, stored.Record{Type: stored.RecordTakeover, Strip: strip, Watermark: a.issueTimes[strip]})
 	}
 	return records
+}
+
+// TakeoverMargin, in microseconds, has room for the 10,000 next IDs of a client that raises its issue time by 1 ms for each.
+const TakeoverMargin = 10_000_000
+
+// ComputeCoveredTime returns the latest time of a producer that a strip's takeover with the number takeoverCount refuses.
+func ComputeCoveredTime(maxTimestamp, takeoverCount uint64) uint64 {
+	return maxTimestamp + takeoverCount*TakeoverMargin
 }
 
 // IsDecider reports that the tile of strip is its deciding tile.

@@ -3,6 +3,7 @@ package tile
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -20,6 +21,13 @@ type claimTakeover struct {
 	loss         *stored.Record
 	pendingCount int
 	timer        timer.Timer
+	// maxTimestamps holds earlier results of findMaxClaimTimestamp, which never falls.
+	maxTimestamps map[claimScope]uint64
+}
+
+type claimScope struct {
+	strip topology.StripID
+	field topology.FieldID
 }
 
 func (c *tileContent) loadClaimRecord(record *stored.Record) {
@@ -63,7 +71,8 @@ func (t *ownedTile) advanceTakeover() {
 		}
 		isWaiting = true
 		if mayAppend && t.holdsAllClaims(strip) {
-			issueTime := t.producers.ComputeIssueTimeBound(t.findMaxClaimTimestamp(strip)/1000, t.host.Clock.Wall)
+			covered := claim.ComputeCoveredTime(t.findMaxClaimTimestamp(strip, nil), strip.TakeoverCount)
+			issueTime := t.producers.ComputeIssueTimeBound(covered/1000, t.host.Clock.Wall)
 			t.appendClaimRecord(&stored.Record{Type: stored.RecordTakeover, Strip: strip.StoredID, Watermark: issueTime})
 		}
 	}
@@ -77,11 +86,31 @@ func (t *ownedTile) holdsAllClaims(strip *section.Strip) bool {
 	return t.GetTree(strip).HasAllViews() && !t.purger.IsJoining(strip) && !t.host.Installed.State.IsRestoring()
 }
 
-// findMaxClaimTimestamp includes the keys that were purged.
-func (t *ownedTile) findMaxClaimTimestamp(strip *section.Strip) uint64 {
+// isCoveredByNextTakeover reports that the next successor refuses a producer of that time, whatever the timestamp of its claim of c.
+// Only the cells of the same field count, since another may be removed before that takeover.
+func (t *ownedTile) isCoveredByNextTakeover(producerTime uint64, c *section.Cell) bool {
+	if c.Strip.TakeoverCount == 0 {
+		return false
+	}
+	key := claimScope{c.Strip.StoredID, c.Field.ID}
+	isCovered := func() bool {
+		return producerTime <= claim.ComputeCoveredTime(t.takeover.maxTimestamps[key], c.Strip.TakeoverCount+1)
+	}
+	if isCovered() {
+		return true
+	}
+	if t.takeover.maxTimestamps == nil {
+		t.takeover.maxTimestamps = map[claimScope]uint64{}
+	}
+	t.takeover.maxTimestamps[key] = t.findMaxClaimTimestamp(c.Strip, c.Field)
+	return isCovered()
+}
+
+// findMaxClaimTimestamp includes the keys that were purged. A nil field stands for all exclusive ones.
+func (t *ownedTile) findMaxClaimTimestamp(strip *section.Strip, field *topology.Field) uint64 {
 	timestamp := t.purger.GetMinTimestamp(strip)
 	for _, c := range strip.ListCellsFrom(0) {
-		if c.Field.IsExclusive {
+		if c.Field.IsExclusive && (field == nil || c.Field.ID == field.ID) {
 			timestamp = max(timestamp, c.Register().ComputeNextTimestamp(0))
 		}
 	}

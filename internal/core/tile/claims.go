@@ -7,6 +7,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -101,12 +102,16 @@ func (t *ownedTile) refuseUnknownClaim(request *WriteRequest) bool {
 	return true
 }
 
-// computeMinTimestamp returns the least timestamp of the request's writes; see package claim.
-func (r *WriteRequest) computeMinTimestamp(field *topology.Field) uint64 {
-	if !field.IsExclusive {
+// computeMinClaimTimestamp returns the least timestamp of the request's write of c; see package claim.
+func (t *ownedTile) computeMinClaimTimestamp(request *WriteRequest, c *section.Cell) uint64 {
+	if !c.Field.IsExclusive {
 		return 0
 	}
-	return producer.GetClockTime(r.Producer) * 1000
+	timestamp := producer.GetClockTime(request.Producer) * 1000
+	if timestamp > t.host.Clock.Wall+claim.TakeoverMargin && t.isCoveredByNextTakeover(timestamp, c) {
+		return 0
+	}
+	return timestamp
 }
 
 // checkClaim refuses a new claim that this tile may not decide now.

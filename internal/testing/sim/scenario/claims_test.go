@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -180,6 +181,32 @@ func TestSuccessorRecognizesEveryRetry(t *testing.T) {
 			s.requireGrant(claim{tile: "north", strip: "line", key: "other", producer: fmt.Sprintf("@%d:gateway", refusal.Expiry.MinIssueTime)})
 		}
 	}
+}
+
+func TestFutureProducerDelaysNoOtherPurgeAfterATakeover(t *testing.T) {
+	s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+	s.requireGrant(claim{tile: "west", strip: "line", key: "future", producer: futureClaimant})
+	s.applyFile(addClaimField(makeWestFile(2)))
+	c := claim{tile: "west", strip: "line", key: "k", producer: presentClaimant}
+	_, err := s.tryClaim(c)
+	s.requireRefusalCode(err, node.CodeOutOfRange)
+	refusal, _ := errors.AsType[*node.Error](err)
+	c.producer = fmt.Sprintf("@%d:gateway", refusal.Expiry.MinIssueTime)
+	s.requireGrant(c)
+	s.writeValue("north/line/holder/k", cell.Deleted)
+	s.RunFor(2 * time.Minute)
+	s.requireShownValue("west/line/holder/k", "absent")
+
+	// north leaves the strip, and the rejoined east is younger than west.
+	s.applyFile(addClaimField(makeEastFile(3)))
+	file := addClaimField(makeEastFile(4))
+	for index := range file.Overlaps {
+		if overlap := &file.Overlaps[index]; slices.Contains(overlap.Tiles, "north") {
+			overlap.Strips = []topology.StripSpec{{Name: "spur"}}
+		}
+	}
+	s.applyFile(file)
+	s.requireRefusedClaim(c, node.CodeOutOfRange, "new deciding tile")
 }
 
 func TestDecidingTileAdvisesAnIssueTimeOfItsOwnRange(t *testing.T) {

@@ -1,0 +1,128 @@
+package store
+
+import (
+	"flag"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+)
+
+var (
+	citySeconds = flag.Int("city-seconds", 30, "duration of the load that BenchmarkCity archives")
+	cityPath    = flag.String("city-directory", "", "directory in which BenchmarkCity leaves its archive")
+)
+
+const cityTileCount, cityOverlapCount, cityKeyCount, cityWritesPerSecond = 2000, 40_000, 25, 60_000
+
+// cityLoad adds the records of the city's writes: one change and one event for each.
+type cityLoad struct {
+	testing.TB
+	batch                  Batch
+	random                 *rand.Rand
+	overlaps, tiles, keys  []string
+	positions              []uint64
+	now                    int64
+	overlapRanks, keyRanks *rand.Zipf
+}
+
+func newCityLoad(b *testing.B) *cityLoad {
+	listNames := func(prefix string, count int) (names []string) {
+		for index := range count {
+			names = append(names, fmt.Sprint(prefix, index))
+		}
+		return names
+	}
+	l := &cityLoad{TB: b, random: rand.New(rand.NewPCG(1, 2)), now: startTime, positions: make([]uint64, cityTileCount)}
+	l.overlaps, l.tiles, l.keys = listNames("border-", cityOverlapCount), listNames("tile-", cityTileCount), listNames("train-", cityKeyCount)
+	l.overlapRanks, l.keyRanks = rand.NewZipf(l.random, 1.01, 1, cityOverlapCount-1), rand.NewZipf(l.random, 1.01, 1, cityKeyCount-1)
+	return l
+}
+
+func (l *cityLoad) addWrites(overlap int, keys []string, isSnapshot bool) {
+	tile := overlap % cityTileCount
+	l.positions[tile] += 1 + l.random.Uint64N(3)
+	change := &sheafv1.Change{
+		Position: l.positions[tile], Time: uint64(l.now), Token: "gateway", ProducerId: "@1800000000000:ABCDEFGHIJKLMN", Sequence: l.positions[tile],
+	}
+	var cells []*sheafv1.Cell
+	for _, key := range keys {
+		value, version := client.Integer(l.random.Int64N(1e6)), &sheafv1.Version{Origin: l.tiles[tile], Timestamp: uint64(l.now)}
+		strip := l.overlaps[overlap]
+		cells = append(cells, &sheafv1.Cell{Strip: strip, Field: "position", Key: key, Value: value, OverlapValue: value, Version: version})
+		change.Writes = append(change.Writes, &sheafv1.ChangedCell{Strip: strip, Field: "position", Key: key, Value: value, Timestamp: uint64(l.now)})
+	}
+	checkNoError(l, l.batch.AddChanges(l.now, &sheafv1.TileChanges{Tile: l.tiles[tile], Changes: []*sheafv1.Change{change}, Cursor: make([]byte, 32)}))
+	state := State{Time: l.now, Tile: l.tiles[tile], Status: StatusAgreed, Version: l.positions[tile]}
+	checkNoError(l, l.batch.AddEvent(l.overlaps[overlap], state, isSnapshot, cells))
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkCity archives the city's load as fast as it can, and then replays busy, quiet and absent overlaps at random times.
+func BenchmarkCity(b *testing.B) {
+	path := *cityPath
+	if path == "" {
+		path = b.TempDir()
+	}
+	load, startCPUTime := newCityLoad(b), readCPUTime()
+	writer, err := Open(path, newOptions(0))
+	checkNoError(b, err)
+	appendBatch := func() {
+		checkNoError(b, writer.Append(&load.batch, load.now))
+		load.batch.Reset()
+	}
+	for overlap := range cityOverlapCount {
+		if overlap%1000 == 0 {
+			appendBatch()
+		}
+		load.now++
+		load.addWrites(overlap, load.keys, true)
+	}
+	loadStart, writeCount := load.now, *citySeconds*cityWritesPerSecond
+	for index := range writeCount {
+		load.now = loadStart + int64(index+1)*1e6/cityWritesPerSecond
+		load.addWrites(int(load.overlapRanks.Uint64()), load.keys[load.keyRanks.Uint64():][:1], false)
+		if (index+1)%(cityWritesPerSecond/4) == 0 {
+			appendBatch()
+		}
+	}
+	checkNoError(b, writer.Close())
+	cpuTime, byteCount := readCPUTime()-startCPUTime, int64(0)
+	checkNoError(b, filepath.Walk(path, func(_ string, info fs.FileInfo, err error) error {
+		byteCount += info.Size()
+		return err
+	}))
+
+	var durations []time.Duration
+	for index := range 60 {
+		overlap := []string{load.overlaps[0], load.overlaps[load.random.IntN(1000)], load.overlaps[load.random.IntN(cityOverlapCount)], "absent"}[index%4]
+		start := time.Now()
+		reader, err := OpenReader(path)
+		checkNoError(b, err)
+		border, err := reader.Replay(overlap, time.UnixMicro(loadStart+load.random.Int64N(load.now-loadStart)), 0)
+		checkNoError(b, err)
+		durations = append(durations, time.Since(start))
+		if overlap != "absent" && (len(border.Cells) != cityKeyCount || len(border.Authors) != cityKeyCount) {
+			b.Fatalf("%s has %d cells and %d authors, expected %d", overlap, len(border.Cells), len(border.Authors), cityKeyCount)
+		}
+	}
+	slices.Sort(durations)
+	writeCount += cityOverlapCount * cityKeyCount
+	b.ReportMetric(float64(cpuTime.Microseconds())/float64(writeCount), "cpu-µs/write")
+	b.ReportMetric(float64(byteCount)/float64(writeCount), "bytes/write")
+	b.ReportMetric(float64(writer.number-1), "segments")
+	b.ReportMetric(float64(durations[len(durations)/2].Milliseconds()), "median-replay-ms")
+	b.ReportMetric(float64(durations[len(durations)-1].Milliseconds()), "max-replay-ms")
+}

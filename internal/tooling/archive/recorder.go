@@ -83,10 +83,13 @@ func (r *recorder) addChanges(parts []*sheafv1.TileChanges) error {
 		r.hasRoom.Wait()
 	}
 	now := r.takeTime()
-	for index := 0; index < len(parts) && r.err == nil; index++ {
-		r.err = r.batch.AddChanges(now, parts[index])
+	if r.err != nil {
+		return r.err
 	}
-	return r.err
+	for _, part := range parts {
+		r.batch.AddChanges(now, part)
+	}
+	return nil
 }
 
 // reasonNames has the stored form of each sheafv1.UnsettledReason.
@@ -149,9 +152,7 @@ func (r *recorder) backdateState(overlap string, record *overlapRecord, next sto
 
 func (r *recorder) storeEvent(overlap string, record *overlapRecord, next store.State, isSnapshot bool, cells []*sheafv1.Cell) {
 	record.State = next
-	if err := r.batch.AddEvent(overlap, next, isSnapshot, cells); err != nil {
-		r.err = err
-	}
+	r.batch.AddEvent(overlap, next, isSnapshot, cells)
 }
 
 // loseContact follows the end of the watch of overlaps.

@@ -120,13 +120,9 @@ func (s *authorSearch) searchSegment(r *Reader, number uint64) {
 
 func (s *authorSearch) searchJournal(j *journal) error {
 	var rows []changeRow
-	return j.visitRecords(recordChanges, func(tile, body []byte) error {
-		if s.timestampsByTile[string(tile)] == nil {
-			return nil
-		}
-		time, part, err := decodeChanges(body)
-		if err == nil {
-			rows = appendChangeRows(rows[:0], time, part)
+	return j.visitRecords(recordChanges, func(tile, body string) (err error) {
+		if s.timestampsByTile[tile] != nil {
+			rows, _, err = appendChangeRows(rows[:0], tile, body)
 			s.matchRows(rows)
 		}
 		return err

@@ -59,9 +59,9 @@ func (l *cityLoad) addWrites(overlap int, keys []string, isSnapshot bool) {
 		cells = append(cells, &sheafv1.Cell{Strip: strip, Field: "position", Key: key, Value: value, OverlapValue: value, Version: version})
 		change.Writes = append(change.Writes, &sheafv1.ChangedCell{Strip: strip, Field: "position", Key: key, Value: value, Timestamp: uint64(l.now)})
 	}
-	checkNoError(l, l.batch.AddChanges(l.now, &sheafv1.TileChanges{Tile: l.tiles[tile], Changes: []*sheafv1.Change{change}, Cursor: make([]byte, 32)}))
+	l.batch.AddChanges(l.now, &sheafv1.TileChanges{Tile: l.tiles[tile], Changes: []*sheafv1.Change{change}, Cursor: make([]byte, 32)})
 	state := State{Time: l.now, Tile: l.tiles[tile], Status: StatusAgreed, Version: l.positions[tile]}
-	checkNoError(l, l.batch.AddEvent(l.overlaps[overlap], state, isSnapshot, cells))
+	l.batch.AddEvent(l.overlaps[overlap], state, isSnapshot, cells)
 }
 
 func readCPUTime() time.Duration {

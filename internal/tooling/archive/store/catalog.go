@@ -24,7 +24,7 @@ func appendCatalogEntry(data []byte, info *segmentInfo) []byte {
 func (d directory) readCatalog() (infos []segmentInfo) {
 	data, _ := os.ReadFile(d.getPath(catalogName))
 	for payload, rest, isValid := cutFrame(data, 0); isValid; payload, rest, isValid = cutFrame(rest, 0) {
-		entry := decoder{data: payload}
+		entry := decoder{data: string(payload)}
 		info := segmentInfo{
 			Number: entry.readNumber(), Run: entry.readNumber(), FirstBatch: entry.readNumber(), NextBatch: entry.readNumber(),
 			Start: int64(entry.readNumber()), End: int64(entry.readNumber()),

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 )
 
@@ -52,33 +53,47 @@ func appendNumbers(data []byte, numbers ...uint64) []byte {
 	return data
 }
 
-func appendString(data []byte, text string) []byte {
-	return append(binary.AppendUvarint(data, uint64(len(text))), text...)
+func appendStrings(data []byte, texts ...string) []byte {
+	for _, text := range texts {
+		data = append(binary.AppendUvarint(data, uint64(len(text))), text...)
+	}
+	return data
 }
 
-// decoder reads varints and strings with a varint length. After an error it has no data, and returns zeros.
+// decoder reads varints, and strings that follow their lengths, without copying. After an error it has no data, and returns zeros.
 type decoder struct {
-	data      []byte
+	data      string
 	hasFailed bool
 }
 
-func (d *decoder) readNumber() uint64 {
-	number, length := binary.Uvarint(d.data)
-	if length <= 0 {
-		*d = decoder{hasFailed: true}
-		return 0
+func (d *decoder) readNumber() (number uint64) {
+	for index := range min(len(d.data), binary.MaxVarintLen64) {
+		number |= uint64(d.data[index]&0x7f) << (7 * index)
+		if d.data[index] < 0x80 {
+			d.data = d.data[index+1:]
+			return number
+		}
 	}
-	d.data = d.data[length:]
-	return number
+	*d = decoder{hasFailed: true}
+	return 0
 }
 
-func (d *decoder) readBytes() []byte {
+func (d *decoder) readString() string {
 	length := d.readNumber()
 	if length > uint64(len(d.data)) {
 		*d = decoder{hasFailed: true}
-		return nil
+		return ""
 	}
 	content := d.data[:length]
 	d.data = d.data[length:]
 	return content
+}
+
+var errMalformedRecord = errors.New("a record of the journal is malformed")
+
+func (d *decoder) getError() error {
+	if d.hasFailed {
+		return errMalformedRecord
+	}
+	return nil
 }

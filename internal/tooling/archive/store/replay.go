@@ -170,9 +170,9 @@ func (r *Reader) visitRowsBackwards(number uint64, overlap string, at int64, vis
 }
 
 func (j *journal) visitRowsBackwards(overlap string, at int64, visit func([]borderRow) bool) error {
-	var bodies [][]byte
-	err := j.visitRecords(recordEvent, func(name, body []byte) error {
-		if string(name) == overlap {
+	var bodies []string
+	err := j.visitRecords(recordEvent, func(name, body string) error {
+		if name == overlap {
 			bodies = append(bodies, body)
 		}
 		return nil
@@ -180,15 +180,15 @@ func (j *journal) visitRowsBackwards(overlap string, at int64, visit func([]bord
 	if err != nil {
 		return err
 	}
-	var event encodedEvent
 	for _, body := range slices.Backward(bodies) {
-		if err := event.decode(body); err != nil {
+		decoded, err := decodeEvent(body)
+		if err != nil {
 			return err
 		}
-		if event.Time > at {
+		if decoded.Time > at {
 			continue
 		}
-		rows, err := appendEventRows(nil, overlap, event.getKind(), &event, ignoreCell)
+		rows, err := appendEventRows(nil, overlap, &decoded, ignoreCell)
 		if err != nil || !visit(rows) {
 			return err
 		}

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
-
-	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
 
 const (
@@ -26,27 +24,29 @@ type sealer struct {
 	borders map[string]*border
 }
 
-// border is an overlap after its last event.
+// border is an overlap after its last event. It keeps no string of a journal, which would keep the whole batch.
 type border struct {
 	State
-	// cells holds encoded cells by strip, field and key.
-	cells map[string]*[]byte
+	// cells holds encoded cells by the prefix that identifies them.
+	cells map[string]string
 	// rowCount counts the rows since the last snapshot or checkpoint.
 	rowCount int
-	// key is the buffer of applyCell.
-	key []byte
 }
 
-func (b *border) applyCell(cell *sheafv1.Cell, encoded []byte) {
-	b.key = append(appendString(appendString(b.key[:0], cell.Strip), cell.Field), cell.Key...)
-	switch held := b.cells[string(b.key)]; {
-	case cell.Version == nil:
-		delete(b.cells, string(b.key))
-	case held == nil:
-		b.cells[string(b.key)] = new(bytes.Clone(encoded))
-	default:
-		*held = append((*held)[:0], encoded...)
+func (b *border) setState(state State) {
+	b.Time, b.Version = state.Time, state.Version
+	if b.Tile != state.Tile || b.Status != state.Status || b.Reason != state.Reason {
+		b.Tile, b.Status, b.Reason = strings.Clone(state.Tile), strings.Clone(state.Status), strings.Clone(state.Reason)
 	}
+}
+
+func (b *border) applyCell(encoded string, keyLength int, isPurged bool) {
+	if isPurged {
+		delete(b.cells, encoded[:keyLength])
+		return
+	}
+	encoded = strings.Clone(encoded)
+	b.cells[encoded[:keyLength]] = encoded
 }
 
 // sealJournal writes the tables and the descriptor.
@@ -75,24 +75,26 @@ func (s *sealer) writeChanges(w *tableWriter[changeRow], j *journal, timestamps 
 		return err
 	}
 	for _, tile := range slices.Sorted(maps.Keys(bodiesByTile)) {
+		var cursor string
 		for _, body := range *bodiesByTile[tile] {
-			time, part, err := decodeChanges(body)
+			previousCount := len(w.rows)
+			w.rows, cursor, err = appendChangeRows(w.rows, tile, body)
 			if err != nil {
 				return err
 			}
-			s.cursors[tile] = part.Cursor
-			if part.Gap == sheafv1.Gap_GAP_TILE_REMOVED {
-				delete(s.cursors, tile)
-			}
-			for _, change := range part.Changes {
-				for _, write := range change.Writes {
-					timestamps.add(write.Timestamp)
+			for index := previousCount; index < len(w.rows); index++ {
+				if row := &w.rows[index]; row.Kind == kindWrite || row.Kind == kindDelete {
+					timestamps.add(row.WriteTimestamp)
 				}
 			}
-			w.rows = appendChangeRows(w.rows, time, part)
 			if err := w.flushIfFull(); err != nil {
 				return err
 			}
+		}
+		if cursor == "" {
+			delete(s.cursors, tile)
+		} else {
+			s.cursors[strings.Clone(tile)] = []byte(cursor)
 		}
 	}
 	return nil
@@ -109,10 +111,9 @@ func (s *sealer) writeBorders(w *tableWriter[borderRow], j *journal) error {
 	}
 	for overlap := range s.borders {
 		if bodiesByOverlap[overlap] == nil && hasCheckpoint(overlap, j.Number) {
-			bodiesByOverlap[overlap] = new([][]byte)
+			bodiesByOverlap[overlap] = new([]string)
 		}
 	}
-	var event encodedEvent
 	for _, overlap := range slices.Sorted(maps.Keys(bodiesByOverlap)) {
 		if held := s.borders[overlap]; held != nil && hasCheckpoint(overlap, j.Number) {
 			if err := held.writeCheckpoint(w, overlap); err != nil {
@@ -120,10 +121,7 @@ func (s *sealer) writeBorders(w *tableWriter[borderRow], j *journal) error {
 			}
 		}
 		for _, body := range *bodiesByOverlap[overlap] {
-			if err := event.decode(body); err != nil {
-				return err
-			}
-			if err := s.writeEvent(w, overlap, &event); err != nil {
+			if err := s.writeEvent(w, overlap, body); err != nil {
 				return err
 			}
 		}
@@ -131,22 +129,26 @@ func (s *sealer) writeBorders(w *tableWriter[borderRow], j *journal) error {
 	return nil
 }
 
-func (s *sealer) writeEvent(w *tableWriter[borderRow], overlap string, event *encodedEvent) (err error) {
+func (s *sealer) writeEvent(w *tableWriter[borderRow], overlap, body string) error {
+	next, err := decodeEvent(body)
 	switch {
-	case event.Reason == ReasonRemoved:
+	case err != nil:
+		return err
+	case next.Reason == ReasonRemoved:
 		delete(s.borders, overlap)
-	case event.isSnapshot:
-		s.borders[overlap] = &border{cells: make(map[string]*[]byte, len(event.cells))}
+	case next.kind == kindSnapshot:
+		s.borders[strings.Clone(overlap)] = &border{cells: map[string]string{}}
 	}
 	held, visitCell, previousCount := s.borders[overlap], ignoreCell, len(w.rows)
 	if held != nil {
-		held.State, visitCell = event.State, held.applyCell
+		held.setState(next.State)
+		visitCell = held.applyCell
 	}
-	w.rows, err = appendEventRows(w.rows, overlap, event.getKind(), event, visitCell)
+	w.rows, err = appendEventRows(w.rows, overlap, &next, visitCell)
 	if err != nil {
 		return err
 	}
-	if held != nil && !event.isSnapshot {
+	if held != nil && next.kind == kindUpdate {
 		held.rowCount += len(w.rows) - previousCount
 		if held.rowCount > max(minCheckpointRowCount, len(held.cells)) {
 			return held.writeCheckpoint(w, overlap)
@@ -156,12 +158,9 @@ func (s *sealer) writeEvent(w *tableWriter[borderRow], overlap string, event *en
 }
 
 func (b *border) writeCheckpoint(w *tableWriter[borderRow], overlap string) (err error) {
-	event := encodedEvent{State: b.State}
-	for _, key := range slices.Sorted(maps.Keys(b.cells)) {
-		event.cells = append(event.cells, *b.cells[key])
-	}
+	checkpoint := event{State: b.State, kind: kindCheckpoint, cells: strings.Join(slices.Sorted(maps.Values(b.cells)), "")}
 	b.rowCount = 0
-	w.rows, err = appendEventRows(w.rows, overlap, kindCheckpoint, &event, ignoreCell)
+	w.rows, err = appendEventRows(w.rows, overlap, &checkpoint, ignoreCell)
 	if err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ func (h *history) addEvent(overlap string, isSnapshot bool, cells []*sheafv1.Cel
 	if h.random.IntN(4) == 0 {
 		state.Status, state.Reason, state.Version = StatusUnsettled, "timeout", 0
 	}
-	checkNoError(h.t, h.batch.AddEvent(overlap, state, isSnapshot, cells))
+	h.batch.AddEvent(overlap, state, isSnapshot, cells)
 	h.expected = append(h.expected, expectation{overlap, state, h.listCells(overlap)})
 }
 
@@ -109,7 +109,7 @@ func (h *history) addWrite(overlap, key string) *sheafv1.Conflict {
 	write := &sheafv1.ChangedCell{Strip: overlap, Field: "f", Key: key, Value: value, Deleted: value == nil, Timestamp: timestamp}
 	change := &sheafv1.Change{Position: h.position, Token: "gate", ProducerId: "p", Sequence: timestamp, Writes: []*sheafv1.ChangedCell{write}}
 	part := &sheafv1.TileChanges{Tile: "west", Changes: []*sheafv1.Change{change}, Cursor: fmt.Append(nil, h.position)}
-	checkNoError(h.t, h.batch.AddChanges(h.now, part))
+	h.batch.AddChanges(h.now, part)
 	return &sheafv1.Conflict{
 		Value: value, OverlapValue: value, Deleted: value == nil, Version: &sheafv1.Version{Origin: "west", Timestamp: timestamp},
 		Expired: h.random.IntN(3) == 0, ObservedAtMs: h.random.Uint64N(2),

@@ -68,7 +68,7 @@ func (a *Authority) ListRewriteRecords() (records []stored.Record) {
 	return records
 }
 
-// TakeoverMargin, in microseconds, has room for the 10,000 next IDs of a client that raises its issue time by 1 ms for each.
+// TakeoverMargin is in microseconds. It has room for the 10,000 next IDs of a client that raises its issue time by 1 ms for each.
 const TakeoverMargin = 10_000_000
 
 // ComputeCoveredTime returns the latest time of a producer that a strip's takeover with the number takeoverCount refuses.

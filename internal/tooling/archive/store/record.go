@@ -30,7 +30,7 @@ const (
 	StatusUnknown = "unknown"
 )
 
-// ReasonRemoved, with StatusUnknown, is the last event of an overlap that is no longer archived.
+// ReasonRemoved comes with StatusUnknown in the last event of an overlap that is no longer archived.
 const ReasonRemoved = "removed"
 
 // State is an overlap's status from Time on.

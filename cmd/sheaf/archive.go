@@ -52,14 +52,14 @@ func newArchiveCommand() *cobra.Command {
 	command.Flags().Lookup("json").Usage = "log in JSON"
 	command.Flags().StringSliceVar(&options.Tiles, "tiles", nil, "comma-separated tiles whose changes and overlaps are stored (default all)")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 100*time.Millisecond, "time to wait for agreement before an overlap is unsettled")
-	command.Flags().DurationVar(&options.HeartbeatInterval, "heartbeat", 250*time.Millisecond,
-		"time between two checks of an overlap that does not change")
+	command.Flags().DurationVar(&options.HeartbeatInterval, "heartbeat", 0,
+		"time between two checks of an overlap that does not change (default 250ms, or 1s for each 40,000 overlaps)")
 	command.Flags().DurationVar(&options.SegmentDuration, "file-interval", 10*time.Minute, "longest time until a record is in a Parquet file")
 	return command
 }
 
 func checkArchiveOptions(options *archive.Options) error {
-	if options.HeartbeatInterval < minArchiveHeartbeat || options.HeartbeatInterval > maxArchiveHeartbeat {
+	if interval := options.HeartbeatInterval; interval != 0 && (interval < minArchiveHeartbeat || interval > maxArchiveHeartbeat) {
 		return fmt.Errorf("--heartbeat is %v, expected %v to %v", options.HeartbeatInterval, minArchiveHeartbeat, maxArchiveHeartbeat)
 	}
 	if options.SegmentDuration < time.Second {

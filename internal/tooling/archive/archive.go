@@ -27,6 +27,9 @@ import (
 const (
 	// syncInterval is the time between two batches, and so about the agreement that a crash loses.
 	syncInterval = 250 * time.Millisecond
+	// The default heartbeat interval gives 40,000 heartbeats a second, which cost the archiver about a sixth of a core.
+	heartbeatIntervalPerOverlap                              = 25 * time.Microsecond
+	minDefaultHeartbeatInterval, maxDefaultHeartbeatInterval = 250 * time.Millisecond, 10 * time.Second
 	// An overlap is unknown after silenceHeartbeatCount intervals without an event. The client reports most silences after two.
 	silenceHeartbeatCount = 3
 	// retryInterval is the pause after a failed call.
@@ -40,7 +43,7 @@ type Options struct {
 	Directory string
 	// Tiles limits the archive to their changes and overlaps, unless it is empty.
 	Tiles []string
-	// Timeout and HeartbeatInterval are those of the watches.
+	// Timeout and HeartbeatInterval are those of the watches. The default interval follows the number of overlaps at the start.
 	Timeout, HeartbeatInterval time.Duration
 	// SegmentDuration is the longest time until a record is in a Parquet file.
 	SegmentDuration time.Duration
@@ -50,6 +53,9 @@ type Options struct {
 // Run archives until ctx ends, which is not an error, or until the directory fails or the cluster refuses the archiver.
 func Run(ctx context.Context, cluster *client.Client, options Options) error {
 	identity, tiles, err := identifyCluster(ctx, cluster, options.Tiles)
+	if err == nil && options.HeartbeatInterval == 0 {
+		options.HeartbeatInterval, err = chooseHeartbeatInterval(ctx, cluster, options.Tiles)
+	}
 	for err == nil && ctx.Err() == nil {
 		err = executeRun(ctx, &run{client: cluster, options: options}, identity, tiles)
 		if errors.Is(err, errClockWentBack) {
@@ -58,6 +64,18 @@ func Run(ctx context.Context, cluster *client.Client, options Options) error {
 		}
 	}
 	return err
+}
+
+func chooseHeartbeatInterval(ctx context.Context, cluster *client.Client, selection []string) (interval time.Duration, _ error) {
+	response, err := cluster.GetTopologyFileAllowingStale(ctx)
+	if err != nil {
+		return 0, err
+	}
+	_, overlapsByTile, err := assignOverlaps(response.File, selection)
+	for _, overlaps := range overlapsByTile {
+		interval += time.Duration(len(overlaps)) * heartbeatIntervalPerOverlap
+	}
+	return min(max(interval.Truncate(time.Millisecond), minDefaultHeartbeatInterval), maxDefaultHeartbeatInterval), err
 }
 
 // identifyCluster also returns the selected tiles.
@@ -96,16 +114,22 @@ func executeRun(parent context.Context, r *run, identity store.Cluster, tiles []
 	if err != nil {
 		return err
 	}
-	options.Logger.Info("archiving", "directory", options.Directory, "cluster", identity.ID, "identity", identity.Identity)
+	options.Logger.Info("archiving", "directory", options.Directory, "cluster", identity.ID, "identity", identity.Identity,
+		"heartbeat", options.HeartbeatInterval)
 	ctx, stop := context.WithCancelCause(context.WithoutCancel(parent))
-	r.stop, r.recorder = stop, newRecorder(time.Now, silenceHeartbeatCount*options.HeartbeatInterval, writer.IsSealingBehind)
+	r.stop, r.recorder = stop, newRecorder(time.Now, silenceHeartbeatCount*options.HeartbeatInterval)
 	defer context.AfterFunc(parent, func() { stop(errStopped) })()
+	// The sources outlast the last batch, which thus ends with the overlaps' real states.
+	sourceContext, cancelSources := context.WithCancel(context.WithoutCancel(parent))
 	var sources sync.WaitGroup
-	sources.Go(func() { stop(r.followChanges(ctx, writer.Cursors)) })
-	sources.Go(func() { stop((&watchSet{run: r, tiles: tiles, watches: map[string]*tileWatch{}}).followTopology(ctx)) })
+	sources.Go(func() { stop(r.followChanges(sourceContext, writer.Cursors)) })
+	sources.Go(func() {
+		stop((&watchSet{run: r, tiles: tiles, watches: map[string]*tileWatch{}}).followTopology(sourceContext))
+	})
 	err = r.appendBatches(ctx, writer)
 	stop(err)
 	r.recorder.stop()
+	cancelSources()
 	sources.Wait()
 	err = cmp.Or(err, writer.Close())
 	if cause := context.Cause(ctx); !errors.Is(cause, errStopped) {

@@ -13,8 +13,8 @@ import (
 const (
 	// maxClockRegression is the largest step back of the wall clock that the recorder bridges by holding its time.
 	maxClockRegression = 100 * time.Millisecond
-	// Changes wait once a batch has maxChangesBatchBytes, since the cluster retains them. Events wait only at maxBatchBytes.
-	maxChangesBatchBytes, maxBatchBytes = 16 << 20, 64 << 20
+	// The changes and the events of a batch have separate limits, so that neither a catch-up nor a flood of snapshots stops the other.
+	maxChangeBytes, maxEventBytes = 16 << 20, 32 << 20
 	// reasonNoContact, with store.StatusUnknown, begins a time in which the archiver had no current events of the overlap.
 	reasonNoContact = "no_contact"
 )
@@ -40,14 +40,14 @@ var (
 type recorder struct {
 	readClock      func() time.Time
 	silenceTimeout int64
-	// isSealingBehind makes changes wait.
-	isSealingBehind func() bool
 
 	mutex sync.Mutex
 	// hasRoom is signalled by takeBatch and stop.
-	hasRoom  sync.Cond
-	batch    *store.Batch
-	overlaps map[string]*overlapRecord
+	hasRoom sync.Cond
+	batch   *store.Batch
+	// changeBytes is the part of the batch that has changes.
+	changeBytes int
+	overlaps    map[string]*overlapRecord
 	// latestTime is the highest reading of the clock. All times are in microseconds.
 	latestTime, horizon int64
 	// err ends the run.
@@ -60,8 +60,8 @@ type overlapRecord struct {
 	lastEventTime int64
 }
 
-func newRecorder(readClock func() time.Time, silenceTimeout time.Duration, isSealingBehind func() bool) *recorder {
-	r := &recorder{readClock: readClock, silenceTimeout: silenceTimeout.Microseconds(), isSealingBehind: isSealingBehind}
+func newRecorder(readClock func() time.Time, silenceTimeout time.Duration) *recorder {
+	r := &recorder{readClock: readClock, silenceTimeout: silenceTimeout.Microseconds()}
 	r.hasRoom.L, r.batch, r.overlaps = &r.mutex, new(store.Batch), map[string]*overlapRecord{}
 	return r
 }
@@ -79,16 +79,18 @@ func (r *recorder) takeTime() int64 {
 func (r *recorder) addChanges(parts []*sheafv1.TileChanges) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for r.err == nil && (r.batch.Len() >= maxChangesBatchBytes || r.batch.Len() >= maxChangesBatchBytes/4 && r.isSealingBehind()) {
+	for r.err == nil && r.changeBytes >= maxChangeBytes {
 		r.hasRoom.Wait()
 	}
 	now := r.takeTime()
 	if r.err != nil {
 		return r.err
 	}
+	previousBytes := r.batch.Len()
 	for _, part := range parts {
 		r.batch.AddChanges(now, part)
 	}
+	r.changeBytes += r.batch.Len() - previousBytes
 	return nil
 }
 
@@ -116,7 +118,7 @@ func convertEvent(tile string, event *sheafv1.WatchEvent) store.State {
 func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for r.err == nil && r.batch.Len() >= maxBatchBytes {
+	for r.err == nil && r.batch.Len()-r.changeBytes >= maxEventBytes {
 		r.hasRoom.Wait()
 	}
 	now, next, record := r.takeTime(), convertEvent(tile, event), r.overlaps[event.Overlap]
@@ -192,7 +194,7 @@ func (r *recorder) takeBatch(empty *store.Batch) (full *store.Batch, horizon int
 			horizon = min(horizon, record.lastEventTime)
 		}
 	}
-	full, r.batch, r.horizon = r.batch, empty, horizon
+	full, r.batch, r.changeBytes, r.horizon = r.batch, empty, 0, horizon
 	r.hasRoom.Broadcast()
 	return full, horizon, r.err
 }

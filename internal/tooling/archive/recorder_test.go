@@ -25,7 +25,7 @@ type recording struct {
 
 func startRecording(t *testing.T) *recording {
 	r := &recording{t: t, path: t.TempDir()}
-	r.recorder = newRecorder(func() time.Time { return convertMilliseconds(r.nowMs) }, 750*time.Millisecond, func() bool { return false })
+	r.recorder = newRecorder(func() time.Time { return convertMilliseconds(r.nowMs) }, 750*time.Millisecond)
 	var err error
 	r.writer, err = store.Open(r.path, store.Options{SegmentDuration: time.Hour, Logger: slog.New(slog.DiscardHandler)})
 	r.checkNoError(err)

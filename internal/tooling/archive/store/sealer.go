@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -49,19 +50,48 @@ func (b *border) applyCell(encoded string, keyLength int, isPurged bool) {
 	b.cells[encoded[:keyLength]] = encoded
 }
 
+// reduceSnapshot turns a snapshot that removes no cell into an update, and reports whether it has. A watcher that lags gets snapshots,
+// and writing them whole would make it lag more. b may be nil. It overwrites the capacity of buffer.
+func (b *border) reduceSnapshot(snapshot *event, buffer []borderRow) bool {
+	if b == nil {
+		return false
+	}
+	var changed strings.Builder
+	keptCount := 0
+	_, err := appendEventRows(buffer, "", snapshot, func(encoded string, keyLength int, _ bool) {
+		held, isHeld := b.cells[encoded[:keyLength]]
+		if isHeld {
+			keptCount++
+		}
+		if held != encoded {
+			changed.WriteString(encoded)
+		}
+	})
+	if err != nil || keptCount != len(b.cells) {
+		return false
+	}
+	snapshot.kind, snapshot.cells = kindUpdate, changed.String()
+	return true
+}
+
 // sealJournal writes the tables and the descriptor.
 func (s *sealer) sealJournal(j *journal) (*segmentInfo, error) {
 	timestamps := timestampSet{}
-	changes, err := writeTable(s.directory.getSegmentPath(changesTable, j.Number), func(w *tableWriter[changeRow]) error {
-		return s.writeChanges(w, j, timestamps)
+	var changes, borders *tableChecksums
+	var tables errgroup.Group
+	tables.Go(func() (err error) {
+		changes, err = writeTable(s.directory.getSegmentPath(changesTable, j.Number), func(w *tableWriter[changeRow]) error {
+			return s.writeChanges(w, j, timestamps)
+		})
+		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	borders, err := writeTable(s.directory.getSegmentPath(bordersTable, j.Number), func(w *tableWriter[borderRow]) error {
-		return s.writeBorders(w, j)
+	tables.Go(func() (err error) {
+		borders, err = writeTable(s.directory.getSegmentPath(bordersTable, j.Number), func(w *tableWriter[borderRow]) error {
+			return s.writeBorders(w, j)
+		})
+		return err
 	})
-	if err != nil {
+	if err := tables.Wait(); err != nil {
 		return nil, err
 	}
 	described := &descriptor{j.segmentInfo, map[string]*tableChecksums{changesTable: changes, bordersTable: borders}}
@@ -136,7 +166,7 @@ func (s *sealer) writeEvent(w *tableWriter[borderRow], overlap, body string) err
 		return err
 	case next.Reason == ReasonRemoved:
 		delete(s.borders, overlap)
-	case next.kind == kindSnapshot:
+	case next.kind == kindSnapshot && !s.borders[overlap].reduceSnapshot(&next, w.rows[len(w.rows):]):
 		s.borders[strings.Clone(overlap)] = &border{cells: map[string]string{}}
 	}
 	held, visitCell, previousCount := s.borders[overlap], ignoreCell, len(w.rows)

@@ -129,7 +129,11 @@ func (h *history) changeCell(overlap string) {
 		}
 		h.cells[overlap][cell.Key] = cell
 	}
-	h.addEvent(overlap, false, []*sheafv1.Cell{cell})
+	if h.random.IntN(5) == 0 && len(h.expected) < 1000 {
+		h.addEvent(overlap, true, h.listCells(overlap))
+	} else {
+		h.addEvent(overlap, false, []*sheafv1.Cell{cell})
+	}
 }
 
 func (h *history) appendBatch() {
@@ -338,7 +342,7 @@ func TestNothingContinuesAcrossALostBatch(t *testing.T) {
 		h := newHistory(t)
 		positions := h.leaveJournals()
 		editFile(t, directory(h.path).getSegmentPath(journalDirectory, 2), test.damage)
-		h.checkUnknown("a", h.now, ReasonNoRecord)
+		h.checkUnknown("quiet", h.now, ReasonNoRecord)
 		if position := h.checkChangesMatchCursor(); position != positions[test.lastBatchIndex] {
 			t.Errorf("%s: the archive has %d changes, expected %d", name, position, positions[test.lastBatchIndex])
 		}

@@ -28,7 +28,7 @@ type Options struct {
 	Logger          *slog.Logger
 }
 
-// Writer appends one run to an archive. Only IsSealingBehind may be called concurrently.
+// Writer appends one run to an archive. It is not safe for concurrent use.
 type Writer struct {
 	directory directory
 	options   Options
@@ -142,9 +142,6 @@ func (w *Writer) finishJournal() error {
 		return w.sealError
 	}
 }
-
-// IsSealingBehind reports that a journal waits for the sealing of an earlier one.
-func (w *Writer) IsSealingBehind() bool { return len(w.unsealed) > 0 }
 
 func (w *Writer) runSealer() {
 	defer close(w.sealerDone)

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -34,8 +33,6 @@ const (
 	silenceHeartbeatCount = 3
 	// retryInterval is the pause after a failed call.
 	retryInterval = 500 * time.Millisecond
-	// lagWarningDelay outlasts a failover.
-	lagWarningDelay = 10 * time.Second
 )
 
 // Options holds the settings of an archiver.
@@ -162,7 +159,7 @@ func (r *run) followChanges(ctx context.Context, cursors map[string][]byte) erro
 	if len(request.Tiles) > 0 {
 		maps.DeleteFunc(cursors, func(tile string, _ []byte) bool { return !slices.Contains(request.Tiles, tile) })
 	}
-	progress := &progressLog{logger: r.options.Logger, reachedAllAt: time.Now()}
+	progress := &progressLog{logger: r.options.Logger}
 	for {
 		err := r.client.StreamChanges(ctx, request, func(response *sheafv1.StreamChangesResponse) error {
 			for _, part := range response.Tiles {
@@ -171,7 +168,7 @@ func (r *run) followChanges(ctx context.Context, cursors map[string][]byte) erro
 					delete(cursors, part.Tile)
 				}
 			}
-			progress.logResponse(response)
+			progress.logResponse(response, time.Now())
 			return r.recorder.addChanges(response.Tiles)
 		})
 		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
@@ -181,31 +178,5 @@ func (r *run) followChanges(ctx context.Context, cursors map[string][]byte) erro
 		if err := wait.Sleep(ctx, retryInterval); err != nil {
 			return err
 		}
-	}
-}
-
-// progressLog tells the operator about gaps and delays of the changes.
-type progressLog struct {
-	logger       *slog.Logger
-	hasCaughtUp  bool
-	reachedAllAt time.Time
-}
-
-func (p *progressLog) logResponse(response *sheafv1.StreamChangesResponse) {
-	for _, part := range response.Tiles {
-		if part.Gap == sheafv1.Gap_GAP_TRIMMED || part.Gap == sheafv1.Gap_GAP_OTHER_HISTORY {
-			p.logger.Warn("changes are lost, and recorded as a gap", "tile", part.Tile, "kind", strings.ToLower(part.Gap.String()))
-		}
-	}
-	if !p.hasCaughtUp && response.BehindTileCount == 0 {
-		p.hasCaughtUp = true
-		p.logger.Info("caught up with the changes", "tiles", response.TileCount)
-	}
-	if response.UnreachableTileCount > 0 && time.Since(p.reachedAllAt) < lagWarningDelay {
-		return
-	}
-	p.reachedAllAt = time.Now()
-	if response.UnreachableTileCount > 0 {
-		p.logger.Warn("the changes of some tiles are delayed, since they have no owner in reach", "tiles", response.UnreachableTileCount)
 	}
 }

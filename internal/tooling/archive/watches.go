@@ -21,6 +21,8 @@ const (
 	topologyPollInterval = 500 * time.Millisecond
 	// pollTimeout is for a few kilobytes, and topologyFileTimeout for up to 48 MiB.
 	pollTimeout, topologyFileTimeout = 2 * time.Second, 30 * time.Second
+	// A generation that is not higher is that of a node which lags, unless it lasts, as after a restore of the directories.
+	maxMismatchCount = 20
 	// The watches start in batches, so that their snapshots do not all wait at once.
 	startBatchSize, startInterval = 16, 25 * time.Millisecond
 )
@@ -31,9 +33,11 @@ var errInvalidTopology = errors.New("is invalid")
 // and unlike a district's, each agreed event has exactly its version of every strip.
 type watchSet struct {
 	*run
-	generation uint64
-	tiles      []string
-	watches    map[string]*tileWatch
+	generation, digest uint64
+	// mismatchCount counts the latest polls that have all shown another topology.
+	mismatchCount int
+	tiles         []string
+	watches       map[string]*tileWatch
 }
 
 type tileWatch struct {
@@ -51,7 +55,7 @@ func (s *watchSet) followTopology(ctx context.Context) error {
 			return fmt.Errorf("get the topology: %w", err)
 		case err == nil:
 			reportedAt = time.Now()
-		case time.Since(reportedAt) > lagWarningDelay:
+		case time.Since(reportedAt) > warningDelay:
 			reportedAt = time.Now()
 			s.options.Logger.Warn("no node sends the topology", "error", err)
 		}
@@ -61,29 +65,42 @@ func (s *watchSet) followTopology(ctx context.Context) error {
 	}
 }
 
-// pollTopology asks the owner of a random tile, since any one node may be cut off.
-func (s *watchSet) pollTopology(ctx context.Context) error {
+// fetchChangedTopology asks the owner of a random tile, since any one node may be cut off. It returns nil for an unchanged topology.
+func (s *watchSet) fetchChangedTopology(ctx context.Context) (_ *sheafv1.GetTopologyFileResponse, digest uint64, _ error) {
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	address, err := s.client.GetAddress(pollContext, s.tiles[rand.IntN(len(s.tiles))])
-	if err != nil {
-		return err
-	}
-	outline, err := s.client.Service(address).GetTopology(pollContext, &sheafv1.GetTopologyRequest{MaxTileCount: 1})
-	if err != nil || outline.Generation <= s.generation {
-		return err
-	}
 	fileContext, cancel := context.WithTimeout(ctx, topologyFileTimeout)
 	defer cancel()
+	address, err := s.client.GetAddress(pollContext, s.tiles[rand.IntN(len(s.tiles))])
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		response, err := s.client.GetTopologyFileAllowingStale(fileContext)
+		return response, 0, err
+	} else if err != nil {
+		return nil, 0, err
+	}
+	outline, err := s.client.Service(address).GetTopology(pollContext, &sheafv1.GetTopologyRequest{MaxTileCount: 1})
+	if err != nil || outline.TopologyDigest == s.digest {
+		s.mismatchCount = 0
+		return nil, 0, err
+	}
+	s.mismatchCount++
+	if outline.Generation <= s.generation && s.mismatchCount < maxMismatchCount {
+		return nil, 0, nil
+	}
 	response, err := s.client.Service(address).GetTopologyFile(fileContext, &sheafv1.GetTopologyFileRequest{})
-	if err != nil {
+	return response, outline.TopologyDigest, err
+}
+
+func (s *watchSet) pollTopology(ctx context.Context) error {
+	response, digest, err := s.fetchChangedTopology(ctx)
+	if err != nil || response == nil {
 		return err
 	}
 	tiles, overlapsByTile, err := assignOverlaps(response.File, s.options.Tiles)
 	if err != nil {
 		return fmt.Errorf("generation %d %w: %w", response.Generation, errInvalidTopology, err)
 	}
-	s.generation = response.Generation
+	s.generation, s.digest, s.mismatchCount = response.Generation, digest, 0
 	if len(tiles) > 0 {
 		s.tiles = tiles
 	}

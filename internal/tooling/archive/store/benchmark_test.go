@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -24,7 +25,6 @@ const cityTileCount, cityOverlapCount, cityKeyCount, cityWritesPerSecond = 2000,
 
 // cityLoad adds the records of the city's writes: one change and one event for each.
 type cityLoad struct {
-	testing.TB
 	batch                  Batch
 	random                 *rand.Rand
 	overlaps, tiles, keys  []string
@@ -33,14 +33,14 @@ type cityLoad struct {
 	overlapRanks, keyRanks *rand.Zipf
 }
 
-func newCityLoad(b *testing.B) *cityLoad {
+func newCityLoad() *cityLoad {
 	listNames := func(prefix string, count int) (names []string) {
 		for index := range count {
 			names = append(names, fmt.Sprint(prefix, index))
 		}
 		return names
 	}
-	l := &cityLoad{TB: b, random: rand.New(rand.NewPCG(1, 2)), now: startTime, positions: make([]uint64, cityTileCount)}
+	l := &cityLoad{random: rand.New(rand.NewPCG(1, 2)), now: startTime, positions: make([]uint64, cityTileCount)}
 	l.overlaps, l.tiles, l.keys = listNames("border-", cityOverlapCount), listNames("tile-", cityTileCount), listNames("train-", cityKeyCount)
 	l.overlapRanks, l.keyRanks = rand.NewZipf(l.random, 1.01, 1, cityOverlapCount-1), rand.NewZipf(l.random, 1.01, 1, cityKeyCount-1)
 	return l
@@ -76,7 +76,7 @@ func BenchmarkCity(b *testing.B) {
 	if path == "" {
 		path = b.TempDir()
 	}
-	load, startCPUTime := newCityLoad(b), readCPUTime()
+	load, startCPUTime := newCityLoad(), readCPUTime()
 	writer, err := Open(path, newOptions(0))
 	checkNoError(b, err)
 	appendBatch := func() {
@@ -108,15 +108,12 @@ func BenchmarkCity(b *testing.B) {
 	var durations []time.Duration
 	for index := range 60 {
 		overlap := []string{load.overlaps[0], load.overlaps[load.random.IntN(1000)], load.overlaps[load.random.IntN(cityOverlapCount)], "absent"}[index%4]
-		start := time.Now()
-		reader, err := OpenReader(path)
-		checkNoError(b, err)
-		border, err := reader.Replay(overlap, time.UnixMicro(loadStart+load.random.Int64N(load.now-loadStart)), 0)
-		checkNoError(b, err)
-		durations = append(durations, time.Since(start))
-		if overlap != "absent" && (len(border.Cells) != cityKeyCount || len(border.Authors) != cityKeyCount) {
-			b.Fatalf("%s has %d cells and %d authors, expected %d", overlap, len(border.Cells), len(border.Authors), cityKeyCount)
+		start, cellCount := time.Now(), cityKeyCount
+		if overlap == "absent" {
+			cellCount = 0
 		}
+		checkReplay(b, path, overlap, loadStart+1+load.random.Int64N(load.now-loadStart), cellCount)
+		durations = append(durations, time.Since(start))
 	}
 	slices.Sort(durations)
 	writeCount += cityOverlapCount * cityKeyCount
@@ -125,4 +122,60 @@ func BenchmarkCity(b *testing.B) {
 	b.ReportMetric(float64(writer.number-1), "segments")
 	b.ReportMetric(float64(durations[len(durations)/2].Milliseconds()), "median-replay-ms")
 	b.ReportMetric(float64(durations[len(durations)-1].Milliseconds()), "max-replay-ms")
+}
+
+// BenchmarkReplayOfLargeOverlap replays the time just before a checkpoint, which has the most rows.
+func BenchmarkReplayOfLargeOverlap(b *testing.B) {
+	const cellCount = 50_000
+	path, load := b.TempDir(), newCityLoad()
+	writer, err := Open(path, newOptions(0))
+	checkNoError(b, err)
+	checkNoError(b, writer.Append(&load.batch, load.now))
+	keys := make([]string, cellCount)
+	for index := range keys {
+		keys[index] = fmt.Sprint("train-", index)
+	}
+	load.addWrites(0, keys, true)
+	for range cellCount - 1 {
+		load.now++
+		load.addWrites(0, keys[load.random.IntN(cellCount):][:1], false)
+	}
+	checkNoError(b, errors.Join(writer.Append(&load.batch, load.now), writer.Close()))
+	for b.Loop() {
+		checkReplay(b, path, load.overlaps[0], load.now, cellCount)
+	}
+}
+
+// BenchmarkReplayInLongCatalog has the catalog of a month of the city, and the tables of only its last segment.
+func BenchmarkReplayInLongCatalog(b *testing.B) {
+	const segmentCount = 750_000
+	path, load := b.TempDir(), newCityLoad()
+	writer, err := Open(path, newOptions(0))
+	checkNoError(b, err)
+	var catalog []byte
+	for number := uint64(1); number < segmentCount; number++ {
+		start := load.now
+		load.now += 3_500_000
+		info := segmentInfo{number, 1, 14 * number, 14 * (number + 1), start, load.now, []timestampRange{{uint64(start), uint64(load.now)}}}
+		catalog = appendCatalogEntry(catalog, &info)
+	}
+	checkNoError(b, replaceContent(writer.directory.getPath(catalogName), catalog))
+	writer.number = segmentCount
+	checkNoError(b, writer.Append(&load.batch, load.now))
+	load.now++
+	load.addWrites(0, load.keys, true)
+	checkNoError(b, errors.Join(writer.Append(&load.batch, load.now), writer.Close()))
+	for b.Loop() {
+		checkReplay(b, path, load.overlaps[0], load.now, cityKeyCount)
+	}
+}
+
+func checkReplay(b *testing.B, path, overlap string, at int64, cellCount int) {
+	reader, err := OpenReader(path)
+	checkNoError(b, err)
+	border, err := reader.Replay(overlap, time.UnixMicro(at), 0)
+	checkNoError(b, err)
+	if len(border.Cells) != cellCount || len(border.Authors) != cellCount {
+		b.Fatalf("%s has %d cells and %d authors, expected %d", overlap, len(border.Cells), len(border.Authors), cellCount)
+	}
 }

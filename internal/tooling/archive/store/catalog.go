@@ -12,6 +12,8 @@ import (
 //
 // It is not synced, and may end early or list deleted segments.
 
+const typicalEntryBytes = 48
+
 func appendCatalogEntry(data []byte, info *segmentInfo) []byte {
 	payload := appendNumbers(nil, info.Number, info.Run, info.FirstBatch, info.NextBatch, uint64(info.Start), uint64(info.End))
 	for _, bounds := range info.Timestamps {
@@ -23,6 +25,7 @@ func appendCatalogEntry(data []byte, info *segmentInfo) []byte {
 // readCatalog returns the valid entries. Any error only makes them fewer.
 func (d directory) readCatalog() (infos []segmentInfo) {
 	data, _ := os.ReadFile(d.getPath(catalogName))
+	infos = make([]segmentInfo, 0, len(data)/typicalEntryBytes)
 	for payload, rest, isValid := cutFrame(data, 0); isValid; payload, rest, isValid = cutFrame(rest, 0) {
 		entry := decoder{data: string(payload)}
 		info := segmentInfo{
@@ -79,7 +82,7 @@ func (d directory) rewriteCatalog(warn func(error)) error {
 	for index := range infos {
 		data = appendCatalogEntry(data, &infos[index])
 	}
-	return replaceFile(d.getPath(catalogName), data)
+	return replaceContent(d.getPath(catalogName), data)
 }
 
 // extendCatalog adds the last sealed segment.

@@ -3,12 +3,9 @@ package store
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
-
-	"github.com/sarnhold-transit/sheafstore/internal/platform/atomicfile"
 )
 
 // segmentInfo says what a segment covers.
@@ -71,7 +68,7 @@ func (d directory) writeDescriptor(described *descriptor, cursors map[string][]b
 		}
 		data = appendFrame(data, described.Number, payload)
 	}
-	return replaceFile(d.getSegmentPath(descriptorDirectory, described.Number), data)
+	return replaceContent(d.getSegmentPath(descriptorDirectory, described.Number), data)
 }
 
 // readDescriptor also decodes the cursors, unless cursors is nil.
@@ -92,11 +89,4 @@ func (d directory) readDescriptor(number uint64, cursors *map[string][]byte) (*d
 		return nil, fmt.Errorf("%s %w", path, ErrDamaged)
 	}
 	return described, nil
-}
-
-func replaceFile(path string, data []byte) error {
-	return atomicfile.Replace(path, func(output io.Writer) error {
-		_, err := output.Write(data)
-		return err
-	})
 }

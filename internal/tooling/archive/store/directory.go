@@ -23,6 +23,9 @@ const (
 	journalDirectory, descriptorDirectory, damagedDirectory = "journal", "segments", "damaged"
 	changesTable, bordersTable                              = "changes", "borders"
 
+	// The mode of the archive's own directory decides who reads it. A new one is private.
+	fileMode, subdirectoryMode, archiveMode = 0o644, 0o755, 0o700
+
 	// temporaryPrefix is that of package atomicfile.
 	temporaryPrefix = ".tmp-"
 )
@@ -103,7 +106,7 @@ func (d directory) readManifest() (actual manifest, _ error) {
 
 // lock creates the directory if necessary, and excludes other writers until the result is closed.
 func (d directory) lock() (*os.File, error) {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := os.MkdirAll(string(d), archiveMode); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(string(d))
@@ -134,7 +137,7 @@ func (d directory) prepare(cluster Cluster) error {
 		return err
 	}
 	for _, name := range []string{journalDirectory, descriptorDirectory, changesTable, bordersTable, "."} {
-		if err := errors.Join(os.MkdirAll(d.getPath(name), 0o700), removeTemporaryFiles(d.getPath(name))); err != nil {
+		if err := errors.Join(os.MkdirAll(d.getPath(name), subdirectoryMode), removeTemporaryFiles(d.getPath(name))); err != nil {
 			return err
 		}
 	}
@@ -151,8 +154,22 @@ func (d directory) createManifest(cluster Cluster) error {
 			return fmt.Errorf("%s has %q but no %s, expected an archive or an empty directory", d, name, manifestName)
 		}
 	}
-	return atomicfile.Replace(d.getPath(manifestName), func(output io.Writer) error {
+	return replaceFile(d.getPath(manifestName), func(output io.Writer) error {
 		return json.NewEncoder(output).Encode(manifest{formatVersion, cluster})
+	})
+}
+
+func replaceFile(path string, write func(io.Writer) error) error {
+	if err := atomicfile.Replace(path, write); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return os.Chmod(path, fileMode)
+}
+
+func replaceContent(path string, data []byte) error {
+	return replaceFile(path, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
 	})
 }
 

@@ -91,7 +91,7 @@ func (w *Writer) retireJournal(j *journal, isSealed bool) error {
 		return errors.Join(os.Remove(path), atomicfile.SyncParent(path))
 	}
 	keptPath := w.directory.getPath(damagedDirectory, fmt.Sprintf("%010d-%d", j.Number, time.Now().UnixMicro()))
-	if err := os.MkdirAll(w.directory.getPath(damagedDirectory), 0o700); err != nil {
+	if err := os.MkdirAll(w.directory.getPath(damagedDirectory), subdirectoryMode); err != nil {
 		return err
 	}
 	w.warn(fmt.Errorf("%s has an interrupted or damaged part, or follows one, and is kept as %s; its missing changes are fetched again",

@@ -9,8 +9,6 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress/zstd"
-
-	"github.com/sarnhold-transit/sheafstore/internal/platform/atomicfile"
 )
 
 const (
@@ -65,7 +63,7 @@ func (w *tableWriter[Row]) flush() error {
 // writeTable durably replaces the file at path with the rows that addRows adds, which must be sorted by their first column.
 func writeTable[Row any](path string, addRows func(*tableWriter[Row]) error) (*tableChecksums, error) {
 	checksums := new(tableChecksums)
-	err := atomicfile.Replace(path, func(output io.Writer) error {
+	err := replaceFile(path, func(output io.Writer) error {
 		w := &tableWriter[Row]{writer: parquet.NewGenericWriter[Row](io.MultiWriter(output, checksums),
 			parquet.Compression(tableCodec), parquet.MaxRowsPerRowGroup(maxGroupRowCount), parquet.SkipPageBounds("text_value"),
 			parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain), parquet.DataPageVersion(1),
@@ -78,10 +76,7 @@ func writeTable[Row any](path string, addRows func(*tableWriter[Row]) error) (*t
 		}
 		return w.writer.Close()
 	})
-	if err != nil {
-		return nil, fmt.Errorf("write %s: %w", path, err)
-	}
-	return checksums, nil
+	return checksums, err
 }
 
 // verifiedFile is an io.ReaderAt that checks each block once.

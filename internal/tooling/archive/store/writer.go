@@ -112,7 +112,7 @@ func (w *Writer) Append(batch *Batch, horizon int64) error {
 
 func (w *Writer) createJournal() (err error) {
 	path := w.directory.getSegmentPath(journalDirectory, w.number)
-	w.journal, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	w.journal, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,4 @@ The three others are no majority, and an empty machine cannot show that it never
 | 9200000001280 | A repeated restore is refused | A refused claim is logged as a write (K229). |
 | 9200000017313 | An overlap within one node is not agreed 40 ms after a drained machine has stopped | It fails without these changes too. Two pushes cross and wait for their commits, each side then sends a round, and one round is never applied, so its sender waits for a timeout of 30 ms. Probably `bulk_learning.go` drops it. |
 
-Seed 8483574640907 of an earlier commit showed K228: one site missed a restart's gap, a second was wiped and took that old revision, and the two then passed for a restored backup.
-
 **Tests.** `TestWriterThatIsCutOffInATransferLeavesTheOtherOverlapAgreed` and `TestNewOwnerThatIsCutOffLeavesTheOtherOverlapAgreed` cut the sender off after each of its messages in turn.

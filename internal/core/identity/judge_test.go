@@ -64,7 +64,7 @@ func TestForkedLogRefusesAndMutesAConfirmedNode(t *testing.T) {
 
 // makeLaterView returns the view of replica 1 of a state that has a gap after revision 10, and a later topology.
 func makeLaterView(peers map[topology.NodeID]*link.Peer) StateView {
-	replicas := []*topology.Peer{{ID: 1}, {ID: 2}, {ID: 3}}
+	replicas := []*topology.Peer{{ID: 1, Machine: "a"}, {ID: 2, Machine: "b"}, {ID: 3, Machine: "c"}}
 	local := &topology.Local{Self: replicas[0]}
 	local.SetRoutes(nil, &topology.Route{Replicas: replicas})
 	state := &clusterstate.State{Revision: 5002, Gaps: []clusterstate.Gap{{From: 10, To: 5000}}, Document: &clusterstate.Document{Revision: 5001}}
@@ -101,4 +101,19 @@ func TestLaterStateIsWithheldForADelayOrWhileBothOtherReplicasAreRestored(t *tes
 	expectWithheld(10, false)
 	view.IsDiskTrusted, n.isConfirmed = false, true
 	expectWithheld(10, false)
+}
+
+// K228: a site with a temporary replica was wiped and took the revision of a lagging site, and the current one refused its directory.
+func TestOldCopiesInOneFailureDomainAreNoRestore(t *testing.T) {
+	for secondSite, expected := range map[string]bool{"west": false, "south": true} {
+		n := newTestNode(false)
+		restored := &link.Peer{Revision: 10, LastHeardAt: n.clock.Now}
+		view := makeLaterView(map[topology.NodeID]*link.Peer{1: {}, 2: restored, 3: restored})
+		for index, site := range []string{"east", "west", secondSite} {
+			view.Local.StateRoute.Replicas[index].Site = site
+		}
+		if actual := n.HasMissedRestore(view); actual != expected {
+			t.Errorf("with old copies in west and %s, the node has missed a restore: %t, expected %t", secondSite, actual, expected)
+		}
+	}
 }

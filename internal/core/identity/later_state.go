@@ -51,20 +51,21 @@ func lacksGapAndTopology(state *clusterstate.State, revision uint64) bool {
 	return revision != 0 && revision <= state.GetLatestGap().From && revision < state.Document.Revision
 }
 
-// HasMissedRestore reports that this node has a replica of the cluster state, and that both others run on old copies, which is more
-// than the one disk fault. They may be unable to elect a controller without it.
+// HasMissedRestore reports that this node has a replica of the cluster state, and that others in two failure domains run on old
+// copies, which is more than the one disk fault: a site with a temporary replica has two. They may be unable to elect a
+// controller without it.
 func (j *Judge) HasMissedRestore(view StateView) bool {
 	if view.State == nil || j.node.HasCurrentState() || view.IsDiskTrusted || !view.Local.IsPlaced(topology.StateTile) {
 		return false
 	}
-	copyCount := 0
+	var copies []*topology.Peer
 	for _, replica := range view.Local.StateRoute.Replicas {
 		peer := view.GetPeer(replica.ID)
 		hadStoredGap := !slices.ContainsFunc(view.State.NodesBeforeGap, func(entry clusterstate.NodeBeforeGap) bool { return entry.Node == replica.ID })
 		isRecent := j.clock.Now-peer.LastHeardAt < restoreDelay
 		if replica != view.Local.Self && hadStoredGap && isRecent && lacksGapAndTopology(view.State, peer.Revision) {
-			copyCount++
+			copies = append(copies, replica)
 		}
 	}
-	return copyCount >= 2
+	return topology.CountFailureDomains(copies) >= 2
 }

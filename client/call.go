@@ -42,7 +42,7 @@ func callTile[R any](ctx context.Context, c *Client, request tileRequest, call t
 		result, err := callTarget(ctx, route, called, timeout, session, call)
 		// A confirmed read sees every acknowledged write. If it succeeds after the node has rejected the session,
 		// that is of a tile that was created anew or restored.
-		if session != "" && connect.IsWireError(err) && getNotOwnerMetadata(err) == nil {
+		if session != "" && connect.IsWireError(err) && getNotOwnerMetadata(err) == nil && !isOverloadRefusal(err) {
 			isRejected := isSessionRejection(err)
 			if result, err = callTarget(ctx, route, called, timeout, "", call); err == nil && isRejected {
 				route.forgetSession(session)
@@ -162,7 +162,9 @@ func callWithRetries[R any](ctx context.Context, c *Client, route *route, attemp
 		if !c.isRetriable(err) || connect.CodeOf(err) == connect.CodeAborted || c.hasExpired(deadline, called) {
 			return result, err
 		}
-		if retry.waitForRetry(ctx, called); ctx.Err() != nil || c.hasExpired(deadline, called) {
+		retry.waitForRetry(ctx, called)
+		isDue := called == nil || !isOverloadRefusal(err) || waitForRetryTurn(ctx, called, deadline)
+		if !isDue || ctx.Err() != nil || c.hasExpired(deadline, called) {
 			return result, err
 		}
 	}

@@ -58,8 +58,9 @@ type connection struct {
 	silentSince time.Time
 	// isAwaitingInput is set from the start of a call until the next input, even if the call ends first.
 	isAwaitingInput bool
-	// inputCount counts the reads of the socket.
+	// inputCount counts the reads of the socket, of which the last was at inputTime.
 	inputCount uint64
+	inputTime  time.Time
 	// fragmentReportedAt belongs to reportFragment.
 	fragmentReportedAt time.Time
 }
@@ -185,7 +186,7 @@ func (r activityReader) Read(buffer []byte) (int, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.silentSince, r.isAwaitingInput = time.Now(), false
-	r.inputCount++
+	r.inputCount, r.inputTime = r.inputCount+1, r.silentSince
 	return size, err
 }
 

@@ -117,7 +117,11 @@ func TestReadForgetsOnlyARejectedSession(t *testing.T) {
 				checkReadSucceeds(t, store, &sheafv1.ReadOverlapRequest{})
 				gateway.mutex.Lock()
 				defer gateway.mutex.Unlock()
-				if expected := []string{gatewaySession, "", test.expectedSession}; !slices.Equal(gateway.sessions, expected) {
+				expected := []string{gatewaySession, "", test.expectedSession}
+				if test.code == connect.CodeResourceExhausted {
+					expected[1] = gatewaySession // An overloaded node gets no immediate second attempt.
+				}
+				if !slices.Equal(gateway.sessions, expected) {
 					t.Errorf("the reads had the sessions %q, expected %q", gateway.sessions, expected)
 				}
 			})

@@ -109,7 +109,7 @@ func (r *route) advanceSelector() {
 	}
 	if probed == called.address {
 		go r.probe(called)
-	} else if probed != "" {
+	} else if probed != "" && r.admitsGatewayProbe() {
 		go r.probe(endpoint{probed, probed != r.owner})
 	}
 	switch deadline := r.selector.Deadline(); {

@@ -118,6 +118,7 @@ func (s *Server) watchOwners(ctx context.Context, send func(*sheafv1.WatchOwners
 		if _, err := wait.Receive(ctx, hasUpdate); err != nil {
 			return err
 		}
+		s.yield()
 	}
 }
 

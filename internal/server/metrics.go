@@ -131,6 +131,7 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 		output.sendGauge("sheaf_api_limit_capacity", "Capacity of an API limit.", float64(limit.Capacity), "limit", limit.Name)
 		output.sendCounter("sheaf_api_limit_refusals_total", "Requests refused by an API limit.", limit.RefusalCount.Load(), "limit", limit.Name)
 	}
+	output.sendCounter("sheaf_api_limit_refusals_total", "Requests refused by an API limit.", s.queue.refusalCount.Load(), "limit", "queue_delay")
 
 	controller := s.queryController(context.Background(), survey.DefaultTimeout)
 	result, err := s.runSurvey(context.Background(), &node.SurveyRequest{Timeout: survey.DefaultTimeout, MaxAge: metricsSurveyMaxAge})

@@ -17,6 +17,7 @@ func (m *multiplexer) sendOutput() {
 	var responses []watchResponse
 	for isLast := false; !isLast; {
 		<-m.hasOutput
+		m.server.yield()
 		writes, isLast = m.writes.pipeline.takeResults(writes[:0])
 		m.mutex.Lock()
 		replies, m.replies = m.replies, replies[:0]
@@ -90,6 +91,7 @@ const maxPooledLargeBytes = 2 << 20
 func (m *multiplexer) sendLarge(mutex *wait.Lock, appendFrame func(*frameBuffer)) {
 	mutex.Lock()
 	defer mutex.Unlock()
+	m.server.yield()
 	output := frameBuffer{Message: largeBufferPool.Get().(*codec.Message), write: m.connection.writeLargeFrame}
 	if appendFrame(&output); output.flush(1) != nil {
 		m.connection.disconnect()

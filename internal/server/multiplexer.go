@@ -13,7 +13,6 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/permission"
-	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
@@ -249,23 +248,21 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 		return err
 	}
 	startTime := s.backend.Now()
-	s.backend.Submit(func(n *node.Node) {
-		start(n, func(result readResult, err error) {
-			s.limits.nodeCalls.Release(1)
-			response := reply{kind: multiplex.KindResponse, callID: callID, appendPayload: result.appendResponse}
-			if size := result.estimateSize(); size >= minCountedBytes {
-				response.responseBytes, err = size, m.responseMemory.Reserve(size)
-			}
-			if err != nil {
-				response = m.newErrorReply(kind, callID, s.addOwner(message.GetTile(), err))
-			} else {
-				s.observeRead(message, startTime)
-			}
-			response.callBytes = callBytes
-			m.addReply(response)
-			s.backend.NotifyAfterFlush(m.hasOutput)
-		})
-	})
+	s.queue.submitRead(queuedRead{start: start, arrivalTime: startTime, done: func(result readResult, err error) {
+		s.limits.nodeCalls.Release(1)
+		response := reply{kind: multiplex.KindResponse, callID: callID, appendPayload: result.appendResponse}
+		if size := result.estimateSize(); size >= minCountedBytes {
+			response.responseBytes, err = size, m.responseMemory.Reserve(size)
+		}
+		if err != nil {
+			response = m.newErrorReply(kind, callID, s.addOwner(message.GetTile(), err))
+		} else {
+			s.observeRead(message, startTime)
+		}
+		response.callBytes = callBytes
+		m.addReply(response)
+		s.backend.NotifyAfterFlush(m.hasOutput)
+	}})
 	return nil
 }
 

@@ -117,16 +117,17 @@ func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, mess
 func (s *Server) readLocally(ctx context.Context, tile *owners.Tile, read *forward.Read, start preparedRead) error {
 	startTime := s.backend.Now()
 	var owner node.Ownership
-	result, err := callNode(ctx, s, func(n *node.Node, done func(readResult, error)) {
-		start(n, func(result readResult, err error) {
+	result, err := awaitNode(ctx, s, func(done func(readResult, error)) {
+		s.queue.submitRead(queuedRead{start: start, arrivalTime: startTime, done: func(result readResult, err error) {
 			owner = s.owners.GetOwnOwnership(tile)
 			done(result, err)
-		})
+		}})
 	})
 	if err != nil {
 		return err
 	}
 	s.observeRead(read.Request, startTime)
+	s.yield()
 	size := result.estimateSize()
 	if err := s.reserveResponse(ctx, size); err != nil {
 		return err

@@ -53,6 +53,8 @@ type Backend interface {
 // Config holds the settings of a server.
 type Config struct {
 	Backend Backend
+	// Yield, unless nil, precedes each call and each batch of output. It may wait for the event loop, which never calls it.
+	Yield func()
 	// Owners must receive the node's Config.OnOwnerChange and Config.OnTopologyChange.
 	Owners *owners.Table
 	// FileNodes holds the nodes of the topology file, whose addresses are also dialed for a node that does not answer.
@@ -90,6 +92,7 @@ type Config struct {
 // Server is the client API of one node.
 type Server struct {
 	backend            Backend
+	yield              func()
 	security           *credentials.Reloader
 	allowedOrigins     []string
 	softwareVersion    string
@@ -114,6 +117,7 @@ type Server struct {
 	collector         *disagreement.Collector
 	metrics           *metrics
 	limits            limits
+	queue             requestQueue
 	linkCache         linkCache
 	topologyCache     topologyCache
 	sharedClocks      forward.SharedClocks
@@ -142,6 +146,7 @@ var errShuttingDown = errors.New("the node is shutting down")
 func New(config Config) *Server {
 	s := &Server{
 		backend:            config.Backend,
+		yield:              config.Yield,
 		security:           config.Security,
 		allowedOrigins:     config.AllowedOrigins,
 		softwareVersion:    config.SoftwareVersion,
@@ -160,6 +165,10 @@ func New(config Config) *Server {
 
 		documentSemaphore: semaphore.NewWeighted(1),
 		decodingSlots:     make(chan struct{}, codec.MaxConversionCount),
+	}
+	s.queue.backend = config.Backend
+	if s.yield == nil {
+		s.yield = func() {}
 	}
 	if s.dial == nil {
 		s.dial = peer.DialTCP
@@ -288,18 +297,21 @@ func (s *Server) withLifetime(parent context.Context) (context.Context, context.
 // callNode runs start in the event loop and waits until the node calls done. The call counts
 // against maxNodeCallCount until then, even if ctx expires first.
 func callNode[Result any](ctx context.Context, s *Server, start func(n *node.Node, done func(Result, error))) (Result, error) {
+	return awaitNode(ctx, s, func(done func(Result, error)) { s.backend.Submit(func(n *node.Node) { start(n, done) }) })
+}
+
+// awaitNode is callNode for a caller that submits its function itself.
+func awaitNode[Result any](ctx context.Context, s *Server, submit func(done func(Result, error))) (Result, error) {
 	var zero Result
 	if err := s.limits.nodeCalls.Reserve(1); err != nil {
 		return zero, err
 	}
 	var result Result
 	completion := make(chan error, 1)
-	s.backend.Submit(func(n *node.Node) {
-		start(n, func(value Result, err error) {
-			s.limits.nodeCalls.Release(1)
-			result = value
-			completion <- err
-		})
+	submit(func(value Result, err error) {
+		s.limits.nodeCalls.Release(1)
+		result = value
+		completion <- err
 	})
 	select {
 	case err := <-completion:

@@ -43,6 +43,7 @@ func (s *Server) countUnadmittedCalls(next http.Handler) http.Handler {
 				discardBody(request)
 			}
 			defer discardBody(request)
+			s.yield() // One read of the connection may start many calls.
 		}
 		next.ServeHTTP(writer, request)
 	})

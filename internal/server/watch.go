@@ -100,6 +100,7 @@ func (s *Server) runLocalWatch(ctx context.Context, watch *forward.Watch, sink *
 		if err := hasEvents.Wait(ctx); err != nil {
 			return err
 		}
+		s.yield()
 		response := sink.prepareResponse()
 		err = response.sendWithinLimit(ctx, func() error { return send(s.owners.GetOwnOwnership(tile), response.events, response.size) })
 		if err == nil {

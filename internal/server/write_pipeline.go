@@ -80,6 +80,8 @@ type writePipeline struct {
 	isUnordered bool
 	// pendingBytes is the size of the requests whose results have not been released.
 	pendingBytes atomic.Int64
+	// queuedBytes is the part that waits for the event loop.
+	queuedBytes atomic.Int64
 	// memory is nil for a unary call. It counts the submitted requests until their results are released, because a client that does
 	// not read keeps them in memory after their commit.
 	memory *quota.Account
@@ -118,7 +120,7 @@ func (s *Server) newWritePipeline(ctx context.Context, mayForward bool) *writePi
 // isFull reports whether further requests should wait for hasCapacity.
 func (p *writePipeline) isFull() bool {
 	pendingBytes, limits := p.pendingBytes.Load(), &p.server.limits
-	return pendingBytes >= maxStreamPendingBytes ||
+	return pendingBytes >= maxStreamPendingBytes || p.server.queue.isLong.Load() && p.queuedBytes.Load() >= minStreamPendingBytes ||
 		pendingBytes >= minStreamPendingBytes && (limits.pendingWriteBytes.Usage.Load() >= limits.sharedPendingBytes || p.memory.CheckExhausted())
 }
 
@@ -171,12 +173,14 @@ func (p *writePipeline) submitBatch(maxWriteCount int) {
 	if p.relay != nil && len(admitted) > 0 && admitted[0].ordinal == 0 && p.relay.divert(admitted[0]) {
 		admitted = admitted[1:]
 	}
-	start, writeCount := 0, 0
+	start, writeCount, size := 0, 0, 0
 	for index, write := range admitted {
+		size += write.size
 		if writeCount += max(len(write.request.Writes), 1); writeCount >= maxWriteCount || index == len(admitted)-1 {
 			writes := admitted[start : index+1]
-			p.server.backend.Submit(func(n *node.Node) { p.startWrites(n, writes) })
-			start, writeCount = index+1, 0
+			p.queuedBytes.Add(int64(size))
+			p.server.backend.Submit(func(n *node.Node) { p.startQueuedWrites(n, writes) })
+			start, writeCount, size = index+1, 0, 0
 		}
 	}
 }
@@ -206,6 +210,22 @@ func (p *writePipeline) enqueueBatch() []*pendingWrite {
 	clear(p.batch)
 	p.batch, p.routing = p.batch[:0], nil
 	return admitted
+}
+
+// startQueuedWrites starts or refuses a part of one batch. It runs in the event loop.
+func (p *writePipeline) startQueuedWrites(n *node.Node, writes []*pendingWrite) {
+	size := 0
+	for _, write := range writes {
+		size += write.size
+	}
+	p.queuedBytes.Add(-int64(size))
+	if refusal := p.server.queue.admit(writes[0].startTime, writes[0].startTime, len(writes)); refusal != nil {
+		for _, write := range writes {
+			p.server.backend.NotifyAfterFlush(write.recordResult(refusal))
+		}
+		return
+	}
+	p.startWrites(n, writes)
 }
 
 // startWrites passes each of writes to the node or to the relay. It runs in the event loop.

@@ -3,6 +3,16 @@ package main
 // failoverMutations delay the departure of tiles from a failed node, or cause one from a healthy node.
 var failoverMutations = []mutation{
 	{
+		"lag-notice-ignored", "A node that has announced its lag loses its tiles", replicationDirectory + "failure_detection.go",
+		"(c.missCount < silenceProbeCount || c.isLagging())", "c.missCount < silenceProbeCount",
+		"scenario/TestLaggingOwnerKeepsItsTiles",
+	},
+	{
+		"lag-without-limit", "A node that lags beyond the commit timeout keeps its tiles", replicationDirectory + "lag_notice.go",
+		" && c.missCount < maxLagTimeouts*silenceProbeCount", "",
+		"scenario/TestOwnerThatLagsBeyondTheCommitTimeoutLosesItsTiles",
+	},
+	{
 		"dead-control-port", "A machine that is down is the control of a client port's test", "internal/core/health/client_port.go",
 		"return peer.LastHeardAt >= t.failedAt", "return true",
 		"operations/TestBlockedClientPortIsFoundInTimeAfterAnotherFault",

@@ -109,14 +109,16 @@ func (c *contact) handleProbeTimeout() {
 		c.host.Health.NoteTimeout()
 	}
 	switch {
-	case c.state == contactSuspected && c.missCount < silenceProbeCount:
+	case c.state == contactSuspected && (c.missCount < silenceProbeCount || c.isLagging()):
 		c.sendProbe()
 		c.probeTimer.SetAfter(c.getProbeInterval())
 		if c.missCount == c.getOverdueMissCount() && c.followedCount > 0 {
 			c.shareSuspicion()
+		}
+		if c.followedCount > 0 && (c.missCount == c.getOverdueMissCount() || c.missCount >= silenceProbeCount) {
 			c.testExit()
 		}
-		if c.missCount >= leaseMissLimit && now-c.peer.LastHeardAt >= c.host.FailureTimeout/2 {
+		if c.missCount >= leaseMissLimit && now-c.peer.LastHeardAt >= c.host.FailureTimeout/2 && !c.isLagging() {
 			c.preloadTiles(2 * c.getProbeInterval())
 		}
 		return
@@ -135,7 +137,7 @@ func (c *contact) handleProbeTimeout() {
 // confirmSilence follows another backup's verdict. This one began to probe later, so it need not count all of its own
 // probes if it has heard nothing for the failure timeout either.
 func (c *contact) confirmSilence() {
-	if c.state != contactSuspected || c.missCount < leaseMissLimit || c.host.Clock.Now-c.peer.LastHeardAt < c.host.FailureTimeout {
+	if c.state != contactSuspected || c.missCount < leaseMissLimit || c.host.Clock.Now-c.peer.LastHeardAt < c.host.FailureTimeout || c.isLagging() {
 		c.suspect()
 		c.testExit()
 		return

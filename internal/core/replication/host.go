@@ -152,6 +152,8 @@ type Host struct {
 	ownerWrites *groupcommit.Waiters[ownerWrite]
 	pendingAcks *groupcommit.Waiters[pendingAck]
 
+	nextLagNoticeAt time.Duration
+
 	// data and message are scratch buffers.
 	data, message []byte
 }
@@ -235,6 +237,9 @@ func (h *Host) HandleMessage(message link.Message) error {
 		return sender.handleProbe(message.Body)
 	case wire.TypeProbeReply:
 		return sender.handleProbeReply(message.Body)
+	case wire.TypeLagNotice:
+		from.handleLagNotice()
+		return nil
 	case wire.TypeAppend:
 		return h.handleAppend(sender, message.Body)
 	case wire.TypeAppendAck:

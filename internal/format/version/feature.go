@@ -61,6 +61,8 @@ var (
 	WriteNotices = Feature{"write notices", 6}
 	// SeparateConfirmations let a read ask for the neighbour's confirmation beside its round.
 	SeparateConfirmations = Feature{"separate confirmations", 6}
+	// LagNotices let a node that is late in answering probes postpone its failover.
+	LagNotices = Feature{"lag notices", 6}
 	// TemporaryReplicas gives a tile a second voter in each of two sites while the third is down.
 	TemporaryReplicas = Feature{"temporary replicas", 6}
 	// IntendedPlacements lets replicas return to the machines from which a repair has moved them.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxRawTransferBytes is the size above which a transfer is followed by an ordinary system call. Large
@@ -17,6 +19,7 @@ const maxRawTransferBytes = 8 << 10
 // rawListener accepts rawConnections.
 type rawListener struct {
 	*net.TCPListener
+	gate *clientGate
 	// connections has each open *rawConnection as a key.
 	connections sync.Map
 }
@@ -26,6 +29,7 @@ func (l *rawListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.gate.pass()
 	raw, err := connection.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
@@ -48,6 +52,8 @@ type rawConnection struct {
 	net.Conn
 	raw      syscall.RawConn
 	listener *rawListener
+	// hasInput belongs to the goroutine that reads.
+	hasInput bool
 }
 
 // SyscallConn implements syscall.Conn, through which the server sets socket options.
@@ -66,7 +72,21 @@ func (c *rawConnection) Read(buffer []byte) (int, error) {
 	if err == nil && count == 0 {
 		return 0, io.EOF
 	}
+	if c.hasInput {
+		c.listener.gate.pass()
+	} else if err == nil && !c.listener.gate.passNewConnection(c.isClosedByPeer) {
+		return 0, io.EOF
+	}
+	c.hasInput = true
 	return count, err
+}
+
+func (c *rawConnection) isClosedByPeer() (isClosed bool) {
+	err := c.raw.Control(func(descriptor uintptr) {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0) // After a failure it counts as open.
+		isClosed = readyCount > 0
+	})
+	return isClosed || err != nil
 }
 
 func (c *rawConnection) Write(buffer []byte) (writtenCount int, err error) {

@@ -17,7 +17,7 @@ func TestRawConnectionImplementsConn(t *testing.T) {
 		if dialed, err = net.Dial("tcp", listener.Addr().String()); err != nil {
 			return nil, nil, nil, err
 		}
-		accepted, err = (&rawListener{TCPListener: listener}).Accept()
+		accepted, err = (&rawListener{TCPListener: listener, gate: newClientGate(nil, nil)}).Accept()
 		return accepted, dialed, func() { accepted.Close(); dialed.Close() }, err
 	})
 }

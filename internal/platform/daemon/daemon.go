@@ -167,6 +167,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	}
 	d.server = server.New(server.Config{
 		Backend:            d.loop,
+		Yield:              d.loop.gate.pass,
 		Owners:             d.owners,
 		FileNodes:          d.listFileNodes(),
 		Dial:               d.resolver.Dial,
@@ -188,6 +189,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	debug.FreeOSMemory()
 
 	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks)
+	d.loop.stalls.logger = d.logger
 	go d.loop.run()
 	disk.startChecks(d.config.DataDirectory)
 	defer d.loop.close()

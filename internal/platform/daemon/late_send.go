@@ -13,9 +13,21 @@ import (
 // maxSendGap exceeds an ordinary iteration, also a paced one, and is a sixth of the default failure timeout.
 const maxSendGap = 25 * time.Millisecond
 
-// sendIfLate sends what the node has queued, if nothing has left for maxSendGap before the node time now.
+// minLag spares an ordinary iteration the reports. It is below the lag that the node announces under any failure timeout above 30 ms.
+const minLag = 10 * time.Millisecond
+
+// sendIfLate sends what the node has queued, if nothing has left for maxSendGap before the node time now, or if the node
+// announces that it lags.
 func (l *eventLoop) sendIfLate(now time.Duration) {
-	if now-l.sentAt <= maxSendGap || l.disk == nil {
+	if l.disk == nil {
+		return
+	}
+	isAnnounced := false
+	if lag := now - l.unreadSince; lag > minLag {
+		l.node.SetTime(now, l.now)
+		isAnnounced = l.node.ReportLag(lag)
+	}
+	if now-l.sentAt <= maxSendGap && !isAnnounced {
 		return
 	}
 	if datagrams := l.node.TakeDatagrams(); len(datagrams) > 0 {

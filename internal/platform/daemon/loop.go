@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"log/slog"
 	"runtime"
 	"sync"
 	"time"
@@ -48,6 +49,7 @@ type eventLoop struct {
 	prefaulter *hugepage.Prefaulter
 	tasks      taskRunner
 	yielder    *yielder
+	gate       *clientGate
 	// stopCauses receives the cause when the node stops.
 	stopCauses chan error
 	exited     chan struct{}
@@ -70,6 +72,9 @@ type eventLoop struct {
 	monitorWokenAt time.Time
 	// receivedAt and sentAt are the node times of the last datagram in each direction.
 	receivedAt, sentAt time.Duration
+	// unreadSince is the node time since which datagrams may have waited for the loop.
+	unreadSince time.Duration
+	stalls      stallLog
 	// signals wakes the client connections that the iteration has given output.
 	signals wait.SignalBatch
 	// tuner is nil until the loop runs.
@@ -82,6 +87,8 @@ type eventLoop struct {
 func newEventLoop(clocks bootclock.Source) *eventLoop {
 	l := &eventLoop{clock: bootclock.New(clocks), startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{})}
 	l.usage = newUsageMeter(&l.tasks)
+	l.stalls = stallLog{logger: slog.New(slog.DiscardHandler), stallSeconds: l.metrics.stallSeconds}
+	l.gate = newClientGate(func() { l.transport.Interrupt() }, func() bool { return l.tasks.processors.baseCount.Load() <= 1 })
 	return l
 }
 
@@ -151,17 +158,24 @@ const minPauseDuration = 20 * time.Millisecond
 func (l *eventLoop) run() {
 	defer close(l.exited)
 	defer l.signals.NotifyAll()
-	for {
+	defer l.gate.close()
+	for l.stalls.dueAt, l.unreadSince = l.Now(), l.Now(); ; {
 		l.now = time.Now()
+		l.gate.isIterating.Store(true)
+		l.endPhase(phaseWake)
 		// Datagrams come first, so that a request that waited through a pause sees its peers as alive.
 		l.receiveDatagrams()
+		l.endPhase(phaseReceive)
 		l.runCompletions()
+		l.endPhase(phaseCompletions)
 		hasQueued := l.runSubmitted()
 		if l.isClosed {
 			return
 		}
-		l.sendIfLate(l.Now())
+		l.endPhase(phaseRequests)
 		deadline := l.flushNode()
+		l.endPhase(phaseFlush)
+		l.stalls.endIteration()
 		l.signals.NotifyAll() // A node that has stopped fails its requests without an output.
 		if admissionTime := l.pacer.getAdmissionTime(); hasQueued && admissionTime.Before(deadline) {
 			deadline = admissionTime
@@ -174,15 +188,26 @@ func (l *eventLoop) run() {
 	}
 }
 
+func (l *eventLoop) endPhase(phase loopPhase) {
+	l.stalls.phaseEnds[phase] = l.Now()
+	l.sendIfLate(l.stalls.phaseEnds[phase])
+}
+
 // waitForInput also shares the processor with the other goroutines.
 func (l *eventLoop) waitForInput(deadline time.Time) {
 	if l.busySince.IsZero() {
 		l.busySince = l.now
 	}
+	endTime := l.stalls.phaseEnds[phaseFlush]
+	iterationDuration := endTime - l.stalls.phaseEnds[phaseWake]
+	l.gate.beginSlice(iterationDuration)
 	busyLimit := maxBusyDuration
 	if l.runCount == len(l.running) {
 		busyLimit = max(busyLimit, l.pacer.admissionInterval/2)
-		l.pacer.waitForNextIteration(l.now)
+		if l.pacer.isCycling() {
+			l.pacer.waitForNextIteration(l.now)
+			l.gate.beginSlice(iterationDuration) // The sleep must not count as the clients' time.
+		}
 	}
 	if l.pacer.isCycling() || time.Since(l.busySince) > busyLimit {
 		if l.now.Sub(l.monitorWokenAt) > monitorWakeInterval {
@@ -196,17 +221,22 @@ func (l *eventLoop) waitForInput(deadline time.Time) {
 		}
 		l.busySince = time.Time{}
 	}
+	l.stalls.dueAt = endTime
 	if hasParked := l.transport.Wait(deadline); hasParked {
 		l.busySince = time.Time{}
+		l.stalls.dueAt = max(l.Now()-max(time.Since(deadline), 0), endTime)
+		l.unreadSince = l.stalls.dueAt
 	}
 }
 
 func (l *eventLoop) receiveDatagrams() {
 	beganAt := l.Now()
 	l.node.SetTime(beganAt, l.now)
-	if l.transport.Receive(l.now, l.deliverDatagram); l.receivedAt-beganAt > minPauseDuration {
+	l.transport.Receive(l.now, l.deliverDatagram)
+	if l.receivedAt-beganAt > minPauseDuration {
 		l.transport.Receive(l.now, l.deliverDatagram)
 	}
+	l.unreadSince = max(beganAt, l.receivedAt)
 }
 
 // deliverDatagram reads the clock again. After a pause, the iteration's time could precede the sending of payload.
@@ -226,6 +256,7 @@ func (l *eventLoop) runCompletions() {
 	l.mutex.Unlock()
 	for _, function := range completions {
 		function(l.node)
+		l.sendIfLate(l.Now())
 	}
 	clear(completions)
 }
@@ -260,6 +291,7 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 		busyShare := l.usage.samplePressure()
 		l.pacer.adjustIntervals(busyShare, l.usage.usedCores, usage.CoreCount)
 		l.node.SetPressure(busyShare)
+		l.tuner.setPressure(busyShare, l.usage.usedCores)
 		if busyShare > 0 && runtime.NumCPU() == 1 {
 			setTimeSlice(loopTimeSlice) // The loop may have moved to a new thread.
 		}

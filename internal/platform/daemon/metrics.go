@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	iterationCount prometheus.Counter
-	appendSeconds  prometheus.Histogram
-	isDiskFull     prometheus.Gauge
+	iterationCount              prometheus.Counter
+	appendSeconds, stallSeconds prometheus.Histogram
+	isDiskFull                  prometheus.Gauge
 
 	diskCapacityBytes, diskFreeBytes prometheus.Gauge
 }
@@ -17,6 +17,10 @@ func newMetrics() *metrics {
 	return &metrics{
 		iterationCount: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "sheaf_event_loop_iterations_total", Help: "Batches of inputs that the node has processed.",
+		}),
+		stallSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "sheaf_event_loop_stall_seconds", Help: "Duration of the iterations that ended at least 100 ms late. The log has their causes.",
+			Buckets: prometheus.ExponentialBuckets(0.15, 2, 5),
 		}),
 		appendSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "sheaf_disk_append_seconds", Help: "Time to write and fsync one block.",
@@ -35,7 +39,7 @@ func newMetrics() *metrics {
 }
 
 func (m *metrics) getCollectors() []prometheus.Collector {
-	return []prometheus.Collector{m.iterationCount, m.appendSeconds, m.isDiskFull, m.diskCapacityBytes, m.diskFreeBytes}
+	return []prometheus.Collector{m.iterationCount, m.stallSeconds, m.appendSeconds, m.isDiskFull, m.diskCapacityBytes, m.diskFreeBytes}
 }
 
 // measureSpace sets the gauges of the data directory's file system. It keeps their values after a failure, which CheckFiles reports.

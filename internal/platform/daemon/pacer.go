@@ -73,8 +73,6 @@ func (p *loopPacer) getAdmissionTime() time.Time {
 
 // waitForNextIteration first lets the other goroutines finish the work that the iteration has given them.
 func (p *loopPacer) waitForNextIteration(iterationStart time.Time) {
-	if p.isCycling() {
-		runQueuedGoroutines()
-		sleepWithProcessor(p.iterationInterval - time.Since(iterationStart))
-	}
+	runQueuedGoroutines()
+	sleepWithProcessor(p.iterationInterval - time.Since(iterationStart))
 }

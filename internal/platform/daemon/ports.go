@@ -158,7 +158,7 @@ func (d *daemon) newClientPorts() *portSet {
 		if err != nil {
 			return nil, err
 		}
-		raw := &rawListener{TCPListener: listener.(*net.TCPListener)}
+		raw := &rawListener{TCPListener: listener.(*net.TCPListener), gate: d.loop.gate}
 		d.startServing(raw)
 		return &port{promote: d.config.Notifier.NotifyListening, close: func(isReassigned bool) {
 			if _ = raw.Close(); isReassigned {

@@ -13,7 +13,7 @@ const minPressureCores = 0.01
 type pressureMeter struct{ previous coreTimes }
 
 // coreTimes holds cumulative seconds. Stolen time is busy, and time that waits for the disk is not.
-type coreTimes struct{ busy, idle float64 }
+type coreTimes struct{ busy, idle, steal float64 }
 
 // sample returns the busy share since the previous call. The process has used usedCores of its limit of coreCount.
 func (m *pressureMeter) sample(usedCores float64, coreCount int) float64 {
@@ -46,6 +46,7 @@ func readCoreTimes() (times coreTimes) {
 	for number, core := range statistics.CPU {
 		if allowed.IsSet(int(number)) {
 			times.busy += core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ + core.Steal
+			times.steal += core.Steal
 			times.idle += core.Idle + core.Iowait
 		}
 	}

@@ -8,8 +8,8 @@ func TestBusyShareNeedsTwoConsecutiveReadings(t *testing.T) {
 		reading  coreTimes
 		expected float64
 	}{
-		{coreTimes{100, 900}, 0}, {coreTimes{103, 901}, 0.75}, {coreTimes{103, 901}, 0}, {coreTimes{104, 900}, 1},
-		{coreTimes{}, 0}, {coreTimes{200, 901}, 0}, {coreTimes{201, 904}, 0.25},
+		{coreTimes{busy: 100, idle: 900}, 0}, {coreTimes{busy: 103, idle: 901}, 0.75}, {coreTimes{busy: 103, idle: 901}, 0}, {coreTimes{busy: 104, idle: 900}, 1},
+		{coreTimes{}, 0}, {coreTimes{busy: 200, idle: 901}, 0}, {coreTimes{busy: 201, idle: 904}, 0.25},
 	} {
 		if share := meter.computeBusyShare(step.reading); share != step.expected {
 			t.Fatalf("after %+v the busy share is %v", step, share)

@@ -32,6 +32,7 @@ const (
 	// than markedBytesPerSecond. The collector's share of a core is then the same for any heap (journal/decisions/freeing-space.md).
 	minCollectionInterval = time.Second
 	markedBytesPerSecond  = 64 << 20
+	maxTakenShare         = 0.9
 	// preferredCollectionInterval applies on one core, where a collection delays the event loop, as long as the
 	// whole heap stays within the limit of the headroom and within maxPreferredHeapBytes (journal/decisions/dense-tail.md).
 	preferredCollectionInterval = time.Minute
@@ -96,6 +97,8 @@ type runtimeTuner struct {
 	gcPercent               int
 	allocatedBytesPerSecond float64
 	hasOneCore, isPacked    bool
+	// takenShare is the part of a single core that other processes and the hypervisor take.
+	takenShare float64
 
 	sampledAt      time.Time
 	cpuTime        time.Duration
@@ -181,11 +184,20 @@ func (t *runtimeTuner) chooseProcessorCount(now time.Time, usedCores float64) in
 	}
 }
 
+// setPressure takes the machine's busy share, of which the process has caused usedCores. The collector's share is one of what is left.
+// A node that has a fifth of its core would otherwise spend all of that on marking (journal/decisions/surges.md).
+func (t *runtimeTuner) setPressure(busyShare, usedCores float64) {
+	if t.hasOneCore {
+		t.takenShare = min(max(busyShare-usedCores, 0), maxTakenShare)
+	}
+}
+
 // chooseGCPercent takes the allocation rate of one tuneInterval.
 func (t *runtimeTuner) chooseGCPercent(allocatedBytesPerSecond float64, liveBytes uint64) int {
 	t.allocatedBytesPerSecond += allocationSmoothing * (allocatedBytesPerSecond - t.allocatedBytesPerSecond)
 	heapBytes := float64(max(liveBytes, minHeapBytes))
-	headroomBytes := min(t.allocatedBytesPerSecond*max(minCollectionInterval.Seconds(), heapBytes/markedBytesPerSecond), float64(t.maxHeadroomBytes))
+	markSeconds := heapBytes / markedBytesPerSecond / (1 - t.takenShare)
+	headroomBytes := min(t.allocatedBytesPerSecond*max(minCollectionInterval.Seconds(), markSeconds), float64(t.maxHeadroomBytes))
 	if t.hasOneCore {
 		spareBytes := float64(min(t.maxHeadroomBytes, maxPreferredHeapBytes)) - heapBytes
 		headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*preferredCollectionInterval.Seconds(), spareBytes))

@@ -60,3 +60,15 @@ func TestPackedNodeCollectsRarelyWithinHalfItsHeadroom(t *testing.T) {
 		}
 	}
 }
+
+func TestCollectorTakesItsShareOfWhatIsLeftOfTheCore(t *testing.T) {
+	const liveBytes, allocatedBytesPerSecond = 256 << 20, 32 << 20
+	choosePercent := func(busyShare, usedCores float64) int {
+		tuner := &runtimeTuner{hasOneCore: true, maxHeadroomBytes: 1 << 30, gcPercent: 1, allocatedBytesPerSecond: allocatedBytesPerSecond}
+		tuner.setPressure(busyShare, usedCores)
+		return tuner.chooseGCPercent(allocatedBytesPerSecond, liveBytes)
+	}
+	if alone, shared := choosePercent(0.25, 0.25), choosePercent(1, 0.25); shared != 4*alone {
+		t.Errorf("GOGC is %d with a quarter of the core and %d with all of it, expected four times as much", shared, alone)
+	}
+}

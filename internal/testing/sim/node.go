@@ -33,6 +33,8 @@ type Degradation struct {
 	ExtraDiskLatency Latency
 	// LossProbability applies to each datagram to or from the node.
 	LossProbability float64
+	// InputLag is the time for which each datagram waits in the socket of a process that runs, as on a core that is nearly taken.
+	InputLag time.Duration
 	// IsClientPortBlocked fails the connections of other nodes. Requests that a test submits still arrive.
 	IsClientPortBlocked bool
 	// FailsAbandonedLogs leaves no space for a file of abandoned logs.

@@ -78,6 +78,20 @@ func (p *process) admits(packet *Packet) bool {
 }
 
 func (p *process) receive(packet *Packet) {
+	lag := p.node.InputLag
+	if lag == 0 || p.isPaused {
+		p.deliver(packet)
+		return
+	}
+	p.submit(func(machine *node.Node) { machine.ReportLag(lag) })
+	p.cluster.Schedule(lag, func() {
+		if !p.hasEnded() {
+			p.deliver(packet)
+		}
+	})
+}
+
+func (p *process) deliver(packet *Packet) {
 	p.fenceRemovedPeer(packet)
 	if len(p.queuedInputs) >= maxQueuedInputs || !p.admits(packet) {
 		return

@@ -164,7 +164,8 @@ func (r *run) degradeNetwork() {
 func (r *run) degradeMachine() {
 	degradation := pick(r.random,
 		sim.Degradation{ExtraDiskLatency: sim.Latency{Min: 60 * time.Millisecond, Max: 800 * time.Millisecond}},
-		sim.Degradation{LossProbability: 0.3}, sim.Degradation{IsClientPortBlocked: true})
+		sim.Degradation{LossProbability: 0.3}, sim.Degradation{IsClientPortBlocked: true},
+		sim.Degradation{InputLag: sim.Latency{Min: 20 * time.Millisecond, Max: 1200 * time.Millisecond}.Draw(r.random)})
 	duration := r.drawFaultDuration() + sim.Latency{Max: 3 * time.Second}.Draw(r.random)
 	nodes := r.pickVictim().Machine.Nodes
 	if r.random.IntN(5) == 0 {

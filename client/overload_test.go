@@ -1,0 +1,128 @@
+package client_test
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
+)
+
+// overloadedCluster is two replicas of many tiles. Each names no other owner, and gives one answer to every read.
+type overloadedCluster struct {
+	topology   *sheafv1.GetTopologyResponse
+	readAnswer multiplex.Frame
+	// readCount counts the reads on multiplexed connections, and gatewayCallCount those in ordinary calls.
+	readCount, gatewayCallCount atomic.Int64
+}
+
+func connectToOverloadedCluster(t *testing.T, tileCount int, kind multiplex.Kind, answer proto.Message) (*overloadedCluster, *client.Client) {
+	payload, err := proto.Marshal(answer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &overloadedCluster{topology: &sheafv1.GetTopologyResponse{Generation: 1}, readAnswer: multiplex.Frame{Kind: kind, Payload: payload}}
+	for _, name := range []string{"n0", "n1"} {
+		c.topology.Nodes = append(c.topology.Nodes, &sheafv1.NodeRoute{Name: name, ClientAddress: startHTTPServer(t, c)})
+	}
+	for index := range tileCount {
+		tile := &sheafv1.TileRoute{Name: fmt.Sprint(index), Node: "n0", Owner: "n0", Epoch: 1, Replicas: []string{"n0", "n1"}}
+		c.topology.Tiles = append(c.topology.Tiles, tile)
+	}
+	return c, connectInMemory(t, client.Config{Seeds: []string{c.topology.Nodes[0].ClientAddress}})
+}
+
+func (c *overloadedCluster) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	switch request.URL.Path {
+	case sheafv1connect.SheafServiceGetTopologyProcedure:
+		data, _ := proto.Marshal(c.topology)
+		writer.Header().Set("Content-Type", "application/proto")
+		_, _ = writer.Write(data)
+	case multiplex.Path:
+		c.serveFrames(writer)
+	default:
+		c.gatewayCallCount.Add(1)
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}
+}
+
+func (c *overloadedCluster) serveFrames(writer http.ResponseWriter) {
+	connection, buffers, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return
+	}
+	defer connection.Close()
+	var writeLock wait.Lock
+	_, err = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", multiplex.Protocol)
+	for frames := multiplex.NewReader(buffers, multiplex.MaxRequestBytes); err == nil; {
+		var frame multiplex.Frame
+		frame, err = frames.ReadFrame()
+		answer := multiplex.Frame{Kind: multiplex.KindResponse}
+		if frame.Kind == multiplex.KindReadOverlap {
+			c.readCount.Add(1)
+			answer = c.readAnswer
+		}
+		answer.CallID = frame.CallID
+		time.AfterFunc(10*time.Millisecond, func() {
+			writeLock.Lock()
+			defer writeLock.Unlock()
+			_, _ = connection.Write(multiplex.AppendFrame(nil, answer))
+		})
+	}
+}
+
+func TestRefusedReadsAreRetriedAtABoundedRate(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const callCount, retriesPerSecond = 2000, 200
+		cluster, store := connectToOverloadedCluster(t, 1, multiplex.KindError, &sheafv1.WriteError{Code: connect.CodeResourceExhausted.String()})
+		var calls sync.WaitGroup
+		startTime := time.Now()
+		for index := range callCount {
+			calls.Go(func() {
+				_, err := store.ReadOverlap(t.Context(), &sheafv1.ReadOverlapRequest{Tile: "0", Overlap: fmt.Sprint(index)})
+				if connect.CodeOf(err) != connect.CodeResourceExhausted {
+					t.Errorf("the read ended with %v, expected resource_exhausted", err)
+				}
+			})
+		}
+		calls.Wait()
+		duration := time.Since(startTime)
+		retryCount, expected := cluster.readCount.Load()-callCount, int64(retriesPerSecond*duration.Seconds())
+		if retryCount > expected+1 || retryCount < expected/2 || duration < 9*time.Second || duration > 11*time.Second {
+			t.Errorf("%d retries were made in %v, expected about %d in RetryTimeout", retryCount, duration, expected)
+		}
+	})
+}
+
+func TestTilesOfALateOwnerShareTheirProbes(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const tileCount, duration = 80, 5 * time.Second
+		answer := &sheafv1.ReadOverlapResponse{Reason: sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED}
+		cluster, store := connectToOverloadedCluster(t, tileCount, multiplex.KindResponse, answer)
+		var calls sync.WaitGroup
+		for index := range tileCount {
+			calls.Go(func() {
+				for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(200 * time.Millisecond) {
+					if _, err := store.ReadOverlap(t.Context(), &sheafv1.ReadOverlapRequest{Tile: fmt.Sprint(index), Overlap: "o"}); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		calls.Wait()
+		if actual, expected := cluster.gatewayCallCount.Load(), int64(duration/time.Second); actual == 0 || actual > expected {
+			t.Errorf("the tiles made %d probes through gateways, expected 1 to %d", actual, expected)
+		}
+	})
+}

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
+)
+
+func TestRequestsThatWaitedTooLongAreRefused(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startCluster(t).west
+		store := west.connectClient(t)
+		_, err := store.Write(t.Context(), "west", newPositionWrite("early", 1))
+		requireNoError(t, err)
+		time.AfterFunc(maxQueueDelay+100*time.Millisecond, west.pauseEventLoop(t))
+		var calls sync.WaitGroup
+		calls.Go(func() {
+			_, err := store.Write(t.Context(), "west", newPositionWrite("late", 1))
+			if !errors.Is(err, client.ErrRefused) || connect.CodeOf(err) != connect.CodeResourceExhausted {
+				t.Errorf("the write ended with %v, expected a refusal with resource_exhausted", err)
+			}
+		})
+		calls.Go(func() {
+			if _, err := store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: "west"}); connect.CodeOf(err) != connect.CodeResourceExhausted {
+				t.Errorf("the read ended with %v, expected resource_exhausted", err)
+			}
+		})
+		west.callJSON(t, "ReadTile", `{"tile": "west"}`).checkError(t, connect.CodeResourceExhausted, "for its turn")
+		calls.Wait()
+		if cells := west.readLocalCells(t); len(cells) != 1 || west.server.queue.refusalCount.Load() != 3 {
+			t.Errorf("the tile holds %v after %d refusals, expected the early write after 3", cells, west.server.queue.refusalCount.Load())
+		}
+	})
+}
+
+// steppedBackend runs its queue only when the test says so.
+type steppedBackend struct {
+	Backend
+	now       time.Duration
+	functions []func(*node.Node)
+}
+
+func (b *steppedBackend) Now() time.Duration { return b.now }
+
+func (b *steppedBackend) Submit(function func(*node.Node)) {
+	b.functions = append(b.functions, function)
+}
+
+func TestReadsLeaveALongQueueToTheWrites(t *testing.T) {
+	const readCount, iterationDuration = 5000, 2 * longQueueDelay
+	backend := new(steppedBackend)
+	queue, startedCount, refusedCount := requestQueue{backend: backend}, 0, 0
+	for range readCount {
+		queue.submitRead(queuedRead{
+			start: func(*node.Node, func(readResult, error)) { startedCount++ },
+			done:  func(readResult, error) { refusedCount++ },
+		})
+	}
+	for limit := maxQueuedReadCount; len(backend.functions) > 0; limit = overloadedReadCount {
+		if len(backend.functions) != limit {
+			t.Fatalf("%d reads are in the queue after %v, expected %d", len(backend.functions), backend.now, limit)
+		}
+		functions := backend.functions
+		backend.now, backend.functions = backend.now+iterationDuration, nil
+		for _, function := range functions {
+			function(nil)
+		}
+	}
+	if startedCount+refusedCount != readCount || startedCount < maxQueuedReadCount || backend.now != maxQueueDelay {
+		t.Errorf("%d reads were started and %d refused after %v, expected %d after %v", startedCount, refusedCount, backend.now, readCount, maxQueueDelay)
+	}
+}
+
+func TestStreamStopsReadingWhileItsWritesWaitLong(t *testing.T) {
+	backend := new(steppedBackend)
+	server := New(Config{Backend: backend, Owners: owners.NewTable(loadExampleTopology(t))})
+	pipeline := &writePipeline{server: server}
+	pipeline.queuedBytes.Store(minStreamPendingBytes)
+	for _, delay := range []time.Duration{0, longQueueDelay, longQueueDelay - 1} {
+		requireNoError(t, server.queue.admit(-delay, -delay, 1))
+		if actual := pipeline.isFull(); actual != (delay == longQueueDelay) {
+			t.Errorf("the pipeline is full: %t after a delay of %v", actual, delay)
+		}
+	}
+}

@@ -16,6 +16,8 @@ var backupSteps = [...]int{1, -1, 2, -2}
 
 // minSpreadTileCount is the number of tiles from which Place gives a node maxNodeBackupCount backups. Two successors
 // that each take over more than eight tiles at once have no CPU time to spare for that (journal/decisions/dense-failover.md).
+// That does not apply with sites, where one backup takes half of the tiles anyway. Three machines then back up only
+// each other, so that their appends and acknowledgements share datagrams (journal/decisions/peer-traffic.md).
 const minSpreadTileCount = 17
 
 type machine struct {
@@ -34,9 +36,9 @@ func (m *machine) Domain() placement.Domain { return m.domain }
 // and then validates the file. It keeps the backups that are already listed, unless they share a site.
 func Place(file *File) error {
 	removeColocatedBackups(file)
-	tileCounts, isSpread := countTiles(file), map[string]bool{}
+	tileCounts, isSpread, hasSites := countTiles(file), map[string]bool{}, file.hasSites()
 	for _, node := range file.Nodes {
-		isSpread[node.Name] = len(node.Backups) == 0 && tileCounts[node.Name] >= minSpreadTileCount
+		isSpread[node.Name] = !hasSites && len(node.Backups) == 0 && tileCounts[node.Name] >= minSpreadTileCount
 	}
 	fillBackups(file, file.listTilePairs(), isSpread)
 	_, err := Compile(file)
@@ -115,8 +117,7 @@ func fillBackups(file *File, tilePairs iter.Seq2[string, string], isSpread map[s
 				}
 				candidates := listNearby(machines, position, rank^slot)
 				if sites != nil {
-					// No tile uses two of the backups after the first, so those may share a site.
-					candidates, holders = sites.listCounterparts(host, slot, holders), holders[:min(len(holders), BackupCount)]
+					candidates = sites.listCounterparts(host, slot)
 				}
 				best, isFound := placement.Choose(candidates, holders, (*machine).getBackupCost)
 				if !isFound {
@@ -167,16 +168,16 @@ func groupBySite(file *File, machines []*machine) siteRings {
 	return rings
 }
 
-// listCounterparts yields the machines of the other sites whose relative position there is nearest that of host, except used
-// ones. Neighbours thus get the same few backups, and every machine of a larger site is the candidate of some host.
-func (rings siteRings) listCounterparts(host *machine, slot int, used []*machine) iter.Seq[*machine] {
+// listCounterparts yields the machines of the other sites whose relative position there is nearest that of host.
+// Neighbours thus get the same few backups, and every machine of a larger site is the candidate of some host.
+func (rings siteRings) listCounterparts(host *machine, slot int) iter.Seq[*machine] {
 	return func(yield func(*machine) bool) {
 		ownCount := len(rings[host.siteIndex])
 		for offset := range len(rings) - 1 {
 			ring := rings[(host.siteIndex+1+(slot+offset)%(len(rings)-1))%len(rings)]
 			start := host.position * len(ring) / ownCount
 			for step := range min(len(ring)/ownCount+maxNodeBackupCount-1, len(ring)) {
-				if candidate := ring[(start+step)%len(ring)]; !slices.Contains(used, candidate) && !yield(candidate) {
+				if !yield(ring[(start+step)%len(ring)]) {
 					return
 				}
 			}

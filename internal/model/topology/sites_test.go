@@ -89,6 +89,22 @@ func TestDefaultBackupsAreSpreadEvenlyOverOtherSites(t *testing.T) {
 	}
 }
 
+func TestMachinesOfEqualSitesBackUpEachOtherInTriples(t *testing.T) {
+	for _, sites := range []string{"aaaabbbbcccc", strings.Repeat("abc", 8), strings.Repeat("cab", 84)} {
+		file := newSiteFile(1, sites, 2*minSpreadTileCount)
+		if err := Place(file); err != nil {
+			t.Fatal(err)
+		}
+		for _, route := range mustCompile(t, file).Routes {
+			for _, replica := range route.Replicas {
+				if slices.ContainsFunc(replica.Backups, func(backup *Peer) bool { return !slices.Contains(route.Replicas, backup) }) {
+					t.Fatalf("%d nodes: node %s holds tile %q and has a backup that does not", len(sites), replica.Name, route.Tile)
+				}
+			}
+		}
+	}
+}
+
 func TestLaterGenerationAddsSitesWithoutEditingBackups(t *testing.T) {
 	previous, file := newSiteFile(1, "------", 1), newSiteFile(2, "aabbcc", 1)
 	previous.Nodes[0].Backups, file.Nodes[0].Backups = []string{"n1", "n2"}, []string{"n1", "n2"}

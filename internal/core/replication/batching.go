@@ -29,6 +29,9 @@ const (
 	lazyDelay     = 800 * time.Millisecond
 	busyLazyDelay = 40 * time.Millisecond
 	busyLazyCount = 8
+	// Those batches omit a tile that has sent within minBusyLazyAge. Otherwise most records of a node with many tiles would
+	// get an append, a disk entry and an acknowledgement of their own (journal/decisions/peer-traffic.md).
+	minBusyLazyAge = 200 * time.Millisecond
 )
 
 // scaleWindow adapts a limit on the messages in flight to the node's cores.
@@ -139,22 +142,41 @@ func (c *contact) addLazy(b *backup) {
 }
 
 func (c *contact) sendLazyRecords() {
-	for _, b := range c.lazy {
-		if b.isLazy = false; b.next < b.owner.log.log.end || b.sentCommitEnd < b.owner.log.commitEnd && c.host.Clock.Now-b.sentAt >= lazyDelay/2 {
-			b.markDue()
-		} else if b.sentCommitEnd < b.owner.log.commitEnd {
-			b.owner.log.markDirty()
-		}
+	if len(c.lazy) >= busyLazyCount {
+		c.sendLazyBatch(minBusyLazyAge)
+	} else {
+		c.sendLazyBatch(0)
 	}
-	clear(c.lazy)
-	c.lazy = c.lazy[:0]
+}
+
+// sendLazyBatch serves the waiting replicas whose last append is at least minAge old. The others stay in the list.
+func (c *contact) sendLazyBatch(minAge time.Duration) {
+	now := c.host.Clock.Now
+	c.lazy = slices.DeleteFunc(c.lazy, func(b *backup) bool {
+		if now-b.sentAt < minAge {
+			return false
+		}
+		b.isLazy = false
+		l := b.owner.log
+		if b.next < l.log.end || b.sentCommitEnd < l.commitEnd && now-b.sentAt >= lazyDelay/2 {
+			b.markDue()
+		} else if b.sentCommitEnd < l.commitEnd {
+			l.markDirty()
+		}
+		return true
+	})
+	if len(c.lazy) >= busyLazyCount {
+		c.lazyTimer.SetAfter(busyLazyDelay)
+	} else if len(c.lazy) > 0 {
+		c.lazyTimer.SetAfter(minAge)
+	}
 }
 
 // replaceHeartbeat makes the next Flush send the appends that would leave before the next heartbeat, and reports whether there are any.
 func (c *contact) replaceHeartbeat() (hasAppends bool) {
 	if c.lazyTimer.IsArmed() && -c.lazyTimer.Lateness() <= c.host.HeartbeatInterval {
 		c.lazyTimer.Stop()
-		c.sendLazyRecords()
+		c.sendLazyBatch(0)
 	}
 	for _, b := range c.backups {
 		if o := b.owner; b == o.primary && o.phase == ownerServing {

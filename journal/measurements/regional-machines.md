@@ -9,3 +9,7 @@ Earlier imitations of both followed their guessed parameters ([needless-failover
 2. Do a killed site, its return, a surge and a reconnection meet their targets with 24 machines and 192 clients?
 
 The smallest cluster with the layout is 24 one-core machines and one four-core generator in each site.
+
+The first runs found every core saturated, by packets more than by the node. That leaves a further question, since one host has no such cost for a packet:
+
+3. Do longer batching intervals, or fewer TCP acknowledgements, take the cores out of saturation by enough to shorten the tail? Six generators replace the three, which sent late.

@@ -67,9 +67,9 @@ func newTransport(config Config) (*transport, error) {
 	}
 	t.upgrader = &http.Transport{
 		// The probes find a machine that lost power while the connection was idle.
-		DialContext: (&net.Dialer{Timeout: config.ResponseTimeout, Control: control, KeepAliveConfig: net.KeepAliveConfig{
+		DialContext: delayAcknowledgements((&net.Dialer{Timeout: config.ResponseTimeout, Control: control, KeepAliveConfig: net.KeepAliveConfig{
 			Enable: true, Idle: config.ResponseTimeout, Interval: time.Second, Count: 3,
-		}}).DialContext,
+		}}).DialContext),
 		ResponseHeaderTimeout: config.ResponseTimeout,
 		DisableKeepAlives:     true,
 	}

@@ -2,7 +2,7 @@
 version: v2
 inputs:
   - directory: ../..
-    paths: [../../api/sheaf/v1/sheaf.proto]
+    paths: [../../api/sheaf/v1/sheaf.proto, ../../api/sheaf/v1/changes.proto]
 plugins:
   - local: protoc-gen-es
     out: src/gen

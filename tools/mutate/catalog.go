@@ -19,6 +19,7 @@ var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutation
 	recoveryMutations, diskLossMutations, failoverMutations,
 	localExchangeMutations,
 	abandonmentMutations, siteMutations, upgradeMutations, orderMutations, saveMutations, restoreMutations, districtMutations,
+	changeMutations,
 	readingMutations, memoryMutations)
 
 // secondGuards holds, by mutation name, the edits that remove a guard in another file which would mask the bug.

@@ -559,10 +559,12 @@ type ChangeSubscription struct {
 	// Unique within the call.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// An index into ForwardChangesRequest.tiles, and the ID of that tile.
-	TileIndex     uint32 `protobuf:"varint,2,opt,name=tile_index,json=tileIndex,proto3" json:"tile_index,omitempty"`
-	TileId        uint64 `protobuf:"fixed64,3,opt,name=tile_id,json=tileId,proto3" json:"tile_id,omitempty"`
-	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	FromNow       bool   `protobuf:"varint,5,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	TileIndex uint32 `protobuf:"varint,2,opt,name=tile_index,json=tileIndex,proto3" json:"tile_index,omitempty"`
+	TileId    uint64 `protobuf:"fixed64,3,opt,name=tile_id,json=tileId,proto3" json:"tile_id,omitempty"`
+	Cursor    []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	FromNow   bool   `protobuf:"varint,5,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	// Without a cursor: the position up to which an earlier subscription has sent the changes.
+	TrimmedOffset uint64 `protobuf:"varint,6,opt,name=trimmed_offset,json=trimmedOffset,proto3" json:"trimmed_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +632,13 @@ func (x *ChangeSubscription) GetFromNow() bool {
 		return x.FromNow
 	}
 	return false
+}
+
+func (x *ChangeSubscription) GetTrimmedOffset() uint64 {
+	if x != nil {
+		return x.TrimmedOffset
+	}
+	return 0
 }
 
 // ForwardChangesResponse is sent at least twice a second.
@@ -808,14 +817,15 @@ const file_sheaf_v1_changes_proto_rawDesc = "" +
 	"\x0eobserved_at_ms\x18\a \x01(\x04R\fobservedAtMs\"q\n" +
 	"\x15ForwardChangesRequest\x12\x14\n" +
 	"\x05tiles\x18\x01 \x03(\tR\x05tiles\x12B\n" +
-	"\rsubscriptions\x18\x02 \x03(\v2\x1c.sheaf.v1.ChangeSubscriptionR\rsubscriptions\"\x8f\x01\n" +
+	"\rsubscriptions\x18\x02 \x03(\v2\x1c.sheaf.v1.ChangeSubscriptionR\rsubscriptions\"\xb6\x01\n" +
 	"\x12ChangeSubscription\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"tile_index\x18\x02 \x01(\rR\ttileIndex\x12\x17\n" +
 	"\atile_id\x18\x03 \x01(\x06R\x06tileId\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x19\n" +
-	"\bfrom_now\x18\x05 \x01(\bR\afromNow\"J\n" +
+	"\bfrom_now\x18\x05 \x01(\bR\afromNow\x12%\n" +
+	"\x0etrimmed_offset\x18\x06 \x01(\x04R\rtrimmedOffset\"J\n" +
 	"\x16ForwardChangesResponse\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.sheaf.v1.ForwardedChangesR\x05parts\"\xdb\x01\n" +
 	"\x10ForwardedChanges\x12'\n" +

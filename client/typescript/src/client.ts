@@ -1,6 +1,8 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { ConnectError } from "@connectrpc/connect";
+import { ChangeStream } from "./changes.js";
 import { isSessionRejection, isWireError } from "./errors.js";
+import { StreamChangesRequestSchema, type StreamChangesResponse } from "./gen/sheaf/v1/changes_pb.js";
 import {
   GetDisagreementsRequestSchema,
   type GetDisagreementsResponse,
@@ -65,6 +67,14 @@ export class Client {
    */
   async *watch(init: MessageInitShape<typeof WatchRequestSchema>, { signal }: CallOptions = {}): AsyncGenerator<WatchEvent, void> {
     yield* new Watch(this.#router, copyRequest(WatchRequestSchema, init), signal).streamEvents();
+  }
+
+  /**
+   * Yields each committed request of the tiles, once and in each tile's order, across failures, until the loop ends or signal is aborted.
+   * Some responses are empty. To resume in another process, store each tile's cursor with the effects of its changes.
+   */
+  async *streamChanges(init: MessageInitShape<typeof StreamChangesRequestSchema> = {}, { signal }: CallOptions = {}): AsyncGenerator<StreamChangesResponse, void> {
+    yield* new ChangeStream(this.#router, copyRequest(StreamChangesRequestSchema, init), signal).streamResponses();
   }
 
   getTopology({ signal }: CallOptions = {}): Promise<GetTopologyResponse> {

@@ -1,13 +1,14 @@
 // Chooses the node for each attempt of a call. Every node forwards every call, so a stale choice costs only a hop.
 
 import { type DescMessage, type MessageInitShape, type MessageShape, create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { Code, ConnectError } from "@connectrpc/connect";
+import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { readClockMs } from "./clock.js";
 import { CertificateFailures, isTransient, isWireError, normalizeError } from "./errors.js";
+import { ChangeService } from "./gen/sheaf/v1/changes_pb.js";
 import { type Outcome, Reachability } from "./selector.js";
 import { Suspicion } from "./suspicion.js";
 import { TileRoute } from "./tile_route.js";
-import { type Service, type TransportOptions, type TransportState, createService } from "./transport.js";
+import { type Service, type TransportOptions, type TransportState, createService, createTransport } from "./transport.js";
 import { checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
 import type { ClockReading } from "./watch_clock.js";
 
@@ -128,8 +129,7 @@ export class Router {
     return createService(url, this.#options, {
       onHeaders: (headers) => this.#setOwner(tile, url, headers.get("Sheaf-Owner"), BigInt(headers.get("Sheaf-Epoch") ?? 0)),
       waitForNode: (pending, uploadMs, signal) => {
-        const timeoutMs = intervalMs + uploadMs + serverTimeoutMs + this.responseTimeoutMs;
-        const result = waitWithTimeout(pending, timeoutMs, signal).then((value) => value ?? Promise.reject(new Error(`no byte arrived for ${Math.round(timeoutMs)} ms`)));
+        const result = this.#waitForBytes(pending, intervalMs + uploadMs + serverTimeoutMs, signal);
         const isRedirected = this.#trackRoute(tile, url);
         const checkRoute = () => {
           this.getRoute(tile).recordCall(url, "overdue");
@@ -138,6 +138,17 @@ export class Router {
         return suspicion.monitorWait(result, intervalMs + uploadMs, { tile, checkRoute });
       },
     });
+  }
+
+  /** Returns the service for one call of StreamChanges at url, which fails if it misses a response that is due every intervalMs. */
+  createChangeAttempt(url: string, intervalMs: number): Client<typeof ChangeService> {
+    const transport = createTransport(url, this.#options, { waitForNode: (pending, uploadMs, signal) => this.#waitForBytes(pending, intervalMs + uploadMs, signal) });
+    return createClient(ChangeService, transport);
+  }
+
+  async #waitForBytes<Result extends object>(pending: Promise<Result>, expectedMs: number, signal: AbortSignal): Promise<Result> {
+    const timeoutMs = expectedMs + this.responseTimeoutMs;
+    return (await waitWithTimeout(pending, timeoutMs, signal)) ?? Promise.reject(new Error(`no byte arrived for ${Math.round(timeoutMs)} ms`));
   }
 
   /** Reads the clock of the node at url. The watches that ask meanwhile share the call. It resolves to undefined after a failure. */

@@ -1,6 +1,6 @@
 // Sends the requests of one attempt, and exposes each wait for the node's next bytes.
 
-import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
+import { type Client, Code, ConnectError, type Transport, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { SheafService } from "./gen/sheaf/v1/sheaf_pb.js";
 import { createTokenInterceptor } from "./token.js";
@@ -38,6 +38,10 @@ export interface ResponseMonitor {
 const minUploadBytesPerMs = 150;
 
 export function createService(url: string, state: TransportState, monitor: ResponseMonitor = { waitForNode: (pending) => pending }): Service {
+  return createClient(SheafService, createTransport(url, state, monitor));
+}
+
+export function createTransport(url: string, state: TransportState, monitor: ResponseMonitor): Transport {
   const { token, fetch: send = fetch } = state;
   const fetchResponse: typeof fetch = async (input, init) => {
     const [headers, signal, byteCount] = [new Headers(init!.headers), init!.signal!, (init!.body as Uint8Array).length];
@@ -64,7 +68,7 @@ export function createService(url: string, state: TransportState, monitor: Respo
     return new Response(body, response);
   };
   const interceptors = token ? [createTokenInterceptor(token)] : [];
-  return createClient(SheafService, createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: fetchResponse, interceptors }));
+  return createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: fetchResponse, interceptors });
 }
 
 function monitorBody(body: ReadableStream<Uint8Array>, signal: AbortSignal, monitor: ResponseMonitor): ReadableStream<Uint8Array> {

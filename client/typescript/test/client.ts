@@ -397,6 +397,47 @@ for (const followsOwner of [true, false]) {
   }
 }
 
+test("a stream of changes has each write once while its node and the owner are frozen, and resumes from its cursors", async (t) => {
+  await prepareFault();
+  const writer = createClient();
+  await writer.write("west", createPosition("streamed", 0n));
+  const ownerUrl = writer.getUrl("west");
+  const consumer = createClient({ seeds: [ownerUrl, ...seeds], token: setup.readToken, responseTimeoutMs: 1_000 });
+  const [values, cursors]: [unknown[], Record<string, Uint8Array>] = [[], {}];
+  const receiveValues = async (count: number, onStart = async () => {}) => {
+    let writes: Promise<void> | undefined;
+    for await (const response of consumer.streamChanges({ tiles: ["west"], fromNow: true, cursors }, { signal: t.signal })) {
+      for (const { tile, changes, cursor } of response.tiles) {
+        values.push(...changes.map((change) => change.writes[0].value?.kind.value));
+        cursors[tile] = cursor;
+        writes ??= onStart();
+      }
+      if (values.length >= count) {
+        return writes;
+      }
+    }
+  };
+  t.after(() => process.kill(setup.pidsByUrl[ownerUrl], "SIGCONT"));
+  await receiveValues(20, async () => {
+    for (let value = 1n; value <= 20n; value++) {
+      await writer.write("west", createPosition("streamed", value));
+      if (value === 10n) {
+        process.kill(setup.pidsByUrl[ownerUrl], "SIGSTOP");
+      }
+    }
+  });
+  process.kill(setup.pidsByUrl[ownerUrl], "SIGCONT");
+  await writer.write("west", createPosition("streamed", 21n));
+  await receiveValues(21);
+  assert.deepEqual(values, Array.from({ length: 21 }, (_, index) => BigInt(index + 1)));
+  const receiveWithForeignCursor = async () => {
+    for await (const response of consumer.streamChanges({ tiles: ["east"], cursors: { east: cursors.west } })) {
+      assert.deepEqual(response.tiles, []);
+    }
+  };
+  await assert.rejects(receiveWithForeignCursor, { code: Code.FailedPrecondition });
+});
+
 test("writes and a watch continue when the owner is killed", async (t) => {
   await prepareFault();
   const client = createClient();

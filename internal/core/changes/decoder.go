@@ -76,7 +76,7 @@ func (d *Decoder) begin(page *Page) {
 	case d.IsFromNow:
 		d.skipEnd = page.FirstEnd
 	default:
-		d.lacksBeginning = page.Offset > 0
+		d.skipEnd, d.lacksBeginning = min(d.TrimmedOffset, page.FirstEnd), page.Offset > 0
 	}
 	d.strips = make(map[topology.StripID]string, len(page.Tile.Strips))
 	for _, strip := range page.Tile.Strips {

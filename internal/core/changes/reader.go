@@ -32,6 +32,8 @@ type Page struct {
 type Start struct {
 	Cursor    Cursor
 	IsFromNow bool
+	// TrimmedOffset is that of a cursor which was trimmed, or 0. Another replica may retain changes before it, which are left out.
+	TrimmedOffset uint64
 }
 
 // Reader copies the log of one owner epoch. Only the event loop may use it.

@@ -65,6 +65,12 @@ type fetch struct {
 	hasSilentNode   bool
 }
 
+// IsIncomplete reports that the replica of tile lacks bytes that another may have.
+func (s *Store) IsIncomplete(tile cell.TileID, logStart uint64) bool {
+	l := s.logsByTile[tile]
+	return l != nil && l.isActive && l.findMissing(0, logStart) != stored.Span{}
+}
+
 // IsCopying reports that the replica of tile lacks bytes that a replica in reach may have.
 func (s *Store) IsCopying(tile cell.TileID, logStart uint64) bool {
 	l := s.logsByTile[tile]

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/changes"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
@@ -74,6 +75,8 @@ type streamTile struct {
 	// cursor is that of the last part in a response. Until the first, it is the request's, or nil.
 	cursor    []byte
 	isFromNow bool
+	// trimmedOffset is that of changes.Start.
+	trimmedOffset uint64
 	// gap is for the next part.
 	gap                       sheafv1.Gap
 	isCaughtUp, isUnreachable bool
@@ -193,7 +196,11 @@ func (s *Stream) handleFailure(t *streamTile, part *sheafv1.ForwardedChanges) er
 		// The oldest changes were dropped before they were read.
 		s.unsubscribe(t)
 	case s.Request.AllowGaps:
-		t.cursor, t.isFromNow, t.gap = nil, false, part.Gap
+		var trimmed changes.Cursor
+		if part.Gap == sheafv1.Gap_GAP_TRIMMED {
+			trimmed, _ = changes.ParseCursor(t.cursor) // The owner has parsed it.
+		}
+		t.cursor, t.isFromNow, t.trimmedOffset, t.gap = nil, false, trimmed.Offset, part.Gap
 		s.unsubscribe(t)
 	case part.Gap == sheafv1.Gap_GAP_TRIMMED:
 		return newError(connect.CodeOutOfRange, "tile %q: the changes after the cursor are no longer retained; "+
@@ -290,7 +297,7 @@ func (s *Stream) subscribe(ctx context.Context, t *streamTile, view *owners.View
 	delete(s.waiting, t)
 	target.tileCount++
 	target.unsent[t.entry.Name] = &sheafv1.ChangeSubscription{
-		Id: s.lastID, TileId: uint64(t.entry.Route.Load().ID), Cursor: t.cursor, FromNow: t.isFromNow,
+		Id: s.lastID, TileId: uint64(t.entry.Route.Load().ID), Cursor: t.cursor, FromNow: t.isFromNow, TrimmedOffset: t.trimmedOffset,
 	}
 	return nil
 }

@@ -16,6 +16,7 @@
 //	P11 memory.go           a node stays within its memory limit
 //	P14 restore.go          a restore loses no write, and its tiles show all of the snapshot or nothing
 //	P14 snapshot.go         a snapshot holds whole requests, all earlier acknowledged ones among them, and revives nothing
+//	P15 changes.go          a stream has each request of its tile once and in order, or reports a gap
 //	   readings.go          a reading ends only by a write of its own tile, or one whose precondition names it
 //	   pairs.go             two readings form one pair at both tiles, with their exact difference
 //	   expiry.go            a value expires no earlier than its TTL, and no write supersedes one that was observed later
@@ -88,6 +89,8 @@ type Statistics struct {
 	ExpiredCount int
 	// ClaimCount counts the acknowledged writes of exclusive fields.
 	ClaimCount int
+	// ChangeCount counts the changes that consumers have received, and the other two those that were expiries, and their gaps.
+	ChangeCount, StreamedExpiryCount, TrimmedCursorCount int
 }
 
 // Checker submits requests to a cluster and checks what comes back.
@@ -123,6 +126,8 @@ type Checker struct {
 	originsByTile map[string][]cell.TileID
 	// fieldsByKeyName holds the fields of all generations by their qualified names.
 	fieldsByKeyName map[string]*topology.Field
+	// namesTokens is set once there is a Consumer.
+	namesTokens bool
 }
 
 // nodeRecord holds what the checks know about the running process of a node.

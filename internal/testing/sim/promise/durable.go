@@ -21,6 +21,9 @@ func (c *Checker) recordDurableValues(n *sim.Node, block []byte) {
 		c.checkFence(n, entry)
 		c.checkVoterSites(n, entry)
 		c.followLog(n, entry)
+		if entry.Type == stored.EntryRetainData {
+			return // No owner loads a retained log, so it is no copy of a value.
+		}
 		id := replicaID{n, entry.Tile}
 		data := c.logTails[id]
 		data = append(data, entry.Data...)

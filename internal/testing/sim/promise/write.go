@@ -38,6 +38,8 @@ type Write struct {
 	// syncedOn lists the nodes that have had the value in a log on disk, and keptOn those of them that
 	// were not wiped afterwards.
 	syncedOn, keptOn []*sim.Node
+	// streamedTimestamp is set once a Consumer has received the write.
+	streamedTimestamp uint64
 }
 
 func (w *Write) String() string {
@@ -80,6 +82,8 @@ type Request struct {
 	isRuledOut bool
 	// isSeparated marks a claim whose sequence counts apart from the other requests of its producer.
 	isSeparated bool
+	// hasToken reports that every attempt names a token.
+	hasToken bool
 	commitBounds
 }
 
@@ -192,6 +196,7 @@ func (c *Checker) checkSequenceIsReused(request *Request) {
 func (c *Checker) registerWrites(request *Request) {
 	c.bindRequest(request)
 	c.recordSubmission(request)
+	request.hasToken = c.namesTokens
 	request.tile = c.getTileHistory(request.tileID)
 	for _, check := range request.Checks {
 		check.request, check.history, check.HasPrecondition = request, c.getKey(check.Key), true
@@ -216,6 +221,7 @@ func (c *Checker) resolveRequest(request *Request, local *topology.Local, tile *
 		return nil
 	}
 	resolved := &node.WriteRequest{Tile: tile, Producer: request.Producer, Sequence: request.Sequence, Source: request.Source}
+	resolved.Token = c.getToken(request)
 	for index, write := range slices.Concat(request.Writes, request.Checks) {
 		key := write.resolve(local, tile)
 		if key.Strip == nil || key.Field == nil || c.makeKey(key) != write.Key || key.Strip.GetMember().Origin != write.origin {

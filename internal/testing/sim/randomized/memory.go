@@ -23,6 +23,7 @@ const (
 
 // fillMemory leaves one machine, or all, with little memory or with too little for what they hold.
 func (r *run) fillMemory() {
+	r.permitTrimmedCursors()
 	nodes, freeBytes := r.pickVictim().Machine.Nodes, pick[int64](r.random, -20<<10, -1, 2<<10, 20<<10)
 	if r.random.IntN(5) == 0 {
 		nodes = r.cluster.Nodes
@@ -39,6 +40,7 @@ func (r *run) fillMemory() {
 
 // runGrowth lets the data outgrow the memory of one machine. That machine must stay within its limit (P11), and stop no tile (P8).
 func (r *run) runGrowth() {
+	r.permitTrimmedCursors()
 	r.isActive, r.largeProbability = false, 0
 	r.waitUntilRedundant()
 	full := pick(r.random, r.listMembers()...).Machine

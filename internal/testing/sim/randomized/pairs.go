@@ -37,7 +37,7 @@ func (r *run) checkPairs() {
 		startTime = r.cluster.Now()
 		for side, tile := range overlap.Tiles {
 			readings[side] = &promise.Write{Key: promise.Key{Strip: strip.Name, Field: field.Name, Name: "paired"}}
-			attempt := r.checker.SubmitWrite(&promise.Request{Tile: tile, Writes: readings[side : side+1 : side+1]}, nil)
+			attempt := r.checker.SubmitWrite(&promise.Request{Tile: tile, Writes: []*promise.Write{readings[side]}}, nil)
 			r.cluster.RunUntil(progressTimeout, func() bool { return attempt.Outcome != promise.OutcomePending })
 			if attempt.Outcome != promise.OutcomeAcknowledged || r.cluster.Now()-startTime > pairInterval/3 {
 				return

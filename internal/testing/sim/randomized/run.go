@@ -39,6 +39,7 @@ type run struct {
 	generations
 	restoration
 	upgrade
+	consumers
 	random  *rand.Rand
 	cluster *sim.Cluster
 	checker *promise.Checker
@@ -117,13 +118,16 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	}
 	r.drawSiteDelays(seed)
 	r.startActivePhase()
+	r.startConsumers()
 	r.scheduleFinalization()
 	runFaults()
 	r.scheduleSaves()
 	r.cluster.RunFor(r.duration)
 	r.isActive = false
+	r.stopConsumers()
 	r.checkProgress()
 	r.awaitFinalization()
+	r.checkConsumers()
 	if r.random.IntN(8) == 0 && r.cluster.Err() == nil && !r.isRestoreSource() {
 		r.checkDoubleDiskLoss()
 	}
@@ -182,6 +186,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	}
 	r.purgeDelay = pick(r.random, 100*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond, 20*time.Second)
 	receiptBytes, maxProducerCount := pick(r.random, 30, 1<<20), pick(r.random, 2, 1000)
+	r.drawRetention(seed)
 	options.Configure = func(config *node.Config) {
 		// The two producers without an issue time are kept for 144 times as long, which exceeds a run.
 		config.ProducerRetention, config.ReceiptBytes, config.MaxProducerCount = 3*time.Second, receiptBytes, maxProducerCount
@@ -213,6 +218,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		// The checker needs the cluster to begin with the first file.
 		config.Bootstrap = (config.Bootstrap || alwaysBootstraps) && (config.Topology.Generation == 1 || r.cluster.IsCreated())
 		config.TrustLocalDisk = r.isTrustingDisk
+		r.configureRetention(config)
 		if hasSmallBudgets {
 			config.GossipBytesPerSecond, config.GossipPacketsPerSecond, config.AgreementBytesPerSecond = 50_000, 100, 50_000
 		}

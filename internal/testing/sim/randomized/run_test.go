@@ -94,6 +94,7 @@ func addResult(totals map[string]int, result Result) {
 		"resumed_watches": result.ResumedWatchCount, "declarations": result.DeclarationCount, "timed_faults": result.TimedFaultCount,
 		"revisions": result.RevisionCount, "operations": result.OperationCount, "repairs": result.RepairCount, "removed_nodes": result.RemovedNodeCount,
 		"coverage_proofs": result.CoverageProofCount, "pairs": result.PairCount,
+		"changes": result.ChangeCount, "streamed_expiries": result.StreamedExpiryCount, "trimmed_cursors": result.TrimmedCursorCount,
 		"restores": result.RestoreCount, "saved_retries": result.SavedRetryCount,
 		"site_failures": result.SiteFailureCount, "site_disk_losses": result.SiteDiskLossCount, "two_site_writes": result.TwoSiteWriteCount,
 		"double_disk_losses": result.DoubleDiskLossCount, "link_failures": result.LinkFailureCount,

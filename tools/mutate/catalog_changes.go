@@ -1,0 +1,101 @@
+package main
+
+const (
+	changesDirectory   = "internal/core/changes/"
+	retentionDirectory = "internal/core/retention/"
+)
+
+// changeMutations break P15, or the bounds of the retained logs.
+var changeMutations = []mutation{
+	{
+		"change-lease-not-restated", "A log rewrite omits the lease of a stream", tileDirectory + "log_rewrite.go",
+		"t.changes.lease.Restate()", "",
+		"TestStreamResumesAfterTenMinutesOfFailoversPowerCutsAndWrongClocks",
+	},
+	{
+		"checkpoint-omits-retained-log", "A checkpoint omits the retained logs", nodeDirectory + "checkpoint.go",
+		", n.host.Retained.Capture()", "",
+		"TestStreamResumesAfterTenMinutesOfFailoversPowerCutsAndWrongClocks",
+	},
+	{
+		"only-owner-retains", "The backups retain nothing", replicationDirectory + "backup.go",
+		"l.setRetention(request.RetainsTrimmed)", "",
+		"TestNewOwnerRetainsTheLogWithoutAReader",
+	},
+	{
+		"starting-owner-retains-nothing", "A new owner's first appends end the retention", replicationDirectory + "owner.go",
+		"l.setRetention(isRetaining(e.machine))", "l.setRetention(false)",
+		"TestNewOwnerRetainsTheLogWithoutAReader",
+	},
+	{
+		"redundant-without-retained-log", "A replica that lacks the retained log reports redundancy", replicationDirectory + "status.go",
+		"!l.host.Retained.IsIncomplete(l.tile, l.log.start)", "true",
+		"TestRetainedLogSurvivesTheLossOfEachDiskInTurn",
+	},
+	{
+		"move-outruns-retained-log", "An owner that lacks the retained log replaces its holders", replicationDirectory + "retained_log.go",
+		"return l.retainsTrimmed && b.isAvailable()", "return false && b.isAvailable()",
+		"TestMovesDoNotOutrunTheCopiesOfTheRetainedLog",
+	},
+	{
+		"replacement-drops-retained-log", "A replica that copies the log again drops its segments", retentionDirectory + "store.go",
+		"if isSameHistory {", "if false {",
+		"TestReturningReplicaCopiesOnlyWhatItHasMissed",
+	},
+	{
+		"silent-replica-lacks-segment", "A segment is given up while its holder is silent", retentionDirectory + "copy.go",
+		"case !f.hasSilentNode:", "case true:",
+		"TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor",
+	},
+	{
+		"trimmed-cursor-skips", "A trimmed cursor continues at the oldest change", changesDirectory + "reader.go",
+		"r.offset = r.Cursor.ResetOffset",
+		"r.offset, err = owner.FindOldestOffset()\nr.offset = max(r.offset, r.Cursor.ResetOffset)",
+		"TestRetentionEndsWithoutAReader",
+	},
+	{
+		"resume-repeats-changes", "A resumed stream repeats the changes since the reset point", changesDirectory + "decoder.go",
+		"d.skipEnd = d.Cursor.Offset", "",
+		"TestStreamResumesAfterTenMinutesOfFailoversPowerCutsAndWrongClocks",
+	},
+	{
+		"cursor-checksum-ignored", "A cursor continues in another history", changesDirectory + "decoder.go",
+		"next != d.Cursor {", "next.Offset != d.Cursor.Offset && false {",
+		"TestRestoreOfDirectoriesRefusesOnlyTheCursorsAfterItsCopies",
+	},
+	{
+		"deposed-owner-judges-cursor", "An unconfirmed owner reads the changes", changesDirectory + "reader.go",
+		"!r.isConfirmed || !lease.renew()", "!lease.renew()",
+		"TestDeposedOwnerNeitherJudgesACursorNorKeepsAReader",
+	},
+	{
+		"reader-stays-at-deposed-owner", "A reader's owner is confirmed only once", changesDirectory + "reader.go",
+		"r.isConfirmed && owner.IsConfirmedSince(", "r.isConfirmed || owner.IsConfirmedSince(0) && false && owner.IsConfirmedSince(",
+		"TestDeposedOwnerNeitherJudgesACursorNorKeepsAReader",
+	},
+	{
+		"change-lease-never-ends", "A tile retains its log for ever after one stream", changesDirectory + "lease.go",
+		"if isUnused && l.committed.IsActive", "if isUnused && false && l.committed.IsActive",
+		"TestRetentionEndsWithoutAReader",
+	},
+	{
+		"segments-never-expire", "Only the byte limit drops segments", retentionDirectory + "store.go",
+		"s.dropExpiredSegments()", "",
+		"TestReaderDoesNotKeepOldSegments",
+	},
+	{
+		"retention-ignores-free-memory", "The retained logs take memory that the tiles need", retentionDirectory + "limits.go",
+		"freeBytes < limitBytes {", "freeBytes < 0 {",
+		"TestRetainedLogYieldsToMemoryAndDisk",
+	},
+	{
+		"failover-loses-expiry", "A new owner omits the notices that its predecessor has not logged", changesDirectory + "notices.go",
+		"n.loaded[expiry] = n.loadedCount", "",
+		"TestNewOwnerReportsTheExpiriesThatItsPredecessorHasNot",
+	},
+	{
+		"failover-repeats-expiries", "A new owner reports the expiries in its log again", changesDirectory + "notices.go",
+		"delete(n.loaded, expiry)", "",
+		"TestNewOwnerReportsTheExpiriesThatItsPredecessorHasNot",
+	},
+}

@@ -74,6 +74,11 @@ func (c *Cluster) describeTileMessage(messageType wire.MessageType, message any)
 	case *wire.AppendAck:
 		return fmt.Sprintf("%s append-ack %d.%d next %d%s%s%s", c.DescribeTile(m.Tile), m.Epoch.Number, m.Epoch.AbortCount, m.Next,
 			describeFlag(!m.IsInstalled, "staged"), describeFlag(m.HasGap, "gap"), describeFlag(m.NeedsHeader, "needs-header"))
+	case *wire.RetainedFetch:
+		return fmt.Sprintf("%s retained-fetch %d at %d of %v", c.DescribeTile(m.Tile), m.Round, m.Offset, m.Missing)
+	case *wire.RetainedReply:
+		return fmt.Sprintf("%s retained-reply %d, floor %d, %d bytes of %v%s", c.DescribeTile(m.Tile), m.Round, m.Floor, len(m.Data), m.Segment,
+			describeFlag(m.IsUnavailable, "unavailable"))
 	case *wire.MinEpoch:
 		return fmt.Sprintf("%s minimum epoch %d%s", c.DescribeTile(m.Tile), m.Number, describeFlag(messageType == wire.TypeMinEpochQuery, "query"))
 	case *wire.Owner:

@@ -167,6 +167,8 @@ type run struct {
 	secrets              *credentials.Client
 	credentialsDirectory string
 	load                 *load
+	consumers            workload.Consumers
+	stopConsumers        func()
 	// injector is nil for an attached cluster.
 	injector *injector
 }
@@ -268,11 +270,18 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 	if err := clients.ConnectLibrary(ctx, r.credentialsDirectory); err != nil {
 		return err
 	}
+	startContext, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
+	defer cancel()
+	r.consumers, err = clients.NewConsumers(startContext)
+	if err != nil {
+		return fmt.Errorf("start the stream of changes: %w", err)
+	}
 	r.options.Logger.Info("starting the load", "seed", r.options.Seed, "duration", r.options.Duration, "strips", len(r.header.Strips))
 	r.load = newLoad(ctx)
 	defer r.load.stop()
 	r.load.startProbes(clients)
 	r.load.start(clients)
+	r.stopConsumers = startTask(ctx, r.consumers.Run)
 	r.applyFaults(ctx, output)
 	r.load.stopWriters()
 	r.load.stopReaders()
@@ -361,5 +370,7 @@ func (r *run) readFinalState(ctx context.Context, output *history.Writer, areAll
 		// Other clients may keep an attached cluster from ever being settled.
 		runStep(func(ctx context.Context) error { return clients.WaitUntilRedundant(ctx, r.injector != nil) })
 	}
+	r.stopConsumers()
+	runStep(r.consumers.CatchUp)
 	runPhase(history.PhaseComplete)
 }

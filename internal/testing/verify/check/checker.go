@@ -52,6 +52,7 @@ type checker struct {
 	outages           map[service]outage
 	// resumableViews holds the cells with which each watch of an overlap ended.
 	resumableViews map[resumePoint]view
+	streamedTiles  map[streamedTileID]*streamedTile
 }
 
 // read is what the promises need to know about a read or a watch event.
@@ -82,9 +83,10 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 		chains: map[*model.Overlap]*chain{}, watches: map[uint64]*watch{}, districts: map[uint64]*district{},
 		final:         newFinalState(),
 		ownersByEpoch: map[tileEpoch]string{}, requestsBySession: map[tileSession]*request{},
-		branch:   branchState{writesByKey: map[string]*branchWrite{}, finalTiles: map[string]bool{}},
-		dispatch: dispatchState{},
-		outages:  map[service]outage{}, resumableViews: map[resumePoint]view{},
+		branch:        branchState{writesByKey: map[string]*branchWrite{}, finalTiles: map[string]bool{}},
+		dispatch:      dispatchState{},
+		streamedTiles: map[streamedTileID]*streamedTile{},
+		outages:       map[service]outage{}, resumableViews: map[resumePoint]view{},
 		purgeTiming: purgeTiming{minDelay: header.PurgeDelay - min(timingTolerance, header.PurgeDelay/2), wrongClocksFrom: forever},
 	}
 	if header.ExternalFaults {
@@ -178,6 +180,8 @@ func (c *checker) checkRecord(record *history.Record) {
 		c.checkWatchEvents(record)
 	case history.KindWatchClose:
 		c.closeWatch(record)
+	case history.KindChanges:
+		c.checkChanges(record)
 	case history.KindClusterStatus:
 		c.checkClusterStatus(record)
 	case history.KindEvent:

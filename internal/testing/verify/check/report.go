@@ -42,6 +42,7 @@ const (
 	RuleStaysDeleted       Rule = "P11 stays deleted"
 	RulePurged             Rule = "P11 purged"
 	RuleStartsEmpty        Rule = "P11 starts empty"
+	RuleChanges            Rule = "P15 changes"
 	RuleReadings           Rule = "readings"
 	RuleExpiryNotEarly     Rule = "expiry not early"
 	RuleExpiryInTime       Rule = "expiry in time"
@@ -153,7 +154,7 @@ func newReport(seed uint64) *Report {
 		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
 		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession, RuleStaysDeleted, RulePurged,
 		RuleReadings, RuleExpiryNotEarly, RuleExpiryInTime, RuleObservationOrder, RuleOneWinner, RuleChecks,
-		RuleOutlivesWriter, RuleStartsEmpty, RuleUnhealthy, RuleUniformlySlow, RuleOrdered, RuleDisagreements,
+		RuleOutlivesWriter, RuleStartsEmpty, RuleUnhealthy, RuleUniformlySlow, RuleOrdered, RuleDisagreements, RuleChanges,
 	} {
 		report.Rules[rule] = &RuleResult{}
 	}

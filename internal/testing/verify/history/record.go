@@ -41,6 +41,8 @@ const (
 	// KindDispatchWrite and KindDispatchRead are calls to the tiles of model.File.Dispatch.
 	KindDispatchWrite
 	KindDispatchRead
+	// KindChanges carries one response of a consumer, which Stream identifies. Its Start is that of the call.
+	KindChanges
 )
 
 var kindNames = map[Kind]string{
@@ -48,6 +50,7 @@ var kindNames = map[Kind]string{
 	KindWatchEvents: "WatchEvents", KindWatchClose: "WatchClose", KindNodeStatus: "GetNodeStatus",
 	KindClusterStatus: "GetClusterStatus", KindEvent: "Event", KindProbe: "Probe", KindTopology: "GetTopology",
 	KindBranchWrite: "BranchWrite", KindBranchRead: "BranchRead", KindDispatchWrite: "DispatchWrite", KindDispatchRead: "DispatchRead",
+	KindChanges: "StreamChanges",
 }
 
 // Header describes a run.
@@ -218,6 +221,8 @@ func newMessages(kind Kind) (request, response proto.Message) {
 		return &sheafv1.ReadTileRequest{}, &sheafv1.ReadTileResponse{}
 	case KindWatchOpen, KindWatchEvents, KindWatchClose:
 		return &sheafv1.WatchRequest{}, &sheafv1.WatchResponse{}
+	case KindChanges:
+		return &sheafv1.StreamChangesRequest{}, &sheafv1.StreamChangesResponse{}
 	case KindClusterStatus:
 		return &sheafv1.GetClusterStatusRequest{}, &sheafv1.GetClusterStatusResponse{}
 	case KindTopology:

@@ -29,12 +29,12 @@ var changeMutations = []mutation{
 	},
 	{
 		"redundant-without-retained-log", "A replica that lacks the retained log reports redundancy", replicationDirectory + "status.go",
-		"!l.host.Retained.IsIncomplete(l.tile, l.log.start)", "true",
+		"!l.lacksRetainedLog()", "true",
 		"TestRetainedLogSurvivesTheLossOfEachDiskInTurn",
 	},
 	{
-		"move-outruns-retained-log", "An owner that lacks the retained log replaces its holders", replicationDirectory + "retained_log.go",
-		"return l.retainsTrimmed && b.isAvailable()", "return false && b.isAvailable()",
+		"move-outruns-retained-log", "A voter is replaced before its replacement has the retained log", replicationDirectory + "backup.go",
+		"ack.Memory.LacksRetainedLog = l.lacksRetainedLog()", "",
 		"TestMovesDoNotOutrunTheCopiesOfTheRetainedLog",
 	},
 	{

@@ -83,6 +83,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		ack.IsPreloaded = l.Preload(h.Topology.TilesByID[l.tile], l.newStateMachine)
 	}
 	ack.Memory = l.describeMemory(&request, &ack)
+	ack.Memory.LacksRetainedLog = l.lacksRetainedLog()
 	h.pendingAcks.Add(pendingAck{from.contact, ack, h.Clock.Now})
 	return nil
 }

@@ -64,7 +64,7 @@ func (b *backup) isMemoryAnswerStale() bool {
 func (o *Owner) refreshMemoryAnswers() {
 	isLeaving := o.log.route.Node != o.host.Topology.Self || o.host.Topology.IsDrained(o.host.Topology.Self) || o.shouldEvacuate()
 	for _, b := range o.backups {
-		if b.isMemoryAnswerStale() && (b.memory.LacksLogMemory || b.memory.LacksContentMemory && isLeaving) {
+		if b.isMemoryAnswerStale() && (b.memory.LacksLogMemory || b.memory.LacksRetainedLog || b.memory.LacksContentMemory && isLeaving) {
 			b.markDue()
 		}
 	}

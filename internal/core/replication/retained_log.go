@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/retention"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -8,7 +10,7 @@ import (
 )
 
 // Package retention keeps what the replicas trim while their owner says so in each append. It learns of every trim and
-// replacement from Log.write. Its only effect here is that an owner which still copies segments keeps the voters that may hold them.
+// replacement from Log.write. Its only effect here is that a voter is replaced only once the others have copied its segments.
 
 // Retaining is a StateMachine whose log may have to be retained.
 type Retaining interface {
@@ -66,11 +68,24 @@ func (o *Owner) ReadRetained(offset uint64, maxBytes int) ([]byte, error) {
 	return o.log.log.read(nil, offset, min(o.commitEnd, offset+uint64(maxBytes))), nil
 }
 
-// mayHoldMissingSegments reports that the replica must stay until the owner has copied the retained log. Without that, a series
-// of moves could outrun the copies.
+func (l *Log) lacksRetainedLog() bool {
+	return l.retainsTrimmed && l.host.Retained.IsIncomplete(l.tile, l.log.start)
+}
+
+// mayHoldMissingSegments reports that the replica must stay until those that remain have copied the retained log. Without that, a
+// series of moves could leave one copy or none. It never waits for bytes that only a silent replica may have.
 func (b *backup) mayHoldMissingSegments() bool {
-	l := b.owner.log
-	return l.retainsTrimmed && b.isAvailable() && b.host.Retained.IsCopying(l.tile, l.log.start)
+	o, l := b.owner, b.owner.log
+	switch {
+	case !l.retainsTrimmed || !b.isAvailable():
+		return false
+	case l.lacksRetainedLog():
+		isSilent := func(other *backup) bool { return !other.isResponsive() }
+		return b.host.Retained.IsCopying(l.tile, l.log.start) || !slices.ContainsFunc(o.backups, isSilent)
+	}
+	return slices.ContainsFunc(o.backups, func(other *backup) bool {
+		return other.isPlaced && other.isCurrent() && other.memory.LacksRetainedLog
+	})
 }
 
 // retainedReplicas implements retention.Replicas.

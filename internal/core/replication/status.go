@@ -106,7 +106,7 @@ func (l *Log) getStatus(check Check) Status {
 	status.IsRedundant = status.IsWritable && l.isPlaced && placement.IsSpread(l.route.Replicas) && l.route.RemovalRevision == 0 && l.committedEpoch == header.Epoch && l.staged == nil &&
 		header.GetMember(l.host.self.Node).Process == l.host.self && header.CountVoters() == len(placed) &&
 		!slices.ContainsFunc(placed, func(node topology.NodeID) bool { return !header.GetMember(node).IsVoter })
-	status.IsRedundant = status.IsRedundant && !l.host.Retained.IsIncomplete(l.tile, l.log.start)
+	status.IsRedundant = status.IsRedundant && !l.lacksRetainedLog()
 	for index := 0; o != nil && index < len(o.backups); index++ {
 		b := o.backups[index]
 		state := BackupState{Node: b.node, IsReachable: b.isResponsive(), IsCounted: b.isVerified(), IsCurrent: b.isShownCurrent(check)}

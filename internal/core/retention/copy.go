@@ -19,6 +19,7 @@ const (
 	// A replica that has not answered maxMissCount requests within fetchTimeout each counts as silent, for retryDelay.
 	fetchTimeout, maxMissCount = 500 * time.Millisecond, 4
 	retryDelay                 = 3 * time.Second
+	maxBlockedCount            = 4
 	// requestDuration is how long the offset of a stream has priority. The stream repeats it sooner.
 	requestDuration = time.Second
 )
@@ -48,6 +49,8 @@ type copyState struct {
 	// What is missing before blockedEnd may be on a silent replica. It is fetched again at retryAt.
 	blockedEnd uint64
 	retryAt    time.Duration
+	// blockedCount doubles that delay, since a replica that is changing its epoch answers soon.
+	blockedCount int
 	// A stream waits for requestedOffset until requestedUntil.
 	requestedOffset uint64
 	requestedUntil  time.Duration
@@ -198,7 +201,8 @@ func (s *Store) failFetch(l *retainedLog) {
 	case f.floor > f.request.Offset:
 		s.raiseFloor(l, min(f.floor, f.nextHeld))
 	default:
-		l.blockedEnd, l.retryAt = max(l.blockedEnd, f.nextHeld), s.Clock.Now+retryDelay
+		l.blockedEnd, l.retryAt = max(l.blockedEnd, f.nextHeld), s.Clock.Now+min(checkInterval<<l.blockedCount, retryDelay)
+		l.blockedCount = min(l.blockedCount+1, maxBlockedCount)
 	}
 }
 
@@ -260,7 +264,7 @@ func (s *Store) storeReply(l *retainedLog, reply *wire.RetainedReply, request *w
 		entry.Span = request.Missing
 	}
 	if request.Offset < l.blockedEnd {
-		l.blockedEnd = 0
+		l.blockedEnd, l.blockedCount = 0, 0
 	}
 	if entry.Span.End > l.floor {
 		s.write(entry, s.Clock.Now-reply.Age)

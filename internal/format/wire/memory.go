@@ -59,18 +59,20 @@ type ReplicaMemory struct {
 	CannotHoldLog bool
 	// IsLow asks for early log rewrites.
 	IsLow bool
+	// LacksRetainedLog means that it has yet to copy segments of package retention. It needs version.Changes.
+	LacksRetainedLog bool
 }
 
 func (m ReplicaMemory) append(buffer []byte) []byte {
 	if m == (ReplicaMemory{}) {
 		return buffer
 	}
-	return codec.AppendFlags(buffer, m.LacksContentMemory, m.LacksLogMemory, m.CannotHoldLog, m.IsLow)
+	return codec.AppendFlags(buffer, m.LacksContentMemory, m.LacksLogMemory, m.CannotHoldLog, m.IsLow, m.LacksRetainedLog)
 }
 
 func readReplicaMemory(d *codec.Decoder) (m ReplicaMemory) {
 	if d.HasMore() {
-		d.ReadFlags(&m.LacksContentMemory, &m.LacksLogMemory, &m.CannotHoldLog, &m.IsLow)
+		d.ReadFlags(&m.LacksContentMemory, &m.LacksLogMemory, &m.CannotHoldLog, &m.IsLow, &m.LacksRetainedLog)
 	}
 	return m
 }

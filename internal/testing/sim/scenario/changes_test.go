@@ -133,6 +133,7 @@ func TestReturningReplicaCopiesOnlyWhatItHasMissed(t *testing.T) {
 func TestMovesDoNotOutrunTheCopiesOfTheRetainedLog(t *testing.T) {
 	s := startStreamedTile(t, nil, "d", "e", "f")
 	s.overwriteKeys()
+	retainedBytes := getRetainedBytes(s.a) * 9 / 10
 	// The replicas answer, so none counts as silent, but the copies take long.
 	s.Network.Intercept = func(packet *sim.Packet) bool {
 		for _, part := range packet.Split() {
@@ -147,6 +148,14 @@ func TestMovesDoNotOutrunTheCopiesOfTheRetainedLog(t *testing.T) {
 	for _, spare := range s.Nodes[3:] {
 		move := s.moveTile(spare)
 		s.require(s.RunUntil(5*time.Minute, func() bool { return move.IsDone }), "the move to end")
+		s.RunFor(settleTime)
+		holderCount := 0
+		for _, n := range s.Nodes {
+			if getRetainedBytes(n) >= retainedBytes {
+				holderCount++
+			}
+		}
+		s.require(holderCount >= 3, fmt.Sprintf("3 copies of the retained log, but there are %d", holderCount))
 	}
 	for _, n := range s.Nodes[:3] {
 		drain := s.Control(controller.Command{Drain: n.Machine.Name})

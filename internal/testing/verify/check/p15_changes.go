@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -79,25 +80,36 @@ func (c *checker) checkChange(record *history.Record, tile *model.Tile, streamed
 	for _, changed := range change.GetWrites() {
 		key := c.findKey(tile, changed.GetStrip(), changed.GetField(), changed.GetKey())
 		if key == nil {
-			return // It is of a strip or a field of the branch.
+			continue // It is of a strip or a field of the branch.
 		}
 		version := &sheafv1.Version{Timestamp: changed.GetTimestamp(), Origin: tile.Name}
 		if known := key.writes[toVersion(version)]; changed.GetDeleted() && (known == nil || !known.hasValue) {
-			return // A delete that was never acknowledged has no value by which to find its request.
+			continue // A delete that was never acknowledged has no value by which to find its request.
 		}
 		listed := &sheafv1.Conflict{Value: changed.GetValue(), Deleted: changed.GetDeleted(), Version: version}
 		writes = append(writes, c.decodeListedWrite(record, tile, nil, key, listed))
 	}
-	if len(writes) == 0 || writes[0].request == nil || !writes[0].request.isAcknowledged() {
-		return
+	// The Go client merges calls into one request, so its changes may hold several of the history's.
+	mayBeMerged := strings.HasPrefix(change.GetProducerId(), "@")
+	for len(writes) > 0 {
+		r := writes[0].request
+		if r == nil || !r.isAcknowledged() {
+			writes = writes[1:]
+			continue
+		}
+		count := min(len(r.writes), len(writes))
+		if !slices.Equal(writes[:count], r.writes) || count < len(writes) && !mayBeMerged || streamed.isStreamed[r] {
+			c.addViolation(RuleChanges, record, "the stream of tile %q has %v, expected the request %v once", tile.Name, writes, r.writes)
+		}
+		c.checkStreamOrder(record, streamed, r)
+		writes = writes[count:]
 	}
-	r := writes[0].request
-	if !slices.Equal(writes, r.writes) || streamed.isStreamed[r] {
-		c.addViolation(RuleChanges, record, "the stream of tile %q has %v, expected the request %v once", tile.Name, writes, r.writes)
-	}
+}
+
+func (c *checker) checkStreamOrder(record *history.Record, streamed *streamedTile, r *request) {
 	if latest := streamed.latest; latest != nil && r.acknowledgedAt < latest.start {
 		c.addViolation(RuleChanges, record, "the stream of tile %q has %v, acknowledged at %v, after %v, which was first sent at %v",
-			tile.Name, r.writes, r.acknowledgedAt, latest.writes, latest.start)
+			r.tile.Name, r.writes, r.acknowledgedAt, latest.writes, latest.start)
 	}
 	if streamed.latest == nil || r.start > streamed.latest.start {
 		streamed.latest = r

@@ -17,10 +17,11 @@
 # ROLE is node or generator. The nodes have the first indexes, in the order of the hosts. Each role is divided equally among
 # the sites s0, s1 and s2, in that order. START is the Unix time at which the warm-up begins.
 # SCENARIO is healthy, soak, rush-hour, kill, freeze, apply, surge or reconnect.
-# Settings: SEED=1, LOAD_PERCENT=100, SITE_ROUND_TRIPS=7ms,15ms,20ms (which you must impose), and for create TILE_COUNT.
+# Settings: SEED=1, LOAD_PERCENT=100, WARMUP_SECONDS=10, SITE_ROUND_TRIPS=7ms,15ms,20ms (which you must impose);
+# for create TILE_COUNT; and for report TIMELINE=1 and MACHINE_ROW_COUNT=8.
 set -euo pipefail
 export LC_ALL=C
-readonly site_count=3 warmup_seconds=10
+readonly site_count=3 warmup_seconds=${WARMUP_SECONDS:-10}
 # The log excerpt of each node and run is bounded, because a run has hundreds of them.
 readonly max_log_excerpt_bytes=150000
 
@@ -63,7 +64,7 @@ define_scenario() { # SCENARIO START
   soak) duration=240 intervals=(0-60 60-120 120-180 180-240) ;;
   rush-hour) scenario_flags=(--rush-hour) ;;
   kill | freeze)
-    fault_kind=$1 fault_site=s0 fault_start=10 fault_end=30 duration=70 intervals=(0-9 10-12 12-30 30-50 50-70)
+    fault_kind=$1 fault_site=s0 fault_start=10 fault_end=30 duration=80 intervals=(0-9 10-12 12-30 30-55 55-80)
     scenario_flags=(--fault "$fault_kind:$fault_site@${fault_start}s-${fault_end}s")
     ;;
   apply) applies_changes=true strip_added_at=10 tile_added_at=25 duration=40 intervals=(0-10 10-25 25-40) ;;

@@ -3,9 +3,24 @@ package main
 // siteMutations break P12.
 var siteMutations = []mutation{
 	{
-		"group-commits", "The two voters of one site commit together", replicationDirectory + "append.go",
-		" && !b.isGroupedWithOwner()", "",
+		"group-commits", "The two voters of one site commit together", replicationDirectory + "groups.go",
+		"return !b.isGroupedWithOwner() && (", "return (",
 		"operations/TestTwoVotersOfOneSiteCommitNothing",
+	},
+	{
+		"temporary-pair-commits", "The two temporary voters of four commit together", replicationDirectory + "groups.go",
+		"(!b.member.IsTemporary || !b.owner.isTemporaryOfFour())", "true",
+		"operations/TestTemporaryVotersOfFourCommitNothing",
+	},
+	{
+		"permanent-pair-waits", "The two permanent voters of four elect no owner", quorumDirectory + "groups.go",
+		"setSize == stored.GroupedVoterCount && !lacksPermanent", "setSize == 0 && !lacksPermanent",
+		"operations/TestPermanentReplicasServeWithoutBothTemporaryOnes",
+	},
+	{
+		"only-partner-stays", "A temporary owner waits for the exclusion timeout of its only partner", replicationDirectory + "groups.go",
+		"return b.member.IsVoter && b.isPairedWithOwner() && b.owner.isTemporaryOfFour()", "return false",
+		"operations/TestTemporaryOwnerSurvivesTheLossOfItsOnlyPartner",
 	},
 	{
 		"wiped-group-is-two-faults", "The two wiped voters of one site count as a loss of data", quorumDirectory + "lost_disks.go",

@@ -13,34 +13,41 @@ import (
 //	voters          commit, holders of a change     election by verified voters
 //	A B             A B                             A B
 //	A A' B          A B, A' B                       A B, A' B
-//	A A' B B'       one of each site                any three
+//	A A' B B'       A B, A B', A' B                 A B, or any three
 //	A B C           any two                         any two
 //
 // Two voters that are not of one group are a pair. A pair has a member outside any one site, so a commit and a completed
 // change both survive the loss of a site's disks (P12). An election needs a majority, which intersects every pair and every
 // other majority, and it needs a pair too, or the lost voter that still runs could elect with the other of its group.
 //
+// Of four voters, the permanent A and B elect too, so that temporary replicas never cost a tile its availability (P8). They must
+// then intersect every commit, so A' and B' are no pair there. The header marks those two, as it does the groups.
+//
 // Three voters do not suffice. If B fails, A and A' must replace it alone, and after their site returns on old disks,
 // B cannot know that they have (journal/decisions/temporary-replicas.md).
 //
 // A declaration names the one site with a disk fault, so it waives the whole group. The other voters are then all required.
 
-const maxGroupedVoterCount = 4
-
 func isVoter(member stored.Member) bool  { return member.IsVoter }
 func wasVoter(member stored.Member) bool { return member.WasVoter }
 
-// hasMajority reports that isCounted holds for a majority of the set that isInSet selects, and for a pair of it.
+// hasMajority reports that isCounted holds for a majority of the set that isInSet selects, and for a pair of it. Of
+// four voters, the two permanent ones count as a majority.
 func hasMajority(members []stored.Member, isInSet, isCounted func(stored.Member) bool) bool {
-	margin := 0
+	setSize, count, lacksPermanent := 0, 0, false
 	for _, member := range members {
-		if isInSet(member) && isCounted(member) {
-			margin++
-		} else if isInSet(member) {
-			margin--
+		if !isInSet(member) {
+			continue
+		}
+		setSize++
+		if isCounted(member) {
+			count++
+		} else if !member.IsTemporary {
+			lacksPermanent = true
 		}
 	}
-	return margin > 0 && stored.HasPair(members, func(member stored.Member) bool { return isInSet(member) && isCounted(member) })
+	isMajority := 2*count > setSize || setSize == stored.GroupedVoterCount && !lacksPermanent
+	return isMajority && stored.HasCommitPair(members, isInSet, isCounted)
 }
 
 func isWaived(header *stored.Header, member stored.Member, waived topology.NodeID) bool {
@@ -84,7 +91,7 @@ func (b *Ballot) permitsGroupedChange(header *stored.Header, change VoterChange)
 	next := stored.Header{Members: beginChange(slices.Clone(header.Members), change)}
 	maxCount := 3
 	if header.GetMember(change.GroupedWith).IsVoter {
-		maxCount = maxGroupedVoterCount
+		maxCount = stored.GroupedVoterCount
 	}
 	return next.CountVoters() <= maxCount && stored.HasPair(next.Members, isVoter) &&
 		(change.Added != 0 || next.CountVoters() < header.CountVoters()) &&
@@ -101,6 +108,18 @@ func joinGroup(members []stored.Member, node topology.NodeID) {
 		if members[index].Node == node || index == len(members)-1 {
 			members[index].Group = group
 		}
+	}
+}
+
+// markTemporary marks one member of each of two groups: the one that isTemporary selects, or else the later one.
+func markTemporary(members []stored.Member, isTemporary func(topology.NodeID) bool) {
+	for index, member := range members {
+		earlier := slices.IndexFunc(members[:index], member.IsGroupedWith)
+		if earlier < 0 {
+			continue
+		}
+		members[earlier].IsTemporary = isTemporary(members[earlier].Node) && !isTemporary(member.Node)
+		members[index].IsTemporary = !members[earlier].IsTemporary
 	}
 }
 

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,6 +20,9 @@ func parseGroupedHeader(members string) stored.Header {
 			}
 		}
 	}
+	if header.CountVoters() == stored.GroupedVoterCount {
+		markTemporary(header.Members, func(node topology.NodeID) bool { return node >= 'D' })
+	}
 	return header
 }
 
@@ -34,8 +38,10 @@ func TestQuorumsOfGroups(t *testing.T) {
 		{name: "a pair of three elects", header: "A B D", voters: "D B", expected: "A B D"},
 		{name: "a group of three does not", header: "A B D", voters: "A D"},
 		{name: "three of four elect", header: "A B D E", voters: "D B E", expected: "A B D E"},
-		{name: "a pair of four does not", header: "A B D E", voters: "A B"},
-		{name: "a restarted voter needs all four", header: "A B D E", voters: "A B D'"},
+		{name: "the permanent pair of four elects", header: "A B D E", voters: "A B", expected: "A B D E"},
+		{name: "the temporary pair does not", header: "A B D E", voters: "D E"},
+		{name: "nor does a mixed pair", header: "A B D E", voters: "A E"},
+		{name: "a restarted permanent voter needs all four", header: "A B D E", voters: "A B' D"},
 		{name: "no exclusion of the other site", header: "A B D", voters: "A B D", change: VoterChange{Removed: 'B'}, expected: "A B D"},
 		{name: "no fourth voter outside a group", header: "A B D", voters: "A B D C'", change: VoterChange{Added: 'C'}, expected: "A B D"},
 		{
@@ -67,6 +73,29 @@ func TestChangeOfGroupsNeedsHoldersInTwoSites(t *testing.T) {
 	header.AddHolder('B')
 	if header.IsChanging() {
 		t.Error("the change is incomplete, although all members are holders")
+	}
+}
+
+func TestTemporaryVotersOfFourCompleteNoChange(t *testing.T) {
+	previous := parseGroupedHeader("A B D E")
+	header := stored.Header{Members: makeBallot(previous, "D E A", 0).PlanMembers(&previous, VoterChange{Removed: 'B'}, placement)}
+	header.AddHolder('E')
+	if !header.IsChanging() {
+		t.Fatal("the change is complete, although A and B could still elect")
+	}
+	header.AddHolder('A')
+	if header.IsChanging() || slices.ContainsFunc(header.Members, func(member stored.Member) bool { return member.IsTemporary }) {
+		t.Errorf("members are %+v, expected three voters without marks", header.Members)
+	}
+}
+
+func TestFourthVoterMarksTheTemporaryReplicas(t *testing.T) {
+	previous := parseGroupedHeader("D B E")
+	change := VoterChange{Added: 'A', GroupedWith: 'D', Permanent: [...]topology.NodeID{'C', 'A', 'B'}}
+	members := makeBallot(previous, "D B E A'", 0).PlanMembers(&previous, change, placement)
+	if len(members) != stored.GroupedVoterCount ||
+		slices.ContainsFunc(members, func(member stored.Member) bool { return member.IsTemporary != (member.Node >= 'D') }) {
+		t.Errorf("members are %+v, expected four with marks on D and E", members)
 	}
 }
 

@@ -12,6 +12,8 @@ type VoterChange struct {
 	Added, Removed topology.NodeID
 	// With groups, GroupedWith is the voter of the site that Added joins, and AlsoRemoved leaves together with Removed.
 	GroupedWith, AlsoRemoved topology.NodeID
+	// Permanent holds the nodes that the tile would keep without groups, if Added is its fourth voter.
+	Permanent [topology.BackupCount + 1]topology.NodeID
 }
 
 // PlanMembers returns the members of the epoch that follows header, which has a quorum. It makes change
@@ -75,6 +77,9 @@ func beginChange(members []stored.Member, change VoterChange) []stored.Member {
 	}
 	if change.GroupedWith != 0 {
 		joinGroup(members, change.GroupedWith)
+	}
+	if next := (stored.Header{Members: members}); change.GroupedWith != 0 && next.CountVoters() == stored.GroupedVoterCount {
+		markTemporary(members, func(node topology.NodeID) bool { return !slices.Contains(change.Permanent[:], node) })
 	}
 	return members
 }

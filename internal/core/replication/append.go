@@ -144,7 +144,7 @@ func (o *Owner) findBackup(node topology.NodeID) *backup {
 
 // isVerified reports whether the replica's acknowledgements count.
 func (b *backup) isVerified() bool {
-	return b.isVerifiedVoter() && !b.isGroupedWithOwner()
+	return b.isVerifiedVoter() && b.isPairedWithOwner()
 }
 
 // canCommit reports whether a new record may count on the replica.

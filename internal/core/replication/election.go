@@ -360,6 +360,7 @@ func (e *election) approveChange() quorum.VoterChange {
 	}
 	removed := e.log.owner.findBackup(e.change.Removed)
 	if e.phase != phaseQuery || removed == nil || removed.isLeaving() || !removed.isPlaced || removed.hasStalledDisk() ||
+		removed.isOnlyPartnerOfFour() ||
 		slices.ContainsFunc(e.Votes, func(v quorum.Vote) bool { return v.FindsSuspectSilent && e.log.header.GetMember(v.Node).IsVoter }) {
 		return e.change
 	}

@@ -17,7 +17,38 @@ func (b *backup) isGroupedWithOwner() bool {
 	return b.member.Group != 0 && b.member.IsGroupedWith(b.owner.log.header.GetMember(b.host.self.Node))
 }
 
-// isVerifiedVoter and isReadyVoter also hold for the other voter of the owner's group, which commits nothing.
+// isPairedWithOwner is false for the other voter of the owner's site, and for the other temporary one of four voters.
+func (b *backup) isPairedWithOwner() bool {
+	return !b.isGroupedWithOwner() && (!b.member.IsTemporary || !b.owner.isTemporaryOfFour())
+}
+
+func (o *Owner) isTemporaryOfFour() bool {
+	header := &o.log.header
+	return header.GetMember(o.host.self.Node).IsTemporary && header.CountVoters() == stored.GroupedVoterCount
+}
+
+// isOnlyPartnerOfFour reports that nothing commits without b, until a change leaves three voters. Its exclusion then waits
+// neither for a timeout nor for a witness.
+func (b *backup) isOnlyPartnerOfFour() bool {
+	return b.member.IsVoter && b.isPairedWithOwner() && b.owner.isTemporaryOfFour()
+}
+
+// findPermanentSuccessor returns the permanent voter of a temporary owner's site once that should get the tile, or nil. It can
+// commit with either voter of the other site.
+func (o *Owner) findPermanentSuccessor() *backup {
+	if !o.isTemporaryOfFour() {
+		return nil
+	}
+	for _, b := range o.backups {
+		isDue := o.host.Clock.Now >= max(b.changedAt, o.servingSince)+b.getReturnDelay()
+		if b.isGroupedWithOwner() && isDue && b.canSucceed() && b.missCount == 0 && !b.isUnhealthy() && !b.lacksMemoryToOwn() {
+			return b
+		}
+	}
+	return nil
+}
+
+// isVerifiedVoter and isReadyVoter also hold for a voter that is not paired with the owner, and so commits nothing.
 func (b *backup) isVerifiedVoter() bool {
 	return quorum.CountsAcknowledgement(b.host.Topology.Self, b.node, b.member, b.nonce)
 }
@@ -40,7 +71,9 @@ func (o *Owner) chooseGroupChange(b *backup) quorum.VoterChange {
 		!quorum.CanCommitTogether(b.node, o.host.Topology.NodesByID[colocated.Node]) || !o.areAllVotersReady() {
 		return quorum.VoterChange{}
 	}
-	return quorum.VoterChange{Added: b.node.ID, GroupedWith: colocated.Node}
+	change := quorum.VoterChange{Added: b.node.ID, GroupedWith: colocated.Node}
+	copy(change.Permanent[:], l.listPlacement()[:len(l.route.ListPermanentReplicas())])
+	return change
 }
 
 // areAllVotersReady is false while an exclusion should come first.

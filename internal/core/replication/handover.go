@@ -65,6 +65,10 @@ func (o *Owner) beginHandoverIfDue() bool {
 	if o.phase != ownerServing || successor == nil || successor.lacksMemoryToOwn() && !h.isLeaving {
 		return false
 	}
+	permanent := o.findPermanentSuccessor()
+	if permanent != nil && successor.node != o.log.route.Node {
+		successor = permanent
+	}
 	isReturn := successor.node == o.log.route.Node && !successor.isUnhealthy() && now >= o.getReturnTime(successor)
 	if isReturn && now-successor.peer.LastHeardAt > successor.getProbeInterval() {
 		// A return is optional, so the tile does not stop for a node that may have just failed.
@@ -72,7 +76,7 @@ func (o *Owner) beginHandoverIfDue() bool {
 		successor.beginProbing()
 		o.reviewTimer.SetNoLaterThan(now + successor.getProbeInterval()/2)
 	}
-	isReturn = isReturn && successor.isReliable()
+	isReturn = isReturn && successor.isReliable() || successor == permanent
 	isEvacuation := o.shouldEvacuate() && successor.isReliable() && !successor.isUnhealthy()
 	if !isReturn && !isEvacuation && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted {
 		return false

@@ -165,10 +165,10 @@ func (l *Log) findColocatedVoter(header *stored.Header, placed *topology.Peer) (
 	return colocated
 }
 
-// hasPartnerBesides reports that the owner can commit without b.
+// hasPartnerBesides reports that the owner can commit once b is no voter.
 func (o *Owner) hasPartnerBesides(b *backup) bool {
 	return slices.ContainsFunc(o.backups, func(other *backup) bool {
-		return other != b && other.isReady()
+		return other != b && other.isReadyVoter() && !other.isGroupedWithOwner()
 	})
 }
 
@@ -184,6 +184,8 @@ func (o *Owner) shouldExclude(node topology.NodeID) bool {
 	case !o.hasPartnerBesides(b) || o.host.isLeaving:
 		return false
 	case b == nil || b.isLeaving() || b.isSilent() && o.host.Clock.Now-b.changedAt >= exclusionTimeout:
+		return true
+	case b.isOnlyPartnerOfFour() && (b.isSilent() || b.progress == backupSilent):
 		return true
 	case b.hasStalledDisk() && o.host.Clock.Now-max(b.unansweredSince, o.host.Health.SlowDiskEndedAt) >= exclusionTimeout:
 		return true

@@ -67,7 +67,8 @@ type Branch struct {
 //
 //	| Process | flags: 1 | DiskID: 8, if flagged |
 //
-// The flags are IsVoter, WasVoter, a bit that only format 2 sets, IsHolder, the presence of DiskID, two bits for Group, and IsWaived.
+// The flags are IsVoter, WasVoter, IsTemporary, IsHolder, the presence of DiskID, two bits for Group, and IsWaived. Format 2 sets the
+// third for another purpose, so it counts only with a Group.
 type Member struct {
 	Process
 	// DiskID identifies the data directory on which Process ran. It is 0 for a directory that format 2 created.
@@ -77,9 +78,10 @@ type Member struct {
 	// the header proves to have stored the epoch while they were verified.
 	WasVoter, IsHolder bool
 	// Group is 1 or 2 for both members of a site that has two voters, and otherwise 0. They are never a pair; see HasPair.
-	// IsWaived marks, during a change of voters with groups, those that the election has taken to be lost. Both need version.TemporaryReplicas.
-	Group    uint8
-	IsWaived bool
+	// IsWaived marks, during a change of voters with groups, those that the election has taken to be lost. IsTemporary marks one
+	// member of each group while a set has GroupedVoterCount voters; see HasCommitPair. All three need version.TemporaryReplicas.
+	Group                 uint8
+	IsWaived, IsTemporary bool
 }
 
 // IsGroupedWith reports that the two members fail together.
@@ -91,6 +93,22 @@ func HasPair(members []Member, isCounted func(Member) bool) bool {
 	return first >= 0 && slices.ContainsFunc(members[first+1:], func(other Member) bool {
 		return isCounted(other) && !other.IsGroupedWith(members[first])
 	})
+}
+
+// GroupedVoterCount is the size of a set of voters with two groups.
+const GroupedVoterCount = 4
+
+// HasCommitPair is HasPair for the members that isInSet selects. In a set of GroupedVoterCount, the two temporary ones are none.
+func HasCommitPair(members []Member, isInSet, isCounted func(Member) bool) bool {
+	setSize, hasPermanent := 0, false
+	for _, member := range members {
+		if isInSet(member) {
+			setSize++
+			hasPermanent = hasPermanent || isCounted(member) && !member.IsTemporary
+		}
+	}
+	hasPair := HasPair(members, func(member Member) bool { return isInSet(member) && isCounted(member) })
+	return hasPair && (setSize < GroupedVoterCount || hasPermanent)
 }
 
 // Header describes the epoch of a log.
@@ -148,8 +166,8 @@ func (h *Header) HasGroups() bool {
 
 // HasTwoOfEachSet reports whether isCounted holds for a pair of voters and, during a change, for a pair of previous voters.
 func (h *Header) HasTwoOfEachSet(isCounted func(Member) bool) bool {
-	return HasPair(h.Members, func(member Member) bool { return member.IsVoter && isCounted(member) }) &&
-		(!h.IsChanging() || HasPair(h.Members, func(member Member) bool { return member.WasVoter && isCounted(member) }))
+	return HasCommitPair(h.Members, func(member Member) bool { return member.IsVoter }, isCounted) &&
+		(!h.IsChanging() || HasCommitPair(h.Members, func(member Member) bool { return member.WasVoter }, isCounted))
 }
 
 // IsCompletedBy reports whether the members for which isHolder holds complete the change of voters. Without the waived
@@ -176,6 +194,7 @@ func (h *Header) AddHolder(node topology.NodeID) {
 	for index := range h.Members {
 		member := &h.Members[index]
 		member.WasVoter, member.IsHolder, member.IsWaived = false, false, false
+		member.IsTemporary = member.IsTemporary && len(h.Members) == GroupedVoterCount
 		if !slices.ContainsFunc(h.Members, func(other Member) bool { return other.Node != member.Node && other.IsGroupedWith(*member) }) {
 			member.Group = 0
 		}
@@ -248,7 +267,7 @@ func AppendHeader(buffer []byte, h *Header) []byte {
 	buffer = codec.AppendVarints(AppendEpoch(buffer, h.Epoch), h.OwnerEpoch, h.Revision)
 	buffer = codec.AppendVarints(buffer, h.BaseLength, uint64(len(h.Members)))
 	for _, member := range h.Members {
-		buffer = codec.AppendFlags(member.append(buffer), member.IsVoter, member.WasVoter, false, member.IsHolder, member.DiskID != 0,
+		buffer = codec.AppendFlags(member.append(buffer), member.IsVoter, member.WasVoter, member.IsTemporary, member.IsHolder, member.DiskID != 0,
 			member.Group&1 != 0, member.Group&2 != 0, member.IsWaived)
 		if member.DiskID != 0 {
 			buffer = codec.AppendFixed(buffer, member.DiskID)
@@ -270,7 +289,8 @@ func ReadHeader(d *codec.Decoder) Header {
 	for range d.ReadCount(17) {
 		member := Member{Process: readProcess(d)}
 		var hasDiskID, isInFirstGroup, isInSecondGroup bool
-		d.ReadFlags(&member.IsVoter, &member.WasVoter, new(bool), &member.IsHolder, &hasDiskID, &isInFirstGroup, &isInSecondGroup, &member.IsWaived)
+		d.ReadFlags(&member.IsVoter, &member.WasVoter, &member.IsTemporary, &member.IsHolder,
+			&hasDiskID, &isInFirstGroup, &isInSecondGroup, &member.IsWaived)
 		if hasDiskID {
 			member.DiskID = d.ReadFixed()
 		}
@@ -279,6 +299,7 @@ func ReadHeader(d *codec.Decoder) Header {
 		} else if isInSecondGroup {
 			member.Group = 2
 		}
+		member.IsTemporary = member.IsTemporary && member.Group != 0
 		header.Members = append(header.Members, member)
 	}
 	counts := d.ReadVarint()

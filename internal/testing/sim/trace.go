@@ -140,6 +140,9 @@ func (c *Cluster) describeHeader(header *stored.Header) string {
 		if member.Group != 0 {
 			description += fmt.Sprint("/", member.Group)
 		}
+		if member.IsTemporary {
+			description += "t"
+		}
 		if member.IsHolder {
 			description += "!"
 		}

@@ -116,15 +116,11 @@ func (c *Checker) HasVerifiedMajority(tile cell.TileID) bool {
 		n := c.cluster.GetNodeByID(member.Node)
 		return n.IsRunning() && n.Nonce == member.Nonce
 	}
-	// Two of four voters are no majority.
-	missingCount, previousMissingCount := 0, 0
-	for _, member := range latest.Members {
-		if member.IsVoter && !isVerified(member) {
-			missingCount++
-		}
-		if member.WasVoter && !isVerified(member) {
-			previousMissingCount++
-		}
+	// Of four voters, any one may be missing, or both temporary ones.
+	lacksPermanentVoterAndAnother := func(isInSet func(stored.Member) bool) bool {
+		missing := slices.DeleteFunc(slices.Clone(latest.Members), func(member stored.Member) bool { return !isInSet(member) || isVerified(member) })
+		return len(missing) >= 2 && slices.ContainsFunc(missing, func(member stored.Member) bool { return !member.IsTemporary })
 	}
-	return latest.HasTwoOfEachSet(isVerified) && max(missingCount, previousMissingCount) < 2
+	return latest.HasTwoOfEachSet(isVerified) && !lacksPermanentVoterAndAnother(func(member stored.Member) bool { return member.IsVoter }) &&
+		!lacksPermanentVoterAndAnother(func(member stored.Member) bool { return member.WasVoter })
 }

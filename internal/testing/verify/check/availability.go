@@ -43,6 +43,8 @@ type pairState struct {
 	// isCertain is false if a change may have removed either node, or may not have added it yet.
 	isCertain, isVerified, excludedThird bool
 	thirdDownTime                        time.Duration
+	// mayHaveGroups reports temporary replicas. A node that has failed is then a voter again only after its catch-up.
+	mayHaveGroups bool
 }
 
 func (e *environment) findAvailability(tile *tileFacts) *availability {
@@ -67,7 +69,8 @@ func (e *environment) listPairs(placement placement, previous []*pairState) (pai
 				pair.third = placement.nodes[third]
 			}
 			pair.isCertain = slices.Contains(placement.certainNodes, first) && slices.Contains(placement.certainNodes, second) &&
-				e.mayServeAsPair(placement, first, second)
+				!e.shareSite(first, second)
+			pair.mayHaveGroups = e.findNode(first).site != "" && len(placement.nodes) > maxPermanentReplicaCount
 			pair.isVerified = pair.isCertain && slices.ContainsFunc(previous, func(old *pairState) bool {
 				return old.isVerified && slices.Contains(old.nodes[:], first) && slices.Contains(old.nodes[:], second)
 			})
@@ -107,7 +110,11 @@ func (e *environment) addAvailability(result *availability, placement placement,
 func (e *environment) advancePair(pair *pairState, step interval, areAllVerified bool) bool {
 	third, isConnected := e.findNode(pair.third), e.wereConnected(pair.nodes[0], pair.nodes[1], step.from, step.to)
 	isThirdDown := third.certainlyDown.contains(step.from, step.to)
-	pair.isVerified = areAllVerified && pair.isCertain || pair.isVerified && isConnected
+	if pair.mayHaveGroups {
+		pair.isVerified = pair.isVerified && isConnected && e.wereResponsive(pair.nodes[:], step.from, step.to)
+	} else {
+		pair.isVerified = areAllVerified && pair.isCertain || pair.isVerified && isConnected
+	}
 	if pair.thirdDownTime += availabilityStep; !pair.isVerified || !isThirdDown {
 		pair.thirdDownTime = 0
 	}

@@ -25,9 +25,3 @@ func (e *environment) mayBypass(cut history.Cut, sender, receiver string) bool {
 	}
 	return false
 }
-
-// mayServeAsPair reports whether two nodes of placement that stay connected are a quorum. Those of one site are none, and a tile
-// with temporary replicas needs a third voter.
-func (e *environment) mayServeAsPair(placement placement, first, second string) bool {
-	return e.findNode(first).site == "" || !e.shareSite(first, second) && len(placement.nodes) <= maxPermanentReplicaCount
-}

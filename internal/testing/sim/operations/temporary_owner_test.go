@@ -1,0 +1,105 @@
+package operations
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+// fourVoters names the replicas of a tile that a temporary one owns.
+type fourVoters struct {
+	tile string
+	// otherTemporary and permanent are in the other running site.
+	owner, otherTemporary, permanent *sim.Node
+}
+
+// awaitTemporaryOwner restarts machines until a temporary replica owns a tile with four voters. That lasts for the return delay.
+func (r *ring) awaitTemporaryOwner() fourVoters {
+	r.t.Helper()
+	for _, restarted := range r.Nodes[:4] {
+		restarted.Crash()
+		r.RunFor(time.Second)
+		restarted.Start()
+		r.RunFor(200 * time.Millisecond)
+		r.awaitVoterCount(4)
+		for _, route := range r.Topology.Routes {
+			placement, owner := r.State.Find(route.ID), r.GetOwner(route.Tile)
+			if !slices.Contains(placement.TemporaryReplicas, owner.ID) {
+				continue
+			}
+			voters := fourVoters{tile: route.Tile, owner: owner}
+			for _, n := range r.Nodes[:4] {
+				switch {
+				case n.Local.Self.Site == owner.Local.Self.Site:
+				case slices.Contains(placement.TemporaryReplicas, n.ID):
+					voters.otherTemporary = n
+				default:
+					voters.permanent = n
+				}
+			}
+			r.requireAvailable(maxFailoverPause)
+			return voters
+		}
+	}
+	r.t.Fatal("no temporary replica has taken a tile")
+	return fourVoters{}
+}
+
+func (r *ring) requireAcknowledgement(tile string, limit time.Duration) {
+	r.t.Helper()
+	r.RunFor(3 * time.Second)
+	gap := max(r.longestGap[tile], r.Now()-r.lastAckAt[tile])
+	r.require(gap <= limit, "tile %s to acknowledge a write each %v, but it took %v", tile, limit, gap)
+}
+
+func TestPermanentReplicasServeWithoutBothTemporaryOnes(t *testing.T) {
+	r, before := startRingWithoutSite(t, 6)
+	voters := r.awaitTemporaryOwner()
+	voters.owner.Machine.LosePower()
+	voters.otherTemporary.Machine.LosePower()
+	r.requireAcknowledgement(voters.tile, maxFailoverPause)
+	r.requireReturn(before)
+	r.requireConvergence()
+}
+
+func TestTemporaryVotersOfFourCommitNothing(t *testing.T) {
+	r, before := startRingWithoutSite(t, 6)
+	voters := r.awaitTemporaryOwner()
+	r.Network.Isolate(voters.owner, voters.otherTemporary)
+	outcome, _ := r.tryWrite(voters.tile)
+	r.require(outcome != promise.OutcomeAcknowledged, "no write of %s to commit on its temporary replicas alone", voters.tile)
+	r.RunFor(2 * time.Second)
+	r.Network.Heal()
+	r.requireReturn(before)
+	r.requireConvergence()
+}
+
+func TestTemporaryOwnerSurvivesTheLossOfItsOnlyPartner(t *testing.T) {
+	for name, injectFault := range map[string]func(*ring, fourVoters){
+		"power": func(_ *ring, voters fourVoters) { voters.permanent.Machine.LosePower() },
+		"link": func(r *ring, voters fourVoters) {
+			r.Network.Block([]*sim.Node{voters.permanent}, []*sim.Node{voters.owner})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, _ := startRingWithoutSite(t, 6)
+			voters := r.awaitTemporaryOwner()
+			injectFault(r, voters)
+			r.requireAcknowledgement(voters.tile, maxFailoverPause)
+		})
+	}
+}
+
+func TestTemporaryOwnerYieldsToAPermanentReplica(t *testing.T) {
+	r, _ := startRingWithoutSite(t, 6)
+	r.awaitTemporaryOwner()
+	r.RunFor(10 * time.Second)
+	for _, route := range r.Topology.Routes {
+		owner := r.GetOwner(route.Tile)
+		r.require(slices.Contains(r.State.Find(route.ID).Replicas, owner.ID), "a permanent replica to own %s, but %s does", route.Tile, owner)
+	}
+	r.requireAvailable(maxMovePause)
+}

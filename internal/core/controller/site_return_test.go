@@ -99,6 +99,23 @@ func TestTemporaryReplicasEndInRevisionsOfBoundedSize(t *testing.T) {
 	}
 }
 
+func TestBusyMachinesBuildFewTemporaryReplicasAtOnce(t *testing.T) {
+	t.Parallel()
+	for busyShare, expected := range map[float64]int{0.5: maxNodeTemporaryCopyCount, 0.9: maxBusyNodeTemporaryCopyCount} {
+		f := newSiteFleet(t, 3, 6, 6, 480, 0.3)
+		f.getBusyShare = func(topology.NodeID, float64) float64 { return busyShare }
+		f.DisableBalancing = true
+		f.silenceSite("s0")
+		for deadline := 2 * fleetRepairDelay; f.countTilesWithTemporaryReplicas() == 0 && f.Clock.Now < deadline; {
+			f.runFor(fleetStep)
+		}
+		// Each of the four running nodes gets the same number, and each tile two. The cluster state does not wait.
+		if actual := f.countTilesWithTemporaryReplicas(); actual < 2*expected || actual > 2*expected+1 {
+			t.Errorf("%d tiles got temporary replicas at a busy share of %v, expected %d", actual, busyShare, 2*expected)
+		}
+	}
+}
+
 func TestSiteThatCatchesUpGetsNoOtherTiles(t *testing.T) {
 	t.Parallel()
 	f := newSiteFleet(t, 3, 12, 12, 960, 0)

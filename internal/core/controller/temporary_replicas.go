@@ -22,6 +22,19 @@ import (
 // limit for a mass failure does not apply: it saves copies that the return of the machines makes needless, as it does all of these.
 const maxNodeTemporaryCopyCount = 32
 
+// That many copies make ten times the traffic of the regional peak, which a machine above shortBusyShare has no CPU time for.
+const (
+	maxBusyNodeTemporaryCopyCount = 6
+	shortBusyShare                = 0.7
+)
+
+func (n *nodeModel) getTemporaryCopyLimit() int {
+	if n.machine.busyShare > shortBusyShare {
+		return maxBusyNodeTemporaryCopyCount
+	}
+	return maxNodeTemporaryCopyCount
+}
+
 // maxDissolvedCount bounds the tiles that lose their temporary replicas in one revision. Every node installs that in its event loop.
 const maxDissolvedCount = 2048
 
@@ -92,7 +105,7 @@ func (p *plan) addTemporaryReplica(tile tileModel, kept *nodeModel) bool {
 		return false
 	}
 	isCandidate := func(node *nodeModel) bool {
-		return node.Site == kept.Site && node.acceptsTiles() && (isState || node.copyCount < maxNodeTemporaryCopyCount)
+		return node.Site == kept.Site && node.acceptsTiles() && (isState || node.copyCount < node.getTemporaryCopyLimit())
 	}
 	request := replicaRequest{avoided: kept.ID, near: tile.report.owner, byteCount: tile.getReplicaBytes()}
 	target := p.chooseReplicaAmong(isCandidate, request)

@@ -90,7 +90,9 @@ func (b *Ballot) permitsGroupedChange(header *stored.Header, change VoterChange)
 	}
 	next := stored.Header{Members: beginChange(slices.Clone(header.Members), change)}
 	maxCount := 3
-	if header.GetMember(change.GroupedWith).IsVoter {
+	// The marks of temporary voters describe one set of two groups, so no change leads from four voters to four.
+	isUngrouped := func(member stored.Member) bool { return member.Group == 0 }
+	if header.GetMember(change.GroupedWith).IsVoter && !slices.ContainsFunc(next.Members, isUngrouped) {
 		maxCount = stored.GroupedVoterCount
 	}
 	return next.CountVoters() <= maxCount && stored.HasPair(next.Members, isVoter) &&

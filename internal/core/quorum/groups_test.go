@@ -44,6 +44,7 @@ func TestQuorumsOfGroups(t *testing.T) {
 		{name: "a restarted permanent voter needs all four", header: "A B D E", voters: "A B' D"},
 		{name: "no exclusion of the other site", header: "A B D", voters: "A B D", change: VoterChange{Removed: 'B'}, expected: "A B D"},
 		{name: "no fourth voter outside a group", header: "A B D", voters: "A B D C'", change: VoterChange{Added: 'C'}, expected: "A B D"},
+		{name: "nor a group beside two sites", header: "A B C", voters: "A B C D'", change: VoterChange{Added: 'D', GroupedWith: 'A'}, expected: "A B C"},
 		{
 			name: "the third site returns", header: "A B D E", voters: "A B C' D", change: VoterChange{Added: 'C', Removed: 'D', AlsoRemoved: 'E'},
 			expected: "A! B d e +C",

@@ -15,6 +15,8 @@ var (
 	siteSeed         = flag.Uint64("site-seed", 1, "seed of BenchmarkSiteFault")
 	siteNodeCount    = flag.Int("site-nodes", 6, "node count of BenchmarkSiteFault")
 	siteBatchLatency = flag.Duration("site-batch-latency", 0, "time that a node of BenchmarkSiteFault takes for each step")
+	siteBusyShare    = flag.Float64("site-busy-share", 0, "busy share that the nodes of BenchmarkSiteFault measure")
+	siteFaultSeconds = flag.Int("site-fault-seconds", 8, "length of the fault of BenchmarkSiteFault")
 	siteAfterSeconds = flag.Int("site-after-seconds", 16, "seconds that BenchmarkSiteFault runs after the end of its fault")
 )
 
@@ -49,12 +51,38 @@ var siteFaults = map[string]siteFault{
 	},
 }
 
+// failSite checks the targets for an outage of site s0, and returns its seconds 2 to 5 and the function that ends it.
+func failSite(t *testing.T, m *siteTimeline, fault string) (down *second, end func()) {
+	end = siteFaults[fault](m, m.listSiteNodes("s0"))
+	seconds := m.runSeconds(t, 5)
+	down = mergeSeconds(seconds[2:])
+	if changeCount := mergeSeconds(seconds).ownerChangeCount; changeCount != 80 || down.getLatency(99) > 150*time.Millisecond ||
+		down.getAgreedPercent() < 99.9 {
+		t.Errorf("%d owners changed, the p99 is %v and %.2f%% of the reads are agreed; expected 80, 150 ms and 99.9%%",
+			changeCount, down.getLatency(99), down.getAgreedPercent())
+	}
+	return down, end
+}
+
+func TestTilesServeWithoutASite(t *testing.T) {
+	t.Parallel()
+	for fault, maxPause := range map[string]time.Duration{"cut": time.Second, "drain": 300 * time.Millisecond} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 80, nodeCount: 3, batchLatency: 4 * time.Millisecond})
+			m.runSeconds(t, 1)
+			failSite(t, m, fault)
+			if pause := mergeSeconds(m.seconds).getLatency(100); pause > maxPause {
+				t.Errorf("the slowest write was agreed after %v, expected at most %v", pause, maxPause)
+			}
+		})
+	}
+}
+
 // runSiteOutage returns the merged seconds before and during the outage of site s0, and each second after it.
 func runSiteOutage(t *testing.T, m *siteTimeline, fault string, secondCount int) (healthy, down *second, after []*second) {
 	healthy = mergeSeconds(m.runSeconds(t, 1))
-	end := siteFaults[fault](m, m.listSiteNodes("s0"))
-	m.runSeconds(t, 2)
-	down = mergeSeconds(m.runSeconds(t, 3))
+	down, end := failSite(t, m, fault)
 	end()
 	after = m.runSeconds(t, secondCount)
 	t.Logf("\n%v", m)
@@ -108,15 +136,17 @@ func TestWipedSiteIsCopiedAtTheRateOfItsWrites(t *testing.T) {
 	}
 }
 
-// BenchmarkSiteFault prints each simulated second of a run in which a site fails from second 2 to second 10.
+// BenchmarkSiteFault prints each simulated second of a run in which a site fails in second 2, and returns.
 func BenchmarkSiteFault(b *testing.B) {
 	for name, fault := range siteFaults {
 		b.Run(name, func(b *testing.B) {
-			m := startSiteTimeline(b, siteLayout{seed: *siteSeed, tilesPerNode: 80, nodeCount: *siteNodeCount, batchLatency: *siteBatchLatency})
+			m := startSiteTimeline(b, siteLayout{
+				seed: *siteSeed, tilesPerNode: 80, nodeCount: *siteNodeCount, batchLatency: *siteBatchLatency, busyShare: *siteBusyShare,
+			})
 			m.runSeconds(b, 2)
 			defer startTrace(b, m.city)()
 			end := fault(m, m.listSiteNodes("s0"))
-			m.runSeconds(b, 8)
+			m.runSeconds(b, *siteFaultSeconds)
 			end()
 			m.runSeconds(b, *siteAfterSeconds)
 			fmt.Printf("\n%vThe slowest acknowledgement took %v.\n", m, m.slowestAcknowledgement.Round(time.Millisecond))

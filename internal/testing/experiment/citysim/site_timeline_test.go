@@ -21,8 +21,9 @@ import (
 type siteLayout struct {
 	seed                    uint64
 	tilesPerNode, nodeCount int
-	// batchLatency is that of sim.Options. It stands for the paced loop of a busy core.
+	// batchLatency and busyShare are those of sim.Options. The first stands for the paced loop of a busy core.
 	batchLatency time.Duration
+	busyShare    float64
 }
 
 // second holds the writes and reads that began in one second, and what the nodes did in it.
@@ -93,6 +94,7 @@ func startSiteTimeline(t testing.TB, layout siteLayout) *siteTimeline {
 	if layout.batchLatency > 0 {
 		settings.BatchLatency = sim.Latency{Min: layout.batchLatency / 2, Max: layout.batchLatency}
 	}
+	settings.BusyShare = layout.busyShare
 	settings.Network.Latency = sim.Latency{Min: hopLatency}
 	settings.GetPathDelay = func(from, to *sim.Node) time.Duration {
 		return getSiteRoundTrip(from.Local.Self.Site, to.Local.Self.Site) / 2

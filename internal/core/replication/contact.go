@@ -34,7 +34,7 @@ type contact struct {
 	exitTest
 	// returnBackoff counts its recent failures, each of which doubles the wait before it gets its tiles back.
 	returnBackoff int
-	// pacedUntil is the latest end of a schedule for its catch-ups.
+	// pacedUntil is the latest end of a schedule for its catch-ups, if it is in a remote site.
 	pacedUntil time.Duration
 	// hasFailed reports that it has been silent or has restarted since its first answer.
 	hasFailed bool

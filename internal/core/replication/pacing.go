@@ -14,7 +14,7 @@ import (
 // partition heals. The owner therefore reduces the lag at the rate at which it grew. That doubles one
 // backup's stream, whatever the load and the link, and takes at most as long as the outage. The
 // appends also wait for the congestion window, as do those to a wiped backup. That has a schedule only
-// if it is remote, since the links between sites would carry a whole site's logs at once.
+// in a remote site, since the links between sites would carry a whole site's logs at once.
 //
 // A fixed lower budget is the rejected alternative: any value is too high for a quiet node's link or
 // too low for a busy node's log, and it also delays a wiped node (journal/decisions/gossip-storms.md).
@@ -50,7 +50,7 @@ type pacing struct {
 func (b *backup) startPacing(isWiped bool) bool {
 	log, now, p := &b.owner.log.log, b.host.Clock.Now, &b.pacing
 	lag := float64(b.getLag())
-	if lag <= pacedAppendBytes || !b.host.Link.IsBudgeted() || isWiped && !b.isRemote() {
+	if lag <= pacedAppendBytes || !b.host.Link.IsBudgeted() || isWiped && !b.isInRemoteSite() {
 		return false
 	}
 	// The log may have been trimmed meanwhile, so its growth can exceed the lag.
@@ -62,9 +62,15 @@ func (b *backup) startPacing(isWiped bool) bool {
 	}
 	p.bytesPerSecond = max(growth/outage.Seconds(), lag/duration.Seconds(), pacedAppendBytes)
 	p.endAt = now + time.Duration(lag/p.bytesPerSecond*float64(time.Second))
-	b.pacedUntil = max(b.pacedUntil, p.endAt)
+	if b.isInRemoteSite() {
+		b.pacedUntil = max(b.pacedUntil, p.endAt)
+	}
 	b.beginCatchUp()
 	return true
+}
+
+func (c *contact) isInRemoteSite() bool {
+	return c.node.Site != c.host.Topology.Self.Site && c.isRemote()
 }
 
 // isNeeded reports that commits, a change of voters, a handover or another replica's exit wait for this one.

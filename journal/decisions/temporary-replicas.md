@@ -39,8 +39,32 @@ and still runs: it and the other voter of its site could elect, and so could reu
 - The first version took a temporary replica for the outgoing voter of a move, and promoted it half a second after its partner had failed.
 - In the randomized simulator, a cluster that had just gained sites lost one. A voter that was leaving a shared site became a temporary replica with no group,
   and a write was durable in only one site. Such a tile now gets none.
-- The catch-up of the returning site is paced as before, so the temporary replicas stay for up to another minute.
+- The catch-up of the returning site is paced, so the temporary replicas stay for up to another 40 s.
 - K64 is about two nodes of one machine. A group would let the incoming one join the outgoing one, but the failure of the third machine would still stop the tile. It stays open.
+
+## Two of four voters fail (K224)
+
+An election needed three of the four voters. If both temporary replicas failed and one of them was the owner, the tile waited although two of its three replicas ran, against P8.
+No rule serves every pair: A with B' and A' with B have no voter in common, so only one pair of the four can elect. It must also intersect every commit.
+
+| Option | Result |
+|---|---|
+| Keep the ownership on permanent replicas, and change no quorum | Not built. The owner then goes on committing, but any election, as for a new topology, still waits. |
+| Only permanent replicas own | Not built. If A fails and B cannot own, the tile waits after one failure, and all of A's tiles go to a few nodes. |
+| A and B elect, and A' and B' are no pair | Chosen. The header marks the two. |
+
+A temporary owner then has one partner, the permanent replica of the other site. It excludes that as soon as it is silent, without a witness, and hands the tile to the permanent replica of its own site after the return delay.
+That also closed a gap: a tile never returned from A' to its preferred A, because a return required a backup that could commit with the owner.
+In exchange, A' and B' no longer commit if A and B fail within 2 s, which no promise covers.
+
+| Scenario of the model | Outcome |
+|---|---|
+| A' and B' commit | a committed write is lost |
+| A' and B' complete a change | a stale epoch is adopted |
+| A change leads from four voters to four others | a stale epoch is adopted, since one pair of marks cannot describe both sets. The owner never asked for such a change; the rule now refuses it too. |
+| The design, with the earlier scenarios, and A and B able to commit alone | none: exhaustive in 2.9 million states for the holders, cut off at 3 million for the others, and 100,000 random schedules for each of six bounds |
+
+The simulator and `sheaf verify` had exempted every tile that lacked two of four voters. They now require service from the two permanent ones.
 
 ## An added machine as a witness (K208)
 

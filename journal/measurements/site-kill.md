@@ -15,6 +15,7 @@ Its 24 nodes share one disk. Site s0 owns 640 tiles, and is down from 3 s to 11 
 
 The return is the worst gap (K226), and is not diagnosed. In two runs, status calls to n23 failed because its event loop had not answered
 within 1 s. That node creates the cluster, so the controller's planning of about 600 handovers is the first suspect. Runs with 12 nodes had not shown it.
+That suspect was wrong; see [site-return](../decisions/site-return.md).
 
 The packed city ran alternately at 6f7d712 and 3295e560, with 20 nodes for 8 s. Its p99 was 22, 19 and 23 ms against 27, 21 and 34, and its CPU per
 write 259, 289 and 252 µs against 251, 283 and 237. So the gains of [write-cost](../decisions/write-cost.md) in the p99 did not show in these runs.

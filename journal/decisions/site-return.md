@@ -1,0 +1,80 @@
+# The outage and the return of a site, second by second
+
+## Problem
+
+In [three runs](../measurements/site-kill.md) of 24 nodes on one host, the p99 during a site's return was 0.4 to 3.4 s, and node n23 answered no status call for over 1 s (K226).
+While the site was down, 98.3 to 99.3% of the reads were agreed, against a target of 99.9%.
+
+## The stall of n23
+
+The first suspect was the controller's planning of 600 handovers. That was wrong: the controller plans no return, and a profile of n23 had no sample in it.
+With the logs in memory, one run had a p99 of 57 ms in the return, and no write above 600 ms.
+
+`--pin-nodes` gave the nodes the last cores, and the last core of such a virtual machine takes the interrupts of the disk's only queue: 42 million there and none elsewhere,
+with up to 16% of that core in soft interrupts alone. So n23 paid for the fsyncs of all nodes, which explains why 12 nodes had not shown it. No node is pinned there now.
+**That this was the cause is not confirmed.** The comparison of both pinnings ran on a host whose other load gave the floor itself a p99 of 140 to 400 ms.
+
+All figures below are therefore simulated, unless they say otherwise:
+
+```sh
+go test ./internal/testing/experiment/citysim -run '^$' -bench SiteFault/kill -benchtime 1x -site-batch-latency 4ms
+```
+
+That is 480 tiles on six nodes at the regional load, with 4 ms for each step of a node, and an outage of 8 s. The simulator charges no CPU time.
+
+## The return
+
+Each cell has the worst second of seeds 1 to 3. The p99 is 48 to 52 ms before the outage, and 77 to 82 ms in it, when every commit takes the longest round trip.
+
+| Variant | p99, ms | Packets, over healthy | Bytes, over healthy |
+|---|---|---|---|
+| Before | 97 to 113 | 1.85 to 1.90 | 1.76 to 1.88 |
+| **All three changes** | 84 to 88 | 1.62 to 1.76 | 1.47 to 1.62 |
+| Without: a node returns one tile at a time, not four | 125 to 130 | 1.88 to 2.00 | 1.74 to 1.92 |
+| Without: tiles return only once the node has caught up on all logs | 94 to 97 | 1.80 to 1.89 | 1.57 to 1.68 |
+| Without: a resignation does not count as a lost tile | 83 to 109 | 1.64 to 1.76 | 1.49 to 1.65 |
+
+A backup counts the tiles that it stops following, and the owner then asks about all of its others. For a resignation that made 5,500 empty appends a second instead of 550.
+
+**The target of 1.5 is met only in part.** The p99 stays within 1.1 times that of the outage, and cannot be within 1.5 times the healthy one before the site has caught up.
+In the worst second, all three pairs of sites replicate at once. With the packets of a busy machine, which mix their classes, and 6 ms for each step, that second had 1.48 times the packets and 1.50 times the bytes.
+After an outage of 72 s the bytes are 2.2 times the healthy ones for 40 s, because the temporary replicas alone make them 1.55 times.
+
+| Other change | Before | After |
+|---|---|---|
+| A wiped replica in another site is copied in 20 s, not at the gossip budget | 8.6 times the bytes for 1 s | 1.5 times; 1.7 to 2.1 in the first second, which has an election for each log |
+| No catch-up is paced beyond 40 s | a minute and the changes of voters | redundant 45 s after an outage of 72 s |
+| A machine above 70% busy builds 6 temporary replicas at once, not 32 | 3.8 times the packets for 4 s | 1.5 times for 20 s, in which a second failure still stops tiles |
+| The balancer waits for tiles that are about to return | 320 of 960 tiles moved in the controller's model, because a site that catches up looks idle | none |
+
+## The controller
+
+These are CPU times of the controller's model with 252 machines and 20,000 tiles, on a busy host.
+
+| State | One plan, mean (worst) | Longest step now |
+|---|---|---|
+| Healthy | 36 (48) ms | 6 ms |
+| Site down | 51 (64) ms | 7 ms |
+| With temporary replicas | 104 (169) ms | 10 ms, before their visits were given more weight |
+
+The worst exceeded the failure timeout, so the controller's node would have lost its tiles. One revision also removed all temporary replicas, which took each node 45 ms to install; 2,048 tiles at a time take 9.
+
+| Option | Why not |
+|---|---|
+| Plan only the tiles that have changed | Delays, limits and the balancer depend on time and on all machines, so each would need its own index. Not built. |
+| A task outside the event loop | It needs a copy of the reports, and each task changes GOMAXPROCS twice. The CPU time is the same on one core. Not built. |
+| A list of passes, each with an index | The balancer's nested loops would stay in one piece: 84 machines times 20,000 tiles in the worst case. |
+
+The plan is a coroutine instead. **Its work still follows the number of tiles:** 4% of a core when healthy, and 11% with temporary replicas.
+
+## The unsettled reads
+
+With the nearest site down, every read that timed out was of an overlap between the two others, 20 ms apart. The request for the neighbour's confirmation waited for one exchange, the answer
+for another, and a cell on a sealed strip committed before the confirmation began. Asking in a message of its own, beside the round, lowered the p99 of those reads from 114 to 70 ms with 6 ms for each step,
+and 28 of 884 reads above 100 ms to none. It adds about 1% to the messages.
+
+## A cut link, a stop and a drain
+
+One run of each had 12 real processes with their logs in memory, on a busy host. With the link between two sites cut, the slowest write took 395 ms and the longest gap of a watch 539 ms, with no failover.
+When a site was stopped, the slowest write was acknowledged after 281 ms and agreed after 510. The simulator gives 141 and 309 ms for the stop, and 129 and 293 for a drain: a write can meet
+the handover of its own tile and then that of the watcher's. That was not shortened.

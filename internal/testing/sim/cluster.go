@@ -43,6 +43,8 @@ type Options struct {
 	CheckpointLatency Latency
 	// BatchLatency is the time from an input until Flush, during which further inputs join it.
 	BatchLatency Latency
+	// CycleInterval, unless 0, paces each node like the event loop of a busy core. It must exceed DiskLatency.Max.
+	CycleInterval time.Duration
 	// TaskLatency is the duration of a node.Task.
 	TaskLatency Latency
 	// DatagramCost, unless 0, is the CPU time for each datagram sent or received that a node reports to the controller.

@@ -50,6 +50,8 @@ type process struct {
 	pendingCheckpoint func() (int64, error)
 	// shrinksSegments belongs to pendingBlock.
 	shrinksSegments bool
+
+	cycle cycle
 }
 
 func (p *process) hasEnded() bool { return p.node.process != p }
@@ -63,8 +65,12 @@ func (p *process) submit(input func(*node.Node)) {
 		p.queuedInputs = append(p.queuedInputs, input)
 		return
 	}
-	p.setTime()
-	input(p.machine)
+	if p.isCycling() {
+		p.cycle.inputs = append(p.cycle.inputs, input)
+	} else {
+		p.setTime()
+		input(p.machine)
+	}
 	p.scheduleFlush()
 }
 
@@ -124,7 +130,7 @@ func (p *process) resume() {
 func (p *process) scheduleFlush() {
 	if !p.isFlushScheduled {
 		p.isFlushScheduled = true
-		p.cluster.Schedule(p.cluster.Options.BatchLatency.Draw(p.cluster.Random), p.flush)
+		p.cluster.Schedule(p.getCycleDelay()+p.cluster.Options.BatchLatency.Draw(p.cluster.Random), p.flush)
 	}
 }
 
@@ -134,7 +140,7 @@ func (p *process) flush() {
 		return
 	}
 	p.setTime()
-	output := p.machine.Flush()
+	output := p.takeOutput()
 	for _, datagram := range output.Datagrams {
 		p.cluster.Network.send(p.node, datagram)
 	}

@@ -147,11 +147,21 @@ func (m *regionalMeter) listSamples(kind string) (latencies, floors []time.Durat
 
 // runRegionalCity sends the regional load, 1,200 writes a second for each node, for duration.
 func runRegionalCity(t testing.TB, seed uint64, tilesPerNode, nodeCount int, duration time.Duration) *regionalMeter {
+	m := startRegionalCity(t, seed, tilesPerNode, nodeCount, 0)
+	m.measure(t, duration)
+	return m
+}
+
+// startRegionalCity returns after the warm-up. A cycleInterval other than 0 imitates saturated cores.
+func startRegionalCity(t testing.TB, seed uint64, tilesPerNode, nodeCount int, cycleInterval time.Duration) *regionalMeter {
 	settings, workload := sim.NewOptions(seed), bench.NewWorkload(40*nodeCount)
 	workload.Seed, workload.WideRate = seed, 0.4*float64(nodeCount)
 	settings.DiskLatency = sim.Latency{Min: diskLatency / 2, Max: diskLatency * 3 / 2}
 	// This applies until the sites' delays do. A shorter one would remain the nodes' minimum round trip for a minute.
 	settings.Network.Latency = sim.Latency{Min: getSiteRoundTrip("s1", "s2") / 2}
+	if cycleInterval > 0 {
+		settings.BusyShare = 1
+	}
 	shape := generate.Options{Shape: generate.ShapeCity, TileCount: tilesPerNode * nodeCount, Seed: seed}
 	shape.Deployment = generate.Deployment{NodeCount: nodeCount, MachineCount: nodeCount, SiteCount: 3, GroupsNeighbours: true}
 	city, err := Start(t.Context(), shape, settings, workload)
@@ -169,7 +179,17 @@ func runRegionalCity(t testing.TB, seed uint64, tilesPerNode, nodeCount int, dur
 		beganAt := city.Now()
 		return func(node.OverlapResult, error) { m.readTimes = append(m.readTimes, city.Now()-beganAt) }
 	}})
-	city.RunFor(3 * time.Second)
+	city.RunFor(time.Second)
+	if cycleInterval > 0 {
+		city.Options.CycleInterval = cycleInterval
+		startStalls(city)
+	}
+	city.RunFor(2 * time.Second)
+	return m
+}
+
+func (m *regionalMeter) measure(t testing.TB, duration time.Duration) {
+	city := m.city
 	for _, write := range m.writes {
 		write.sentAt = 0
 	}
@@ -179,7 +199,6 @@ func runRegionalCity(t testing.TB, seed uint64, tilesPerNode, nodeCount int, dur
 		t.Fatal(city.Err())
 	}
 	maps.DeleteFunc(m.writes, func(_ cell.Version, write *timedWrite) bool { return write.sentAt == 0 })
-	return m
 }
 
 func TestCommitsAcrossSitesTakeOneRoundTripToTheNearestBackup(t *testing.T) {

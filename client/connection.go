@@ -41,6 +41,9 @@ type connection struct {
 	// opened is closed once the node has answered the upgrade request, which sets isDeclined.
 	opened     chan struct{}
 	isDeclined atomic.Bool
+	// isAccepted is set once the TCP connection exists. followsUnanswered reports that the previous one got no further.
+	isAccepted        atomic.Bool
+	followsUnanswered bool
 	// hasUnsent and batchTimer each make everything leave that is unsent.
 	hasUnsent  wait.Signal
 	batchTimer *time.Timer
@@ -71,7 +74,9 @@ func (c *Client) getConnection(destination endpoint) *connection {
 	defer c.connectionsMutex.Unlock()
 	current := c.connections[destination]
 	if current == nil || current.ctx.Err() != nil {
+		followsUnanswered := current != nil && current.isUnanswered()
 		current = newConnection(destination, c.config.ResponseTimeout)
+		current.followsUnanswered = followsUnanswered
 		c.connections[destination] = current
 		go current.run(c.ctx, c.transport)
 	}
@@ -94,7 +99,7 @@ func (c *connection) fail(cause error) { c.cancel(convertConnectionError(c.addre
 // run carries the calls until the connection fails or clientContext ends.
 func (c *connection) run(clientContext context.Context, transport *transport) {
 	defer context.AfterFunc(clientContext, func() { c.fail(context.Cause(clientContext)) })()
-	socket, err := transport.upgrade(c.ctx, c.endpoint)
+	socket, err := transport.upgrade(withProgressHandler(c.ctx, func() { c.isAccepted.Store(true) }), c.endpoint)
 	c.setToken(socket.token)
 	c.writes.hasUploadReports.Store(socket.reportsUploads)
 	isRefused := err != nil

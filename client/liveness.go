@@ -24,12 +24,11 @@ type liveness struct {
 	delayTime, raisedAt time.Time
 	// reportEndTimes holds when each LocateTile call about the node times out.
 	reportEndTimes map[report]time.Time
-	// nextRetryTime is when the next read that the node has refused may be repeated.
-	nextRetryTime time.Time
+	// nextRetryTime is when the next read that the node has refused may be repeated, and nextProbeTime is that for a shared probe.
+	nextRetryTime, nextProbeTime time.Time
 }
 
 // report identifies the LocateTile calls that make each other redundant. tile is "" if any tile's call will do.
-// The zero value stands for the probes through gateways.
 type report struct{ backup, tile string }
 
 func (r *router) getLiveness(address string) *liveness {

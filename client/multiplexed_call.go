@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -57,6 +58,10 @@ func (c *Client) startCall(ctx context.Context, destination endpoint, kind multi
 		connection := c.getConnection(destination)
 		if err := connection.waitUntilOpen(ctx); err != nil || connection.isDeclined.Load() {
 			return nil, err
+		}
+		// A watch dates its events from here, as it does for an ordinary call.
+		if trace := httptrace.ContextClientTrace(ctx); kind == multiplex.KindWatch && trace != nil && trace.GotConn != nil {
+			trace.GotConn(httptrace.GotConnInfo{})
 		}
 		if call, err := connection.startCall(&c.callPool, kind, payload); !errors.Is(err, errConnectionRetired) {
 			return call, err

@@ -5,6 +5,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"slices"
 	"time"
 
@@ -18,8 +19,10 @@ const (
 	refusedReadInterval = 5 * time.Millisecond
 	// An owner from which input has arrived within maxInputAge is in reach. That is the time from a doubt to its first probe.
 	maxInputAge = 500 * time.Millisecond
-	// sharedProbeInterval spaces the probes of all tiles of such an owner.
-	sharedProbeInterval = time.Second
+	// maxHandshakeWait is how long a middlebox that accepts connections and drops their bytes can hide a gateway.
+	maxHandshakeWait = 3 * time.Second
+	// sharedProbeInterval spaces the probes of all tiles of such an owner. It exceeds the longest gap between those of one tile.
+	sharedProbeInterval = 2500 * time.Millisecond
 )
 
 // isOverloadRefusal reports that the node runs, and that another attempt would add to its load.
@@ -54,27 +57,60 @@ func waitForRetryTurn(ctx context.Context, called *target, deadline time.Time) b
 	return isReserved
 }
 
-// hasRecentInput reports that the client's connection to destination has received something within maxInputAge.
-func (c *Client) hasRecentInput(destination endpoint) bool {
+// reportAcceptance returns a dial function that reports an accepted connection as progress.
+func reportAcceptance(dial dialFunction) dialFunction {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err == nil {
+			reportProgress(ctx)
+		}
+		return connection, err
+	}
+}
+
+// inspectConnection reports whether the connection to destination has had input within maxInputAge, and whether its host
+// has accepted it and its node has yet to answer. The latter counts for maxHandshakeWait, and not if the previous connection has ended like that.
+func (c *Client) inspectConnection(destination endpoint) (hasRecentInput, isAwaitingNode bool) {
 	c.connectionsMutex.Lock()
 	current := c.connections[destination]
 	c.connectionsMutex.Unlock()
 	if current == nil || current.ctx.Err() != nil {
-		return false
+		return false, false
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	return time.Since(current.inputTime) < maxInputAge
+	isAwaitingNode = current.isUnanswered() && !current.followsUnanswered && time.Since(current.silentSince) < maxHandshakeWait
+	return time.Since(current.inputTime) < maxInputAge, isAwaitingNode
 }
 
-// admitsGatewayProbe reports whether the tile may be probed through another node now. If the owner is in reach, and so is a backup
-// that would name its successor, a gateway can only forward to the same owner. The tiles of that owner then take turns, which
-// still finds out whether both nodes are outdated. It needs the route's mutex.
+func (c *connection) isUnanswered() bool { return c.isAccepted.Load() && !c.isOpened() }
+
+// admitsGatewayProbe reports whether the tile may be probed through another node now. It needs the route's mutex.
+//
+// A gateway can only forward to the owner, and costs two more connections. It does not help while the owner is in the middle
+// of this client's handshake, nor while the owner and a backup that would name its successor are both in reach. In that case the
+// owner's tiles share a rare probe, which finds out whether both nodes are outdated.
 func (r *route) admitsGatewayProbe() bool {
 	called := r.target.Load()
+	hasRecentInput, isAwaitingNode := r.router.client.inspectConnection(called.endpoint)
 	isConnectedBackup := func(address string) bool { return address != r.owner && r.router.isConnected(address) }
-	if called.address != r.owner || !slices.ContainsFunc(r.replicas, isConnectedBackup) || !r.router.client.hasRecentInput(called.endpoint) {
+	switch {
+	case called.address != r.owner:
 		return true
+	case hasRecentInput && slices.ContainsFunc(r.replicas, isConnectedBackup):
+		return called.liveness.reserveSharedProbe()
 	}
-	return called.liveness.beginReport(report{}, sharedProbeInterval)
+	return !isAwaitingNode
+}
+
+// reserveSharedProbe reports true once in each sharedProbeInterval, from the end of the first in which it is called.
+func (l *liveness) reserveSharedProbe() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	lateness := now.Sub(l.nextProbeTime)
+	if lateness >= 0 {
+		l.nextProbeTime = now.Add(sharedProbeInterval)
+	}
+	return lateness >= 0 && lateness < sharedProbeInterval
 }

@@ -23,6 +23,8 @@ import (
 type overloadedCluster struct {
 	topology   *sheafv1.GetTopologyResponse
 	readAnswer multiplex.Frame
+	// upgradeDelay holds the nanoseconds for which each upgrade waits.
+	upgradeDelay atomic.Int64
 	// readCount counts the reads on multiplexed connections, and gatewayCallCount those in ordinary calls.
 	readCount, gatewayCallCount atomic.Int64
 }
@@ -50,7 +52,9 @@ func (c *overloadedCluster) ServeHTTP(writer http.ResponseWriter, request *http.
 		writer.Header().Set("Content-Type", "application/proto")
 		_, _ = writer.Write(data)
 	case multiplex.Path:
-		c.serveFrames(writer)
+		if wait.Sleep(request.Context(), time.Duration(c.upgradeDelay.Load())) == nil {
+			c.serveFrames(writer)
+		}
 	default:
 		c.gatewayCallCount.Add(1)
 		writer.WriteHeader(http.StatusServiceUnavailable)
@@ -121,8 +125,23 @@ func TestTilesOfALateOwnerShareTheirProbes(t *testing.T) {
 			})
 		}
 		calls.Wait()
-		if actual, expected := cluster.gatewayCallCount.Load(), int64(duration/time.Second); actual == 0 || actual > expected {
+		if actual, expected := cluster.gatewayCallCount.Load(), int64(2); actual == 0 || actual > expected {
 			t.Errorf("the tiles made %d probes through gateways, expected 1 to %d", actual, expected)
 		}
 	})
+}
+
+func TestSlowHandshakeOpensNoGatewayUnlessItTimesOut(t *testing.T) {
+	for upgradeDelay, isProbed := range map[time.Duration]bool{2 * time.Second: false, time.Minute: true} {
+		t.Run(upgradeDelay.String(), func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				cluster, store := connectToOverloadedCluster(t, 1, multiplex.KindResponse, &sheafv1.ReadOverlapResponse{})
+				cluster.upgradeDelay.Store(int64(upgradeDelay))
+				_, err := store.ReadOverlap(t.Context(), &sheafv1.ReadOverlapRequest{Tile: "0", Overlap: "o"})
+				if count := cluster.gatewayCallCount.Load(); (count > 0) != isProbed || (err != nil) != isProbed {
+					t.Errorf("a handshake of %v caused %d probes through gateways and the error %v", upgradeDelay, count, err)
+				}
+			})
+		})
+	}
 }

@@ -76,6 +76,7 @@ func newTransport(config Config) (*transport, error) {
 	if config.DialContext != nil {
 		t.pool.DialContext, t.upgrader.DialContext = config.DialContext, config.DialContext
 	}
+	t.upgrader.DialContext = reportAcceptance(t.upgrader.DialContext)
 	if config.ClusterID != "" {
 		t.clusterID.Store(new(url.PathEscape(config.ClusterID)))
 	}

@@ -30,7 +30,7 @@ type watchClock struct {
 	earliestEstimate, slewedEstimate time.Time
 	// staleSince is zero while responses arrive in time.
 	staleSince time.Time
-	// wasReplacedEarly is set from the replacement of a stream that was slow to connect until a response arrives in time.
+	// wasReplacedEarly is set from the replacement of a stream that was slow to connect or to start until a response arrives in time.
 	wasReplacedEarly bool
 }
 
@@ -52,7 +52,10 @@ func (c *watchClock) recordResponse(now time.Time, elapsed time.Duration, hasSna
 		c.staleSince, c.wasReplacedEarly = time.Time{}, c.wasReplacedEarly && c.isStale(now)
 	} else {
 		c.staleSince = cmp.Or(c.staleSince, now)
-		if wasSlowToConnect := estimate.Sub(c.openTime) <= c.maxDelay/2; wasSlowToConnect && !c.wasReplacedEarly {
+		// If no response has been in time, the request may have waited at a busy node, and the responses may be fresh.
+		wasSlowToConnect := estimate.Sub(c.openTime) <= c.maxDelay/2
+		wasSlowToStart := c.earliestEstimate.Sub(c.baseline) > c.maxDelay && now.Sub(c.staleSince) >= c.maxDelay
+		if (wasSlowToConnect || wasSlowToStart) && !c.wasReplacedEarly {
 			c.wasReplacedEarly = true
 			return true
 		}

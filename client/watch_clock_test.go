@@ -68,3 +68,16 @@ func TestSlowStreamsAreNotReplacedWithoutPause(t *testing.T) {
 		t.Errorf("%d streams were opened in %v, expected at most %d", streamCount, duration, expected)
 	}
 }
+
+// In a burst of reconnections, a node reads the request late and then answers at once.
+func TestStreamWhoseRequestWaitedIsReplacedSoon(t *testing.T) {
+	const maxDelay, requestDelay = 250 * time.Millisecond, 400 * time.Millisecond
+	clock, start, elapsed := newWatchClock(maxDelay), time.Unix(1, 0), time.Duration(0)
+	clock.startStream(start, start)
+	for !clock.recordResponse(start.Add(requestDelay+elapsed), elapsed, false) {
+		elapsed += maxDelay
+	}
+	if elapsed > maxDelay {
+		t.Errorf("the stream was stale for %v, expected at most %v", elapsed, maxDelay)
+	}
+}

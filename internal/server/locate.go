@@ -13,7 +13,6 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
-	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
@@ -77,49 +76,7 @@ func (s *Server) handleWatchOwners(ctx context.Context, request *sheafv1.WatchOw
 	if err := getCall(ctx).reserveRequest(request); err != nil {
 		return err
 	}
-	return s.watchOwners(ctx, stream.Send)
-}
-
-// watchOwners sends the tiles that this node owns and the placements of those that it hosts, and then their
-// changes, until it fails.
-func (s *Server) watchOwners(ctx context.Context, send func(*sheafv1.WatchOwnersResponse) error) error {
-	ctx, cancel := s.withLifetime(ctx)
-	defer cancel(nil)
-	type sentState struct{ epoch, revision uint64 }
-	sentStates, sentGeneration := map[*owners.Tile]sentState{}, uint64(0)
-	for isFirst := true; ; isFirst = false {
-		hasUpdate, routing := s.owners.GetUpdateSignal(), s.owners.Routing()
-		response := &sheafv1.WatchOwnersResponse{Generation: routing.Generation}
-		for _, tile := range routing.Hosted {
-			if _, isListed := sentStates[tile]; !isListed {
-				sentStates[tile] = sentState{}
-			}
-		}
-		for tile, sent := range sentStates {
-			route, owner := tile.Route.Load(), tile.View.Load().Ownership
-			if route.Revision != sent.revision {
-				sent.revision, response.Routes = route.Revision, append(response.Routes, convertPlacement(route))
-			}
-			if !s.owners.IsSelf(owner) {
-				sent.epoch = 0
-			} else if owner.Epoch != sent.epoch {
-				sent.epoch, response.Owners = owner.Epoch, append(response.Owners, owners.Convert(tile.Name, owner))
-			}
-			if sentStates[tile] = sent; routing.Hosted[route.ID] == nil {
-				delete(sentStates, tile)
-			}
-		}
-		if isFirst || len(response.Owners)+len(response.Routes) > 0 || sentGeneration != routing.Generation {
-			if err := send(response); err != nil {
-				return err
-			}
-		}
-		sentGeneration = routing.Generation
-		if _, err := wait.Receive(ctx, hasUpdate); err != nil {
-			return err
-		}
-		s.yield()
-	}
+	return s.watchOwners(ctx, func(update *ownerUpdate) error { return stream.Send(update.response) })
 }
 
 func (s *Server) handleDeclareLost(ctx context.Context, request *sheafv1.DeclareLostRequest) (*sheafv1.DeclareLostResponse, error) {

@@ -50,8 +50,9 @@ func (m *multiplexer) startOwnerWatch(ctx context.Context, callID uint64) error 
 	go func() {
 		defer m.releaseStream()
 		// Only a cancellation or the end of the connection ends it, and neither has a response.
-		_ = m.server.watchOwners(ctx, func(response *sheafv1.WatchOwnersResponse) error {
-			m.queueReply(newMessageReply(multiplex.KindResponse, callID, response))
+		_ = m.server.watchOwners(ctx, func(update *ownerUpdate) error {
+			appendUpdate := func(buffer []byte) ([]byte, error) { return append(buffer, update.data...), nil }
+			m.queueReply(reply{kind: multiplex.KindResponse, callID: callID, appendPayload: appendUpdate})
 			return nil
 		})
 	}()

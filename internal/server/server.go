@@ -120,6 +120,7 @@ type Server struct {
 	queue             requestQueue
 	linkCache         linkCache
 	topologyCache     topologyCache
+	ownerFeed         ownerFeed
 	sharedClocks      forward.SharedClocks
 	streams           *streamRegistry
 	// routePatterns lists the routes, for the test that compares them with permission.Routes.

@@ -45,3 +45,26 @@ The two runs on the second set saw different steal, so their ratio is no measure
 
 **The targets are missed.** The ten minutes had a p99 of twice the floor's, 99.47% of reads agreed, and nine verdicts, of which one ended in failovers.
 That one followed an iteration of 350 ms with 38 ms of CPU, 283 ms of it while receiving. The real-time thread saw no gap. Whether the loop was runnable or blocked is unknown; the thread's scheduler statistics would tell.
+
+## Lag notices
+
+**The stall of 350 ms.** Its log has no collection, and the whole process used 38 ms of CPU, so neither the collector nor another goroutine held the loop. That node had 69 iterations above 100 ms, in which it got 13% of the core on average.
+The monitor logged only gaps above 30 ms, so steal in shorter bursts and the tunnel both fit; the log cannot tell which. In either case the node ran: its backups gave their verdict 230 ms into the stall, and had its answer 26 and 38 ms later.
+The probes had waited in its socket behind other datagrams.
+
+| Option | Verdict |
+|---|---|
+| A longer failure timeout | Every real failure would pay for it. |
+| Wait longer if the host accepts a TCP connection | It does so for a frozen process too. |
+| Count any datagram as a sign of life | An owner that only cannot receive would keep its tiles. |
+| Answer probes on another thread | With one processor that thread waits as the loop does, and it would need the sessions' keys and counters. |
+| The node announces its lag | Chosen. It knows of the lag long before it reaches the probe. |
+
+From a lag of a third of the failure timeout, a node tells the nodes with which it shares logs. They go on probing, for at most six timeouts. A notice lasts for two timeouts, and for up to six during a long overload, because no notice leaves in the middle of a flush or of a collection's assist.
+A backup also no longer loads the logs of a lagging owner on suspicion.
+
+In the simulator an owner keeps its tiles under a lag of 700 ms, and loses them under one of 2 s. **The cost:** a machine that freezes or loses power while it lags fails over after 0.3 to 0.9 s. A killed process is still found by its refused connection, within 200 ms.
+A node that gets no CPU at all for the failure timeout, with no lag just before, still loses its tiles. The run on real machines was not repeated.
+
+**What else holds the loop on one processor.** Runnable connection goroutines did, [until they had to yield](reconnection.md). A collection does when the heap reaches its goal before marking ends, since the loop then marks the rest itself: 0.3 to 0.9 s of CPU for a heap of 200 MB.
+The daemon now logs every iteration that ends 100 ms late, with its phases, the process's CPU time and page faults, the collections, and the time that steal and other processes took.

@@ -1,7 +1,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { ConnectError } from "@connectrpc/connect";
 import { ChangeStream } from "./changes.js";
-import { isSessionRejection, isWireError } from "./errors.js";
+import { isOverloadRefusal, isSessionRejection, isWireError } from "./errors.js";
 import { StreamChangesRequestSchema, type StreamChangesResponse } from "./gen/sheaf/v1/changes_pb.js";
 import {
   GetDisagreementsRequestSchema,
@@ -109,7 +109,7 @@ export class Client {
         return await getMethod(service)(session ? { ...request, session } : request, options);
       } catch (cause) {
         const error = ConnectError.from(cause);
-        if (!session || !isWireError(error)) {
+        if (!session || !isWireError(error) || isOverloadRefusal(error)) {
           throw cause;
         }
         // A confirmed read sees every acknowledged write. If it succeeds, a rejected session is of a tile that was created anew or restored.
@@ -122,7 +122,7 @@ export class Client {
       }
     };
     const serverTimeoutMs = request.timeoutMs || defaultReadTimeoutMs;
-    return this.#router.callWithRetries<Response>(request.tile, attempt, { signal, serverTimeoutMs, isUnconfirmed });
+    return this.#router.callWithRetries<Response>(request.tile, attempt, { signal, serverTimeoutMs, isUnconfirmed, isRead: true });
   }
 }
 

@@ -55,3 +55,8 @@ export class CertificateFailures {
     return isRepeated;
   }
 }
+
+/** Reports that the node runs, and that another attempt would add to its load. */
+export function isOverloadRefusal(error: ConnectError): boolean {
+  return isWireError(error) && error.code === Code.ResourceExhausted;
+}

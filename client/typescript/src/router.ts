@@ -3,13 +3,13 @@
 import { type DescMessage, type MessageInitShape, type MessageShape, create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { readClockMs } from "./clock.js";
-import { CertificateFailures, isTransient, isWireError, normalizeError } from "./errors.js";
+import { CertificateFailures, isOverloadRefusal, isTransient, isWireError, normalizeError } from "./errors.js";
 import { ChangeService } from "./gen/sheaf/v1/changes_pb.js";
 import { type Outcome, Reachability } from "./selector.js";
 import { Suspicion } from "./suspicion.js";
 import { TileRoute } from "./tile_route.js";
 import { type Service, type TransportOptions, type TransportState, createService, createTransport } from "./transport.js";
-import { checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
+import { RetryPacer, checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
 import type { ClockReading } from "./watch_clock.js";
 
 export interface ClientOptions extends TransportOptions {
@@ -40,6 +40,8 @@ export interface AttemptOptions {
 interface RetryOptions<Response> extends CallOptions {
   serverTimeoutMs?: number;
   deadline?: number;
+  /** Whether its retries at an overloaded node take turns with those of the other reads. */
+  isRead?: boolean;
   /** Reports whether no confirmed owner has given response. */
   isUnconfirmed?(response: Response): boolean;
 }
@@ -65,6 +67,7 @@ export class Router {
   readonly #failoverTimesByUrl = new Map<string, number>();
   readonly #suspicionsByUrl = new Map<string, Suspicion>();
   readonly #clockReadingsByUrl = new Map<string, Promise<ClockReading | undefined>>();
+  readonly #retryPacer = new RetryPacer();
   #locateCount = 0;
 
   constructor(options: ClientOptions) {
@@ -236,7 +239,7 @@ export class Router {
   async callWithRetries<Response extends object>(
     tile: string,
     attempt: (service: Service, options: CallOptions) => Promise<Response>,
-    { signal, serverTimeoutMs = 0, deadline = performance.now() + this.retryTimeoutMs, isUnconfirmed }: RetryOptions<Response>,
+    { signal, serverTimeoutMs = 0, deadline = performance.now() + this.retryTimeoutMs, isUnconfirmed, isRead }: RetryOptions<Response>,
   ): Promise<Response> {
     const certificateFailures = new CertificateFailures();
     const controllers = new Set<AbortController>();
@@ -267,7 +270,8 @@ export class Router {
             throw error;
           }
           await waitForRetry(failureCount++, signal);
-          if (performance.now() >= deadline) {
+          const isDue = !isRead || !isOverloadRefusal(error) || (await this.#retryPacer.waitForTurn(url, deadline, signal));
+          if (!isDue || performance.now() >= deadline) {
             throw error;
           }
         }

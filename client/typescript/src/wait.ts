@@ -54,3 +54,23 @@ export async function waitForRetry(failureCount: number, signal: AbortSignal | u
   const backoffMs = Math.min(minBackoffMs * 2 ** failureCount, maxBackoffMs);
   await waitWithTimeout(new Promise(() => {}), backoffMs * (0.5 + Math.random() / 2), signal);
 }
+
+/** This is the peak rate of a node's reads. */
+const refusedReadIntervalMs = 5;
+
+/** Spaces the retries of all reads that a node has refused for its load, which would otherwise grow with their number. */
+export class RetryPacer {
+  readonly #nextTimesByUrl = new Map<string, number>();
+
+  /** Resolves to false at once if the turn would come after deadline. */
+  async waitForTurn(url: string, deadline: number, signal: AbortSignal | undefined): Promise<boolean> {
+    const now = performance.now();
+    const turnTime = Math.max(this.#nextTimesByUrl.get(url) ?? now, now);
+    if (turnTime > deadline) {
+      return false;
+    }
+    this.#nextTimesByUrl.set(url, turnTime + refusedReadIntervalMs);
+    await waitWithTimeout(new Promise(() => {}), turnTime - now, signal);
+    return true;
+  }
+}

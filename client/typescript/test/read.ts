@@ -97,3 +97,17 @@ test("the failed reads of one tile do not move the writes of another", async (t)
   assert.equal(misroutedCount, 0);
   await waitUntil(async () => client.getUrl("west") === seeds[1]);
 });
+
+test("the retries of reads that a node refuses for its load are at most 200 a second", async (t) => {
+  const [callCount, retryTimeoutMs] = [300, 1_000];
+  let readCount = 0;
+  const url = await startNode(t, (response, method) => {
+    readCount += method === "ReadOverlap" ? 1 : 0;
+    response.writeHead(429, { "Content-Type": "application/json" }).end(JSON.stringify({ code: "resource_exhausted", message: "overloaded" }));
+  });
+  const client = new Client({ seeds: [url], responseTimeoutMs: hangTimeoutMs, retryTimeoutMs });
+  const startTime = performance.now();
+  await Promise.all(Array.from({ length: callCount }, () => assert.rejects(client.readOverlap(overlap), /overloaded/)));
+  const maxCount = callCount + 1 + (performance.now() - startTime) / 5;
+  assert(readCount <= maxCount, `the node received ${readCount} reads, expected at most ${maxCount}`);
+});

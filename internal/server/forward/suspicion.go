@@ -17,6 +17,9 @@ const (
 	// suspicion costs a few datagrams.
 	suspicionDivisor  = 6
 	maxSuspicionDelay = 25 * time.Millisecond
+	// A call that still waits repeats its suspicion after a quarter of its wait, up to maxRepeatFactor suspicion delays. A thousand
+	// such calls would otherwise take a core. By default that stays within the gap that continues a test of the client port.
+	maxRepeatFactor = 3
 	// successorSearchInterval is about the duration of a failover.
 	successorSearchInterval = 250 * time.Millisecond
 )
@@ -87,7 +90,7 @@ func (f *Forwarder) WaitForChange(ctx context.Context, tile *owners.Tile, view *
 			return true
 		case <-ctx.Done():
 			return false
-		case <-time.After(min(remaining, f.suspicionDelay)):
+		case <-time.After(min(remaining, max((timeout-remaining)/4, f.suspicionDelay), maxRepeatFactor*f.suspicionDelay)):
 		}
 	}
 }

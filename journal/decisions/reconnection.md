@@ -1,0 +1,48 @@
+# All clients reconnect at once
+
+## Problem
+
+The target is that 2,000 clients reconnect, and all overlaps are agreed within 2 s with no failover. One run had 139 failovers, and another did not end in 105 s. Both the benchmark and the product were at fault.
+
+## The benchmark
+
+- Its fault dropped the packets to the client ports for 2 s. That broke no connection, and TCP's backoff then delayed the resumption by a further second. `--fault disconnect:clients` now resets every connection.
+- The relay that delays the datagrams between sites ran in the generator's process, behind the goroutines of all clients. The floor probes, which pass only the relay, had a p99 of 2.9 s. The relay now has a process of its own.
+
+With these two changes alone, six nodes and 480 watching clients were agreed after 773 ms with no failover. The old fault on 12 nodes had given 240 failovers.
+
+## The product
+
+A national node has 25 to 250 connections. The stress case below has 700 on each of three nodes, while a real-time process takes half of each core. The disconnection lasts 1 s. Each row is one run on a shared host, and includes those above it.
+
+| Change | Failed writes, of 32,000 | All agreed after |
+|---|---|---|
+| None | 29,490 | not before the core was given back |
+| Client goroutines yield to the event loop, and the [rules for surges](surges.md) | 0 | 11.1 s |
+| Owner watches share their responses; waiting calls repeat their suspicion less often; no gateway during a slow handshake | 0 | 6.5 s |
+| A watch's time starts once its connection is open | 0 | 8.0 s |
+
+The last two rows do not differ beyond the noise. In both, the generator was late by up to 0.2 and 0.8 s, and the last overlaps were agreed only about when the cores were given back. So this case no longer collapses, and it misses the 2 s.
+
+**Yielding.** Go has no priorities, so the loop waited behind every runnable connection. Those goroutines now pass a gate (`daemon/client_gate.go`), and get slices of 5 to 20 ms between two iterations.
+
+| Alternative | Why not |
+|---|---|
+| A second processor for the loop | The runtime preempts the loop after 10 ms and gives that processor to the queue too. |
+| A timer goroutine that runs the loop's iteration | A timer does jump the queue, but cannot take over from a loop that was preempted in the middle. |
+| TLS session resumption | It saves the signature, an eighth of a handshake. The key exchange is 60%. |
+
+**Wrong guess: pace the accept loop.** The first version accepted 16 connections for each iteration. The accepting goroutine then held one place among thousands, and took about 100 a second. The listen queue grew longer than the clients'
+timeout, so every handshake was for a connection that had been closed, and the full queue made the nodes call each other's client ports unreachable. Connections are now accepted at once, wait before their handshake, and are dropped if the client has left.
+That version also woke all waiting goroutines after each iteration, which for thousands takes a whole slice. They now wake each other in order.
+
+**What the profile showed next.** Only 18% of the nodes' time was handshakes. `WatchOwners` took 16%, because each call built and encoded its own list of all hosted tiles. Calls of `LocateTile` and forwarded probes took 12%, by waking every 25 ms.
+The probes existed because a slow handshake with the owner looked like a broken path, so the client opened further connections to gateways that could only forward to the same owner.
+
+**Stale streams.** A watch dates its events from its request. It counted the handshake as transit, and so replaced every stream that took 250 ms to connect. One whose request waited at the node was unsettled for 2 s before it was replaced.
+The time now starts once the connection is open, and a stream that has never been in time is replaced after one heartbeat, once.
+
+## Not built
+
+- A client opens a connection to each replica of its tiles, so two thirds of the handshakes are not urgent. Delaying them would slow the failover of a node that is frozen just then.
+- `WatchOwners` has no filter, so each connection still receives the placements of all hosted tiles.

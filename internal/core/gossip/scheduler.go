@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// fairnessPeriod gives one message in this many to the oldest cells of the overlap that has waited
 	// longest. Of n waiting overlaps each is served within n*fairnessPeriod messages, whatever the residuals.
 	fairnessPeriod = 8
+	// flowsPerPick bounds the flows that one message costs to compare. A longer queue is ranked for several messages at once.
+	flowsPerPick = 128
 )
 
 // Flow is an overlap as the scheduler sees it.
@@ -48,9 +51,17 @@ type Scheduler struct {
 	policy Policy
 	budget *link.Budget
 	// queue is in order of arrival.
-	queue       []*Ticket
-	pickCount   int
-	refillTimer timer.Timer
+	queue []*Ticket
+	// ranking holds the flows that have left the queue for the next scarce tokens, best last. unrankedEnergy was the highest of the others.
+	ranking        []rankedFlow
+	unrankedEnergy float64
+	pickCount      int
+	refillTimer    timer.Timer
+}
+
+type rankedFlow struct {
+	ticket *Ticket
+	energy float64
 }
 
 // NewScheduler returns a scheduler that spends budget.
@@ -70,27 +81,27 @@ func (s *Scheduler) Add(ticket *Ticket) {
 
 // Run serves the queue until it is empty or the budget is spent.
 func (s *Scheduler) Run() {
-	for len(s.queue) > 0 {
+	for s.countFlows() > 0 {
 		if !s.budget.IsAvailable() {
 			s.budget.HasWaiters = true
 			s.refillTimer.Set(s.budget.ReadyAt())
 			return
 		}
-		share, index := s.budget.GetAvailableBytes()/len(s.queue), 0
+		share := s.budget.GetAvailableBytes() / s.countFlows()
 		quota := reconcile.Quota{Bytes: min(max(share, MinCellBytes), maxCellBytes), IgnoresEnergy: s.policy == PolicyUniform}
-		if share < wire.MaxDatagramSize && !quota.IgnoresEnergy {
-			if s.pickCount++; s.pickCount%fairnessPeriod == 0 {
-				quota.IgnoresEnergy = true
-			} else {
-				index, quota.MinEnergyPerByte = s.pick()
-			}
+		isScarce := share < wire.MaxDatagramSize && !quota.IgnoresEnergy
+		if isScarce {
+			s.pickCount++
+			quota.IgnoresEnergy = s.pickCount%fairnessPeriod == 0
 		}
-		ticket := s.queue[index]
-		// Reslicing the last ticket would give the array up, and the next Add would allocate.
-		if index == 0 && len(s.queue) > 1 {
-			s.queue[0], s.queue = nil, s.queue[1:]
-		} else {
-			s.queue = slices.Delete(s.queue, index, index+1)
+		var ticket *Ticket
+		switch {
+		case isScarce && !quota.IgnoresEnergy:
+			ticket, quota.MinEnergyPerByte = s.popBest()
+		case len(s.queue) == 0 || !isScarce && len(s.ranking) > 0:
+			ticket, _ = s.popBest()
+		default:
+			ticket = s.popOldest()
 		}
 		ticket.isQueued = false
 		ticket.Flow.SendGossip(quota)
@@ -98,16 +109,58 @@ func (s *Scheduler) Run() {
 	s.budget.HasWaiters = false
 }
 
-// pick returns the index of the flow that gets the next scarce token, and the energy per byte that the
-// best other flow would remove with a full datagram.
-func (s *Scheduler) pick() (index int, runnerUpEnergyPerByte float64) {
-	var best, runnerUp float64
-	for candidate, ticket := range s.queue {
-		if energy := ticket.Flow.GetExpectedEnergy(); energy > best {
-			index, best, runnerUp = candidate, energy, best
-		} else {
-			runnerUp = max(runnerUp, energy)
+func (s *Scheduler) countFlows() int { return len(s.queue) + len(s.ranking) }
+
+func (s *Scheduler) popOldest() *Ticket {
+	ticket := s.queue[0]
+	// Reslicing the last ticket would give the array up, and the next Add would allocate.
+	if len(s.queue) > 1 {
+		s.queue[0], s.queue = nil, s.queue[1:]
+	} else {
+		s.queue = slices.Delete(s.queue, 0, 1)
+	}
+	return ticket
+}
+
+// popBest returns the flow that gets the next scarce token, and the energy per byte that the best other flow would
+// remove with a full datagram.
+func (s *Scheduler) popBest() (ticket *Ticket, runnerUpEnergyPerByte float64) {
+	if len(s.ranking) == 0 {
+		s.rankFlows()
+	}
+	last := len(s.ranking) - 1
+	ticket = s.ranking[last].ticket
+	s.ranking = slices.Delete(s.ranking, last, last+1)
+	if last == 0 {
+		return ticket, s.unrankedEnergy / MinCellBytes
+	}
+	return ticket, s.ranking[last-1].energy / MinCellBytes
+}
+
+// rankFlows moves the best flows from the queue to the ranking. Of two with equal energy, the older is better.
+func (s *Scheduler) rankFlows() {
+	count := (len(s.queue) + flowsPerPick - 1) / flowsPerPick
+	s.unrankedEnergy = 0
+	for _, ticket := range s.queue {
+		added := rankedFlow{ticket, ticket.Flow.GetExpectedEnergy()}
+		if len(s.ranking) == count && !(added.energy > s.ranking[0].energy) {
+			s.unrankedEnergy = max(s.unrankedEnergy, added.energy)
+			continue
+		}
+		index, _ := slices.BinarySearchFunc(s.ranking, added, func(a, b rankedFlow) int { return cmp.Compare(a.energy, b.energy) })
+		s.ranking = slices.Insert(s.ranking, index, added)
+		if len(s.ranking) > count {
+			s.unrankedEnergy = max(s.unrankedEnergy, s.ranking[0].energy)
+			s.ranking = slices.Delete(s.ranking, 0, 1)
 		}
 	}
-	return index, runnerUp / MinCellBytes
+	// The flag marks the tickets that leave the queue, for one pass over it.
+	for _, flow := range s.ranking {
+		flow.ticket.isQueued = false
+	}
+	s.queue = slices.DeleteFunc(s.queue, func(ticket *Ticket) bool {
+		isRanked := !ticket.isQueued
+		ticket.isQueued = true
+		return isRanked
+	})
 }

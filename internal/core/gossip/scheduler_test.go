@@ -1,6 +1,8 @@
 package gossip
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,5 +46,50 @@ func TestScarceBudgetGoesToTheHighestEnergyWithAShareForTheOldest(t *testing.T) 
 		if actual != expected {
 			t.Errorf("policy %s sent %v messages of the two flows, expected %v", policy, actual, expected)
 		}
+	}
+}
+
+// countedFlow sends one datagram.
+type countedFlow struct {
+	endlessFlow
+	comparisonCount *int
+}
+
+func (f *countedFlow) GetExpectedEnergy() float64 {
+	*f.comparisonCount++
+	return f.energy
+}
+
+func TestLongQueueIsServedByEnergyInLinearTime(t *testing.T) {
+	const flowCount = 20_000
+	var clock timer.Clock
+	var comparisonCount int
+	var served []float64
+	budget := &link.New(1, &clock, nil, 1).Budgets[wire.ClassGossip]
+	budget.Packets.Rate = 1000
+	scheduler := NewScheduler(PolicyResidual, budget, &clock)
+	for _, rank := range rand.New(rand.NewPCG(1, 2)).Perm(flowCount) {
+		sendGossip := func() {
+			served = append(served, float64(rank))
+			budget.Packets.Charge(clock.Now, 1)
+		}
+		scheduler.Add(&Ticket{Flow: &countedFlow{endlessFlow{float64(rank), sendGossip}, &comparisonCount}})
+	}
+	for range flowCount {
+		scheduler.Run()
+		clock.Now += time.Millisecond
+	}
+	if len(served) != flowCount || comparisonCount > flowCount*flowsPerPick {
+		t.Fatalf("%d flows were served with %d comparisons, expected %d with at most %d",
+			len(served), comparisonCount, flowCount, flowCount*flowsPerPick)
+	}
+	var byEnergy []float64
+	for index, energy := range served[:flowCount/2] {
+		if (index+1)%fairnessPeriod != 0 {
+			byEnergy = append(byEnergy, -energy)
+		}
+	}
+	if !slices.IsSorted(byEnergy) {
+		t.Error("the flows were not served in order of falling energy")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -54,18 +55,24 @@ type Change struct {
 const definitionBatchSize = 500
 
 // computeDefinitions returns the LocalTile.Definition of the tiles with names.
-func computeDefinitions(names []string, define func([]string) ([]*topology.LocalTile, error)) (map[cell.TileID]uint64, error) {
+func (d *Document) computeDefinitions(names []string) (map[cell.TileID]uint64, error) {
 	definitions := make(map[cell.TileID]uint64, len(names))
-	for batch := range slices.Chunk(names, definitionBatchSize) {
-		tiles, err := define(batch)
+	for batch := range d.splitIntoBatches(names) {
+		compiled, err := d.compileTiles(batch)
 		if err != nil {
 			return nil, err
 		}
-		for _, tile := range tiles {
-			definitions[tile.ID] = tile.Definition
-		}
+		compiled.HashTiles(definitions, batch, d.FieldVersion)
 	}
 	return definitions, nil
+}
+
+// splitIntoBatches makes only one for a document without an index, since each would compile the whole file.
+func (d *Document) splitIntoBatches(names []string) iter.Seq[[]string] {
+	if d.Indexed == nil {
+		return slices.Chunk(names, max(len(names), 1))
+	}
+	return slices.Chunk(names, definitionBatchSize)
 }
 
 func listTileNames(file *topology.File) []string {
@@ -83,10 +90,9 @@ func newWholeChange(next *topology.Topology, fieldVersion uint64, isIndexed bool
 		return nil, err
 	}
 	document.FieldVersion = fieldVersion
-	definitions, err := computeDefinitions(listTileNames(next.File), func(names []string) ([]*topology.LocalTile, error) {
-		return next.DefineNamedTiles(names, fieldVersion), nil
-	})
-	return newChange(document, next, definitions), err
+	definitions := make(map[cell.TileID]uint64, len(next.Routes))
+	next.HashTiles(definitions, listTileNames(next.File), fieldVersion)
+	return newChange(document, next, definitions), nil
 }
 
 // newChange takes the nodes and routes of next.
@@ -122,7 +128,7 @@ func newComparedChange(state *State, comparison *indexed.Comparison, next *topol
 		document.FieldVersion++
 		names = listTileNames(next.File)
 	}
-	definitions, err := computeDefinitions(names, document.DefineTiles)
+	definitions, err := document.computeDefinitions(names)
 	if invalid, isInvalid := errors.AsType[*topology.ValidationError](err); isInvalid {
 		return nil, indexed.InvalidFileError{Cause: invalid}
 	} else if err != nil {

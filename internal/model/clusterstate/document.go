@@ -110,11 +110,19 @@ func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) 
 }
 
 // DefineTiles returns the definitions of the tiles with names, in no particular order.
-func (d *Document) DefineTiles(names []string) (tiles []*topology.LocalTile, err error) {
+func (d *Document) DefineTiles(names []string) ([]*topology.LocalTile, error) {
 	if len(names) == 0 {
 		return nil, nil
 	}
-	var compiled *topology.Topology
+	compiled, err := d.compileTiles(names)
+	if err != nil {
+		return nil, err
+	}
+	return compiled.DefineNamedTiles(names, d.FieldVersion), nil
+}
+
+// compileTiles returns a topology that has at least the whole definitions of the tiles with names.
+func (d *Document) compileTiles(names []string) (compiled *topology.Topology, err error) {
 	if d.Indexed == nil {
 		compiled, err = d.Compile()
 	} else {
@@ -123,7 +131,7 @@ func (d *Document) DefineTiles(names []string) (tiles []*topology.LocalTile, err
 	if err != nil {
 		return nil, fmt.Errorf("compile generation %d of the stored topology: %w", d.Generation, err)
 	}
-	return compiled.DefineNamedTiles(names, d.FieldVersion), nil
+	return compiled, nil
 }
 
 // Compare reads the file of source as the document's successor.

@@ -4,8 +4,6 @@ package clusterstate
 // lineage are in memory whole. A document without an index is smaller, and can only be decoded whole.
 
 import (
-	"slices"
-
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -37,12 +35,8 @@ func (d *Document) ListMemberships(outline *topology.Topology) (*topology.Member
 
 // VisitTiles passes visit the definition of each tile, and stops at the first error. outline is the result of CompileOutline.
 func (d *Document) VisitTiles(outline *topology.Topology, visit func(*topology.LocalTile) error) error {
-	names, batchSize := listTileNames(outline.File), definitionBatchSize
-	if d.Indexed == nil {
-		batchSize = max(len(names), 1) // Each batch would compile the whole file.
-	}
 	// Neighbours in the file usually share blocks and strips.
-	for batch := range slices.Chunk(names, batchSize) {
+	for batch := range d.splitIntoBatches(listTileNames(outline.File)) {
 		tiles, err := d.DefineTiles(batch)
 		for index := 0; err == nil && index < len(tiles); index++ {
 			err = visit(tiles[index])

@@ -6,7 +6,6 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -137,11 +136,7 @@ func PrepareRestore(state *State, lineage topology.Lineage) (change *Change, til
 	if err != nil {
 		return nil, 0, err
 	}
-	definitions := make(map[cell.TileID]uint64, len(next.Routes))
-	err = document.VisitTiles(next, func(tile *topology.LocalTile) error {
-		definitions[tile.ID] = tile.Definition
-		return nil
-	})
+	definitions, err := document.computeDefinitions(listTileNames(next.File))
 	if err != nil {
 		return nil, 0, err
 	}

@@ -277,7 +277,7 @@ func (d *differ) compareOverlaps() {
 		case !slices.Equal(previous.Tiles, next.Tiles):
 			d.addRefusal("overlap %q: tiles change from %q to %q, which breaks its chain of agreed versions; add an overlap with a new name instead",
 				name, previous.Tiles, next.Tiles)
-		case hashOverlap(previous.Tiles, d.previous.listSharedStrips(previous)) != hashOverlap(next.Tiles, d.next.listSharedStrips(next)):
+		case d.previous.hashOverlapSpec(previous) != d.next.hashOverlapSpec(next):
 			d.RedefinedOverlapCount++
 			d.compareOverlapStrips(previous, next)
 		}
@@ -285,6 +285,10 @@ func (d *differ) compareOverlaps() {
 			d.compareRouteIDs(previous, next)
 		}
 	}
+}
+
+func (t *Topology) hashOverlapSpec(spec *OverlapSpec) uint64 {
+	return hashOverlap(spec.Tiles, t.collectSharedStrips(spec, t.getTransientStrip))
 }
 
 func (d *differ) compareRouteIDs(previous, next *OverlapSpec) {

@@ -67,6 +67,21 @@ func (l *Local) SetTiles(tiles []*LocalTile) {
 	}
 }
 
+// CompareTiles returns the definitions that only previous has, and those that only next has. Both are values of Local.Tiles.
+func CompareTiles(previous, next []*LocalTile) (removed, added []*LocalTile) {
+	for len(previous) > 0 && len(next) > 0 {
+		switch {
+		case previous[0] == next[0]:
+			previous, next = previous[1:], next[1:]
+		case previous[0].Name <= next[0].Name:
+			removed, previous = append(removed, previous[0]), previous[1:]
+		default:
+			added, next = append(added, next[0]), next[1:]
+		}
+	}
+	return append(removed, previous...), append(added, next...)
+}
+
 // IsPlaced reports whether the node should hold a replica of tile.
 func (l *Local) IsPlaced(tile cell.TileID) bool {
 	route := l.GetRoute(tile)
@@ -144,9 +159,13 @@ func (t *Topology) addOverlap(tile *LocalTile, spec *OverlapSpec, side int) *Loc
 
 // listSharedStrips returns the strips of an overlap in name order.
 func (t *Topology) listSharedStrips(spec *OverlapSpec) []sharedStrip {
+	return t.collectSharedStrips(spec, t.GetStrip)
+}
+
+func (t *Topology) collectSharedStrips(spec *OverlapSpec, getStrip func(name string) *Strip) []sharedStrip {
 	strips := make([]sharedStrip, 0, len(spec.Strips))
 	for index := range spec.Strips {
-		strip := sharedStrip{Strip: t.GetStrip(spec.Strips[index].Name)}
+		strip := sharedStrip{Strip: getStrip(spec.Strips[index].Name)}
 		if strip.Strip == nil {
 			continue // t is a part that ignores it.
 		}

@@ -111,6 +111,14 @@ func (t *Topology) GetStrip(name string) *Strip {
 	return record.definition
 }
 
+// getTransientStrip is GetStrip for one pass over the overlaps. It does not retain a strip that the pass meets only once.
+func (t *Topology) getTransientStrip(name string) *Strip {
+	if record := t.strips[NewStripID(name)]; record != nil && record.name == name && len(record.listings) <= 1 {
+		return t.buildStrip(t.buildStripGraph(record))
+	}
+	return t.GetStrip(name)
+}
+
 func (t *Topology) buildStrip(graph *stripGraph) *Strip {
 	strip := &Strip{
 		Name:          graph.Name,

@@ -139,29 +139,47 @@ class Measurement:
         verdict = "" if target is None else f"target {target:g}" + (", MISSED" if is_missed else "")
         print(f"{name:58}{actual:9.2f} {unit:8}{verdict}", flush=True)
 
-    def measure_apply(self, name: str, node: Node, controller: Node) -> None:
+    def measure_apply(self, name: str, node: Node, controller: Node, *flags: str, is_large: bool = False) -> None:
         self.outline["generation"] += 1
         path = self.write_file("next.json")
         controller.reset_peak()
         controller_seconds, node_seconds = controller.get_cpu_seconds(), node.get_cpu_seconds()
-        seconds = self.time_command("topology", "apply", path, "--address", f"127.0.0.1:{controller.port}")
+        seconds = self.time_command("topology", "apply", path, "--address", f"127.0.0.1:{controller.port}", *flags)
         time.sleep(0.5)
-        self.report(f"apply that adds {name}: the whole command", seconds, "s", 3)
+        self.report(f"apply that {name}: the whole command", seconds, "s", None if is_large else 3)
         self.report("  on the controller", controller.get_cpu_seconds() - controller_seconds, "CPU-s")
-        self.report("  on the controller", controller.get_peak_mb(), "MB", 300)
-        self.report("  on n0, which it does not affect", node.get_cpu_seconds() - node_seconds, "CPU-s")
+        self.report("  on the controller", controller.get_peak_mb(), "MB", None if is_large else 300)
+        self.report("  on n0", node.get_cpu_seconds() - node_seconds, "CPU-s")
         time.sleep(3)
 
     def measure_applies(self, node: Node, controller: Node) -> None:
         distant_tile = self.tiles_by_node["bulk0"][0]
         distant_tile["private_strips"].append("added")
-        self.measure_apply("a strip", node, controller)
+        self.measure_apply("adds a strip", node, controller)
         self.outline["tiles"].append({"name": "added", "node": "bulk0"})
         overlap = {"name": "spur", "tiles": [distant_tile["name"], "added"], "strips": [{"name": "spur"}]}
         self.overlaps_text = self.overlaps_text.replace("[", f"[{json.dumps(overlap)},", 1)
-        self.measure_apply("a tile", node, controller)
+        self.measure_apply("adds a tile", node, controller)
         self.outline["nodes"].append(make_node_spec("added", len(self.outline["nodes"]), []))
-        self.measure_apply("a machine", node, controller)
+        self.measure_apply("adds a machine", node, controller)
+
+    def measure_large_applies(self, node: Node, controller: Node) -> None:
+        """Adds a line with a tenth of the tiles, recalibrates it and removes it. Then it changes a field, which redefines every tile."""
+        tiles, overlaps_text = self.outline["tiles"], self.overlaps_text
+        bulk_names = [name for name in self.tiles_by_node if name.startswith("bulk")]
+        count = len(tiles) // 10
+        added = [{"name": f"line{index}", "node": bulk_names[len(bulk_names) * index // count]} for index in range(count)]
+        self.outline["tiles"] = tiles + added
+        for offset, name in enumerate((f"adds {count} tiles", f"recalibrates their {count * OVERLAPS_PER_TILE} overlaps")):
+            overlaps = [{"name": f"line{index}-{track}", "tiles": [f"line{index}", f"line{(index + 1) % count}"],
+                         "strips": [{"name": f"line{index}-{track}", "maps": {"position": [{}, {"offset": offset + 1}]}}]}
+                        for index in range(count) for track in range(OVERLAPS_PER_TILE)]
+            self.overlaps_text = overlaps_text.replace("[", "[" + "".join(f"\n    {json.dumps(overlap)}," for overlap in overlaps), 1)
+            self.measure_apply(name, node, controller, is_large=True)
+        self.outline["tiles"], self.overlaps_text = tiles, overlaps_text
+        self.measure_apply("removes them", node, controller, "--delete-data", is_large=True)
+        self.outline["fields"][0]["residual_unit"] = 7
+        self.measure_apply("changes a field", node, controller, is_large=True)
 
     def measure_node(self, node: Node) -> None:
         address = ["--address", f"127.0.0.1:{node.port}"]
@@ -204,7 +222,7 @@ class Measurement:
         self.run(*status, "--wait")
         self.report("status, median of 3", sorted(self.time_command(*status) for _ in range(3))[1], "s", 2)
 
-    def measure(self, cleanups: contextlib.ExitStack) -> None:
+    def measure(self, cleanups: contextlib.ExitStack, has_large_applies: bool) -> None:
         nodes = []
         for spec in self.outline["nodes"]:
             nodes.append(Node(self.binary, self.directory, spec, {"n0": CORES[:1], "z": CORES[1:2]}.get(spec["name"], CORES[2:])))
@@ -216,6 +234,8 @@ class Measurement:
         time.sleep(10)
         if self.screenshot_directory:
             self.measure_dashboard(node)
+        if has_large_applies:
+            self.measure_large_applies(node, controller)
         self.measure_node(node)
         self.measure_applies(node, controller)
         self.measure_restart(node)
@@ -230,6 +250,7 @@ def main() -> int:
                         help="a multiple of 3; each takes 600 MB at first, and 'sheaf status' is as slow as the largest (default 12)")
     parser.add_argument("--dashboard", metavar="DIRECTORY", type=os.path.abspath,
                         help="also measure the dashboard, and save screenshots there; needs 'npm ci' in web, and CHROMIUM_PATH")
+    parser.add_argument("--large-applies", action="store_true", help="also measure changes of thousands of tiles")
     options = parser.parse_args()
     if len(CORES) < 3 or options.tiles < 2000:
         parser.error(f"there are {len(CORES)} cores and {options.tiles} tiles, expected at least 3 and 2000")
@@ -237,7 +258,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanups:
         os.environ["XDG_STATE_HOME"] = f"{directory}/hosts"
         measurement = Measurement(os.path.abspath(options.binary), directory, options.tiles, options.bulk_nodes, options.dashboard or "")
-        measurement.measure(cleanups)
+        measurement.measure(cleanups, options.large_applies)
     return 1 if measurement.missed_count else 0
 
 

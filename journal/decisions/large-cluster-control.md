@@ -46,5 +46,4 @@ They never became ready, for two reasons.
    after 100 s one node had counted 2,802 such handovers. With `--failure-timeout 10s` there were none, and two nodes were ready after 110 s, when
    the third had one replica left to catch up. They took 2 to 9 GB each.
 
-The second is not fixed. Pacing the first elections would start such a cluster, but a failover would bring a third of them back at once. The manual
-asks for more processes instead. The gossip scheduler's choice also scans its whole queue, and was 15% in one of the profiles.
+[A window of elections](election-window.md) has since fixed the second.

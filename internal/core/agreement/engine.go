@@ -40,6 +40,7 @@ type Engine struct {
 	bySide map[wire.Side]*Endpoint
 	// hostedSides also has the sides of the tiles for which the node is only a backup.
 	hostedSides map[wire.Side]*topology.LocalOverlap
+	hostedTiles []*topology.LocalTile
 	// neighbours is in order of creation, which keeps the node deterministic.
 	neighbours       []*neighbour
 	neighboursByTile map[cell.TileID]*neighbour
@@ -75,6 +76,7 @@ func NewEngine(options Options) *Engine {
 		neighboursByTile: map[cell.TileID]*neighbour{}, probeOffset: options.Random.Uint64(),
 	}
 	g.renewals, g.lastRenewalID = map[uint64]*renewal{}, g.probeOffset
+	g.hostedSides = map[wire.Side]*topology.LocalOverlap{}
 	g.Clock.Init(&g.roundTimer, func() {})
 	return g
 }
@@ -82,8 +84,14 @@ func NewEngine(options Options) *Engine {
 // SetTiles replaces the definitions of the tiles of which the node has a replica.
 func (g *Engine) SetTiles(tiles []*topology.LocalTile) {
 	g.forgetRemovedNeighbours()
-	g.hostedSides = make(map[wire.Side]*topology.LocalOverlap, len(g.hostedSides))
-	for _, tile := range tiles {
+	removed, added := topology.CompareTiles(g.hostedTiles, tiles)
+	g.hostedTiles = tiles
+	for _, tile := range removed {
+		for _, overlap := range tile.Overlaps {
+			delete(g.hostedSides, getSide(overlap))
+		}
+	}
+	for _, tile := range added {
 		for _, overlap := range tile.Overlaps {
 			g.hostedSides[getSide(overlap)] = overlap
 		}

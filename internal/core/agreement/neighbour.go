@@ -21,6 +21,8 @@ const (
 	maxSuspicionDelay = 50 * time.Millisecond
 	// maxLocateInterval bounds the backoff of the suspicions.
 	maxLocateInterval = 500 * time.Millisecond
+	// neighboursPerPhase bounds the tiles of one node that are probed at once.
+	neighboursPerPhase = 512
 )
 
 // neighbour groups the endpoints that lead to one tile.
@@ -74,11 +76,13 @@ func (n *neighbour) removeEndpoint(e *Endpoint) {
 }
 
 // setProbeTimer gives all tiles of one node the same phase, so that their probes share datagrams. The tiles of this
-// node need none, and probing thousands of its overlaps at once would stall it for 20 ms.
+// node need none, and probing thousands of its overlaps at once would stall it for 20 ms. So would a node's thousands of tiles.
 func (n *neighbour) setProbeTimer() {
 	g, group := n.engine, uint64(n.peer.ID)
 	if n.peer.IsSelf() {
 		group = uint64(n.entry.Route.ID)
+	} else if phaseCount := uint64(len(g.neighbours)/neighboursPerPhase + 1); phaseCount > 1 {
+		group ^= uint64(n.entry.Route.ID) % phaseCount * uint64(g.ProbeInterval) / phaseCount
 	}
 	phase := time.Duration((group ^ g.probeOffset) % uint64(g.ProbeInterval))
 	n.probeTimer.SetAfter(g.ProbeInterval - (g.Clock.Now+phase)%g.ProbeInterval)

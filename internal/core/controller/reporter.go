@@ -23,6 +23,8 @@ const (
 	// A node looks for a reason to report each checkInterval, and each busyCheckInterval while a tile is changing.
 	checkInterval     = time.Second
 	busyCheckInterval = 200 * time.Millisecond
+	// tilesPerBusyCheck take about 5 ms to check.
+	tilesPerBusyCheck = 1000
 	// maxReportRetryInterval bounds the backoff while the controller does not answer.
 	maxReportRetryInterval = 4 * time.Second
 	// A load is reported when it has changed by loadChangeFraction and by minLoadChange millionths of a core.
@@ -149,7 +151,12 @@ func (r *Reporter) HasController() bool {
 // CheckSoon reacts to a change. The random delay spreads the reports of many nodes.
 func (r *Reporter) CheckSoon() {
 	r.busyUntil = r.clock.Now + checkInterval
-	r.timer.SetNoLaterThan(r.clock.Now + time.Duration(r.random.Int64N(int64(busyCheckInterval))))
+	r.timer.SetNoLaterThan(r.clock.Now + time.Duration(r.random.Int64N(int64(busyCheckInterval))) + r.getMinCheckInterval())
+}
+
+// getMinCheckInterval keeps the checks of thousands of tiles to a few percent of the event loop. It is 0 for fewer.
+func (r *Reporter) getMinCheckInterval() time.Duration {
+	return busyCheckInterval * time.Duration(len(r.sent.Tiles)/tilesPerBusyCheck)
 }
 
 // HandleState reacts to a revision that the node has installed.
@@ -290,7 +297,7 @@ func (r *Reporter) check() {
 	}; now < r.busyUntil || slices.ContainsFunc(report.Tiles, isChanging) {
 		interval = busyCheckInterval
 	}
-	r.timer.SetAfter(interval)
+	r.timer.SetAfter(max(interval, r.getMinCheckInterval()))
 	if controller.Epoch != r.controllerEpoch || r.isRequested || r.hasNewDistances() {
 		r.missCount, r.isAcknowledged, r.isRequested = 0, false, false
 	}

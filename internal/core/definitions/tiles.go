@@ -21,7 +21,21 @@ func (i *Installer) HasEnded(strip *topology.LocalStrip) bool { return i.endedSt
 
 // setTopology completes local with the definitions that the node has, and with those of defined that are current.
 func (i *Installer) setTopology(local *topology.Local, defined []*topology.LocalTile) {
-	previous, byID := i.Local, map[cell.TileID]*topology.LocalTile{}
+	previous := i.Local
+	isSameTile := func(a, b *topology.Route) bool { return a.ID == b.ID }
+	if previous.Revision != 0 && len(defined) == 0 && slices.EqualFunc(previous.PlacedRoutes, local.PlacedRoutes, isSameTile) {
+		local.Tiles, local.TilesByID, local.TilesByName = previous.Tiles, previous.TilesByID, previous.TilesByName
+	} else {
+		local.SetTiles(mergeDefinitions(previous, local, defined))
+	}
+	maps.DeleteFunc(i.endedStrips, func(strip *topology.LocalStrip, _ bool) bool { return local.TilesByID[strip.Tile.ID] != strip.Tile })
+	i.Local = local
+	i.node.HandleTopology(previous)
+	i.compileMissingDefinitions()
+}
+
+func mergeDefinitions(previous, local *topology.Local, defined []*topology.LocalTile) []*topology.LocalTile {
+	byID := map[cell.TileID]*topology.LocalTile{}
 	// The definitions of the node's file do not count. A hash distinguishes only those of one cluster's generations.
 	if previous.Revision != 0 {
 		maps.Copy(byID, previous.TilesByID)
@@ -32,11 +46,7 @@ func (i *Installer) setTopology(local *topology.Local, defined []*topology.Local
 		}
 	}
 	maps.DeleteFunc(byID, func(tile cell.TileID, _ *topology.LocalTile) bool { return !local.IsPlaced(tile) })
-	maps.DeleteFunc(i.endedStrips, func(strip *topology.LocalStrip, _ bool) bool { return byID[strip.Tile.ID] != strip.Tile })
-	local.SetTiles(slices.Collect(maps.Values(byID)))
-	i.Local = local
-	i.node.HandleTopology(previous)
-	i.compileMissingDefinitions()
+	return slices.Collect(maps.Values(byID))
 }
 
 // compileMissingDefinitions does nothing if the node lacks no definition, or is already compiling some.

@@ -85,7 +85,9 @@ type Broadcaster struct {
 	clock     *timer.Clock
 	relay     Relay
 	strips    map[stripAddress]*topology.LocalStrip
-	serial    uint64
+	// tiles is the argument of the last SetTiles.
+	tiles  []*topology.LocalTile
+	serial uint64
 
 	// unsent collects this step's writes for each strip, in the order of unsentStrips.
 	unsent           map[*section.Strip]unsentWrites
@@ -142,8 +144,17 @@ func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Cloc
 
 // SetTiles replaces the definitions of the tiles of which the node has a replica.
 func (b *Broadcaster) SetTiles(tiles []*topology.LocalTile) {
-	b.strips, b.maxDeliveryCount = map[stripAddress]*topology.LocalStrip{}, maxDeliveries+tileDeliveryCount*len(tiles)
-	for _, tile := range tiles {
+	removed, added := topology.CompareTiles(b.tiles, tiles)
+	b.tiles, b.maxDeliveryCount = tiles, maxDeliveries+tileDeliveryCount*len(tiles)
+	if b.strips == nil {
+		b.strips = map[stripAddress]*topology.LocalStrip{}
+	}
+	for _, tile := range removed {
+		for _, strip := range tile.Strips {
+			delete(b.strips, stripAddress{strip.Definition, uint32(strip.MemberIndex)})
+		}
+	}
+	for _, tile := range added {
 		for _, strip := range tile.Strips {
 			if len(strip.Members) >= MinWideStripSize {
 				b.strips[stripAddress{strip.Definition, uint32(strip.MemberIndex)}] = strip

@@ -60,6 +60,9 @@ func (l *Ledger) SetCount(countedBytes, rewriteBytes int64, now time.Duration) {
 	l.countedBytes, l.rewriteBytes, l.nextCountAt = countedBytes, rewriteBytes, now+CountInterval
 }
 
+// PostponeCount follows a SetCount that was expensive. A Charge that reaches a mark still makes the count due.
+func (l *Ledger) PostponeCount(delay time.Duration) { l.nextCountAt += delay }
+
 // Charge adds an upper bound of some growth to the count. If that reaches a mark, the exact count is due.
 func (l *Ledger) Charge(byteCount int64) {
 	wasExhausted, wasOutOfMemory := l.IsExhausted(), l.IsOutOfMemory()

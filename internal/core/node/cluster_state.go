@@ -83,7 +83,8 @@ func (n *eventHandler) HandleTopology(previous *topology.Local) {
 	n.host.ForgetRemovedTiles()
 	if !slices.Equal(previous.Tiles, local.Tiles) {
 		(*Node)(n).setTiles()
-		(*Node)(n).connectPeers()
+		_, added := topology.CompareTiles(previous.Tiles, local.Tiles)
+		(*Node)(n).connectPeers(added)
 	}
 	n.tiles.FollowTopology()
 	n.reporter.CheckSoon()

@@ -20,6 +20,8 @@ const (
 	routeBytes = 2 << 10
 	// A replica takes replicaBytes, and definitionBytes for each strip and each overlap of its tile.
 	replicaBytes, definitionBytes = 2 << 10, 448
+	// replicasPerCountInterval take 1 to 2% of memory.CountInterval to count.
+	replicasPerCountInterval = 2000
 )
 
 // memoryAccount is the node's ledger, and whether its last count has exhausted it.
@@ -55,6 +57,7 @@ func (n *Node) countMemoryIfDue() {
 	}
 	count := n.host.CountMemory()
 	n.memory.SetCount(count.TotalBytes+n.countBytesBesidesReplicas(), count.RewriteBytes, n.clock.Now)
+	n.memory.PostponeCount(memory.CountInterval * time.Duration(len(n.installed.Local.Tiles)/replicasPerCountInterval))
 	n.host.FollowMemory()
 	n.host.Retained.ApplyLimits()
 	if n.memory.IsExhausted() && !n.memory.wasExhausted {

@@ -181,7 +181,7 @@ func (n *Node) Start() error {
 }
 
 func (n *Node) startReplicas(isFounder bool) {
-	n.connectPeers()
+	n.connectPeers(n.installed.Local.Tiles)
 	n.host.Start(isFounder)
 }
 

@@ -78,13 +78,12 @@ func (n *Node) DeclareLost(machine string) (tileCount int) {
 	return n.host.DeclareLost(machine)
 }
 
-// connectPeers sends one datagram to each node that a failover or a broadcast may need, which makes the
+// connectPeers sends one datagram to each node that a failover or a broadcast of tiles may need, which makes the
 // transport open a session. Otherwise each would wait for several handshakes. Nothing is repeated: a node
 // that is down connects in the other direction when it starts.
-func (n *Node) connectPeers() {
-	local := n.installed.Local
-	var nodes []topology.NodeID
-	for _, tile := range local.Tiles {
+func (n *Node) connectPeers(tiles []*topology.LocalTile) {
+	local, nodes := n.installed.Local, n.unconnected
+	for _, tile := range tiles {
 		if !n.installed.HasDefinition(tile.ID) {
 			continue
 		}

@@ -8,15 +8,17 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// founderDelay is how long two replicas wait for the third, which may still be fetching the first cluster state.
-const founderDelay = 5 * time.Second
+// founderDelay is how long two replicas wait for the third, which may still be fetching or compiling the first cluster state.
+// That takes up to founderDelayPerTile more for each tile of the cluster.
+const founderDelay, founderDelayPerTile = 5 * time.Second, 2 * time.Millisecond
 
 const creationWaitReason = "no replica has its log, and the preferred node creates it once all replicas answer with the same placement"
 
 func (e *election) planCreation() []stored.Member {
 	l, h := e.log, e.log.host
 	members := e.PlanFirstMembers(l.listPlacement())
-	isEarly := h.Clock.Now-h.startedAt < founderDelay && slices.ContainsFunc(members, func(member stored.Member) bool { return member.Nonce == 0 })
+	delay := founderDelay + founderDelayPerTile*time.Duration(h.Topology.Routes.Len())
+	isEarly := h.Clock.Now-h.startedAt < delay && slices.ContainsFunc(members, func(member stored.Member) bool { return member.Nonce == 0 })
 	if members == nil || isEarly || !l.canOwn() {
 		e.waitReason = creationWaitReason
 		return nil

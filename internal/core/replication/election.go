@@ -58,6 +58,9 @@ type election struct {
 	attemptCount, missCount int
 	retryTimer              timer.Timer
 	isDelayReported         bool
+	// isQueued reports that the queries wait for the electionWindow, since queuedAt.
+	isQueued bool
+	queuedAt time.Duration
 	// restartCount widens the delay of restart. missCount would not do, since it also rises while a failed node is awaited.
 	restartCount int
 	// sentAt is the time of the latest sendQueries.
@@ -125,6 +128,10 @@ func (e *election) sendQuery(c *contact) {
 
 // sendQueries asks the nodes that have not answered, or that still follow a leader.
 func (e *election) sendQueries() {
+	if e.phase == phaseQuery && !e.acquireSlot() {
+		e.retryTimer.Stop()
+		return
+	}
 	var timeout time.Duration
 	h, previousSentAt := e.log.host, e.sentAt
 	if e.sentAt = h.Clock.Now; e.phase == phaseQuery && e.log.owner == nil {
@@ -201,6 +208,10 @@ func (e *election) handleQuery(from sender) {
 		return
 	}
 	if e.phase != phaseQuery || e.round == 0 {
+		return
+	}
+	if e.isQueued {
+		e.leaveQueue()
 		return
 	}
 	if v := e.FindVote(from.node.ID); v == nil || v.HasLeader || v.Nonce != from.nonce || v.Lost != e.log.lost {

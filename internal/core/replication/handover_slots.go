@@ -25,6 +25,8 @@ const (
 	// between sites, so it doubles its slots in each slotDoublingInterval, maxSlotDoublingCount times.
 	slotDoublingInterval = 300 * time.Millisecond
 	maxSlotDoublingCount = 10
+	// maxSlotReviewCount bounds the owners that a free slot wakes. The others find one at their periodic review.
+	maxSlotReviewCount = 256
 )
 
 type handoverSlots struct {
@@ -83,9 +85,11 @@ func (h *Host) releaseHandoverSlot(l *Log) {
 		return
 	}
 	h.handovers = slices.Delete(h.handovers, index, index+1)
-	for _, other := range h.logs {
-		if o := other.owner; o != nil && !o.isAsPreferred() {
+	reviewCount := 0
+	for index := 0; index < len(h.logs) && reviewCount < maxSlotReviewCount; index++ {
+		if o := h.logs[index].owner; o != nil && !o.isAsPreferred() {
 			o.reviewSoon()
+			reviewCount++
 		}
 	}
 }

@@ -138,6 +138,7 @@ type Host struct {
 	// flushedAt is the time of the latest Flush.
 	flushedAt time.Duration
 	handoverSlots
+	electionWindow
 	flushCount uint64
 	startedAt  time.Duration
 	// pendingBytes is the length of the uncommitted records of all owned tiles.
@@ -172,6 +173,7 @@ func NewHost(options Options) *Host {
 		Replicas: (*retainedReplicas)(h), Clock: h.Clock, Link: h.Link, Disk: h.Disk, Memory: h.Memory, Logger: h.Logger,
 		Duration: h.ChangeRetention, MaxBytes: h.ChangeRetentionBytes,
 	})
+	h.Clock.Init(&h.slotTimer, func() {})
 	h.initClockCheck()
 	return h
 }
@@ -272,6 +274,7 @@ func (h *Host) HandleRestart(node topology.NodeID) {
 // Flush queues new records for the disk, and sends what the other replicas should get now.
 func (h *Host) Flush() {
 	h.flushCount++
+	h.admitElections()
 	h.advanceLoads()
 	// Flushing a log may mark another.
 	for index := 0; index < len(h.dirtyLogs); index++ {

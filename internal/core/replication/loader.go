@@ -133,9 +133,11 @@ func (l *Log) runPreload(definition *topology.LocalTile, newMachine func() State
 // preloadTiles loads, for duration, the tiles that this node would take from c. Each unanswered probe prolongs that a little,
 // so a wrong suspicion costs only the work of a few probe intervals. The verdict prolongs it through the election.
 func (c *contact) preloadTiles(duration time.Duration) {
-	h := c.host
+	h, count := c.host, 0
 	for _, l := range h.logs {
-		if l.leader.contact == c && l.isFirstCandidate() && l.hasMemoryToLoad() {
+		// The others wait for the electionWindow, and are loaded then.
+		if count < electionSlotCount && l.leader.contact == c && l.isFirstCandidate() && l.hasMemoryToLoad() {
+			count++
 			l.runPreload(h.Topology.TilesByID[l.tile], l.newStateMachine, duration).isUrgent = true
 		}
 	}

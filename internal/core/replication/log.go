@@ -45,6 +45,8 @@ type Log struct {
 	// electionTimer makes a backup look for an owner.
 	electionTimer timer.Timer
 	isDirty       bool
+	// slotExpiresAt is 0 unless the replica is in electionWindow.electing.
+	slotExpiresAt time.Duration
 
 	// staged is a log that will replace the replica once it is complete (invariant 1).
 	staged *stagedLog

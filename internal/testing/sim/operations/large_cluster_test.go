@@ -27,11 +27,15 @@ const largeTileKeyCount = 50
 // largeCluster is a ring without the promise checker, which encodes the whole state for each revision of each node.
 type largeCluster struct{ ring }
 
-// makeLargeFile gives each node a run of tiles, and its two neighbours as backups.
 func makeLargeFile(generation uint64) *topology.File {
-	file := makeRingFile(generation, *largeMachineCount, *largeTileCount)
+	return makeBlockFile(generation, *largeMachineCount, *largeTileCount)
+}
+
+// makeBlockFile gives each node a run of tiles, and its two neighbours as backups.
+func makeBlockFile(generation uint64, machineCount, tileCount int) *topology.File {
+	file := makeRingFile(generation, machineCount, tileCount)
 	for index := range file.Tiles {
-		file.Tiles[index].Node = file.Nodes[index**largeMachineCount / *largeTileCount].Name
+		file.Tiles[index].Node = file.Nodes[index*machineCount/tileCount].Name
 	}
 	for index := range file.Nodes {
 		count := len(file.Nodes)

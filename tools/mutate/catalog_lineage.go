@@ -56,7 +56,7 @@ var lineageMutations = []mutation{
 	},
 	{
 		"keep-removed-overlap", "A tile keeps its definition of an overlap that has been added again", topologyDirectory + "definition.go",
-		"overlap.Definition + overlap.OwnerEpochOffset", "overlap.Definition",
+		"definition + ownerEpochOffset", "definition",
 		"TestOverlapThatIsAddedAgainAgreesWithTileThatMissedItsRemoval",
 	},
 	{

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -85,11 +86,15 @@ const pacedCatchUpShare = 0.1
 // SendCatchUp sends a message of bulk log bytes within the gossip budget. It leaves after the
 // catch-up messages before it have had their share of that budget.
 func (l *Link) SendCatchUp(peer *Peer, message []byte, isPaced bool) *Transfer {
+	return l.SendOwnedCatchUp(peer, bytes.Clone(l.compress(peer, message)), isPaced)
+}
+
+// SendOwnedCatchUp is SendCatchUp in constant time. It retains message, and does not compress it.
+func (l *Link) SendOwnedCatchUp(peer *Peer, message []byte, isPaced bool) *Transfer {
 	gossip, share := &l.Budgets[wire.ClassGossip], catchUpShare
 	if isPaced && gossip.HasWaiters {
 		share = pacedCatchUpShare
 	}
-	message = l.compress(peer, message)
 	transfer := l.startTransfer(peer, wire.ClassGossip, message)
 	transfer.notBefore = max(l.catchUp.ReadyAt(), l.clock.Now)
 	l.catchUp.Bytes.Rate = int64(math.Ceil(share * float64(gossip.Bytes.Rate)))

@@ -4,6 +4,7 @@
 package link
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -112,7 +113,7 @@ func (l *Link) Send(peer *Peer, class wire.Class, message []byte) *Transfer {
 		l.pack(peer, class, message)
 		return nil
 	}
-	transfer := l.startTransfer(peer, class, message)
+	transfer := l.startTransfer(peer, class, bytes.Clone(message))
 	transfer.sendFragments()
 	return transfer
 }

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -60,9 +59,10 @@ func (t *Transfer) Cancel() {
 	}
 }
 
+// startTransfer retains message.
 func (l *Link) startTransfer(peer *Peer, class wire.Class, message []byte) *Transfer {
 	l.nextTransferID++
-	t := &Transfer{link: l, peer: peer, class: class, id: l.nextTransferID, message: bytes.Clone(message), count: countFragments(uint32(len(message)))}
+	t := &Transfer{link: l, peer: peer, class: class, id: l.nextTransferID, message: message, count: countFragments(uint32(len(message)))}
 	l.clock.Init(&t.ackTimer, t.handleTimeout)
 	l.transfers = append(l.transfers, t)
 	return t

@@ -28,6 +28,8 @@ import (
 const (
 	// maxTransferCount bounds the large deltas that a node sends at once. Other peers ask again, or elsewhere.
 	maxTransferCount = treeArity + 1
+	// From minTaskBytes of topology, a delta is encoded outside the event loop. The 19 MB of a national network would stop that for 0.1 s.
+	minTaskBytes = 512 << 10
 	// attemptsPerPeer lets a large delta finish before another peer is asked for it.
 	attemptsPerPeer = 5
 	// searchCount is the number of nodes that one call of Search pings.
@@ -49,6 +51,8 @@ type Handler interface {
 	ConfirmState(done func())
 	// HandleConflict reports a peer of another history. isPeerConfirmed is its HasCurrentState, or false if that is unknown.
 	HandleConflict(peer *link.Peer, isPeerConfirmed bool)
+	// RunTask runs task outside the event loop, and then its result inside.
+	RunTask(task func() (finish func()))
 }
 
 // Syncer is one node's part.
@@ -85,6 +89,7 @@ type Syncer struct {
 	largeDeltaBound uint64
 }
 
+// transfer has no Transfer while a task encodes its delta.
 type transfer struct {
 	peer *link.Peer
 	*link.Transfer
@@ -189,7 +194,7 @@ func (s *Syncer) HandleRequest(message link.Message) error {
 
 // sendDelta waits for the gossip budget if the delta needs several datagrams.
 func (s *Syncer) sendDelta(peer *link.Peer, request wire.StateRequest) {
-	s.transfers = slices.DeleteFunc(s.transfers, func(t transfer) bool { return !t.IsActive() })
+	s.transfers = slices.DeleteFunc(s.transfers, func(t transfer) bool { return t.Transfer != nil && !t.IsActive() })
 	if slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.peer == peer }) {
 		return
 	}
@@ -198,10 +203,14 @@ func (s *Syncer) sendDelta(peer *link.Peer, request wire.StateRequest) {
 	if len(s.transfers) >= maxTransferCount && request.Revision < s.largeDeltaBound {
 		return
 	}
+	if s.state.CountDocumentBytes(request.Revision) >= minTaskBytes {
+		s.sendLargeDelta(peer, request)
+		return
+	}
 	if s.delta == nil || s.deltaFrom != request.Revision {
 		s.delta, s.deltaFrom = s.state.AppendDelta(nil, request.Revision), request.Revision
 	}
-	reply := append(codec.AppendVarints([]byte{byte(wire.TypeStateDelta)}, request.Round), s.delta...)
+	reply := append(beginReply(request), s.delta...)
 	if len(reply) <= wire.MaxMessageSize {
 		s.link.Send(peer, wire.ClassCommit, reply)
 		return
@@ -210,6 +219,30 @@ func (s *Syncer) sendDelta(peer *link.Peer, request wire.StateRequest) {
 		s.transfers = append(s.transfers, transfer{peer, s.link.SendCatchUp(peer, reply, false)})
 	}
 	s.delta, s.largeDeltaBound = nil, max(s.largeDeltaBound, request.Revision+1)
+}
+
+func beginReply(request wire.StateRequest) []byte {
+	return codec.AppendVarints([]byte{byte(wire.TypeStateDelta)}, request.Round)
+}
+
+// sendLargeDelta does not compress the delta, most of which is compressed already.
+func (s *Syncer) sendLargeDelta(peer *link.Peer, request wire.StateRequest) {
+	if len(s.transfers) >= maxTransferCount {
+		return
+	}
+	s.transfers = append(s.transfers, transfer{peer: peer})
+	state := s.state
+	s.handler.RunTask(func() func() {
+		reply := state.AppendDelta(beginReply(request), request.Revision)
+		return func() {
+			index := slices.IndexFunc(s.transfers, func(t transfer) bool { return t.peer == peer })
+			if s.isMember(peer) {
+				s.transfers[index].Transfer = s.link.SendOwnedCatchUp(peer, reply, false)
+			} else {
+				s.transfers = slices.Delete(s.transfers, index, index+1)
+			}
+		}
+	})
 }
 
 // HandleDelta offers the state that a delta leads to.

@@ -51,11 +51,13 @@ func (l List) computeChecksum() uint64 {
 	return xxh3.Hash(hashes)
 }
 
-// CountBytes returns about the size of the delta from revision 0.
-func (l List) CountBytes() (size int) {
+// CountBytes returns about the size of the delta from revision from.
+func (l List) CountBytes(from uint64) (size int) {
 	const maxOverheadBytes = 48
 	for index := range l {
-		size += len(l[index].Keys) + len(l[index].Data) + maxOverheadBytes
+		if from == 0 || l[index].Revision > from {
+			size += len(l[index].Keys) + len(l[index].Data) + maxOverheadBytes
+		}
 	}
 	return size
 }

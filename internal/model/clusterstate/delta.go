@@ -98,6 +98,21 @@ func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
 	return stateSections.appendSections(buffer, s, from, hasSections)
 }
 
+// CountDocumentBytes returns about the size of the topology in the delta from revision from, without encoding it.
+func (s *State) CountDocumentBytes(from uint64) int {
+	if s.FindGap(from) != nil {
+		from = 0
+	}
+	switch d := s.Document; {
+	case d.Revision <= from:
+		return 0
+	case d.Indexed == nil:
+		return len(d.Outline) + len(d.Overlaps) + len(d.Lineage)
+	default:
+		return d.Indexed.CountBytes(from)
+	}
+}
+
 // ApplyDelta returns the state after delta, which is s itself if s is as new. s may be nil. It does not retain delta.
 func (s *State) ApplyDelta(delta []byte) (*State, error) {
 	d := deltaDecoder{Decoder: codec.Decoder{Input: delta}}

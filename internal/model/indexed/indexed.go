@@ -158,20 +158,17 @@ func (t *Topology) Stamp(previous *Topology, revision uint64) *Topology {
 //
 //	| header: bytes | nodes | fields | tiles | overlaps | lineage |
 func (t *Topology) AppendDelta(buffer []byte, from uint64) []byte {
-	if from == 0 {
-		buffer = slices.Grow(buffer, t.countBytes())
-	}
-	buffer = codec.AppendBytes(buffer, t.header)
+	buffer = codec.AppendBytes(slices.Grow(buffer, t.CountBytes(from)), t.header)
 	for _, list := range t.listAllLists() {
 		buffer = list.AppendDelta(buffer, from)
 	}
 	return buffer
 }
 
-// countBytes returns about the size of the delta from revision 0.
-func (t *Topology) countBytes() (size int) {
+// CountBytes returns about the size of the delta from revision from.
+func (t *Topology) CountBytes(from uint64) (size int) {
 	for _, list := range t.listAllLists() {
-		size += list.CountBytes()
+		size += list.CountBytes(from)
 	}
 	return size
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,18 @@ func init() { commandConstructors = append(commandConstructors, newSnapshotComma
 
 func newSnapshotCommand() *cobra.Command {
 	return newCommandGroup("snapshot", "Back up a cluster to one file, and restore it", snapshotCommandConstructors)
+}
+
+// snapshotGCPercent suits a heap that is mostly the topology, which stays until the command ends and is cheap to mark.
+const snapshotGCPercent = 30
+
+// limitGarbage returns a function that undoes it. GOGC turns it off.
+func limitGarbage() (restore func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	previous := debug.SetGCPercent(snapshotGCPercent)
+	return func() { debug.SetGCPercent(previous) }
 }
 
 // snapshotFile is a verified snapshot with its decoded header.
@@ -65,5 +78,6 @@ func readSnapshot(file *os.File) (*snapshotFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the snapshot's cluster state is invalid, or needs a later release: %w", err)
 	}
+	opened.Header.ClusterState = nil
 	return opened, nil
 }

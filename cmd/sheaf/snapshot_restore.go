@@ -42,6 +42,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		})
 	connectAndRestore := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		defer limitGarbage()()
 		file, err := openSnapshot(arguments[0])
 		if err != nil {
 			return err

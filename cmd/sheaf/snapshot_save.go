@@ -44,6 +44,7 @@ func newSnapshotSaveCommand() *cobra.Command {
 		Example: "  sheaf snapshot save city.snapshot --topology city.json",
 		Args:    checkArgumentCount(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			defer limitGarbage()()
 			err := flags.saveSnapshot(command, arguments[0])
 			if err != nil {
 				return err

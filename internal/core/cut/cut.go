@@ -23,11 +23,10 @@
 // All logs must be of one generation of the topology. A stopped cluster's logs need no tails.
 //
 // Memory grows with the topology's outline, the largest log and the largest strip, and not with the number of keys: each log is reduced
-// to one sorted segment for each of its strips, which waits in a spill.Store until the strip is merged. A segment keeps 40 bytes here.
+// to one sorted segment for each of its strips, which waits in a spill.Store until the strip is merged.
 package cut
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -58,7 +57,7 @@ type Merger struct {
 	store    *spill.Store
 
 	mutex    sync.Mutex
-	segments []segment
+	segments segmentStore
 	// producers holds the frames of each added tile's producer records.
 	producers     map[cell.TileID]spill.Extent
 	maxOwnerEpoch uint64
@@ -72,7 +71,7 @@ func NewMerger(state *clusterstate.State, compiled *topology.Topology, store *sp
 	}
 	return &Merger{
 		state: state, compiled: compiled, local: state.Localize(outline, outline), store: store,
-		producers: map[cell.TileID]spill.Extent{},
+		segments: segmentStore{store: store}, producers: map[cell.TileID]spill.Extent{},
 	}, nil
 }
 
@@ -98,7 +97,9 @@ func (m *Merger) AddLog(tile *topology.LocalTile, log Log) error {
 	}
 	for _, added := range reduced.segments {
 		added.cells.Offset += extent.Offset
-		m.segments = append(m.segments, added)
+		if err := m.segments.addSegment(added); err != nil {
+			return err
+		}
 	}
 	reduced.producers.Offset += extent.Offset
 	m.producers[tile.ID], m.maxOwnerEpoch = reduced.producers, max(m.maxOwnerEpoch, log.OwnerEpoch)
@@ -106,7 +107,7 @@ func (m *Merger) AddLog(tile *topology.LocalTile, log Log) error {
 }
 
 // Write writes the snapshot that began at beganAt. onProgress, unless nil, runs before each strip, and its error ends the call.
-func (m *Merger) Write(output io.Writer, beganAt time.Time, onProgress func(doneCount, stripCount int) error) error {
+func (m *Merger) Write(output io.Writer, beganAt time.Time, onProgress func(donePercent int) error) error {
 	for _, route := range m.compiled.Routes {
 		if _, isAdded := m.producers[route.ID]; !isAdded {
 			return fmt.Errorf("the log of tile %q is missing", route.Tile)
@@ -131,27 +132,25 @@ func (m *Merger) Write(output io.Writer, beganAt time.Time, onProgress func(done
 	return err
 }
 
-func (m *Merger) writeStrips(writer *snapshot.Writer, onProgress func(doneCount, stripCount int) error) error {
-	slices.SortFunc(m.segments, func(a, b segment) int { return cmp.Compare(a.ID, b.ID) })
-	var endIndexes []int
-	for index := range m.segments {
-		if index+1 == len(m.segments) || m.segments[index+1].ID != m.segments[index].ID {
-			endIndexes = append(endIndexes, index+1)
-		}
-	}
-	startIndex := 0
-	for doneCount, endIndex := range endIndexes {
-		var err error
-		if onProgress != nil {
-			err = onProgress(doneCount, len(endIndexes))
-		}
-		if err == nil {
-			err = writeStrip(writer, m.store, m.segments[startIndex:endIndex])
+func (m *Merger) writeStrips(writer *snapshot.Writer, onProgress func(donePercent int) error) error {
+	for bucket := range bucketCount {
+		segments, err := m.segments.readBucket(bucket)
+		for err == nil && len(segments) > 0 {
+			count := 1
+			for count < len(segments) && segments[count].ID == segments[0].ID {
+				count++
+			}
+			if onProgress != nil {
+				err = onProgress(100 * bucket / bucketCount)
+			}
+			if err == nil {
+				err = writeStrip(writer, m.store, segments[:count])
+			}
+			segments = segments[count:]
 		}
 		if err != nil {
 			return err
 		}
-		startIndex = endIndex
 	}
 	return nil
 }

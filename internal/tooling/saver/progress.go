@@ -69,10 +69,9 @@ func (p *Progress) AddLogs(ctx context.Context, merger *cut.Merger, tileCount in
 
 // WriteSnapshot follows AddLogs.
 func (p *Progress) WriteSnapshot(ctx context.Context, merger *cut.Merger, output io.Writer, beganAt time.Time) error {
-	return merger.Write(output, beganAt, func(doneCount, stripCount int) error {
-		if doneCount == 0 || p.isDue() {
-			p.report("writing strips: %d of %d", doneCount, stripCount)
-		}
+	p.report("writing strips: 0%%")
+	return merger.Write(output, beganAt, func(donePercent int) error {
+		p.ReportIfDue("writing strips: %d%%", donePercent)
 		return context.Cause(ctx)
 	})
 }

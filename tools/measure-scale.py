@@ -140,6 +140,7 @@ class Measurement:
         print(f"{name:58}{actual:9.2f} {unit:8}{verdict}", flush=True)
 
     def measure_apply(self, name: str, node: Node, controller: Node, *flags: str, is_large: bool = False) -> None:
+        self.outline["base_generation"] = self.outline["generation"]
         self.outline["generation"] += 1
         path = self.write_file("next.json")
         controller.reset_peak()

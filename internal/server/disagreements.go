@@ -24,6 +24,7 @@ func (s *Server) addDisagreementRoutes(handle func(string, callKind, http.Handle
 }
 
 func (s *Server) handleGetDisagreements(ctx context.Context, request *sheafv1.GetDisagreementsRequest) (*sheafv1.GetDisagreementsResponse, error) {
+	defer s.beginSurvey()()
 	current := getCall(ctx)
 	response, err := s.collector.GetDisagreements(ctx, request, disagreement.Caller{Authorization: current.authorization, ReserveBytes: current.reserveBytes})
 	if err != nil {

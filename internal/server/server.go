@@ -55,6 +55,8 @@ type Config struct {
 	Backend Backend
 	// Yield, unless nil, precedes each call and each batch of output. It may wait for the event loop, which never calls it.
 	Yield func()
+	// BeginSurvey, unless nil, brackets each call whose garbage follows the size of the cluster.
+	BeginSurvey func() (end func())
 	// Owners must receive the node's Config.OnOwnerChange and Config.OnTopologyChange.
 	Owners *owners.Table
 	// FileNodes holds the nodes of the topology file, whose addresses are also dialed for a node that does not answer.
@@ -93,6 +95,7 @@ type Config struct {
 type Server struct {
 	backend            Backend
 	yield              func()
+	beginSurvey        func() (end func())
 	security           *credentials.Reloader
 	allowedOrigins     []string
 	softwareVersion    string
@@ -153,6 +156,7 @@ func New(config Config) *Server {
 		softwareVersion:    config.SoftwareVersion,
 		owners:             config.Owners,
 		tryAddresses:       config.TryAddresses,
+		beginSurvey:        config.BeginSurvey,
 		processID:          rand.Uint64(),
 		checkStorage:       config.CheckStorage,
 		listAbandonedFiles: config.ListAbandonedFiles,
@@ -170,6 +174,9 @@ func New(config Config) *Server {
 	s.queue.backend = config.Backend
 	if s.yield == nil {
 		s.yield = func() {}
+	}
+	if s.beginSurvey == nil {
+		s.beginSurvey = func() func() { return func() {} }
 	}
 	if s.dial == nil {
 		s.dial = peer.DialTCP

@@ -206,6 +206,7 @@ func measureProcess() (cpuSeconds float64, residentBytes uint64) {
 }
 
 func (s *Server) handleGetClusterStatus(ctx context.Context, request *sheafv1.GetClusterStatusRequest) (*sheafv1.GetClusterStatusResponse, error) {
+	defer s.beginSurvey()()
 	response, err := s.surveyor.GetClusterStatus(ctx, request, getCall(ctx).authorization)
 	if err != nil {
 		return nil, err
@@ -222,5 +223,6 @@ func (s *Server) handleGetClusterStatus(ctx context.Context, request *sheafv1.Ge
 }
 
 func (s *Server) handleSurveySubtree(ctx context.Context, request *sheafv1.SurveySubtreeRequest, stream *connect.ServerStream[sheafv1.SurveySubtreeResponse]) error {
+	defer s.beginSurvey()()
 	return s.surveyor.ServeSubtree(ctx, request, getCall(ctx).authorization, stream.Send)
 }

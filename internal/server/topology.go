@@ -102,11 +102,9 @@ func (s *Server) encodeSelectedRoutes(ctx context.Context, local *topology.Local
 }
 
 func (s *Server) encodeTopology() (*codec.Message, error) {
+	defer s.beginSurvey()()
 	local := s.owners.Topology()
 	response := s.convertOutline(local)
-	for route := range local.Routes.Values() {
-		response.Tiles = append(response.Tiles, s.convertRoute(route))
-	}
 	for _, tile := range local.Tiles {
 		for _, overlap := range tile.Overlaps {
 			if !overlap.IsCoordinator && local.TilesByName[overlap.Neighbour] != nil {
@@ -117,7 +115,14 @@ func (s *Server) encodeTopology() (*codec.Message, error) {
 			})
 		}
 	}
-	return encodeTopologyResponse(response)
+	encoded, err := encodeTopologyResponse(response)
+	// Concatenated messages are merged, so the routes of a large cluster need not be in memory together.
+	part := &sheafv1.GetTopologyResponse{Tiles: make([]*sheafv1.TileRoute, 1)}
+	for index := 0; err == nil && index < local.Routes.Len(); index++ {
+		part.Tiles[0] = s.convertRoute(local.Routes.At(index))
+		encoded.Data, err = proto.MarshalOptions{}.MarshalAppend(encoded.Data, part)
+	}
+	return encoded, err
 }
 
 func encodeTopologyResponse(response *sheafv1.GetTopologyResponse) (*codec.Message, error) {

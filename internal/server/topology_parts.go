@@ -77,7 +77,7 @@ func (s *Server) encodeTileLinks(stored *indexed.Topology, local *topology.Local
 	if err != nil {
 		return nil, err
 	}
-	response := &sheafv1.GetTileLinksResponse{Links: new(sheafv1.TileLinks), TopologyDigest: s.surveyor.GetTopologyDigest(local)}
+	response := &sheafv1.GetTileLinksResponse{Links: survey.NewLinks(len(links)), TopologyDigest: s.surveyor.GetTopologyDigest(local)}
 	for _, link := range links {
 		survey.AppendLink(response.Links, int(link.Coordinator), int(link.Follower), link.OverlapCount)
 	}

@@ -31,8 +31,10 @@ type SurveySubtreeRequest struct {
 	// The subtree is the called node and this many nodes that follow it in name order.
 	DescendantCount uint32                   `protobuf:"varint,4,opt,name=descendant_count,json=descendantCount,proto3" json:"descendant_count,omitempty"`
 	Options         *GetClusterStatusRequest `protobuf:"bytes,5,opt,name=options,proto3" json:"options,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The caller understands SubtreeReport.owned_tiles.
+	AcceptsOwnedTiles bool `protobuf:"varint,190,opt,name=accepts_owned_tiles,json=acceptsOwnedTiles,proto3" json:"accepts_owned_tiles,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SurveySubtreeRequest) Reset() {
@@ -98,6 +100,13 @@ func (x *SurveySubtreeRequest) GetOptions() *GetClusterStatusRequest {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *SurveySubtreeRequest) GetAcceptsOwnedTiles() bool {
+	if x != nil {
+		return x.AcceptsOwnedTiles
+	}
+	return false
 }
 
 type SurveySubtreeResponse struct {
@@ -176,6 +185,8 @@ type SubtreeReport struct {
 	LowestGeneration *uint64 `protobuf:"varint,24,opt,name=lowest_generation,json=lowestGeneration,proto3,oneof" json:"lowest_generation,omitempty"`
 	// Those of unreachable_nodes that run, but refused the caller's token.
 	RefusingNodes []string `protobuf:"bytes,80,rep,name=refusing_nodes,json=refusingNodes,proto3" json:"refusing_nodes,omitempty"`
+	// With accepts_owned_tiles: the tiles whose TileReport would have only a node and an epoch.
+	OwnedTiles    []*OwnedTiles `protobuf:"bytes,190,rep,name=owned_tiles,json=ownedTiles,proto3" json:"owned_tiles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +361,74 @@ func (x *SubtreeReport) GetRefusingNodes() []string {
 	return nil
 }
 
+func (x *SubtreeReport) GetOwnedTiles() []*OwnedTiles {
+	if x != nil {
+		return x.OwnedTiles
+	}
+	return nil
+}
+
+// OwnedTiles lists some tiles of one owner, in parallel lists.
+type OwnedTiles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Tiles         []string               `protobuf:"bytes,2,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	Epochs        []uint64               `protobuf:"varint,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnedTiles) Reset() {
+	*x = OwnedTiles{}
+	mi := &file_sheaf_v1_survey_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnedTiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnedTiles) ProtoMessage() {}
+
+func (x *OwnedTiles) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_survey_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnedTiles.ProtoReflect.Descriptor instead.
+func (*OwnedTiles) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OwnedTiles) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *OwnedTiles) GetTiles() []string {
+	if x != nil {
+		return x.Tiles
+	}
+	return nil
+}
+
+func (x *OwnedTiles) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 // TileReport sums the overlaps that one tile coordinates, as one of its owners sees them.
 type TileReport struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +450,7 @@ type TileReport struct {
 
 func (x *TileReport) Reset() {
 	*x = TileReport{}
-	mi := &file_sheaf_v1_survey_proto_msgTypes[3]
+	mi := &file_sheaf_v1_survey_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +462,7 @@ func (x *TileReport) String() string {
 func (*TileReport) ProtoMessage() {}
 
 func (x *TileReport) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_survey_proto_msgTypes[3]
+	mi := &file_sheaf_v1_survey_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +475,7 @@ func (x *TileReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileReport.ProtoReflect.Descriptor instead.
 func (*TileReport) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{3}
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TileReport) GetTile() string {
@@ -482,7 +561,7 @@ type CollectPairsRequest struct {
 
 func (x *CollectPairsRequest) Reset() {
 	*x = CollectPairsRequest{}
-	mi := &file_sheaf_v1_survey_proto_msgTypes[4]
+	mi := &file_sheaf_v1_survey_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +573,7 @@ func (x *CollectPairsRequest) String() string {
 func (*CollectPairsRequest) ProtoMessage() {}
 
 func (x *CollectPairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_survey_proto_msgTypes[4]
+	mi := &file_sheaf_v1_survey_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +586,7 @@ func (x *CollectPairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectPairsRequest.ProtoReflect.Descriptor instead.
 func (*CollectPairsRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{4}
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CollectPairsRequest) GetGeneration() uint64 {
@@ -540,7 +619,7 @@ type CollectPairsResponse struct {
 
 func (x *CollectPairsResponse) Reset() {
 	*x = CollectPairsResponse{}
-	mi := &file_sheaf_v1_survey_proto_msgTypes[5]
+	mi := &file_sheaf_v1_survey_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +631,7 @@ func (x *CollectPairsResponse) String() string {
 func (*CollectPairsResponse) ProtoMessage() {}
 
 func (x *CollectPairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_survey_proto_msgTypes[5]
+	mi := &file_sheaf_v1_survey_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +644,7 @@ func (x *CollectPairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectPairsResponse.ProtoReflect.Descriptor instead.
 func (*CollectPairsResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{5}
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CollectPairsResponse) GetTiles() []*TilePairs {
@@ -586,7 +665,7 @@ type TilePairs struct {
 
 func (x *TilePairs) Reset() {
 	*x = TilePairs{}
-	mi := &file_sheaf_v1_survey_proto_msgTypes[6]
+	mi := &file_sheaf_v1_survey_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +677,7 @@ func (x *TilePairs) String() string {
 func (*TilePairs) ProtoMessage() {}
 
 func (x *TilePairs) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_survey_proto_msgTypes[6]
+	mi := &file_sheaf_v1_survey_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +690,7 @@ func (x *TilePairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TilePairs.ProtoReflect.Descriptor instead.
 func (*TilePairs) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{6}
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TilePairs) GetTile() string {
@@ -650,7 +729,7 @@ type PairSummary struct {
 
 func (x *PairSummary) Reset() {
 	*x = PairSummary{}
-	mi := &file_sheaf_v1_survey_proto_msgTypes[7]
+	mi := &file_sheaf_v1_survey_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +741,7 @@ func (x *PairSummary) String() string {
 func (*PairSummary) ProtoMessage() {}
 
 func (x *PairSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_survey_proto_msgTypes[7]
+	mi := &file_sheaf_v1_survey_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +754,7 @@ func (x *PairSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairSummary.ProtoReflect.Descriptor instead.
 func (*PairSummary) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{7}
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PairSummary) GetOverlap() string {
@@ -759,7 +838,7 @@ var File_sheaf_v1_survey_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\n" +
-	"\x15sheaf/v1/survey.proto\x12\bsheaf.v1\x1a\x14sheaf/v1/sheaf.proto\"\xd1\x01\n" +
+	"\x15sheaf/v1/survey.proto\x12\bsheaf.v1\x1a\x14sheaf/v1/sheaf.proto\"\x82\x02\n" +
 	"\x14SurveySubtreeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -768,9 +847,10 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12)\n" +
 	"\x10descendant_count\x18\x04 \x01(\rR\x0fdescendantCount\x12;\n" +
-	"\aoptions\x18\x05 \x01(\v2!.sheaf.v1.GetClusterStatusRequestR\aoptions\"H\n" +
+	"\aoptions\x18\x05 \x01(\v2!.sheaf.v1.GetClusterStatusRequestR\aoptions\x12/\n" +
+	"\x13accepts_owned_tiles\x18\xbe\x01 \x01(\bR\x11acceptsOwnedTiles\"H\n" +
 	"\x15SurveySubtreeResponse\x12/\n" +
-	"\x06report\x18\x01 \x01(\v2\x17.sheaf.v1.SubtreeReportR\x06report\"\x93\b\n" +
+	"\x06report\x18\x01 \x01(\v2\x17.sheaf.v1.SubtreeReportR\x06report\"\xcb\b\n" +
 	"\rSubtreeReport\x120\n" +
 	"\x14recovered_node_count\x18\x01 \x01(\rR\x12recoveredNodeCount\x120\n" +
 	"\x14redundant_node_count\x18\x02 \x01(\rR\x12redundantNodeCount\x12+\n" +
@@ -795,10 +875,17 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"controller\x12,\n" +
 	"\x0flowest_revision\x18\x17 \x01(\x04H\x00R\x0elowestRevision\x88\x01\x01\x120\n" +
 	"\x11lowest_generation\x18\x18 \x01(\x04H\x01R\x10lowestGeneration\x88\x01\x01\x12%\n" +
-	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodesB\x12\n" +
+	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodes\x126\n" +
+	"\vowned_tiles\x18\xbe\x01 \x03(\v2\x14.sheaf.v1.OwnedTilesR\n" +
+	"ownedTilesB\x12\n" +
 	"\x10_lowest_revisionB\x14\n" +
 	"\x12_lowest_generationJ\x04\b\x05\x10\n" +
-	"\"\xf3\x02\n" +
+	"\"N\n" +
+	"\n" +
+	"OwnedTiles\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05tiles\x18\x02 \x03(\tR\x05tiles\x12\x16\n" +
+	"\x06epochs\x18\x03 \x03(\x04R\x06epochs\"\xf3\x02\n" +
 	"\n" +
 	"TileReport\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x12\n" +
@@ -851,43 +938,45 @@ func file_sheaf_v1_survey_proto_rawDescGZIP() []byte {
 	return file_sheaf_v1_survey_proto_rawDescData
 }
 
-var file_sheaf_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_sheaf_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_sheaf_v1_survey_proto_goTypes = []any{
 	(*SurveySubtreeRequest)(nil),    // 0: sheaf.v1.SurveySubtreeRequest
 	(*SurveySubtreeResponse)(nil),   // 1: sheaf.v1.SurveySubtreeResponse
 	(*SubtreeReport)(nil),           // 2: sheaf.v1.SubtreeReport
-	(*TileReport)(nil),              // 3: sheaf.v1.TileReport
-	(*CollectPairsRequest)(nil),     // 4: sheaf.v1.CollectPairsRequest
-	(*CollectPairsResponse)(nil),    // 5: sheaf.v1.CollectPairsResponse
-	(*TilePairs)(nil),               // 6: sheaf.v1.TilePairs
-	(*PairSummary)(nil),             // 7: sheaf.v1.PairSummary
-	(*GetClusterStatusRequest)(nil), // 8: sheaf.v1.GetClusterStatusRequest
-	(*OverlapState)(nil),            // 9: sheaf.v1.OverlapState
-	(*GetNodeStatusResponse)(nil),   // 10: sheaf.v1.GetNodeStatusResponse
-	(*TrafficStatus)(nil),           // 11: sheaf.v1.TrafficStatus
-	(*ControllerStatus)(nil),        // 12: sheaf.v1.ControllerStatus
+	(*OwnedTiles)(nil),              // 3: sheaf.v1.OwnedTiles
+	(*TileReport)(nil),              // 4: sheaf.v1.TileReport
+	(*CollectPairsRequest)(nil),     // 5: sheaf.v1.CollectPairsRequest
+	(*CollectPairsResponse)(nil),    // 6: sheaf.v1.CollectPairsResponse
+	(*TilePairs)(nil),               // 7: sheaf.v1.TilePairs
+	(*PairSummary)(nil),             // 8: sheaf.v1.PairSummary
+	(*GetClusterStatusRequest)(nil), // 9: sheaf.v1.GetClusterStatusRequest
+	(*OverlapState)(nil),            // 10: sheaf.v1.OverlapState
+	(*GetNodeStatusResponse)(nil),   // 11: sheaf.v1.GetNodeStatusResponse
+	(*TrafficStatus)(nil),           // 12: sheaf.v1.TrafficStatus
+	(*ControllerStatus)(nil),        // 13: sheaf.v1.ControllerStatus
 }
 var file_sheaf_v1_survey_proto_depIdxs = []int32{
-	8,  // 0: sheaf.v1.SurveySubtreeRequest.options:type_name -> sheaf.v1.GetClusterStatusRequest
+	9,  // 0: sheaf.v1.SurveySubtreeRequest.options:type_name -> sheaf.v1.GetClusterStatusRequest
 	2,  // 1: sheaf.v1.SurveySubtreeResponse.report:type_name -> sheaf.v1.SubtreeReport
-	3,  // 2: sheaf.v1.SubtreeReport.tiles:type_name -> sheaf.v1.TileReport
-	9,  // 3: sheaf.v1.SubtreeReport.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	9,  // 4: sheaf.v1.SubtreeReport.overlaps:type_name -> sheaf.v1.OverlapState
-	9,  // 5: sheaf.v1.SubtreeReport.follower_overlaps:type_name -> sheaf.v1.OverlapState
-	10, // 6: sheaf.v1.SubtreeReport.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	11, // 7: sheaf.v1.SubtreeReport.traffic:type_name -> sheaf.v1.TrafficStatus
-	12, // 8: sheaf.v1.SubtreeReport.controller:type_name -> sheaf.v1.ControllerStatus
-	6,  // 9: sheaf.v1.CollectPairsResponse.tiles:type_name -> sheaf.v1.TilePairs
-	7,  // 10: sheaf.v1.TilePairs.summaries:type_name -> sheaf.v1.PairSummary
-	0,  // 11: sheaf.v1.SurveyService.SurveySubtree:input_type -> sheaf.v1.SurveySubtreeRequest
-	4,  // 12: sheaf.v1.SurveyService.CollectPairs:input_type -> sheaf.v1.CollectPairsRequest
-	1,  // 13: sheaf.v1.SurveyService.SurveySubtree:output_type -> sheaf.v1.SurveySubtreeResponse
-	5,  // 14: sheaf.v1.SurveyService.CollectPairs:output_type -> sheaf.v1.CollectPairsResponse
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 2: sheaf.v1.SubtreeReport.tiles:type_name -> sheaf.v1.TileReport
+	10, // 3: sheaf.v1.SubtreeReport.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	10, // 4: sheaf.v1.SubtreeReport.overlaps:type_name -> sheaf.v1.OverlapState
+	10, // 5: sheaf.v1.SubtreeReport.follower_overlaps:type_name -> sheaf.v1.OverlapState
+	11, // 6: sheaf.v1.SubtreeReport.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	12, // 7: sheaf.v1.SubtreeReport.traffic:type_name -> sheaf.v1.TrafficStatus
+	13, // 8: sheaf.v1.SubtreeReport.controller:type_name -> sheaf.v1.ControllerStatus
+	3,  // 9: sheaf.v1.SubtreeReport.owned_tiles:type_name -> sheaf.v1.OwnedTiles
+	7,  // 10: sheaf.v1.CollectPairsResponse.tiles:type_name -> sheaf.v1.TilePairs
+	8,  // 11: sheaf.v1.TilePairs.summaries:type_name -> sheaf.v1.PairSummary
+	0,  // 12: sheaf.v1.SurveyService.SurveySubtree:input_type -> sheaf.v1.SurveySubtreeRequest
+	5,  // 13: sheaf.v1.SurveyService.CollectPairs:input_type -> sheaf.v1.CollectPairsRequest
+	1,  // 14: sheaf.v1.SurveyService.SurveySubtree:output_type -> sheaf.v1.SurveySubtreeResponse
+	6,  // 15: sheaf.v1.SurveyService.CollectPairs:output_type -> sheaf.v1.CollectPairsResponse
+	14, // [14:16] is the sub-list for method output_type
+	12, // [12:14] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_survey_proto_init() }
@@ -903,7 +992,7 @@ func file_sheaf_v1_survey_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_survey_proto_rawDesc), len(file_sheaf_v1_survey_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

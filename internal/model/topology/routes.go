@@ -25,6 +25,12 @@ func (l *Local) GetRoute(tile cell.TileID) *Route {
 // GetRouteIndex returns the index in Routes of a tile that it has.
 func (l *Local) GetRouteIndex(tile cell.TileID) int { return l.routeIndexesByID[tile] }
 
+// FindRouteIndex returns the index in Routes of the tile with name.
+func (l *Local) FindRouteIndex(name string) (index int, exists bool) {
+	index, exists = l.routeIndexesByName[name]
+	return index, exists
+}
+
 // GetRouteByName returns the route of the tile with name, or nil.
 func (l *Local) GetRouteByName(name string) *Route {
 	if index, exists := l.routeIndexesByName[name]; exists {

@@ -165,7 +165,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	if err := d.replacementGuard.checkDirectory(local); err != nil {
 		return err
 	}
+	surveys := new(surveyFilter)
 	d.server = server.New(server.Config{
+		BeginSurvey:        surveys.beginSurvey,
 		Backend:            d.loop,
 		Yield:              d.loop.gate.pass,
 		Owners:             d.owners,
@@ -188,7 +190,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	// Parsing the whole topology and replaying the log take far more memory than the node keeps.
 	debug.FreeOSMemory()
 
-	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks)
+	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks, surveys)
 	d.loop.stalls.logger = d.logger
 	go d.loop.run()
 	disk.startChecks(d.config.DataDirectory)

@@ -87,8 +87,9 @@ func reserveHeap(tileCount int) *hugepage.Prefaulter {
 // keeps a small heap. A busy node gets more processors and collects garbage less often. The
 // environment variables GOMAXPROCS and GOGC each turn off their half.
 type runtimeTuner struct {
-	tasks  *taskRunner
-	filter taskFilter
+	tasks   *taskRunner
+	filter  taskFilter
+	surveys *surveyFilter
 
 	minProcessorCount, maxProcessorCount, processorCount int
 	lastBusyAt                                           time.Time
@@ -106,9 +107,9 @@ type runtimeTuner struct {
 	heap           *heapReader
 }
 
-func newRuntimeTuner(tileCount int, tasks *taskRunner) *runtimeTuner {
+func newRuntimeTuner(tileCount int, tasks *taskRunner, surveys *surveyFilter) *runtimeTuner {
 	t := &runtimeTuner{
-		tasks: tasks, maxProcessorCount: 1, processorCount: 1, heap: newHeapReader(),
+		tasks: tasks, surveys: surveys, maxProcessorCount: 1, processorCount: 1, heap: newHeapReader(),
 		gcPercent: defaultGCPercent, sampledAt: time.Now(), cpuTime: readCPUTime(), hasOneCore: runtime.NumCPU() == 1,
 	}
 	_ = affinity.AvoidDiskInterruptCore() // After a failure the node runs on every core.
@@ -160,7 +161,11 @@ func (t *runtimeTuner) tune(now time.Time) {
 	}
 	if t.maxHeadroomBytes > 0 {
 		allocatedBytes, liveBytes := t.heap.read()
-		if percent := t.chooseGCPercent(float64(allocatedBytes-t.allocatedBytes)/elapsed.Seconds(), liveBytes); percent != t.gcPercent {
+		rate := t.allocatedBytesPerSecond
+		if t.surveys.isUndisturbed() {
+			rate = float64(allocatedBytes-t.allocatedBytes) / elapsed.Seconds()
+		}
+		if percent := t.chooseGCPercent(rate, liveBytes); percent != t.gcPercent {
 			t.gcPercent = percent
 			debug.SetGCPercent(percent)
 		}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -70,5 +71,19 @@ func TestCollectorTakesItsShareOfWhatIsLeftOfTheCore(t *testing.T) {
 	}
 	if alone, shared := choosePercent(0.25, 0.25), choosePercent(1, 0.25); shared != 4*alone {
 		t.Errorf("GOGC is %d with a quarter of the core and %d with all of it, expected four times as much", shared, alone)
+	}
+}
+
+func TestSurveyFilterSkipsEachIntervalThatASurveyOverlaps(t *testing.T) {
+	var filter surveyFilter
+	actual := []bool{filter.isUndisturbed()}
+	filter.beginSurvey()()
+	actual = append(actual, filter.isUndisturbed(), filter.isUndisturbed())
+	end := filter.beginSurvey()
+	actual = append(actual, filter.isUndisturbed(), filter.isUndisturbed())
+	end()
+	actual = append(actual, filter.isUndisturbed(), filter.isUndisturbed())
+	if expected := []bool{true, false, true, false, false, false, true}; !slices.Equal(actual, expected) {
+		t.Errorf("the intervals are undisturbed: %v, expected %v", actual, expected)
 	}
 }

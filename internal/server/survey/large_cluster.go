@@ -72,20 +72,26 @@ func countAgreedLink(tile *sheafv1.TileReport, follower cell.TileID) {
 
 // listAgreedLinks omits a follower that only another generation has.
 func (r *waveResult) listAgreedLinks() *sheafv1.TileLinks {
-	indexes := make(map[cell.TileID]int, r.local.Routes.Len())
-	for route := range r.local.Routes.Values() {
-		indexes[route.ID] = len(indexes)
+	linkCount := 0
+	for _, owner := range r.owners.byRoute {
+		linkCount += len(owner.sums.GetFollowerIds())
 	}
-	links := new(sheafv1.TileLinks)
-	for route := range r.local.Routes.Values() {
-		owner := r.owners[route.Tile]
+	links := NewLinks(linkCount)
+	for coordinator := range r.owners.byRoute {
+		owner := r.owners.byRoute[coordinator].sums
 		for index := range min(len(owner.GetFollowerIds()), len(owner.GetFollowerAgreedCounts())) {
-			if follower, exists := indexes[cell.TileID(owner.FollowerIds[index])]; exists {
-				AppendLink(links, indexes[route.ID], follower, owner.FollowerAgreedCounts[index])
+			if id := cell.TileID(owner.FollowerIds[index]); id != topology.StateTile && r.local.GetRoute(id) != nil {
+				AppendLink(links, coordinator, r.local.GetRouteIndex(id), owner.FollowerAgreedCounts[index])
 			}
 		}
 	}
 	return links
+}
+
+// NewLinks returns an empty list with room for count links.
+func NewLinks(count int) *sheafv1.TileLinks {
+	makeList := func() []uint32 { return make([]uint32, 0, count) }
+	return &sheafv1.TileLinks{Coordinators: makeList(), Followers: makeList(), OverlapCounts: makeList()}
 }
 
 // AppendLink adds a link between the tiles with two indexes.

@@ -63,13 +63,35 @@ func TestLinksCountExactlyTheAgreedOverlaps(t *testing.T) {
 func TestWaveOfLinksDoesNotGrowWithUnsettledOverlaps(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
 		caller := cluster.nodes[callerIndex]
-		w := &wave{caller.Surveyor, caller.local, &sheafv1.GetClusterStatusRequest{IncludeLinks: true}, caller.local.Generation, testAuthorization}
+		w := &wave{caller.Surveyor, caller.local, &sheafv1.GetClusterStatusRequest{IncludeLinks: true}, caller.local.Generation, testAuthorization, true}
 		agreedBytes := proto.Size(w.surveyCluster(t.Context()).report)
 		for _, member := range cluster.nodes {
 			member.getResidual = func(*topology.LocalOverlap) float64 { return 1 }
 		}
 		if unsettledBytes := proto.Size(w.surveyCluster(t.Context()).report); unsettledBytes > agreedBytes {
 			t.Errorf("the root gets %d bytes if nothing is agreed, expected at most the %d of a settled cluster", unsettledBytes, agreedBytes)
+		}
+	})
+}
+
+func TestWaveWithoutSumsHasNoMessageForEachTile(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
+		caller, options := cluster.nodes[callerIndex], &sheafv1.GetClusterStatusRequest{NodesOnly: true}
+		cluster.nodes[3].takeOver()
+		cluster.nodes[7].fault = faultKilled
+		surveyOwners := func(packsTiles bool) (*sheafv1.GetClusterStatusResponse, int) {
+			w := &wave{caller.Surveyor, caller.local, options, caller.local.Generation, testAuthorization, packsTiles}
+			result := w.surveyCluster(t.Context())
+			response := result.createStatus(options)
+			return &sheafv1.GetClusterStatusResponse{MovedTiles: response.MovedTiles, OwnerlessTiles: response.OwnerlessTiles}, len(result.report.Tiles)
+		}
+		expected, unpackedCount := surveyOwners(false)
+		actual, packedCount := surveyOwners(true)
+		if len(expected.MovedTiles) != 1 || len(expected.OwnerlessTiles) != 1 || !proto.Equal(actual, expected) {
+			t.Errorf("the owners are {%v}, expected {%v} with one moved and one ownerless tile", actual, expected)
+		}
+		if packedCount != 0 || unpackedCount < len(cluster.nodes)-1 {
+			t.Errorf("the waves had %d and %d tile reports, expected none and one for each tile", packedCount, unpackedCount)
 		}
 	})
 }

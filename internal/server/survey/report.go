@@ -182,6 +182,7 @@ func mergeReports(reports []*sheafv1.SubtreeReport, options *sheafv1.GetClusterS
 			sum.Controller = report.Controller
 		}
 		sum.Tiles = append(sum.Tiles, report.Tiles...)
+		sum.OwnedTiles = append(sum.OwnedTiles, report.OwnedTiles...)
 		sum.UnreachableNodes = append(sum.UnreachableNodes, report.UnreachableNodes...)
 		sum.RefusingNodes = append(sum.RefusingNodes, report.RefusingNodes...)
 		sum.WorstOverlaps = append(sum.WorstOverlaps, report.WorstOverlaps...)

@@ -13,8 +13,7 @@ import (
 type waveResult struct {
 	local  *topology.Local
 	report *sheafv1.SubtreeReport
-	// owners holds the report with the highest epoch for each tile of this node's topology that has one.
-	owners map[string]*sheafv1.TileReport
+	owners *tileOwners
 	// total is the sum of owners.
 	total *sheafv1.TileReport
 	// vacantNodes lists the unreachable nodes on which no replica is placed.
@@ -22,14 +21,9 @@ type waveResult struct {
 }
 
 func newWaveResult(local *topology.Local, report *sheafv1.SubtreeReport) *waveResult {
-	r := &waveResult{local: local, report: report, owners: make(map[string]*sheafv1.TileReport, len(report.Tiles)), total: new(sheafv1.TileReport)}
+	r := &waveResult{local: local, report: report, owners: chooseOwners(local, report), total: new(sheafv1.TileReport)}
 	for _, tile := range report.Tiles {
-		if known := r.owners[tile.Tile]; local.GetRouteByName(tile.Tile) != nil && (known == nil || tile.Epoch > known.Epoch) {
-			r.owners[tile.Tile] = tile
-		}
-	}
-	for _, tile := range report.Tiles {
-		if r.owners[tile.Tile] == tile {
+		if owner, _ := r.owners.findOwner(tile.Tile); owner.sums == tile {
 			r.total.AgreedOverlapCount += tile.AgreedOverlapCount
 			r.total.KnownResidualCount += tile.KnownResidualCount
 			r.total.Energy = addEnergy(r.total.Energy, tile.Energy)
@@ -55,7 +49,7 @@ func selectVacant(local *topology.Local, nodes []string) []string {
 
 // isAgreedEverywhere reports whether every node that is not vacant has recovered, every tile has an owner and every overlap is agreed.
 func (r *waveResult) isAgreedEverywhere() bool {
-	return int(r.report.RecoveredNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && len(r.owners) == r.local.Routes.Len() &&
+	return int(r.report.RecoveredNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && r.owners.isComplete() &&
 		int(r.total.AgreedOverlapCount) == r.local.OverlapCount
 }
 
@@ -70,7 +64,7 @@ func (r *waveResult) isRedundancyRestored() bool {
 		}
 	}
 	missingCopies := clusterstate.NewMinEpochQuorums(r.local.Nodes).DescribeMissingCopies(func(machine string) bool { return !vacantMachines[machine] })
-	return int(r.report.RedundantNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && len(r.owners) == r.local.Routes.Len() &&
+	return int(r.report.RedundantNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && r.owners.isComplete() &&
 		(missingCopies == "" || r.local.StateRoute.MinEpoch == 0) && countUnspreadLogs(r.local) == 0
 }
 
@@ -116,12 +110,12 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 	if response.Controller == nil {
 		response.Controller = NewControllerStatus(local)
 	}
-	for route := range local.Routes.Values() {
-		if owner := r.owners[route.Tile]; owner == nil {
+	for index, owner := range r.owners.byRoute {
+		if route := local.Routes.At(index); owner.node == "" {
 			response.OwnerlessTiles = append(response.OwnerlessTiles, route.Tile)
-		} else if owner.Node != route.Node.Name {
-			moved := &sheafv1.TileOwner{Tile: route.Tile, Node: owner.Node, Epoch: owner.Epoch}
-			if member := local.NodesByName[owner.Node]; member != nil {
+		} else if owner.node != route.Node.Name {
+			moved := &sheafv1.TileOwner{Tile: route.Tile, Node: owner.node, Epoch: owner.epoch}
+			if member := local.NodesByName[owner.node]; member != nil {
 				moved.ClientAddress = member.ClientAddress
 			}
 			response.MovedTiles = append(response.MovedTiles, moved)
@@ -146,7 +140,10 @@ func NewControllerStatus(local *topology.Local) *sheafv1.ControllerStatus {
 // selectCurrent returns those of overlaps that the chosen owner of their tile with the index side has reported.
 func (r *waveResult) selectCurrent(overlaps []*sheafv1.OverlapState, side int) (current []*sheafv1.OverlapState) {
 	for _, overlap := range overlaps {
-		if len(overlap.Tiles) == 2 && r.owners[overlap.Tiles[side]] != nil && r.owners[overlap.Tiles[side]].Epoch == overlap.Epoch {
+		if len(overlap.Tiles) != 2 {
+			continue
+		}
+		if owner, exists := r.owners.findOwner(overlap.Tiles[side]); exists && owner.epoch == overlap.Epoch {
 			current = append(current, overlap)
 		}
 	}
@@ -176,7 +173,7 @@ func (r *waveResult) combineSides() (overlaps []*sheafv1.OverlapState, energy fl
 				continue
 			}
 			countedResidual, state.Residual, state.ResidualAgeMs = state.Residual, follower.Residual, follower.ResidualAgeMs
-		} else if coordinator := follower.Tiles[0]; r.local.GetRouteByName(coordinator) != nil && r.owners[coordinator] == nil {
+		} else if _, hasOwner := r.owners.findOwner(follower.Tiles[0]); !hasOwner && r.local.GetRouteByName(follower.Tiles[0]) != nil {
 			overlaps = append(overlaps, follower)
 		} else {
 			continue

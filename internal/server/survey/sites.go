@@ -8,10 +8,14 @@ import (
 
 // countUnspreadLogs returns the number of tiles, and 1 for the cluster state, that have two replicas in one site.
 func countUnspreadLogs(local *topology.Local) (count uint32) {
-	for _, route := range local.ListAllRoutes() {
+	addRoute := func(route *topology.Route) {
 		if !placement.IsSpread(route.ListPermanentReplicas()) {
 			count++
 		}
+	}
+	addRoute(local.StateRoute)
+	for route := range local.Routes.Values() {
+		addRoute(route)
 	}
 	return count
 }
@@ -38,8 +42,8 @@ func (r *waveResult) listSites() (sites []*sheafv1.SiteStatus) {
 	for _, name := range r.report.UnreachableNodes {
 		getSite(name).UnreachableNodeCount++
 	}
-	for _, owner := range r.owners {
-		getSite(owner.Node).OwnedTileCount++
+	for _, owner := range r.owners.byRoute {
+		getSite(owner.node).OwnedTileCount++
 	}
 	return sites
 }

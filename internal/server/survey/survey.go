@@ -92,7 +92,7 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 		return nil, err
 	}
 	local := s.getTopology()
-	w := &wave{s, local, extendOptions(options, local), local.Generation, authorization}
+	w := &wave{s, local, extendOptions(options, local), local.Generation, authorization, true}
 	if len(options.SelectedTiles) > 0 {
 		return w.surveySelection(ctx, options)
 	}
@@ -140,7 +140,7 @@ func (w *wave) surveyCluster(ctx context.Context) *waveResult {
 	report := w.surveyBelow(ctx, nil, w.local.Nodes)
 	result := newWaveResult(w.local, report)
 	if w.options.GetNodesOnly() || len(report.UnreachableNodes) == 0 || len(report.UnreachableNodes) > fanOut ||
-		len(result.owners) == w.local.Routes.Len() || len(report.WorstOverlaps)+len(report.FollowerOverlaps) > 0 {
+		result.owners.isComplete() || len(report.WorstOverlaps)+len(report.FollowerOverlaps) > 0 {
 		return result
 	}
 	var missing []*topology.Peer

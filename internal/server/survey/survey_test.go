@@ -537,7 +537,7 @@ func BenchmarkCityWave(b *testing.B) {
 	cluster := startCluster(b, 2000, 40_000)
 	for name, options := range map[string]*sheafv1.GetClusterStatusRequest{"counts": {}, "overlaps": {IncludeOverlaps: true}} {
 		b.Run(name, func(b *testing.B) {
-			w := &wave{cluster.nodes[0].Surveyor, cluster.nodes[0].local, options, cluster.nodes[0].local.Generation, testAuthorization}
+			w := &wave{cluster.nodes[0].Surveyor, cluster.nodes[0].local, options, cluster.nodes[0].local.Generation, testAuthorization, true}
 			// The first waves open the connections.
 			for range 3 {
 				w.surveyCluster(b.Context())

@@ -48,6 +48,8 @@ type wave struct {
 	generation uint64
 	// authorization is the caller's header. Nodes hold no token of their own.
 	authorization string
+	// packsTiles is false below a node of an earlier release, which would drop SubtreeReport.OwnedTiles.
+	packsTiles bool
 }
 
 // ServeSubtree implements SurveyService.SurveySubtree.
@@ -71,7 +73,7 @@ func (s *Surveyor) ServeSubtree(ctx context.Context, request *sheafv1.SurveySubt
 		descendants = descendants[:request.DescendantCount]
 	}
 
-	w := &wave{s, local, request.Options, request.Generation, authorization}
+	w := &wave{s, local, request.Options, request.Generation, authorization, request.AcceptsOwnedTiles}
 	reports := make(chan *sheafv1.SubtreeReport, 1)
 	go func() { reports <- w.surveyBelow(ctx, w.surveySelf, descendants) }()
 	keepAlive := time.NewTicker(keepAliveInterval)
@@ -149,7 +151,11 @@ func (w *wave) surveySelf(ctx context.Context) *sheafv1.SubtreeReport {
 	if err != nil {
 		return &sheafv1.SubtreeReport{UnreachableNodes: []string{w.local.Self.Name}}
 	}
-	return newReport(result, w.generation, w.options)
+	report := newReport(result, w.generation, w.options)
+	if w.packsTiles {
+		packOwnedTiles(report, w.local.Self.Name)
+	}
+	return report
 }
 
 // WatchSilence adds to silence until ctx ends, and calls onTimeout when it reaches maxSilence. It
@@ -186,7 +192,7 @@ func (w *wave) callPeer(ctx context.Context, root *topology.Peer, descendantCoun
 	call.OnHandshake = func() { _ = call.OnBytes(0) }
 	stream, err := w.client.SurveySubtree(call.Attach(ctx), &sheafv1.SurveySubtreeRequest{
 		ClusterId: w.local.ClusterID, Generation: w.generation, Node: root.Name,
-		DescendantCount: uint32(descendantCount), Options: w.options,
+		DescendantCount: uint32(descendantCount), Options: w.options, AcceptsOwnedTiles: w.packsTiles,
 	})
 	if err != nil {
 		return nil, err

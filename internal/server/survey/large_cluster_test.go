@@ -77,8 +77,9 @@ func TestWaveOfLinksDoesNotGrowWithUnsettledOverlaps(t *testing.T) {
 func TestWaveWithoutSumsHasNoMessageForEachTile(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
 		caller, options := cluster.nodes[callerIndex], &sheafv1.GetClusterStatusRequest{NodesOnly: true}
-		cluster.nodes[3].takeOver()
-		cluster.nodes[7].fault = faultKilled
+		successor := cluster.nodes[3].takeOver()
+		killedIndex := 4 + slices.IndexFunc(cluster.nodes[4:], func(member *testNode) bool { return member != successor && member != caller })
+		cluster.nodes[killedIndex].fault = faultKilled
 		surveyOwners := func(packsTiles bool) (*sheafv1.GetClusterStatusResponse, int) {
 			w := &wave{caller.Surveyor, caller.local, options, caller.local.Generation, testAuthorization, packsTiles}
 			result := w.surveyCluster(t.Context())

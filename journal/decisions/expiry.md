@@ -53,3 +53,9 @@ microseconds, are refused.
 at the stamp was the first guess, and wrong: each datagram renews it. The injector slewed the monotonic clock but not the boot clock. After
 4 s of a slow slew, the next step of the wall clock made the node add the difference as a suspend. The kernel slews both clocks alike, so the
 injector now hides the boot clock, as it does for a frozen one.
+
+## Tile time that falls
+
+A randomized run expired a value at 2 s of its TTL of 4 s. A log rewrite with no stamped value holds no tile time, so an owner that restarted on the trimmed log began again at 0.
+Its successor had also loaded the earlier records, took the greater of both times, and so added 14 s to every age. A lower time now replaces the earlier one, and voids the earlier stamps.
+Logging the time in every rewrite would have cost each tile without a TTL a record.

@@ -62,10 +62,16 @@ func (t *Tracker) reindexLoadedValue(v *heldValue, timestamp uint64) {
 	}
 }
 
-// LoadAges applies a stored.RecordAges of the log.
+// LoadAges applies a stored.RecordAges of the log. Tile time falls in it if a log rewrite has restated no stamp, and the next
+// owner has loaded only that rewrite. This replica may have loaded the earlier records too, whose stamps then mean nothing.
 func (t *Tracker) LoadAges(ages *stored.Ages) {
 	recordTime := time.Duration(ages.TileTimeMs) * time.Millisecond
-	t.tileTime.elapsed = max(t.tileTime.elapsed, recordTime)
+	if recordTime < t.tileTime.elapsed {
+		for _, v := range t.values {
+			v.isStamped = false
+		}
+	}
+	t.tileTime.elapsed = recordTime
 	for _, age := range ages.Values {
 		if v := t.loading[age.Hash]; v != nil && !v.isStamped {
 			v.stamp, v.isStamped = recordTime-time.Duration(age.AgeMs)*time.Millisecond, true

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section/sectiontest"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
@@ -99,6 +100,27 @@ func TestRefreshesKeepOneEntryAndExpireNothing(t *testing.T) {
 	}
 	if limit := int(20*time.Second/minCheckpointInterval) + 3; o.recordCount > limit {
 		t.Errorf("the tracker has appended %d records in 20 s, expected at most %d", o.recordCount, limit)
+	}
+}
+
+func TestTileTimeThatFallsInTheLogMakesNoExpiryEarlyOrLate(t *testing.T) {
+	o := &testOwner{Side: sectiontest.NewSide(t, "west")}
+	o.Field.TTL, o.Store.HistoryLimit, o.tracker = testTTL, 0, NewTracker(o.Tile)
+	loadValue := func(key string, tileTime time.Duration) {
+		o.Write(key, 1)
+		v := o.tracker.arriving[len(o.tracker.arriving)-1]
+		o.tracker.LoadAges(&stored.Ages{TileTimeMs: uint64(tileTime.Milliseconds()), Values: []stored.Age{{Hash: computeHash(v.valueKey, v.timestamp)}}})
+	}
+	loadValue("before-rewrite", time.Hour)
+	loadValue("after-rewrite", time.Second)
+	o.tracker.Start(o, &o.Clock)
+	o.runFor(testTTL)
+	if o.updateCount != 0 {
+		t.Fatalf("%d cells have expired at the TTL, expected none", o.updateCount)
+	}
+	o.runFor(time.Second)
+	if o.updateCount != 2 {
+		t.Errorf("%d cells have expired a second after the TTL, expected 2", o.updateCount)
 	}
 }
 

@@ -80,7 +80,7 @@ Two runs of 65 s on 50 machines isolate the first row. The other rows were not t
 | The processes' CPU time | 27 | 64.5; 63.2 | 45,300; 48,800 |
 | The busy share | 7 | 63.2; 57.3 | 46,200; 48,100 |
 
-The controller still does not know which tiles are neighbours, so a move may separate a busy overlap.
+The controller did not yet know which tiles are neighbours; see [balancing-regions](balancing-regions.md).
 
 ## Late and useless moves
 

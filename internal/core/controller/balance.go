@@ -49,12 +49,18 @@ const (
 	// Below minDonorBusyShare, a request waits for less than its own service time, on average. Such a machine gives
 	// tiles only to one with a large deficit and under three quarters of the mean number of tiles.
 	minDonorBusyShare = 0.5
+	// A machine's busy share cannot show by how much it is overloaded, nor the effect of moves that leave it so. From
+	// saturatedBusyShare on, its deviation therefore counts as large, and it does not back off, while the mean is below maxSpareMean.
+	saturatedBusyShare = 0.95
+	maxSpareMean       = 0.87
 	// machineCooldown outlasts the smoothing of the reported loads.
 	machineCooldown = 6 * time.Second
 	tileCooldown    = time.Minute
 	maxRoundDelay   = 2 * time.Second
 	// minReturnDelay is how long load does not move a tile back to a machine that it has left.
 	minReturnDelay = 10 * time.Minute
+	// maxPreparedDonorCount bounds the machines whose tiles' neighbours are loaded before they are needed.
+	maxPreparedDonorCount = 8
 	// maxMachineMoveCount and maxRoundMoveCount bound the moves that one plan starts.
 	maxMachineMoveCount = 256
 	maxRoundMoveCount   = 1024
@@ -86,7 +92,10 @@ func (h *machineHistory) evaluateMoves(deviation float64, now time.Duration) {
 }
 
 // isDue reports that a rested machine may start moves for deviation.
-func (h *machineHistory) isDue(deviation float64, now time.Duration) bool {
+func (h *machineHistory) isDue(deviation float64, isSaturated bool, now time.Duration) bool {
+	if isSaturated {
+		return now-h.normalAt >= largeDeviationDuration
+	}
 	minDuration := smallDeviationDuration
 	if math.Abs(deviation) >= largeDeviation || now < h.refinesUntil {
 		minDuration = largeDeviationDuration
@@ -102,8 +111,9 @@ type residence struct {
 type balancer struct {
 	histories map[string]*machineHistory
 	// movedAt holds when each tile was last moved, and leftAt when it was moved from each machine.
-	movedAt map[cell.TileID]time.Duration
-	leftAt  map[residence]time.Duration
+	movedAt   map[cell.TileID]time.Duration
+	leftAt    map[residence]time.Duration
+	adjacency adjacency
 
 	// The rest belongs to one plan. mean is the mean utilization, and ownedShare the part of it that owners cause.
 	mean, ownedShare float64
@@ -137,6 +147,7 @@ func (b *balancer) balance(p *plan) {
 	b.measureLoads(usable)
 	b.measureSites(usable)
 	b.updateHistories(p, usable)
+	b.prepareDonors(p, usable)
 	if now-p.startedAt < warmUpDuration || p.isMassFailure() {
 		return
 	}
@@ -170,6 +181,14 @@ func (b *balancer) measureLoads(usable []*machineModel) {
 	b.mean, b.ownedShare, b.backupCost = work/capacity, ownedWork/work, min((work-ownedWork)/max(ownedWork, 1e-6), maxBackupCost)
 }
 
+func (b *balancer) isSaturated(machine *machineModel) bool {
+	return machine.hasMeasuredCapacity() && machine.busyShare >= saturatedBusyShare && b.mean < maxSpareMean
+}
+
+func (b *balancer) isAboveGoal(donor *machineModel) bool {
+	return donor.getUtilization() > stopRatio*b.mean
+}
+
 func (b *balancer) updateHistories(p *plan, usable []*machineModel) {
 	now := p.Clock.Now
 	for _, machine := range p.machines {
@@ -187,10 +206,20 @@ func (b *balancer) updateHistories(p *plan, usable []*machineModel) {
 		if now < history.refinesUntil {
 			low, high = refinedFillRatio*share, (1+refinedDeviation)*share
 		}
-		if low <= machine.load && machine.load <= high {
+		if low <= machine.load && machine.load <= high && !b.isSaturated(machine) {
 			history.normalAt = now
 		}
 	}
+}
+
+// prepareDonors loads the neighbours of the tiles that may move, while a deviation is too recent for moves.
+func (b *balancer) prepareDonors(p *plan, usable []*machineModel) {
+	if !slices.ContainsFunc(usable, func(m *machineModel) bool { return b.getHistory(m).normalAt < p.Clock.Now }) {
+		return
+	}
+	donors := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return m.load < minDonorLoad || m.isMostlyIdle() })
+	slices.SortStableFunc(donors, func(a, b *machineModel) int { return compareUtilization(b, a) })
+	b.adjacency.load(p, donors[:min(len(donors), maxPreparedDonorCount)]...)
 }
 
 // evenLoads starts the moves of each machine that has been outside the thresholds for long enough.
@@ -206,10 +235,10 @@ func (b *balancer) evenLoads(p *plan, eligible []*machineModel) {
 		history, deviation := b.getHistory(machine), machine.getUtilization()/b.mean-1
 		history.evaluateMoves(deviation, p.Clock.Now)
 		switch b.isRefining = math.Abs(deviation) >= largeDeviation; {
-		case !history.isDue(deviation, p.Clock.Now):
+		case !history.isDue(deviation, b.isSaturated(machine), p.Clock.Now):
 		case deviation < 0:
 			b.fillLoad(p, machine, eligible)
-		case machine.load >= minDonorLoad && !machine.isMostlyIdle():
+		case machine.load >= minDonorLoad && !machine.isMostlyIdle() && b.adjacency.load(p, machine):
 			// A former owner stays a backup, so moving tiles does little for a machine whose backups
 			// are a larger part of its load than elsewhere.
 			if machine.sumOwnedLoad()/machine.load < b.ownedShare {

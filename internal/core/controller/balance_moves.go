@@ -58,12 +58,16 @@ func (b *balancer) canMove(machine *machineModel) bool {
 func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineModel) {
 	// If the tiles cause more of the load than their reports say, shedding by those would overshoot. So the donor
 	// gives up at most the share of its tiles' load that its excess is of its whole load.
-	allowance := donor.sumOwnedLoad() * (1 - b.mean/donor.getUtilization())
-	minLoad := donor.getMinTileLoad()
+	ownedLoad := donor.sumOwnedLoad()
+	allowance := ownedLoad * (1 - b.mean/donor.getUtilization())
+	minLoad := max(donor.getMinTileLoad(), minSingleShare*ownedLoad)
 	for _, tile := range b.listMovable(p, donor) {
-		load := float64(tile.report.Load) / 1e6
-		if donor.getUtilization() <= stopRatio*b.mean || allowance <= 0 || !b.canMove(donor) || load < minLoad {
-			return
+		load := tile.getLoad()
+		if !b.isAboveGoal(donor) || allowance <= 0 || !b.canMove(donor) || load < minLoad {
+			break
+		}
+		if b.isInBusyPair(p, tile, ownedLoad) {
+			continue
 		}
 		// The first backup stays, or exchanges its role with the owner.
 		first := p.nodesByID[tile.Replicas[1]].machine
@@ -74,7 +78,7 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 			return b.hasLink(p, target, first) || target == first && b.hasLink(p, target, donor)
 		})
 		if best == nil {
-			return
+			break
 		}
 		// A tile that is more than the share of its target would only make that the busiest machine, unless it is faster.
 		if load*donor.speed > b.mean*best.capacity*best.speed && load > donor.load/2 && best.capacity*best.speed < startRatio*donor.capacity*donor.speed {
@@ -90,6 +94,7 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 		}
 		allowance -= movedLoad - exchangedLoad
 	}
+	b.shedRegions(p, donor, targets, ownedLoad, allowance)
 }
 
 // chooseExchanged returns a tile of target that donor takes in exchange for a load which would raise target
@@ -158,7 +163,7 @@ func lowersPeak(load float64, donor, target *machineModel) bool {
 
 // getMovedLoad returns what the owner's machine loses with tile. If its first backup takes it, the two exchange their roles.
 func (b *balancer) getMovedLoad(p *plan, tile tileModel, target *machineModel) float64 {
-	load := float64(tile.report.Load) / 1e6
+	load := tile.getLoad()
 	if p.findReplica(tile, target) == tile.Replicas[1] {
 		return load * (1 - b.backupCost)
 	}
@@ -178,8 +183,8 @@ func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineM
 	}
 	slices.SortStableFunc(tiles, func(a, b tileModel) int { return cmp.Compare(b.report.Load, a.report.Load) })
 	for _, tile := range tiles {
-		load := b.backupCost * float64(tile.report.Load) / 1e6
-		if donor.getUtilization() <= stopRatio*b.mean || !b.canMove(donor) || load < minTileShare*donor.load/float64(donor.replicaCount) {
+		load := b.backupCost * tile.getLoad()
+		if !b.isAboveGoal(donor) || !b.canMove(donor) || load < minTileShare*donor.load/float64(donor.replicaCount) {
 			return
 		}
 		owner := p.nodesByID[tile.Replicas[0]].machine
@@ -233,28 +238,42 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 			if donor.getUtilization() <= b.mean || donor.load < minDonorLoad || donor.isMostlyIdle() && !lacksTiles || !b.canMove(donor) {
 				continue
 			}
-			if !b.mayShedTo(donor, target) {
+			if !b.mayShedTo(donor, target) || !b.adjacency.load(p, donor) {
 				continue
 			}
-			tiles := b.listMovable(p, donor)
-			p.countVisits(len(tiles))
-			index := slices.IndexFunc(tiles, func(tile tileModel) bool {
-				load := float64(tile.report.Load) / 1e6
-				return load >= donor.getMinTileLoad() && !b.hasLeft(tile, target) && tile.fitsOnMachine(target) &&
-					target.predictUtilization(load, donor) <= min(b.mean, (donor.load-load)/donor.capacity)
-			})
-			if index >= 0 {
-				b.move(p, tiles[index], donor, target)
+			if tile, isFound := b.chooseFillingTile(p, donor, target, lacksTiles); isFound {
+				b.move(p, tile, donor, target)
 				hasMoved = true
 			}
 		}
 	}
 }
 
+// chooseFillingTile returns the busiest tile of donor that moves by itself, or else the next of a region.
+func (b *balancer) chooseFillingTile(p *plan, donor, target *machineModel, lacksTiles bool) (_ tileModel, isFound bool) {
+	ownedLoad := donor.sumOwnedLoad()
+	p.countVisits(donor.ownedCount)
+	tiles := slices.DeleteFunc(slices.Clone(b.listMovable(p, donor)), func(tile tileModel) bool {
+		load := tile.getLoad()
+		return load < donor.getMinTileLoad() || b.hasLeft(tile, target) || !tile.fitsOnMachine(target) || b.isInBusyPair(p, tile, ownedLoad) ||
+			target.predictUtilization(load, donor) > min(b.mean, (donor.load-load)/donor.capacity)
+	})
+	switch {
+	case len(tiles) == 0:
+		return tileModel{}, false
+	case tiles[0].getLoad() >= minSingleShare*ownedLoad:
+		return tiles[0], true
+	case !lacksTiles && !donor.isShortOfTime():
+		return tileModel{}, false
+	}
+	index, _ := b.chooseRegionMove(p, donor, tiles, []*machineModel{target})
+	return tiles[index], true
+}
+
 func (m *machineModel) sumOwnedLoad() (load float64) {
 	for _, node := range m.nodes {
 		for _, tile := range node.owned {
-			load += float64(tile.report.Load) / 1e6
+			load += tile.getLoad()
 		}
 	}
 	return load

@@ -1,7 +1,7 @@
 package controller
 
-// An overlap between two sites costs each round a round trip between them. The file keeps neighbours in one site, and the
-// balancer does not know which tiles are neighbours. It therefore moves an owner to another site only while the sites as
+// An overlap between two sites costs each round a round trip between them. The file keeps neighbours in one site. The
+// balancer therefore moves an owner to another site only while the sites as
 // a whole are as far apart as two machines that start moves. A backup never changes its site, since the first is the nearest.
 
 // siteLoad sums the usable machines of a site. work and capacity allow for their speed.

@@ -48,9 +48,11 @@ type machineModel struct {
 
 func (m *machineModel) getUtilization() float64 { return m.load / m.capacity }
 
-// isMostlyIdle is false unless the capacity derives from a measured busy share.
+// hasMeasuredCapacity reports that the capacity derives from a measured busy share.
+func (m *machineModel) hasMeasuredCapacity() bool { return m.capacity < m.coreCount }
+
 func (m *machineModel) isMostlyIdle() bool {
-	return m.capacity < m.coreCount && m.getUtilization() < minDonorBusyShare
+	return m.hasMeasuredCapacity() && m.getUtilization() < minDonorBusyShare
 }
 
 // setCapacity allows for what the nodes' packets and fsyncs cost outside their processes, which differs more between

@@ -49,6 +49,11 @@ type Options struct {
 	TaskLatency Latency
 	// DatagramCost, unless 0, is the CPU time for each datagram sent or received that a node reports to the controller.
 	DatagramCost time.Duration
+	// WriteCost adds to that for each write that the node has committed. No node may then restart.
+	WriteCost time.Duration
+	// OutsideCostFactor, unless 0, is what that work costs a one-core machine outside the node, over the node's part. The node then
+	// reports the machine's busy share, and no more CPU time than the core leaves it.
+	OutsideCostFactor float64
 	// BusyShare is the argument of node.Node.SetPressure for each node.
 	BusyShare float64
 	// DiscardsDiskWrites keeps the latency of the disks and stores nothing, so that every start finds

@@ -26,10 +26,12 @@ const (
 
 // process drives one state machine, as the daemon does. Its events do nothing once it has ended.
 type process struct {
-	node    *Node
-	cluster *Cluster
-	machine *node.Node
-	store   *storage.Store
+	// grantedCPUTime is the part of Node.CPUTime that fitted on the core; see Options.OutsideCostFactor.
+	grantedCPUTime time.Duration
+	node           *Node
+	cluster        *Cluster
+	machine        *node.Node
+	store          *storage.Store
 	// startTime is the reading of the machine's monotonic clock at the start.
 	startTime time.Duration
 	// ownerEpochs holds the owner epoch of each tile that the process serves.
@@ -227,17 +229,27 @@ func (p *process) dialClientPort(peer *topology.Peer, done func(node.DialResult)
 	})
 }
 
-// sampleUsage charges Options.DatagramCost for each datagram, once a second.
+// sampleUsage charges Options.DatagramCost and Options.WriteCost, once a second.
 func (p *process) sampleUsage() {
 	if p.hasEnded() {
 		return
 	}
-	n, count := p.node, 0
+	n, options, count := p.node, &p.cluster.Options, 0
 	for class := range n.Sent {
 		count += int(n.Sent[class].Packets + n.Received[class].Packets)
 	}
-	n.CPUTime = time.Duration(count) * p.cluster.Options.DatagramCost
+	previous := n.CPUTime
+	n.CPUTime = time.Duration(count) * options.DatagramCost
+	if options.WriteCost != 0 {
+		n.CPUTime += time.Duration(p.machine.Summarize().CommittedWriteCount) * options.WriteCost
+	}
 	usage := controller.Usage{CPUTime: n.CPUTime, CoreCount: 1}
+	if factor := options.OutsideCostFactor; factor != 0 {
+		busyShare := min((1+factor)*(n.CPUTime-previous).Seconds(), 1)
+		p.grantedCPUTime += time.Duration(busyShare / (1 + factor) * float64(time.Second))
+		usage.CPUTime = p.grantedCPUTime
+		p.submit(func(machine *node.Node) { machine.SetPressure(busyShare) })
+	}
 	p.submit(func(machine *node.Node) { machine.SetUsage(usage) })
 	p.cluster.Schedule(time.Second, p.sampleUsage)
 }

@@ -1,0 +1,108 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// An overlap within a node costs no packet, so a move that separates neighbours adds load to both machines. The balancer therefore
+// treats a donor's tiles in three ways (journal/decisions/balancing-regions.md):
+//
+//	two neighbours that each have minPairShare of its tiles' load    stay, since the load is that of their overlap
+//	any other tile with minSingleShare                               moves by itself, the busiest first (shedLoad)
+//	the remaining small tiles                                        move as a connected region, from the edge inwards
+const (
+	minPairShare   = 0.2
+	minSingleShare = 0.05
+	// minRegionBusyShare is the busy share from which a one-core machine gains more by losing a region than its new edge costs.
+	minRegionBusyShare = 0.75
+)
+
+func (t tileModel) getLoad() float64 { return float64(t.report.Load) / 1e6 }
+
+// isInBusyPair reports that tile and a neighbour on its machine each have minPairShare of ownedLoad.
+func (b *balancer) isInBusyPair(p *plan, tile tileModel, ownedLoad float64) bool {
+	isBusyOnMachine := func(id cell.TileID) bool {
+		report := p.getCurrentReport(id)
+		return report != nil && report.owner == tile.report.owner && float64(report.Load)/1e6 >= minPairShare*ownedLoad
+	}
+	return tile.getLoad() >= minPairShare*ownedLoad && slices.ContainsFunc(b.adjacency.neighbours[tile.Tile], isBusyOnMachine)
+}
+
+// shedRegions moves small tiles of donor with up to allowance cores, of the ownedLoad that it had before this plan.
+func (b *balancer) shedRegions(p *plan, donor *machineModel, targets []*machineModel, ownedLoad, allowance float64) {
+	tiles := slices.DeleteFunc(slices.Clone(b.listMovable(p, donor)), func(tile tileModel) bool {
+		return tile.getLoad() >= minSingleShare*ownedLoad
+	})
+	if !b.needsRegionMoves(p, donor, tiles, ownedLoad) {
+		return
+	}
+	targets = slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool {
+		return m == donor || m.getUtilization() >= b.mean || !b.mayShedTo(donor, m)
+	})
+	for len(targets) > 0 && len(tiles) > 0 && allowance > 0 && b.isAboveGoal(donor) && b.canMove(donor) {
+		index, target := b.chooseRegionMove(p, donor, tiles, targets)
+		if target == nil {
+			return
+		}
+		tile := tiles[index]
+		load := b.getMovedLoad(p, tile, target)
+		if !b.canMove(target) || target.predictUtilization(load, donor) > stopRatio*b.mean {
+			targets = slices.DeleteFunc(targets, func(m *machineModel) bool { return m == target })
+			continue
+		}
+		b.move(p, tile, donor, target)
+		tiles, allowance = slices.Delete(tiles, index, index+1), allowance-load
+	}
+}
+
+// needsRegionMoves lets a load that is mostly in other tiles last longer first, since a bulk write or a restart soon ends by itself.
+func (b *balancer) needsRegionMoves(p *plan, donor *machineModel, tiles []tileModel, ownedLoad float64) bool {
+	smallLoad := 0.0
+	for _, tile := range tiles {
+		smallLoad += tile.getLoad()
+	}
+	isLasting := 2*smallLoad >= ownedLoad || p.Clock.Now-b.getHistory(donor).normalAt >= smallDeviationDuration
+	return isLasting && donor.isShortOfTime()
+}
+
+func (m *machineModel) isShortOfTime() bool { return !m.hasMeasuredCapacity() || m.busyShare >= minRegionBusyShare }
+
+// chooseRegionMove returns the move that leaves the smallest share of a tile's overlaps between machines, and among equal ones that to the
+// least busy target. Earlier moves of the plan count, so the region grows from them.
+func (b *balancer) chooseRegionMove(p *plan, donor *machineModel, tiles []tileModel, targets []*machineModel) (bestIndex int, best *machineModel) {
+	var bestGain float64
+	for index, tile := range tiles {
+		neighbours, overlapCounts := b.adjacency.neighbours[tile.Tile], map[*machineModel]int{}
+		p.countVisits(1 + (len(neighbours)+len(targets))/regionWorkPerVisit)
+		for _, neighbour := range neighbours {
+			overlapCounts[p.findFutureMachine(neighbour)]++
+		}
+		for _, target := range targets {
+			gain := float64(overlapCounts[target]-overlapCounts[donor]) / float64(max(len(neighbours), 1))
+			isBetter := best == nil || gain > bestGain || gain == bestGain && target.getUtilization() < best.getUtilization()
+			if isBetter && !b.hasLeft(tile, target) && tile.fitsOnMachine(target) {
+				bestIndex, best, bestGain = index, target, gain
+			}
+		}
+	}
+	return bestIndex, best
+}
+
+// regionWorkPerVisit is the number of overlaps and targets that take as long as one visit of a stepper.
+const regionWorkPerVisit = 16
+
+// findFutureMachine returns the machine that will own tile after the moves that have begun, or nil if it has been removed.
+func (p *plan) findFutureMachine(tile cell.TileID) *machineModel {
+	state := p.state
+	if p.next != nil {
+		state = p.next
+	}
+	placed := state.Find(tile)
+	if placed == nil {
+		return nil
+	}
+	return p.nodesByID[cmp.Or(placed.Goal, placed.Replicas[0])].machine
+}

@@ -27,5 +27,6 @@ With only datagrams charged, six nodes and no sites, the earlier balancer raised
 ## What failed
 
 - Changing only how a donor sheds was not enough. A machine below the mean still took the busiest tile of each donor in turn, and split 35 overlaps and the busy pair.
+- On two of six seeds, moves from a saturated machine to one at 0.93 counted as useless, and it waited for a minute. They are now not judged.
 - The weight of an overlap is unknown to the controller, so each counts as one, and a busy pair is recognized by its two loads. A report of each overlap's traffic would be exact, and needs a new format.
 - Tiles do not return when the load ends.

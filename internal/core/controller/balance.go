@@ -72,7 +72,8 @@ type machineHistory struct {
 	changedAt, normalAt time.Duration
 	// refinesUntil ends the refinement that follows a large deviation.
 	refinesUntil time.Duration
-	// startDeviation is its deviation when it last started moves. isEvaluated reports that backoff reflects their effect.
+	// startDeviation is its deviation when it last started moves. isEvaluated reports that backoff reflects their effect,
+	// or that a saturation hides it.
 	startDeviation        float64
 	isEvaluated           bool
 	backoff, backoffUntil time.Duration
@@ -248,7 +249,7 @@ func (b *balancer) evenLoads(p *plan, eligible []*machineModel) {
 			b.shedBackups(p, machine, eligible)
 		}
 		if b.moveCounts[machine] > 0 {
-			history.startDeviation, history.isEvaluated = deviation, false
+			history.startDeviation, history.isEvaluated = deviation, b.isSaturated(machine)
 		}
 	}
 }

@@ -27,6 +27,7 @@ With only datagrams charged, six nodes and no sites, the earlier balancer raised
 ## What failed
 
 - Changing only how a donor sheds was not enough. A machine below the mean still took the busiest tile of each donor in turn, and split 35 overlaps and the busy pair.
-- On two of six seeds, moves from a saturated machine to one at 0.93 counted as useless, and it waited for a minute. They are now not judged.
+- On two of six seeds the donor stayed at 0.97. Not judging a saturated machine's moves fixed one. In the other, the site's other machines were just above the mean and the site just below its threshold, so a region now fills them up to the site's mean.
+- The onset of a load moved 28 tiles to another site on the real machines. A site's deviation must now last 20 s.
 - The weight of an overlap is unknown to the controller, so each counts as one, and a busy pair is recognized by its two loads. A report of each overlap's traffic would be exact, and needs a new format.
 - Tiles do not return when the load ends.

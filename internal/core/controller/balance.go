@@ -115,6 +115,8 @@ type balancer struct {
 	movedAt   map[cell.TileID]time.Duration
 	leftAt    map[residence]time.Duration
 	adjacency adjacency
+	// siteNormalAt holds when each site was last between the thresholds.
+	siteNormalAt map[string]time.Duration
 
 	// The rest belongs to one plan. mean is the mean utilization, and ownedShare the part of it that owners cause.
 	mean, ownedShare float64
@@ -146,7 +148,7 @@ func (b *balancer) balance(p *plan) {
 		return !slices.ContainsFunc(m.nodes, func(node *nodeModel) bool { return node.acceptsTiles() })
 	})
 	b.measureLoads(usable)
-	b.measureSites(usable)
+	b.measureSites(usable, now)
 	b.updateHistories(p, usable)
 	b.prepareDonors(p, usable)
 	if now-p.startedAt < warmUpDuration || p.isMassFailure() {

@@ -39,9 +39,9 @@ func (b *balancer) shedRegions(p *plan, donor *machineModel, targets []*machineM
 	if !b.needsRegionMoves(p, donor, tiles, ownedLoad) {
 		return
 	}
-	targets = slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool {
-		return m == donor || m.getUtilization() >= b.mean || !b.mayShedTo(donor, m)
-	})
+	// In a site above the mean, its machines first share the site's load.
+	maxUtilization := max(stopRatio*b.mean, b.sites[donor.getSite()].getUtilization())
+	targets = b.listRegionTargets(p, donor, targets, maxUtilization/stopRatio)
 	for len(targets) > 0 && len(tiles) > 0 && allowance > 0 && b.isAboveGoal(donor) && b.canMove(donor) {
 		index, target := b.chooseRegionMove(p, donor, tiles, targets)
 		if target == nil {
@@ -49,13 +49,29 @@ func (b *balancer) shedRegions(p *plan, donor *machineModel, targets []*machineM
 		}
 		tile := tiles[index]
 		load := b.getMovedLoad(p, tile, target)
-		if !b.canMove(target) || target.predictUtilization(load, donor) > stopRatio*b.mean {
+		if !b.canMove(target) || target.predictUtilization(load, donor) > maxUtilization {
 			targets = slices.DeleteFunc(targets, func(m *machineModel) bool { return m == target })
 			continue
 		}
 		b.move(p, tile, donor, target)
 		tiles, allowance = slices.Delete(tiles, index, index+1), allowance-load
 	}
+}
+
+// listRegionTargets returns the machines below maxUtilization that may take tiles of donor. Those of other sites count only if no
+// machine of its own has room, and donor has been above the threshold for a while.
+func (b *balancer) listRegionTargets(p *plan, donor *machineModel, machines []*machineModel, maxUtilization float64) []*machineModel {
+	withRoom := slices.DeleteFunc(slices.Clone(machines), func(m *machineModel) bool {
+		return m == donor || m.getUtilization() >= maxUtilization
+	})
+	permitted := slices.DeleteFunc(slices.Clone(withRoom), func(m *machineModel) bool { return !b.mayShedTo(donor, m) })
+	siteHasRoom := slices.ContainsFunc(p.machines, func(m *machineModel) bool {
+		return m.getSite() == donor.getSite() && !m.isSilent && m.getUtilization() < b.mean
+	})
+	if len(permitted) > 0 || siteHasRoom || p.Clock.Now-b.getHistory(donor).normalAt < smallDeviationDuration {
+		return permitted
+	}
+	return slices.DeleteFunc(withRoom, func(m *machineModel) bool { return m.getUtilization() >= b.mean })
 }
 
 // needsRegionMoves lets a load that is mostly in other tiles last longer first, since a bulk write or a restart soon ends by itself.
@@ -68,7 +84,9 @@ func (b *balancer) needsRegionMoves(p *plan, donor *machineModel, tiles []tileMo
 	return isLasting && donor.isShortOfTime()
 }
 
-func (m *machineModel) isShortOfTime() bool { return !m.hasMeasuredCapacity() || m.busyShare >= minRegionBusyShare }
+func (m *machineModel) isShortOfTime() bool {
+	return !m.hasMeasuredCapacity() || m.busyShare >= minRegionBusyShare
+}
 
 // chooseRegionMove returns the move that leaves the smallest share of a tile's overlaps between machines, and among equal ones that to the
 // least busy target. Earlier moves of the plan count, so the region grows from them.

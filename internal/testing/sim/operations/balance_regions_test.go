@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,13 +39,26 @@ func (r *ring) countSplitOverlaps() (count int) {
 	return count
 }
 
-// requireRelievedArcs requires that no machine is near saturation after a minute, and that the tiles still form few arcs.
+// measureBusyShares returns those of the machines over the next 5 s.
+func (r *ring) measureBusyShares() (shares []float64) {
+	for _, n := range r.Nodes {
+		shares = append(shares, -n.CPUTime.Seconds())
+	}
+	r.RunFor(5 * time.Second)
+	for index, n := range r.Nodes {
+		shares[index] = (shares[index] + n.CPUTime.Seconds()) * (1 + r.Options.OutsideCostFactor) / 5
+	}
+	return shares
+}
+
+// requireRelievedArcs requires that no machine is near saturation after 80 s, and that the tiles still form few arcs.
 func (r *ring) requireRelievedArcs() {
 	r.t.Helper()
-	r.RunFor(time.Minute)
-	imbalance, splitCount := r.measureImbalance(), r.countSplitOverlaps()
-	r.require(imbalance <= 1.2, "the busiest node to be within 20%% of the mean, but it has %.2f times that", imbalance)
-	r.require(splitCount <= 2*arcNodeCount, "at most %d overlaps between nodes, but there are %d", 2*arcNodeCount, splitCount)
+	r.RunFor(80 * time.Second)
+	shares, splitCount := r.measureBusyShares(), r.countSplitOverlaps()
+	r.t.Logf("busy shares %.2f, %d overlaps between nodes", shares, splitCount)
+	r.require(slices.Max(shares) <= 0.9, "no machine to be over 90%% busy")
+	r.require(splitCount <= 2*arcNodeCount, "at most %d overlaps between nodes", 2*arcNodeCount)
 }
 
 func TestSaturatedMachineShedsConnectedRegions(t *testing.T) {

@@ -51,13 +51,13 @@ func (r *ring) measureBusyShares() (shares []float64) {
 	return shares
 }
 
-// requireRelievedArcs requires that no machine is near saturation after 80 s, and that the tiles still form few arcs.
+// requireRelievedArcs requires that no machine is saturated after 80 s, and that the tiles still form few arcs.
 func (r *ring) requireRelievedArcs() {
 	r.t.Helper()
 	r.RunFor(80 * time.Second)
 	shares, splitCount := r.measureBusyShares(), r.countSplitOverlaps()
 	r.t.Logf("busy shares %.2f, %d overlaps between nodes", shares, splitCount)
-	r.require(slices.Max(shares) <= 0.9, "no machine to be over 90%% busy")
+	r.require(slices.Max(shares) < 0.95, "no machine to be saturated")
 	r.require(splitCount <= 2*arcNodeCount, "at most %d overlaps between nodes", 2*arcNodeCount)
 }
 

@@ -114,9 +114,9 @@ func TestMovesThatGainNothingBackOff(t *testing.T) {
 	// A node that batches less as it loses tiles stays as busy.
 	f.getBusyShare = func(node topology.NodeID, _ float64) float64 {
 		if node == topology.NewNodeID("n7") {
-			return 0.66
+			return 0.79
 		}
-		return 0.5
+		return 0.6
 	}
 	roundCount := 0
 	for f.Clock.Now < 6*time.Minute {

@@ -10,6 +10,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 
 - [agreement-latency](decisions/agreement-latency.md): From a commit to the agreed event
 - [agreement](decisions/agreement.md): One exchange for gossip and agreement
+- [archive](decisions/archive.md): The archive journals two streams, and seals them into Parquet
+- [balancing-regions](decisions/balancing-regions.md): The balancer keeps neighbours together
 - [balancing](decisions/balancing.md): Placing nodes by their load
 - [batching-loopback](decisions/batching-loopback.md): The client's hold on loopback
 - [batching](decisions/batching.md): Batching on one-core machines
@@ -37,11 +39,13 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [dashboard-evidence](decisions/dashboard-evidence.md): One rule for "agreed" on the dashboard
 - [dashboard-focus](decisions/dashboard-focus.md): The dashboard of a large cluster surveys its focus
 - [dashboard](decisions/dashboard.md): Dashboard
+- [delayed-acknowledgements](decisions/delayed-acknowledgements.md): The Go client delays its TCP acknowledgements
 - [dense-edge](decisions/dense-edge.md): The dense layout outside the core
 - [dense-failover](decisions/dense-failover.md): The failover of a machine with 40 tiles
 - [dense-tail](decisions/dense-tail.md): The tail of the dense layout
 - [district-watch](decisions/district-watch.md): A district gets a wide strip from one overlap, and the others prove that it suffices
 - [drain-needs-its-voters-reports](decisions/drain-needs-its-voters-reports.md): A drain counts only replicas that have reported since it began
+- [election-window](decisions/election-window.md): A node runs a window of elections
 - [end-to-end-tests](decisions/end-to-end-tests.md): End-to-end tests and the recovery targets
 - [exclusive-claims](decisions/exclusive-claims.md): The oldest tile of a strip decides its claims
 - [expected-identity](decisions/expected-identity.md): The identity comes from outside the directory (K13, K96)
@@ -74,6 +78,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [json-responses](decisions/json-responses.md): JSON responses
 - [kubernetes](decisions/kubernetes.md): The StatefulSet, and DNS outages (K193)
 - [large-cluster-control](decisions/large-cluster-control.md): The controller and the commands at 20,000 tiles
+- [large-tile-standby](decisions/large-tile-standby.md): One backup keeps a large tile loaded
 - [learned-cells](decisions/learned-cells.md): Show a neighbour's cells before logging them
 - [live-topology](decisions/live-topology.md): A process whose topology changes while it runs
 - [load-generator](decisions/load-generator.md): The load generator
@@ -83,6 +88,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [long-fork-history](decisions/long-fork-history.md): 4,096 restarts instead of 32 (K160, K174, K175)
 - [memory-limit](decisions/memory-limit.md): A memory limit for the node
 - [memory-snapshots](decisions/memory-snapshots.md): K203: a virtual machine that is reverted with its memory can lose an acknowledged write
+- [merged-requests](decisions/merged-requests.md): The Go client merges the requests that wait
 - [migration](decisions/migration.md): Migrating stored format 1
 - [missing-base](decisions/missing-base.md): A file without a base is an edit of generation 1 (K15)
 - [mixing](decisions/mixing.md): Mixing on long strips
@@ -91,6 +97,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [named-tokens](decisions/named-tokens.md): Named tokens and the history of changes
 - [needless-failovers](decisions/needless-failovers.md): Failovers in the regional layout without a fault
 - [one-connection](decisions/one-connection.md): One connection for writes, reads and watches
+- [one-time-creation](decisions/one-time-creation.md): `--bootstrap` creates only the first cluster of its hosts (K205)
 - [open-wide-strips](decisions/open-wide-strips.md): Showing a wide strip's cells before their commit
 - [ordered-agreement](decisions/ordered-agreement.md): Agreed versions keep each writer's order (P3(d), K178)
 - [outage-method](decisions/outage-method.md): Timing an outage without multiplying the load
@@ -102,12 +109,15 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [page-faults](decisions/page-faults.md): The first touch of a page
 - [peer-addresses](decisions/peer-addresses.md): Peer addresses that change, and the source of packets
 - [peer-comparison](decisions/peer-comparison.md): Comparing with etcd, NATS and Valkey
+- [peer-traffic](decisions/peer-traffic.md): The peer datagrams of the regional layout
 - [placement](decisions/placement.md): Placing tiles so that overlaps lie inside a node
 - [planted-bugs](decisions/planted-bugs.md): Planted bugs
 - [prepared-rounds](decisions/prepared-rounds.md): Starting a watch's round while the write commits
+- [proofs-before-finalization](decisions/proofs-before-finalization.md): The proofs of earlier writes precede the cluster version (K206)
 - [purging](decisions/purging.md): Purge with one watermark for each strip
 - [readings](decisions/readings.md): A reading is a write without a floor
 - [reconciliation](decisions/reconciliation.md): Finding differing cells after a restart
+- [reconnection](decisions/reconnection.md): All clients reconnect at once
 - [relays](decisions/relays.md): A failed link between two sites is bypassed below the link layer
 - [repeated-replies](decisions/repeated-replies.md): A repeated reply is no sample of the round trip
 - [replacement-notice](decisions/replacement-notice.md): A replaced cluster is told by a notice, not by a handshake
@@ -126,15 +136,18 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [simulator](decisions/simulator.md): The simulator, and what it found
 - [site-failover](decisions/site-failover.md): The outage of a killed machine, and of a lost site
 - [site-latency](decisions/site-latency.md): What a write across sites waited for
+- [site-return](decisions/site-return.md): The outage and the return of a site, second by second
 - [sites](decisions/sites.md): Sites change the placement, not the commit rule
 - [slow-handover](decisions/slow-handover.md): A planned handover behind slow commits
 - [snapshot-convert](decisions/snapshot-convert.md): Convert stopped directories offline, and delete the migration protocol (K10, K98)
 - [snapshot-cut](decisions/snapshot-cut.md): A snapshot is log prefixes, own tails and floors (P14, K179)
 - [snapshot-memory](decisions/snapshot-memory.md): Snapshots without a compiled topology
 - [sparse-tail](decisions/sparse-tail.md): The tail of the sparse layouts
+- [staged-cells](decisions/staged-cells.md): An exchange's cells wait for their proof (K207)
 - [stalled-moves-and-creations](decisions/stalled-moves-and-creations.md): A move that never ended, and a replica that was never dropped
 - [storage](decisions/storage.md): Storage: a preallocated segment log
 - [storms-after-failover](decisions/storms-after-failover.md): Storms after the move to replication by tile
+- [surges](decisions/surges.md): A load above the capacity
 - [suspend-clock](decisions/suspend-clock.md): A clock that counts suspends
 - [temporary-replicas](decisions/temporary-replicas.md): Four voters in two sites while the third is down
 - [topology-analysis](decisions/topology-analysis.md): Checking and calibrating loops, and measuring connectivity
@@ -175,6 +188,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [performance-peers](measurements/performance-peers.md): Against etcd, NATS and Valkey
 - [recovery-time](measurements/recovery-time.md): The time to restart a node
 - [reference-layout](measurements/reference-layout.md): The city on 1,000 machines
+- [regional-machines](measurements/regional-machines.md): The regional layout on separate machines
 - [roofline](measurements/roofline.md): The roofline of one large machine
 - [site-kill](measurements/site-kill.md): A killed site in the regional layout on one host
 - [unhealthy-machines](measurements/unhealthy-machines.md): A slow disk and a lossy link
@@ -365,6 +379,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k160-old-copy-stops-its-tiles](bugs/restored-directories/k160-old-copy-stops-its-tiles.md): K160: an old copy stops its tiles
 - [k167-owner-replaces-excluded-log](bugs/restored-directories/k167-owner-replaces-excluded-log.md): K167: an owner that ran on through a restore replaced the log of a replica that it had excluded
 - [k174-discarded-owner-refills-voter](bugs/restored-directories/k174-discarded-owner-refills-voter.md): K174: an owner that ran on through a restore refills an emptied voter
+- [k179-split-request](bugs/restored-directories/k179-split-request.md): K179: directories from different times restored a part of a request
+- [k228-wiped-site-taken-for-restore](bugs/restored-directories/k228-wiped-site-taken-for-restore.md): K228: a wiped site passed for a restored backup
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312
 - [k9-later-copy-after-restore](bugs/restored-directories/k9-later-copy-after-restore.md): K9: a copy from before a restore overwrote the running cluster

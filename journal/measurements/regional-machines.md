@@ -40,3 +40,5 @@ The settings below alternated every 5 s within one run. The figures are medians 
 
 Over the whole second run the p99 was 791, and over the third 1,425, with 168 and 252 failovers. Two thirds of that tail were at the one machine with the busiest overlap,
 which [the balancer](../decisions/balancing-regions.md) did not relieve. The second question was not reached in these runs.
+
+The next runs ask the second question, and whether fewer peers for each node, the overload changes and the new balancer remove that tail.

@@ -241,7 +241,7 @@ func (c *call) bufferBody() (size int, _ error) {
 	if isEnveloped(c.request) {
 		limit += envelope.PrefixBytes
 	} else if c.request.URL.Path == sheafv1connect.ForwardServiceForwardWritesProcedure {
-		limit += envelope.PrefixBytes // The tag and the length of the batch's only request take as much.
+		limit += forward.BatchOverheadBytes
 	}
 	if c.request.ContentLength > limit {
 		return 0, errTooLarge

@@ -12,8 +12,8 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
-	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/web"
 )
 
@@ -84,7 +84,7 @@ func (s *Server) newHandler() http.Handler {
 	path = sheafv1connect.SurveyServiceSurveySubtreeProcedure
 	handle(path, surveyCall, connect.NewServerStreamHandlerSimple(path, s.handleSurveySubtree, options))
 	path = sheafv1connect.ForwardServiceForwardWritesProcedure
-	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleForwardWrites, options, connect.WithReadMaxBytes(codec.MaxRequestBytes+envelope.PrefixBytes)))
+	handle(path, unaryCall, connect.NewUnaryHandlerSimple(path, s.handleForwardWrites, options, connect.WithReadMaxBytes(codec.MaxRequestBytes+forward.BatchOverheadBytes)))
 	path = sheafv1connect.ForwardServiceForwardWatchProcedure
 	handle(path, bidiStreamCall, connect.NewBidiStreamHandler(path, s.handleForwardWatch, options))
 	path = sheafv1connect.ForwardServiceTryAddressesProcedure

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,11 +32,16 @@ type cuttableConnection struct {
 	net.Conn
 	isCut  func() bool
 	wasCut bool
+	// onLoss, unless it holds nil, gets the lost data.
+	onLoss *atomic.Pointer[func(net.Conn, []byte)]
 }
 
 func (c *cuttableConnection) Write(data []byte) (int, error) {
 	c.wasCut = c.wasCut || c.isCut()
 	if c.wasCut {
+		if onLoss := c.onLoss.Load(); onLoss != nil {
+			(*onLoss)(c.Conn, data)
+		}
 		return len(data), nil
 	}
 	return c.Conn.Write(data)
@@ -53,7 +59,7 @@ func (n *testNode) dialNode(ctx context.Context, network, address string) (net.C
 	if err != nil {
 		return nil, err
 	}
-	return &cuttableConnection{Conn: connection, isCut: func() bool { return n.isUnreachable(address) }}, nil
+	return &cuttableConnection{Conn: connection, onLoss: &n.onLoss, isCut: func() bool { return n.isUnreachable(address) }}, nil
 }
 
 func requireWithin(t *testing.T, limit time.Duration, description string, action func()) {

@@ -11,6 +11,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -21,9 +22,10 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
-// runWrites calls deliver with the result of each encoded request, in order.
-func (s *Server) runWrites(ctx context.Context, mayForward bool, requests [][]byte, deliver func(*pendingWrite)) error {
+// runWrites calls deliver with the result of each encoded request, in order. For startDeadline see writePipeline.
+func (s *Server) runWrites(ctx context.Context, mayForward bool, startDeadline time.Duration, requests [][]byte, deliver func(*pendingWrite)) error {
 	pipeline := s.newWritePipeline(ctx, mayForward)
+	pipeline.startDeadline = startDeadline
 	pipeline.arrivalTime, pipeline.authorization = getCall(ctx).arrivalTime, getCall(ctx).authorization
 	for _, data := range requests {
 		pipeline.acceptRequest(data, nil)
@@ -48,7 +50,7 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 			return nil, err
 		}
 	}
-	err := s.runWrites(ctx, current.mayForward(), [][]byte{message.Data}, func(write *pendingWrite) {
+	err := s.runWrites(ctx, current.mayForward(), 0, [][]byte{message.Data}, func(write *pendingWrite) {
 		if failure = write.Err; failure == nil {
 			owners.SetHeaders(current.writer.Header(), write.Owner)
 			response = &codec.Message{Prototype: (*sheafv1.WriteResponse)(nil), Data: s.appendWriteResponse(nil, write, s.backend.Now())}
@@ -73,7 +75,15 @@ func (s *Server) handleForwardWrites(ctx context.Context, request *sheafv1.Forwa
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the batch has %d requests; the limit is %d", len(request.Requests), forward.MaxBatchCount))
 	}
 	response := new(sheafv1.ForwardWritesResponse)
-	return response, s.runWrites(ctx, false, request.Requests, func(write *pendingWrite) {
+	defer func() {
+		response.SendTime = &sheafv1.ProcessTime{ProcessId: s.processID, ClockNs: int64(s.backend.Now())}
+	}()
+	startDeadline := time.Duration(request.StartDeadline.GetClockNs())
+	if request.StartDeadline != nil && (request.StartDeadline.ProcessId != s.processID || s.backend.Now() >= startDeadline) {
+		response.IsLate = true
+		return response, nil
+	}
+	return response, s.runWrites(ctx, false, startDeadline, request.Requests, func(write *pendingWrite) {
 		if write.Err == nil {
 			response.Epoch = write.Owner.Epoch
 		}

@@ -73,6 +73,8 @@ type writePipeline struct {
 	requests []*node.WriteRequest
 	// arrivalTime, unless 0, is the node time from which the deadlines count.
 	arrivalTime time.Duration
+	// startDeadline, unless 0, is the node time from which the forwarding node may have failed the requests, so that none may start.
+	startDeadline time.Duration
 	// confirmsNotFound makes the pipeline confirm each unknown name by a majority, in calls with authorization.
 	confirmsNotFound bool
 	authorization    string
@@ -196,6 +198,9 @@ func (p *writePipeline) enqueueBatch() []*pendingWrite {
 		size += write.size
 		if write.startTime, write.Deadline = now, deadline; write.Err == nil {
 			admitted = append(admitted, write)
+			if p.startDeadline != 0 && write.request.FindClaimStrip() != nil {
+				write.Deadline = min(deadline, p.startDeadline) // It may be forwarded again, to its deciding tile.
+			}
 		}
 	}
 	if p.memory != nil {
@@ -219,7 +224,11 @@ func (p *writePipeline) startQueuedWrites(n *node.Node, writes []*pendingWrite) 
 		size += write.size
 	}
 	p.queuedBytes.Add(-int64(size))
-	if refusal := p.server.queue.admit(writes[0].startTime, writes[0].startTime, len(writes)); refusal != nil {
+	refusal := p.server.queue.admit(writes[0].startTime, writes[0].startTime, len(writes))
+	if p.startDeadline != 0 && p.server.backend.Now() >= p.startDeadline {
+		refusal = forward.ErrLate
+	}
+	if refusal != nil {
 		for _, write := range writes {
 			p.server.backend.NotifyAfterFlush(write.recordResult(refusal))
 		}

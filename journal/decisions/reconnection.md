@@ -24,6 +24,9 @@ A national node has 25 to 250 connections. The stress case below has 700 on each
 
 The last two rows do not differ beyond the noise. In both, the generator was late by up to 0.2 and 0.8 s, and the last overlaps were agreed only about when the cores were given back. So this case no longer collapses, and it misses the 2 s.
 
+With 12 nodes and 955 watching clients, three seeds had no failover and no failed write, and were agreed after 2.5 to 4.8 s. The generator, on four cores, was itself 1.5 to 2.4 s late,
+so these runs neither confirm nor refute the 2 s. One run with half of each core taken away, whose generator was 7 s late, failed 854 writes.
+
 **Yielding.** Go has no priorities, so the loop waited behind every runnable connection. Those goroutines now pass a gate (`daemon/client_gate.go`), and get slices of 5 to 20 ms between two iterations.
 
 | Alternative | Why not |

@@ -147,7 +147,9 @@ func (x *TryAddressesResponse) GetProcessId() uint64 {
 type ForwardWritesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded WriteRequests.
-	Requests      [][]byte `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	Requests [][]byte `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// If set, the called node starts the requests before this time of this process, or never. The previous release ignores it.
+	StartDeadline *ProcessTime `protobuf:"bytes,185,opt,name=start_deadline,json=startDeadline,proto3" json:"start_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,19 +191,83 @@ func (x *ForwardWritesRequest) GetRequests() [][]byte {
 	return nil
 }
 
+func (x *ForwardWritesRequest) GetStartDeadline() *ProcessTime {
+	if x != nil {
+		return x.StartDeadline
+	}
+	return nil
+}
+
+// ProcessTime is a time on the monotonic clock of one start of a node.
+type ProcessTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId     uint64                 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ClockNs       int64                  `protobuf:"varint,2,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessTime) Reset() {
+	*x = ProcessTime{}
+	mi := &file_sheaf_v1_forward_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessTime) ProtoMessage() {}
+
+func (x *ProcessTime) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_forward_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessTime.ProtoReflect.Descriptor instead.
+func (*ProcessTime) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProcessTime) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *ProcessTime) GetClockNs() int64 {
+	if x != nil {
+		return x.ClockNs
+	}
+	return 0
+}
+
 type ForwardWritesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One encoded WriteResponse for each request, as on a WriteStream.
 	Responses [][]byte `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The epoch in which the called node owned the tile, or 0 if no request committed.
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The called node's time before it sent this response.
+	SendTime *ProcessTime `protobuf:"bytes,185,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The batch arrived after its start_deadline or at another process. It was refused, and there are no responses.
+	IsLate        bool `protobuf:"varint,186,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardWritesResponse) Reset() {
 	*x = ForwardWritesResponse{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[3]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +279,7 @@ func (x *ForwardWritesResponse) String() string {
 func (*ForwardWritesResponse) ProtoMessage() {}
 
 func (x *ForwardWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[3]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +292,7 @@ func (x *ForwardWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardWritesResponse.ProtoReflect.Descriptor instead.
 func (*ForwardWritesResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{3}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ForwardWritesResponse) GetResponses() [][]byte {
@@ -241,6 +307,20 @@ func (x *ForwardWritesResponse) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ForwardWritesResponse) GetSendTime() *ProcessTime {
+	if x != nil {
+		return x.SendTime
+	}
+	return nil
+}
+
+func (x *ForwardWritesResponse) GetIsLate() bool {
+	if x != nil {
+		return x.IsLate
+	}
+	return false
 }
 
 type ForwardWatchRequest struct {
@@ -259,7 +339,7 @@ type ForwardWatchRequest struct {
 
 func (x *ForwardWatchRequest) Reset() {
 	*x = ForwardWatchRequest{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[4]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +351,7 @@ func (x *ForwardWatchRequest) String() string {
 func (*ForwardWatchRequest) ProtoMessage() {}
 
 func (x *ForwardWatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[4]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +364,7 @@ func (x *ForwardWatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardWatchRequest.ProtoReflect.Descriptor instead.
 func (*ForwardWatchRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{4}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ForwardWatchRequest) GetWatch() *WatchRequest {
@@ -332,7 +412,7 @@ type DistrictPart struct {
 
 func (x *DistrictPart) Reset() {
 	*x = DistrictPart{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[5]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +424,7 @@ func (x *DistrictPart) String() string {
 func (*DistrictPart) ProtoMessage() {}
 
 func (x *DistrictPart) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[5]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +437,7 @@ func (x *DistrictPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DistrictPart.ProtoReflect.Descriptor instead.
 func (*DistrictPart) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{5}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DistrictPart) GetTileIds() []uint64 {
@@ -402,7 +482,7 @@ type DistrictDetail struct {
 
 func (x *DistrictDetail) Reset() {
 	*x = DistrictDetail{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[6]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +494,7 @@ func (x *DistrictDetail) String() string {
 func (*DistrictDetail) ProtoMessage() {}
 
 func (x *DistrictDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[6]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +507,7 @@ func (x *DistrictDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DistrictDetail.ProtoReflect.Descriptor instead.
 func (*DistrictDetail) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{6}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DistrictDetail) GetOverlaps() []string {
@@ -474,7 +554,7 @@ type CoverageReport struct {
 
 func (x *CoverageReport) Reset() {
 	*x = CoverageReport{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[7]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +566,7 @@ func (x *CoverageReport) String() string {
 func (*CoverageReport) ProtoMessage() {}
 
 func (x *CoverageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[7]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +579,7 @@ func (x *CoverageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoverageReport.ProtoReflect.Descriptor instead.
 func (*CoverageReport) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{7}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CoverageReport) GetStrip() string {
@@ -555,7 +635,7 @@ type DowngradedEvent struct {
 
 func (x *DowngradedEvent) Reset() {
 	*x = DowngradedEvent{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[8]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +647,7 @@ func (x *DowngradedEvent) String() string {
 func (*DowngradedEvent) ProtoMessage() {}
 
 func (x *DowngradedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[8]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +660,7 @@ func (x *DowngradedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DowngradedEvent.ProtoReflect.Descriptor instead.
 func (*DowngradedEvent) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{8}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DowngradedEvent) GetOverlap() string {
@@ -610,7 +690,7 @@ type ForwardWatchResponse struct {
 
 func (x *ForwardWatchResponse) Reset() {
 	*x = ForwardWatchResponse{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[9]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +702,7 @@ func (x *ForwardWatchResponse) String() string {
 func (*ForwardWatchResponse) ProtoMessage() {}
 
 func (x *ForwardWatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[9]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +715,7 @@ func (x *ForwardWatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardWatchResponse.ProtoReflect.Descriptor instead.
 func (*ForwardWatchResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{9}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ForwardWatchResponse) GetEvents() []*WatchEvent {
@@ -673,12 +753,19 @@ const file_sheaf_v1_forward_proto_rawDesc = "" +
 	"\x14TryAddressesResponse\x12,\n" +
 	"\x12has_received_probe\x18\x01 \x01(\bR\x10hasReceivedProbe\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x1a \x01(\x06R\tprocessId\"2\n" +
+	"process_id\x18\x1a \x01(\x06R\tprocessId\"q\n" +
 	"\x14ForwardWritesRequest\x12\x1a\n" +
-	"\brequests\x18\x01 \x03(\fR\brequests\"K\n" +
+	"\brequests\x18\x01 \x03(\fR\brequests\x12=\n" +
+	"\x0estart_deadline\x18\xb9\x01 \x01(\v2\x15.sheaf.v1.ProcessTimeR\rstartDeadline\"G\n" +
+	"\vProcessTime\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
+	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\"\x9a\x01\n" +
 	"\x15ForwardWritesResponse\x12\x1c\n" +
 	"\tresponses\x18\x01 \x03(\fR\tresponses\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd2\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x123\n" +
+	"\tsend_time\x18\xb9\x01 \x01(\v2\x15.sheaf.v1.ProcessTimeR\bsendTime\x12\x18\n" +
+	"\ais_late\x18\xba\x01 \x01(\bR\x06isLate\"\xd2\x01\n" +
 	"\x13ForwardWatchRequest\x12,\n" +
 	"\x05watch\x18\x01 \x01(\v2\x16.sheaf.v1.WatchRequestR\x05watch\x12\x19\n" +
 	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12F\n" +
@@ -729,38 +816,41 @@ func file_sheaf_v1_forward_proto_rawDescGZIP() []byte {
 	return file_sheaf_v1_forward_proto_rawDescData
 }
 
-var file_sheaf_v1_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_sheaf_v1_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_sheaf_v1_forward_proto_goTypes = []any{
 	(*TryAddressesRequest)(nil),   // 0: sheaf.v1.TryAddressesRequest
 	(*TryAddressesResponse)(nil),  // 1: sheaf.v1.TryAddressesResponse
 	(*ForwardWritesRequest)(nil),  // 2: sheaf.v1.ForwardWritesRequest
-	(*ForwardWritesResponse)(nil), // 3: sheaf.v1.ForwardWritesResponse
-	(*ForwardWatchRequest)(nil),   // 4: sheaf.v1.ForwardWatchRequest
-	(*DistrictPart)(nil),          // 5: sheaf.v1.DistrictPart
-	(*DistrictDetail)(nil),        // 6: sheaf.v1.DistrictDetail
-	(*CoverageReport)(nil),        // 7: sheaf.v1.CoverageReport
-	(*DowngradedEvent)(nil),       // 8: sheaf.v1.DowngradedEvent
-	(*ForwardWatchResponse)(nil),  // 9: sheaf.v1.ForwardWatchResponse
-	(*WatchRequest)(nil),          // 10: sheaf.v1.WatchRequest
-	(*WatchEvent)(nil),            // 11: sheaf.v1.WatchEvent
+	(*ProcessTime)(nil),           // 3: sheaf.v1.ProcessTime
+	(*ForwardWritesResponse)(nil), // 4: sheaf.v1.ForwardWritesResponse
+	(*ForwardWatchRequest)(nil),   // 5: sheaf.v1.ForwardWatchRequest
+	(*DistrictPart)(nil),          // 6: sheaf.v1.DistrictPart
+	(*DistrictDetail)(nil),        // 7: sheaf.v1.DistrictDetail
+	(*CoverageReport)(nil),        // 8: sheaf.v1.CoverageReport
+	(*DowngradedEvent)(nil),       // 9: sheaf.v1.DowngradedEvent
+	(*ForwardWatchResponse)(nil),  // 10: sheaf.v1.ForwardWatchResponse
+	(*WatchRequest)(nil),          // 11: sheaf.v1.WatchRequest
+	(*WatchEvent)(nil),            // 12: sheaf.v1.WatchEvent
 }
 var file_sheaf_v1_forward_proto_depIdxs = []int32{
-	10, // 0: sheaf.v1.ForwardWatchRequest.watch:type_name -> sheaf.v1.WatchRequest
-	8,  // 1: sheaf.v1.ForwardWatchRequest.downgraded_events:type_name -> sheaf.v1.DowngradedEvent
-	5,  // 2: sheaf.v1.ForwardWatchRequest.part:type_name -> sheaf.v1.DistrictPart
-	7,  // 3: sheaf.v1.DistrictDetail.coverage:type_name -> sheaf.v1.CoverageReport
-	11, // 4: sheaf.v1.ForwardWatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	2,  // 5: sheaf.v1.ForwardService.ForwardWrites:input_type -> sheaf.v1.ForwardWritesRequest
-	4,  // 6: sheaf.v1.ForwardService.ForwardWatch:input_type -> sheaf.v1.ForwardWatchRequest
-	0,  // 7: sheaf.v1.ForwardService.TryAddresses:input_type -> sheaf.v1.TryAddressesRequest
-	3,  // 8: sheaf.v1.ForwardService.ForwardWrites:output_type -> sheaf.v1.ForwardWritesResponse
-	9,  // 9: sheaf.v1.ForwardService.ForwardWatch:output_type -> sheaf.v1.ForwardWatchResponse
-	1,  // 10: sheaf.v1.ForwardService.TryAddresses:output_type -> sheaf.v1.TryAddressesResponse
-	8,  // [8:11] is the sub-list for method output_type
-	5,  // [5:8] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	3,  // 0: sheaf.v1.ForwardWritesRequest.start_deadline:type_name -> sheaf.v1.ProcessTime
+	3,  // 1: sheaf.v1.ForwardWritesResponse.send_time:type_name -> sheaf.v1.ProcessTime
+	11, // 2: sheaf.v1.ForwardWatchRequest.watch:type_name -> sheaf.v1.WatchRequest
+	9,  // 3: sheaf.v1.ForwardWatchRequest.downgraded_events:type_name -> sheaf.v1.DowngradedEvent
+	6,  // 4: sheaf.v1.ForwardWatchRequest.part:type_name -> sheaf.v1.DistrictPart
+	8,  // 5: sheaf.v1.DistrictDetail.coverage:type_name -> sheaf.v1.CoverageReport
+	12, // 6: sheaf.v1.ForwardWatchResponse.events:type_name -> sheaf.v1.WatchEvent
+	2,  // 7: sheaf.v1.ForwardService.ForwardWrites:input_type -> sheaf.v1.ForwardWritesRequest
+	5,  // 8: sheaf.v1.ForwardService.ForwardWatch:input_type -> sheaf.v1.ForwardWatchRequest
+	0,  // 9: sheaf.v1.ForwardService.TryAddresses:input_type -> sheaf.v1.TryAddressesRequest
+	4,  // 10: sheaf.v1.ForwardService.ForwardWrites:output_type -> sheaf.v1.ForwardWritesResponse
+	10, // 11: sheaf.v1.ForwardService.ForwardWatch:output_type -> sheaf.v1.ForwardWatchResponse
+	1,  // 12: sheaf.v1.ForwardService.TryAddresses:output_type -> sheaf.v1.TryAddressesResponse
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_forward_proto_init() }
@@ -775,7 +865,7 @@ func file_sheaf_v1_forward_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_forward_proto_rawDesc), len(file_sheaf_v1_forward_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

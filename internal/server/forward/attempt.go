@@ -55,6 +55,8 @@ type remoteAttempt struct {
 	waitsWhileResponsive bool
 	// isUnrepeatable makes the call wait for the answer of a former owner, as long as that may still come.
 	isUnrepeatable bool
+	// processID is that of the start deadline of a batch of writes.
+	processID uint64
 }
 
 func (c Call) newAttempt(target *topology.Peer) *remoteAttempt {

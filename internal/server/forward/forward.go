@@ -85,6 +85,7 @@ type Forwarder struct {
 	// suspicionDelay is the silence of an owner after which its replicas are asked to check it, and the
 	// interval at which that request, whose datagrams may be lost, is repeated.
 	suspicionDelay time.Duration
+	clocks         remoteClocks
 
 	writes                *connect.Client[sheafv1.ForwardWritesRequest, sheafv1.ForwardWritesResponse]
 	watch                 *connect.Client[sheafv1.ForwardWatchRequest, codec.Message]

@@ -20,6 +20,9 @@ const (
 	MaxBatchBytes = 256 << 10
 )
 
+// BatchOverheadBytes is the most that a ForwardWritesRequest adds to its only request: 5 for the tag and length, 23 for start_deadline.
+const BatchOverheadBytes = 28
+
 var errNotSent = &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: "the write reached its deadline before it could be forwarded to the tile's owner"}
 
 // Write is the part of a write request that forwarding uses.
@@ -36,6 +39,8 @@ type Write struct {
 	Owner    node.Ownership
 	// unknownOutcome is the error of the first attempt that may have taken effect.
 	unknownOutcome error
+	// unansweredAttempt is the last attempt that ended without a response and may still arrive.
+	unansweredAttempt *remoteAttempt
 }
 
 // RecordFailure records the error of one attempt.
@@ -95,6 +100,7 @@ func (c Call) Write(ctx context.Context, writes []*Write, runLocally WriteHandle
 	c.Requests.WithLabelValues("write").Add(float64(len(writes)))
 	ctx, cancel := context.WithTimeoutCause(ctx, writes[0].Deadline-now, errSilent)
 	defer cancel()
+	defer c.waitForUnansweredAttempts(ctx, writes)
 	return c.callOwner(ctx, c.OwnerTimeout, func(target *topology.Peer) (retryKind, error) {
 		c.attemptWrites(ctx, target, writes, runLocally)
 		lastError := writes[len(writes)-1].Err
@@ -128,7 +134,6 @@ func (c Call) attemptWrites(ctx context.Context, target *topology.Peer, writes [
 	request, attempt := new(sheafv1.ForwardWritesRequest), c.newAttempt(target)
 	for _, write := range writes {
 		request.Requests = append(request.Requests, write.Data)
-		attempt.isUnrepeatable = attempt.isUnrepeatable || !write.HasSequence
 	}
 	var response *sheafv1.ForwardWritesResponse
 	var err error
@@ -138,13 +143,7 @@ func (c Call) attemptWrites(ctx context.Context, target *topology.Peer, writes [
 			err = unansweredError{&node.Error{Code: node.CodeUnavailable, Message: message}, true}
 		}
 	} else {
-		err = attempt.run(ctx, func(ctx context.Context) error {
-			result, err := c.writes.CallUnary(ctx, connect.NewRequest(request))
-			if err == nil {
-				response = result.Msg
-			}
-			return err
-		})
+		response, err = c.sendWithStartDeadline(ctx, target, writes, request)
 	}
 	if err == nil && len(response.Responses) != len(writes) {
 		err = fmt.Errorf("node %q sent %d responses, expected %d", target.Name, len(response.Responses), len(writes))

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -63,6 +64,17 @@ func (s *routeSelection) buildRequest(table *routeTable) *sheafv1.GetTopologyReq
 	// The topology has no other name, and a request could not carry it.
 	tiles = slices.DeleteFunc(tiles, func(tile string) bool { return len(tile) > maxTileNameBytes || !utf8.ValidString(tile) })
 	return &sheafv1.GetTopologyRequest{MaxTileCount: maxPrefetchedTileCount, SelectedTiles: tiles}
+}
+
+func isLargeTopology(topology *sheafv1.GetTopologyResponse) bool {
+	return topology.GetOmitsTiles() || len(topology.GetTiles()) > maxPrefetchedTileCount
+}
+
+func (s *routeSelection) getHedgeDelay(table *routeTable) time.Duration {
+	if isLargeTopology(table.topology) && s.buildRequest(table).MaxTileCount == 0 {
+		return largeHedgeDelay
+	}
+	return hedgeDelay
 }
 
 // refreshForNewRoute retries like a call if the tile may only have been omitted. Its first call then outlasts an outage

@@ -82,3 +82,31 @@ func TestClientOfManyTilesFetchesAllRoutesAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowResponseWithAllRoutesIsNotRequestedFromOtherNodes(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeCluster(t, 5)[0]
+		node.update(func() {
+			for index := range largeClusterTileCount {
+				node.topology.Tiles = append(node.topology.Tiles, &sheafv1.TileRoute{Name: fmt.Sprint("t", index), Node: node.name})
+			}
+		})
+		var requestCount atomic.Int64
+		delay := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+			return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+				if selection, isTopology := request.Any().(*sheafv1.GetTopologyRequest); isTopology && selection.MaxTileCount == 0 {
+					requestCount.Add(1)
+					time.Sleep(400 * time.Millisecond)
+				}
+				return next(ctx, request)
+			}
+		})
+		store := node.connect(t, client.Config{CallOptions: []connect.ClientOption{connect.WithInterceptors(delay)}})
+		if _, err := store.GetAddress(t.Context(), tileName); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := store.GetTopology(t.Context()); err != nil || requestCount.Load() != 1 {
+			t.Errorf("GetTopology sent %d requests with the error %v, expected 1 and none", requestCount.Load(), err)
+		}
+	})
+}

@@ -28,6 +28,8 @@ const (
 	refreshSampleSize = 3
 	// hedgeDelay is the time after which a silent node is no longer the only one asked.
 	hedgeDelay = 100 * time.Millisecond
+	// largeHedgeDelay replaces it for all routes of a large cluster. Each such response takes about 100 ms and 20 MB to decode.
+	largeHedgeDelay = 500 * time.Millisecond
 	// probeTimeout is what a firewall in front of the nodes adds to the first refresh.
 	probeTimeout = 250 * time.Millisecond
 	// confirmationTimeout is how long a node waits for a silent replica before it answers not_found.
@@ -192,13 +194,14 @@ func (r *router) listCandidates() (candidates []string) {
 	return candidates
 }
 
-// fetchTopology asks the candidates in turn, the next one after a failure or hedgeDelay, and adopts
+// fetchTopology asks the candidates in turn, the next one after a failure or the hedge delay, and adopts
 // the first response, whose source it returns.
 func (r *router) fetchTopology(ctx context.Context, candidates []string) (source string, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replies := make(chan topologyReply, len(candidates))
 	var failures []error
+	delay := r.selection.getHedgeDelay(r.table.Load())
 	for askedCount := 0; len(failures) < len(candidates); {
 		if askedCount < len(candidates) {
 			go func(address string) { replies <- r.requestTopology(ctx, address) }(candidates[askedCount])
@@ -212,7 +215,7 @@ func (r *router) fetchTopology(ctx context.Context, candidates []string) (source
 				return reply.address, nil
 			}
 			failures = append(failures, fmt.Errorf("node at %s: %w", reply.address, reply.err))
-		case <-time.After(hedgeDelay):
+		case <-time.After(delay):
 		}
 	}
 	if len(failures) > 1 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
@@ -53,6 +54,9 @@ func (c *Client) GetNodeStatus(ctx context.Context, address string) (*sheafv1.Ge
 	})
 }
 
+// largeSurveyAllowance covers two waves of a cluster with thousands of tiles, whose nodes may need many steps for their overlaps.
+const largeSurveyAllowance = 20 * time.Second
+
 // GetClusterStatus has a reachable node survey the cluster. A nil
 // request selects the defaults.
 func (c *Client) GetClusterStatus(ctx context.Context, request *sheafv1.GetClusterStatusRequest) (*sheafv1.GetClusterStatusResponse, error) {
@@ -60,7 +64,11 @@ func (c *Client) GetClusterStatus(ctx context.Context, request *sheafv1.GetClust
 		request = &sheafv1.GetClusterStatusRequest{}
 	}
 	surveyFrom := func(address string) (*sheafv1.GetClusterStatusResponse, error) {
-		return callWithTimeout(ctx, surveyTimeoutFactor*toDuration(request.TimeoutMs)+c.config.ResponseTimeout,
+		timeout := surveyTimeoutFactor*toDuration(request.TimeoutMs) + c.config.ResponseTimeout
+		if isLargeTopology(c.router.latestReply.Load().topology) && !request.NodesOnly {
+			timeout += largeSurveyAllowance
+		}
+		return callWithTimeout(ctx, timeout,
 			func(ctx context.Context) (*sheafv1.GetClusterStatusResponse, error) {
 				return c.Service(address).GetClusterStatus(ctx, request)
 			})

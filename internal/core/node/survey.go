@@ -86,7 +86,7 @@ func (n *Node) Survey(request *SurveyRequest) {
 
 func (n *Node) advanceSurveys() {
 	n.surveys = slices.DeleteFunc(n.surveys, func(s *survey) bool {
-		if n.err == nil && (s.overlaps.PendingCount > 0 || s.deadline.IsArmed() && n.host.IsChecking(s.check)) {
+		if n.err == nil && (!s.overlaps.IsComplete() || s.deadline.IsArmed() && n.host.IsChecking(s.check)) {
 			return false
 		}
 		s.deadline.Stop()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -77,30 +78,52 @@ func (h *Host) AppendReports(reports []wire.TileReport) []wire.TileReport {
 
 // OverlapSurvey is a read of every overlap of the owned tiles, without cells.
 type OverlapSurvey struct {
-	// Overlaps is complete once PendingCount, the number of tiles that are still being read, is 0.
-	Overlaps     []OverlapState
-	PendingCount int
+	// Overlaps is complete once IsComplete is true.
+	Overlaps []OverlapState
+	// pendingCount tiles are being read, and unread ones will be.
+	pendingCount int
+	unread       []*topology.LocalTile
+	stepTimer    timer.Timer
 	// IsSelected, unless nil, limits the survey to some overlaps.
 	IsSelected func(*topology.LocalOverlap) bool
 }
 
-// SurveyOverlaps begins the reads of survey.
+const (
+	// One step of a survey begins about surveyStepCount reads, which take the event loop 40 ms. That exceeds the overlaps of 80 tiles.
+	surveyStepCount = 4096
+	surveyStepPause = time.Millisecond
+)
+
+// IsComplete reports that every read has ended.
+func (s *OverlapSurvey) IsComplete() bool { return s.pendingCount+len(s.unread) == 0 }
+
+// SurveyOverlaps begins the reads of survey. Each has timeout from its own beginning.
 func (h *Host) SurveyOverlaps(survey *OverlapSurvey, timeout time.Duration) {
-	for t := range h.listOwnedTiles() {
-		survey.readOverlaps(t, timeout)
+	takeStep := func() {
+		for readCount := 0; len(survey.unread) > 0 && readCount < surveyStepCount; survey.unread = survey.unread[1:] {
+			if t := h.tiles[survey.unread[0].ID]; t != nil {
+				readCount += survey.readOverlaps(t, timeout)
+			}
+		}
+		if len(survey.unread) > 0 {
+			survey.stepTimer.SetAfter(surveyStepPause)
+		}
 	}
+	survey.unread = h.Installed.Local.Tiles
+	h.Clock.Init(&survey.stepTimer, takeStep)
+	takeStep()
 }
 
-func (s *OverlapSurvey) readOverlaps(t *ownedTile, timeout time.Duration) {
+func (s *OverlapSurvey) readOverlaps(t *ownedTile, timeout time.Duration) (readCount int) {
 	endpoints := t.endpoints.Endpoints
 	if s.IsSelected != nil {
 		endpoints = slices.DeleteFunc(slices.Clone(endpoints), func(e *agreement.Endpoint) bool { return !s.IsSelected(e.Overlap) })
 		if len(endpoints) == 0 {
-			return
+			return 0
 		}
 	}
 	r, outcomes := new(pendingRead), make([]agreement.Outcome, len(endpoints))
-	s.PendingCount++
+	s.pendingCount++
 	r.begin(t, Consistency{AllowsStale: true}, timeout, func() {
 		for index := 0; t.isActive && index < len(outcomes); index++ {
 			state := r.describeRound(endpoints[index], &outcomes[index])
@@ -109,10 +132,11 @@ func (s *OverlapSurvey) readOverlaps(t *ownedTile, timeout time.Duration) {
 			}
 			s.Overlaps = append(s.Overlaps, state)
 		}
-		s.PendingCount--
+		s.pendingCount--
 	})
 	for index, endpoint := range endpoints {
 		r.readEndpoint(endpoint, timeout, &outcomes[index])
 	}
 	r.completeOne()
+	return len(endpoints)
 }

@@ -1,9 +1,14 @@
 package operations
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -55,4 +60,29 @@ func TestElectionsWithoutAQuorumDelayNoOtherFailover(t *testing.T) {
 	c.GetNode("n1").Start()
 	survivors = append(survivors, c.GetNode("n0"), c.GetNode("n1"))
 	c.measureStep("the waiting elections", 2*time.Second, func() bool { return countOwnedTiles(survivors...) == 6*600 })
+}
+
+func TestSurveyOfManyOverlapsReadsThemInSteps(t *testing.T) {
+	const tileCount, parallelCount = 30, 600
+	file := makeBlockFile(1, 3, tileCount)
+	for index := range tileCount * parallelCount {
+		name, tiles := fmt.Sprint("parallel", index), []string{getTileName(index % tileCount), getTileName((index + 1) % tileCount)}
+		file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: name, Tiles: tiles, Strips: []topology.StripSpec{{Name: name}}})
+	}
+	c := &largeCluster{ring{Cluster: sim.NewCluster(compile(t, file), sim.NewOptions(*seed)), t: t}}
+	c.StartAll()
+	c.measureStep("the creation", 5*time.Second, c.isRedundant)
+	var overlaps []node.OverlapState
+	begunCounts := map[time.Duration]int{}
+	request := &node.SurveyRequest{Timeout: 5 * time.Second, ReadsOverlaps: true, Done: func(s node.Survey) { overlaps = s.Overlaps }}
+	request.IsSelected = func(*topology.LocalOverlap) bool {
+		begunCounts[c.Now()]++
+		return true
+	}
+	c.GetNode("n0").Submit(func(n *node.Node) { n.Survey(request) })
+	c.measureStep("the survey", 10*time.Second, func() bool { return overlaps != nil })
+	overlaps = slices.DeleteFunc(overlaps, func(state node.OverlapState) bool { return state.Status != node.StatusAgreed })
+	expectedCount, largestStep := tileCount/3*2*(parallelCount+1), slices.Max(slices.Collect(maps.Values(begunCounts)))
+	c.require(len(overlaps) == expectedCount && largestStep < expectedCount/2, "%d agreed overlaps in several steps; %d were, with %d in one",
+		expectedCount, len(overlaps), largestStep)
 }

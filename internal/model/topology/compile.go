@@ -63,6 +63,9 @@ func LoadTopology(path string) (*Topology, error) {
 
 // ParseTopology parses and compiles the content of a topology file.
 func ParseTopology(data []byte) (*Topology, error) {
+	if err := checkTextLimits(data); err != nil {
+		return nil, err
+	}
 	file, err := Parse(data)
 	if invalid, isInvalid := errors.AsType[*ValidationError](err); isInvalid && invalid.knownProperties != nil {
 		// An unknown property does not hide the file's other errors.

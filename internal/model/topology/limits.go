@@ -1,9 +1,14 @@
 package topology
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // The limits of a file that creates a cluster or is applied: twice a national network. Each node holds every tile's route,
@@ -38,6 +43,40 @@ func CheckCounts(nodeCount, tileCount, overlapCount int) error {
 }
 
 func (f *File) checkLimits() error { return CheckCounts(len(f.Nodes), len(f.Tiles), len(f.Overlaps)) }
+
+// minCountedBytes is the text below which parsing is about as quick as a refusal must be.
+const minCountedBytes = 1 << 20
+
+// checkTextLimits refuses the text of a file before Parse has built its entries, in a tenth of the time and in no memory.
+// It leaves every other problem to Parse.
+func checkTextLimits(data []byte) error {
+	if len(data) < minCountedBytes {
+		return nil
+	}
+	limits := map[string]int{"nodes": MaxNodeCount, "tiles": MaxTileCount, "overlaps": MaxOverlapCount}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	_, err := decoder.ReadToken()
+	for err == nil && decoder.PeekKind() == '"' {
+		var token jsontext.Token
+		token, err = decoder.ReadToken()
+		if err != nil {
+			break
+		}
+		name, count := token.String(), 0
+		if limits[name] == 0 || decoder.PeekKind() != '[' {
+			err = decoder.SkipValue()
+			continue
+		}
+		err = visitElements(decoder, func(jsontext.Value) error {
+			count++
+			return checkCount(strings.TrimSuffix(name, "s"), count, limits[name])
+		})
+	}
+	if limitErr, isLimit := errors.AsType[*LimitError](err); isLimit {
+		return limitErr
+	}
+	return nil
+}
 
 // sizeLimiter fails once its input has exceeded MaxFileBytes.
 type sizeLimiter struct {

@@ -87,6 +87,9 @@ func scanProperties(source Source, names []string, visitOverlap func(jsontext.Va
 	// Whatever is used is decoded again, without these options.
 	decoder := jsontext.NewDecoder(input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	outline, err := copyProperties(decoder, names, visitOverlap)
+	if err == nil && names == nil {
+		err = checkTextLimits(outline)
+	}
 	if err != nil {
 		return nil, DescribeScanError(source, err)
 	}

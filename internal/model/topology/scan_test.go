@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -83,6 +84,22 @@ func TestScanRefusesInputPastALimit(t *testing.T) {
 		_, err := Scan(func() (io.Reader, error) { return input, nil }, func([]byte) error { return nil })
 		if _, isLimit := errors.AsType[*LimitError](err); !isLimit || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the error is %v, expected a LimitError with %q", err, expected)
+		}
+	}
+}
+
+func TestTextPastALimitIsRefusedBeforeItsEntriesAreBuilt(t *testing.T) {
+	for _, list := range []string{"nodes", "tiles", "overlaps"} {
+		text := []byte(`{"cluster_id": "large", "` + list + `": [` + strings.Repeat("{},", 2*MaxOverlapCount) + "{}]}")
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := ParseTopology(text)
+		runtime.ReadMemStats(&after)
+		if _, isLimit := errors.AsType[*LimitError](err); !isLimit || !strings.HasSuffix(err.Error(), " "+list) {
+			t.Errorf("the error is %v, expected a LimitError for the %s", err, list)
+		}
+		if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > uint64(len(text)) {
+			t.Errorf("the refusal of the %s allocated %d bytes, expected at most the text's %d", list, allocatedBytes, len(text))
 		}
 	}
 }

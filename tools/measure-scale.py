@@ -126,7 +126,10 @@ class Measurement:
         return path
 
     def run(self, *arguments: str) -> str:
-        return subprocess.run([self.binary, *arguments], stdout=subprocess.PIPE, text=True, check=True, timeout=600).stdout
+        result = subprocess.run([self.binary, *arguments], stdout=subprocess.PIPE, text=True, check=False, timeout=600)
+        if result.returncode != 0:
+            raise RuntimeError(f"{arguments} exited with status {result.returncode}: {result.stdout[-3000:]}")
+        return result.stdout
 
     def time_command(self, *arguments: str) -> float:
         start_time = time.monotonic()
@@ -193,7 +196,10 @@ class Measurement:
             self.report(f"put {flags[0]}, median of 5", sorted(self.time_command(*put, *flags) for _ in range(5))[2], "s", 0.3)
 
     def measure_dashboard(self, node: Node) -> None:
-        """Opens the page twice. A node on one core lets garbage fill its heap to 200 MB, so the target applies to the live heap."""
+        """Opens the page twice. The node's garbage also grows without it, so its peak is compared with that of an idle minute."""
+        node.reset_peak()
+        time.sleep(60)
+        idle_mb = node.get_peak_mb()
         web_directory = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../web")
         arguments = [f"http://127.0.0.1:{node.port}/", self.tiles_by_node["n1"][NODE_TILE_COUNT // 2]["name"], self.screenshot_directory]
         command = ["npm", "--prefix", web_directory, "run", "--silent", "measure-freshness", "--", *arguments]
@@ -206,7 +212,8 @@ class Measurement:
         node.reset_peak()
         start_mb, cpu_seconds, start_time = node.get_peak_mb(), node.get_cpu_seconds(), time.monotonic()
         subprocess.run(command, check=True)
-        self.report("  resident, with garbage", node.get_peak_mb() - start_mb, "MB")
+        self.report("  resident peak, above that at the start", node.get_peak_mb() - start_mb, "MB")
+        self.report("  resident peak, above that of an idle minute", node.get_peak_mb() - idle_mb, "MB", 50)
         self.report("  processor", (node.get_cpu_seconds() - cpu_seconds) / (time.monotonic() - start_time), "cores")
 
     def measure_restart(self, node: Node) -> None:

@@ -27,3 +27,11 @@ They were found by logging each iteration above 40 ms, with a sample of the loop
 | Reports and the memory count visited every tile 5 and 10 times a second | 27% of the loop's time | Their intervals grow with the tiles |
 | All overlaps towards one node were probed at once | 0.4 to 0.8 s | One phase for each 512 neighbours |
 | A free handover slot woke every waiting owner | Quadratic in the returning tiles; not measured | It wakes 256 |
+
+## Result
+
+In one run on a busy host, the three nodes were ready 17 s after the first had the cluster state, without a failover, in 3.0 to 3.7 GB each.
+With 10,000 replicas each they took 7 s. Creating and validating the state took 45 s before that. When one node was killed, another owned
+its share of 3,333 tiles 5.4 s after the silence.
+
+Each node still stalls once for about 1.8 s, when it opens its replicas before it owns any. Later iterations took up to 0.9 s and caused no failover.

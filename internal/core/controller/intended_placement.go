@@ -52,7 +52,7 @@ func (p *plan) returnToIntended(tile tileModel) bool {
 				slices.Contains(tile.IntendedReplicas, id) || !p.canPlace(node, tile.listOthers(id))
 		})
 		if len(substitutes) > 0 {
-			p.note(tile.Tile, kindMove, "returning replicas to the machines that held them before a repair", 0)
+			p.note(tile.Tile, kindMove, "moving replicas to their usual machines, after a repair or a move", 0)
 			// The owner goes last, or two substitutes would hand the tile to each other for ever.
 			substitute := slices.MinFunc(substitutes, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
 			p.returnReplica(tile, substitute, node)

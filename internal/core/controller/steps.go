@@ -318,7 +318,12 @@ func (p *plan) approachGoal(tile tileModel) {
 	if owner == nil || goal != nil && p.isExpected(goal) {
 		return
 	}
-	if goal == nil || !goal.isEligible || !goal.acceptsTiles() && !tile.SkipsReturnDelay || goal == owner && tile.Replicas[0] == goal.ID {
+	if goal == nil || !goal.isEligible || !goal.acceptsTiles() && !tile.SkipsReturnDelay {
+		p.endMove(tile)
+		return
+	}
+	if goal == owner && tile.Replicas[0] == goal.ID {
+		p.shareBackups(tile, owner)
 		p.endMove(tile)
 		return
 	}

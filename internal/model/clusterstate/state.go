@@ -64,7 +64,8 @@ type Placement struct {
 	// FormerReplicas lists the nodes that have left Replicas since RemovalRevision was last 0. They may be voters until it
 	// is 0 again. The list is empty if an earlier stored format set RemovalRevision.
 	FormerReplicas []topology.NodeID
-	// IntendedReplicas, unless empty, is what Replicas was before the repairs that no other move has followed.
+	// IntendedReplicas, unless empty, is what Replicas was before the repairs that no other move has followed,
+	// or what it will be after a move of the balancer.
 	IntendedReplicas []topology.NodeID
 	// TemporaryReplicas are further ones in the sites of Replicas, while the site of one of those is down.
 	TemporaryReplicas []topology.NodeID

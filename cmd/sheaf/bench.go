@@ -24,7 +24,7 @@ import (
 const benchGCPercent = 300
 
 // benchReservedBytes is the address space for huge pages. It holds the heap of a saturation run.
-const benchReservedBytes = 8 << 30
+const benchReservedBytes = 12 << 30
 
 func init() { commandConstructors = append(commandConstructors, newBenchCommand) }
 

@@ -96,3 +96,28 @@ On a second VM, alternating after two warm-up rounds:
 In the three runs without steal, most seconds had a p99 of 7 to 10 ms, and two to four of ten had 13 to 25 ms. Those seconds make the miss, and
 **their cause is not established**. The generator's send delay has a p99.9 of 6 to 8 ms in the same runs, so its collector is a candidate, as are
 the nodes' collectors and the strip of 1,000 tiles. The wrong guesses above were tested while the interrupts hid everything else, and deserve a second test.
+
+## The slow seconds are the generator's collections
+
+On 20 nodes, 6f7d712 seemed to have a lower p99 than its successors. These runs alternated on an idle VM with 32 AMD EPYC cores, for 6 to 8 s with seeds 9200 to 9202.
+
+| At 60,000 writes/s | p99, ms | p99.9 of the generator's send delay, ms |
+|---|---|---|
+| 6f7d712 | 54, 29, 16 | 29, 32, 20 |
+| 1c822ad1 | 34, 26, 25 | 34, 19, 15 |
+| Its generator with the nodes of 6f7d712 | 35, 28, 33 | 22, 23, 30 |
+| On a second VM: the generator collects only at 12 GiB | 14.8, 13.5, 18.9 | 7, 5, 7 |
+| Instead, the generator uses all processors, for two more cores | 13.4, 23.2, 13.6 | 7, 17, 11 |
+
+So the nodes had not become slower. Most seconds had a p99 of 10 to 15 ms, and every third or fourth 30 to 60, which is the period of the generator's collector.
+Its headroom now grows with the rate. That corrects the measurement, and makes no client faster. The target of 7 ms is still missed.
+
+| At 240,000 writes/s, on the second VM | p50, ms | p99, ms |
+|---|---|---|
+| An iteration runs requests for 0.5 ms | 38, 57, 22 | 204, 196, 132 |
+| **For 3 ms** | 29, 46, 20 | 177, 182, 76 |
+| And iterations are at least 1 ms apart | 24, 51, 19 | 105, 171, 63 |
+| Or 2.5 ms | 27, 48, 21 | 82, 198, 55 |
+
+The longer slice was better in all three rounds, and applies with more than one core. Spacing the iterations is not kept: at 60,000 writes/s, 0.4 ms doubled the p50 in two runs of three,
+and the machine is about as busy at both rates, so its busy share cannot choose between them. At 240,000 the nodes take 16 of the 32 cores and the generator 8.

@@ -235,7 +235,7 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 	if err := watches.waitUntilAgreed(1, r.options.SettleTimeout); err != nil {
 		return err
 	}
-	prepareHeap()
+	prepareHeap(r.routeSampler.getTotal())
 	r.reportProgress("prepared")
 	if r.options.StopsWhenPrepared {
 		return nil

@@ -31,6 +31,10 @@ const maxYieldingProcessorCount = 2
 // that under overload acknowledgements and rounds do not queue behind new writes (journal/decisions/packed-node.md).
 const maxRequestDuration = 500 * time.Microsecond
 
+// maxParallelRequestDuration applies instead with several cores. The clients' goroutines then take none of the loop's time, and
+// the rest of an iteration would leave the requests of a busy node too small a share (journal/decisions/packed-tail.md).
+const maxParallelRequestDuration = 3 * time.Millisecond
+
 // maxWaitDuration stands in for a deadline of "never", which would overflow a time.Time.
 const maxWaitDuration = time.Hour
 
@@ -269,7 +273,7 @@ func (l *eventLoop) runSubmitted() (hasQueued bool) {
 	}
 	hasQueued = len(l.submitted) > 0
 	l.mutex.Unlock()
-	deadline := l.Now() + max(maxRequestDuration, l.pacer.iterationInterval, l.pacer.admissionInterval/2)
+	deadline := l.Now() + l.pacer.getRequestDuration()
 	for ; l.runCount < len(l.running) && l.Now() < deadline; l.runCount++ {
 		l.running[l.runCount](l.node)
 		l.running[l.runCount] = nil

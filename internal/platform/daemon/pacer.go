@@ -52,15 +52,25 @@ func (r pacingRamp) adjustInterval(interval time.Duration, busyShare, usedCores 
 type loopPacer struct {
 	admissionInterval, iterationInterval time.Duration
 	admittedAt                           time.Time
+	hasSeveralCores                      bool
 }
 
 func (p *loopPacer) adjustIntervals(busyShare, usedCores float64, coreCount int) {
-	if coreCount > 1 || busyShare-usedCores < minOutsideCores {
+	p.hasSeveralCores = coreCount > 1
+	if p.hasSeveralCores || busyShare-usedCores < minOutsideCores {
 		p.admissionInterval, p.iterationInterval = 0, 0
 		return
 	}
 	p.admissionInterval = admissionRamp.adjustInterval(p.admissionInterval, busyShare, usedCores)
 	p.iterationInterval = iterationRamp.adjustInterval(p.iterationInterval, busyShare, usedCores)
+}
+
+// getRequestDuration returns how long one iteration runs client requests.
+func (p *loopPacer) getRequestDuration() time.Duration {
+	if p.hasSeveralCores {
+		return maxParallelRequestDuration
+	}
+	return max(maxRequestDuration, p.iterationInterval, p.admissionInterval/2)
 }
 
 func (p *loopPacer) isCycling() bool { return p.iterationInterval > 0 }

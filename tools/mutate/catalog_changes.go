@@ -39,8 +39,19 @@ var changeMutations = []mutation{
 	},
 	{
 		"replacement-drops-retained-log", "A replica that copies the log again drops its segments", retentionDirectory + "store.go",
-		"if isSameHistory {", "if false {",
+		"kept := stored.Span{End: keptEnd}", "keptEnd = 0\nkept := stored.Span{}",
 		"TestReturningReplicaCopiesOnlyWhatItHasMissed",
+	},
+	{
+		"uncommitted-epoch-drops-retained-log", "A replica whose last epoch never committed drops its segments",
+		replicationDirectory + "retained_log.go",
+		"length = max(length, getCommonLength(header, &other, min(ancestor.Length, end)))", "",
+		"TestReplicaOfAnUncommittedEpochKeepsItsRetainedLog",
+	},
+	{
+		"eviction-is-final", "A replica never copies again what a full disk has made it drop", retentionDirectory + "store.go",
+		"s.recoverEvictedSegments()", "",
+		"TestReplicaCopiesWhatItHasEvictedOnceItHasSpace",
 	},
 	{
 		"silent-replica-lacks-segment", "A segment is given up while its holder is silent", retentionDirectory + "copy.go",

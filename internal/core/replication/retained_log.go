@@ -36,11 +36,19 @@ func (l *Log) notifyRetention(entry *stored.Entry) {
 	case entry.Type == stored.EntryTrim:
 		l.host.Retained.HandleTrim(l.tile, stored.Span{Start: l.log.start, End: entry.Start})
 	case entry.Type == stored.EntryInstall && entry.Offset == entry.Start:
-		isDropped := entry.Header.Epoch.Number == 0
-		isSameHistory := !isDropped && !l.isEmpty() && getCommonLength(&entry.Header, &l.header, l.log.end) >= l.log.start
-		l.host.Retained.HandleReplacement(l.tile, entry.Start, isSameHistory)
-		l.setRetention(l.retainsTrimmed && !isDropped)
+		l.host.Retained.HandleReplacement(l.tile, min(entry.Start, findSharedLength(&entry.Header, l.header, l.log.end)))
+		l.setRetention(l.retainsTrimmed && entry.Header.Epoch.Number != 0)
 	}
+}
+
+// findSharedLength is getCommonLength, also by way of the ancestors of other, whose own epoch may never have committed.
+func findSharedLength(header *stored.Header, other stored.Header, end uint64) uint64 {
+	length := getCommonLength(header, &other, end)
+	for _, ancestor := range other.Ancestors {
+		other.Epoch, other.Ancestors = ancestor.Epoch, other.Ancestors[1:]
+		length = max(length, getCommonLength(header, &other, min(ancestor.Length, end)))
+	}
+	return length
 }
 
 // RetainTrimmedLog says whether the replicas retain what they trim from now on. If so, they need nothing before floor.

@@ -71,7 +71,7 @@ type fetch struct {
 // IsIncomplete reports that the replica of tile lacks bytes that another may have.
 func (s *Store) IsIncomplete(tile cell.TileID, logStart uint64) bool {
 	l := s.logsByTile[tile]
-	return l != nil && l.isActive && l.findMissing(0, logStart) != stored.Span{}
+	return l != nil && l.isActive && !l.isComplete(logStart)
 }
 
 // IsCopying reports that the replica of tile lacks bytes that a replica in reach may have.

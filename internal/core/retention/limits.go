@@ -2,8 +2,11 @@ package retention
 
 import (
 	"cmp"
-	"slices"
+	"container/heap"
+	"math"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
 // Segments take only what nothing else needs. They are not in the node's memory count, so they never cause a refusal or a move. Instead
@@ -18,15 +21,17 @@ const (
 	// diskCheckInterval is how often the node compares its free disk space with what its next checkpoints need.
 	diskCheckInterval = time.Second
 	// diskLimitDuration is how long a lack of disk space limits the segments.
-	diskLimitDuration = time.Minute
-	warningInterval   = time.Minute
+	diskLimitDuration = 10 * time.Second
+	// recoveryDelay is the time without an eviction after which a node with space copies the evicted segments again.
+	recoveryDelay   = 10 * time.Second
+	warningInterval = time.Minute
 )
 
 type limits struct {
 	// diskLimitBytes applies until diskLimitEnd.
-	diskLimitBytes                             int64
-	diskLimitEnd, nextDiskCheck, nextWarningAt time.Duration
-	evictedBytes                               uint64
+	diskLimitBytes                                        int64
+	diskLimitEnd, nextDiskCheck, nextWarningAt, evictedAt time.Duration
+	evictedBytes                                          uint64
 }
 
 // getLimit returns the memory that the segments may take now, and what sets it.
@@ -42,17 +47,74 @@ func (s *Store) getLimit() (limitBytes int64, cause string) {
 	return limitBytes, cause
 }
 
-// dropExpiredSegments also drops those before an expired one, whose times may be those of a restart.
 func (s *Store) dropExpiredSegments() {
 	for _, l := range s.logs {
-		floor := l.floor
-		for _, held := range l.segments {
-			if s.Clock.Now-held.trimmedAt >= s.Duration {
-				floor = held.End
-			}
+		count := 0
+		for count < len(l.segments) && s.Clock.Now-l.segments[count].trimmedAt >= s.Duration {
+			count++
 		}
-		s.raiseFloor(l, floor)
+		if count > 0 {
+			l.isEvicted = false
+			s.raiseFloor(l, l.segments[count-1].End)
+		}
 	}
+}
+
+// eviction is the next segment that a log would drop: that with index, or after the last one its incoming segment.
+type eviction struct {
+	log   *retainedLog
+	index int
+}
+
+// getSegment returns nil if the log has no more.
+func (e eviction) getSegment() *segment {
+	switch {
+	case e.index < len(e.log.segments):
+		return e.log.segments[e.index]
+	case e.index == len(e.log.segments):
+		return e.log.incoming
+	}
+	return nil
+}
+
+// evictionHeap implements heap.Interface, with the oldest segment first.
+type evictionHeap []eviction
+
+func (h evictionHeap) Len() int { return len(h) }
+func (h evictionHeap) Less(i, j int) bool {
+	return h[i].getSegment().trimmedAt < h[j].getSegment().trimmedAt
+}
+func (h evictionHeap) Swap(i, j int)   { h[i], h[j] = h[j], h[i] }
+func (h *evictionHeap) Push(added any) { *h = append(*h, added.(eviction)) }
+
+func (h *evictionHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}
+
+// chooseFloors returns those that free excessBytes, and the time of the last segment that they drop.
+func (s *Store) chooseFloors(excessBytes int64) (floors map[*retainedLog]uint64, trimmedAt time.Duration) {
+	var candidates evictionHeap
+	for _, l := range s.logs {
+		if first := (eviction{log: l}); first.getSegment() != nil {
+			candidates = append(candidates, first)
+		}
+	}
+	heap.Init(&candidates)
+	floors = map[*retainedLog]uint64{}
+	for excessBytes > 0 {
+		next := &candidates[0]
+		oldest := next.getSegment()
+		floors[next.log], trimmedAt = max(floors[next.log], oldest.End), oldest.trimmedAt
+		excessBytes -= oldest.countBytes()
+		next.index++
+		if next.getSegment() == nil {
+			heap.Pop(&candidates)
+		} else {
+			heap.Fix(&candidates, 0)
+		}
+	}
+	return floors, trimmedAt
 }
 
 // ApplyLimits drops the node's oldest segments until the others fit. It must follow each count of the memory.
@@ -65,35 +127,32 @@ func (s *Store) ApplyLimits() {
 	if totalBytes <= limitBytes {
 		return
 	}
-	type candidate struct {
-		log *retainedLog
-		*segment
-	}
-	var candidates []candidate
+	floors, trimmedAt := s.chooseFloors(totalBytes - limitBytes)
 	for _, l := range s.logs {
-		for _, held := range l.segments {
-			candidates = append(candidates, candidate{l, held})
-		}
-		if l.incoming != nil {
-			candidates = append(candidates, candidate{l, l.incoming})
-		}
-	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.trimmedAt, b.trimmedAt) })
-	floors, age := map[*retainedLog]uint64{}, s.Duration
-	for remainingBytes := totalBytes; remainingBytes > limitBytes; candidates = candidates[1:] {
-		oldest := candidates[0]
-		floors[oldest.log] = max(floors[oldest.log], oldest.End)
-		remainingBytes -= oldest.countBytes()
-		age = max(s.Clock.Now-oldest.trimmedAt, 0)
-	}
-	for _, l := range s.logs {
+		l.isEvicted = l.isEvicted || floors[l] > 0
 		s.raiseFloor(l, floors[l])
 	}
+	age := max(s.Clock.Now-trimmedAt, 0)
+	s.evictedAt = s.Clock.Now
 	s.evictedBytes += uint64(totalBytes - s.CountBytes())
 	if s.Clock.Now >= s.nextWarningAt {
 		s.nextWarningAt = s.Clock.Now + warningInterval
 		s.Logger.Warn("dropping changes before the end of --change-retention", "age", age.Round(time.Second), "limit", cause,
 			"limit_bytes", limitBytes)
+	}
+}
+
+// recoverEvictedSegments keeps a passing lack of memory or disk from costing a stream its cursor when the tile returns to the node.
+func (s *Store) recoverEvictedSegments() {
+	limitBytes, _ := s.getLimit()
+	if s.Clock.Now-s.evictedAt < recoveryDelay || s.CountBytes() >= limitBytes/2 {
+		return
+	}
+	for _, l := range s.logs {
+		if l.isEvicted && l.isActive {
+			l.isEvicted = false
+			s.write(stored.Entry{Type: stored.EntryRetainOnly, Tile: l.tile, Span: stored.Span{End: math.MaxUint64}}, 0)
+		}
 	}
 }
 
@@ -109,5 +168,11 @@ func (s *Store) TakeDiskCheck() bool {
 // NoteLowDiskSpace halves the segments. The next checkpoint frees their space.
 func (s *Store) NoteLowDiskSpace() {
 	s.diskLimitBytes, s.diskLimitEnd = s.CountBytes()/2, s.Clock.Now+diskLimitDuration
+	s.ApplyLimits()
+}
+
+// NoteFullDisk drops all segments, so that the checkpoint which frees the disk is as small as it can be.
+func (s *Store) NoteFullDisk() {
+	s.diskLimitBytes, s.diskLimitEnd = 0, s.Clock.Now+diskLimitDuration
 	s.ApplyLimits()
 }

@@ -58,9 +58,12 @@ type retainedLog struct {
 	// isActive reports that the tile's owner has asked for retention.
 	isActive bool
 	floor    uint64
-	// segments is in order. segmentBytes is their memory.
-	segments     []*segment
-	segmentBytes int64
+	// isEvicted reports that a limit has raised the floor, so that other replicas may have more.
+	isEvicted bool
+	// segments is in order. segmentBytes is their memory, and segmentLength the sum of their lengths.
+	segments      []*segment
+	segmentBytes  int64
+	segmentLength uint64
 	// incoming is nil unless a segment is incomplete.
 	incoming *segment
 	copyState
@@ -86,8 +89,20 @@ func (l *retainedLog) findSegment(offset uint64) *segment {
 	return nil
 }
 
+// isComplete takes constant time, because a backup reports it with each acknowledgement.
+func (l *retainedLog) isComplete(logStart uint64) bool {
+	if len(l.segments) == 0 {
+		return l.floor >= logStart
+	}
+	start, end := l.segments[0].Start, l.segments[len(l.segments)-1].End
+	return start <= l.floor && end >= logStart && end-start == l.segmentLength
+}
+
 // findMissing returns the first offsets before logStart that no segment has, and that end after offset. The result may be empty.
 func (l *retainedLog) findMissing(offset, logStart uint64) stored.Span {
+	if l.isComplete(logStart) {
+		return stored.Span{}
+	}
 	missing := stored.Span{Start: l.floor, End: logStart}
 	index := l.search(max(offset, l.floor))
 	if index > 0 {
@@ -114,6 +129,7 @@ func (l *retainedLog) addSegment(added *segment) {
 	}
 	l.segments = slices.Insert(l.segments, index, added)
 	l.segmentBytes += added.countBytes()
+	l.segmentLength += added.End - added.Start
 }
 
 // addData performs a stored.EntryRetainData. It ignores a part whose predecessors are gone, as after a checkpoint in between.
@@ -132,15 +148,15 @@ func (l *retainedLog) addData(entry *stored.Entry, trimmedAt time.Duration) {
 
 // retainOnly performs a stored.EntryRetainOnly.
 func (l *retainedLog) retainOnly(span stored.Span) {
-	isDropped := func(s *segment) bool { return s.End <= span.Start || s.End > span.End }
-	l.floor = span.Start
-	l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool {
-		if isDropped(s) {
-			l.segmentBytes -= s.countBytes()
+	first, end := l.search(span.Start), l.search(span.End)
+	for _, dropped := range [][]*segment{l.segments[:first], l.segments[end:]} {
+		for _, s := range dropped {
+			l.segmentBytes, l.segmentLength = l.segmentBytes-s.countBytes(), l.segmentLength-(s.End-s.Start)
 		}
-		return isDropped(s)
-	})
-	if l.incoming != nil && isDropped(l.incoming) {
+		clear(dropped)
+	}
+	l.floor, l.segments = span.Start, l.segments[first:end]
+	if l.incoming != nil && (l.incoming.End <= span.Start || l.incoming.End > span.End) {
 		l.incoming = nil
 	}
 }

@@ -157,16 +157,16 @@ func (s *Store) HandleTrim(tile cell.TileID, span stored.Span) {
 	}
 }
 
-// HandleReplacement precedes the replacement of the replica of tile by a log that begins at start. isSameHistory reports that
-// this descends from all that the replica has trimmed.
-func (s *Store) HandleReplacement(tile cell.TileID, start uint64, isSameHistory bool) {
+// HandleReplacement precedes the replacement of the replica of tile by another log. The segments are valid up to keptEnd.
+func (s *Store) HandleReplacement(tile cell.TileID, keptEnd uint64) {
 	l := s.logsByTile[tile]
 	if l == nil {
 		return
 	}
-	var kept stored.Span
-	if isSameHistory {
-		kept = stored.Span{Start: min(l.floor, start), End: start}
+	// A floor above keptEnd may be of another history.
+	kept := stored.Span{End: keptEnd}
+	if l.floor <= keptEnd {
+		kept.Start = l.floor
 	}
 	l.copyState = copyState{}
 	s.write(stored.Entry{Type: stored.EntryRetainOnly, Tile: tile, Span: kept}, 0)
@@ -215,6 +215,7 @@ func (s *Store) FindOldest(tile cell.TileID, logStart uint64) (uint64, error) {
 func (s *Store) check() {
 	s.dropExpiredSegments()
 	s.ApplyLimits()
+	s.recoverEvictedSegments()
 	s.logs = slices.DeleteFunc(s.logs, func(l *retainedLog) bool {
 		isUnused := !l.isActive && len(l.segments) == 0
 		if isUnused {

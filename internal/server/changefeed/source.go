@@ -20,7 +20,9 @@ import (
 
 const (
 	// A Source polls its tiles, so that a write need not look for readers. The interval is nodePollInterval for each node of the
-	// cluster, which holds a Stream at 2,000 messages a second, but within these bounds. It doubles while nothing changes.
+	// cluster, which holds a Stream at 2,000 messages a second, or tilePollInterval for each tile, which holds the event loop's share
+	// at about 1%, but within these bounds. It doubles while nothing changes.
+	tilePollInterval                                   = 10 * time.Microsecond
 	nodePollInterval, minPollInterval, maxPollInterval = 500 * time.Microsecond, 10 * time.Millisecond, 100 * time.Millisecond
 	// One poll copies maxPollBytes, which take about a millisecond to decode, and at most maxPageBytes of one tile.
 	maxPollBytes, maxPageBytes = 128 << 10, 64 << 10
@@ -100,6 +102,7 @@ func (s *Source) chooseInterval(previous time.Duration, byteCount int, hasMore b
 		return 0
 	}
 	interval := max(nodePollInterval*time.Duration(len(s.Owners.Topology().Nodes)), minPollInterval)
+	interval = max(interval, tilePollInterval*time.Duration(len(s.subscriptions)))
 	if byteCount == 0 {
 		interval = max(interval, 2*previous)
 	}

@@ -130,6 +130,38 @@ func TestReturningReplicaCopiesOnlyWhatItHasMissed(t *testing.T) {
 	s.requireStream(s.consumer)
 }
 
+func TestReplicaOfAnUncommittedEpochKeepsItsRetainedLog(t *testing.T) {
+	s := startStreamedTile(t, nil)
+	s.overwriteKeys()
+	retainedBytes := getRetainedBytes(s.a)
+	// a stores an epoch for the restarted c, of which no other replica hears.
+	appends := intercept(s.scenario, s.a, nil, func(m *wire.Append) bool { return !m.IsCommitted })
+	s.c.Crash()
+	s.c.Start()
+	s.waitUntil("an epoch of a", appends.hasMatched)
+	s.a.Crash()
+	s.remove(appends)
+	for _, n := range []*sim.Node{s.b, s.c} {
+		n.Submit(func(machine *node.Node) { machine.DeclareLost(s.a.Machine.Name) })
+	}
+	s.electFor("a", s.b)
+	s.overwriteKeys()
+	intercept[wire.RetainedFetch](s.scenario, s.a, nil)
+	s.a.Start()
+	s.RunFor(2 * settleTime)
+	s.require(s.a.StateMachine().Summarize().LogBytes > 0 && getRetainedBytes(s.a) > retainedBytes*9/10, "a to keep its segments")
+}
+
+func TestReplicaCopiesWhatItHasEvictedOnceItHasSpace(t *testing.T) {
+	s := startStreamedTile(t, nil)
+	s.overwriteKeys()
+	s.a.Submit((*node.Node).NoteFullDisk)
+	s.require(getRetainedBytes(s.a) == 0, "a full disk to drop the retained log")
+	s.RunFor(15 * time.Second)
+	s.startAll()
+	s.requireStream(s.consumer)
+}
+
 func TestMovesDoNotOutrunTheCopiesOfTheRetainedLog(t *testing.T) {
 	s := startStreamedTile(t, nil, "d", "e", "f")
 	s.overwriteKeys()

@@ -49,6 +49,12 @@ var changeMutations = []mutation{
 		"TestReplicaOfAnUncommittedEpochKeepsItsRetainedLog",
 	},
 	{
+		"root-branch-drops-retained-log", "A replica that is older than the root branch drops its segments",
+		replicationDirectory + "retained_log.go",
+		"header = &stored.Header{Epoch: header.Epoch, Ancestors: header.Ancestors}", "",
+		"TestReplicaOfAnEpochBeforeTheRootBranchKeepsItsRetainedLog",
+	},
+	{
 		"eviction-is-final", "A replica never copies again what a full disk has made it drop", retentionDirectory + "store.go",
 		"s.recoverEvictedSegments()", "",
 		"TestReplicaCopiesWhatItHasEvictedOnceItHasSpace",

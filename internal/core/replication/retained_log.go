@@ -43,6 +43,11 @@ func (l *Log) notifyRetention(entry *stored.Entry) {
 
 // findSharedLength is getCommonLength, also by way of the ancestors of other, whose own epoch may never have committed.
 func findSharedLength(header *stored.Header, other stored.Header, end uint64) uint64 {
+	// A root branch guards against the restores of stored formats 2 to 4, which precede every segment.
+	root := getRootBranch(header)
+	if len(other.Branches) == 0 && other.Epoch.Number < root.Number && !hasDroppedBranches(header) {
+		header = &stored.Header{Epoch: header.Epoch, Ancestors: header.Ancestors}
+	}
 	length := getCommonLength(header, &other, end)
 	for _, ancestor := range other.Ancestors {
 		other.Epoch, other.Ancestors = ancestor.Epoch, other.Ancestors[1:]

@@ -152,6 +152,23 @@ func TestReplicaOfAnUncommittedEpochKeepsItsRetainedLog(t *testing.T) {
 	s.require(s.a.StateMachine().Summarize().LogBytes > 0 && getRetainedBytes(s.a) > retainedBytes*9/10, "a to keep its segments")
 }
 
+func TestReplicaOfAnEpochBeforeTheRootBranchKeepsItsRetainedLog(t *testing.T) {
+	s := startStreamedTile(t, nil)
+	s.overwriteKeys()
+	retainedBytes := getRetainedBytes(s.a)
+	s.a.Crash()
+	s.electFor("a", s.b)
+	s.overwriteKeys()
+	s.b.Crash()
+	s.c.Crash()
+	intercept[wire.RetainedFetch](s.scenario, s.a, nil)
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.RunFor(2 * settleTime)
+	s.require(s.a.StateMachine().Summarize().LogBytes > 0 && getRetainedBytes(s.a) > retainedBytes*9/10, "a to keep its segments")
+}
+
 func TestReplicaCopiesWhatItHasEvictedOnceItHasSpace(t *testing.T) {
 	s := startStreamedTile(t, nil)
 	s.overwriteKeys()

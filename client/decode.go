@@ -64,6 +64,9 @@ func (responseCodec) Unmarshal(data []byte, message any) error {
 	case *sheafv1.ReadTileResponse:
 		response.Reset()
 		return decodeWithList(data, response, tagReadTileResponseCells, &response.Cells, decodeCell)
+	case *sheafv1.StreamChangesResponse:
+		response.Reset()
+		return decodeWithList(data, response, tagChangesResponseTiles, &response.Tiles, decodeTileChanges)
 	default:
 		return proto.Unmarshal(data, message.(proto.Message))
 	}

@@ -14,6 +14,10 @@ import (
 func createResponses(count int, unusualCells ...*sheafv1.Cell) []proto.Message {
 	cells, version := unusualCells, &sheafv1.Version{Timestamp: 1_800_000_000_000_000, Origin: "t1234"}
 	var results []*sheafv1.WriteResult
+	var changes []*sheafv1.Change
+	for _, unusual := range unusualCells {
+		changes = append(changes, &sheafv1.Change{Expiries: []*sheafv1.ChangedCell{{Key: unusual.Key, Deleted: unusual.Deleted}}})
+	}
 	for index := range count {
 		value := []*sheafv1.Value{Integer(-int64(index)), Number(0.75), Text("clear")}[index%3]
 		cells = append(cells, &sheafv1.Cell{
@@ -21,6 +25,11 @@ func createResponses(count int, unusualCells ...*sheafv1.Cell) []proto.Message {
 			Value: value, OverlapValue: value, Version: version, Settled: index%2 == 0,
 		})
 		results = append(results, &sheafv1.WriteResult{Version: version, Supersedes: slices.Repeat([]*sheafv1.Version{version}, 1+index*len(unusualCells))})
+		write := &sheafv1.ChangedCell{Strip: "west-tunnel", Field: "position", Key: "train", Value: value, Timestamp: 5, ObservedAtMs: 6}
+		changes = append(changes, &sheafv1.Change{
+			Position: uint64(index), Time: 4, Token: "gateway", ProducerId: "p1", Sequence: 3,
+			Writes: slices.Repeat([]*sheafv1.ChangedCell{write}, 1+len(unusualCells)),
+		})
 	}
 	agreed := sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
 	return []proto.Message{
@@ -30,6 +39,9 @@ func createResponses(count int, unusualCells ...*sheafv1.Cell) []proto.Message {
 		}}},
 		&sheafv1.ReadOverlapResponse{Status: agreed, Version: 7, Cells: cells},
 		&sheafv1.ReadTileResponse{Cells: cells, NextPageToken: "next", Overlaps: []*sheafv1.OverlapState{{Overlap: "o1"}}},
+		&sheafv1.StreamChangesResponse{TileCount: 2, Tiles: []*sheafv1.TileChanges{
+			{Tile: "west", Changes: changes, Cursor: []byte{1, 2}, CaughtUp: true}, {Tile: "east", Gap: sheafv1.Gap_GAP_TRIMMED},
+		}},
 	}
 }
 
@@ -80,7 +92,7 @@ func TestUsualResponsesAreDecodedDirectly(t *testing.T) {
 
 func BenchmarkDecodeResponse(b *testing.B) {
 	const elementCount = 64
-	for _, response := range createResponses(elementCount)[:2] {
+	for _, response := range slices.Delete(createResponses(elementCount), 2, 4) {
 		data := marshalMessage(b, response)
 		for name, decode := range map[string]func() error{
 			"reflective": func() error { return proto.Unmarshal(data, response) },

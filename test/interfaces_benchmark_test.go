@@ -29,6 +29,8 @@ type clientInterface struct {
 	readOverlap, readTile func() (int, error)
 	// watch ends with its first event, the snapshot.
 	watch func() (int, error)
+	// changes reads the retained changes. Only the TypeScript client sets it, for BenchmarkChanges.
+	changes func() (int, error)
 }
 
 // clientInterfaces call n0, the owner, or else n2, which forwards.
@@ -149,10 +151,14 @@ func (f *fixture) openGoClient() clientInterface {
 	}
 }
 
-func (f *fixture) newGRPCClient(node string) sheafv1connect.SheafServiceClient {
+func newHTTP2Client() *http.Client {
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	return sheafv1connect.NewSheafServiceClient(&http.Client{Transport: transport}, f.Node(node).URL(), connect.WithGRPC())
+	return &http.Client{Transport: transport}
+}
+
+func (f *fixture) newGRPCClient(node string) sheafv1connect.SheafServiceClient {
+	return sheafv1connect.NewSheafServiceClient(newHTTP2Client(), f.Node(node).URL(), connect.WithGRPC())
 }
 
 func (f *fixture) openStockClient(service sheafv1connect.SheafServiceClient) clientInterface {
@@ -244,5 +250,6 @@ func (f *fixture) openTypeScriptClient() clientInterface {
 	return clientInterface{
 		prepareWrite: func(writeCount int) func() (int, error) { return prepareCall("write", writeCount) },
 		readOverlap:  prepareCall("readOverlap", 0), readTile: prepareCall("readTile", 0), watch: prepareCall("watch", 0),
+		changes: prepareCall("changes", 0),
 	}
 }

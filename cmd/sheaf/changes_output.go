@@ -28,6 +28,8 @@ type changePrinter struct {
 	output, warnings io.Writer
 	printsJSON       bool
 	buffer, encoded  []byte
+	// linePrefix has the columns that the lines of one change share.
+	linePrefix []byte
 	// hasWarnedOfStart keeps a cluster's tiles from giving the same warning each.
 	hasWarnedOfStart bool
 	// unreachableSince is zero while every tile has an owner in reach.
@@ -103,23 +105,25 @@ func isPrintableASCII(text []byte) bool {
 	return true
 }
 
+// appendLines separates the columns by tabs, which escapeText keeps out of them.
 func (p *changePrinter) appendLines(part *sheafv1.TileChanges) {
+	tile := escapeText(part.Tile)
 	for _, change := range part.Changes {
+		prefix := time.UnixMicro(int64(change.Time)).UTC().AppendFormat(p.linePrefix[:0], "2006-01-02T15:04:05.000Z")
+		prefix = strconv.AppendUint(append(append(append(prefix, '\t'), tile...), '\t'), change.Position, 10)
+		p.linePrefix = append(append(prefix, '\t'), escapeText(cmp.Or(change.Token, absentText))...)
 		for _, write := range change.Writes {
-			p.appendLine(part.Tile, change, write, formatCellValue(write.Value, write.Deleted))
+			p.appendLine(tile, write, formatCellValue(write.Value, write.Deleted))
 		}
 		for _, expiry := range change.Expiries {
-			p.appendLine(part.Tile, change, expiry, "expired")
+			p.appendLine(tile, expiry, "expired")
 		}
 	}
 }
 
-// appendLine separates the columns by tabs, which escapeText keeps out of them.
-func (p *changePrinter) appendLine(tile string, change *sheafv1.Change, changed *sheafv1.ChangedCell, value string) {
-	tile = escapeText(tile)
-	line := time.UnixMicro(int64(change.Time)).UTC().AppendFormat(p.buffer, "2006-01-02T15:04:05.000Z")
-	line = strconv.AppendUint(append(append(append(line, '\t'), tile...), '\t'), change.Position, 10)
-	for _, column := range [...]string{change.Token, changed.Strip, changed.Field, changed.Key} {
+func (p *changePrinter) appendLine(tile string, changed *sheafv1.ChangedCell, value string) {
+	line := append(p.buffer, p.linePrefix...)
+	for _, column := range [...]string{changed.Strip, changed.Field, changed.Key} {
 		line = append(append(line, '\t'), escapeText(cmp.Or(column, absentText))...)
 	}
 	line = strconv.AppendUint(append(append(append(line, '\t'), value...), '\t'), changed.Timestamp, 10)

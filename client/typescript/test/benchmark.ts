@@ -28,6 +28,18 @@ const callsByName: Record<string, (writeCount: number) => Promise<number>> = {
     }
     return 0;
   },
+  async changes() {
+    let writeCount = 0;
+    for await (const response of client.streamChanges({ tiles: [tile] })) {
+      for (const part of response.tiles) {
+        writeCount += part.changes.reduce((count, change) => count + change.writes.length, 0);
+      }
+      if (response.behindTileCount === 0) {
+        break;
+      }
+    }
+    return writeCount;
+  },
 };
 
 for await (const line of createInterface({ input: process.stdin })) {

@@ -24,6 +24,8 @@ const (
 	// at about 1%, but within these bounds. It doubles while nothing changes.
 	tilePollInterval                                   = 10 * time.Microsecond
 	nodePollInterval, minPollInterval, maxPollInterval = 500 * time.Microsecond, 10 * time.Millisecond, 100 * time.Millisecond
+	// A new subscription waits for a round trip, which confirms the owner. The polls after it begin at firstPollInterval and double.
+	firstPollInterval = 500 * time.Microsecond
 	// One poll copies maxPollBytes, which take about a millisecond to decode, and at most maxPageBytes of one tile.
 	maxPollBytes, maxPageBytes = 128 << 10, 64 << 10
 	sourceHeartbeatInterval    = 400 * time.Millisecond
@@ -72,12 +74,13 @@ func (s *Source) Run(
 	pollTimer := time.NewTimer(sourceHeartbeatInterval)
 	defer pollTimer.Stop()
 	var interval time.Duration
+	startInterval := maxPollInterval
 	for sentAt := time.Now(); ; pollTimer.Reset(interval) {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case request := <-requests:
-			interval = 0
+			interval, startInterval = 0, firstPollInterval
 			if err := s.handleRequest(request); err != nil {
 				return err
 			}
@@ -93,7 +96,8 @@ func (s *Source) Run(
 			}
 			s.parts, sentAt = nil, time.Now()
 		}
-		interval = s.chooseInterval(interval, byteCount, hasMore)
+		interval = min(s.chooseInterval(interval, byteCount, hasMore), startInterval)
+		startInterval = min(2*startInterval, maxPollInterval)
 	}
 }
 

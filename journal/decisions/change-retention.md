@@ -1,0 +1,80 @@
+# Retention for the stream of changes
+
+## Problem
+
+A tile's log holds each request, but a rewrite trims it within seconds. A consumer must be able to stop for 10 minutes, and resume
+after failovers and moves. A cluster without consumers must be no slower, and retention must not refuse a write or fill a disk.
+
+## What is kept
+
+| option | verdict |
+|---|---|
+| Do not trim the log for 15 minutes | Simplest, but every load, catch-up and election then handles the whole backlog, and it counts against P11 |
+| A second log that holds only changes | Smallest, but each replica would decode and compress every record again, at an estimated three times the CPU |
+| Keep the trimmed bytes as immutable segments, outside the commit path | Chosen. A trim hands its pages over without a copy |
+
+The price is size: segments also hold the rewrites and the neighbours' cells. They are not in the memory count, and take only what that
+leaves free, so a node under pressure loses changes (`out_of_range`) and never writes. A new replica copies the segments in the background.
+
+## When it is kept
+
+| option | verdict |
+|---|---|
+| Always | Free in CPU, but every cluster would pay 15 minutes of memory, and write it again in each checkpoint |
+| A cluster setting | One more command and one more way to find out too late. It cannot be limited to some tiles |
+| Named consumers, as PostgreSQL's replication slots | Needs the controller and a write right, and a forgotten one retains for ever |
+| A lease in the tile's log, taken by the first reader | Chosen. It needs only a read token, and ends by itself |
+
+With the lease, changes from before the first read are missing. The stream says so with `GAP_BEFORE_START`.
+A reader with a read token can make the nodes use memory, but only what is free.
+
+## Cursors
+
+A header lists only 12 ancestors, so an epoch cannot validate a cursor after many elections. A cursor has the lease's random log ID and a
+checksum of the bytes since the last reset of the compression, which the decoder has to read anyway.
+
+## Polling
+
+A source polls its tiles every 10 to 100 ms, so a write does not look for readers. The called node opens one call to each other node.
+
+## What the simulator found
+
+| seed | failure | change |
+|---|---|---|
+| 3641 | Two moves and a lost disk left no copy | A voter is replaced only once the others have copied; redundancy waits for the copies too |
+| 4015 | All voters restarted, and the two that held the segments had an older epoch than the new root branch | A replica keeps the prefix that it shares by way of its ancestors |
+
+A replica that misses more than 12 epochs still drops its segments, and copies them from the others. If they have none, the cursor fails
+with `out_of_range`. So does one at an owner that has evicted its segments, even if a backup has them, until the owner has space again.
+
+## Measurements
+
+All are from a VM with 16 vCPUs under a load average of 100 to 450, so only CPU times and counts mean much.
+
+A cluster without a consumer, `BenchmarkWriteStream` with `GOMAXPROCS=1`, five alternating runs:
+
+| | CPU µs for a write | median | allocations |
+|---|---|---|---|
+| before | 10.00, 9.49, 9.69, 9.96, 9.63 | 9.69 | 8 |
+| after | 10.03, 9.45, 9.55, 10.32, 10.04 | 10.03 | 8 |
+
+The ranges overlap, so this does not resolve a difference below about 5%.
+
+The city (2,000 tiles, 16 nodes, 60,000 writes a second): `sheaf changes` had its 2,000 cursors after 0.67 s. After a stop of 40 s, it
+printed 3.38 million changes in 17.8 s, at 2.9 µs of its own CPU for each. Nothing was evicted, and no write was refused.
+
+`go test ./test -run '^$' -bench 'BenchmarkChanges$' -benchtime 5x` reads one tile's retained changes. Medians in ms:
+
+| interface | 1 change, before | 1 change | 50,000 changes | 200 changes of 1,000 writes |
+|---|---|---|---|---|
+| Go | 12.7 | 4.4 | 86 | 189 |
+| gRPC at the owner | 11.4 | 1.9 | 102 | 241 |
+| gRPC, forwarded | 12.4 | 2.9 | 95 | 242 |
+| JSON, decoded by protojson | 12.9 | 2.7 | 532 | 1,176 |
+| TypeScript | 24.8 | 8.8 | 186 | 462 |
+| `sheaf changes` | 36.6 | 30.6 | 155 | 417 |
+| `sheaf changes --json` | 33.8 | 25.8 | 208 | 481 |
+
+A short call waited a whole poll interval for the owner's confirmation; the first polls now begin at 0.5 ms. A direct decoder halves the Go
+client's time for a change, from 10.5 allocations to 3.2. A backlog is now limited by the source, which pauses for half of its time.
+The nodes spend 110 ms of CPU on the JSON of 50,000 changes, against 57 ms for gRPC; the rest of that row is the test's decoder.

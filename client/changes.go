@@ -114,7 +114,9 @@ func (s *changeStream) receiveResponses(parent context.Context, address string) 
 // advanceRequest makes the next call continue after response.
 func (s *changeStream) advanceRequest(response *sheafv1.StreamChangesResponse) {
 	s.hasResponse, s.backoff = true, backoff{}
+	// A later "now" would leave out what has been written since this response.
 	request := s.request
+	request.FromNow = false
 	for _, part := range response.Tiles {
 		if part.Gap != sheafv1.Gap_GAP_TILE_REMOVED {
 			request.Cursors[part.Tile] = part.Cursor
@@ -125,10 +127,6 @@ func (s *changeStream) advanceRequest(response *sheafv1.StreamChangesResponse) {
 		if len(request.Tiles) > 1 {
 			request.Tiles = slices.DeleteFunc(request.Tiles, func(tile string) bool { return tile == part.Tile })
 		}
-	}
-	// From then on, a tile without a cursor is one that was added.
-	if len(request.Cursors) >= int(response.TileCount) {
-		request.FromNow = false
 	}
 }
 

@@ -124,7 +124,7 @@ func (f *cursorFile) advance(response *sheafv1.StreamChangesResponse) error {
 		}
 	}
 	hasBecomeComplete := previousCount < len(f.content.Cursors) && len(f.content.Cursors) >= int(response.TileCount)
-	if !hasBecomeComplete && time.Since(f.savedAt) < cursorSaveInterval {
+	if previousCount > 0 && !hasBecomeComplete && time.Since(f.savedAt) < cursorSaveInterval {
 		return nil
 	}
 	return f.save()

@@ -122,7 +122,8 @@ func (p *changePrinter) appendLines(part *sheafv1.TileChanges) {
 }
 
 func (p *changePrinter) appendLine(tile string, changed *sheafv1.ChangedCell, value string) {
-	line := append(p.buffer, p.linePrefix...)
+	p.buffer = append(p.buffer, p.linePrefix...)
+	line := p.buffer
 	for _, column := range [...]string{changed.Strip, changed.Field, changed.Key} {
 		line = append(append(line, '\t'), escapeText(cmp.Or(column, absentText))...)
 	}

@@ -379,6 +379,29 @@ func TestClientGetsEachChangeOnceThroughFailoversAndTheEndOfItsNode(t *testing.T
 	})
 }
 
+func TestChangesFromNowLeaveOutNothingAfterTheFirstResponse(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := startClusterWithOptions(t, clusterOptions{hasSpare: true})
+		c.west.commitWrites(t, newNoteWrite("earlier", ""))
+		request := &sheafv1.StreamChangesRequest{FromNow: true}
+		stream, err := c.spare.newChangeService().StreamChanges(t.Context(), request)
+		requireNoError(t, err)
+		if !stream.Receive() || len(stream.Msg().Tiles) != 3 || len(stream.Msg().Tiles[0].Changes) > 0 {
+			t.Errorf("the first response is %v, expected the cursors of all 3 tiles", stream.Msg())
+		}
+
+		c.west.isIsolated.Store(true)
+		time.Sleep(2 * time.Second)
+		log, _ := c.spare.followChanges(t, request)
+		waitUntil(t, "the first response", func() bool { return log.hasCursor("east") })
+		c.west.isIsolated.Store(false)
+		_, err = connectStore(t, c.west).Write(t.Context(), "west", newNoteWrite("later", ""))
+		requireNoError(t, err)
+		time.Sleep(3 * time.Second)
+		log.checkKeys(t, "west", "earlier", "later")
+	})
+}
+
 func TestStreamOfChangesHasOneCallForEachNode(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		c := startClusterWithOptions(t, clusterOptions{hasSpare: true})

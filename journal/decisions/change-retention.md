@@ -37,6 +37,12 @@ checksum of the bytes since the last reset of the compression, which the decoder
 
 A source polls its tiles every 10 to 100 ms, so a write does not look for readers. The called node opens one call to each other node.
 
+## From now
+
+At first each owner fixed its tile's start when the subscription arrived. If the called node could not reach it for 2.5 s, 18 to 20 of 40
+writes that followed the first response were missing without a gap. A filter by time would trust the clocks, and waiting for every owner would
+let one tile stop all. The first response now waits up to 0.9 s, and a tile that is later begins with its oldest retained change.
+
 ## What the simulator found
 
 | seed | failure | change |
@@ -49,7 +55,7 @@ with `out_of_range`. So does one at an owner that has evicted its segments, even
 
 ## Measurements
 
-All are from a VM with 16 vCPUs under a load average of 100 to 450, so only CPU times and counts mean much.
+All are from a VM with 32 vCPUs under a load average of 100 to 450, so only CPU times and counts mean much.
 
 A cluster without a consumer, `BenchmarkWriteStream` with `GOMAXPROCS=1`, five alternating runs:
 
@@ -62,6 +68,9 @@ The ranges overlap, so this does not resolve a difference below about 5%.
 
 The city (2,000 tiles, 16 nodes, 60,000 writes a second): `sheaf changes` had its 2,000 cursors after 0.67 s. After a stop of 40 s, it
 printed 3.38 million changes in 17.8 s, at 2.9 µs of its own CPU for each. Nothing was evicted, and no write was refused.
+
+A ring of 20,000 tiles on 12 nodes at 10,000 writes a second: all cursors after 0.83 s, in a file of 640 kB. After a stop of 15 s, the
+159,068 changes took 0.91 s.
 
 `go test ./test -run '^$' -bench 'BenchmarkChanges$' -benchtime 5x` reads one tile's retained changes. Medians in ms:
 

@@ -87,7 +87,9 @@ type StreamChangesRequest struct {
 	Tiles []string `protobuf:"bytes,1,rep,name=tiles,proto3" json:"tiles,omitempty"`
 	// By tile, the last TileChanges.cursor that the consumer has processed. Each must be of a tile that the call covers.
 	Cursors map[string][]byte `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// A tile without a cursor begins with its next change, instead of its oldest retained one. That excludes tiles added later.
+	// A tile without a cursor begins with its next change, instead of its oldest retained one. Nothing that is written after the first
+	// response is left out: a tile that is added later, or whose owner has not answered within a second, begins with its oldest one.
+	// After any response, call again without from_now.
 	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// Reports an invalid cursor as TileChanges.gap, and continues the tile with its oldest retained change.
 	AllowGaps     bool `protobuf:"varint,4,opt,name=allow_gaps,json=allowGaps,proto3" json:"allow_gaps,omitempty"`

@@ -95,7 +95,7 @@ export class ChangeStream {
         request.tiles = request.tiles.filter((name) => name !== tile);
       }
     }
-    // From then on, a tile without a cursor is one that was added.
-    request.fromNow &&= this.#cursors.size < response.tileCount;
+    // A later "now" would leave out what has been written since this response.
+    request.fromNow = false;
   }
 }

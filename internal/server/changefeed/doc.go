@@ -10,5 +10,6 @@
 // A tile has one subscription at a time, which begins at the last cursor that the client was sent. Parts of its earlier subscriptions
 // are dropped. So the client gets each change once and in order, whatever fails, and the number of calls follows the nodes.
 //
-// Nothing is queued. A slow client blocks its Stream, flow control then blocks the Sources, and the changes wait in the retained logs.
+// After the start (start.go), nothing is queued. A slow client blocks its Stream, flow control then blocks the Sources,
+// and the changes wait in the retained logs.
 package changefeed

@@ -68,12 +68,15 @@ type Stream struct {
 	// output holds the parts of the next response.
 	output []byte
 	sentAt time.Time
+	// start is nil unless the responses wait for the first cursors of from_now.
+	start *pendingStart
 }
 
 type streamTile struct {
 	entry *owners.Tile
 	// cursor is that of the last part in a response. Until the first, it is the request's, or nil.
-	cursor    []byte
+	cursor []byte
+	// isFromNow is set only while the tile has no cursor and the Stream has a start.
 	isFromNow bool
 	// trimmedOffset is that of changes.Start.
 	trimmedOffset uint64
@@ -105,6 +108,7 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	err := s.selectTiles(ctx)
 	if err == nil {
+		s.beginStart()
 		err = s.review(ctx)
 	}
 	ticker := time.NewTicker(reviewInterval)
@@ -118,7 +122,10 @@ func Run(ctx context.Context, config Config) error {
 		case <-ticker.C:
 			err = s.review(ctx)
 		}
-		if ctx.Err() == nil && (len(s.output) > 0 || err == nil && time.Since(s.sentAt) >= heartbeatInterval) {
+		if s.start != nil && ctx.Err() == nil {
+			err = cmp.Or(err, s.advanceStart())
+		}
+		if s.start == nil && ctx.Err() == nil && (len(s.output) > 0 || err == nil && time.Since(s.sentAt) >= heartbeatInterval) {
 			err = cmp.Or(s.sendResponse(), err)
 		}
 	}
@@ -175,6 +182,7 @@ func (s *Stream) handlePart(source *feed, part *sheafv1.ForwardedChanges) error 
 	}
 	// The part counts as sent, because a failed Send ends the call.
 	part.Gap, part.CaughtUp = cmp.Or(t.gap, part.Gap), part.CaughtUp && !t.isCaughtUp
+	s.endFromNow(t)
 	t.cursor, t.gap, t.retryDelay = part.Cursor, sheafv1.Gap_GAP_UNSPECIFIED, 0
 	s.setUnreachable(t, false)
 	if part.CaughtUp {
@@ -200,7 +208,7 @@ func (s *Stream) handleFailure(t *streamTile, part *sheafv1.ForwardedChanges) er
 		if part.Gap == sheafv1.Gap_GAP_TRIMMED {
 			trimmed, _ = changes.ParseCursor(t.cursor) // The owner has parsed it.
 		}
-		t.cursor, t.isFromNow, t.trimmedOffset, t.gap = nil, false, trimmed.Offset, part.Gap
+		t.cursor, t.trimmedOffset, t.gap = nil, trimmed.Offset, part.Gap
 		s.unsubscribe(t)
 	case part.Gap == sheafv1.Gap_GAP_TRIMMED:
 		return newError(connect.CodeOutOfRange, "tile %q: the changes after the cursor are no longer retained; "+

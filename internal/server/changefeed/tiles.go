@@ -73,6 +73,7 @@ func (s *Stream) followTopology() error {
 			continue
 		}
 		s.unsubscribe(t)
+		s.endFromNow(t)
 		s.setCaughtUp(t)
 		s.setUnreachable(t, false)
 		delete(s.tiles, name)
@@ -125,7 +126,8 @@ func (s *Stream) addTiles(routes []*topology.Route, cursors map[string][]byte, i
 		return err
 	}
 	for _, route := range routes {
-		added := &streamTile{entry: s.Owners.Get(route), cursor: cursors[route.Tile], isFromNow: isFromNow}
+		added := &streamTile{entry: s.Owners.Get(route), cursor: cursors[route.Tile]}
+		added.isFromNow = isFromNow && added.cursor == nil
 		s.tiles[route.Tile], s.waiting[added] = added, struct{}{}
 		s.behindCount++
 	}

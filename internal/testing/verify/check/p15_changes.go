@@ -37,8 +37,10 @@ func (c *checker) checkChanges(record *history.Record) {
 			c.addViolation(RuleChanges, record, "the stream has the unknown tile %q", part.GetTile())
 			continue
 		}
+		// A tile whose owner is late begins with its oldest change. That precedes the writers.
+		isLateStart := part.GetGap() == sheafv1.Gap_GAP_BEFORE_START && c.streamedTiles[streamedTileID{record.Stream, tile}] == nil
 		streamed := c.findStreamedTile(record, tile)
-		if part.GetGap() != sheafv1.Gap_GAP_UNSPECIFIED {
+		if part.GetGap() != sheafv1.Gap_GAP_UNSPECIFIED && !isLateStart {
 			// A node that is short of disk space drops its retained logs.
 			if part.GetGap() != sheafv1.Gap_GAP_TRIMMED || !c.header.ExternalFaults && c.report.Faults[fullDiskFault] == 0 {
 				c.addViolation(RuleChanges, record, "the stream of tile %q reports %v", tile.Name, part.GetGap())

@@ -36,13 +36,17 @@ Each cell has the worst second of seeds 1 to 3. The p99 is 48 to 52 ms before th
 
 A backup counts the tiles that it stops following, and the owner then asks about all of its others. For a resignation that made 5,500 empty appends a second instead of 550.
 
-**The target of 1.5 is met only in part.** The p99 stays within 1.1 times that of the outage, and cannot be within 1.5 times the healthy one before the site has caught up.
+Afterwards 1c822ad1 made the healthy state 7% cheaper, and a return also began to wait until the previous tile has agreed again. On three nodes that wait lowered the worst second's bytes by 3 to 4%, and its p99 from 130 to 99 ms
+in one run and from 78 to 71 in another. It doubles the time of the handovers, to 7 s. With both, the worst second has a p99 of 79 to 92 ms, 1.53 to 1.72 times the packets and 1.58 to 1.77 times the bytes.
+The 20 s of the return have 1.23 to 1.33 times the packets and 1.26 to 1.37 times the bytes.
+
+**The target of 1.5 is met only in part.** The p99 stays within 1.2 times that of the outage, and cannot be within 1.5 times the healthy one before the site has caught up.
 In the worst second, all three pairs of sites replicate at once. With the packets of a busy machine, which mix their classes, and 6 ms for each step, that second had 1.48 times the packets and 1.50 times the bytes.
 After an outage of 72 s the bytes are 2.2 times the healthy ones for 40 s, because the temporary replicas alone make them 1.55 times.
 
 | Other change | Before | After |
 |---|---|---|
-| A wiped replica in another site is copied in 20 s, not at the gossip budget | 8.6 times the bytes for 1 s | 1.5 times; 1.7 to 2.1 in the first second, which has an election for each log |
+| A wiped replica in another site is copied in 30 s, not at the gossip budget | 8.6 times the bytes for 1 s | 1.45 times, and 1.6 with 20 s; 1.7 to 2.1 in the first second, which has an election for each log |
 | No catch-up is paced beyond 40 s | a minute and the changes of voters | redundant 45 s after an outage of 72 s |
 | A machine above 70% busy builds 6 temporary replicas at once, not 32 | 3.8 times the packets for 4 s | 1.5 times for 20 s, in which a second failure still stops tiles |
 | The balancer waits for tiles that are about to return | 320 of 960 tiles moved in the controller's model, because a site that catches up looks idle | none |

@@ -11,6 +11,7 @@ import (
 //
 // Nothing waits for the return of tiles after a failure, so that has fewer slots: each pause delays the tile's writes and its
 // neighbours' watches, and a whole site's returns would otherwise be the cluster's p99 (journal/decisions/site-return.md).
+// With one slot, the next tile also waits until the last has agreed with its neighbours again.
 
 const (
 	// maxHandoverCount is the number of tiles of a node that may be between two owners at once.
@@ -34,6 +35,8 @@ type handoverSlots struct {
 	handovers    []*Log
 	preparations []*backup
 	leaveBeganAt time.Duration
+	// settledAt is when the last tile that has left is expected to agree with its neighbours again. That takes about as long as its handover.
+	settledAt time.Duration
 }
 
 // countHandoverSlots returns the node's limit for a handover of this tile to successor.
@@ -70,7 +73,12 @@ func (h *Host) acquirePreloadSlot(b *backup) bool {
 func (h *Host) acquireHandoverSlot(successor *backup) bool {
 	now, l := h.Clock.Now, successor.owner.log
 	h.handovers = slices.DeleteFunc(h.handovers, func(other *Log) bool { return now-other.handoverBeganAt > handoverSlotDuration })
-	if len(h.handovers) >= successor.owner.countHandoverSlots(successor) {
+	slotCount := successor.owner.countHandoverSlots(successor)
+	if len(h.handovers) >= slotCount {
+		return false
+	}
+	if slotCount == 1 && now < h.settledAt {
+		successor.owner.reviewTimer.SetNoLaterThan(h.settledAt)
 		return false
 	}
 	h.handovers, l.handoverBeganAt = append(h.handovers, l), now
@@ -85,6 +93,7 @@ func (h *Host) releaseHandoverSlot(l *Log) {
 		return
 	}
 	h.handovers = slices.Delete(h.handovers, index, index+1)
+	h.settledAt = h.Clock.Now + min(h.Clock.Now-l.handoverBeganAt, handoverSlotDuration)
 	reviewCount := 0
 	for index := 0; index < len(h.logs) && reviewCount < maxSlotReviewCount; index++ {
 		if o := h.logs[index].owner; o != nil && !o.isAsPreferred() {

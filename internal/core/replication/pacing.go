@@ -24,7 +24,7 @@ const (
 	// a third of a minute for the changes of voters and the releases that restore redundancy.
 	maxPacingDuration = 40 * time.Second
 	// minCopyDuration is the least that the schedule of a wiped backup takes. Its rate is then about that of a busy node's logs.
-	minCopyDuration = 20 * time.Second
+	minCopyDuration = 30 * time.Second
 	// pacedAppendBytes is about one datagram. The lag falls by at least this much
 	// each second, and a lag below it is not paced.
 	pacedAppendBytes = 1 << 10

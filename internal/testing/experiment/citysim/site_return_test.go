@@ -107,11 +107,11 @@ func TestReturnOfASiteIsPaced(t *testing.T) {
 			}
 		}
 	}
-	healthy, down, after := runSiteOutage(t, m, "kill", 10)
+	healthy, down, after := runSiteOutage(t, m, "kill", 13)
 	for index, s := range after {
-		// A resignation that made the owner ask about all of its tiles again would cost over 1,000 a second.
-		if s.ownerChangeCount > 40 || emptyAppendCounts[s] > 900 {
-			t.Errorf("second %d of the return has %d handovers and %d empty appends, expected at most 40 and 900",
+		// A resignation that made the owner ask about all of its tiles again would cost thousands a second.
+		if s.ownerChangeCount > 20 || emptyAppendCounts[s] > 900 {
+			t.Errorf("second %d of the return has %d handovers and %d empty appends, expected at most 20 and 900",
 				index, s.ownerChangeCount, emptyAppendCounts[s])
 		}
 		if s.byteCount > healthy.byteCount*3/2 || s.getLatency(99) > down.getLatency(99)*3/2 {
@@ -124,11 +124,13 @@ func TestReturnOfASiteIsPaced(t *testing.T) {
 func TestWipedSiteIsCopiedAtTheRateOfItsWrites(t *testing.T) {
 	t.Parallel()
 	m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 80, nodeCount: 3, batchLatency: 4 * time.Millisecond})
-	healthy, _, after := runSiteOutage(t, m, "wipe", 25)
+	healthy, _, after := runSiteOutage(t, m, "wipe", 40)
 	for index, s := range after {
 		maxBytes := healthy.byteCount * 3 / 2
 		if index == 0 {
 			maxBytes = 2 * healthy.byteCount // It also has an election for each log.
+		} else if s.ownerChangeCount > 0 {
+			maxBytes = 1_750_000 // Neighbours are then in three sites, which costs the same however cheap the healthy state is.
 		}
 		if s.byteCount > maxBytes {
 			t.Errorf("second %d of the return has %d bytes, expected at most %d", index, s.byteCount, maxBytes)

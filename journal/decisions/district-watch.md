@@ -25,6 +25,18 @@ An expiry has no sequence, so the source must also have had the same set of expi
 for a heartbeat while an expiry spreads. The strip's definitions must be equal too. A tester found both gaps (K217, K221), and that tiles
 of two generations can send one subject (K220).
 
+That digest costs availability. On a line of 12 tiles with 300 writes a second, of which about 130 expire, 10% of the overlaps' events were `BACKLOG`,
+and none without the check. At a third of that rate, 0 of 528 were. Nothing below was kept; all ran on a busy machine.
+
+| Attempt | `BACKLOG` events |
+|---|---|
+| None | 207 and 175, beside 1,672 agreed ones |
+| The source also reports the digests that its tile had between two events | 136 and 195 |
+| Wait for 0.9 of the timeout in place of half, at the lower rate | 4, against 0 |
+| Tiles expire other tiles' values 250 ms later, at the lower rate | 12, against 0 |
+
+Each tile expires its own batches, so two tiles often never pass through the same set. A proof for each value might help, and was not built.
+
 Values of a wide strip are in the coordinates of the request's first tile, so that positions do not jump when the source changes.
 A strip of two tiles has no sequences. If parallel overlaps share one, each delivers it.
 

@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -118,17 +119,22 @@ type archivedChange struct {
 	Key  string `parquet:"key,optional"`
 }
 
-// checkArchivedKeys requires each key of fixture.writeKeys in exactly count writes, and no gap.
+func (a *archiver) readChanges() (rows []archivedChange) {
+	for _, path := range must(filepath.Glob(filepath.Join(a.directory, "changes", "*.parquet")))(a.t) {
+		rows = append(rows, must(parquet.ReadFile[archivedChange](path))(a.t)...)
+	}
+	return rows
+}
+
+// checkArchivedKeys requires each key of fixture.writeKeys in exactly expectedCount writes, and no gap.
 func (a *archiver) checkArchivedKeys(keyCount, expectedCount int) {
 	a.t.Helper()
 	counts := map[string]int{}
-	for _, path := range must(filepath.Glob(filepath.Join(a.directory, "changes", "*.parquet")))(a.t) {
-		for _, row := range must(parquet.ReadFile[archivedChange](path))(a.t) {
-			if strings.HasPrefix(row.Kind, "gap") {
-				a.t.Errorf("%s has a row of kind %s", path, row.Kind)
-			}
-			counts[row.Key]++
+	for _, row := range a.readChanges() {
+		if strings.HasPrefix(row.Kind, "gap") {
+			a.t.Errorf("the archive has a row of kind %s", row.Kind)
 		}
+		counts[row.Key]++
 	}
 	for _, write := range listPositionWrites("", keyCount) {
 		if counts[write.Key] != expectedCount {
@@ -253,4 +259,26 @@ func TestArchiverWhoseClockGoesBackBeginsANewRun(t *testing.T) {
 	checkEqual(t, 0, a.stop(syscall.SIGTERM))
 	checkEqual(t, before, a.replayAt("west-central", before.Time))
 	a.checkArchivedKeys(10, 1)
+}
+
+func TestArchiverRecordsTheGapOfTrimmedChanges(t *testing.T) {
+	f := startFixture(t, localcluster.Options{NodeFlags: []string{"--change-retention-bytes", "1"}})
+	a := f.startArchiver(f.options.BinaryPath, t.TempDir())
+	a.waitForAgreedRecord("west", "west-central", 0)
+	checkEqual(t, 0, a.stop(syscall.SIGTERM))
+	f.write("west", newPositionWrite("west-tunnel", "trimmed", 1))
+	waitUntil(t, func() error {
+		f.write("west", client.Put("west-depot", "note", "filler", client.Text(strings.Repeat(rand.Text(), 2000))))
+		if strings.Contains(f.runClientCommand("changes", "west", "--until-now").checkSuccess(), "west-tunnel") {
+			return errors.New("the write is still retained")
+		}
+		return nil
+	})
+	f.write("west", newPositionWrite("west-tunnel", "retained", 2))
+	a = f.startArchiver(f.options.BinaryPath, a.directory)
+	result := a.waitForAgreedRecord("west", "west-central", 1)
+	checkEqual(t, 0, a.stop(syscall.SIGTERM))
+	checkEqual(t, "retained", result.Writers[0].Key)
+	checkContains(t, a.log.String(), "tile=west kind=gap_trimmed")
+	checkEqual(t, archivedChange{Kind: "gap_trimmed"}, a.readChanges()[0])
 }

@@ -17,13 +17,20 @@ type Summary struct {
 func (s *Summary) ApplyRecord(record *stored.Record) {
 	s.progress.PartCount = max(s.progress.PartCount, record.Restore.PartCount)
 	s.progress.IsComplete = s.progress.IsComplete || record.Restore.IsComplete
-	s.progress.HasWrites = s.progress.HasWrites || record.Restore.HasWrites || record.Type == stored.RecordWrite
+	s.progress.HasWrites = s.progress.HasWrites || record.Restore.HasWrites
+	if record.Type == stored.RecordWrite {
+		s.RecordWrite(len(record.Cells) > 0)
+	}
 	hasWatermark := (record.Type == stored.RecordWatermark || record.Type == stored.RecordJoin) && record.Watermark > joinWatermark
 	s.hasData = s.hasData || hasWatermark || len(record.Cells) > 0 || len(record.Receipts) > 0
 }
 
-// RecordWrite is ApplyRecord for a stored.RecordWrite that the owner has just committed.
-func (s *Summary) RecordWrite() { s.progress.HasWrites = true }
+// RecordWrite is ApplyRecord for a stored.RecordWrite that the owner has just committed. One without cells, as for a refused claim,
+// is only a receipt, and leaves a restored tile as its snapshot has it.
+func (s *Summary) RecordWrite(hasCells bool) {
+	s.hasData = true
+	s.progress.HasWrites = s.progress.HasWrites || hasCells
+}
 
 // HasWrites reports that the log holds or has purged anything that did not come from a snapshot.
 func (s *Summary) HasWrites() bool {

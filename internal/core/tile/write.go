@@ -200,7 +200,7 @@ func (w *pendingWrite) Finish(err error) {
 		t.sequences.Find(update.Cell.Strip).RecordOwnWrite()
 		t.publish(update)
 	}
-	t.restoreSummary.RecordWrite()
+	t.restoreSummary.RecordWrite(len(w.updates) > 0)
 	h.counters.CommittedWriteCount += uint64(len(w.updates))
 	w.request.Position = t.CommitEnd()
 	if w.refusal != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/restorer"
 )
 
 var claimField = topology.FieldSpec{Name: "holder", Type: "text", Exclusive: new(true)}
@@ -239,6 +240,23 @@ func TestRestoredClusterRecognizesTheRetryOfAClaim(t *testing.T) {
 		}
 		s.requireGrant(claim{tile: "west", strip: "line", key: "other"})
 	}
+}
+
+func TestRefusedClaimLeavesARestoreRepeatable(t *testing.T) {
+	source := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+	snapshot, err := source.SaveSnapshot()
+	source.require(err == nil, fmt.Sprint("a snapshot, but: ", err))
+	saved := savedCluster{scenario: source.scenario, source: snapshot}
+	s := startUnchecked(t, saved.makeTargetFile(), 1)
+	s.require(s.restoreWithHook(saved, nil) == nil, "the restore to succeed")
+	s.resetClaims()
+	loser := claim{tile: "west", strip: "line", key: "k", producer: presentClaimant, precondition: []cell.Version{{Origin: 1, Timestamp: 1}}}
+	s.requireRefusedClaim(loser, node.CodeFailedPrecondition, "precondition")
+	s.require(s.restoreWithHook(saved, nil) == nil, "the repetition to succeed")
+	s.restartInTurn(s.GetOwner("east").Name)
+	s.require(s.restoreWithHook(saved, nil) == nil, "the repetition to succeed with the loaded log")
+	s.requireGrant(claim{tile: "west", strip: "line", key: "k"})
+	s.require(errors.Is(s.restoreWithHook(saved, nil), restorer.ErrHasWrites), "a refusal after a granted claim")
 }
 
 func TestAbandonedDecidingTileBlocksClaims(t *testing.T) {

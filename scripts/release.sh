@@ -30,7 +30,8 @@ done
 # The version is the release number, with the commit's time and name inside Git.
 version=$("$staging_directory/sheaf" version | cut -d ' ' -f 2 | sed 's/^v//')
 tar --create --exclude=node_modules --exclude=dist --exclude='.*' --exclude=package-lock.json \
-  README.md CHANGELOG.md api/sheaf/v1/sheaf.proto deploy docs examples journal | tar --extract -C "$staging_directory"
+  README.md CHANGELOG.md api/sheaf/v1/{access,changes,claims,sheaf}.proto deploy docs examples journal internal/{core,format,tooling/archive}/README.md |
+  tar --extract -C "$staging_directory"
 # The dispatcher example depends on the packed TypeScript client instead of its source.
 mkdir "$staging_directory/client"
 client_archive=$(cd client/typescript && npm ci --no-audit --no-fund >&2 && npm pack --silent --pack-destination "../../$staging_directory/client")

@@ -24,6 +24,7 @@ contents:
   - {src: scripts/debian/lintian-overrides, dst: /usr/share/lintian/overrides/sheafstore, file_info: {mode: 0644}}
   - {src: dist/staging/client, dst: /usr/share/doc/sheafstore/client, type: tree}
   - {src: dist/staging/journal, dst: /usr/share/doc/sheafstore/journal, type: tree}
+  - {src: dist/staging/internal, dst: /usr/share/doc/sheafstore/internal, type: tree}
   - {src: dist/staging/api, dst: /usr/share/doc/sheafstore/api, type: tree}
   - {src: dist/staging/docs, dst: /usr/share/doc/sheafstore/docs, type: tree}
   - {src: dist/staging/examples, dst: /usr/share/doc/sheafstore/examples, type: tree}

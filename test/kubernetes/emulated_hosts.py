@@ -15,7 +15,7 @@ import traceback
 from pathlib import Path
 from typing import Any
 
-BRIDGE_ADDRESS = "10.77.0.1"
+BRIDGE_ADDRESS = "10.244.0.1"
 API_PORT = 6443
 API_TOKEN = "rehearsal"
 NAMESPACE_PATH = "/api/v1/namespaces/default"
@@ -79,7 +79,7 @@ class EmulatedPod:
 
     def __init__(self, hosts: "EmulatedHosts", pod: Json, number: int) -> None:
         self.hosts, self.pod, self.name = hosts, pod, pod["metadata"]["name"]
-        self.container, self.address = pod["spec"]["containers"][0], f"10.77.0.{number}"
+        self.container, self.address = pod["spec"]["containers"][0], f"10.244.0.{number}"
         self.root = hosts.directory / f"pod-{number}"
         self.contents: dict[str, dict[str, bytes]] = {}
         self.process: subprocess.Popen[bytes] | None = None

@@ -55,7 +55,7 @@ var recoveryMutations = []mutation{
 	{
 		"pinned-node-founds-cluster", "A node with --identity takes part in the creation of a cluster", nodeDirectory + "creation.go",
 		"n.judge.CheckCreation() == nil && ", "",
-		"TestPinnedNodeCreatesNoClusterButARecordedOneDoes",
+		"TestBootstrapCreatesNoClusterIfOneNodeExpectsAnother",
 	},
 	{
 		"truncate-finalized-gaps", "The cluster state keeps only 32 gaps after the finalization", "internal/model/clusterstate/history.go",

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -147,6 +148,22 @@ func runIPCommands(t *testing.T, commands string) {
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Skipf("cannot configure the network namespace: %v: %s", err, output)
 	}
+	for _, match := range addedIPv6Pattern.FindAllStringSubmatch(commands, -1) {
+		waitForLocalRoute(t, match[1])
+	}
+}
+
+var addedIPv6Pattern = regexp.MustCompile(`address add ([0-9a-f]+:[0-9a-f:]+)/`)
+
+// waitForLocalRoute is needed because the kernel adds the route of an IPv6 address from a work queue, even with nodad.
+func waitForLocalRoute(t *testing.T, address string) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if route, _ := exec.CommandContext(t.Context(), "ip", "-6", "route", "show", "table", "local", address).Output(); len(route) > 0 {
+			return
+		}
+	}
+	t.Fatalf("%s has no local route after %v", address, testTimeout)
 }
 
 func newWildcardTransport(t *testing.T, self int, addresses ...string) *Transport {

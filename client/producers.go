@@ -199,7 +199,7 @@ func (p *producerPool) chooseProducer(request *writeRequest) *producer {
 	}
 	// Only the requests of one producer can merge, so those that may are not spread.
 	for index := 0; !isAlone && index < len(p.producers); index++ {
-		if producer := p.producers[index]; producer.getWindowLength() < producerWindow && !producer.isDraining {
+		if producer := p.producers[index]; producer.getWindowLength() < producerWindow-1 && !producer.isDraining {
 			return producer
 		}
 	}

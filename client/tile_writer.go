@@ -146,7 +146,7 @@ func (w *tileWriter) sendQueued(now time.Time) {
 			}
 			return
 		}
-		if w.postponeForMerging(producer, now) {
+		if w.needsLastSequence(producer, request) || w.postponeForMerging(producer, now) {
 			return
 		}
 		request = w.popMerged(producer)

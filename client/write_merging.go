@@ -13,7 +13,7 @@ package client
 //  2. It keeps its members for as long as it has a sequence, so a retry has the same content.
 //  3. No member is refused because of another. Once the request has certainly had no effect, they return to the queue, and after
 //     a permanent refusal each leaves alone. If an earlier attempt may still commit, a fence first ends that possibility, and a
-//     retry then tells the outcome. A proxy can hide it for good, so nothing is merged for one.
+//     retry or a withdrawal then tells the outcome. A proxy can hide it for good, so nothing is merged for one.
 //
 // Requests wait for the sake of merging only while their producer's window is filling (journal/decisions/merged-requests.md).
 
@@ -175,9 +175,13 @@ func (r *writeRequest) reportToMembers(results []*sheafv1.WriteResult, err error
 
 // separateMembers follows a permanent refusal, and reports whether the request or its members will be retried.
 func (r *writeRequest) separateMembers() bool {
-	isUndecidable := r.isFenced || r.fenceError != nil || r.producer.isExpired || r.producer.getWindowLength() == producerWindow
+	isUndecidable := r.withdrawal != nil || r.fenceError != nil || r.producer.isExpired
 	if r.members == nil || r.mayHaveCommitted && isUndecidable {
 		return false
+	}
+	if r.mayHaveCommitted && r.isFenced {
+		// The node has refused the content without looking up the sequence. Behind the fence the withdrawal cannot commit.
+		r.beginWithdrawal(r.lastError)
 	}
 	r.mergeClass = mergeNever
 	for _, member := range r.members {
@@ -186,7 +190,12 @@ func (r *writeRequest) separateMembers() bool {
 	return true
 }
 
-// fenceRefusedMerges precedes the repetition of failed. A node then answers a request that it would refuse as committed or as aborted.
+// needsLastSequence reports whether producer must keep the last sequence of its window for the fence of a merged request.
+func (w *tileWriter) needsLastSequence(producer *producer, next *writeRequest) bool {
+	return producer.getWindowLength() >= producerWindow-1 && (w.mergedCount > 0 || next.mergeClass != mergeNever && w.callsNode())
+}
+
+// fenceRefusedMerges precedes the repetition of failed. A node then answers each sequence as committed or as aborted.
 func (w *tileWriter) fenceRefusedMerges(failed []*writeRequest) {
 	for _, request := range failed {
 		if request.members == nil || request.mergeClass != mergeNever || !request.mayHaveCommitted {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,6 +102,7 @@ func listValues(count int, omitted ...int64) (values []int64) {
 	return values
 }
 
+// As a real node does for a wrong type, this one refuses the content before it looks up the sequence.
 func TestInvalidMemberFailsAlone(t *testing.T) {
 	const count, invalidValue = 20, 7
 	for name, losesFirstAttempt := range map[string]bool{"refused at once": false, "after an unknown outcome": true} {
@@ -111,11 +113,9 @@ func TestInvalidMemberFailsAlone(t *testing.T) {
 					if len(request.Writes) > 1 {
 						mergedAttemptCount++
 					}
-					commits := node.commits[request.ProducerId]
 					switch {
 					case losesFirstAttempt && mergedAttemptCount == 1:
 						return faultFailBeforeApply
-					case len(commits) > 0 && request.GetSequence() <= commits[len(commits)-1]:
 					case slices.ContainsFunc(request.Writes, func(write *sheafv1.Write) bool { return write.Value.GetInteger() == invalidValue }):
 						return faultInvalid
 					}
@@ -182,6 +182,55 @@ func TestDeletesDoNotMergeWithPuts(t *testing.T) {
 		})
 		if expected := []int{3, 3, 3}; !slices.Equal(sizes, expected) {
 			t.Errorf("the requests have %v writes, expected %v", sizes, expected)
+		}
+	})
+}
+
+func TestInvalidMemberFailsAloneAtTheStartOfAFullWindow(t *testing.T) {
+	const count, invalidValue, outageDuration = 6000, 1500, 900 * time.Millisecond
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node, recoveryTime := startFakeNode(t), time.Time{}
+		node.acceptsUpgrades.Store(true)
+		store := node.connect(t, withoutTimeouts)
+		isInvalid := func(write *sheafv1.Write) bool { return write.Value.GetInteger() == invalidValue }
+		node.update(func() {
+			node.commitLatency = 100 * time.Millisecond
+			node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+				hasInvalidWrite := slices.ContainsFunc(request.Writes, isInvalid)
+				if hasInvalidWrite && recoveryTime.IsZero() {
+					recoveryTime = time.Now().Add(outageDuration)
+				}
+				if recoveryTime.IsZero() {
+					return faultNone
+				}
+				if node.commitLatency = max(time.Until(recoveryTime), 0); node.commitLatency > 0 {
+					return faultFailBeforeApply
+				} else if hasInvalidWrite {
+					return faultInvalid
+				}
+				return faultNone
+			}
+		})
+		var unfinished sync.WaitGroup
+		var failedCount atomic.Int64
+		var expected []int64
+		for value := range int64(count) {
+			write := newWrite("k", value)
+			if !isInvalid(write) {
+				expected = append(expected, value)
+			}
+			unfinished.Add(1)
+			store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{write}, func(_ []*sheafv1.WriteResult, err error) {
+				if err != nil && !isInvalid(write) {
+					failedCount.Add(1)
+				}
+				unfinished.Done()
+			})
+			time.Sleep(time.Second / count)
+		}
+		unfinished.Wait()
+		if actual := node.getHistory("k"); failedCount.Load() > 0 || !slices.Equal(actual, expected) {
+			t.Errorf("%d valid writes failed and %d were applied, expected 0 and %d in order", failedCount.Load(), len(actual), len(expected))
 		}
 	})
 }

@@ -35,6 +35,10 @@ An invalid member makes the node refuse the whole request, and the members then 
 An existing test of ordering found that. The client now commits a fence and repeats the request, which the node answers as committed or aborted before it looks at the content.
 A withdrawal under the same sequence would have let the request's successors commit ahead of its members. Through a proxy a refusal may never be conclusive, so nothing is merged there.
 
+That fix was wrong too, and its test passed because the fake node shared the assumption. A real node refuses a wrong type before it looks up the sequence. An independent model-run test, with 2% invalid writes
+and a frozen owner, saw 64 to 1,325 valid writes end with an unknown outcome. Behind the fence the client now sends the sequence without writes, which cannot commit and is answered as aborted or as existing.
+A full window also had no sequence left for the fence, so merged requests leave the last one free.
+
 ## Costs
 
 - A member whose context has ended is still repeated with the others, if their attempt must keep its sequence.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -52,8 +53,7 @@ type rawConnection struct {
 	net.Conn
 	raw      syscall.RawConn
 	listener *rawListener
-	// hasInput belongs to the goroutine that reads.
-	hasInput bool
+	hasInput atomic.Bool
 }
 
 // SyscallConn implements syscall.Conn, through which the server sets socket options.
@@ -72,12 +72,11 @@ func (c *rawConnection) Read(buffer []byte) (int, error) {
 	if err == nil && count == 0 {
 		return 0, io.EOF
 	}
-	if c.hasInput {
+	if c.hasInput.Swap(true) {
 		c.listener.gate.pass()
 	} else if err == nil && !c.listener.gate.passNewConnection(c.isClosedByPeer) {
 		return 0, io.EOF
 	}
-	c.hasInput = true
 	return count, err
 }
 

@@ -76,6 +76,8 @@ type eventLoop struct {
 	monitorWokenAt time.Time
 	// receivedAt and sentAt are the node times of the last datagram in each direction.
 	receivedAt, sentAt time.Duration
+	// receiveEndedAt is the node time at which the loop last stopped reading its socket.
+	receiveEndedAt time.Duration
 	// unreadSince is the node time since which datagrams may have waited for the loop.
 	unreadSince time.Duration
 	stalls      stallLog
@@ -233,14 +235,26 @@ func (l *eventLoop) waitForInput(deadline time.Time) {
 	}
 }
 
+// minReceiveLimit is the least time for which the loop reads datagrams that keep arriving.
+const minReceiveLimit = 50 * time.Millisecond
+
+// receiveDatagrams reads for at most as long as the socket has waited, and once more. That empties it after a pause. A core that
+// handles datagrams no faster than they arrive would otherwise sync and acknowledge nothing for seconds, while it answers probes.
 func (l *eventLoop) receiveDatagrams() {
 	beganAt := l.Now()
 	l.node.SetTime(beganAt, l.now)
-	l.transport.Receive(l.now, l.deliverDatagram)
+	isDrained := l.receiveFor(beganAt - l.receiveEndedAt)
 	if l.receivedAt-beganAt > minPauseDuration {
-		l.transport.Receive(l.now, l.deliverDatagram)
+		isDrained = l.receiveFor(l.receivedAt - beganAt)
 	}
-	l.unreadSince = max(beganAt, l.receivedAt)
+	l.receiveEndedAt = max(beganAt, l.receivedAt)
+	if isDrained {
+		l.unreadSince = l.receiveEndedAt
+	}
+}
+
+func (l *eventLoop) receiveFor(limit time.Duration) (isDrained bool) {
+	return l.transport.Receive(l.now, time.Now().Add(max(limit, minReceiveLimit)), l.deliverDatagram)
 }
 
 // deliverDatagram reads the clock again. After a pause, the iteration's time could precede the sending of payload.

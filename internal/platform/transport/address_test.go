@@ -240,7 +240,7 @@ link set link1 up`) {
 		pair[0].Send(time.Now(), []wire.Datagram{{Peer: 2}}) // an empty payload is not delivered
 		for _, transport := range pair {
 			transport.Wait(time.Now().Add(time.Millisecond))
-			transport.Receive(time.Now(), nil)
+			transport.Receive(time.Now(), distantDeadline, nil)
 			transport.Send(time.Now(), nil)
 		}
 	}

@@ -112,7 +112,7 @@ func runDatagramEcho(b *testing.B, schedule *echoSchedule) {
 		for ctx.Err() == nil {
 			server.Wait(time.Now().Add(time.Second))
 			var responses []wire.Datagram
-			server.Receive(time.Now(), func(peer topology.NodeID, payload []byte) {
+			server.Receive(time.Now(), distantDeadline, func(peer topology.NodeID, payload []byte) {
 				responses = append(responses, wire.Datagram{Peer: peer, Payload: slices.Clone(payload)})
 			})
 			server.Send(time.Now(), responses)
@@ -125,7 +125,7 @@ func runDatagramEcho(b *testing.B, schedule *echoSchedule) {
 	dueTimes := map[int]time.Time{0: schedule.startTime}
 	for lastIndex := 0; len(dueTimes) > 0; {
 		now := time.Now()
-		client.Receive(now, func(_ topology.NodeID, payload []byte) {
+		client.Receive(now, distantDeadline, func(_ topology.NodeID, payload []byte) {
 			if index := int(binary.BigEndian.Uint32(payload)); schedule.latencies[index] == 0 {
 				schedule.latencies[index] = time.Since(schedule.getSendTime(index))
 				delete(dueTimes, index)

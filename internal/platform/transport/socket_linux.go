@@ -140,15 +140,19 @@ func (s *socket) readBatch() bool {
 	return s.receivedCount > 0
 }
 
-// deliverAll passes the packets that have arrived to handle.
-func (s *socket) deliverAll(handle func(packet []byte, source netip.AddrPort)) {
+// deliverAll passes the packets that have arrived to handle, until deadline. It reports whether it has emptied the socket.
+func (s *socket) deliverAll(deadline time.Time, handle func(packet []byte, source netip.AddrPort)) (isDrained bool) {
 	// The batch that Wait read can precede a pause, so it does not show that the socket is empty now.
 	s.deliverBatch(handle)
 	for range maxReceiveBatchCount {
 		if !s.readBatch() || !s.deliverBatch(handle) {
-			return
+			return true
+		}
+		if time.Now().After(deadline) {
+			break
 		}
 	}
+	return false
 }
 
 // deliverBatch passes each packet of the batch to handle, and reports whether the batch was full.

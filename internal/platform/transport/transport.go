@@ -187,9 +187,9 @@ func (t *Transport) Wait(deadline time.Time) (hasParked bool) {
 // Interrupt makes the current or the next Wait return. Any goroutine may call it.
 func (t *Transport) Interrupt() { t.poller.interrupt() }
 
-// Receive passes the datagrams that have arrived to handle, which must not retain payload. It does
-// not block. The next Send transmits any replies to handshakes.
-func (t *Transport) Receive(now time.Time, handle func(peer topology.NodeID, payload []byte)) {
+// Receive passes the datagrams that have arrived to handle, which must not retain payload. It does not block, begins no
+// further batch after deadline, and reports whether none is left. The next Send transmits any replies to handshakes.
+func (t *Transport) Receive(now, deadline time.Time, handle func(peer topology.NodeID, payload []byte)) (isDrained bool) {
 	t.endpoint.now = now
 	for len(t.lookupResults) > 0 {
 		t.endpoint.completeLookup(<-t.lookupResults)
@@ -201,9 +201,11 @@ func (t *Transport) Receive(now time.Time, handle func(peer topology.NodeID, pay
 			handle(peer, payload)
 		}
 	}
+	isDrained = true
 	for _, s := range t.sockets {
-		s.deliverAll(handlePacket)
+		isDrained = s.deliverAll(deadline, handlePacket) && isDrained
 	}
+	return isDrained
 }
 
 // Send transmits datagrams in order, and the handshake packets that are due. It does not block and

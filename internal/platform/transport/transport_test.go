@@ -16,6 +16,8 @@ import (
 
 const testTimeout = 30 * time.Second
 
+var distantDeadline = time.Now().Add(24 * time.Hour)
+
 func listenUDP(t testing.TB, address string) *net.UDPConn {
 	t.Helper()
 	connection, err := net.ListenPacket("udp", address)
@@ -55,7 +57,7 @@ func transferDatagrams(t testing.TB, pair [2]*Transport, datagrams []wire.Datagr
 		}
 		for _, transport := range pair {
 			transport.Wait(time.Now().Add(time.Millisecond))
-			transport.Receive(time.Now(), func(peer topology.NodeID, payload []byte) {
+			transport.Receive(time.Now(), distantDeadline, func(peer topology.NodeID, payload []byte) {
 				if peer != 1 || !bytes.Equal(payload, datagrams[0].Payload) {
 					t.Fatalf("received %d bytes from node %d, expected other content of %d bytes from node 1", len(payload), peer, len(datagrams[0].Payload))
 				}
@@ -83,6 +85,25 @@ func TestBatchesArriveIntact(t *testing.T) {
 			transferDatagrams(t, pair, makeDatagrams(100, wire.MaxPayloadSize))
 			transferDatagrams(t, pair, makeDatagrams(100, 500, 500, 20, 20, 500, 900, 1))
 		})
+	}
+}
+
+func TestReceiveEndsAtItsDeadlineWhileDatagramsKeepArriving(t *testing.T) {
+	pair := newTransportPair(t, "127.0.0.1:0", "127.0.0.1")
+	datagrams, receivedCount := makeDatagrams(1, 100), 0
+	transferDatagrams(t, pair, datagrams)
+	for range 4 * receiveBatchSize {
+		pair[0].Send(time.Now(), datagrams)
+	}
+	isDrained := pair[1].Receive(time.Now(), time.Now(), func(topology.NodeID, []byte) {
+		receivedCount++
+		pair[0].Send(time.Now(), datagrams)
+	})
+	if isDrained || receivedCount == 0 || receivedCount > 2*receiveBatchSize {
+		t.Errorf("received %d datagrams after the deadline, and drained is %t; expected one or two batches, and false", receivedCount, isDrained)
+	}
+	if !pair[1].Receive(time.Now(), distantDeadline, func(topology.NodeID, []byte) {}) {
+		t.Error("datagrams are left once none arrive")
 	}
 }
 
@@ -154,7 +175,7 @@ func BenchmarkTransfer(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				pair[0].Send(now, datagrams)
-				pair[1].Receive(now, func(topology.NodeID, []byte) { receivedCount++ })
+				pair[1].Receive(now, distantDeadline, func(topology.NodeID, []byte) { receivedCount++ })
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(receivedCount), "ns/datagram")
 		})

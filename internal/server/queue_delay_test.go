@@ -1,7 +1,9 @@
 package server
 
 import (
+	"bytes"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
@@ -83,7 +86,8 @@ func TestReadsLeaveALongQueueToTheWrites(t *testing.T) {
 func TestStreamStopsReadingWhileItsWritesWaitLong(t *testing.T) {
 	backend := new(steppedBackend)
 	server := New(Config{Backend: backend, Owners: owners.NewTable(loadExampleTopology(t))})
-	pipeline := &writePipeline{server: server}
+	pipeline := &writePipeline{server: server, memory: server.limits.responseBytes.NewAccount(func() uint64 { return 0 }, func() {})}
+	pipeline.pendingBytes.Store(minStreamPendingBytes)
 	pipeline.queuedBytes.Store(minStreamPendingBytes)
 	for _, delay := range []time.Duration{0, longQueueDelay, longQueueDelay - 1} {
 		requireNoError(t, server.queue.admit(-delay, -delay, 1))
@@ -91,4 +95,22 @@ func TestStreamStopsReadingWhileItsWritesWaitLong(t *testing.T) {
 			t.Errorf("the pipeline is full: %t after a delay of %v", actual, delay)
 		}
 	}
+}
+
+func TestConnectionWritesAgainAfterItsQueuedWritesExpired(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const requestCount = 10
+		west := startCluster(t).west
+		west.server.forwarder.OwnerTimeout = forward.MinOwnerTimeout
+		connection, request := west.upgradeConnection(t), encodeRequest(t, newNoteWrite("k", strings.Repeat("t", 30<<10)))
+		defer time.AfterFunc(time.Minute, func() { _ = connection.Close() }).Stop()
+		time.AfterFunc(writeTimeout+500*time.Millisecond, west.pauseEventLoop(t))
+		west.server.queue.isLong.Store(true)
+		connection.sendBytes(t, bytes.Repeat(request, requestCount))
+		for range requestCount {
+			connection.receiveResponse(t)
+		}
+		connection.sendBytes(t, request)
+		connection.checkResponse(t, "", 1)
+	})
 }

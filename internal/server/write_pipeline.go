@@ -119,11 +119,15 @@ func (s *Server) newWritePipeline(ctx context.Context, mayForward bool) *writePi
 	return p
 }
 
-// isFull reports whether further requests should wait for hasCapacity.
+// isFull reports whether further requests should wait for hasCapacity. It is false below minStreamPendingBytes, because only a
+// release ends that wait. queuedBytes exceeds pendingBytes once requests have expired in the queue.
 func (p *writePipeline) isFull() bool {
 	pendingBytes, limits := p.pendingBytes.Load(), &p.server.limits
+	if pendingBytes < minStreamPendingBytes {
+		return false
+	}
 	return pendingBytes >= maxStreamPendingBytes || p.server.queue.isLong.Load() && p.queuedBytes.Load() >= minStreamPendingBytes ||
-		pendingBytes >= minStreamPendingBytes && (limits.pendingWriteBytes.Usage.Load() >= limits.sharedPendingBytes || p.memory.CheckExhausted())
+		limits.pendingWriteBytes.Usage.Load() >= limits.sharedPendingBytes || p.memory.CheckExhausted()
 }
 
 // acceptRequest adds the request in data to the batch, or its refusal if that is not nil.

@@ -43,6 +43,12 @@ all of them sent before that restart. Some tiles had lost two of their replicas,
 
 The first backpressure counted all pending bytes of a stream, including those that wait for their commit. At a commit latency of 500 ms that allowed a connection 320 requests a second, and left the rest of the core to the reads.
 
+## A defect of the first version
+
+On 24 real machines, 1,870 writes/s still failed 48 s after a killed site had returned. The first guess was a client queue that stood at its timeout. The failing tiles were instead those of the only three nodes
+whose event loop had stalled for more than 1.9 s, and they failed again on returning to those nodes. Writes that expired in the queue were answered but still counted as queued. Their connection stayed full with no answer left to
+resume it, and its watch events kept the client from replacing it. A stream now waits only while it has 64 KiB of unanswered writes (`TestConnectionWritesAgainAfterItsQueuedWritesExpired`).
+
 ## Not changed
 
 - The clients retry a refusal for `RetryTimeout`, so a backlog can be 10 s old and must drain before latency returns. Giving up sooner would bound that, and would fail writes during a site's failover that now succeed. An application that prefers fresh writes sets a shorter timeout.

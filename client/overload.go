@@ -93,14 +93,18 @@ func (c *connection) isUnanswered() bool { return c.isAccepted.Load() && !c.isOp
 func (r *route) admitsGatewayProbe() bool {
 	called := r.target.Load()
 	hasRecentInput, isAwaitingNode := r.router.client.inspectConnection(called.endpoint)
-	isConnectedBackup := func(address string) bool { return address != r.owner && r.router.isConnected(address) }
 	switch {
 	case called.address != r.owner:
 		return true
-	case hasRecentInput && slices.ContainsFunc(r.replicas, isConnectedBackup):
+	case hasRecentInput && r.hasConnectedBackup():
 		return called.liveness.reserveSharedProbe()
 	}
 	return !isAwaitingNode
+}
+
+// hasConnectedBackup reports that a replica other than the owner answers an owner watch. It needs the route's mutex.
+func (r *route) hasConnectedBackup() bool {
+	return slices.ContainsFunc(r.replicas, func(address string) bool { return address != r.owner && r.router.isConnected(address) })
 }
 
 // reserveSharedProbe reports true once in each sharedProbeInterval, from the end of the first in which it is called.

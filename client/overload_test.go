@@ -27,6 +27,7 @@ type overloadedCluster struct {
 	upgradeDelay atomic.Int64
 	// readCount counts the reads on multiplexed connections, and gatewayCallCount those in ordinary calls.
 	readCount, gatewayCallCount atomic.Int64
+	topologyRequestCount        atomic.Int64
 }
 
 func connectToOverloadedCluster(t *testing.T, tileCount int, kind multiplex.Kind, answer proto.Message) (*overloadedCluster, *client.Client) {
@@ -48,6 +49,7 @@ func connectToOverloadedCluster(t *testing.T, tileCount int, kind multiplex.Kind
 func (c *overloadedCluster) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch request.URL.Path {
 	case sheafv1connect.SheafServiceGetTopologyProcedure:
+		c.topologyRequestCount.Add(1)
 		data, _ := proto.Marshal(c.topology)
 		writer.Header().Set("Content-Type", "application/proto")
 		_, _ = writer.Write(data)
@@ -127,6 +129,26 @@ func TestTilesOfALateOwnerShareTheirProbes(t *testing.T) {
 		calls.Wait()
 		if actual, expected := cluster.gatewayCallCount.Load(), int64(2); actual == 0 || actual > expected {
 			t.Errorf("the tiles made %d probes through gateways, expected 1 to %d", actual, expected)
+		}
+	})
+}
+
+func TestLateOwnerCausesNoTopologyRequestWhileABackupIsConnected(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const tileCount = 20
+		cluster, store := connectToOverloadedCluster(t, tileCount, multiplex.KindError, &sheafv1.WriteError{Code: connect.CodeUnavailable.String()})
+		var calls sync.WaitGroup
+		for index := range tileCount {
+			calls.Go(func() {
+				_, err := store.ReadOverlap(t.Context(), &sheafv1.ReadOverlapRequest{Tile: fmt.Sprint(index), Overlap: "o"})
+				if connect.CodeOf(err) != connect.CodeUnavailable {
+					t.Errorf("the read ended with %v, expected unavailable", err)
+				}
+			})
+		}
+		calls.Wait()
+		if actual := cluster.topologyRequestCount.Load(); actual != 1 {
+			t.Errorf("the client requested the topology %d times, expected only the first request", actual)
 		}
 	})
 }

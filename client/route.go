@@ -277,7 +277,8 @@ func (r *route) reportFailure(called *target, err error) {
 		r.epoch, r.revision, r.failingSince = 0, 0, time.Now()
 	}
 	// After an outage of the network, every client would fetch the topology. A probe tells whether there is a new one.
-	if isLasting && !isUnreachable || len(r.replicas) == 0 {
+	// So it would during an overload, although a connected backup reports each new owner, placement and generation.
+	if isLasting && !isUnreachable && !r.hasConnectedBackup() || len(r.replicas) == 0 {
 		r.router.requestRefresh()
 	}
 	r.recordOutcome(called, classifyFailure(err))

@@ -16,6 +16,9 @@ const (
 // liveness is what the tiles of one node share about its silences, so that a slow node with many tiles is
 // reported no more often than one with a single tile.
 type liveness struct {
+	// leadingProbes maps each endpoint that a tile of the node is probing to a channel, which the probe's end closes.
+	leadingProbes sync.Map
+
 	mutex sync.Mutex
 	// lastCommitTime is when the node last showed that it runs and reaches a backup.
 	lastCommitTime time.Time

@@ -110,7 +110,7 @@ func (r *route) advanceSelector() {
 	if probed == called.address {
 		go r.probe(called)
 	} else if probed != "" && r.admitsGatewayProbe() {
-		go r.probe(endpoint{probed, probed != r.owner})
+		go r.probeInTurn(r.target.Load(), endpoint{probed, probed != r.owner})
 	}
 	switch deadline := r.selector.Deadline(); {
 	case deadline == routing.Never:

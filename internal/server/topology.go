@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"weak"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -43,6 +44,9 @@ type topologyCache struct {
 	mutex       sync.Mutex
 	response    *codec.Message
 	changeCount uint64
+	// encodedOverlaps is the largest part of response, and depends only on overlapSource. A failover changes neither.
+	encodedOverlaps []byte
+	overlapSource   weak.Pointer[topology.Local]
 }
 
 func (s *Server) getTopologyResponse(ctx context.Context, request *sheafv1.GetTopologyRequest) (*codec.Message, error) {
@@ -101,10 +105,12 @@ func (s *Server) encodeSelectedRoutes(ctx context.Context, local *topology.Local
 	return encodeTopologyResponse(response)
 }
 
-func (s *Server) encodeTopology() (*codec.Message, error) {
-	defer s.beginSurvey()()
-	local := s.owners.Topology()
-	response := s.convertOutline(local)
+// encodeOverlaps returns the overlaps of local as an encoded GetTopologyResponse. It needs the mutex.
+func (c *topologyCache) encodeOverlaps(local *topology.Local) ([]byte, error) {
+	if c.overlapSource.Value() == local {
+		return c.encodedOverlaps, nil
+	}
+	response := new(sheafv1.GetTopologyResponse)
 	for _, tile := range local.Tiles {
 		for _, overlap := range tile.Overlaps {
 			if !overlap.IsCoordinator && local.TilesByName[overlap.Neighbour] != nil {
@@ -115,7 +121,23 @@ func (s *Server) encodeTopology() (*codec.Message, error) {
 			})
 		}
 	}
-	encoded, err := encodeTopologyResponse(response)
+	data, err := proto.Marshal(response)
+	if err == nil {
+		c.encodedOverlaps, c.overlapSource = data, weak.Make(local)
+	}
+	return data, err
+}
+
+// encodeTopology needs the mutex of topologyCache.
+func (s *Server) encodeTopology() (*codec.Message, error) {
+	defer s.beginSurvey()()
+	local := s.owners.Topology()
+	overlaps, err := s.topologyCache.encodeOverlaps(local)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := encodeTopologyResponse(s.convertOutline(local))
+	encoded.Data = append(encoded.Data, overlaps...)
 	// Concatenated messages are merged, so the routes of a large cluster need not be in memory together.
 	part := &sheafv1.GetTopologyResponse{Tiles: make([]*sheafv1.TileRoute, 1)}
 	for index := 0; err == nil && index < local.Routes.Len(); index++ {

@@ -19,6 +19,15 @@ A live watcher shows the last agreed event for up to two heartbeats after a part
 two agreed events. It stores no heartbeat that changes nothing, which would be 160,000 rows a second. It backdates the end of agreement instead, and each
 batch has a horizon before which nothing will be backdated. After a kill, the times beyond the last horizon are unknown without any recovery step.
 
+Two agreed events were not enough. A black-box test cut a border between two heartbeats of 1 s, and wrote at the tile that was not watched. The replay showed the old value as agreed.
+
+| Option | Result |
+|---|---|
+| Watch both tiles, or always use 250 ms | The city has no CPU to spare for either; see below. |
+| Date the write by its timestamp | Not built. A later write to the key hides it, and a clock may be wrong. |
+| Date it by the neighbour's changes, at replay | Not built. It would be exact for correct clocks, but the partition also delays that stream. |
+| Call the time before another tile's write `unverified`, from 350 ms after the previous event | Chosen. The error is that of a default watch at any heartbeat. In the city, up to 650 ms before such a write are lost. |
+
 Times are the archiver's wall clock, since no node's is trusted. Forcing it to rise would stop the archive for ten years after one wrong reading. A step
 back therefore begins a new run, and a time that two runs cover is ambiguous. A constant error is only logged.
 
@@ -58,9 +67,10 @@ difference, changes and events have separate limits, and the heartbeat is 1 s fo
 |---|---|---|
 | A quarter of the city: 15,000 writes/s, 10,000 overlaps | 0.6 | 340 MB |
 | Half of it | 0.7 | 660 MB |
+| The city, one run of 40 s with `tools/measure-archive.sh` | 1.1 to 1.5 | 1.0 GB |
 
-The whole city did not fit beside the host's other work: its nodes got 0.3 cores each, and refused writes. The archiver had at most 1.1 to 1.4 GB in those runs.
-`tools/measure-archive.sh` repeats it.
+In the last run the changes were archived within 0.9 s at the p99, and ten replays of the busiest overlap took 44 to 124 ms. In three earlier ones the host
+gave the nodes too little CPU, so that they refused writes. With a heartbeat of 250 ms, one run fell 14 s behind, and its busiest overlap was unknown for 35 s.
 
 **Checked.** An archiver ran beside `sheaf verify` with 13 kinds of faults, and was itself paused and killed 8 times. DuckDB 1.5 found each of 74,782 acknowledged writes
 exactly once. Of 1,200 replays, 873 were agreed. The 510 whose version a recorded read also had were equal to it, and none trailed a read by over 29 ms.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +18,10 @@ const (
 	maxChangeBytes, maxEventBytes = 16 << 20, 32 << 20
 	// reasonNoContact, with store.StatusUnknown, begins a time in which the archiver had no current events of the overlap.
 	reasonNoContact = "no_contact"
+	// reasonUnverified, with store.StatusUnsettled, begins a time in which the other tile may already have had the next event's write.
+	reasonUnverified = "unverified"
+	// maxUnverifiedAge is that of a default watch, whose next heartbeat follows after 250 ms and takes up to 100 ms.
+	maxUnverifiedAge = 350 * time.Millisecond
 )
 
 var (
@@ -37,6 +42,8 @@ var (
 //  1. A time is recorded as agreed only between two agreed events that are at most silenceTimeout apart.
 //  2. The horizon is at or before the last event of each overlap that is not unknown, so nothing is backdated across it.
 //  3. The first event after a silence may have waited for any time, so only its cells count.
+//  4. The watched tile learns of the other's write only when that arrives, which a partition delays. No timestamp dates it: clocks
+//     may be wrong, and a later write hides it. The time before such an event is agreed only for maxUnverifiedAge after the previous.
 type recorder struct {
 	readClock      func() time.Time
 	silenceTimeout int64
@@ -135,6 +142,11 @@ func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent) error {
 	if next.Status == store.StatusUnknown || next.Status == store.StatusUnsettled && record.Status == store.StatusAgreed {
 		r.backdateState(event.Overlap, record, next)
 	}
+	unverifiedTime := record.lastEventTime + maxUnverifiedAge.Microseconds()
+	if record.Status == store.StatusAgreed && now > unverifiedTime && hasOtherOrigin(event.Cells, tile) {
+		unverified := store.State{Time: unverifiedTime, Tile: tile, Status: store.StatusUnsettled, Reason: reasonUnverified}
+		r.storeEvent(event.Overlap, record, unverified, false, nil)
+	}
 	record.lastEventTime = max(now, record.lastEventTime+1)
 	next.Time = record.Time
 	if event.Snapshot || len(event.Cells) > 0 || next != record.State {
@@ -142,6 +154,13 @@ func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent) error {
 		r.storeEvent(event.Overlap, record, next, event.Snapshot, event.Cells)
 	}
 	return r.err
+}
+
+// hasOtherOrigin reports that cells may include a write of another tile.
+func hasOtherOrigin(cells []*sheafv1.Cell, tile string) bool {
+	return slices.ContainsFunc(cells, func(cell *sheafv1.Cell) bool {
+		return cell.Version.GetOrigin() != tile || len(cell.Conflicts) > 0
+	})
 }
 
 // backdateState ends the state of an overlap just after its last event, unless that is unknown.

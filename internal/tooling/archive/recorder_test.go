@@ -21,10 +21,12 @@ type recording struct {
 	path   string
 	writer *store.Writer
 	nowMs  int
+	// origin is that of the next write.
+	origin string
 }
 
 func startRecording(t *testing.T) *recording {
-	r := &recording{t: t, path: t.TempDir()}
+	r := &recording{t: t, path: t.TempDir(), origin: "west"}
 	r.recorder = newRecorder(func() time.Time { return convertMilliseconds(r.nowMs) }, 750*time.Millisecond)
 	var err error
 	r.writer, err = store.Open(r.path, store.Options{SegmentDuration: time.Hour, Logger: slog.New(slog.DiscardHandler)})
@@ -59,7 +61,8 @@ func (r *recording) receiveEvent(nowMs int, reason sheafv1.UnsettledReason, vers
 		event.Status, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED, version
 	}
 	if value != 0 {
-		event.Cells = []*sheafv1.Cell{{Strip: "s", Field: "f", Key: "k", Value: client.Integer(value), Version: &sheafv1.Version{Timestamp: 1}}}
+		written := &sheafv1.Version{Origin: r.origin, Timestamp: 1}
+		event.Cells = []*sheafv1.Cell{{Strip: "s", Field: "f", Key: "k", Value: client.Integer(value), Version: written}}
 	}
 	r.checkNoError(r.addEvent("west", event))
 }
@@ -105,6 +108,23 @@ func TestTimeIsAgreedOnlyBetweenTwoAgreedEvents(t *testing.T) {
 	r.checkReplays(map[int]string{
 		400: "agreed 8 = 2", 401: "unsettled timeout = 2", 750: "unsettled timeout = 3", 999: "unsettled timeout = 3", 1250: "agreed 9 = 3",
 		1251: "unknown no_contact", 1799: "unknown no_contact", 1800: "agreed 10 = 4", 1901: "unknown no_record",
+	})
+}
+
+// A partition between two heartbeats may have delayed the other tile's write.
+func TestTimeBeforeAWriteOfTheOtherTileIsAgreedOnlyNearAnEvent(t *testing.T) {
+	r := startRecording(t)
+	r.receiveEvent(100, agreed, 7, 1)
+	r.receiveEvent(800, agreed, 7, 0)
+	r.receiveEvent(1500, agreed, 8, 2)
+	r.origin = "central"
+	r.receiveEvent(1800, agreed, 9, 3)
+	r.appendBatch(2400)
+	r.receiveEvent(2500, agreed, 10, 4)
+	r.appendBatch(2600)
+	r.checkReplays(map[int]string{
+		799: "agreed 7 = 1", 1499: "agreed 7 = 1", 1799: "agreed 8 = 2", 2149: "agreed 9 = 3", 2150: "unsettled unverified = 3",
+		2499: "unsettled unverified = 3", 2500: "agreed 10 = 4",
 	})
 }
 

@@ -20,4 +20,8 @@
 Only the live heap on the quiet host meets the target of 50 MB. A node on one core lets garbage fill its heap to 200 MB, and each wave brings it one report for each tile.
 In the second run the surveys had replaced the probes, which halves the waves, and the host was busier.
 
+Two changes followed. A wave now carries the owners of all tiles in one packed field, and the node no longer counts the garbage of surveys as load.
+In one run on a busy host, with a node that had just restarted, the resident memory grew from 101 to 140 MB, and 150 of 150 samples were at most 2 s old.
+Without a restart it grew by 18 MB in one run and by 73 MB in another, on an overloaded host.
+
 The totals of a selection would show a limited token the state of any overlap, so such a response has none.

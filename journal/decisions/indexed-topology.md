@@ -74,3 +74,20 @@ The next run allocated 0.3 MB for each revision at both sizes, in place of 2.6 t
 A generation that is applied before the finalization is encoded as gzip streams, with an entry for every strip, and keeps that encoding until
 the next apply. Converting it at the finalization would have given one revision two encodings, or cost every node a parse in its event loop.
 Until then a restart costs what it did.
+
+## Large changes
+
+`tools/measure-scale.py --large-applies` measured these once on an overloaded host, on the controller. Its nodes have a failure timeout of 10 s.
+
+| Change | Whole command | CPU-s | Peak |
+|---|---|---|---|
+| Add 2,000 tiles with 40,000 overlaps | 20 s | 7 | 373 MB |
+| Recalibrate those overlaps | 15 s | 7.4 | 419 MB |
+| Change a field | 34 s | 18.5 | 258 MB |
+
+Giving sites to the same cluster took 1.4 s, 0.9 CPU-s and 239 MB in another run. About 2,900 of the 4,960 misplaced replicas moved in the next minute.
+Nodes with 1,680 tiles stalled for up to 1.5 s in that run, at about the times of each `sheaf status`. Those with 80 tiles did not.
+
+The node that creates the cluster takes 15 to 19 CPU-s and 1.0 to 1.4 GB. Every empty node still parses the whole file, in 6 CPU-s and 630 MB.
+
+`measure_scale.py` reuses its node names at each scale, so the hosts' records refuse its second cluster. With one `XDG_STATE_HOME` for each scale it passes.

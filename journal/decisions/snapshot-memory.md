@@ -17,3 +17,15 @@ A restore decompresses one block for each strip of each tile. The smaller blocks
 
 The first restore failed. A node was late, and one plan placed 6,946 new tiles anew, scanning 2,500 placements for each. The controller stalled until
 the command gave up. A plan now scans each node once. The repeat, still without that change, took 224 s.
+
+## Later changes
+
+A save now keeps its table of segments in a file, and both commands collect garbage once their heap has grown by 30%. The client also asked one more
+node for all routes every 100 ms, and decoded every response, which took a save to 770 MB. It now waits 500 ms in a large cluster.
+
+| Command | Before, about one runnable thread for each core | After, four to six |
+|---|---|---|
+| `save` | 42 s, 575 MB | 95 s, 434 MB, 122 CPU-s |
+| `restore` | 66 s, 368 MB | 194 s, 281 MB, 94 CPU-s |
+
+These are single runs, and the loads make their times incomparable. The nodes of the second run counted 3,630 failovers by the end of the restore.

@@ -160,9 +160,14 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 	g.observeSenderTime(received, request.SenderTime)
 	id, peer, receivedAt, unchanged := request.ID, received.Peer, g.Clock.Now, make([]*Endpoint, len(request.Entries))
 	for index, entry := range request.Entries {
-		e := g.bySide[entry.Receiver]
-		if e != nil && e.pairing == pairingComplete && e.neighbour.nonce == received.Nonce && entry.Reverse() == e.getEnvelope() && e.retainVersion(entry.Version) {
-			unchanged[index] = e
+		unchanged[index] = g.bySide[entry.Receiver]
+	}
+	loadEndpoints(unchanged)
+	for index, entry := range request.Entries {
+		e := unchanged[index]
+		isPaired := e != nil && e.pairing == pairingComplete && e.neighbour.nonce == received.Nonce && entry.Reverse() == e.getEnvelope()
+		if !isPaired || !e.retainVersion(entry.Version) {
+			unchanged[index] = nil
 		}
 	}
 	g.renewLeases(unchanged, func() {
@@ -228,6 +233,7 @@ func (r *renewal) finish() {
 
 func (b *renewalBatch) report() {
 	for _, r := range b.finished {
+		loadEndpoints(r.endpoints)
 		for index, e := range r.endpoints {
 			e.reportRenewal(r.Entries[index].Version, b.beganAt, r.hasReply, r.unchangedMask&(1<<index) != 0)
 		}

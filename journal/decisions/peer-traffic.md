@@ -41,3 +41,45 @@ The simulator charges no CPU time, so its latencies show only that nothing waits
 - **Lazy appends.** The second backup got a batch every 40 ms, which held 48 writes of 80 tiles: nearly one append and one acknowledgement for each. Batches still leave every 40 ms,
   so they are no larger, but each omits the tiles that were in a recent one. Appends fell from 1.59 to 1.25 for each write. 400 ms saved only 4 bytes more,
   and doubles what a hedge must send first.
+
+## Real processes
+
+24 pinned nodes on an idle VM with 32 AMD EPYC cores, logs in memory, seeds 9200 to 9202. 117dc070 alternated with 4a3f5e2d, which has other changes too.
+
+| | Before | After |
+|---|---|---|
+| Packets for each write | 1.90, 1.95, 1.95 | 1.72, 1.63, 1.47 |
+| Write-to-agreed p99, ms, beside the floor's | 47, 39, 38 (30, 24, 26) | 37, 39, 50 (22, 24, 33) |
+| A killed machine's worst tile, ms | 283, 330, 353 | 301, 373, 331 |
+| A frozen machine's worst tile, ms | 567, 455, 418 | 561, 467, 464 |
+
+The outages differ by less than their spread. Saturated successors were not compared. An idle core's CPU time did not fall.
+
+## A moved tile takes its new owner's backups
+
+The balancer left a tile's backups where they were, so each pair of a donor and a target added two streams. At the end of its move the tile now gets the target's backups as its
+[intended placement](intended-placement.md). That costs two further copies of its log and two epochs. It needs sites, and a target whose own tiles use those backups.
+
+In the two simulated loads of [balancing-regions](balancing-regions.md), one seed each:
+
+| | Sum of the nine busy shares | Highest |
+|---|---|---|
+| The tiles keep their backups | 6.33, 6.53 | 0.82, 0.84 |
+| They take the target's | 6.16, 6.23 | 0.82, 0.79 |
+
+## Not kept, or not built
+
+The goal of half the packets and half the bytes is missed. Of the 0.51 packets, 0.29 replicate and 0.2 go to neighbours.
+
+| Option | Gain on busy nodes | Verdict |
+|---|---|---|
+| Learned cells are logged every 500 ms instead of 100 | 6 bytes, 0.006 packets | Not kept: a failover would fetch more again. |
+| An append or an acknowledgement omits what the previous one in its datagram has | About 24 bytes and 0.02 packets, on paper | Not built: a second encoding of both. |
+| A border within one node is logged once | At most 33 bytes, which all learned cells take | Not built: the next owners of its two tiles would depend on each other's logs. |
+| Renewals and their replies wait for another datagram | At most 0.05 packets | Not built: the wait comes out of a watch's timeout. |
+
+## What does not grow on a slow node
+
+A wrong guess was that unsettled overlaps multiply the work after the loss of a site. Four surviving simulated nodes ran in cycles of 10, 60 and 110 ms, at which about 97%, 50% and none of the reads
+were agreed. Rounds replaced the renewals, and at 60 ms there were twice as many requests. But the packets fell from 1,900 to 1,500 and 1,200 a second, and four seconds took 2.4, 2.4 and 2.5 s
+of the simulator's CPU time. So the protocol adds no load there, but longer cycles do not shed any either.

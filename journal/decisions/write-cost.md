@@ -23,6 +23,7 @@ Without pacing it took 331 µs at 1,200. The profile at 7,200 is flat, and mostl
 | Two tiles of one node agree in one step, without messages | −5.5% | −7.5% | Kept. The border is still stored and logged twice. |
 | Reused objects, and statuses encoded directly | −2% | −2% | Kept. Allocations fell from 28 to 19 for each write, and from 24 to 15. |
 | Prefetching an overlap's endpoints | | −1% | Removed |
+| Later: prefetching the endpoints of a renewal, 60 at a time | −1 to −2% | | Kept. Renewals fell from 4.2% to 3.1% of one profile. |
 | Profile-guided compilation | | 0 | Removed. Allocations rose from 25 to 39. |
 | Huge pages on one core | | −5.5% | Not kept, since a first use stalls the only core for up to 9 ms. |
 

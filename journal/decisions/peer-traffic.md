@@ -67,6 +67,9 @@ In the two simulated loads of [balancing-regions](balancing-regions.md), one see
 | The tiles keep their backups | 6.33, 6.53 | 0.82, 0.84 |
 | They take the target's | 6.16, 6.23 | 0.82, 0.79 |
 
+The first version also gave backups to overloaded machines. Their own moves then seemed useless, so they backed off, and an overloaded site still had a machine at 1.35 times the mean
+after three minutes. Such a machine now gets none, which leaves 1.20, against 1.24 without the whole mechanism. The table predates that rule.
+
 ## Not kept, or not built
 
 The goal of half the packets and half the bytes is missed. Of the 0.51 packets, 0.29 replicate and 0.2 go to neighbours.

@@ -27,13 +27,18 @@ func (p *plan) shareBackups(tile tileModel, owner *nodeModel) {
 	for _, peer := range owner.Backups {
 		backup := p.nodesByID[peer.ID]
 		index := slices.IndexFunc(intended, func(id topology.NodeID) bool { return p.nodesByID[id].Site == peer.Site })
-		if index > 0 && backup != nil && backup.acceptsTiles() && owner.countTilesBackedBy(peer.ID) > owner.countTilesBackedBy(intended[index]) {
+		if index > 0 && backup != nil && p.hasRoomForBackups(backup) && owner.countTilesBackedBy(peer.ID) > owner.countTilesBackedBy(intended[index]) {
 			intended[index] = peer.ID
 		}
 	}
 	if !slices.Equal(intended, tile.Replicas) {
 		p.edit(tile.Tile).IntendedReplicas = intended
 	}
+}
+
+// hasRoomForBackups is false for a machine that the balancer tries to relieve. Its moves would otherwise seem to have no effect.
+func (p *plan) hasRoomForBackups(node *nodeModel) bool {
+	return node.acceptsTiles() && node.machine.getUtilization() <= startRatio*p.balancer.mean
 }
 
 // countTilesBackedBy returns the number of tiles that prefer n, and have or will have a replica on backup.

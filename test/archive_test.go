@@ -173,7 +173,9 @@ func TestReplayShowsWhatABorderHeldAndWhoWroteIt(t *testing.T) {
 
 	f.selectNodes("n1").Pause()
 	f.write("west", newPositionWrite("west-tunnel", "alone", 3))
-	third := a.waitForRecord("west-central", func(result replayResult) bool { return result.Status == "unsettled" && len(result.Cells) == 4 })
+	third := a.waitForRecord("west-central", func(result replayResult) bool {
+		return result.Status == "unsettled" && len(result.Cells) == 4 && len(result.Writers) == 4
+	})
 	f.selectNodes("n1").Resume()
 	a.waitForAgreedRecord("west", "west-central", 4)
 

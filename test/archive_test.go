@@ -271,7 +271,7 @@ func TestArchiverRecordsTheGapOfTrimmedChanges(t *testing.T) {
 	f.write("west", newPositionWrite("west-tunnel", "trimmed", 1))
 	waitUntil(t, func() error {
 		f.write("west", client.Put("west-depot", "note", "filler", client.Text(strings.Repeat(rand.Text(), 2000))))
-		if strings.Contains(f.runClientCommand("changes", "west", "--until-now").checkSuccess(), "west-tunnel") {
+		if strings.Contains(f.runClientCommand("changes", "west", "--until-now", "--allow-gaps").checkSuccess(), "west-tunnel") {
 			return errors.New("the write is still retained")
 		}
 		return nil

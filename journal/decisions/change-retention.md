@@ -49,6 +49,10 @@ let one tile stop all. The first response now waits up to 0.9 s, and a tile that
 |---|---|---|
 | 3641 | Two moves and a lost disk left no copy | A voter is replaced only once the others have copied; redundancy waits for the copies too |
 | 4015 | All voters restarted, and the two that held the segments had an older epoch than the new root branch | A replica keeps the prefix that it shares by way of its ancestors |
+| 24530, 26884 | A disk that was full for a moment dropped all segments, and even a live consumer lost its cursor | Only the check of the free space, once a second, halves them |
+
+That check accompanies a disk write, so it pauses while one is blocked. If something else fills the disk at once, the checkpoint that would
+free it still includes the segments. Halving them after some seconds of a blocked write is not built.
 
 A replica that misses more than 12 epochs still drops its segments, and copies them from the others. If they have none, the cursor fails
 with `out_of_range`. So does one at an owner that has evicted its segments, even if a backup has them, until the owner has space again.
@@ -64,7 +68,10 @@ A cluster without a consumer, `BenchmarkWriteStream` with `GOMAXPROCS=1`, five a
 | before | 10.00, 9.49, 9.69, 9.96, 9.63 | 9.69 | 8 |
 | after | 10.03, 9.45, 9.55, 10.32, 10.04 | 10.03 | 8 |
 
-The ranges overlap, so this does not resolve a difference below about 5%.
+Six further pairs gave medians of 8.98 before and 9.06 after, each from 7.1 to 10.0. None of this resolves a difference below about 5%.
+
+48 tiles on 6 nodes at 2,000 writes a second, with a kill, a freeze and a partition (24 failovers, 73 handovers): a consumer that stopped for
+610 s then got 1,253,027 writes, the same as one that never stopped. The nodes retained 430 MB, or 114 bytes for a write on each replica.
 
 The city (2,000 tiles, 16 nodes, 60,000 writes a second): `sheaf changes` had its 2,000 cursors after 0.67 s. After a stop of 40 s, it
 printed 3.38 million changes in 17.8 s, at 2.9 µs of its own CPU for each. Nothing was evicted, and no write was refused.

@@ -55,7 +55,7 @@ var changeMutations = []mutation{
 		"TestReplicaOfAnEpochBeforeTheRootBranchKeepsItsRetainedLog",
 	},
 	{
-		"eviction-is-final", "A replica never copies again what a full disk has made it drop", retentionDirectory + "store.go",
+		"eviction-is-final", "A replica never copies again what a lack of disk space has made it drop", retentionDirectory + "store.go",
 		"s.recoverEvictedSegments()", "",
 		"TestReplicaCopiesWhatItHasEvictedOnceItHasSpace",
 	},

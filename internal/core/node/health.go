@@ -37,10 +37,7 @@ func (n *Node) Health() Health {
 }
 
 // NoteFullDisk reports that the last Output.DiskWrite waits for free space.
-func (n *Node) NoteFullDisk() {
-	n.health.NoteFullDisk()
-	n.host.Retained.NoteFullDisk()
-}
+func (n *Node) NoteFullDisk() { n.health.NoteFullDisk() }
 
 func (n *Node) newHealthMonitor() *health.Monitor {
 	return health.New(health.Options{

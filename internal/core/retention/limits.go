@@ -170,9 +170,3 @@ func (s *Store) NoteLowDiskSpace() {
 	s.diskLimitBytes, s.diskLimitEnd = s.CountBytes()/2, s.Clock.Now+diskLimitDuration
 	s.ApplyLimits()
 }
-
-// NoteFullDisk drops all segments, so that the checkpoint which frees the disk is as small as it can be.
-func (s *Store) NoteFullDisk() {
-	s.diskLimitBytes, s.diskLimitEnd = 0, s.Clock.Now+diskLimitDuration
-	s.ApplyLimits()
-}

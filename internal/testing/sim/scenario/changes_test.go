@@ -172,11 +172,21 @@ func TestReplicaOfAnEpochBeforeTheRootBranchKeepsItsRetainedLog(t *testing.T) {
 func TestReplicaCopiesWhatItHasEvictedOnceItHasSpace(t *testing.T) {
 	s := startStreamedTile(t, nil)
 	s.overwriteKeys()
-	s.a.Submit((*node.Node).NoteFullDisk)
-	s.require(getRetainedBytes(s.a) == 0, "a full disk to drop the retained log")
+	retainedBytes := getRetainedBytes(s.a)
+	s.a.Submit((*node.Node).NoteLowRetentionSpace)
+	s.require(getRetainedBytes(s.a) <= retainedBytes/2, "a lack of disk space to halve the retained log")
 	s.RunFor(15 * time.Second)
 	s.startAll()
 	s.requireStream(s.consumer)
+}
+
+func TestRetainedLogOutlastsAFullDisk(t *testing.T) {
+	s := startStreamedTile(t, nil)
+	s.overwriteKeys()
+	retainedBytes := getRetainedBytes(s.a)
+	s.a.Submit((*node.Node).NoteFullDisk)
+	s.RunFor(time.Second)
+	s.require(getRetainedBytes(s.a) >= retainedBytes, "one blocked write to drop no segment")
 }
 
 func TestMovesDoNotOutrunTheCopiesOfTheRetainedLog(t *testing.T) {

@@ -51,13 +51,19 @@ func (r *ring) measureBusyShares() (shares []float64) {
 	return shares
 }
 
-// requireRelievedArcs requires that no machine is saturated after 80 s, and that the tiles still form few arcs.
+// requireRelievedArcs requires that no machine is near saturation after a minute, and that the tiles still form few arcs.
 func (r *ring) requireRelievedArcs() {
 	r.t.Helper()
-	r.RunFor(80 * time.Second)
+	r.RunFor(time.Minute)
 	shares, splitCount := r.measureBusyShares(), r.countSplitOverlaps()
 	r.t.Logf("busy shares %.2f, %d overlaps between nodes", shares, splitCount)
-	r.require(slices.Max(shares) < 0.95, "no machine to be saturated")
+	r.require(slices.Max(shares) <= 0.9, "no machine to be over 90%% busy")
+	totalShare := 0.0
+	for _, share := range shares {
+		totalShare += share
+	}
+	imbalance := slices.Max(shares) * float64(len(shares)) / totalShare
+	r.require(imbalance <= 1.2, "the busiest node to be within 20%% of the mean, but it has %.2f times that", imbalance)
 	r.require(splitCount <= 2*arcNodeCount, "at most %d overlaps between nodes", 2*arcNodeCount)
 }
 

@@ -167,12 +167,8 @@ func TestUnconditionalWriteIsNotOvertakenAroundAFailedRequest(t *testing.T) {
 				isFailing := func(value int64) bool { return value%3 == 1 }
 				node.update(func() {
 					node.chooseFault = func(request *sheafv1.WriteRequest) fault {
-						// Like an owner, the node looks the sequence of a merged request up before it refuses the content.
-						commits, writes := node.commits[request.ProducerId], request.Writes
-						isMerged := len(writes) > 0 && writes[0].Value.GetInteger() != writes[len(writes)-1].Value.GetInteger()
-						isDecided := isMerged && len(commits) > 0 && request.GetSequence() <= commits[len(commits)-1]
 						switch {
-						case !isDecided && slices.ContainsFunc(writes, func(write *sheafv1.Write) bool { return isFailing(write.Value.GetInteger()) }):
+						case slices.ContainsFunc(request.Writes, func(write *sheafv1.Write) bool { return isFailing(write.Value.GetInteger()) }):
 							return test.fault
 						case random.IntN(60) == 0:
 							return faultRefuse + fault(random.IntN(3))

@@ -42,6 +42,7 @@ func TestQuorumsOfGroups(t *testing.T) {
 		{name: "the temporary pair does not", header: "A B D E", voters: "D E"},
 		{name: "nor does a mixed pair", header: "A B D E", voters: "A E"},
 		{name: "a restarted permanent voter needs all four", header: "A B D E", voters: "A B' D"},
+		{name: "a restarted temporary voter does not", header: "A B D E", voters: "A B D'", expected: "A B D E"},
 		{name: "no exclusion of the other site", header: "A B D", voters: "A B D", change: VoterChange{Removed: 'B'}, expected: "A B D"},
 		{name: "no fourth voter outside a group", header: "A B D", voters: "A B D C'", change: VoterChange{Added: 'C'}, expected: "A B D"},
 		{name: "nor a group beside two sites", header: "A B C", voters: "A B C D'", change: VoterChange{Added: 'D', GroupedWith: 'A'}, expected: "A B C"},

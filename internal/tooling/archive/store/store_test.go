@@ -56,6 +56,8 @@ type history struct {
 	position uint64
 	cells    map[string]map[string]*sheafv1.Cell
 	expected []expectation
+	// omitsSnapshots makes changeCell add only differences, which depend on all earlier events of their overlap.
+	omitsSnapshots bool
 }
 
 type expectation struct {
@@ -129,7 +131,7 @@ func (h *history) changeCell(overlap string) {
 		}
 		h.cells[overlap][cell.Key] = cell
 	}
-	if h.random.IntN(5) == 0 && len(h.expected) < 1000 {
+	if h.random.IntN(5) == 0 && len(h.expected) < 1000 && !h.omitsSnapshots {
 		h.addEvent(overlap, true, h.listCells(overlap))
 	} else {
 		h.addEvent(overlap, false, []*sheafv1.Cell{cell})
@@ -340,8 +342,10 @@ func TestNothingContinuesAcrossALostBatch(t *testing.T) {
 		"emptied": {func([]byte) []byte { return nil }, 1},
 	} {
 		h := newHistory(t)
+		h.omitsSnapshots = true
 		positions := h.leaveJournals()
 		editFile(t, directory(h.path).getSegmentPath(journalDirectory, 2), test.damage)
+		h.checkUnknown("a", h.now, ReasonNoRecord)
 		h.checkUnknown("quiet", h.now, ReasonNoRecord)
 		if position := h.checkChangesMatchCursor(); position != positions[test.lastBatchIndex] {
 			t.Errorf("%s: the archive has %d changes, expected %d", name, position, positions[test.lastBatchIndex])

@@ -82,6 +82,11 @@ var clusterStateMutations = []mutation{
 		"TestRedundancyNeedsTheClusterState",
 	},
 	{
+		"repeat-aborted-state-rewrite", "Every revision is written whole until one of them commits", controllerDirectory + "controller.go",
+		" && c.Clock.Now >= c.nextRewriteAt", "",
+		"operations/TestCommandsCompleteWhileAWholeStateCannotCommit",
+	},
+	{
 		"drain-on-earlier-reports", "A drain completes on reports that precede it", controllerDirectory + "drain.go",
 		"c.nodes[id].revision >= drainRevision", "true",
 		"TestDrainDoesNotCompleteOnEarlierReports",

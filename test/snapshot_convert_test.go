@@ -124,6 +124,19 @@ func TestConversionRefusesTheDirectoriesOfAClone(t *testing.T) {
 	}
 }
 
+// The original has no write after the copy, so each of its logs is a prefix of the clone's.
+func TestConversionRefusesOneDirectoryOfAnIdleClustersClone(t *testing.T) {
+	f := startRelease(t, format1Commit, localcluster.Options{})
+	f.writeToAllTiles("key", 1)
+	checkNoError(t, f.Nodes().Stop())
+	restoreOriginalPair := copyDirectories(t, f.selectNodes("n1", "n2"))
+	f.restartAllNodes()
+	f.writeToAllTiles("key", 2)
+	checkNoError(t, f.Nodes().Stop())
+	restoreOriginalPair()
+	f.checkConversionIsRefused("has run since", conflictAdvice)
+}
+
 const conflictAdvice = "pass the directories of one cluster from one stop"
 
 func TestConversionRefusesMostDirectoriesFromAnAbandonedUpgrade(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // While site C is down, the controller places temporary replicas A' and B' beside A and B. Package quorum has the rules
@@ -114,5 +115,14 @@ func (o *Owner) rankForStaying(member stored.Member) int {
 func (o *Owner) blocksPlacedReplica(b *backup) bool {
 	return b.member.Group != 0 && slices.ContainsFunc(o.backups, func(other *backup) bool {
 		return other.isPlaced && !other.member.IsVoter && other.isCurrent() && other.node.Domain().FailsWith(b.node.Domain())
+	})
+}
+
+// blocksTemporaryReplicas reports that a move has made the other voter of the group of b permanent, and left the tile no temporary
+// replica. The controller adds none while two voters share a site.
+func (o *Owner) blocksTemporaryReplicas(b *backup) bool {
+	l := o.log
+	return l.route.TemporaryCount == 0 && slices.ContainsFunc(l.listPlacement(), func(placed topology.NodeID) bool {
+		return l.header.GetMember(placed).IsGroupedWith(b.member)
 	})
 }

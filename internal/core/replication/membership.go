@@ -195,7 +195,7 @@ func (o *Owner) shouldExclude(node topology.NodeID) bool {
 		// An earlier release has added its replacement to two voters. Their machine must not hold two of the three.
 		return true
 	}
-	if !b.isPlaced && o.blocksPlacedReplica(b) {
+	if !b.isPlaced && (o.blocksPlacedReplica(b) || o.blocksTemporaryReplicas(b)) {
 		return true
 	}
 	// A healthy voter leaves without a replacement only if the placement has none.

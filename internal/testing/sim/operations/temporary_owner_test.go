@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -102,4 +104,26 @@ func TestTemporaryOwnerYieldsToAPermanentReplica(t *testing.T) {
 		r.require(slices.Contains(r.State.Find(route.ID).Replicas, owner.ID), "a permanent replica to own %s, but %s does", route.Tile, owner)
 	}
 	r.requireAvailable(maxMovePause)
+}
+
+func TestTileThatMovesToItsOnlyTemporaryReplicaGetsFourVoters(t *testing.T) {
+	r := startRing(t, addSites(makeRingFile(1, 6, 6), 3), func(options *sim.Options) {
+		options.Configure = func(config *node.Config) { config.RepairDelay, config.DisableBalancing = repairDelay, true }
+	})
+	tile := r.GetTileID("t0")
+	// The site without a spare machine gets no temporary replica.
+	spare := r.listSiteNodes("s1")[0]
+	if slices.Contains(r.State.Find(tile).Replicas, spare.ID) {
+		spare = r.listSiteNodes("s1")[1]
+	}
+	r.Control(controller.Command{Drain: spare.Machine.Name})
+	r.RunFor(3 * time.Second)
+	r.stopSite("s2")
+	r.waitUntil("one temporary voter", func() bool {
+		return len(r.State.Find(tile).TemporaryReplicas) == 1 && r.checker.CountStableVoters(tile) == 3
+	})
+	r.Control(controller.Command{MoveTile: tile, ToNode: r.State.Find(tile).TemporaryReplicas[0]})
+	r.RunFor(3 * time.Second)
+	r.Control(controller.Command{Undrain: spare.Machine.Name})
+	r.awaitVoterCount(4)
 }

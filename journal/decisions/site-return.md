@@ -12,9 +12,13 @@ With the logs in memory, one run had a p99 of 57 ms in the return, and no write 
 
 `--pin-nodes` gave the nodes the last cores, and the last core of such a virtual machine takes the interrupts of the disk's only queue: 42 million there and none elsewhere,
 with up to 16% of that core in soft interrupts alone. So n23 paid for the fsyncs of all nodes, which explains why 12 nodes had not shown it. No node is pinned there now.
-**That this was the cause is not confirmed.** The comparison of both pinnings ran on a host whose other load gave the floor itself a p99 of 140 to 400 ms.
+**That this was the cause is not confirmed.** Two runs with the old pinning, on a host with other load, did not single n23 out.
 
-All figures below are therefore simulated, unless they say otherwise:
+With all changes below, one run of 24 nodes with their logs on disk fell into a quiet minute. Its p99 was 40 ms when healthy, 65 ms without the site and 70 ms in the return. All reads of the outage were agreed,
+the slowest write took 412 ms, and the return had 1.27 times the packets and 1.39 times the bytes. Two more runs had other load and a late generator: the p99 of the return was 618 and 848 ms, beside a floor of 283 and 253.
+Both were slowest as the catch-up ended, when the floor's own fsyncs were slow too. Whether the nodes' simultaneous installs and checkpoints on the one disk caused that is not known.
+
+The figures below are simulated, unless they say otherwise:
 
 ```sh
 go test ./internal/testing/experiment/citysim -run '^$' -bench SiteFault/kill -benchtime 1x -site-batch-latency 4ms
@@ -77,8 +81,16 @@ With the nearest site down, every read that timed out was of an overlap between 
 for another, and a cell on a sealed strip committed before the confirmation began. Asking in a message of its own, beside the round, lowered the p99 of those reads from 114 to 70 ms with 6 ms for each step,
 and 28 of 884 reads above 100 ms to none. It adds about 1% to the messages.
 
+## A receive that did not end
+
+On 24 saturated one-core machines, survivors of a killed site spent 2 to 8 s in one iteration, with thousands of preemptions and no failover. The loop read its socket for as long as batches were full, up to twice 16,384 datagrams,
+and a paced iteration does that inside its flush. It answered probes meanwhile, but synced and acknowledged nothing. With a site down it was also the only backup of its peers' tiles.
+
+A receive now lasts at most as long as the socket has waited, or 50 ms, and once more. A fixed limit would run the timeouts after a pause before the queued acknowledgements. Reading only what was queued at the start would not shorten the cycle.
+With six real nodes, and four busy loops on each survivor's core for 16 s, 5,048 writes failed instead of 45,420, in one run each. Its longest iteration was still 2 s. With two busy loops no write failed in either. The machines have not run it.
+
 ## A cut link, a stop and a drain
 
 One run of each had 12 real processes with their logs in memory, on a busy host. With the link between two sites cut, the slowest write took 395 ms and the longest gap of a watch 539 ms, with no failover.
 When a site was stopped, the slowest write was acknowledged after 281 ms and agreed after 510. The simulator gives 141 and 309 ms for the stop, and 129 and 293 for a drain: a write can meet
-the handover of its own tile and then that of the watcher's. That was not shortened.
+the handover of its own tile and then that of the watcher's. That was not shortened. With 24 nodes on a loaded host the stop took 886 and 1,267 ms.

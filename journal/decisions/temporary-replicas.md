@@ -39,6 +39,7 @@ and still runs: it and the other voter of its site could elect, and so could reu
 - The first version took a temporary replica for the outgoing voter of a move, and promoted it half a second after its partner had failed.
 - In the randomized simulator, a cluster that had just gained sites lost one. A voter that was leaving a shared site became a temporary replica with no group,
   and a write was durable in only one site. Such a tile now gets none.
+- A move to a tile's only temporary replica left the former replica in its group, and the controller then added no other. One seed in 20,000 showed it. The owner now excludes that voter.
 - The catch-up of the returning site is paced, so the temporary replicas stay for up to another 40 s.
 - K64 is about two nodes of one machine. A group would let the incoming one join the outgoing one, but the failure of the third machine would still stop the tile. It stays open.
 

@@ -318,14 +318,14 @@ func (w *tileWriter) runRetryRound(retry backoff, called *target, isDue bool) {
 	failed := w.failed
 	w.failed = nil
 	slices.SortFunc(failed, compareCallOrder)
-	cause := failed[len(failed)-1].lastError
+	cause := failed[len(failed)-1].getReportableError()
 	abandonIfExpired := func(request *writeRequest) bool {
 		request.selectLiveContext()
 		err := w.client.checkContext(request.ctx)
 		if err == nil && !w.client.hasExpired(request.callTime.Add(w.client.getRetryTimeout()), cmp.Or(request.target, called)) {
 			return false
 		}
-		w.abandonRequest(request, cmp.Or(err, request.lastError, cause))
+		w.abandonRequest(request, cmp.Or(err, request.getReportableError(), cause))
 		return true
 	}
 	failed = slices.DeleteFunc(failed, abandonIfExpired)
@@ -367,7 +367,7 @@ func (w *tileWriter) requeueRefused(refused []*writeRequest) {
 		request.cancelWithdrawal()
 		if request.mayHaveCommitted, request.hasUnrefusedAttempt = false, false; w.producers.isOvertaken(request) {
 			w.abandonRequest(request, newCodedError(connect.CodeAborted,
-				"a later request wrote the same key before this one could be retried: %w", request.lastError))
+				"a later request wrote the same key before this one could be retried: %w", request.getReportableError()))
 			continue
 		}
 		w.releaseSequence(request, false)

@@ -21,6 +21,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -190,6 +191,17 @@ func (r *writeRequest) separateMembers() bool {
 	return true
 }
 
+var errSeparatedTooLate = newCodedError(connect.CodeDeadlineExceeded,
+	"the write was merged with others, of which one was refused, and RetryTimeout ended before it could be sent alone")
+
+// getReportableError returns what the calls of r get if they expire. The permanent refusal of a merged request concerns only one of them.
+func (r *writeRequest) getReportableError() error {
+	if r.members != nil && r.lastError != nil && !r.writer.client.isRetriable(r.lastError) {
+		return errSeparatedTooLate
+	}
+	return r.lastError
+}
+
 // needsLastSequence reports whether producer must keep the last sequence of its window for the fence of a merged request.
 func (w *tileWriter) needsLastSequence(producer *producer, next *writeRequest) bool {
 	return producer.getWindowLength() >= producerWindow-1 && (w.mergedCount > 0 || next.mergeClass != mergeNever && w.callsNode())
@@ -221,7 +233,7 @@ func (w *tileWriter) requeue(request *writeRequest) {
 		w.queued.push(request)
 	}
 	for _, member := range request.members {
-		member.lastError, member.target = request.lastError, request.target
+		member.lastError, member.target = request.getReportableError(), request.target
 		w.queued.push(member)
 	}
 }

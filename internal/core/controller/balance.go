@@ -150,8 +150,11 @@ func (b *balancer) balance(p *plan) {
 	b.measureLoads(usable)
 	b.measureSites(usable, now)
 	b.updateHistories(p, usable)
+	if p.isMassFailure() {
+		return
+	}
 	b.prepareDonors(p, usable)
-	if now-p.startedAt < warmUpDuration || p.isMassFailure() {
+	if now-p.startedAt < warmUpDuration {
 		return
 	}
 	b.moveCounts, b.moveCount, b.isRefining, b.movable, b.links = map[*machineModel]int{}, 0, false, map[*machineModel][]tileModel{}, nil

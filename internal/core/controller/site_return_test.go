@@ -39,6 +39,20 @@ func newFleetWithoutSite(t *testing.T, nodeCount, tileCount int) *fleet {
 	return f
 }
 
+// The loads deviate as soon as a site fails, but no tile may move, and the survivors have no time to spare.
+func TestNoNeighboursAreLoadedWhileASiteIsDown(t *testing.T) {
+	t.Parallel()
+	f := newSiteFleet(t, 3, 24, 24, 1920, 0.3)
+	f.runFor(2 * time.Second)
+	f.silenceSite("s1")
+	f.runFor(2 * time.Second)
+	clear(f.balancer.adjacency.neighbours)
+	f.runFor(5 * time.Second)
+	if count := len(f.balancer.adjacency.neighbours); count > 0 {
+		t.Errorf("the balancer has loaded the neighbours of %d tiles, expected none", count)
+	}
+}
+
 func TestLargePlanRunsInSteps(t *testing.T) {
 	t.Parallel()
 	const tileCount = 6000

@@ -50,6 +50,7 @@ let one tile stop all. The first response now waits up to 0.9 s, and a tile that
 | 3641 | Two moves and a lost disk left no copy | A voter is replaced only once the others have copied; redundancy waits for the copies too |
 | 4015 | All voters restarted, and the two that held the segments had an older epoch than the new root branch | A replica keeps the prefix that it shares by way of its ancestors |
 | 24530, 26884 | A disk that was full for a moment dropped all segments, and even a live consumer lost its cursor | Only the check of the free space, once a second, halves them |
+| 45409 | A checkpoint left out a half-copied segment, so its later parts were ignored after a restart | The checkpoint includes the received part |
 
 That check accompanies a disk write, so it pauses while one is blocked. If something else fills the disk at once, the checkpoint that would
 free it still includes the segments. Halving them after some seconds of a blocked write is not built.

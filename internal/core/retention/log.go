@@ -132,7 +132,7 @@ func (l *retainedLog) addSegment(added *segment) {
 	l.segmentLength += added.End - added.Start
 }
 
-// addData performs a stored.EntryRetainData. It ignores a part whose predecessors are gone, as after a checkpoint in between.
+// addData performs a stored.EntryRetainData. It ignores a part whose predecessors have been dropped.
 func (l *retainedLog) addData(entry *stored.Entry, trimmedAt time.Duration) {
 	if entry.Offset == entry.Span.Start {
 		l.incoming = &segment{Span: entry.Span, trimmedAt: trimmedAt}
@@ -167,8 +167,8 @@ func (l *retainedLog) visitEntries(buffer []byte, yield func(*stored.Entry) bool
 		return false
 	}
 	for _, s := range l.segments {
-		for offset := s.Start; offset < s.End; offset += entryDataBytes {
-			data := s.read(buffer[:0], offset, s.End, entryDataBytes)
+		for offset, end := s.Start, s.getDataEnd(); offset < end; offset += entryDataBytes {
+			data := s.read(buffer[:0], offset, end, entryDataBytes)
 			if !yield(&stored.Entry{Type: stored.EntryRetainData, Tile: l.tile, Span: s.Span, Offset: offset, Data: data}) {
 				return false
 			}

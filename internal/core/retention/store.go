@@ -246,7 +246,13 @@ func (s *Store) GetStatistics() Statistics {
 func (s *Store) Capture() iter.Seq[*stored.Entry] {
 	var clones []retainedLog
 	for _, l := range s.logs {
-		clones = append(clones, retainedLog{tile: l.tile, floor: l.floor, segments: slices.Clone(l.segments)})
+		segments := slices.Clone(l.segments)
+		// The entries after the checkpoint continue this one.
+		if l.incoming != nil {
+			received := *l.incoming
+			segments = append(segments, &received)
+		}
+		clones = append(clones, retainedLog{tile: l.tile, floor: l.floor, segments: segments})
 	}
 	bufferBytes := min(entryDataBytes, s.CountBytes())
 	return func(yield func(*stored.Entry) bool) {

@@ -42,3 +42,5 @@ Over the whole second run the p99 was 791, and over the third 1,425, with 168 an
 which [the balancer](../decisions/balancing-regions.md) did not relieve. The second question was not reached in these runs.
 
 The next runs ask the second question, and whether fewer peers for each node, the overload changes and the new balancer remove that tail.
+
+At 9b8e77ea a killed site collapsed the cluster, and the causes that were found have been fixed since. One host cannot say whether the outage is now shorter: equal runs there differ threefold.

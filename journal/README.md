@@ -19,6 +19,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [black-box-checker](decisions/black-box-checker.md): The black-box checker
 - [bounded-unlogged-cells](decisions/bounded-unlogged-cells.md): A tile shows at most 256 KiB of cells that it has not logged
 - [cell-layout](decisions/cell-layout.md): The memory behind a write
+- [change-retention](decisions/change-retention.md): Retention for the stream of changes
 - [client-api](decisions/client-api.md): The client API: what a write and an event cost outside the node
 - [client-connections](decisions/client-connections.md): Client connections: evict instead of queueing
 - [client-decoding](decisions/client-decoding.md): Decoding responses in the Go client
@@ -50,6 +51,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [exclusive-claims](decisions/exclusive-claims.md): The oldest tile of a strip decides its claims
 - [expected-identity](decisions/expected-identity.md): The identity comes from outside the directory (K13, K96)
 - [expiry](decisions/expiry.md): Every tile expires every value, by its own elapsed time
+- [failover-load](decisions/failover-load.md): What clients add to the failover of a site
 - [failover-measurement](decisions/failover-measurement.md): Measuring failover
 - [failure-detection](decisions/failure-detection.md): Detect failures on demand
 - [fake-clock-for-server-tests](decisions/fake-clock-for-server-tests.md): The server's and the client's tests run on a fake clock
@@ -95,6 +97,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [moving-trains](decisions/moving-trains.md): A workload of moving trains
 - [multiplexed-calls](decisions/multiplexed-calls.md): Reads and watches without HTTP/2
 - [named-tokens](decisions/named-tokens.md): Named tokens and the history of changes
+- [national-run](decisions/national-run.md): Preparing the national run
 - [needless-failovers](decisions/needless-failovers.md): Failovers in the regional layout without a fault
 - [one-connection](decisions/one-connection.md): One connection for writes, reads and watches
 - [one-time-creation](decisions/one-time-creation.md): `--bootstrap` creates only the first cluster of its hosts (K205)
@@ -403,6 +406,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k117-write-error-without-outcome](bugs/retries/k117-write-error-without-outcome.md): K117: errors of `sheaf put` and `sheaf delete` lacked their outcome
 - [k162-interrupted-removal](bugs/retries/k162-interrupted-removal.md): K162: an interrupted removal refuses new producers
 - [k168-retry-on-recreated-tile](bugs/retries/k168-retry-on-recreated-tile.md): K168: a retry committed again after `--recreate-lost-logs`
+- [k230-late-forwarded-write](bugs/retries/k230-late-forwarded-write.md): K230: a forwarded write applied seconds after its node had failed it
 - [k25-browser-repeated-write](bugs/retries/k25-browser-repeated-write.md): K25: a committed write was reported as refused in a browser
 - [k26-retry-after-removed-name](bugs/retries/k26-retry-after-removed-name.md): K26: the retry of a committed request was reported as refused
 - [k27-dropped-predecessor](bugs/retries/k27-dropped-predecessor.md): K27: a request overtook a refused predecessor

@@ -55,6 +55,8 @@ let one tile stop all. The first response now waits up to 0.9 s, and a tile that
 That check accompanies a disk write, so it pauses while one is blocked. If something else fills the disk at once, the checkpoint that would
 free it still includes the segments. Halving them after some seconds of a blocked write is not built.
 
+The wait for the copies has a price (K231): in seed 8830000015641 each replaced voter took 50 s, and redundancy missed its minute.
+
 A replica that misses more than 12 epochs still drops its segments, and copies them from the others. If they have none, the cursor fails
 with `out_of_range`. So does one at an owner that has evicted its segments, even if a backup has them, until the owner has space again.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http/httptrace"
 	"slices"
 	"sync"
@@ -45,16 +46,31 @@ const (
 // stream's request, so a round trip above that interval needs a larger TimeoutMs. Watch replaces
 // a stream whose events stay late for 2 s, or whose node's clock falls behind.
 func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handle func(*sheafv1.WatchEvent) error) error {
+	handleEvent := func(event *sheafv1.WatchEvent, _ func() time.Duration) error { return handle(event) }
+	return c.WatchWithMaxAge(ctx, request, math.MaxInt64, handleEvent)
+}
+
+// WatchWithMaxAge is Watch, except that an agreed event is also late once it is older than maxAge, whatever the heartbeat interval.
+// getAge returns an upper bound of the time since the node sent the event. It is valid only while handle has an agreed event.
+func (c *Client) WatchWithMaxAge(
+	ctx context.Context, request *sheafv1.WatchRequest, maxAge time.Duration,
+	handle func(event *sheafv1.WatchEvent, getAge func() time.Duration) error,
+) error {
+	if maxAge <= 0 {
+		return newCodedError(connect.CodeInvalidArgument, "maxAge is %v, expected a positive duration", maxAge)
+	}
 	heartbeatInterval := toDuration(cmp.Or(request.HeartbeatIntervalMs, defaultHeartbeatIntervalMs))
 	readTimeout := toDuration(cmp.Or(request.TimeoutMs, defaultReadTimeoutMs))
-	maxDelay := max(heartbeatInterval, readTimeout)
+	maxDelay := min(max(heartbeatInterval, readTimeout), maxAge)
 	// A heartbeat is a read, which a node does not shorten to less than the default timeout.
 	silenceTimeout := heartbeatInterval + max(heartbeatInterval, min(readTimeout, toDuration(defaultReadTimeoutMs)))
 	route, err := c.newWatchRoute(ctx, request)
 	if err != nil {
 		return err
 	}
-	w := watch{client: c, route: route, request: proto.CloneOf(request), handle: handle, silenceTimeout: silenceTimeout}
+	w := watch{client: c, route: route, request: proto.CloneOf(request), silenceTimeout: silenceTimeout}
+	getAge := func() time.Duration { return w.clock.getAge(w.readClock()) }
+	w.handle = func(event *sheafv1.WatchEvent) error { return handle(event, getAge) }
 	w.overlaps = map[subject]*watchedOverlap{}
 	for _, overlap := range request.Overlaps {
 		w.getOverlap(subject{overlap: overlap})

@@ -71,8 +71,11 @@ func (c *watchClock) recordResponse(now time.Time, elapsed time.Duration, hasSna
 // isStale reports whether the last response is by now too old to show an overlap as agreed. It may
 // have waited in transit, or behind the events of a slow handler.
 func (c *watchClock) isStale(now time.Time) bool {
-	return now.Sub(c.baseline)-c.elapsed > c.maxDelay
+	return c.getAge(now) > c.maxDelay
 }
+
+// getAge returns an upper bound of the time since the node sent the last response.
+func (c *watchClock) getAge(now time.Time) time.Duration { return now.Sub(c.baseline) - c.elapsed }
 
 func chooseEarlier(a, b time.Time) time.Time {
 	if b.Before(a) {

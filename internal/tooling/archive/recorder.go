@@ -2,7 +2,6 @@ package archive
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,7 +17,7 @@ const (
 	maxChangeBytes, maxEventBytes = 16 << 20, 32 << 20
 	// reasonNoContact, with store.StatusUnknown, begins a time in which the archiver had no current events of the overlap.
 	reasonNoContact = "no_contact"
-	// reasonUnverified, with store.StatusUnsettled, begins a time in which the other tile may already have had the next event's write.
+	// reasonUnverified, with store.StatusUnsettled, begins a time in which the cells may lack a write that is older than maxUnverifiedAge.
 	reasonUnverified = "unverified"
 	// maxUnverifiedAge is that of a default watch, whose next heartbeat follows after 250 ms and takes up to 100 ms.
 	maxUnverifiedAge = 350 * time.Millisecond
@@ -42,8 +41,10 @@ var (
 //  1. A time is recorded as agreed only between two agreed events that are at most silenceTimeout apart.
 //  2. The horizon is at or before the last event of each overlap that is not unknown, so nothing is backdated across it.
 //  3. The first event after a silence may have waited for any time, so only its cells count.
-//  4. The watched tile learns of the other's write only when that arrives, which a partition delays. No timestamp dates it: clocks
-//     may be wrong, and a later write hides it. The time before such an event is agreed only for maxUnverifiedAge after the previous.
+//  4. An event does not date its writes: a partition, a pause of the archiver or a replacement of the stream may have delayed them.
+//     Nor does a timestamp: clocks may be wrong, and a later write hides it. The time before an event that changes the overlap is
+//     therefore agreed only until maxUnverifiedAge after the earliest time at which the node may have sent the previous event.
+//  5. An event that is recorded maxUnverifiedAge or more after that send time is not agreed, so 4 never backdates across the horizon.
 type recorder struct {
 	readClock      func() time.Time
 	silenceTimeout int64
@@ -65,6 +66,8 @@ type recorder struct {
 type overlapRecord struct {
 	store.State
 	lastEventTime int64
+	// unverifiedTime is maxUnverifiedAge after the earliest send time of the last event. It is valid with store.StatusAgreed.
+	unverifiedTime int64
 }
 
 func newRecorder(readClock func() time.Time, silenceTimeout time.Duration) *recorder {
@@ -121,8 +124,8 @@ func convertEvent(tile string, event *sheafv1.WatchEvent) store.State {
 	}
 }
 
-// addEvent takes each event of a watch of tile.
-func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent) error {
+// addEvent takes each event of a watch of tile. getAge is that of client.WatchWithMaxAge.
+func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent, getAge func() time.Duration) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for r.err == nil && r.batch.Len()-r.changeBytes >= maxEventBytes {
@@ -136,31 +139,32 @@ func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent) error {
 		record = &overlapRecord{State: store.State{Tile: tile, Status: store.StatusUnknown}, lastEventTime: now - 1}
 		r.overlaps[event.Overlap] = record
 	}
+	eventTime, hasCells := max(now, record.lastEventTime+1), event.Snapshot || len(event.Cells) > 0
 	if now-record.lastEventTime > r.silenceTimeout {
 		next = store.State{Tile: tile, Status: store.StatusUnknown, Reason: reasonNoContact}
+	}
+	var nextUnverifiedTime int64
+	if next.Status == store.StatusAgreed {
+		// getAge follows takeTime, so a pause between the two can only make the send time earlier.
+		nextUnverifiedTime = now + (maxUnverifiedAge - getAge()).Microseconds()
+		if nextUnverifiedTime <= eventTime {
+			next = store.State{Tile: tile, Status: store.StatusUnsettled, Reason: reasonUnverified}
+		}
 	}
 	if next.Status == store.StatusUnknown || next.Status == store.StatusUnsettled && record.Status == store.StatusAgreed {
 		r.backdateState(event.Overlap, record, next)
 	}
-	unverifiedTime := record.lastEventTime + maxUnverifiedAge.Microseconds()
-	if record.Status == store.StatusAgreed && now > unverifiedTime && hasOtherOrigin(event.Cells, tile) {
-		unverified := store.State{Time: unverifiedTime, Tile: tile, Status: store.StatusUnsettled, Reason: reasonUnverified}
+	if record.Status == store.StatusAgreed && now > record.unverifiedTime && (hasCells || next.Version != record.Version) {
+		unverified := store.State{Time: record.unverifiedTime, Tile: tile, Status: store.StatusUnsettled, Reason: reasonUnverified}
 		r.storeEvent(event.Overlap, record, unverified, false, nil)
 	}
-	record.lastEventTime = max(now, record.lastEventTime+1)
+	record.lastEventTime, record.unverifiedTime = eventTime, nextUnverifiedTime
 	next.Time = record.Time
-	if event.Snapshot || len(event.Cells) > 0 || next != record.State {
+	if hasCells || next != record.State {
 		next.Time = record.lastEventTime
 		r.storeEvent(event.Overlap, record, next, event.Snapshot, event.Cells)
 	}
 	return r.err
-}
-
-// hasOtherOrigin reports that cells may include a write of another tile.
-func hasOtherOrigin(cells []*sheafv1.Cell, tile string) bool {
-	return slices.ContainsFunc(cells, func(cell *sheafv1.Cell) bool {
-		return cell.Version.GetOrigin() != tile || len(cell.Conflicts) > 0
-	})
 }
 
 // backdateState ends the state of an overlap just after its last event, unless that is unknown.

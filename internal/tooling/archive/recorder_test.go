@@ -23,6 +23,8 @@ type recording struct {
 	nowMs  int
 	// origin is that of the next write.
 	origin string
+	// eventAge is that of the next event at its receipt.
+	eventAge time.Duration
 }
 
 func startRecording(t *testing.T) *recording {
@@ -64,7 +66,7 @@ func (r *recording) receiveEvent(nowMs int, reason sheafv1.UnsettledReason, vers
 		written := &sheafv1.Version{Origin: r.origin, Timestamp: 1}
 		event.Cells = []*sheafv1.Cell{{Strip: "s", Field: "f", Key: "k", Value: client.Integer(value), Version: written}}
 	}
-	r.checkNoError(r.addEvent("west", event))
+	r.checkNoError(r.addEvent("west", event, func() time.Duration { return r.eventAge }))
 }
 
 func (r *recording) checkReplays(expectedByMs map[int]string) {
@@ -111,8 +113,8 @@ func TestTimeIsAgreedOnlyBetweenTwoAgreedEvents(t *testing.T) {
 	})
 }
 
-// A partition between two heartbeats may have delayed the other tile's write.
-func TestTimeBeforeAWriteOfTheOtherTileIsAgreedOnlyNearAnEvent(t *testing.T) {
+// A partition between two heartbeats may have delayed the other tile's write, and a replacement of the stream the watched tile's.
+func TestTimeBeforeAWriteOfEitherTileIsAgreedOnlyNearAnEvent(t *testing.T) {
 	r := startRecording(t)
 	r.receiveEvent(100, agreed, 7, 1)
 	r.receiveEvent(800, agreed, 7, 0)
@@ -123,8 +125,38 @@ func TestTimeBeforeAWriteOfTheOtherTileIsAgreedOnlyNearAnEvent(t *testing.T) {
 	r.receiveEvent(2500, agreed, 10, 4)
 	r.appendBatch(2600)
 	r.checkReplays(map[int]string{
-		799: "agreed 7 = 1", 1499: "agreed 7 = 1", 1799: "agreed 8 = 2", 2149: "agreed 9 = 3", 2150: "unsettled unverified = 3",
-		2499: "unsettled unverified = 3", 2500: "agreed 10 = 4",
+		799: "agreed 7 = 1", 1149: "agreed 7 = 1", 1150: "unsettled unverified = 1", 1499: "unsettled unverified = 1", 1799: "agreed 8 = 2",
+		2149: "agreed 9 = 3", 2150: "unsettled unverified = 3", 2499: "unsettled unverified = 3", 2500: "agreed 10 = 4",
+	})
+}
+
+func TestAgreedIntervalIsMeasuredFromTheSendTimeOfAnEvent(t *testing.T) {
+	r := startRecording(t)
+	r.receiveEvent(100, agreed, 7, 1)
+	r.eventAge = 300 * time.Millisecond
+	r.receiveEvent(420, agreed, 8, 2)
+	r.appendBatch(600)
+	r.eventAge = 0
+	r.receiveEvent(700, agreed, 9, 3)
+	r.appendBatch(800)
+	r.checkReplays(map[int]string{
+		419: "agreed 7 = 1", 469: "agreed 8 = 2", 470: "unsettled unverified = 2", 699: "unsettled unverified = 2", 700: "agreed 9 = 3",
+	})
+}
+
+// The archiver is paused for less than silenceTimeout, while a heartbeat and two writes wait in its socket.
+func TestEventOlderThanMaxUnverifiedAgeIsNotAgreed(t *testing.T) {
+	r := startRecording(t)
+	r.receiveEvent(100, agreed, 7, 1)
+	r.eventAge = 600 * time.Millisecond
+	r.receiveEvent(800, agreed, 7, 0)
+	r.receiveEvent(810, agreed, 8, 2)
+	r.appendBatch(815)
+	r.eventAge = 0
+	r.receiveEvent(820, agreed, 9, 3)
+	r.appendBatch(900)
+	r.checkReplays(map[int]string{
+		100: "agreed 7 = 1", 799: "unsettled unverified = 1", 800: "unsettled unverified = 1", 810: "unsettled unverified = 2", 820: "agreed 9 = 3",
 	})
 }
 

@@ -182,8 +182,12 @@ func (s *watchSet) runWatch(ctx context.Context, tile string, watch *tileWatch, 
 		Tile: tile, Overlaps: watch.overlaps,
 		TimeoutMs: uint32(s.options.Timeout.Milliseconds()), HeartbeatIntervalMs: uint32(s.options.HeartbeatInterval.Milliseconds()),
 	}
+	addEvent := func(event *sheafv1.WatchEvent, getAge func() time.Duration) error {
+		return s.recorder.addEvent(tile, event, getAge)
+	}
 	for delay := startDelay; wait.Sleep(ctx, delay) == nil; delay = topologyPollInterval {
-		err := s.client.Watch(ctx, request, func(event *sheafv1.WatchEvent) error { return s.recorder.addEvent(tile, event) })
+		// With this limit the client replaces a stream whose slow start or clock drift would make all events too old for the recorder.
+		err := s.client.WatchWithMaxAge(ctx, request, maxUnverifiedAge, addEvent)
 		s.recorder.loseContact(watch.overlaps)
 		if isDenied(err) || connect.CodeOf(err) == connect.CodeInvalidArgument {
 			s.stop(fmt.Errorf("watch tile %q: %w", tile, err))

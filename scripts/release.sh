@@ -30,7 +30,9 @@ done
 # The version is the release number, with the commit's time and name inside Git.
 version=$("$staging_directory/sheaf" version | cut -d ' ' -f 2 | sed 's/^v//')
 tar --create --exclude=node_modules --exclude=dist --exclude='.*' --exclude=package-lock.json \
-  README.md CHANGELOG.md api/sheaf/v1/{access,changes,claims,sheaf}.proto deploy docs examples journal internal/{core,format,tooling/archive}/README.md |
+  README.md CHANGELOG.md deploy docs examples journal \
+  api/sheaf/v1/access.proto api/sheaf/v1/changes.proto api/sheaf/v1/claims.proto api/sheaf/v1/sheaf.proto \
+  internal/core/README.md internal/format/README.md internal/tooling/archive/README.md |
   tar --extract -C "$staging_directory"
 # The dispatcher example depends on the packed TypeScript client instead of its source.
 mkdir "$staging_directory/client"

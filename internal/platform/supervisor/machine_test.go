@@ -82,8 +82,11 @@ func newMachineCommand(t *testing.T, path, name string) *exec.Cmd {
 	// The timeout bounds each Wait. t.Context would kill the machine before the cleanup has stopped it.
 	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Minute)
 	t.Cleanup(cancel)
-	return exec.CommandContext(ctx, binaryPath, "machine", "--topology", path, "--name", name,
+	command := exec.CommandContext(ctx, binaryPath, "machine", "--topology", path, "--name", name,
 		"--data-dir", filepath.Join(filepath.Dir(path), name), "--bootstrap", "--gossip-packets-per-second", "1234")
+	// The host records of an earlier test's cluster at the same ports would refuse --bootstrap.
+	command.Env = append(os.Environ(), "XDG_STATE_HOME="+filepath.Join(filepath.Dir(path), name+"-state"))
+	return command
 }
 
 func startMachine(t *testing.T, path, name string) machineProcess {

@@ -41,7 +41,7 @@ func startInstalledMachine(t *testing.T, ports *localcluster.PortAllocator) inst
 
 func (m *installedMachine) start(t *testing.T) {
 	command := newMachineCommand(t, m.topologyPath, "m0")
-	command.Path, command.Args[0], command.Env = m.binaryPath, m.binaryPath, append(os.Environ(), "SHEAF_CONTROL_SOCKET="+m.socketPath)
+	command.Path, command.Args[0], command.Env = m.binaryPath, m.binaryPath, append(command.Env, "SHEAF_CONTROL_SOCKET="+m.socketPath)
 	log, err := os.CreateTemp(t.TempDir(), "log")
 	clustertest.RequireNoError(t, err)
 	m.machineProcess = runMachineCommand(t, command, log)

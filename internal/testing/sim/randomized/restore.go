@@ -108,6 +108,10 @@ func (r *run) runRestore() {
 	if !isDone {
 		r.isActive = false
 		r.repairAll()
+		// The restore waits for a removal, which may need a drained machine; see endOperations.
+		if r.isRemoving() {
+			r.undrainAll()
+		}
 		deadline := r.cluster.Now() + progressTimeout
 		r.waitUntilNone("progress: expected the restore to end", func() string {
 			if r.runRestoreCommand(deadline, false) {

@@ -94,3 +94,6 @@ With six real nodes, and four busy loops on each survivor's core for 16 s, 5,048
 One run of each had 12 real processes with their logs in memory, on a busy host. With the link between two sites cut, the slowest write took 395 ms and the longest gap of a watch 539 ms, with no failover.
 When a site was stopped, the slowest write was acknowledged after 281 ms and agreed after 510. The simulator gives 141 and 309 ms for the stop, and 129 and 293 for a drain: a write can meet
 the handover of its own tile and then that of the watcher's. That was not shortened. With 24 nodes on a loaded host the stop took 886 and 1,267 ms.
+
+The test of a wiped site was first given a higher limit for the seconds with handovers, because one had 1.51 times the healthy bytes. That was undone. A tile now waits 1.25 times the previous handover instead of once, which
+passes at 1.48. With 1.5 times, the return outlasted the tests' 13 and 40 s.

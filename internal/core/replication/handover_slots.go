@@ -35,7 +35,7 @@ type handoverSlots struct {
 	handovers    []*Log
 	preparations []*backup
 	leaveBeganAt time.Duration
-	// settledAt is when the last tile that has left is expected to agree with its neighbours again. That takes about as long as its handover.
+	// settledAt is when the last tile that has left is expected to agree with its neighbours again. That takes up to 1.25 times its handover.
 	settledAt time.Duration
 }
 
@@ -93,7 +93,7 @@ func (h *Host) releaseHandoverSlot(l *Log) {
 		return
 	}
 	h.handovers = slices.Delete(h.handovers, index, index+1)
-	h.settledAt = h.Clock.Now + min(h.Clock.Now-l.handoverBeganAt, handoverSlotDuration)
+	h.settledAt = h.Clock.Now + min((h.Clock.Now-l.handoverBeganAt)*5/4, handoverSlotDuration)
 	reviewCount := 0
 	for index := 0; index < len(h.logs) && reviewCount < maxSlotReviewCount; index++ {
 		if o := h.logs[index].owner; o != nil && !o.isAsPreferred() {

@@ -129,8 +129,6 @@ func TestWipedSiteIsCopiedAtTheRateOfItsWrites(t *testing.T) {
 		maxBytes := healthy.byteCount * 3 / 2
 		if index == 0 {
 			maxBytes = 2 * healthy.byteCount // It also has an election for each log.
-		} else if s.ownerChangeCount > 0 {
-			maxBytes = 1_750_000 // Neighbours are then in three sites, which costs the same however cheap the healthy state is.
 		}
 		if s.byteCount > maxBytes {
 			t.Errorf("second %d of the return has %d bytes, expected at most %d", index, s.byteCount, maxBytes)

@@ -182,6 +182,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [final-check](measurements/final-check.md): The independent check
 - [gossip-storms](measurements/gossip-storms.md): Gossip storms
 - [mixing](measurements/mixing.md): Mixing
+- [packed-faults](measurements/packed-faults.md): The packed city under faults, at 6f7d712 and 3a5f9e5
 - [performance-cluster](measurements/performance-cluster.md): Performance on many machines
 - [performance-control](measurements/performance-control.md): Performance of the controller
 - [performance-failover](measurements/performance-failover.md): Performance of failover
@@ -230,6 +231,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k86-paused-go-watch](bugs/clients-and-watches/k86-paused-go-watch.md): K86: a Go client that was paused while its watch opened agreed on old events
 - [k88-removed-overlap-stayed-agreed](bugs/clients-and-watches/k88-removed-overlap-stayed-agreed.md): K88: a removed overlap stayed agreed after a watch moved to the owner
 - [late-snapshot-agreed](bugs/clients-and-watches/late-snapshot-agreed.md): A late snapshot was agreed after an unsettled event
+- [replay-agreed-during-archiver-pause](bugs/clients-and-watches/replay-agreed-during-archiver-pause.md): A replay was agreed with an old value while the archiver was paused
 - [starved-overlap](bugs/clients-and-watches/starved-overlap.md): K19: a busy overlap kept the others of its watch agreed with old values
 - [watch-behind-standing-delay](bugs/clients-and-watches/watch-behind-standing-delay.md): K21: a Go watch behind a standing delay delivered old events as agreed
 - [watch-ended-by-outdated-node](bugs/clients-and-watches/watch-ended-by-outdated-node.md): K32: an outdated node ended a watch with not_found

@@ -41,6 +41,47 @@ The settings below alternated every 5 s within one run. The figures are medians 
 Over the whole second run the p99 was 791, and over the third 1,425, with 168 and 252 failovers. Two thirds of that tail were at the one machine with the busiest overlap,
 which [the balancer](../decisions/balancing-regions.md) did not relieve. The second question was not reached in these runs.
 
+## Faults
+
 The next runs ask the second question, and whether fewer peers for each node, the overload changes and the new balancer remove that tail.
 
 At 9b8e77ea a killed site collapsed the cluster, and the causes that were found have been fixed since. One host cannot say whether the outage is now shorter: equal runs there differ threefold.
+
+Each row is one run with six generators, and each commit ran on other machines. At least one generator sent late in every run. No checked value was wrong. Times are write-to-agreed, in ms.
+
+| Commit | Run | Failed writes | Failovers | p50, p99 | Floor's p99 | Reads agreed, % |
+|---|---|---|---|---|---|---|
+| 9b8e77ea | Healthy, twice | 0; 0 | 0; 15 | 48, 303; 52, 430 | 147; 110 | 98.9; 97.3 |
+| | Site killed, seconds 2 to 20 | 123,070 in the run | 779 in the run | 1,499, infinite | 383 | 14 |
+| | The same at half the writes | 3 | 646 | 183, 8,028 | 119 | 60 |
+| ff718d43 | Healthy | 0 | 0 | 49, 680 | 85 | 97.2 |
+| | Site killed, seconds 2 to 20 | 0 | 639 | 138, 3,883 | 110 | 69 |
+| | The 25 s after its restart; the next 25 | 0 | 0 | 125, 1,638; 65, 602 | 69; 82 | 82; 95 |
+| | Twice the writes for 10 s | 0 | 0 | 87, 1,434 | 97 | 92 |
+| | The 5 s after that | 0 | 0 | 50, 186 | 65 | 98.9 |
+| | 192 clients disconnected for 2 s | 0 | 0 | the last overlap agreed 5.9 s after the end | | |
+
+- At 9b8e77ea the median tile's outage was 16.6 s, and 10.4 s at half the writes. At ff718d43 it was 1.8 s, and the slowest tile's 10.0 s. Redundancy was restored 37 s after the restart.
+- The collapse had three known causes, whose fixes were not measured one by one on these machines: [clients fetched the whole topology](../decisions/failover-load.md), the event loop received without a bound, and
+  writes that expired in the queue left their connection full for ever. None had shown with one client on one host.
+- Peer packets fell from 1.00 for each write at a2e7bba4 to 0.86 at 9b8e77ea and 0.72 at ff718d43. The p50 fell from 67 to 49, and the p99 did not fall.
+- The healthy tail at ff718d43 was at two machines, one with 60% steal. Two thirds of the kill's tail were at the tiles with the busiest overlap. The balancer still made 74 moves in the healthy 30 s, and no run had it off.
+
+## On one host
+
+These ran alternately on an otherwise idle 32-core AMD EPYC virtual machine, with one client and pinned nodes. No write failed. The candidate is 15cfbed6 with logs in memory, and 5176b0d4 with logs on disk.
+
+| Figure | 4d507953 | Candidate |
+|---|---|---|
+| Logs in memory: p50; its floor | 9.2, 9.6, 9.3; 8.1 to 8.3 | 9.7, 9.8, 9.7; 8.5 |
+| p99; its floor | 36, 36, 36; 24 | 37, 36, 36; 24 to 25 |
+| Peer packets for each write | 2.07, 2.21, 2.04 | 1.77, 1.84, 1.75 |
+| Logs on disk: p50 in the 2 s before the kill | 16, 11, 11 | 16, 24, 20 |
+| p99 in those seconds | 2,818, 52, 328 | 42, 59, 58 |
+| Outage of the slowest tile | 4,801, 905, 3,719 | 630, 668, 713 |
+| p99 from 2 s after the kill | 721, 93, 684 | 65, 807, 73 |
+| Reads agreed then, % | 96.4, 99.4, 96.3 | 100, 73.8, 100 |
+| p99 in the 14 s after the restart | 717, 289, 1,417 | 68, 72, 78 |
+| Failovers, of 640 | 714, 721, 753 | 640, 640, 640 |
+
+In the candidate's second run the floor's own p99 was 143 while the site was down. Its higher p50 on disk is not diagnosed; the packet counts suggest that the loop was paced.

@@ -84,4 +84,18 @@ These ran alternately on an otherwise idle 32-core AMD EPYC virtual machine, wit
 | p99 in the 14 s after the restart | 717, 289, 1,417 | 68, 72, 78 |
 | Failovers, of 640 | 714, 721, 753 | 640, 640, 640 |
 
-In the candidate's second run the floor's own p99 was 143 while the site was down. Its higher p50 on disk is not diagnosed; the packet counts suggest that the loop was paced.
+In the candidate's second run the floor's own p99 was 143 while the site was down. Its higher p50 on disk did not recur on another idle host, which had 9.0 to 9.6 in the runs below.
+
+These are single runs of `tools/measure-sites.sh` at 5945505f, with seed 51 and logs on disk. No write failed, no value was wrong, and there was no needless failover. The healthy p99 was 35, beside a floor of 19 to 20.
+
+| Fault | Outage of the slowest tile | p99 from 2 s on | Reads agreed then, % | p99 after its end | Other |
+|---|---|---|---|---|---|
+| Frozen site | 594 | 59 | 100 | 56 | |
+| Site cut off | 539 | 58 | 100 | 56 | |
+| Wiped site | 576 | 58 | 100 | 54 | redundant 38 s after its return |
+| Drained site | 220 | 48 | 100 | 40 | |
+| Stopped site | 403 | 58 | 100 | 55 | |
+| One link cut | 588 | 52 | 100 | 43 | |
+| A further machine killed 70 s after a site | 634 | 78 | 99.8 | 61 | |
+| Moving rush hour | | 34 | | | |
+| 1,920 clients disconnected for 1 s | | | | 2,671 in the next 2 s | all agreed 3.1 s after the end; the generator was late |

@@ -183,28 +183,39 @@ preload_keys() { # BENCH_FLAG...
   echo "preloaded in $preload_seconds s; prepares in $((SECONDS - preload_seconds)) s"
 }
 
-# read_counters prints the machine's busy, stolen and total clock ticks, and its dropped UDP datagrams.
+# read_counters prints the machine's clock ticks in processes, interrupts, disk waits, steal and idle, its TCP segments and its
+# dropped UDP datagrams.
 read_counters() {
-  awk '$1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; printf "%.0f %.0f %.0f ", busy, $9, busy + $5 + $6 + $9 }
+  awk '$1 == "cpu" { printf "%.0f %.0f %.0f %.0f %.0f ", $2 + $3 + $4, $7 + $8, $6, $9, $5 }
+    $1 == "Tcp:" && $2 ~ /^[0-9]/ { printf "%.0f ", $11 + $12 }
     $1 == "Udp:" && $2 ~ /^[0-9]/ { print $4 }' /proc/stat /proc/net/snmp
 }
 
-read_peak_kilobytes() {
+# read_node_counters prints the node's clock ticks in user and in kernel mode, and its peak memory in kilobytes.
+read_node_counters() {
   local process_id
-  process_id=$(get_process_id node) && awk '$1 == "VmHWM:" { print $2 }' "/proc/$process_id/status" || echo 0
+  process_id=$(get_process_id node) || { echo 0 0 0 && return; }
+  awk 'FILENAME ~ /stat$/ { printf "%s %s ", $14, $15 } $1 == "VmHWM:" { print $2 }' "/proc/$process_id/stat" "/proc/$process_id/status"
 }
 
 # record_machine writes the machine's row of the report. It runs its arguments at the start of the measured interval.
 record_machine() { # COMMAND...
-  local before after earlier_peak_kilobytes=0
+  local before killed_node_counters="0 0 0"
   sleep_until $origin
-  before=$(read_counters)
+  before="$(read_counters) $(read_node_counters)"
   "$@"
   sleep_until $((origin + duration))
-  after=$(read_counters)
-  echo "$before $after $earlier_peak_kilobytes $(read_peak_kilobytes)" | awk -v name="$machine_name" -v site="$site" '{
-    printf "%s %s %.0f %.0f %.0f %d\n", name, site, 100 * ($5 - $1) / ($7 - $3), 100 * ($6 - $2) / ($7 - $3), ($9 > $10 ? $9 : $10) * 1024 / 1e6, $8 - $4
-  }' >"$run_directory/$machine_name.$role"
+  awk -v name="$machine_name $site" -v duration=$duration -v before="$before" -v killed="$killed_node_counters" '{
+    split(before, start)
+    split(killed, killed_node)
+    for (i = 1; i <= 9; i++) change[i] = $i - start[i]
+    percent = (change[1] + change[2] + change[3] + change[4] + change[5]) / 100
+    user = change[8] + killed_node[1]
+    kernel = change[9] + killed_node[2]
+    printf "%s %.0f %.0f %.0f", name, user / percent, kernel / percent, (change[1] - user - kernel) / percent
+    for (i = 2; i <= 5; i++) printf " %.0f", change[i] / percent
+    printf " %.0f %d %.0f\n", change[6] / duration, change[7], ($10 > killed_node[3] ? $10 : killed_node[3]) * 1024 / 1e6
+  }' <<<"$(read_counters) $(read_node_counters)" >"$run_directory/$machine_name.$role"
 }
 
 inject_fault() {
@@ -212,7 +223,7 @@ inject_fault() {
   local process_id
   process_id=$(get_process_id node) || return 0
   sleep_until $((origin + fault_start - 1))
-  earlier_peak_kilobytes=$(read_peak_kilobytes)
+  if [[ $fault_kind == kill ]]; then killed_node_counters=$(read_node_counters); fi
   sleep_until $((origin + fault_start))
   if [[ $fault_kind == kill ]]; then kill -KILL "$process_id"; else kill -STOP "$process_id"; fi
   sleep_until $((origin + fault_end))
@@ -284,19 +295,20 @@ run_scenario() { # SCENARIO START BENCH_FLAG...
 
 # print_machines summarizes the rows of record_machine, and lists the busiest machines.
 print_machines() { # ROLE EXPECTED_COUNT DIRECTORY...
-  local rows column
+  local rows row_count column
   rows=$(find "${@:3}" -path "*/$run_name/*.$1" -exec cat {} + | sort -u)
-  printf '\n%s of %s %s machines reported\n' "$(grep -c . <<<"$rows")" "$2" "$1"
+  row_count=$(grep -c . <<<"$rows" || true)
+  printf '\n%s of %s %s machines reported\n' "$row_count" "$2" "$1"
   [[ -n $rows ]] || return 0
   {
-    echo "machine site busy% steal% node-peak-MB UDP-drops"
-    for statistic in "median $((($(wc -l <<<"$rows") + 1) / 2))" 'highest $'; do
+    echo "machine site user% kernel% others% irq% disk% steal% idle% TCP/s UDP-drops peak-MB"
+    for statistic in "lowest 1" "median $(((row_count + 1) / 2))" "90% $(((9 * row_count + 9) / 10))" "highest $row_count"; do
       printf '%s -' "${statistic% *}"
-      for column in 3 4 5 6; do printf ' %s' "$(cut -d' ' -f$column <<<"$rows" | sort -n | sed -n "${statistic#* }p")"; done
+      for column in {3..12}; do printf ' %s' "$(cut -d' ' -f"$column" <<<"$rows" | sort -n | sed -n "${statistic#* }p")"; done
       echo
     done
-    awk '{ print $3 + $4, $0 }' <<<"$rows" | sort -rn | cut -d' ' -f2- | sed -n "1,${MACHINE_ROW_COUNT:-8}p"
-  } | awk '{ printf "%-9s%-6s%-7s%-8s%-14s%s\n", $1, $2, $3, $4, $5, $6 }'
+    awk '{ print $7 + $9, $0 }' <<<"$rows" | sort -n | cut -d' ' -f2- | sed -n "1,${MACHINE_ROW_COUNT:-8}p"
+  } | awk '{ for (i = 1; i < NF; i++) printf "%-10s", $i; print $NF }'
 }
 
 print_report() { # SCENARIO START DIRECTORY...

@@ -105,10 +105,14 @@ func (a *analyzer) countWrite(w *writeRecord, agreedAt time.Duration) {
 	}
 	second.Agreed.Record(latency)
 	latencies[Agreed].Record(latency)
-	a.result.Tiles.getLatencies(r.member.tile).Written.Record(latency)
+	writer := a.result.Tiles.getLatencies(r.member.tile)
+	writer.Written.Record(latency)
+	writer.Acknowledgement.Record(subtractTime(acknowledgedAt, w.scheduledAt))
 	a.result.Tiles.getLatencies(r.getNeighbour()).Received.Record(latency)
 	if acknowledgedAt != never {
-		latencies[AgreementLag].Record(subtractTime(agreedAt, acknowledgedAt))
+		lag := subtractTime(agreedAt, acknowledgedAt)
+		latencies[AgreementLag].Record(lag)
+		writer.AgreementLag.Record(lag)
 	}
 	if r.isBusiestTile {
 		latencies[AgreedBusiestTiles].Record(latency)

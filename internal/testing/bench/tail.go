@@ -24,6 +24,9 @@ type TileLatencies struct {
 	// Written counts the writes to the tile, and Received those for which it is the neighbour.
 	Written  Histogram `json:"written"`
 	Received Histogram `json:"received"`
+	// Acknowledgement and AgreementLag are the two phases of the writes in Written.
+	Acknowledgement Histogram `json:"acknowledgement"`
+	AgreementLag    Histogram `json:"agreement_lag"`
 	// Floor counts the probes for which the tile is the writer or the neighbour.
 	Floor Histogram `json:"floor"`
 }
@@ -31,6 +34,8 @@ type TileLatencies struct {
 func (l *TileLatencies) merge(other *TileLatencies) {
 	l.Written.merge(other.Written)
 	l.Received.merge(other.Received)
+	l.Acknowledgement.merge(other.Acknowledgement)
+	l.AgreementLag.merge(other.AgreementLag)
 	l.Floor.merge(other.Floor)
 }
 
@@ -39,7 +44,10 @@ type Tiles map[string]*TileLatencies
 
 func (t Tiles) getOrAdd(name, nodeName, machine string) *TileLatencies {
 	if t[name] == nil {
-		t[name] = &TileLatencies{nodeName, machine, newCoarseHistogram(), newCoarseHistogram(), newCoarseHistogram()}
+		t[name] = &TileLatencies{
+			Node: nodeName, Machine: machine, Written: newCoarseHistogram(), Received: newCoarseHistogram(),
+			Acknowledgement: newCoarseHistogram(), AgreementLag: newCoarseHistogram(), Floor: newCoarseHistogram(),
+		}
 	}
 	return t[name]
 }
@@ -95,6 +103,7 @@ func (r *Result) writeTail(table io.Writer) {
 			fmt.Fprintln(table)
 		}
 	}
+	machines.writePhases(table)
 	fmt.Fprintf(table, "\nthe tail: %d writes that took about %v ms or more to be agreed\n", slowCount, threshold)
 	writeRows("machine", machines, func(name string) (string, Usage) { return name, machineUsage[name] })
 	writeRows("tile (node, machine)", r.Tiles, func(name string) (string, Usage) {

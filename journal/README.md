@@ -182,6 +182,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [final-check](measurements/final-check.md): The independent check
 - [gossip-storms](measurements/gossip-storms.md): Gossip storms
 - [mixing](measurements/mixing.md): Mixing
+- [national-machines](measurements/national-machines.md): The national load on 252 machines
 - [packed-faults](measurements/packed-faults.md): The packed city under faults, at 6f7d712 and 3a5f9e5
 - [performance-cluster](measurements/performance-cluster.md): Performance on many machines
 - [performance-control](measurements/performance-control.md): Performance of the controller

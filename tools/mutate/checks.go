@@ -66,7 +66,7 @@ func (w *workspace) runLogged(command *exec.Cmd, name string) (output string, ha
 // runTests returns the output of a package's tests if they fail, and "" if they pass or do not exist.
 func (w *workspace) runTests(ctx context.Context, name, packagePath string, buildFlags []string, arguments ...string) (string, error) {
 	binaryPath := w.getOutputPath(name + ".test")
-	if err := w.compile(ctx, "test", slices.Concat(buildFlags, []string{"-c", "-vet=off", "-ldflags=-w", "-o", binaryPath, packagePath})...); err != nil {
+	if err := w.compile(ctx, "test", binaryPath, slices.Concat(buildFlags, []string{"-c", "-vet=off", "-ldflags=-w", packagePath})...); err != nil {
 		return "", err
 	}
 	if _, err := os.Stat(binaryPath); errors.Is(err, os.ErrNotExist) {
@@ -171,7 +171,7 @@ func abbreviateList(names []string) string {
 // runVerify runs the unchanged checker against nodes of the mutated binary.
 func runVerify(ctx context.Context, w *workspace, s *settings) (string, error) {
 	binaryPath, temporaryDirectory := w.getOutputPath("sheaf"), w.getOutputPath("cluster")
-	if err := errors.Join(w.compile(ctx, "build", "-o", binaryPath, "./cmd/sheaf"), os.MkdirAll(temporaryDirectory, 0o700)); err != nil {
+	if err := errors.Join(w.compile(ctx, "build", binaryPath, "./cmd/sheaf"), os.MkdirAll(temporaryDirectory, 0o700)); err != nil {
 		return "", err
 	}
 	command := exec.CommandContext(ctx, s.checkerPath, "verify", "--json", "--binary", binaryPath,

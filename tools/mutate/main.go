@@ -30,6 +30,7 @@ type settings struct {
 	parallelCount, seedCount int
 	verifySeed               uint64
 	verifyDuration           time.Duration
+	stopsAtFirstFinding      bool
 	// checkerPath is the unchanged sheaf binary.
 	checkerPath string
 	// controlScenarios, unless nil, holds the only scenarios that the mutants run, and so that the control must pass.
@@ -46,12 +47,14 @@ type row struct {
 var control = mutation{name: "control", description: "No change"}
 
 func main() {
+	serveCacheIfRequested()
 	var s settings
 	checkNames := flag.String("checks", "simulator,scenarios,verify,package", "comma-separated `names` of the checks to run")
 	flag.IntVar(&s.parallelCount, "parallel", 4, "number of mutants checked at a time, each on about two cores")
 	flag.IntVar(&s.seedCount, "seed-count", 1500, "number of simulator seeds; a mutant stops after 20 failures")
 	flag.Uint64Var(&s.verifySeed, "verify-seed", 1, "seed of sheaf verify")
 	flag.DurationVar(&s.verifyDuration, "verify-duration", 30*time.Second, "duration of sheaf verify")
+	flag.BoolVar(&s.stopsAtFirstFinding, "first", false, "skip a mutant's remaining checks once one has detected it")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runMutations(ctx, &s, strings.Split(*checkNames, ","), flag.Args())
@@ -95,7 +98,7 @@ func runMutations(ctx context.Context, s *settings, checkNames, mutationNames []
 			s.controlScenarios = append(s.controlScenarios, m.scenario)
 		}
 	}
-	moduleDirectory, err := findModuleDirectory(ctx)
+	sourceModule, err := findModule(ctx)
 	if err != nil {
 		return err
 	}
@@ -104,22 +107,24 @@ func runMutations(ctx context.Context, s *settings, checkNames, mutationNames []
 		return err
 	}
 	log.Printf("the output of each check is kept in %s", outputDirectory)
-	unchanged := workspace{control, moduleDirectory, outputDirectory}
-	s.checkerPath = unchanged.getOutputPath("sheaf")
-	if err := errors.Join(unchanged.writeOverlay(), unchanged.compile(ctx, "build", "-o", s.checkerPath, "./cmd/sheaf")); err != nil {
-		return err
+	if slices.Contains(checkNames, "verify") {
+		s.checkerPath = filepath.Join(outputDirectory, "sheaf")
+		defer os.Remove(s.checkerPath)
+		if err := sourceModule.runGo(ctx, nil, "build", "-o", s.checkerPath, "./cmd/sheaf"); err != nil {
+			return err
+		}
 	}
 	var group errgroup.Group
 	group.SetLimit(s.parallelCount)
 	rows := make([]row, len(mutations))
 	for index, m := range mutations {
-		rows[index].workspace = workspace{m, moduleDirectory, filepath.Join(outputDirectory, m.name)}
+		rows[index].workspace = workspace{m, sourceModule, filepath.Join(outputDirectory, m.name)}
 		group.Go(func() error {
 			rows[index].runChecks(ctx, s)
 			return ctx.Err()
 		})
 	}
-	if err := errors.Join(group.Wait(), os.Remove(s.checkerPath)); err != nil {
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	return errors.Join(writeTable(os.Stdout, s.checkers, rows), judgeRows(rows))
@@ -132,8 +137,11 @@ func (r *row) runChecks(ctx context.Context, s *settings) {
 	}
 	for index, c := range s.checkers {
 		finding, err := c.run(ctx, &r.workspace, s)
-		r.findings[index], r.err = finding, errors.Join(r.err, err)
+		if r.findings[index], r.err = finding, errors.Join(r.err, err); finding != "" && s.stopsAtFirstFinding {
+			break
+		}
 	}
+	r.err = errors.Join(r.err, r.removeBuildCache())
 	log.Printf("%s: %q", r.name, r.findings)
 }
 

@@ -1,12 +1,10 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path"
 	"path/filepath"
 	"strings"
@@ -39,15 +37,8 @@ func (m mutation) getPackage() string { return "./" + path.Dir(m.path) }
 // workspace builds the module with one mutation, and leaves the source tree unchanged.
 type workspace struct {
 	mutation
-	moduleDirectory, outputDirectory string
-}
-
-func findModuleDirectory(ctx context.Context) (string, error) {
-	output, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}").Output()
-	if err != nil {
-		return "", fmt.Errorf("finding the module with go list: %w", err)
-	}
-	return strings.TrimSpace(string(output)), nil
+	*module
+	outputDirectory string
 }
 
 func (w *workspace) getOutputPath(name string) string { return filepath.Join(w.outputDirectory, name) }
@@ -87,15 +78,4 @@ func (w *workspace) writeOverlay() error {
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	return errors.Join(err, os.WriteFile(w.getOutputPath("overlay.json"), overlay, 0o644))
-}
-
-// compile runs go build or go test -c with the overlay.
-func (w *workspace) compile(ctx context.Context, subcommand string, arguments ...string) error {
-	command := exec.CommandContext(ctx, "go", append([]string{subcommand, "-overlay", w.getOutputPath("overlay.json")}, arguments...)...)
-	// A compiler that collects its garbage less often needs half of the CPU time.
-	command.Dir, command.Env = w.moduleDirectory, append(os.Environ(), "GOGC=800")
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w\n%s", command, err, output)
-	}
-	return nil
 }

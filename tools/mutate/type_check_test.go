@@ -86,10 +86,11 @@ func (c *typeChecker) checkPackage(listed listedPackage, mutatedSources map[stri
 }
 
 func TestEveryMutationAppliesAndCompiles(t *testing.T) {
-	moduleDirectory, err := findModuleDirectory(t.Context())
+	sourceModule, err := findModule(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
+	moduleDirectory := sourceModule.moduleDirectory
 	checker := newTypeChecker(t, moduleDirectory)
 	for _, m := range catalog {
 		if err := checker.checkMutation(m, moduleDirectory); err != nil {

@@ -20,7 +20,7 @@ var gapDescriptions = map[sheafv1.Gap]string{
 	sheafv1.Gap_GAP_BEFORE_START:  "its first changes are no longer retained",
 	sheafv1.Gap_GAP_TRIMMED:       "changes are missing, because those after the cursor are no longer retained",
 	sheafv1.Gap_GAP_OTHER_HISTORY: "changes may be missing or repeated, because the cursor is of another history",
-	sheafv1.Gap_GAP_TILE_REMOVED:  "it has been removed, with any changes that were not printed",
+	sheafv1.Gap_GAP_TILE_REMOVED:  "it has been removed from the topology or from the token's scope, with any changes that were not printed",
 }
 
 // changePrinter writes each response at once, since a table for each would not keep up with a city.

@@ -327,6 +327,13 @@ func TestChangesKeepToTheScopeOfTheirToken(t *testing.T) {
 		for _, request := range []*sheafv1.StreamChangesRequest{{Tiles: []string{"east", "west"}}, {Cursors: cursors}} {
 			c.spare.checkChangesFail(t, request, connect.CodePermissionDenied, "west", east...)
 		}
+		excluded := c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: cursors, AllowGaps: true}, east...)
+		if gaps := excluded.gaps["west"]; !slices.Equal(gaps, []sheafv1.Gap{sheafv1.Gap_GAP_TILE_REMOVED}) ||
+			excluded.hasCursor("west") || len(excluded.changes["west"]) > 0 || !excluded.hasCursor("east") {
+			t.Errorf("the gaps are %v and the cursors %v, expected the removal of west and a cursor of east", excluded.gaps, excluded.cursors)
+		}
+		named := &sheafv1.StreamChangesRequest{Tiles: []string{"east", "west"}, Cursors: cursors, AllowGaps: true}
+		c.spare.checkChangesFail(t, named, connect.CodePermissionDenied, "west", east...)
 		// A caller of the nodes' method gets no tile outside its scope, by name or by ID.
 		for _, name := range []string{"west", "east"} {
 			stream, err := c.west.newChangeService(east...).ForwardChanges(t.Context())

@@ -32,7 +32,8 @@ const (
 	Gap_GAP_TRIMMED Gap = 2
 	// The cursor is of another cluster, of the predecessor of a restore, of a tile that was created again, or follows lost writes.
 	Gap_GAP_OTHER_HISTORY Gap = 3
-	// The tile was removed, with any changes that were not sent. Its cursor is empty.
+	// The tile was removed, with any changes that were not sent. Its cursor is empty. A request without tiles also gets this for a
+	// cursor of a tile to which the token does not apply.
 	Gap_GAP_TILE_REMOVED Gap = 4
 )
 

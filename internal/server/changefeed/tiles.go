@@ -37,6 +37,12 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 	isConfirmed := false
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(request.Tiles, cursorTiles)))) {
 		route, notFound := codec.ResolveRoute(local, name)
+		if notFound == nil && len(isNamed) == 0 && !s.IsInScope(route) {
+			if err := s.reportExclusion(name); err != nil {
+				return err
+			}
+			continue
+		}
 		if notFound == nil {
 			routes = append(routes, route)
 			continue
@@ -92,6 +98,15 @@ func (s *Stream) reportRemoval(name string) error {
 	}
 	s.output = codec.AppendTileChanges(s.output, name, &sheafv1.ForwardedChanges{Gap: sheafv1.Gap_GAP_TILE_REMOVED})
 	return nil
+}
+
+// reportExclusion handles the cursor of a tile outside the token's scope, in a request that selects that scope.
+func (s *Stream) reportExclusion(name string) error {
+	if !s.Request.AllowGaps {
+		return newError(connect.CodePermissionDenied, "the token does not apply to tile %.80q, for which the request has a cursor; "+
+			"go on without that cursor, or set allowGaps", name)
+	}
+	return s.reportRemoval(name)
 }
 
 // addUnnamedTiles adds the rest of the token's scope to a request without tiles.

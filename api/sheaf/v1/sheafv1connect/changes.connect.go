@@ -48,6 +48,7 @@ type ChangeServiceClient interface {
 	//
 	// Without allow_gaps, it fails with out_of_range if the changes after a cursor are no longer retained, with failed_precondition
 	// if a cursor is of another history, and with not_found if a tile is removed. After unavailable, call again with the last cursors.
+	// A running call ends with permission_denied if one of its tiles leaves the token's scope.
 	StreamChanges(context.Context, *v1.StreamChangesRequest) (*connect.ServerStreamForClient[v1.StreamChangesResponse], error)
 	// ForwardChanges is how the called node of StreamChanges reads the tiles of one other node. Clients have no use for it.
 	ForwardChanges(context.Context) (*connect.BidiStreamForClientSimple[v1.ForwardChangesRequest, v1.ForwardChangesResponse], error)
@@ -102,6 +103,7 @@ type ChangeServiceHandler interface {
 	//
 	// Without allow_gaps, it fails with out_of_range if the changes after a cursor are no longer retained, with failed_precondition
 	// if a cursor is of another history, and with not_found if a tile is removed. After unavailable, call again with the last cursors.
+	// A running call ends with permission_denied if one of its tiles leaves the token's scope.
 	StreamChanges(context.Context, *v1.StreamChangesRequest, *connect.ServerStream[v1.StreamChangesResponse]) error
 	// ForwardChanges is how the called node of StreamChanges reads the tiles of one other node. Clients have no use for it.
 	ForwardChanges(context.Context, *connect.BidiStream[v1.ForwardChangesRequest, v1.ForwardChangesResponse]) error

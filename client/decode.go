@@ -32,6 +32,7 @@ const (
 	tagWatchEventVersion, tagWatchEventSnapshot     = 3<<3 | varintTag, 6<<3 | varintTag
 	tagWatchEventResidual, tagWatchEventResidualAge = 7<<3 | fixed64Tag, 8<<3 | varintTag
 	tagWatchEventPartial, tagWatchEventDigest       = 9<<3 | varintTag, 10<<3 | fixed64Tag
+	tagWatchEventPreviousAge                        = 11<<3 | varintTag
 
 	tagWriteResponseOutcome, tagWriteResponseSession      = 2<<3 | varintTag, 4<<3 | bytesTag
 	tagWriteResponseResults, tagWatchResponseEvents       = 1<<3 | bytesTag, 1<<3 | bytesTag
@@ -186,6 +187,8 @@ func decodeWatchEvent(data []byte) (*sheafv1.WatchEvent, error) {
 			event.Residual, storage.residual = &storage.residual, math.Float64frombits(field.number)
 		case field.tag == tagWatchEventResidualAge:
 			event.ResidualAgeMs = uint32(field.number)
+		case field.tag == tagWatchEventPreviousAge:
+			event.PreviousAgreedAgeMs = uint32(field.number)
 		case field.tag == tagWatchEventPartial:
 			event.Partial = field.number != 0
 		case field.tag == tagWatchEventDigest:

@@ -51,7 +51,8 @@ func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handl
 }
 
 // WatchWithMaxAge is Watch, except that an agreed event is also late once it is older than maxAge, whatever the heartbeat interval.
-// getAge returns an upper bound of the time since the node sent the event. It is valid only while handle has an agreed event.
+// getAge returns an upper bound of the time since the node sent the event. It is valid only during that call of handle, and returns
+// math.MaxInt64 for an event that the client has generated.
 func (c *Client) WatchWithMaxAge(
 	ctx context.Context, request *sheafv1.WatchRequest, maxAge time.Duration,
 	handle func(event *sheafv1.WatchEvent, getAge func() time.Duration) error,
@@ -68,9 +69,8 @@ func (c *Client) WatchWithMaxAge(
 	if err != nil {
 		return err
 	}
-	w := watch{client: c, route: route, request: proto.CloneOf(request), silenceTimeout: silenceTimeout}
-	getAge := func() time.Duration { return w.clock.getAge(w.readClock()) }
-	w.handle = func(event *sheafv1.WatchEvent) error { return handle(event, getAge) }
+	w := watch{client: c, route: route, request: proto.CloneOf(request), silenceTimeout: silenceTimeout, handle: handle}
+	w.getResponseAge = func() time.Duration { return w.clock.getAge(w.readClock()) }
 	w.overlaps = map[subject]*watchedOverlap{}
 	for _, overlap := range request.Overlaps {
 		w.getOverlap(subject{overlap: overlap})
@@ -117,12 +117,14 @@ type watch struct {
 	backoff        backoff
 	silenceTimeout time.Duration
 	clock          watchClock
+	// getResponseAge is the getAge of the events that a node has sent.
+	getResponseAge func() time.Duration
 	// cancel ends the watch after an error of handle.
 	cancel context.CancelFunc
 
 	// mutex serializes the calls of handle, which timers make too, and guards the following fields.
 	mutex        sync.Mutex
-	handle       func(*sheafv1.WatchEvent) error
+	handle       func(event *sheafv1.WatchEvent, getAge func() time.Duration) error
 	handlerError error
 	overlaps     map[subject]*watchedOverlap
 	// nextExpiry is no later than the expiry of any overlap, or zero if none has one. expiryTimer outlasts the streams.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ func (w *watch) deliverEvents(events []*sheafv1.WatchEvent, arrivalTime time.Tim
 	defer w.mutex.Unlock()
 	for _, event := range events {
 		if getSubject(event).tile != "" {
-			w.callHandler(event)
+			w.callHandler(event, w.getResponseAge)
 			continue
 		}
 		overlap, now, expiry := w.getOverlap(getSubject(event)), w.readClock(), arrivalTime.Add(w.silenceTimeout)
@@ -29,7 +30,7 @@ func (w *watch) deliverEvents(events []*sheafv1.WatchEvent, arrivalTime time.Tim
 		default:
 			overlap.expiry, w.nextExpiry = expiry, cmp.Or(w.nextExpiry, expiry)
 		}
-		w.callHandler(event)
+		w.callHandler(event, w.getResponseAge)
 		w.expireOverlaps(sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT)
 	}
 	w.setExpiryTimer()
@@ -89,15 +90,15 @@ func (w *watch) reportUnsettled(key subject, reason sheafv1.UnsettledReason) {
 	overlap.expiry, overlap.isUnreachable = time.Time{}, reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE
 	w.callHandler(&sheafv1.WatchEvent{
 		Overlap: key.overlap, Strip: key.strip, Tile: overlap.tile, Status: sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, Reason: reason,
-	})
+	}, func() time.Duration { return math.MaxInt64 })
 }
 
 // callHandler does nothing once the handler has failed. The caller holds the mutex.
-func (w *watch) callHandler(event *sheafv1.WatchEvent) {
+func (w *watch) callHandler(event *sheafv1.WatchEvent, getAge func() time.Duration) {
 	if w.handlerError != nil {
 		return
 	}
-	if w.handlerError = w.handle(event); w.handlerError != nil {
+	if w.handlerError = w.handle(event, getAge); w.handlerError != nil {
 		w.cancel()
 	}
 }

@@ -39,8 +39,9 @@ func (f *fixture) listArchiveArguments(directory string) []string {
 	return []string{"archive", directory, "--topology", f.TopologyPath(), "--credentials", f.options.CredentialsDirectory, "--file-interval", "1s"}
 }
 
-func (f *fixture) startArchiver(binaryPath, directory string) *archiver {
-	a := &archiver{fixture: f, directory: directory, command: exec.CommandContext(f.ctx, binaryPath, f.listArchiveArguments(directory)...)}
+func (f *fixture) startArchiver(binaryPath, directory string, flags ...string) *archiver {
+	command := exec.CommandContext(f.ctx, binaryPath, append(f.listArchiveArguments(directory), flags...)...)
+	a := &archiver{fixture: f, directory: directory, command: command}
 	a.command.Stderr = &a.log
 	checkNoError(f.t, a.command.Start())
 	f.t.Cleanup(func() {

@@ -23,6 +23,8 @@ func formatBorderStatus(border *store.Border) string {
 		return fmt.Sprintf("agreed at version %d", border.Version)
 	case border.Reason == store.ReasonAmbiguous:
 		return fmt.Sprintf("unknown (the archiver's clock has passed this time in the runs %v; choose one with --run)", border.Runs)
+	case border.Reason == store.ReasonUnverified:
+		return "unknown (unverified: the archiver has no timely event near this time, and these are the last cells that it had received)"
 	default:
 		return fmt.Sprintf("%s (%s)", border.Status, reason)
 	}
@@ -42,7 +44,7 @@ func formatAuthor(border *store.Border, cell *sheafv1.Cell, version *sheafv1.Ver
 // printBorderText prints each conflict in a row of its own.
 func printBorderText(output io.Writer, overlap string, at time.Time, border *store.Border) error {
 	fmt.Fprintf(output, "%s at %s: %s\n", escapeText(overlap), formatReplayTime(at), escapeText(formatBorderStatus(border)))
-	if border.Status == store.StatusUnknown {
+	if !border.HasCells() {
 		return nil
 	}
 	fmt.Fprintf(output, "as tile %s showed it since %s\n\n", escapeText(border.Tile), formatReplayTime(time.UnixMicro(border.Time)))
@@ -96,7 +98,7 @@ func printBorderJSON(output io.Writer, overlap string, at time.Time, border *sto
 		Overlap: overlap, Time: formatReplayTime(at), Status: border.Status, Reason: border.Reason, Version: border.Version,
 		Tile: border.Tile, Runs: border.Runs,
 	}
-	if border.Status != store.StatusUnknown {
+	if border.HasCells() {
 		document.Since = formatReplayTime(time.UnixMicro(border.Time))
 	}
 	for _, cell := range border.Cells {

@@ -77,6 +77,7 @@ func (s *Server) encodeUnexpired(responses []watchResponse, encode func(now time
 func (r *watchResponse) appendMessage(buffer []byte, now time.Duration) []byte {
 	buffer = slices.Grow(buffer, min(r.size, codec.MaxEventBytes+largeMessageBytes))
 	for index := range r.events {
+		r.events[index].SetSendTime(now)
 		if buffer = r.events[index].Append(buffer); r.clock != nil {
 			buffer = codec.AppendWatchExpiry(buffer, r.clock.ConvertTime(r.events[index].Expiry))
 		}

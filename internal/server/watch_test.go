@@ -94,6 +94,38 @@ func TestWatchReportsChangesAndSilence(t *testing.T) {
 	})
 }
 
+func TestEventDatesTheLastCheckBetweenLongHeartbeats(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		cluster.central.readAgreed(t)
+		stream, err := cluster.central.client.Watch(t.Context(), &sheafv1.WatchRequest{
+			Tile: "central", Overlaps: []string{"west-central"}, HeartbeatIntervalMs: 60_000,
+		})
+		requireNoError(t, err)
+		receiveEvent := func() *sheafv1.WatchEvent {
+			if !stream.Receive() || len(stream.Msg().Events) != 1 {
+				t.Fatalf("the response is %v and the error %v, expected one event", stream.Msg(), stream.Err())
+			}
+			return stream.Msg().Events[0]
+		}
+		if event := receiveEvent(); event.PreviousAgreedAgeMs != 0 {
+			t.Errorf("the first event is {%v}, expected no previous_agreed_age_ms", event)
+		}
+		time.Sleep(3 * time.Second)
+		cluster.west.commitWrites(t, newPositionWrite("train", 2000))
+		if event := receiveEvent(); len(event.Cells) != 1 || event.PreviousAgreedAgeMs == 0 || event.PreviousAgreedAgeMs > 350 {
+			t.Errorf("the write's event is {%v}, expected previous_agreed_age_ms from 1 to 350", event)
+		}
+		cluster.west.isIsolated.Store(true)
+		unsettled := receiveEvent()
+		time.Sleep(time.Second)
+		cluster.west.isIsolated.Store(false)
+		if event := receiveEvent(); unsettled.Version != 0 || event.PreviousAgreedAgeMs != 0 {
+			t.Errorf("the event after {%v} is {%v}, expected no previous_agreed_age_ms", unsettled, event)
+		}
+	})
+}
+
 func TestEventThatExpiresDuringEncodingIsSentOnceAsUnsettled(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		west := startCluster(t).west

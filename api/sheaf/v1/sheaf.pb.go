@@ -1968,6 +1968,9 @@ type WatchEvent struct {
 	Partial bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Identifies the overlap's cells after this event, for resume_digests. 0 if the watch cannot resume from it.
 	Digest uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Unless 0, the previous event's version was agreed again by a read that began this long before the response was sent.
+	// A node checks every 250 ms, also between longer heartbeats. A forwarded watch and a district omit this.
+	PreviousAgreedAgeMs uint32 `protobuf:"varint,11,opt,name=previous_agreed_age_ms,json=previousAgreedAgeMs,proto3" json:"previous_agreed_age_ms,omitempty"`
 	// In a district: the tile in whose coordinates the values are. For a wide strip, that is the first of tiles that shares it.
 	// An event without overlap and strip repeats while this tile has never answered, so that its overlaps are unknown.
 	Tile string `protobuf:"bytes,110,opt,name=tile,proto3" json:"tile,omitempty"`
@@ -2077,6 +2080,13 @@ func (x *WatchEvent) GetPartial() bool {
 func (x *WatchEvent) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *WatchEvent) GetPreviousAgreedAgeMs() uint32 {
+	if x != nil {
+		return x.PreviousAgreedAgeMs
 	}
 	return 0
 }
@@ -6673,7 +6683,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x18\n" +
 	"\aoverlap\x18\x02 \x01(\tR\aoverlap\x12\x14\n" +
 	"\x05strip\x18\x03 \x01(\tR\x05strip\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\x06R\x06digest\"\xc5\x03\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\"\xfa\x03\n" +
 	"\n" +
 	"WatchEvent\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12/\n" +
@@ -6686,7 +6696,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0fresidual_age_ms\x18\b \x01(\rR\rresidualAgeMs\x12\x18\n" +
 	"\apartial\x18\t \x01(\bR\apartial\x12\x16\n" +
 	"\x06digest\x18\n" +
-	" \x01(\x06R\x06digest\x12\x12\n" +
+	" \x01(\x06R\x06digest\x123\n" +
+	"\x16previous_agreed_age_ms\x18\v \x01(\rR\x13previousAgreedAgeMs\x12\x12\n" +
 	"\x04tile\x18n \x01(\tR\x04tile\x12\x14\n" +
 	"\x05strip\x18o \x01(\tR\x05strip\x12%\n" +
 	"\x0esource_overlap\x18p \x01(\tR\rsourceOverlapB\v\n" +

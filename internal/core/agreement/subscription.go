@@ -55,6 +55,8 @@ type Subscription struct {
 	last        section.View
 	lastVersion uint64
 	hasReported bool
+	// confirmedAt is when the latest read began that agreed lastVersion again without a report, or 0. It needs a nil selection.
+	confirmedAt time.Duration
 	// isReportDue asks for a report even if nothing has changed.
 	isReportDue bool
 	state       subscriptionState
@@ -83,6 +85,9 @@ func (s *Subscription) Cancel() {
 	subscriptions[s.index], last.index = last, s.index
 	subscriptions[len(subscriptions)-1], s.endpoint.subscriptions = nil, subscriptions[:len(subscriptions)-1]
 }
+
+// ConfirmedAt returns when the latest read began that agreed the last reported version without a report, or 0.
+func (s *Subscription) ConfirmedAt() time.Duration { return s.confirmedAt }
 
 // RequestReport makes the next outcome be reported, even if it equals the last.
 func (s *Subscription) RequestReport() { s.isReportDue = true }
@@ -205,6 +210,9 @@ func (s *Subscription) report(outcome *Outcome) {
 		outcome, isChanged = &selected, (outcome.Version == 0) != (s.lastVersion == 0)
 	}
 	isChanged = isChanged || outcome.View.Digest != s.last.Digest
+	if !isChanged && !s.isReportDue && outcome.Version != 0 && s.selection == nil {
+		s.confirmedAt = outcome.BeganAt
+	}
 	if !isChanged && !s.isReportDue || s.subscriber.IsFull(s.endpoint) {
 		return
 	}
@@ -221,7 +229,7 @@ func (s *Subscription) report(outcome *Outcome) {
 // RecordReport notes that the subscriber has outcome as of now. A subscriber that delivers an outcome late calls it again then.
 func (s *Subscription) RecordReport(outcome *Outcome) {
 	s.minID, s.last, s.lastVersion, s.hasReported = s.endpoint.nextID, outcome.View, outcome.Version, true
-	s.reportedAt = s.endpoint.engine.Clock.Now
+	s.reportedAt, s.confirmedAt = s.endpoint.engine.Clock.Now, 0
 	s.stopRenewing()
 }
 

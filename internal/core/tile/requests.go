@@ -171,6 +171,8 @@ type WatchEvent struct {
 	// Expiry is the node time after which an agreed event must be sent as unsettled with
 	// ReasonTimeout, because its read began more than the watch's timeout ago.
 	Expiry time.Duration
+	// PreviousAgreedAt is when the latest read began that agreed the previous event's version without an event, or 0.
+	PreviousAgreedAt time.Duration
 	// Coverage has a report for each wide strip of the overlap's topology.Selection, unless the event only withdraws an agreement.
 	Coverage []coverage.Report
 }

@@ -239,6 +239,9 @@ func (w *Watch) describeOutcome(watched *watchedOverlap, outcome *agreement.Outc
 func (w *Watch) handleOutcome(watched *watchedOverlap, outcome *agreement.Outcome, previous *section.View) bool {
 	event := WatchEvent{Digest: outcome.View.Digest.Low ^ watched.definition, Expiry: outcome.BeganAt + w.request.Timeout}
 	event.OverlapState = w.describeOutcome(watched, outcome)
+	if shared, isShared := watched.subscription.(*agreement.Subscription); isShared {
+		event.PreviousAgreedAt = shared.ConfirmedAt()
+	}
 	overlap, hasChanges := watched.overlap, previous != nil
 	if hasChanges {
 		event.Cells = w.host.listChanges(overlap, &outcome.View, previous)

@@ -23,6 +23,8 @@ type WatchEvent struct {
 	omittedCount int
 	// isDowngraded is set if the event was agreed when this node got it, and no longer is.
 	isDowngraded bool
+	// previousAgreedAgeMs is the age of PreviousAgreedAt, or 0 to omit it.
+	previousAgreedAgeMs uint32
 	// encodedCells replaces Cells in an event from another node, whose Overlap has only a name.
 	encodedCells []byte
 	// District is nil unless the event belongs to a watch of a district.
@@ -95,6 +97,13 @@ func (e *WatchEvent) AdvanceToNextPart() {
 	e.Cells, e.IsSnapshot = e.Cells[len(e.Cells)-e.omittedCount:], false
 }
 
+// SetSendTime makes Append include the age of PreviousAgreedAt at the node time now, rounded up.
+func (e *WatchEvent) SetSendTime(now time.Duration) {
+	if e.PreviousAgreedAt != 0 {
+		e.previousAgreedAgeMs = uint32((now-e.PreviousAgreedAt)/time.Millisecond) + 1
+	}
+}
+
 // Append appends one element of sheaf.v1.WatchResponse.events. If not all cells fit, it unsettles the event, because
 // a part is not the agreed version.
 func (e *WatchEvent) Append(buffer []byte) []byte {
@@ -123,6 +132,7 @@ func (e *WatchEvent) Append(buffer []byte) []byte {
 	buffer = appendUnlessZero(buffer, tagEventVersion, getVersion(state))
 	buffer = appendUnlessZero(buffer, tagEventReason, uint64(state.Reason))
 	buffer = appendFlag(buffer, tagEventSnapshot, e.IsSnapshot)
+	buffer = appendUnlessZero(buffer, tagEventPreviousAge, uint64(e.previousAgreedAgeMs))
 	if e.ResumeDigest() != 0 {
 		buffer = appendFixed64(buffer, tagEventDigest, e.Digest)
 	}
@@ -157,7 +167,8 @@ func DecodeForwardedEvents(data []byte) ([]WatchEvent, error) {
 	return events, reader.checkEnd("ForwardWatchResponse")
 }
 
-// decodeWatchEvent is the inverse of Append, which puts the cells next to each other.
+// decodeWatchEvent is the inverse of Append, which puts the cells next to each other. It drops previous_agreed_age_ms, which
+// would lack the time of the forwarding.
 func decodeWatchEvent(data []byte) (event WatchEvent, _ error) {
 	event.Overlap = new(topology.LocalOverlap)
 	var fromFirstCell []byte

@@ -85,6 +85,7 @@ const (
 	tagEventDigest      = 10<<3 | fixed64Type
 	tagEventResidual    = 7<<3 | fixed64Type
 	tagEventResidualAge = 8<<3 | varintType
+	tagEventPreviousAge = 11<<3 | varintType
 )
 
 // siblingTags holds the fields that Cell and Conflict have in common.

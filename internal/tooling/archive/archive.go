@@ -114,7 +114,8 @@ func executeRun(parent context.Context, r *run, identity store.Cluster, tiles []
 	options.Logger.Info("archiving", "directory", options.Directory, "cluster", identity.ID, "identity", identity.Identity,
 		"heartbeat", options.HeartbeatInterval)
 	ctx, stop := context.WithCancelCause(context.WithoutCancel(parent))
-	r.stop, r.recorder = stop, newRecorder(time.Now, silenceHeartbeatCount*options.HeartbeatInterval)
+	maxEventAge := min(max(options.HeartbeatInterval, options.Timeout), maxUnverifiedAge)
+	r.stop, r.recorder = stop, newRecorder(time.Now, silenceHeartbeatCount*options.HeartbeatInterval, maxEventAge)
 	defer context.AfterFunc(parent, func() { stop(errStopped) })()
 	// The sources outlast the last batch, which thus ends with the overlaps' real states.
 	sourceContext, cancelSources := context.WithCancel(context.WithoutCancel(parent))

@@ -17,8 +17,6 @@ const (
 	maxChangeBytes, maxEventBytes = 16 << 20, 32 << 20
 	// reasonNoContact, with store.StatusUnknown, begins a time in which the archiver had no current events of the overlap.
 	reasonNoContact = "no_contact"
-	// reasonUnverified, with store.StatusUnsettled, begins a time in which the cells may lack a write that is older than maxUnverifiedAge.
-	reasonUnverified = "unverified"
 	// maxUnverifiedAge is that of a default watch, whose next heartbeat follows after 250 ms and takes up to 100 ms.
 	maxUnverifiedAge = 350 * time.Millisecond
 )
@@ -36,18 +34,24 @@ var (
 //	events    agreed V1   agreed V1   agreed V2   unsettled   unsettled   (silence)   agreed V3   agreed V3
 //	record    agreed V1 ------------- V2 unsettled ---------------------- unknown --------------- agreed V3
 //
+// A node also reads the overlap between long heartbeats. The next event dates the last such read, which counts as an agreed event.
+//
 // Invariants:
 //
 //  1. A time is recorded as agreed only between two agreed events that are at most silenceTimeout apart.
-//  2. The horizon is at or before the last event of each overlap that is not unknown, so nothing is backdated across it.
+//  2. The horizon is at or before the last event of each overlap that is in contact, so nothing is backdated across it.
 //  3. The first event after a silence may have waited for any time, so only its cells count.
 //  4. An event does not date its writes: a partition, a pause of the archiver or a replacement of the stream may have delayed them.
 //     Nor does a timestamp: clocks may be wrong, and a later write hides it. The time before an event that changes the overlap is
 //     therefore agreed only until maxUnverifiedAge after the earliest time at which the node may have sent the previous event.
-//  5. An event that is recorded maxUnverifiedAge or more after that send time is not agreed, so 4 never backdates across the horizon.
+//  5. An event that is recorded maxEventAge or more after its send time has no status, so 4 never backdates across the horizon.
+//  6. A time is recorded as unsettled only from maxUnverifiedAge before an unsettled event. A time that is neither agreed nor unsettled
+//     by these rules is unknown, with store.ReasonUnverified: the archiver has no evidence against the overlap either.
 type recorder struct {
 	readClock      func() time.Time
 	silenceTimeout int64
+	// maxEventAge is at most maxUnverifiedAge. The client turns an older agreed event into an unsettled one.
+	maxEventAge time.Duration
 
 	mutex sync.Mutex
 	// hasRoom is signalled by takeBatch and stop.
@@ -70,8 +74,14 @@ type overlapRecord struct {
 	unverifiedTime int64
 }
 
-func newRecorder(readClock func() time.Time, silenceTimeout time.Duration) *recorder {
-	r := &recorder{readClock: readClock, silenceTimeout: silenceTimeout.Microseconds()}
+// extendAgreement counts a read that began at readTime, and that the node did not report, as an agreed event.
+func (o *overlapRecord) extendAgreement(readTime int64) {
+	o.lastEventTime = max(o.lastEventTime, readTime)
+	o.unverifiedTime = max(o.unverifiedTime, readTime+maxUnverifiedAge.Microseconds())
+}
+
+func newRecorder(readClock func() time.Time, silenceTimeout, maxEventAge time.Duration) *recorder {
+	r := &recorder{readClock: readClock, silenceTimeout: silenceTimeout.Microseconds(), maxEventAge: maxEventAge}
 	r.hasRoom.L, r.batch, r.overlaps = &r.mutex, new(store.Batch), map[string]*overlapRecord{}
 	return r
 }
@@ -140,25 +150,27 @@ func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent, getAge func(
 		r.overlaps[event.Overlap] = record
 	}
 	eventTime, hasCells := max(now, record.lastEventTime+1), event.Snapshot || len(event.Cells) > 0
-	if now-record.lastEventTime > r.silenceTimeout {
+	// getAge follows takeTime, so a pause between the two can only make the send time earlier.
+	sendTime, followsSilence := now-getAge().Microseconds(), now-record.lastEventTime > r.silenceTimeout
+	if !followsSilence && record.Status == store.StatusAgreed && event.PreviousAgreedAgeMs > 0 {
+		record.extendAgreement(sendTime - int64(event.PreviousAgreedAgeMs)*time.Millisecond.Microseconds())
+	}
+	switch {
+	case followsSilence:
 		next = store.State{Tile: tile, Status: store.StatusUnknown, Reason: reasonNoContact}
+	case next.Status != store.StatusUnknown && eventTime-sendTime >= r.maxEventAge.Microseconds():
+		next = newUnverifiedState(tile, 0)
 	}
-	var nextUnverifiedTime int64
-	if next.Status == store.StatusAgreed {
-		// getAge follows takeTime, so a pause between the two can only make the send time earlier.
-		nextUnverifiedTime = now + (maxUnverifiedAge - getAge()).Microseconds()
-		if nextUnverifiedTime <= eventTime {
-			next = store.State{Tile: tile, Status: store.StatusUnsettled, Reason: reasonUnverified}
-		}
-	}
-	if next.Status == store.StatusUnknown || next.Status == store.StatusUnsettled && record.Status == store.StatusAgreed {
+	switch {
+	case next.Status == store.StatusUnknown:
 		r.backdateState(event.Overlap, record, next)
+	case record.Status != store.StatusAgreed:
+	case next.Status == store.StatusUnsettled:
+		r.backdateUnsettledState(event.Overlap, record, next, now)
+	case now > record.unverifiedTime && (hasCells || next.Version != record.Version):
+		r.storeEvent(event.Overlap, record, newUnverifiedState(tile, record.unverifiedTime), false, nil)
 	}
-	if record.Status == store.StatusAgreed && now > record.unverifiedTime && (hasCells || next.Version != record.Version) {
-		unverified := store.State{Time: record.unverifiedTime, Tile: tile, Status: store.StatusUnsettled, Reason: reasonUnverified}
-		r.storeEvent(event.Overlap, record, unverified, false, nil)
-	}
-	record.lastEventTime, record.unverifiedTime = eventTime, nextUnverifiedTime
+	record.lastEventTime, record.unverifiedTime = eventTime, sendTime+maxUnverifiedAge.Microseconds()
 	next.Time = record.Time
 	if hasCells || next != record.State {
 		next.Time = record.lastEventTime
@@ -167,12 +179,25 @@ func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent, getAge func(
 	return r.err
 }
 
-// backdateState ends the state of an overlap just after its last event, unless that is unknown.
+func newUnverifiedState(tile string, startTime int64) store.State {
+	return store.State{Time: startTime, Tile: tile, Status: store.StatusUnknown, Reason: store.ReasonUnverified}
+}
+
+// backdateState replaces the state of an overlap with an unknown one just after its last event, unless it is out of contact.
 func (r *recorder) backdateState(overlap string, record *overlapRecord, next store.State) {
-	if record.Status != store.StatusUnknown {
+	if record.HasCells() && record.Reason != next.Reason {
 		next.Time, next.Tile = record.lastEventTime+1, record.Tile
 		r.storeEvent(overlap, record, next, false, nil)
 	}
+}
+
+// backdateUnsettledState ends an agreed state just after its last event, and begins next at most maxUnverifiedAge before now.
+func (r *recorder) backdateUnsettledState(overlap string, record *overlapRecord, next store.State, now int64) {
+	next.Time, next.Tile = max(record.lastEventTime+1, now-maxUnverifiedAge.Microseconds()), record.Tile
+	if next.Time > record.lastEventTime+1 {
+		r.backdateState(overlap, record, newUnverifiedState(record.Tile, 0))
+	}
+	r.storeEvent(overlap, record, next, false, nil)
 }
 
 func (r *recorder) storeEvent(overlap string, record *overlapRecord, next store.State, isSnapshot bool, cells []*sheafv1.Cell) {
@@ -213,7 +238,7 @@ func (r *recorder) takeBatch(empty *store.Batch) (full *store.Batch, horizon int
 		if now-record.lastEventTime > r.silenceTimeout {
 			r.backdateState(overlap, record, store.State{Status: store.StatusUnknown, Reason: reasonNoContact})
 		}
-		if record.Status != store.StatusUnknown {
+		if record.HasCells() {
 			horizon = min(horizon, record.lastEventTime)
 		}
 	}

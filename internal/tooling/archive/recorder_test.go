@@ -25,11 +25,13 @@ type recording struct {
 	origin string
 	// eventAge is that of the next event at its receipt.
 	eventAge time.Duration
+	// previousAgreedAgeMs is that of the next event.
+	previousAgreedAgeMs uint32
 }
 
 func startRecording(t *testing.T) *recording {
 	r := &recording{t: t, path: t.TempDir(), origin: "west"}
-	r.recorder = newRecorder(func() time.Time { return convertMilliseconds(r.nowMs) }, 750*time.Millisecond)
+	r.recorder = newRecorder(func() time.Time { return convertMilliseconds(r.nowMs) }, 750*time.Millisecond, maxUnverifiedAge)
 	var err error
 	r.writer, err = store.Open(r.path, store.Options{SegmentDuration: time.Hour, Logger: slog.New(slog.DiscardHandler)})
 	r.checkNoError(err)
@@ -59,6 +61,7 @@ func (r *recording) appendBatch(nowMs int) {
 func (r *recording) receiveEvent(nowMs int, reason sheafv1.UnsettledReason, version uint64, value int64) {
 	r.nowMs = nowMs
 	event := &sheafv1.WatchEvent{Overlap: "a", Status: sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, Reason: reason, Snapshot: value == 1}
+	event.PreviousAgreedAgeMs, r.previousAgreedAgeMs = r.previousAgreedAgeMs, 0
 	if reason == agreed {
 		event.Status, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED, version
 	}
@@ -125,8 +128,39 @@ func TestTimeBeforeAWriteOfEitherTileIsAgreedOnlyNearAnEvent(t *testing.T) {
 	r.receiveEvent(2500, agreed, 10, 4)
 	r.appendBatch(2600)
 	r.checkReplays(map[int]string{
-		799: "agreed 7 = 1", 1149: "agreed 7 = 1", 1150: "unsettled unverified = 1", 1499: "unsettled unverified = 1", 1799: "agreed 8 = 2",
-		2149: "agreed 9 = 3", 2150: "unsettled unverified = 3", 2499: "unsettled unverified = 3", 2500: "agreed 10 = 4",
+		799: "agreed 7 = 1", 1149: "agreed 7 = 1", 1150: "unknown unverified = 1", 1499: "unknown unverified = 1", 1799: "agreed 8 = 2",
+		2149: "agreed 9 = 3", 2150: "unknown unverified = 3", 2499: "unknown unverified = 3", 2500: "agreed 10 = 4",
+	})
+}
+
+func TestChecksBetweenLongHeartbeatsExtendTheAgreedTime(t *testing.T) {
+	r := startRecording(t)
+	r.receiveEvent(100, agreed, 7, 1)
+	r.previousAgreedAgeMs = 240
+	r.receiveEvent(800, agreed, 8, 2)
+	// The node was paused after its check at 1000 ms.
+	r.previousAgreedAgeMs = 500
+	r.receiveEvent(1500, agreed, 9, 3)
+	r.previousAgreedAgeMs = 350
+	r.receiveEvent(2200, timeout, 0, 0)
+	r.appendBatch(2300)
+	r.checkReplays(map[int]string{
+		799: "agreed 7 = 1", 1349: "agreed 8 = 2", 1350: "unknown unverified = 2", 1850: "agreed 9 = 3", 1851: "unsettled timeout = 3",
+	})
+}
+
+func TestTimeIsUnsettledOnlyNearATimelyUnsettledEvent(t *testing.T) {
+	r := startRecording(t)
+	r.receiveEvent(100, agreed, 7, 1)
+	r.receiveEvent(800, timeout, 0, 0)
+	r.receiveEvent(900, agreed, 7, 0)
+	// The client reports an agreed event that has waited as a timeout.
+	r.eventAge = 400 * time.Millisecond
+	r.receiveEvent(1500, timeout, 0, 0)
+	r.appendBatch(3000)
+	r.checkReplays(map[int]string{
+		101: "unknown unverified = 1", 449: "unknown unverified = 1", 450: "unsettled timeout = 1", 899: "unsettled timeout = 1",
+		901: "unknown unverified = 1", 1500: "unknown unverified = 1", 1501: "unknown no_contact",
 	})
 }
 
@@ -140,7 +174,7 @@ func TestAgreedIntervalIsMeasuredFromTheSendTimeOfAnEvent(t *testing.T) {
 	r.receiveEvent(700, agreed, 9, 3)
 	r.appendBatch(800)
 	r.checkReplays(map[int]string{
-		419: "agreed 7 = 1", 469: "agreed 8 = 2", 470: "unsettled unverified = 2", 699: "unsettled unverified = 2", 700: "agreed 9 = 3",
+		419: "agreed 7 = 1", 469: "agreed 8 = 2", 470: "unknown unverified = 2", 699: "unknown unverified = 2", 700: "agreed 9 = 3",
 	})
 }
 
@@ -156,7 +190,7 @@ func TestEventOlderThanMaxUnverifiedAgeIsNotAgreed(t *testing.T) {
 	r.receiveEvent(820, agreed, 9, 3)
 	r.appendBatch(900)
 	r.checkReplays(map[int]string{
-		100: "agreed 7 = 1", 799: "unsettled unverified = 1", 800: "unsettled unverified = 1", 810: "unsettled unverified = 2", 820: "agreed 9 = 3",
+		100: "agreed 7 = 1", 799: "unknown unverified = 1", 800: "unknown unverified = 1", 810: "unknown unverified = 2", 820: "agreed 9 = 3",
 	})
 }
 

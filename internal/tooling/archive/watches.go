@@ -187,7 +187,7 @@ func (s *watchSet) runWatch(ctx context.Context, tile string, watch *tileWatch, 
 	}
 	for delay := startDelay; wait.Sleep(ctx, delay) == nil; delay = topologyPollInterval {
 		// With this limit the client replaces a stream whose slow start or clock drift would make all events too old for the recorder.
-		err := s.client.WatchWithMaxAge(ctx, request, maxUnverifiedAge, addEvent)
+		err := s.client.WatchWithMaxAge(ctx, request, s.recorder.maxEventAge, addEvent)
 		s.recorder.loseContact(watch.overlaps)
 		if isDenied(err) || connect.CodeOf(err) == connect.CodeInvalidArgument {
 			s.stop(fmt.Errorf("watch tile %q: %w", tile, err))

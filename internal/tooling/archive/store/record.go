@@ -33,6 +33,9 @@ const (
 // ReasonRemoved comes with StatusUnknown in the last event of an overlap that is no longer archived.
 const ReasonRemoved = "removed"
 
+// ReasonUnverified comes with StatusUnknown for a time whose cells are recorded, but near which no read of the overlap is known.
+const ReasonUnverified = "unverified"
+
 // State is an overlap's status from Time on.
 type State struct {
 	Time int64
@@ -42,6 +45,9 @@ type State struct {
 	// Version is 0 unless Status is StatusAgreed.
 	Version uint64
 }
+
+// HasCells reports whether the archiver was in contact with the overlap.
+func (s State) HasCells() bool { return s.Status != StatusUnknown || s.Reason == ReasonUnverified }
 
 // Batch holds the records of one Writer.Append.
 type Batch struct{ records, body []byte }

@@ -27,7 +27,7 @@ const (
 
 // Border is an overlap at one time.
 type Border struct {
-	// State has the time of the last event before. With StatusUnknown, only Reason and Runs are set besides.
+	// State has the time of the last event before. Unless HasCells, only Reason and Runs are set besides.
 	State
 	// Runs lists the runs that have a record.
 	Runs []uint64
@@ -105,7 +105,7 @@ func (r *Reader) Replay(overlap string, at time.Time, run uint64) (*Border, erro
 		case err != nil:
 			return nil, fmt.Errorf("read segment %d or one before: %w", segment.Number, err)
 		case len(rows) == 0:
-		case rows[len(rows)-1].Status != StatusUnknown:
+		case rows[len(rows)-1].getState().HasCells():
 			result, resultIndex, runs = buildBorder(rows), index, append(runs, segment.Run)
 		case len(runs) == 0:
 			result.Reason = rows[len(rows)-1].Reason

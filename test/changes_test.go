@@ -49,6 +49,8 @@ func TestCLIChangesResumeFromTheirCursorFile(t *testing.T) {
 	checkEqual(t, 1, strings.Count(output, `"key"`))
 	checkEqual(t, "", readChanges().checkSuccess())
 
+	checkNoError(t, os.WriteFile(cursorPath, append([]byte("\ufeff"), must(os.ReadFile(cursorPath))(t)...), 0o600))
+	checkEqual(t, "", readChanges().checkSuccess())
 	checkNoError(t, os.WriteFile(cursorPath, []byte("{"), 0o600))
 	readChanges().checkFailure("--cursor-file")
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -97,7 +98,7 @@ func (f *cursorFile) load(request *sheafv1.StreamChangesRequest) error {
 	}
 	data, err := os.ReadFile(f.path)
 	if err == nil && len(data) > 0 {
-		err = protojson.Unmarshal(data, &f.content)
+		err = protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &f.content)
 	}
 	f.isUnsaved = errors.Is(err, fs.ErrNotExist)
 	if err != nil && !f.isUnsaved {

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 )
@@ -31,6 +34,9 @@ func LoadClient(directory string) (*Client, error) {
 	for role := access.RoleRead; role < access.RoleCount; role++ {
 		// A user may be permitted to read only some of a directory's tokens.
 		token, readErr := readText(getTokenPath(directory, role))
+		if readErr == nil && len(token) == 0 {
+			readErr = fmt.Errorf("%s is empty", getTokenPath(directory, role))
+		}
 		if readErr != nil && !errors.Is(readErr, os.ErrNotExist) {
 			err = readErr
 		}
@@ -41,6 +47,10 @@ func LoadClient(directory string) (*Client, error) {
 	if client.Token == "" {
 		return nil, fmt.Errorf("load client credentials: expected admin.token, write.token or read.token in %s: %w",
 			directory, cmp.Or(err, os.ErrNotExist))
+	}
+	if strings.ContainsFunc(client.Token, unicode.IsControl) {
+		path := getTokenPath(directory, access.Role(slices.Index(tokens[:], client.Token)))
+		return nil, fmt.Errorf("load client credentials: %s has several lines or a control character, expected one token", path)
 	}
 	return client, nil
 }

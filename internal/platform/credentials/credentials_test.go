@@ -2,6 +2,7 @@ package credentials
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -179,6 +180,25 @@ func TestKeyFileHasOneValidKeyOnEachLine(t *testing.T) {
 		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 		if keys, err := readHexKeys(path); len(keys) != expectedCount || (err == nil) != (expectedCount > 0) {
 			t.Errorf("%q gave %d keys and error %v, expected %d keys", content, len(keys), err, expectedCount)
+		}
+	}
+}
+
+func TestTokenFileIsDecodedOrItsDefectNamed(t *testing.T) {
+	directory := copySubset(t, createDirectory(t), "ca.crt")
+	for content, expected := range map[string]string{
+		"\xff\xfet\x00k\x00\r\x00\n\x00": "token tk",
+		"tk\ntk\n":                       "write.token has several lines",
+		"\n":                             "write.token is empty",
+	} {
+		requireNoError(t, writeFile(filepath.Join(directory, "write.token"), []byte(content)))
+		client, err := LoadClient(directory)
+		actual := fmt.Sprint(err)
+		if err == nil {
+			actual = "token " + client.Token
+		}
+		if !strings.Contains(actual, expected) {
+			t.Errorf("for %q the result is %q, expected %q", content, actual, expected)
 		}
 	}
 }

@@ -26,6 +26,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/sarnhold-transit/sheafstore/internal/platform/atomicfile"
 )
 
@@ -56,10 +59,14 @@ func getNodeDirectory(directory, nodeName string) string {
 	return filepath.Join(directory, nodesDirectory, escaped)
 }
 
-// readText returns the file without the byte order mark and white space that an editor may add.
+// readText returns the file without the byte order mark and white space that an editor may add. PowerShell's ">" writes UTF-16.
 func readText(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
-	return bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff"))), err
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return bytes.TrimSpace(text), err
 }
 
 // readHexKeys reads a file with one key on each line. It returns at least one key, or an error.

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
@@ -112,9 +114,14 @@ func createRedirectCheck(header http.Header) func(*http.Request, []*http.Request
 func decodeFeed(data []byte) (*realtime.FeedMessage, error) {
 	feed := new(realtime.FeedMessage)
 	err := proto.UnmarshalOptions{AllowPartial: true, DiscardUnknown: true}.Unmarshal(data, feed)
-	// A binary feed begins with a line feed, and its next byte may be a brace.
-	if err != nil && bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) {
-		err = protojson.UnmarshalOptions{AllowPartial: true, DiscardUnknown: true}.Unmarshal(data, feed)
+	if err != nil {
+		// A binary feed begins with a line feed, and its next byte may be a brace.
+		text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), data) // The decoders replace invalid input.
+		if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+			return nil, fmt.Errorf("the %d bytes look like %s, expected a GTFS Realtime FeedMessage in binary or JSON: %w",
+				len(data), http.DetectContentType(data), err)
+		}
+		err = protojson.UnmarshalOptions{AllowPartial: true, DiscardUnknown: true}.Unmarshal(text, feed)
 	}
 	switch {
 	case err != nil:

@@ -6,12 +6,16 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 )
 
 func TestFetchExplainsInvalidFeedsWithoutTheQuery(t *testing.T) {
 	for body, expected := range map[string]string{
 		"":                     "0 bytes have no header",
-		"<html>sign in</html>": "expected a GTFS Realtime FeedMessage",
+		"<html>sign in</html>": "text/html; charset=utf-8, expected a GTFS Realtime FeedMessage",
+		"\x1f\x8b\x08\x00":     "application/x-gzip",
 		`{"error": "quota"}`:   "have no header",
 		`{"header": {"incrementality": "DIFFERENTIAL"}}`: "expected FULL_DATASET",
 		strings.Repeat(" ", maxFeedBytes+1):              "exceeds the limit",
@@ -22,6 +26,15 @@ func TestFetchExplainsInvalidFeedsWithoutTheQuery(t *testing.T) {
 		server.Close()
 		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("the error for %.40q is %v, expected %q and no query", body, err, expected)
+		}
+	}
+}
+
+func TestJSONFeedMayHaveAByteOrderMark(t *testing.T) {
+	for _, encoding := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		data, _ := encoding.NewEncoder().Bytes([]byte(`{"header": {"timestamp": 7}}`))
+		if feed, err := decodeFeed(data); feed.GetHeader().GetTimestamp() != 7 {
+			t.Errorf("in %v the feed is {%v} with the error %v, expected the timestamp 7", encoding, feed, err)
 		}
 	}
 }

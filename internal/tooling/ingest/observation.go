@@ -104,7 +104,7 @@ func (i *Ingester) observeVehicle(
 	case seconds != 0 && age > i.options.MaxAge:
 		return observed, fmt.Sprintf(", %v old", age.Round(time.Second)), errTooOld
 	case age < -maxClockSkew:
-		return observed, fmt.Sprintf(", timestamp %d", seconds), errInFuture
+		return observed, fmt.Sprintf(", timestamp %d, expected Unix seconds near %d", seconds, referenceTime.Unix()), errInFuture
 	}
 	observed.timeMs = seconds * 1000
 	return observed, "", nil

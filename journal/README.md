@@ -181,6 +181,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [false-calm](measurements/false-calm.md): False calm
 - [final-check](measurements/final-check.md): The independent check
 - [gossip-storms](measurements/gossip-storms.md): Gossip storms
+- [gtfs-realtime-inputs](measurements/gtfs-realtime-inputs.md): `sheaf ingest gtfs-realtime` on real data, and the new parsers on untidy files
 - [mixing](measurements/mixing.md): Mixing
 - [national-machines](measurements/national-machines.md): The national load on 252 machines
 - [packed-faults](measurements/packed-faults.md): The packed city under faults, at 6f7d712 and 3a5f9e5
@@ -226,6 +227,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k157-forgotten-session](bugs/clients-and-watches/k157-forgotten-session.md): K157: a read across the end of an outage made a client forget its session
 - [k173-failed-reads-stall-other-tile](bugs/clients-and-watches/k173-failed-reads-stall-other-tile.md): K173: failed reads of one tile stall a TypeScript client's writes of another
 - [k176-long-heartbeat-keeps-cut-off-owner](bugs/clients-and-watches/k176-long-heartbeat-keeps-cut-off-owner.md): K176: a TypeScript watch with a long heartbeat interval stays at a cut-off owner
+- [k234-replay-unsettled-between-heartbeats](bugs/clients-and-watches/k234-replay-unsettled-between-heartbeats.md): K234: a replay called a healthy overlap unsettled between long heartbeats
 - [k24-cut-response-through-nginx](bugs/clients-and-watches/k24-cut-response-through-nginx.md): K24: a cut response through nginx counted as complete
 - [k61-clients-kept-isolated-node](bugs/clients-and-watches/k61-clients-kept-isolated-node.md): K61: clients stayed at a node that was cut off
 - [k67-refusing-strip-blocked-others](bugs/clients-and-watches/k67-refusing-strip-blocked-others.md): K67: a refusing strip held up a Go client's other strips

@@ -208,6 +208,8 @@ func (c *connection) receiveFrames(socket io.Reader) error {
 			c.mutex.Lock()
 			c.recordWriteProgress()
 			c.mutex.Unlock()
+		case frame.Kind == multiplex.KindSchedule:
+			err = c.receiveSchedule(frame.Payload)
 		case frame.Kind == multiplex.KindToken:
 			c.setToken(string(frame.Payload))
 		default:

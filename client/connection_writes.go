@@ -73,6 +73,8 @@ type writeQueue struct {
 	sampledCount uint64
 	// minRoundTrip is the shortest sample that has ended with a commit, or 0.
 	minRoundTrip time.Duration
+	// schedule, while it is active, also holds a request on an idle connection.
+	schedule sendSchedule
 }
 
 // writeAttempt has no request once its outcome has been reported, and no size once it has been answered.
@@ -129,6 +131,10 @@ func (c *connection) queueWrite(request *writeRequest) (isDue bool) {
 func (c *connection) scheduleSend(maxDelay time.Duration) (isDue bool) {
 	q := &c.writes
 	delay := min(q.computeBatchInterval(), maxDelay)
+	if q.unsent.Len() < maxDelayedBytes && q.schedule.isActive() {
+		c.scheduleSendAtTick(delay)
+		return false
+	}
 	if q.inFlightBytes == 0 || q.unsent.Len() >= maxDelayedBytes || q.roundTrip < minBatchingRoundTrip {
 		return true
 	}
@@ -213,7 +219,7 @@ func (c *connection) removeAttempt(index uint64, isCommitted bool) (*writeReques
 		q.addSample(time.Since(q.sampledAt), isCommitted && !answered.isRepeated)
 	}
 	wasFull := q.inFlightBytes >= multiplex.WriteWindowBytes
-	if q.inFlightBytes -= answered.size; q.unsent.Len() > 0 && (wasFull || q.inFlightBytes == 0) {
+	if q.inFlightBytes -= answered.size; q.unsent.Len() > 0 && (wasFull || q.inFlightBytes == 0 && c.scheduleSend(0)) {
 		c.hasUnsent.Notify()
 	}
 	return answered.request, nil

@@ -40,6 +40,7 @@ type multiplexer struct {
 	hasOutput   wait.Signal // wakes the sender
 	hasCapacity wait.Signal // wakes the receiver
 	writes      multiplexedWrites
+	schedule    sentSchedule
 	// authorization is nil until replaceToken succeeds.
 	authorization atomic.Pointer[string]
 	// responseMemory is what the replies and the writes hold of limits.responseBytes.

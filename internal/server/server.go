@@ -55,6 +55,8 @@ type Config struct {
 	Backend Backend
 	// Yield, unless nil, precedes each call and each batch of output. It may wait for the event loop, which never calls it.
 	Yield func()
+	// GetTickInterval, unless nil, returns the interval of the multiplex.Schedule that clients should follow.
+	GetTickInterval func() time.Duration
 	// BeginSurvey, unless nil, brackets each call whose garbage follows the size of the cluster.
 	BeginSurvey func() (end func())
 	// Owners must receive the node's Config.OnOwnerChange and Config.OnTopologyChange.
@@ -95,6 +97,7 @@ type Config struct {
 type Server struct {
 	backend            Backend
 	yield              func()
+	getTickInterval    func() time.Duration
 	beginSurvey        func() (end func())
 	security           *credentials.Reloader
 	allowedOrigins     []string
@@ -151,6 +154,7 @@ func New(config Config) *Server {
 	s := &Server{
 		backend:            config.Backend,
 		yield:              config.Yield,
+		getTickInterval:    config.GetTickInterval,
 		security:           config.Security,
 		allowedOrigins:     config.AllowedOrigins,
 		softwareVersion:    config.SoftwareVersion,

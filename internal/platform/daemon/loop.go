@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -57,6 +58,8 @@ type eventLoop struct {
 	// stopCauses receives the cause when the node stops.
 	stopCauses chan error
 	exited     chan struct{}
+	// tickInterval is that of pacer, for other goroutines.
+	tickInterval atomic.Int64
 
 	mutex sync.Mutex
 	// The queues are bounded by their producers: the server limits the requests in flight, and the
@@ -106,6 +109,8 @@ func (l *eventLoop) Now() time.Duration { return l.clock.Now() }
 func (l *eventLoop) convertDeadline(deadline time.Duration) time.Time {
 	return l.startTime.Add(min(deadline-l.clock.SuspendedDuration(), l.now.Sub(l.startTime)+maxWaitDuration))
 }
+
+func (l *eventLoop) getTickInterval() time.Duration { return time.Duration(l.tickInterval.Load()) }
 
 // Submit queues function for the loop. It does not block.
 func (l *eventLoop) Submit(function func(*node.Node)) { l.enqueueFunction(&l.submitted, function) }
@@ -183,7 +188,7 @@ func (l *eventLoop) run() {
 		l.endPhase(phaseFlush)
 		l.stalls.endIteration()
 		l.signals.NotifyAll() // A node that has stopped fails its requests without an output.
-		if admissionTime := l.pacer.getAdmissionTime(); hasQueued && admissionTime.Before(deadline) {
+		if admissionTime := l.pacer.getAdmissionTime(l.now); hasQueued && admissionTime.Before(deadline) {
 			deadline = admissionTime
 		}
 		l.metrics.iterationCount.Inc()
@@ -282,7 +287,7 @@ func (l *eventLoop) runCompletions() {
 // runSubmitted reports whether functions wait for the next admission.
 func (l *eventLoop) runSubmitted() (hasQueued bool) {
 	l.mutex.Lock()
-	if l.runCount == len(l.running) && len(l.submitted) > 0 && !l.now.Before(l.pacer.getAdmissionTime()) {
+	if l.runCount == len(l.running) && len(l.submitted) > 0 && !l.now.Before(l.pacer.getAdmissionTime(l.now)) {
 		l.running, l.submitted, l.runCount, l.pacer.admittedAt = l.submitted, l.running[:0], 0, l.now
 	}
 	hasQueued = len(l.submitted) > 0
@@ -308,6 +313,7 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 		l.node.SetUsage(usage)
 		busyShare := l.usage.samplePressure()
 		l.pacer.adjustIntervals(busyShare, l.usage.usedCores, usage.CoreCount)
+		l.tickInterval.Store(int64(l.pacer.getTickInterval()))
 		l.node.SetPressure(busyShare)
 		l.tuner.setPressure(busyShare, l.usage.usedCores)
 		if busyShare > 0 && runtime.NumCPU() == 1 {

@@ -1,6 +1,10 @@
 package daemon
 
-import "time"
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+)
 
 const (
 	// maxDiskWait bounds what a slow disk adds to the datagrams of a paced iteration.
@@ -8,6 +12,10 @@ const (
 	// minOutsideCores is the least use of the core outside the process at which a node is paced. One that fills
 	// the core by itself batches anyway, and waiting would lower its throughput.
 	minOutsideCores = 0.15
+	// tickStep divides every interval between ticks, so that nodes with a similar load choose the same.
+	tickStep = 6 * time.Millisecond
+	// tickArrivalDelay is the time after a tick within which the requests of nearby clients arrive.
+	tickArrivalDelay = 3 * time.Millisecond
 )
 
 // pacingRamp is an interval that grows from 0 at minBusyShare to maxInterval at maxBusyShare, in a process
@@ -21,6 +29,7 @@ var (
 	// A write waits for one admission, and for about four iterations. Admissions are therefore spaced first, and further.
 	admissionRamp = pacingRamp{minBusyShare: 0.5, maxBusyShare: 0.85, minUsedCores: minPressureCores, maxInterval: 12 * time.Millisecond}
 	iterationRamp = pacingRamp{minBusyShare: 0.65, maxBusyShare: 0.8, minUsedCores: 0.1, maxInterval: 6 * time.Millisecond}
+	tickRamp      = pacingRamp{minBusyShare: 0.6, maxBusyShare: 0.9, minUsedCores: 0.1, maxInterval: 4 * tickStep}
 )
 
 // adjustInterval moves interval halfway to the target, since a longer interval lowers the next busyShare.
@@ -48,21 +57,38 @@ func (r pacingRamp) adjustInterval(interval time.Duration, busyShare, usedCores 
 //  5. The loop sleeps, and keeps the processor. Arriving requests then wake no thread, and the
 //     garbage collector cannot fill the idle time, in which the kernel handles the packets.
 //
+// Neither reduces the clients' own packets, so the pacer also gives them a multiplex.Schedule. A cycle then begins as soon as
+// the requests of a tick have arrived.
+//
 // journal/decisions/dense-tail.md and journal/decisions/sparse-tail.md have the alternatives.
 type loopPacer struct {
 	admissionInterval, iterationInterval time.Duration
-	admittedAt                           time.Time
-	hasSeveralCores                      bool
+	// exactTickInterval is the interval between ticks before its rounding to tickStep.
+	exactTickInterval time.Duration
+	admittedAt        time.Time
+	hasSeveralCores   bool
 }
 
 func (p *loopPacer) adjustIntervals(busyShare, usedCores float64, coreCount int) {
 	p.hasSeveralCores = coreCount > 1
 	if p.hasSeveralCores || busyShare-usedCores < minOutsideCores {
-		p.admissionInterval, p.iterationInterval = 0, 0
+		p.admissionInterval, p.iterationInterval, p.exactTickInterval = 0, 0, 0
 		return
 	}
 	p.admissionInterval = admissionRamp.adjustInterval(p.admissionInterval, busyShare, usedCores)
 	p.iterationInterval = iterationRamp.adjustInterval(p.iterationInterval, busyShare, usedCores)
+	p.exactTickInterval = tickRamp.adjustInterval(p.exactTickInterval, busyShare, usedCores)
+}
+
+// getTickInterval returns the interval of the clients' multiplex.Schedule.
+func (p *loopPacer) getTickInterval() time.Duration { return p.exactTickInterval.Round(tickStep) }
+
+// getTimeUntilArrival returns the time from now until the requests of the current or the next tick have arrived, or maxWaitDuration.
+func (p *loopPacer) getTimeUntilArrival(now time.Time) time.Duration {
+	if p.getTickInterval() == 0 {
+		return maxWaitDuration
+	}
+	return multiplex.GetTimeUntilTick(time.Duration(now.UnixNano())-tickArrivalDelay, p.getTickInterval())
 }
 
 // getRequestDuration returns how long one iteration runs client requests.
@@ -76,13 +102,16 @@ func (p *loopPacer) getRequestDuration() time.Duration {
 func (p *loopPacer) isCycling() bool { return p.iterationInterval > 0 }
 
 // getAdmissionTime returns when the loop may take further requests. It is one iteration early, so
-// that the two intervals do not add up.
-func (p *loopPacer) getAdmissionTime() time.Time {
-	return p.admittedAt.Add(p.admissionInterval - p.iterationInterval)
+// that the two intervals do not add up. The first request of a tick waits for the others, and no longer.
+func (p *loopPacer) getAdmissionTime(now time.Time) time.Time {
+	if remaining := p.getTimeUntilArrival(now); remaining <= tickArrivalDelay {
+		return now.Add(remaining)
+	}
+	return p.admittedAt.Add(min(p.admissionInterval-p.iterationInterval, p.getTimeUntilArrival(p.admittedAt)))
 }
 
 // waitForNextIteration first lets the other goroutines finish the work that the iteration has given them.
 func (p *loopPacer) waitForNextIteration(iterationStart time.Time) {
 	runQueuedGoroutines()
-	sleepWithProcessor(p.iterationInterval - time.Since(iterationStart))
+	sleepWithProcessor(min(p.iterationInterval, p.getTimeUntilArrival(iterationStart)) - time.Since(iterationStart))
 }

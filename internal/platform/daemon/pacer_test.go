@@ -9,6 +9,7 @@ func TestOnlyABusyNodeThatSharesOneCoreIsPaced(t *testing.T) {
 	for ramp, getInterval := range map[pacingRamp]func(loopPacer) time.Duration{
 		admissionRamp: func(p loopPacer) time.Duration { return p.admissionInterval },
 		iterationRamp: func(p loopPacer) time.Duration { return p.iterationInterval },
+		tickRamp:      func(p loopPacer) time.Duration { return p.exactTickInterval },
 	} {
 		for _, step := range []struct {
 			busyShare, usedCores float64
@@ -25,6 +26,23 @@ func TestOnlyABusyNodeThatSharesOneCoreIsPaced(t *testing.T) {
 			if actual := getInterval(pacer); (actual - step.expected).Abs() > time.Microsecond {
 				t.Errorf("after %+v the interval of %+v is %v", step, ramp, actual)
 			}
+		}
+	}
+}
+
+func TestRequestsOfOneTickAreAdmittedOnceAllHaveArrived(t *testing.T) {
+	const millisecond = time.Millisecond
+	tick := time.Unix(0, int64(1000*tickRamp.maxInterval))
+	for _, test := range []struct{ admittedAt, now, expected time.Duration }{
+		{-20 * millisecond, 0, tickArrivalDelay},
+		{-20 * millisecond, millisecond, tickArrivalDelay},
+		{-20 * millisecond, tickArrivalDelay, -8 * millisecond},
+		{-2 * millisecond, -millisecond, tickArrivalDelay},
+		{tickArrivalDelay, 5 * millisecond, tickArrivalDelay + admissionRamp.maxInterval},
+	} {
+		pacer := loopPacer{admissionInterval: admissionRamp.maxInterval, exactTickInterval: tickRamp.maxInterval, admittedAt: tick.Add(test.admittedAt)}
+		if actual := pacer.getAdmissionTime(tick.Add(test.now)).Sub(tick); actual != test.expected {
+			t.Errorf("with %+v the admission is %v after the tick", test, actual)
 		}
 	}
 }

@@ -82,6 +82,8 @@ const (
 	// KindUploadProgress comes from a node that has answered UploadProgressHeader, while the parts of a large write arrive.
 	// It has no payload, and its call ID is 0.
 	KindUploadProgress
+	// KindSchedule comes from the node, and holds a Schedule. Its call ID is 0, so earlier clients drop it.
+	KindSchedule
 )
 
 // Frame is one decoded frame.

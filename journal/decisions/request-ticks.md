@@ -1,0 +1,55 @@
+# A busy node gives its clients common send times
+
+## Problem
+
+On [one-core machines](../measurements/regional-machines.md) the regional load saturates the cores, and a packet costs about 55 µs outside the node. The loop's pacing
+batches the node's own output, but each client sent on its own clock. The requests of a dozen connections reached every cycle, so every cycle had appends, a disk write and a segment for most clients.
+
+The counts come from nine nodes on one host: 80 tiles, 1,200 writes/s and eight clients for each, three sites, an MTU of 1,500, and the pacing fixed at that of a saturated core.
+A node had 48 connections. The host was overloaded, so these runs give no latency, and its stalls lower all counts somewhat.
+
+| For one node and second | Before | Ticks 24 ms apart | The least with such ticks |
+|---|---|---|---|
+| Segments with requests | 841 | 282 | 280: one for each tick and writing connection |
+| The node's bare ACKs | 244 | 56 | 0 |
+| Socket writes with results and reads | 543 | 289 | 280 |
+| Socket writes with watch events | 515 | 384 | 250 |
+| Further segments of large responses | 243 | 255 | 255, at today's compression |
+| The clients' bare ACKs | 464 | 355 | 250: one for two segments that no request follows |
+| Pings and reports of silence, both ways | 28 | 33 | |
+| **TCP segments in both directions** | **2,900** | **1,665** | **1,315** |
+| Datagrams sent that begin with an append or its acknowledgement | 203 | 174 | 110 |
+| Further datagrams of the same flush | 190 | 174 | 174 |
+| Datagrams sent to neighbours, and probes | 265 | 231 | |
+| Disk writes | 161 | 136 | 84 |
+
+The node's own CPU time has no peak. In one profile, heartbeats took 13%, reads 15%, replication 17% and the system calls for packets 11%.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A longer interval at each stage: admission, iteration and output | [Tried before](../measurements/regional-machines.md): a fifth fewer packets. It left the clients' segments, and each stage adds its own wait. |
+| **The node names the ticks, and all clients send then (chosen)** | One wait, of half an interval on average. The later stages batch by themselves. |
+| The node admits requests only at a tick | Not built. A request that a stall has delayed by 3 ms would wait a whole further interval. |
+| Watch events wait for a tick too | Not built. It could save 200 packets, but the events that it would hold are those of remote borders and junctions, which are the tail already. |
+| Heartbeats wait for an event | Not built. Only 50 socket writes a second hold nothing else. |
+| One zstd stream for each connection, so that heartbeats and reads refer to earlier ones | Computed from the dump: 170 fewer segments, and 14 ms of CPU time a second instead of 3.7. That is what the packets cost. |
+
+The schedule travels with responses that leave anyway, and a client forgets it after 2 s. Earlier clients drop the frame, so it needs no negotiation.
+
+## Each interval alone
+
+| Interval, ms | TCP segments | Peer packets for each write | The node's CPU, cores |
+|---|---|---|---|
+| none | 2,903, 2,876 | 0.54, 0.51 | 0.193, 0.199 |
+| 12 | 2,118 | 0.51 | 0.196 |
+| 18 | 1,722, 1,884 | 0.49, 0.48 | 0.183, 0.178 |
+| 24 | 1,665 | 0.48 | 0.179 |
+
+With iterations 2 or 3 ms apart instead of 6, the peer packets rose to 0.53 and the context switches by a third, so the cycles stay.
+
+## Cost
+
+A write or a read waits half an interval and 3 ms, in place of the client's own hold and the wait for the next cycle. The interval is 0 until the core is 64% busy, and reaches 24 ms at 86%.
+A caller with one request at a time gets at most one for each tick from such a node.

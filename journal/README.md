@@ -125,6 +125,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [repeated-replies](decisions/repeated-replies.md): A repeated reply is no sample of the round trip
 - [replacement-notice](decisions/replacement-notice.md): A replaced cluster is told by a notice, not by a handshake
 - [replication-cost](decisions/replication-cost.md): The packets and bytes of replication
+- [request-ticks](decisions/request-ticks.md): A busy node gives its clients common send times
 - [restart-topology-check](decisions/restart-topology-check.md): A restart checks the topology as a reload does
 - [restore-into-new-tiles](decisions/restore-into-new-tiles.md): A restore replaces the new cluster's tiles
 - [restored-checks](decisions/restored-checks.md): Restoring loosened checks

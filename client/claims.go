@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -44,6 +45,57 @@ func (t *routeTable) findClaimStrip(writes []*sheafv1.Write) (strip string) {
 		return ""
 	}
 	return strip
+}
+
+// fieldRoutes holds, for each field written at one tile, whether its claims have writers of their own. Two writers do not order
+// their requests, so a field that was written before the client knew it to be exclusive stays with the tile's ordinary writer.
+type fieldRoutes struct {
+	mutex             sync.Mutex
+	isSeparateByField map[string]bool
+}
+
+// routeClaim takes a request with the tile's ordinary writer. It replaces that, or sets isSharedClaim, if writes are a claim.
+func (c *Client) routeClaim(request *writeRequest, writes []*sheafv1.Write) error {
+	routes := &request.writer.fieldRoutes
+	routes.mutex.Lock()
+	defer routes.mutex.Unlock()
+	// The table is loaded under the mutex, so that no call decides by an older one than an earlier call has.
+	table := c.router.table.Load()
+	strip := table.findClaimStrip(writes)
+	if strip != "" && slices.ContainsFunc(writes, table.isOrdinaryChange) {
+		request.writer = c.getClaimWriter(request.writer.route, strip)
+		return nil
+	}
+	var sharedField, separateField string
+	for index := 0; strip != "" && index < len(writes); index++ {
+		switch isSeparate, isRouted := routes.isSeparateByField[writes[index].GetField()]; {
+		case !isRouted || writes[index].GetCheckOnly():
+		case isSeparate:
+			separateField = writes[index].GetField()
+		default:
+			sharedField = writes[index].GetField()
+		}
+	}
+	if sharedField != "" && separateField != "" {
+		return newCodedError(connect.CodeAborted, "this client wrote field %q before it knew the field to be exclusive, and cannot order "+
+			"a request that also writes field %q; write them in separate requests, or connect a new client", sharedField, separateField)
+	}
+	request.isSharedClaim = sharedField != ""
+	isSeparate := strip != "" && !request.isSharedClaim
+	for _, write := range writes {
+		if _, isRouted := routes.isSeparateByField[write.GetField()]; !isRouted && !write.GetCheckOnly() {
+			routes.isSeparateByField[write.GetField()] = isSeparate
+		}
+	}
+	if isSeparate {
+		request.writer = c.getClaimWriter(request.writer.route, strip)
+	}
+	return nil
+}
+
+// isOrdinaryChange reports a write that makes a claim invalid, which the node then says.
+func (t *routeTable) isOrdinaryChange(write *sheafv1.Write) bool {
+	return !write.GetCheckOnly() && !slices.Contains(t.exclusiveFields, write.GetField())
 }
 
 func (c *Client) getClaimWriter(route *route, strip string) *tileWriter {

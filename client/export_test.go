@@ -28,3 +28,6 @@ func (c *Client) DelayConnections(delay func()) {
 		}
 	}
 }
+
+// RefreshTopology fetches the topology, as a failed call does.
+func (c *Client) RefreshTopology(ctx context.Context) error { return c.router.refresh(ctx) }

@@ -164,7 +164,8 @@ func (p *producer) assignFence(fence *writeRequest) bool {
 func (p *producerPool) findRequiredProducer(request *writeRequest) (required *producer, isConflict bool) {
 	for _, hash := range request.keyHashes {
 		switch pin := p.pins[hash]; {
-		case pin.requestCount == 0 && !pin.hasOpenAttempt():
+		// The commit that has raised fencedSequence need not have reached a claim's deciding tile.
+		case pin.requestCount == 0 && !pin.hasOpenAttempt() && (pin.unknownSequence == 0 || !request.isSharedClaim):
 		case required == nil:
 			required = pin.producer
 		case required != pin.producer:

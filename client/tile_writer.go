@@ -34,6 +34,7 @@ type tileWriter struct {
 	route  *route
 	// exclusiveStrip is "" unless the requests are the claims of that strip.
 	exclusiveStrip string
+	fieldRoutes    fieldRoutes
 
 	mutex     sync.Mutex
 	producers producerPool
@@ -63,10 +64,11 @@ type tileWriter struct {
 
 func newTileWriter(client *Client, route *route) *tileWriter {
 	return &tileWriter{
-		client:    client,
-		backoff:   client.newBackoff(),
-		route:     route,
-		producers: producerPool{idPrefix: client.producerPrefix, pins: map[uint64]keyPin{}},
+		client:      client,
+		backoff:     client.newBackoff(),
+		route:       route,
+		fieldRoutes: fieldRoutes{isSeparateByField: map[string]bool{}},
+		producers:   producerPool{idPrefix: client.producerPrefix, pins: map[uint64]keyPin{}},
 	}
 }
 

@@ -85,6 +85,8 @@ type writeRequest struct {
 	// inlineKeyHash backs keyHashes for a single write.
 	inlineKeyHash   [1]uint64
 	hasPrecondition bool
+	// isSharedClaim reports a claim that uses the producers of the tile's ordinary requests; see fieldRoutes.
+	isSharedClaim bool
 	// strips names each strip written, and inlineStrip backs it for a single one.
 	strips      []string
 	inlineStrip [1]string
@@ -158,7 +160,10 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 		return nil, err
 	}
 	var err error
-	if request.writer, err = c.getTileWriter(ctx, tile, writes); err != nil {
+	if request.writer, err = c.getTileWriter(ctx, tile); err != nil {
+		return nil, err
+	}
+	if err = c.routeClaim(request, writes); err != nil {
 		return nil, err
 	}
 	message := &sheafv1.WriteRequest{Tile: tile, Writes: writes, ExclusiveStrip: request.writer.exclusiveStrip}
@@ -208,7 +213,7 @@ func (c *Client) checkContext(ctx context.Context) error {
 	}
 }
 
-func (c *Client) getTileWriter(ctx context.Context, tile string, writes []*sheafv1.Write) (*tileWriter, error) {
+func (c *Client) getTileWriter(ctx context.Context, tile string) (*tileWriter, error) {
 	writer, isCached := c.tileWriters.Load(tile)
 	if !isCached {
 		route, err := c.router.resolveTile(ctx, tile)
@@ -217,9 +222,5 @@ func (c *Client) getTileWriter(ctx context.Context, tile string, writes []*sheaf
 		}
 		writer, _ = c.tileWriters.LoadOrStore(tile, newTileWriter(c, route))
 	}
-	strip := c.router.table.Load().findClaimStrip(writes)
-	if strip == "" {
-		return writer.(*tileWriter), nil
-	}
-	return c.getClaimWriter(writer.(*tileWriter).route, strip), nil
+	return writer.(*tileWriter), nil
 }

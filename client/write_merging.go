@@ -54,7 +54,7 @@ const (
 
 func (w *tileWriter) classifyRequest(request *writeRequest, writes []*sheafv1.Write) mergeClass {
 	switch {
-	case w.client.config.DisableRetries || w.exclusiveStrip != "" || request.hasPrecondition || len(request.body) > w.client.maxMemberBytes:
+	case w.client.config.DisableRetries || w.exclusiveStrip != "" || request.isSharedClaim || request.hasPrecondition || len(request.body) > w.client.maxMemberBytes:
 		return mergeNever
 	case len(writes) == 0 || len(request.keyHashes) < len(writes):
 		return mergeNever

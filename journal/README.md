@@ -219,6 +219,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 
 ### clients-and-watches
 
+- [claim-writer-switch](bugs/clients-and-watches/claim-writer-switch.md): A Go client reordered a key's writes when it learned that the field is exclusive
 - [forwarded-read-at-cut-off-owner](bugs/clients-and-watches/forwarded-read-at-cut-off-owner.md): A forwarded read waited 2.7 s for a cut-off owner
 - [forwarded-watch-lost-parts](bugs/clients-and-watches/forwarded-watch-lost-parts.md): K20: a forwarded Go watch lost the first parts of a large event
 - [frozen-node-over-http1](bugs/clients-and-watches/frozen-node-over-http1.md): A call of a frozen node was repeated over HTTP/1, and hung

@@ -111,7 +111,11 @@ func (c *connection) run(clientContext context.Context, transport *transport) {
 		isRefused, err = c.sendBatches(transport)
 	} else if err == nil {
 		context.AfterFunc(c.ctx, func() { _ = socket.Close() }) // The calls have their error already.
-		go c.sendFrames(socket)
+		if socket.acceptsCompression {
+			go c.sendFrames(&compressingWriter{socket: socket})
+		} else {
+			go c.sendFrames(socket)
+		}
 		err = c.receiveFrames(socket)
 	}
 	c.fail(err)
@@ -178,6 +182,24 @@ func (c *connection) sendFrames(socket io.Writer) {
 			return
 		}
 	}
+}
+
+// compressingWriter takes whole frames for a node that accepts multiplex.KindCompressed.
+type compressingWriter struct {
+	socket io.Writer
+	buffer []byte
+}
+
+func (w *compressingWriter) Write(frames []byte) (int, error) {
+	if len(frames) < multiplex.MinCompressedBytes {
+		return w.socket.Write(frames)
+	}
+	output := multiplex.AppendRequests(w.buffer, frames)
+	w.buffer = recycleBuffer(output)
+	if _, err := w.socket.Write(output); err != nil {
+		return 0, err
+	}
+	return len(frames), nil
 }
 
 // activityReader restarts the connection's silence at each read, so that a long frame is no silence.

@@ -223,6 +223,8 @@ type upgradedSocket struct {
 	io.ReadWriteCloser
 	token          string
 	reportsUploads bool
+	// acceptsCompression permits frames of multiplex.KindCompressed.
+	acceptsCompression bool
 }
 
 // upgrade opens a connection and switches it to multiplex.Protocol. ctx applies only until upgrade returns.
@@ -247,7 +249,8 @@ func (t *transport) upgrade(ctx context.Context, destination endpoint) (socket u
 	}
 	if connection, isUpgraded := response.Body.(io.ReadWriteCloser); isUpgraded {
 		token := strings.TrimPrefix(response.Request.Header.Get("Authorization"), "Bearer ")
-		return upgradedSocket{connection, token, response.Header.Get(multiplex.UploadProgressHeader) != ""}, nil
+		hasHeader := func(name string) bool { return response.Header.Get(name) != "" }
+		return upgradedSocket{connection, token, hasHeader(multiplex.UploadProgressHeader), hasHeader(multiplex.CompressedWritesHeader)}, nil
 	}
 	defer response.Body.Close()
 	t.http1Addresses.Store(destination.address, true)

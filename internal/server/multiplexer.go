@@ -139,7 +139,7 @@ func (m *multiplexer) receiveFrame(ctx context.Context, frames *multiplex.Reader
 	case payloadBytes > multiplex.MaxRequestBytes:
 		return fmt.Errorf("a frame has a payload of %d bytes, expected at most %d", payloadBytes, multiplex.MaxRequestBytes)
 	}
-	for m.isBacklogged() {
+	for kind != multiplex.KindCompressed && m.isBacklogged() {
 		if err := m.hasCapacity.Wait(ctx); err != nil {
 			return err
 		}
@@ -148,6 +148,9 @@ func (m *multiplexer) receiveFrame(ctx context.Context, frames *multiplex.Reader
 	frame, err := frames.ReadFrame()
 	if err != nil {
 		return err
+	}
+	if kind == multiplex.KindCompressed {
+		return frames.Decompress(frame.Payload, multiplex.MaxCompressedRequestBytes)
 	}
 	if err := m.handleFrame(ctx, frame); err != nil {
 		m.queueReply(m.newErrorReply(frame.Kind, frame.CallID, err))

@@ -35,6 +35,8 @@ const (
 	FirstProtocol = "sheaf-multiplex/1"
 	// UploadProgressHeader asks for KindUploadProgress. A node that will send it has the header in its response too.
 	UploadProgressHeader = "Sheaf-Upload-Progress"
+	// CompressedWritesHeader is in the response of a node that accepts KindCompressed.
+	CompressedWritesHeader = "Sheaf-Compressed-Writes"
 	// MaxRequestBytes limits the payload of a client's frame, unless it is a write. A larger request needs an ordinary call.
 	MaxRequestBytes = 64 << 10
 	// WriteWindowBytes is the size of the unanswered frames of KindWrite at which a client sends no further one. An
@@ -69,7 +71,7 @@ const (
 	// KindWatchOwners and KindLocateTile start a call, and hold its request. KindCancelWatch ends the former.
 	KindWatchOwners
 	KindLocateTile
-	// KindCompressed comes from the node, and holds other frames as one S2 block.
+	// KindCompressed holds other frames as one S2 block. A client's holds at most MaxCompressedRequestBytes of them.
 	KindCompressed
 	// KindFragment comes from the node, and holds a leading part of the payload of its call's next KindResponse.
 	KindFragment
@@ -139,19 +141,29 @@ func NewReader(source io.Reader, maxPayloadBytes int) *Reader {
 // HasFrame reports whether ReadFrame would return a frame without waiting for input.
 func (r *Reader) HasFrame() bool {
 	buffered, _ := r.source.Peek(r.source.Buffered()) // It cannot fail.
-	return len(buffered) >= HeaderBytes && getPayloadLength(buffered) <= int64(len(buffered)-HeaderBytes)
+	return len(r.pending) > 0 || beginsWithFrame(buffered)
 }
 
-// ReleaseBuffer frees the buffer of the last frame if it has more than maxBytes.
+func beginsWithFrame(data []byte) bool {
+	return len(data) >= HeaderBytes && getPayloadLength(data) <= int64(len(data)-HeaderBytes)
+}
+
+// ReleaseBuffer frees the buffers of the last frame that have more than maxBytes.
 func (r *Reader) ReleaseBuffer(maxBytes int) {
 	if cap(r.buffer) > maxBytes {
 		r.buffer = nil
+	}
+	if cap(r.decompressed) > maxBytes && len(r.pending) == 0 {
+		r.decompressed, r.pending = nil, nil
 	}
 }
 
 // PeekHeader waits for the header of the next frame, and leaves the frame unread.
 func (r *Reader) PeekHeader() (kind Kind, payloadBytes int, err error) {
 	r.ReleaseBuffer(maxRetainedBytes)
+	if len(r.pending) > 0 {
+		return r.peekPending()
+	}
 	header, err := r.source.Peek(HeaderBytes)
 	if err != nil {
 		return 0, 0, err
@@ -165,20 +177,28 @@ func (r *Reader) PeekHeader() (kind Kind, payloadBytes int, err error) {
 
 // DiscardFrame skips the frame for which PeekHeader has returned payloadBytes.
 func (r *Reader) DiscardFrame(payloadBytes int) error {
+	if len(r.pending) > 0 {
+		r.pending = r.pending[HeaderBytes+payloadBytes:]
+		return nil
+	}
 	_, err := r.source.Discard(HeaderBytes + payloadBytes)
 	return err
 }
 
 // ReadFrame returns the next frame, whose payload is valid until the next call.
-func (r *Reader) ReadFrame() (Frame, error) {
+func (r *Reader) ReadFrame() (frame Frame, _ error) {
 	_, payloadBytes, err := r.PeekHeader()
 	if err != nil {
 		return Frame{}, err
+	}
+	if len(r.pending) > 0 {
+		frame, r.pending = CutFrame(r.pending)
+		return frame, nil
 	}
 	r.buffer = slices.Grow(r.buffer[:0], HeaderBytes+payloadBytes)[:HeaderBytes+payloadBytes]
 	if _, err := io.ReadFull(r.source, r.buffer); err != nil {
 		return Frame{}, err
 	}
-	frame, _ := CutFrame(r.buffer)
+	frame, _ = CutFrame(r.buffer)
 	return frame, nil
 }

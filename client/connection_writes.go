@@ -67,6 +67,8 @@ type writeQueue struct {
 	// sentAt is when the last batch left. The next is due batchDelay later, unless that is 0.
 	sentAt     time.Time
 	batchDelay time.Duration
+	// batchWriters lists the writers that keep requests for that batch in their queues, where they merge.
+	batchWriters []*tileWriter
 	// roundTrip is a moving average. A sample runs from sampledAt until answerCount reaches sampledCount.
 	roundTrip    time.Duration
 	sampledAt    time.Time

@@ -15,7 +15,8 @@ package client
 //     a permanent refusal each leaves alone. If an earlier attempt may still commit, a fence first ends that possibility, and a
 //     retry or a withdrawal then tells the outcome. A proxy can hide it for good, so nothing is merged for one.
 //
-// Requests wait for the sake of merging only while their producer's window is filling (journal/decisions/merged-requests.md).
+// The requests of a busy tile stay in its queue until their connection's next batch leaves, which delays none. They wait longer
+// only while their producer's window is filling (journal/decisions/merged-requests.md).
 
 import (
 	"slices"
@@ -33,6 +34,9 @@ const (
 	defaultMaxMemberBytes = maxMergedBytes / 8
 	// maxMergedSpan bounds how much sooner than its RetryTimeout a member can expire.
 	maxMergedSpan = 100 * time.Millisecond
+	// From a window of minBatchedWindow, up to maxBatchedCount requests wait in the queue for the connection's next batch.
+	minBatchedWindow = 4
+	maxBatchedCount  = 256
 	// From a window of minPacedWindow, requests leave minMergeInterval apart, and twice as far for each further
 	// windowPerDoubling. The window then lasts for 500 ms at any rate.
 	minPacedWindow    = 48
@@ -70,13 +74,18 @@ type mergePacer struct {
 	releasedAt        time.Time
 	releasedCallIndex uint64
 	isTimerArmed      bool
+	// batchConnection is nil, or will call joinBatch.
+	batchConnection *connection
 }
 
-// postponeForMerging reports whether the queue's first request must wait for later ones. A timer then sends it.
+// postponeForMerging reports whether the queue's first request must wait for later ones. A timer or the connection then sends it.
 func (w *tileWriter) postponeForMerging(producer *producer, now time.Time) bool {
 	p, queued, length := &w.mergePacer, w.queued.list(), producer.getWindowLength()
-	if length < minPacedWindow || queued[0].mergeClass == mergeNever || queued[0].callIndex <= p.releasedCallIndex || !w.callsNode() {
+	if length < minBatchedWindow || queued[0].mergeClass == mergeNever || queued[0].callIndex <= p.releasedCallIndex || !w.callsNode() {
 		return false
+	}
+	if length < minPacedWindow {
+		return w.postponeUntilBatch()
 	}
 	remaining := minMergeInterval<<((length-minPacedWindow)/windowPerDoubling) - now.Sub(p.releasedAt)
 	if remaining <= 0 || queued[len(queued)-1].mergeClass == mergeNever {
@@ -88,6 +97,48 @@ func (w *tileWriter) postponeForMerging(producer *producer, now time.Time) bool 
 		time.AfterFunc(remaining, w.handleMergeTimer)
 	}
 	return true
+}
+
+// postponeUntilBatch reports whether the connection will call joinBatch before it sends anything.
+func (w *tileWriter) postponeUntilBatch() bool {
+	p, queued := &w.mergePacer, w.queued.list()
+	if len(queued) < maxBatchedCount && queued[len(queued)-1].mergeClass != mergeNever && (p.batchConnection == w.connection || w.connection.addBatchWriter(w)) {
+		p.batchConnection = w.connection
+		return true
+	}
+	p.releasedCallIndex = w.callCount
+	return false
+}
+
+// joinBatch releases the queue for the batch that is about to leave.
+func (w *tileWriter) joinBatch() {
+	w.mutex.Lock()
+	defer w.unlockAndReport()
+	w.mergePacer.batchConnection = nil
+	w.mergePacer.releasedCallIndex = w.callCount
+	w.sendQueued(time.Now())
+}
+
+// addBatchWriter makes the next batch call joinBatch of writer, and reports so. It does not if a request would leave now.
+func (c *connection) addBatchWriter(writer *tileWriter) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil || c.scheduleSend(maxBatchDelay) {
+		return false
+	}
+	c.writes.batchWriters = append(c.writes.batchWriters, writer)
+	return true
+}
+
+// collectBatch takes the requests that have waited for the batch in their tiles' queues.
+func (c *connection) collectBatch() {
+	c.mutex.Lock()
+	writers := c.writes.batchWriters
+	c.writes.batchWriters = nil
+	c.mutex.Unlock()
+	for _, writer := range writers {
+		writer.joinBatch()
+	}
 }
 
 func (w *tileWriter) callsNode() bool {

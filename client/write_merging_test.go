@@ -234,3 +234,35 @@ func TestInvalidMemberFailsAloneAtTheStartOfAFullWindow(t *testing.T) {
 		}
 	})
 }
+
+// At this rate the window stays below minPacedWindow, and each batch of the connection has several requests.
+func TestRequestsOfOneBatchAreMerged(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const writeCount, commitLatency = 1000, 24 * time.Millisecond
+		node := startFakeNode(t)
+		node.acceptsUpgrades.Store(true)
+		node.commitLatency = commitLatency
+		store, latencies := node.connect(t, withoutTimeouts), make([]time.Duration, writeCount)
+		var unfinished sync.WaitGroup
+		var expected []int64
+		for index := range int64(writeCount) {
+			startTime := time.Now()
+			expected = append(expected, index)
+			unfinished.Add(1)
+			store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite("key", index)}, func([]*sheafv1.WriteResult, error) {
+				latencies[index] = time.Since(startTime)
+				unfinished.Done()
+			})
+			time.Sleep(600 * time.Microsecond)
+		}
+		unfinished.Wait()
+		if actual, limit := slices.Max(latencies), commitLatency*7/6; actual > limit || !slices.Equal(node.getHistory("key"), expected) {
+			t.Errorf("the slowest write took %v, expected at most %v and all values in call order", actual, limit)
+		}
+		node.update(func() {
+			if node.commitCount > writeCount/2 {
+				t.Errorf("%d writes took %d requests, expected at most half as many", writeCount, node.commitCount)
+			}
+		})
+	})
+}

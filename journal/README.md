@@ -18,6 +18,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [bias-of-readings](decisions/bias-of-readings.md): Biases come from paired readings and a fit with most tiles held at zero
 - [black-box-checker](decisions/black-box-checker.md): The black-box checker
 - [bounded-unlogged-cells](decisions/bounded-unlogged-cells.md): A tile shows at most 256 KiB of cells that it has not logged
+- [busiest-overlap](decisions/busiest-overlap.md): What the busiest overlap costs
 - [cell-layout](decisions/cell-layout.md): The memory behind a write
 - [change-retention](decisions/change-retention.md): Retention for the stream of changes
 - [client-api](decisions/client-api.md): The client API: what a write and an event cost outside the node

@@ -28,6 +28,11 @@ type RestoreStep struct {
 // ErrRestoreSuperseded refuses a step of a restore that another has taken over.
 var ErrRestoreSuperseded = fmt.Errorf("%w: another 'sheaf snapshot restore' runs on this cluster, and has taken over", ErrImpossible)
 
+// ErrRestoreDuringApply refuses a restore while a topology change is prepared. Waiting would not help: the change may be blocked or
+// interrupted, and its completion replaces the topology that the restore has checked.
+var ErrRestoreDuringApply = fmt.Errorf("%w: a 'sheaf topology apply' is incomplete; "+
+	"let it end or interrupt it, and then repeat the restore", ErrImpossible)
+
 // IsCommitted reports that state has completed the step.
 func (s *RestoreStep) IsCommitted(state *clusterstate.State) bool {
 	hasReplaced := s.Next.Replaced.Origin == 0 || s.Next.Replaced.Origin == state.GetReplacedOrigin()
@@ -76,7 +81,7 @@ func (c *Controller) examineRestore(step *RestoreStep) (next *clusterstate.State
 	case !step.mayFollow(&state.Restore):
 		return nil, "", ErrRestoreSuperseded
 	case phase == clusterstate.RestoreClosing && state.IsPreparingChange():
-		return nil, "waiting for a running 'sheaf topology apply'", nil
+		return nil, "", ErrRestoreDuringApply
 	case phase == clusterstate.RestoreLoading && step.Change == nil,
 		(phase == clusterstate.RestoreClosing || phase == clusterstate.RestoreLoading) && step.BaseRevision != state.Document.Revision:
 		return nil, "", fmt.Errorf("%w: the cluster's topology has changed since the restore began; repeat the command", ErrImpossible)

@@ -203,25 +203,17 @@ func (r *run) endOperations() {
 		return
 	}
 	// A removal needs a node for each replica, and a drain two other machines.
-	if r.countMachines() <= 2 || r.isRemoving() || r.random.IntN(2) == 0 {
-		r.undrainAll()
+	if r.countMachines() <= 2 || slices.ContainsFunc(r.operations, func(o *operation) bool { return o.subject == "removal" }) || r.random.IntN(2) == 0 {
+		r.cancelOperations(func(o *operation) bool { return o.isDrain })
+		for _, machine := range r.cluster.Machines {
+			r.undrain(machine.Name)
+		}
 	}
 	r.awaitOperations(placementTimeout)
 	// This ends a removal that was interrupted.
 	r.apply(r.cluster.TopologyFile)
 	r.awaitOperations(placementTimeout)
 	r.stopOtherNodes()
-}
-
-func (r *run) isRemoving() bool {
-	return slices.ContainsFunc(r.operations, func(o *operation) bool { return o.subject == "removal" })
-}
-
-func (r *run) undrainAll() {
-	r.cancelOperations(func(o *operation) bool { return o.isDrain })
-	for _, machine := range r.cluster.Machines {
-		r.undrain(machine.Name)
-	}
 }
 
 // countMachines returns the number of the latest generation's machines, or of its sites, that may own a tile.

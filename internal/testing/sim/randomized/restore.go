@@ -6,8 +6,10 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -108,10 +110,6 @@ func (r *run) runRestore() {
 	if !isDone {
 		r.isActive = false
 		r.repairAll()
-		// The restore waits for a removal, which may need a drained machine; see endOperations.
-		if r.isRemoving() {
-			r.undrainAll()
-		}
 		deadline := r.cluster.Now() + progressTimeout
 		r.waitUntilNone("progress: expected the restore to end", func() string {
 			if r.runRestoreCommand(deadline, false) {
@@ -156,6 +154,10 @@ func (r *run) runRestoreCommand(deadline time.Duration, allowsRival bool) bool {
 		return nil
 	}
 	_, err := command.Run(r.source)
+	// The operator follows the refusal's advice. A node passes on only its text.
+	if !r.isActive && err != nil && strings.Contains(err.Error(), controller.ErrRestoreDuringApply.Error()) {
+		r.cancelOperations(func(o *operation) bool { return o.subject == "removal" })
+	}
 	if err != nil && !errors.Is(err, restorer.ErrHasWrites) && !errors.Is(err, restorer.ErrOtherTopology) {
 		return false
 	}

@@ -334,6 +334,33 @@ func TestTopologyCannotChangeDuringARestore(t *testing.T) {
 	}
 }
 
+// The only spare machine is drained, so the removal of x cannot end.
+func TestRestoreIsRefusedWhileARemovalWaits(t *testing.T) {
+	saved := saveLine(t, 1, 0)
+	s := startTarget(t, 2, nil, saved)
+	file := saved.makeTargetFile()
+	file.Generation, file.Nodes = 2, makeGroupFile(2, "xyzw").Nodes
+	s.awaitOperation(s.beginApply(file))
+	s.awaitOperation(s.Control(controller.Command{Drain: "w"}))
+	smaller := saved.makeTargetFile()
+	smaller.Generation, smaller.Nodes = 3, file.Nodes[1:]
+	for index := range smaller.Tiles {
+		smaller.Tiles[index].Node = "y"
+	}
+	removal := s.beginApply(smaller)
+	s.RunFor(settleTime)
+	s.require(!removal.IsDone && s.State.IsPreparingChange(), "the removal to wait")
+
+	start := s.Now()
+	err := s.restoreWithHook(saved, nil)
+	s.require(err != nil && strings.Contains(err.Error(), controller.ErrRestoreDuringApply.Error()), fmt.Sprint("a refusal, but: ", err))
+	s.require(s.Now()-start < time.Second && s.State.Restore.Attempt == 0, "the refusal to come at once, and to close no tile")
+
+	removal.Cancel()
+	s.waitUntil("the controller to cancel the removal", func() bool { return !s.State.IsPreparingChange() })
+	s.requireRestore(saved)
+}
+
 func TestRestoredTileAnswersARetryFromItsReceipt(t *testing.T) {
 	saved := saveLine(t, 1, 0)
 	// The request supersedes the write of a former member and that of a present one.

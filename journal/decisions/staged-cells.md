@@ -22,7 +22,7 @@ uniform one's, against 0.44 before. A message that a contended budget has select
 **What remains** is K207 for such a message, for a backlog above the stage, and for contended keys, whose collector merges parts of requests. The bound exists because one record logs the stage, and the
 clients' writes wait behind it.
 
-**A cause that is not this one.** A rare seed ends without a controller (K227). Two of six machines were cut off from the creation on, and a third lost its replica of the cluster state.
+**A cause that is not this one.** A rare seed ends without a controller ([K227](../bugs/identity-and-addresses/k227-founders-join-foreign-cluster.md), which has a later diagnosis). Two of six machines were cut off from the creation on, and a third lost its replica of the cluster state.
 The three others are no majority, and an empty machine cannot show that it never had a disk.
 
 **Fresh seeds.** With the first version of the stage, 10,000 passed. With the last, 2 of 20,000 failed, and neither with a gap:

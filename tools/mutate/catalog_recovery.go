@@ -49,8 +49,13 @@ var recoveryMutations = []mutation{
 	},
 	{
 		"join-unexpected-cluster", "An empty node joins another cluster than the pinned or recorded one", "internal/core/identity/expectation.go",
-		"if expected.Origin == 0 || ", "if true || ",
+		"case origin == expected.Origin,", "case true,",
 		"TestEmptyNodeJoinsOnlyTheExpectedCluster",
+	},
+	{
+		"founder-joins-other-cluster", "A founder joins the cluster of a peer's foreign directory", "internal/core/identity/expectation.go",
+		"case len(foundedOrigins) == 0,", "case true,",
+		"TestFoundersDoNotJoinTheClusterOfAForeignDirectory",
 	},
 	{
 		"pinned-node-founds-cluster", "A node with --identity takes part in the creation of a cluster", nodeDirectory + "creation.go",

@@ -2,13 +2,18 @@ package identity
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// refetchInterval limits how often an empty node downloads a state that it has refused.
-const refetchInterval = 5 * time.Second
+const (
+	// refetchInterval limits how often an empty node downloads a state that it has refused.
+	refetchInterval = 5 * time.Second
+	// founderTimeout is how long a founder refuses other clusters. It cannot tell whether the creation that it took part in has completed.
+	founderTimeout = 30 * time.Second
+)
 
 // Expectation is what an empty node knows of its cluster from outside its topology file, which may be another cluster's.
 type Expectation struct {
@@ -40,12 +45,18 @@ func (j *Judge) CheckCreation() error {
 // MayFetchFirstState is false for a while after MayJoin has refused a cluster.
 func (j *Judge) MayFetchFirstState() bool { return j.clock.Now >= j.nextFetchAt }
 
-// MayJoin reports whether the empty node may install a state of origin. isFounder reports that the node has taken part in
-// the creation of that cluster, for which the operator has given up the recorded one.
-func (j *Judge) MayJoin(origin uint64, isFounder bool) bool {
-	expected := j.expectation
-	if expected.Origin == 0 || origin == expected.Origin || isFounder && !expected.IsPinned {
+// MayJoin reports whether the empty node may install a state of origin. foundedOrigins lists the clusters in whose creation the
+// node has taken part, for which the operator has given up the recorded one. A founder that joined the cluster of a peer's wrong
+// directory would have to be wiped, and would then be no witness for its own.
+func (j *Judge) MayJoin(origin uint64, foundedOrigins []uint64) bool {
+	switch expected := j.expectation; {
+	case origin == expected.Origin, !expected.IsPinned && slices.Contains(foundedOrigins, origin):
 		return true
+	case expected.Origin != 0:
+	case len(foundedOrigins) == 0, j.founderDeadline != 0 && j.clock.Now >= j.founderDeadline:
+		return true
+	case j.founderDeadline == 0:
+		j.founderDeadline = j.clock.Now + founderTimeout
 	}
 	j.unexpectedOrigin, j.nextFetchAt = origin, j.clock.Now+refetchInterval
 	return false
@@ -60,6 +71,9 @@ func (j *Judge) DescribeJoinWait() string {
 			"apply a topology that has this node, or repair the network", expected)
 	case actual == "":
 		return ""
+	case expected == "":
+		return fmt.Sprintf("a peer runs the cluster %s, which is not the one that this node has helped to create; check that peer's --data-dir, "+
+			"or wait %v for this node to join it", actual, founderTimeout)
 	case j.expectation.IsPinned:
 		return fmt.Sprintf("the topology file leads to another cluster: its identity is %s, expected --identity %s; check --topology", actual, expected)
 	default:

@@ -64,6 +64,8 @@ type Judge struct {
 	// unexpectedOrigin is the latest that MayJoin has refused, or 0.
 	unexpectedOrigin uint64
 	nextFetchAt      time.Duration
+	// founderDeadline is founderTimeout after MayJoin first refused a cluster for a founder, or 0.
+	founderDeadline time.Duration
 }
 
 // NewJudge returns the judge of a directory that nothing contradicts yet.

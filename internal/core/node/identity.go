@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
@@ -51,7 +50,7 @@ func (n *eventHandler) MayFetchFirstState() bool {
 
 // MayTakeFirstState implements statesync.Handler.
 func (n *eventHandler) MayTakeFirstState(state *clusterstate.State) bool {
-	return n.judge.MayJoin(state.Origin, slices.Contains(n.foundedOrigins, state.Origin))
+	return n.judge.MayJoin(state.Origin, n.foundedOrigins)
 }
 
 // IsDirectoryDisputed implements tile.Node.

@@ -455,6 +455,46 @@ func TestEmptyNodesDoNotReviveTheClusterOfAForeignDirectory(t *testing.T) {
 	}
 }
 
+// startFoundersBesideForeignDirectory lets the founders c and d hear only e, the creator, which now has another cluster's directory.
+func startFoundersBesideForeignDirectory(t *testing.T) uncheckedScenario {
+	t.Helper()
+	file := makeGroupFile(1, "abcde", "first@a")
+	trial := startUnchecked(t, file, 2)
+	trial.cutAllPower()
+
+	s := newUnchecked(t, file)
+	s.ForeignOrigin = trial.State.Origin
+	withheld := []*rule{s.withholdState(s.GetNode("c")), s.withholdState(s.GetNode("d"))}
+	s.StartAll()
+	s.RunFor(settleTime)
+	s.isolate(s.listNodes("cde")...)
+	s.GetNode("e").ReplaceDisk(trial.GetNode("e").Disk)
+	s.remove(withheld...)
+	s.startAndSettle("e")
+	return s
+}
+
+func TestFoundersDoNotJoinTheClusterOfAForeignDirectory(t *testing.T) {
+	s := startFoundersBesideForeignDirectory(t)
+	for _, n := range s.listNodes("cd") {
+		_, detail := n.StateMachine().State()
+		s.require(n.Local.Origin == 0 && strings.Contains(detail, "has helped to create"), n.Name+" to stay empty, but it reports: "+detail)
+	}
+	s.GetNode("e").Machine.Wipe()
+	s.Network.Heal()
+	s.cutAllPower()
+	s.StartAll()
+	s.RunFor(3 * settleTime)
+	s.requireOneCluster()
+}
+
+// The creation that a founder took part in may have been abandoned.
+func TestFounderJoinsAnotherClusterAfterATimeout(t *testing.T) {
+	s := startFoundersBesideForeignDirectory(t)
+	s.RunFor(time.Minute)
+	s.require(s.GetNode("c").Local.Origin == s.ForeignOrigin, "c to join the only cluster that it reaches")
+}
+
 // Every process restarts before a log exists, so none is a founder.
 func TestDeclarationLetsTwoReplicasCreateTheLogs(t *testing.T) {
 	s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))

@@ -65,6 +65,16 @@ var changeMutations = []mutation{
 		"TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor",
 	},
 	{
+		"release-drops-only-segments", "A replaced replica is released although no other has its retained log", replicationDirectory + "min_epoch.go",
+		"if l.needsFormerReplicas() {", "if false {",
+		"TestReplacedReplicaHandsOverTheOnlyCopyOfTheRetainedLog",
+	},
+	{
+		"segment-awaited-for-ever", "A segment whose holder never returns is never given up", retentionDirectory + "copy.go",
+		"s.Clock.Now-l.blockedAt >= s.Duration", "false",
+		"TestReplacedReplicaThatNeverReturnsIsReleased",
+	},
+	{
 		"trimmed-cursor-skips", "A trimmed cursor continues at the oldest change", changesDirectory + "reader.go",
 		"r.offset = r.Cursor.ResetOffset",
 		"r.offset, err = owner.FindOldestOffset()\nr.offset = max(r.offset, r.Cursor.ResetOffset)",

@@ -93,6 +93,9 @@ func (o *Owner) proposeMinEpoch() uint64 {
 	if l.route.RemovalRevision == 0 || l.header.Revision < l.route.RemovalRevision || !l.hasOnlyPlacedVoters() || o.epoch != epochCommitted {
 		return 0
 	}
+	if l.needsFormerReplicas() {
+		return 0
+	}
 	for _, b := range o.backups {
 		if b.isVerified() && b.isInstalled && !b.isChanging && o.unsyncedHolderCount == 0 {
 			return l.header.Epoch.Number

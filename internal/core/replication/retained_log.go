@@ -10,7 +10,8 @@ import (
 )
 
 // Package retention keeps what the replicas trim while their owner says so in each append. It learns of every trim and
-// replacement from Log.write. Its only effect here is that a voter is replaced only once the others have copied its segments.
+// replacement from Log.write. Its only effect here is that a voter is replaced, or if it is silent released, only once the others have
+// copied its segments.
 
 // Retaining is a StateMachine whose log may have to be retained.
 type Retaining interface {
@@ -101,6 +102,23 @@ func (b *backup) mayHoldMissingSegments() bool {
 	})
 }
 
+// listFormerReplicas returns the unreleased nodes that listReplicas lacks, other than those which the operator has given up.
+func (l *Log) listFormerReplicas() []topology.NodeID {
+	if l.route == nil || len(l.route.FormerReplicas) == 0 {
+		return nil
+	}
+	local, present := l.host.Topology, l.listReplicas()
+	return slices.DeleteFunc(slices.Clone(l.route.FormerReplicas), func(node topology.NodeID) bool {
+		c := l.host.getContact(node)
+		return c == nil || local.NodesByID[node] == nil || slices.Contains(present, c) || slices.Contains(local.LeavingNodes, node)
+	})
+}
+
+// needsFormerReplicas reports that their release could drop the only copy of a segment.
+func (l *Log) needsFormerReplicas() bool {
+	return l.lacksRetainedLog() && len(l.listFormerReplicas()) > 0
+}
+
 // retainedReplicas implements retention.Replicas.
 type retainedReplicas Host
 
@@ -125,6 +143,19 @@ func (h *retainedReplicas) ListOtherReplicas(tile cell.TileID) (nodes []topology
 		nodes = append(nodes, c.node.ID)
 	}
 	return nodes
+}
+
+func (h *retainedReplicas) ListFormerReplicas(tile cell.TileID) ([]topology.NodeID, *stored.Header) {
+	l := h.logsByTile[tile]
+	return l.listFormerReplicas(), new(l.header)
+}
+
+func (h *retainedReplicas) DescribeFormerReplica(tile cell.TileID, header *stored.Header) retention.Replica {
+	l := h.logsByTile[tile]
+	if l == nil || l.isEmpty() {
+		return retention.Replica{}
+	}
+	return retention.Replica{Start: l.log.start, CommitEnd: findSharedLength(header, l.header, l.log.end)}
 }
 
 func (h *retainedReplicas) ShareLog(tile cell.TileID, span stored.Span) (chunks []retention.Chunk) {

@@ -47,8 +47,9 @@ type copyState struct {
 	// source has sent the last data, and so is asked first.
 	source topology.NodeID
 	// What is missing before blockedEnd may be on a silent replica. It is fetched again at retryAt.
-	blockedEnd uint64
-	retryAt    time.Duration
+	// blockedEnd last rose at blockedAt.
+	blockedEnd         uint64
+	retryAt, blockedAt time.Duration
 	// blockedCount doubles that delay, since a replica that is changing its epoch answers soon.
 	blockedCount int
 	// A stream waits for requestedOffset until requestedUntil.
@@ -60,9 +61,12 @@ type copyState struct {
 type fetch struct {
 	request wire.RetainedFetch
 	// nodes lists those that have not answered. The first has been asked.
-	nodes     []topology.NodeID
-	missCount int
-	deadline  time.Duration
+	nodes []topology.NodeID
+	// formerNodes are the last of nodes. The requests to them have header.
+	formerNodes []topology.NodeID
+	header      *stored.Header
+	missCount   int
+	deadline    time.Duration
 	// nextHeld is the lowest offset above the requested one that a replica has, and floor their highest floor.
 	nextHeld, floor uint64
 	hasSilentNode   bool
@@ -154,6 +158,8 @@ func (s *Store) beginFetch(l *retainedLog) bool {
 	if index := slices.Index(l.fetch.nodes, l.source); index > 0 {
 		l.fetch.nodes[0], l.fetch.nodes[index] = l.source, l.fetch.nodes[0]
 	}
+	l.fetch.formerNodes, l.fetch.header = s.Replicas.ListFormerReplicas(l.tile)
+	l.fetch.nodes = append(l.fetch.nodes, l.fetch.formerNodes...)
 	s.askNextNode(l)
 	return l.fetch != nil
 }
@@ -169,6 +175,9 @@ func (s *Store) askNextNode(l *retainedLog) {
 	}
 	s.lastRound++
 	f.request.Round, f.missCount = s.lastRound, 0
+	if slices.Contains(f.formerNodes, f.nodes[0]) {
+		f.request.Header = f.header
+	}
 	s.sendRequest(f)
 }
 
@@ -200,7 +209,12 @@ func (s *Store) failFetch(l *retainedLog) {
 		s.raiseFloor(l, f.nextHeld)
 	case f.floor > f.request.Offset:
 		s.raiseFloor(l, min(f.floor, f.nextHeld))
+	case f.nextHeld <= l.blockedEnd && s.Clock.Now-l.blockedAt >= s.Duration:
+		s.raiseFloor(l, f.nextHeld)
 	default:
+		if f.nextHeld > l.blockedEnd {
+			l.blockedAt = s.Clock.Now
+		}
 		l.blockedEnd, l.retryAt = max(l.blockedEnd, f.nextHeld), s.Clock.Now+min(checkInterval<<l.blockedCount, retryDelay)
 		l.blockedCount = min(l.blockedCount+1, maxBlockedCount)
 	}
@@ -294,17 +308,20 @@ func (s *Store) HandleFetch(message link.Message) error {
 func (s *Store) makeReply(request *wire.RetainedFetch) *wire.RetainedReply {
 	missing, maxBytes := request.Missing, s.Link.GetCatchUpSize()
 	reply := &wire.RetainedReply{Tile: request.Tile, Round: request.Round}
-	replica, isCurrent := s.Replicas.DescribeReplica(request.Tile)
-	// A replica that lags behind the other's trim cannot tell yet which of the bytes it will have.
-	if !isCurrent || replica.Lineage != request.Lineage || replica.CommitEnd < missing.End {
+	replica, isAvailable := s.describeSource(request)
+	if !isAvailable {
 		reply.IsUnavailable = true
 		return reply
 	}
-	// The log serves as the last segment.
-	found, isLog := &segment{Span: stored.Span{Start: min(replica.Start, missing.End), End: missing.End}, trimmedAt: s.Clock.Now}, true
-	if l := s.logsByTile[request.Tile]; l != nil {
+	// The log serves as the last segment. A part of the missing bytes would not end at a reset of the compression.
+	found, isLog := &segment{Span: stored.Span{Start: missing.End, End: missing.End}, trimmedAt: s.Clock.Now}, true
+	if replica.CommitEnd >= missing.End {
+		found.Start = min(replica.Start, missing.End)
+	}
+	if l := s.logsByTile[request.Tile]; l != nil && l.floor <= replica.CommitEnd {
 		reply.Floor = l.floor
-		if index := l.search(request.Offset); index < len(l.segments) && l.segments[index].Start < missing.End {
+		index := l.search(request.Offset)
+		if index < len(l.segments) && l.segments[index].Start < missing.End && l.segments[index].End <= replica.CommitEnd {
 			found, isLog = l.segments[index], false
 		}
 	}
@@ -318,4 +335,14 @@ func (s *Store) makeReply(request *wire.RetainedFetch) *wire.RetainedReply {
 	}
 	reply.Age, reply.Data = max(s.Clock.Now-found.trimmedAt, 0), found.read(nil, start, missing.End, maxBytes)
 	return reply
+}
+
+// describeSource returns the replica that answers request, and reports whether it can tell which of the missing bytes it will have.
+func (s *Store) describeSource(request *wire.RetainedFetch) (Replica, bool) {
+	if request.Header != nil {
+		return s.Replicas.DescribeFormerReplica(request.Tile, request.Header), true
+	}
+	replica, isCurrent := s.Replicas.DescribeReplica(request.Tile)
+	// A replica that lags behind the other's trim may still get the bytes.
+	return replica, isCurrent && replica.Lineage == request.Lineage && replica.CommitEnd >= request.Missing.End
 }

@@ -19,9 +19,13 @@
 //	D -> B  RetainedFetch(offset)
 //	B -> D  RetainedReply(data)     D asks B for the rest of that segment, and then for the next missing offset
 //
+// A repair may replace the only replica that has some segments while it is down. That former replica is therefore asked too, and is
+// not released while the owner lacks any. It answers from the prefix that it shares with the asking replica's header.
+//
 // Invariants:
 //
 //  1. A segment holds the bytes that the replica's present history has at its offsets.
 //  2. Segments do not overlap each other or the replica's log.
-//  3. A replica gives up missing bytes only if every other has answered that it lacks them, or one has given them up itself.
+//  3. A replica gives up missing bytes only if every other has answered that it lacks them, if one has given them up itself, or
+//     if they have been missing for Options.Duration.
 package retention

@@ -42,6 +42,10 @@ type Replicas interface {
 	DescribeReplica(tile cell.TileID) (Replica, bool)
 	// ListOtherReplicas returns the nodes that may hold a replica of tile.
 	ListOtherReplicas(tile cell.TileID) []topology.NodeID
+	// ListFormerReplicas returns the other nodes that may still hold segments of tile, and the header to send them.
+	ListFormerReplicas(tile cell.TileID) ([]topology.NodeID, *stored.Header)
+	// DescribeFormerReplica has no Lineage. Its CommitEnd is that of the prefix which the replica of tile shares with a log of header.
+	DescribeFormerReplica(tile cell.TileID, header *stored.Header) Replica
 	// ShareLog returns the committed bytes span of the replica, without a copy.
 	ShareLog(tile cell.TileID, span stored.Span) []Chunk
 }

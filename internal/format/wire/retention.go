@@ -16,7 +16,7 @@ const (
 
 // RetainedFetch asks another replica for the part of a tile's trimmed log that contains Offset.
 //
-//	| type: 1 | Tile: 8 | Round: v | Lineage: 8 | IsContinuation: 1 | Missing | Offset: v |
+//	| type: 1 | Tile: 8 | Round: v | Lineage: 8 | IsContinuation, has Header: 1 | Missing | Offset: v | Header, if flagged |
 type RetainedFetch struct {
 	Tile cell.TileID
 	// Round is new for each request, and the same in its repetitions. Lineage is that of retention.Replica.
@@ -26,20 +26,30 @@ type RetainedFetch struct {
 	// Missing contains Offset, and limits the reply.
 	Missing stored.Span
 	Offset  uint64
+	// Header is nil unless the receiver is a former replica, which follows no epoch. It is then the sender's, and replaces Lineage.
+	Header *stored.Header
 }
 
 // Append appends the encoding of m.
 func (m *RetainedFetch) Append(buffer []byte) []byte {
 	buffer = codec.AppendFixed(codec.AppendVarints(appendTile(buffer, TypeRetainedFetch, m.Tile), m.Round), m.Lineage)
-	return codec.AppendVarints(stored.AppendSpan(codec.AppendFlags(buffer, m.IsContinuation), m.Missing), m.Offset)
+	buffer = codec.AppendVarints(stored.AppendSpan(codec.AppendFlags(buffer, m.IsContinuation, m.Header != nil), m.Missing), m.Offset)
+	if m.Header != nil {
+		buffer = stored.AppendHeader(buffer, m.Header)
+	}
+	return buffer
 }
 
 // Decode reads a message without its type byte.
 func (m *RetainedFetch) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.Tile, m.Round, m.Lineage = readTile(&d), d.ReadVarint(), d.ReadFixed()
-	d.ReadFlags(&m.IsContinuation)
-	m.Missing, m.Offset = stored.ReadSpan(&d), d.ReadVarint()
+	var hasHeader bool
+	d.ReadFlags(&m.IsContinuation, &hasHeader)
+	m.Missing, m.Offset, m.Header = stored.ReadSpan(&d), d.ReadVarint(), nil
+	if hasHeader {
+		m.Header = new(stored.ReadHeader(&d))
+	}
 	if m.Offset < m.Missing.Start || m.Offset >= m.Missing.End {
 		d.Fail()
 	}

@@ -57,7 +57,7 @@ func listEncodings() []encoding {
 		newEncoding(Query{7, true, 1 << 62, 4, 5, Resignation{3, 6}, LogRange{10, 400}, time.Hour}, encodeBody),
 		newEncoding(Answer{7, true, false, true, false, true, true, true, 9, fence, 2, LogState{header, retention, 500}, time.Millisecond, 6, 7, 8, []topology.NodeID{5, 6}, Comparison{400, 11}, time.Hour, ReplicaMemory{true, false, false, false, true}}, encodeBody),
 		newEncoding(Fetch{7, 9, 4, 10, data}, func(m *Fetch) []byte { return m.Append(nil, TypeFetchReply)[1:] }),
-		newEncoding(RetainedFetch{7, 9, 1 << 60, true, stored.Span{Start: 10, End: 300}, 20}, encodeBody),
+		newEncoding(RetainedFetch{7, 9, 1 << 60, true, stored.Span{Start: 10, End: 300}, 20, &header}, encodeBody),
 		newEncoding(RetainedReply{7, 9, true, 5, stored.Span{Start: 10, End: 300}, time.Minute, data}, encodeBody),
 		newEncoding(Append{7, true, false, true, true, true, true, header, 99, retention, 7, 380, 400, data}, encodeBody),
 		newEncoding(AppendAck{7, false, true, true, false, true, true, true, epoch, 404, grant, ReplicaMemory{false, true, true, true, true}}, encodeBody),

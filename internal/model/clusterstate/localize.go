@@ -46,6 +46,10 @@ func (s *State) localizeHeader(base *topology.Local) *topology.Local {
 	local.Tokens = s.Tokens
 	local.OverlapCount, local.FieldsRevision = int(s.Document.OverlapCount), s.Document.FieldsRevision
 	local.Departure, local.DepartureRevision = s.Departure, s.DepartureRevision
+	local.LeavingNodes = slices.Clip(s.Retiring)
+	for _, lost := range s.Losses.Nodes {
+		local.LeavingNodes = append(local.LeavingNodes, lost.ID)
+	}
 	return &local
 }
 
@@ -59,6 +63,10 @@ func (p *Placement) makeRoute(base *topology.Route, local *topology.Local) topol
 	}
 	route.Node, route.IsNew, route.SkipsReturnDelay = route.Replicas[0], p.IsNew, p.SkipsReturnDelay
 	route.MinEpoch, route.RemovalRevision, route.AttemptRevision = p.MinEpoch, p.RemovalRevision, p.AttemptRevision
+	route.FormerReplicas = nil
+	if p.RemovalRevision != 0 {
+		route.FormerReplicas = p.FormerReplicas
+	}
 	route.Revision, route.CreatedRevision = p.Revision, p.CreatedRevision
 	route.Definition, route.DefinitionRevision = p.Definition, p.DefinitionRevision
 	return route

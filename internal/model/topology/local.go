@@ -45,7 +45,9 @@ type Local struct {
 	Format3Names *NameRevisions
 	// DrainedMachines lists the machines that should own no tile.
 	DrainedMachines []string
-	Self            *Peer
+	// LeavingNodes lists those that are declared lost or are being removed.
+	LeavingNodes []NodeID
+	Self         *Peer
 	// Nodes lists every node of the cluster, Self included.
 	Nodes       []*Peer
 	NodesByID   map[NodeID]*Peer
@@ -113,6 +115,8 @@ type Route struct {
 	// MinEpoch is the number of a committed epoch that needs no released replica. RemovalRevision is the last revision
 	// that took a node out of Replicas, or 0 once all such nodes are released.
 	MinEpoch, RemovalRevision uint64
+	// FormerReplicas lists the nodes that have left Replicas, and that keep their logs until they are released.
+	FormerReplicas []NodeID
 	// SkipsReturnDelay reports that an operator's command waits for Node to own the tile.
 	SkipsReturnDelay bool
 	// Location is longitude and latitude, or nil.

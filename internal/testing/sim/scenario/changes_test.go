@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -241,6 +242,62 @@ func TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor(t *testing.T) {
 	s.require(s.catchesUp(s.checker.NewConsumer(), stepTimeout), "a stream without a cursor to begin")
 	s.a.Start()
 	s.requireStream(s.consumer)
+}
+
+// replaceOnlyHolder lets a repair replace a while it is down, and while no other replica has copied its retained log.
+func replaceOnlyHolder(t *testing.T, retention time.Duration) streamedTile {
+	t.Helper()
+	s := startStreamedTile(t, func(config *node.Config) { config.RepairDelay, config.ChangeRetention = 3*settleTime, retention }, "d", "e", "f")
+	s.overwriteKeys()
+	fetches := intercept[wire.RetainedFetch](s.scenario, nil, nil)
+	for _, n := range []*sim.Node{s.b, s.c} {
+		n.Machine.Wipe()
+		n.Start()
+		s.RunFor(2 * settleTime)
+	}
+	s.a.Crash()
+	s.remove(fetches)
+	s.waitUntil("a to be replaced", func() bool { return !slices.Contains(s.ListReplicas("a"), s.a) })
+	s.RunFor(settleTime)
+	return s
+}
+
+func (s streamedTile) isReleased() bool { return s.State.Find(s.GetTileID("a")).RemovalRevision == 0 }
+
+func TestReplacedReplicaHandsOverTheOnlyCopyOfTheRetainedLog(t *testing.T) {
+	s := replaceOnlyHolder(t, time.Hour)
+	s.overwriteKeys()
+	s.require(!s.catchesUp(s.consumer, stepTimeout), "the stream to wait")
+	// Without a report from a, the controller does not move the tile back.
+	intercept[wire.Report](s.scenario, s.a, nil)
+	s.a.Start()
+	s.requireStream(s.consumer)
+	s.require(!slices.Contains(s.ListReplicas("a"), s.a), "a to be a former replica still")
+	s.waitUntil("a to drop its retained log", func() bool { return s.isReleased() && getRetainedBytes(s.a) == 0 })
+}
+
+func TestReplacedReplicaThatNeverReturnsIsReleased(t *testing.T) {
+	const retention = 2 * time.Minute
+	for name, giveUp := range map[string]func(streamedTile){
+		"declaration": func(s streamedTile) { s.awaitOperation(s.DeclareLost(s.a.Machine.Name)) },
+		"wipe": func(s streamedTile) {
+			s.a.Machine.Wipe()
+			s.a.Start()
+		},
+		"retention": func(s streamedTile) {
+			reader := s.checker.NewConsumer()
+			s.PollUntil(retention, time.Second, func() bool { return reader.Poll() == "" && s.isReleased() })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := replaceOnlyHolder(t, retention)
+			s.require(!s.isReleased(), "the release to wait for a")
+			giveUp(s)
+			s.waitUntil("a to be released", s.isReleased)
+			s.consumer.MayBeTrimmed = true
+			s.requireStream(s.consumer)
+		})
+	}
 }
 
 func TestRetentionEndsWithoutAReader(t *testing.T) {

@@ -54,7 +54,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		"founder-joins-other-cluster", "A founder joins the cluster of a peer's foreign directory", "internal/core/identity/expectation.go",
-		"case len(foundedOrigins) == 0,", "case true,",
+		"case !hasFoundedOther,", "case true,",
 		"TestFoundersDoNotJoinTheClusterOfAForeignDirectory",
 	},
 	{

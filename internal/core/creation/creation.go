@@ -60,6 +60,8 @@ type Host interface {
 	// RecordFounding stores that the data directory is older than the cluster with origin. It calls done once that
 	// is durable, or at once if the disk is stalled.
 	RecordFounding(origin uint64, done func())
+	// HandleWithdrawal reports that MayExistElsewhere has become false for an origin.
+	HandleWithdrawal()
 	// RunTask runs task outside the event loop, and then its result inside.
 	RunTask(task func() (finish func()))
 	InstallFirstState(*clusterstate.State)
@@ -99,6 +101,8 @@ type Creator struct {
 	prepared *clusterstate.State
 	// foundedOrigins holds that of each state which was prepared while this process ran. The query of an abandoned one may arrive last.
 	foundedOrigins []uint64
+	// unusedOrigins holds those that have no cluster elsewhere: this process has prepared them, or their creator has withdrawn them.
+	unusedOrigins []uint64
 	// reportedWaitReason is that of the creator's latest query.
 	reportedWaitReason string
 	// finishInit is nil unless Init is in progress.
@@ -124,6 +128,24 @@ func (c *Creator) Stop(installed *clusterstate.State) {
 	}
 	c.endInit(ErrExists)
 	c.round = 0
+	if c.prepared != nil && c.prepared.Origin != installed.Origin {
+		c.withdrawPrepared()
+	}
+}
+
+// withdrawPrepared lets the founders of the prepared state join another without a delay. If the message is lost, they time out.
+func (c *Creator) withdrawPrepared() {
+	withdrawal := (&wire.CreationQuery{Origin: c.prepared.Origin}).Append(nil)
+	for _, node := range c.Topology.Nodes {
+		if node != c.Topology.Self {
+			c.Link.Send(c.Link.GetPeer(node.ID), wire.ClassCommit, withdrawal)
+		}
+	}
+}
+
+// MayExistElsewhere reports that another node may have installed the state with origin, of which this one is a founder.
+func (c *Creator) MayExistElsewhere(origin uint64) bool {
+	return !slices.Contains(c.unusedOrigins, origin)
 }
 
 // IsFounder reports that the process is older than the cluster of state.
@@ -201,8 +223,15 @@ func (c *Creator) hasVoted(node *topology.Peer) bool {
 // HandleQuery answers if the node is empty.
 func (c *Creator) HandleQuery(message link.Message) error {
 	var query wire.CreationQuery
-	if err := query.Decode(message.Body); err != nil || !c.Host.ConfirmEmpty() {
+	if err := query.Decode(message.Body); err != nil {
 		return err
+	}
+	if query.Round == 0 && c.MayExistElsewhere(query.Origin) {
+		c.unusedOrigins = append(c.unusedOrigins, query.Origin)
+		c.Host.HandleWithdrawal()
+	}
+	if query.Round == 0 || !c.Host.ConfirmEmpty() {
+		return nil
 	}
 	c.deferTo(message.Peer.ID)
 	if message.Peer.ID == c.Topology.StateRoute.Node.ID {
@@ -298,6 +327,7 @@ func (c *Creator) prepare() {
 	c.prepared, c.round = nil, round
 	// The others' answers wait for their own entries, which gives this one time to become durable.
 	c.recordFounding(options.Origin, func() {})
+	c.unusedOrigins = append(c.unusedOrigins, options.Origin)
 	c.Host.RunTask(func() func() {
 		var state *clusterstate.State
 		compiled, err := load()

@@ -2,7 +2,6 @@ package identity
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -45,15 +44,19 @@ func (j *Judge) CheckCreation() error {
 // MayFetchFirstState is false for a while after MayJoin has refused a cluster.
 func (j *Judge) MayFetchFirstState() bool { return j.clock.Now >= j.nextFetchAt }
 
-// MayJoin reports whether the empty node may install a state of origin. foundedOrigins lists the clusters in whose creation the
-// node has taken part, for which the operator has given up the recorded one. A founder that joined the cluster of a peer's wrong
-// directory would have to be wiped, and would then be no witness for its own.
-func (j *Judge) MayJoin(origin uint64, foundedOrigins []uint64) bool {
+// PermitFetch ends that wait.
+func (j *Judge) PermitFetch() { j.nextFetchAt = 0 }
+
+// MayJoin reports whether the empty node may install a state of origin. isFounder reports that the node has taken part in
+// the creation of that cluster, for which the operator has given up the recorded one. hasFoundedOther reports that it has
+// taken part in that of another instead. If it joined the cluster of a peer's wrong directory, it would have to be wiped,
+// and would then be no witness for its own.
+func (j *Judge) MayJoin(origin uint64, isFounder, hasFoundedOther bool) bool {
 	switch expected := j.expectation; {
-	case origin == expected.Origin, !expected.IsPinned && slices.Contains(foundedOrigins, origin):
+	case origin == expected.Origin, isFounder && !expected.IsPinned:
 		return true
 	case expected.Origin != 0:
-	case len(foundedOrigins) == 0, j.founderDeadline != 0 && j.clock.Now >= j.founderDeadline:
+	case !hasFoundedOther, j.founderDeadline != 0 && j.clock.Now >= j.founderDeadline:
 		return true
 	case j.founderDeadline == 0:
 		j.founderDeadline = j.clock.Now + founderTimeout

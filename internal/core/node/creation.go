@@ -104,6 +104,9 @@ func (n *eventHandler) RecordFounding(origin uint64, done func()) {
 	}
 }
 
+// HandleWithdrawal implements creation.Host.
+func (n *eventHandler) HandleWithdrawal() { n.judge.PermitFetch() }
+
 // InstallFirstState implements creation.Host.
 func (n *eventHandler) InstallFirstState(state *clusterstate.State) {
 	n.config.Logger.Info("creating the cluster", "origin", fmt.Sprintf("%016x", state.Origin))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
@@ -50,7 +51,8 @@ func (n *eventHandler) MayFetchFirstState() bool {
 
 // MayTakeFirstState implements statesync.Handler.
 func (n *eventHandler) MayTakeFirstState(state *clusterstate.State) bool {
-	return n.judge.MayJoin(state.Origin, n.foundedOrigins)
+	isFounder := slices.Contains(n.foundedOrigins, state.Origin)
+	return n.judge.MayJoin(state.Origin, isFounder, !isFounder && slices.ContainsFunc(n.foundedOrigins, n.creator.MayExistElsewhere))
 }
 
 // IsDirectoryDisputed implements tile.Node.

@@ -9,6 +9,7 @@ import (
 //
 //	| type: 1 | Round: 8 | Origin: 8 | ReceiverNonce: 8 | WaitReason ...
 type CreationQuery struct {
+	// Round 0 asks nothing. It says that the sender will never install the state with Origin.
 	Round uint64
 	// Origin, unless 0, is that of a state which was prepared after the process with ReceiverNonce had answered.
 	Origin, ReceiverNonce uint64

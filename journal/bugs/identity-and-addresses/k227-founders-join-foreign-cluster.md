@@ -12,6 +12,9 @@ a host has no record of its cluster until then. The operator had to wipe them, w
 
 **Fix.** A founder refuses the state of any other cluster, for 30 s from the first that it sees.
 
+A creator that finds an existing state after its first round withdraws the one that it has prepared, so that nobody waits for it.
+Without that, `TestStateThatMovesBetweenAnswersIsFound` waited for the timeout.
+
 **Rejected.** A refusal without a timeout. A founder cannot tell whether its creation has completed, and would never join a cluster that `cluster init` has created without it.
 
 **Tests.** `TestFoundersDoNotJoinTheClusterOfAForeignDirectory` and `TestFounderJoinsAnotherClusterAfterATimeout`.

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -31,6 +32,8 @@ type Machine struct {
 	unboundedUntil time.Duration
 	// tooFastUntil is the same for a rate above that bound.
 	tooFastUntil time.Duration
+	// lostTime and gainedTime are the results of measureExcessDrift at rateChangedAt.
+	lostTime, gainedTime time.Duration
 	// The wall clock follows clockRate while isSlewed is set. slewGain is the result of measureSlew at rateChangedAt.
 	isSlewed    bool
 	slewGain    time.Duration
@@ -84,6 +87,7 @@ func (m *Machine) rebaseClocks() {
 		m.wallClockOffset += m.getPendingSlew()
 	}
 	m.slewGain = m.measureSlew()
+	m.lostTime, m.gainedTime = m.measureExcessDrift()
 	m.monotonicBase, m.rateChangedAt = m.readMonotonicClock(), m.cluster.now
 }
 
@@ -97,6 +101,9 @@ func (m *Machine) SlewClocks(rate float64) {
 
 // MaxSlew is the largest error of a monotonic clock's rate under which leases must hold.
 const MaxSlew = 0.1
+
+// minLostTime is the "several seconds" of the fault model, below which no node may restart because of its clock.
+const minLostTime = 6 * time.Second
 
 // SetClockRate makes the monotonic clock advance at rate times the true time. A rate of 0 freezes it.
 func (m *Machine) SetClockRate(rate float64) {
@@ -127,6 +134,23 @@ func (m *Machine) WasTooFastSince(since time.Duration) bool {
 // IsSlewBoundedSince reports that the monotonic clock's rate has been within MaxSlew since a time.
 func (m *Machine) IsSlewBoundedSince(since time.Duration) bool {
 	return m.clockRate >= 1-MaxSlew && m.clockRate <= 1+MaxSlew && m.unboundedUntil <= max(since, 0)
+}
+
+// measureExcessDrift returns the time that the monotonic clock has lost and gained so far, beyond what MaxSlew permits.
+func (m *Machine) measureExcessDrift() (lostTime, gainedTime time.Duration) {
+	elapsed := float64(m.cluster.now - m.rateChangedAt)
+	lostTime = m.lostTime + time.Duration(elapsed*max(1-MaxSlew-m.clockRate, 0))
+	gainedTime = m.gainedTime + time.Duration(elapsed*max(m.clockRate-1-MaxSlew, 0))
+	return lostTime, gainedTime
+}
+
+// hasLostTime reports that the monotonic clock has fallen behind another machine's by minLostTime, and so looks reverted.
+func (m *Machine) hasLostTime() bool {
+	lostTime, _ := m.measureExcessDrift()
+	return slices.ContainsFunc(m.cluster.Machines, func(other *Machine) bool {
+		_, gainedTime := other.measureExcessDrift()
+		return other != m && lostTime+gainedTime >= minLostTime
+	})
 }
 
 func (m *Machine) readMonotonicClock() time.Duration {

@@ -262,8 +262,7 @@ func dropTime(_ []string, attribute slog.Attr) slog.Attr {
 func (n *Node) handleStop(cause error) {
 	c := n.cluster
 	c.Tracef(n.Name, "stops: %v", cause)
-	hasLeftSlewBound := func(m *Machine) bool { return !m.IsSlewBoundedSince(0) }
-	mayHaveLostTime := n.WasReverted || slices.ContainsFunc(c.Machines, hasLeftSlewBound)
+	mayHaveLostTime := n.WasReverted || n.Machine.hasLostTime()
 	switch {
 	case memdisk.IsInjected(cause), errors.Is(cause, replication.ErrLostTime) && mayHaveLostTime:
 		c.Schedule(restartDelay, n.Start)

@@ -231,6 +231,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k173-failed-reads-stall-other-tile](bugs/clients-and-watches/k173-failed-reads-stall-other-tile.md): K173: failed reads of one tile stall a TypeScript client's writes of another
 - [k176-long-heartbeat-keeps-cut-off-owner](bugs/clients-and-watches/k176-long-heartbeat-keeps-cut-off-owner.md): K176: a TypeScript watch with a long heartbeat interval stays at a cut-off owner
 - [k234-replay-unsettled-between-heartbeats](bugs/clients-and-watches/k234-replay-unsettled-between-heartbeats.md): K234: a replay called a healthy overlap unsettled between long heartbeats
+- [k235-repair-drops-retained-log](bugs/clients-and-watches/k235-repair-drops-retained-log.md): K235: a repair dropped the only copy of retained changes
 - [k24-cut-response-through-nginx](bugs/clients-and-watches/k24-cut-response-through-nginx.md): K24: a cut response through nginx counted as complete
 - [k61-clients-kept-isolated-node](bugs/clients-and-watches/k61-clients-kept-isolated-node.md): K61: clients stayed at a node that was cut off
 - [k67-refusing-strip-blocked-others](bugs/clients-and-watches/k67-refusing-strip-blocked-others.md): K67: a refusing strip held up a Go client's other strips
@@ -294,6 +295,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k13-foreign-cluster](bugs/identity-and-addresses/k13-foreign-cluster.md): K13: cells and writes crossed between two clusters
 - [k14-client-followed-another-cluster](bugs/identity-and-addresses/k14-client-followed-another-cluster.md): K14: a client moved to another cluster
 - [k17-removed-node-readmitted](bugs/identity-and-addresses/k17-removed-node-readmitted.md): K17: a recovering node admitted a node that was removed long before
+- [k227-founders-join-foreign-cluster](bugs/identity-and-addresses/k227-founders-join-foreign-cluster.md): K227: founders joined the cluster of a foreign directory
 - [k43-readded-node-exits](bugs/identity-and-addresses/k43-readded-node-exits.md): K43: a node that was added again exited as removed
 - [k54-unreachable-after-renumbering](bugs/identity-and-addresses/k54-unreachable-after-renumbering.md): K54: nodes were out of reach after a change of addresses
 - [k55-nodes-verified-by-host](bugs/identity-and-addresses/k55-nodes-verified-by-host.md): K55: nodes verified each other by host

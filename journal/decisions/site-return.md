@@ -97,3 +97,41 @@ the handover of its own tile and then that of the watcher's. That was not shorte
 
 The test of a wiped site was first given a higher limit for the seconds with handovers, because one had 1.51 times the healthy bytes. That was undone. A tile now waits 1.25 times the previous handover instead of once, which
 passes at 1.48. With 1.5 times, the return outlasted the tests' 13 and 40 s.
+
+## A shorter return
+
+The two tests had been lengthened from 10 and 25 s to 13 and 40 s, and a wiped site's copy took a fixed 30 s (K236). The figures are from those tests: 240 tiles on three nodes, after an outage of 5 s.
+Bytes are those of the worst second after the first, over the healthy ones.
+
+**The order of the returns.** In random order, half of the overlaps between the returning tiles cross the network midway. Exchanges rose from 90 to 300 kB a second, which is why the returns had been slowed.
+
+| Killed site, seed 1 | Bytes | p99, ms | Seconds with handovers |
+|---|---|---|---|
+| Random order, a wait of 1.25 handovers (before) | 1.41 | 57 | 8 |
+| Random order, no wait | 1.49 | 78 | 4 |
+| Order of the tile IDs, no wait | 1.48 | 84 | 4 |
+| The tile that separates the fewest neighbours, no wait | 1.37 | 86 | 4 |
+| The same, a wait of 0.25 handovers | 1.40 | 80 | 5 |
+| **The same, one each 105 ms** | 1.37 | 68 | 5 |
+
+Seeds 2 to 4 went from 1.54, 1.38 and 1.28 to 1.45, 1.34 and 1.26, and their p99 from 69, 70 and 68 ms to 69, 70 and 76. The test has its 10 s again.
+
+**The rate of the copy.** Each log had its own rate, at least that of its growth. The short ones ended early, so the traffic fell from 1.45 to 1.25 and the first seconds set the limit.
+All logs of a node now take one duration, which follows from their bytes and a multiple of their growth.
+
+| Wiped site, seeds 1, 2 and 3 | Bytes | Last handover, s |
+|---|---|---|
+| 30 s for each log (before) | 1.48, 1.68, 1.56 | 40, 40, 40 |
+| 1.3 times the growth | 1.44, 1.62, 1.48 | 32, 31, 29 |
+| **1.4 times** | 1.45, 1.62, 1.49 | 31, 29, 27 |
+| 1.5 times | 1.49, 1.63, 1.52 | 29, 28, 26 |
+| 1.7 times | 1.54, 1.69, 1.57 | 26, 25, 23 |
+
+Appends of 4 KiB instead of 1 KiB saved 3%, but their remainders all left in the last second, which had 1.77. That was not kept.
+
+**Both limits cannot hold.** The logs have about 9 MB. Copying them within the outage takes 1.8 MB a second, and 1.5 times the healthy traffic is 1.7 MB a second in all, of which the two sites use 0.76.
+A return in 25 s needs 1.55. So the test allows 32 s, and K236 remains for logs that exceed 1.4 times what the outage added. Those of a cluster that has run for minutes are at least
+128 KiB each, and take the full 30 s at a higher rate.
+
+K236 also said that the tiles wait if a second replica fails during the copy. They do not: the wiped replica is a voter again at once, and its copy is no longer paced when commits need it.
+With a second site killed 2 s into the copy, the slowest acknowledgement took 370 ms, and that second had 8.4 times the bytes.

@@ -35,7 +35,8 @@ type contact struct {
 	// returnBackoff counts its recent failures, each of which doubles the wait before it gets its tiles back.
 	returnBackoff int
 	// pacedUntil is the latest end of a schedule for its catch-ups, if it is in a remote site.
-	pacedUntil time.Duration
+	pacedUntil   time.Duration
+	copySchedule copySchedule
 	// hasFailed reports that it has been silent or has restarted since its first answer.
 	hasFailed bool
 	// isDiskFailed lasts from an append that timed out on its disk until it no longer suspects that disk.

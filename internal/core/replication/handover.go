@@ -81,11 +81,12 @@ func (o *Owner) beginHandoverIfDue() bool {
 	if !isReturn && !isEvacuation && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted {
 		return false
 	}
-	if !o.prepareSuccessor(successor) || !h.acquireHandoverSlot(successor) {
+	if !o.requestReturn(successor) || !o.prepareSuccessor(successor) || !h.acquireHandoverSlot(successor) {
 		return false
 	}
 	successor.markDue()
 	o.beginHandover(successor)
+	h.updateNextReturn()
 	return true
 }
 

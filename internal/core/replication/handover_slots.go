@@ -11,13 +11,15 @@ import (
 //
 // Nothing waits for the return of tiles after a failure, so that has fewer slots: each pause delays the tile's writes and its
 // neighbours' watches, and a whole site's returns would otherwise be the cluster's p99 (journal/decisions/site-return.md).
-// With one slot, the next tile also waits until the last has agreed with its neighbours again.
+// With one slot, the returns are also returnInterval apart, and return_order.go chooses each.
 
 const (
 	// maxHandoverCount is the number of tiles of a node that may be between two owners at once.
 	maxHandoverCount = 4
 	// replicasPerReturnSlot keeps the tiles that return at once below 1% of the third of its replicas that a node owns.
 	replicasPerReturnSlot = 300
+	// returnInterval lets a tile that has crossed sites agree with its neighbours before the next one leaves. It limits a node to ten a second.
+	returnInterval = 105 * time.Millisecond
 	// preloadsPerHandover keeps a loaded tile ready for each handover slot that becomes free.
 	preloadsPerHandover = 2
 	// handoverSlotDuration is how long a handover keeps its slot if no new owner appears.
@@ -35,8 +37,9 @@ type handoverSlots struct {
 	handovers    []*Log
 	preparations []*backup
 	leaveBeganAt time.Duration
-	// settledAt is when the last tile that has left is expected to agree with its neighbours again. That takes up to 1.25 times its handover.
-	settledAt time.Duration
+	// With one slot, only nextReturn may return, and no sooner than nextReturnAt.
+	nextReturn   *Log
+	nextReturnAt time.Duration
 }
 
 // countHandoverSlots returns the node's limit for a handover of this tile to successor.
@@ -77,11 +80,14 @@ func (h *Host) acquireHandoverSlot(successor *backup) bool {
 	if len(h.handovers) >= slotCount {
 		return false
 	}
-	if slotCount == 1 && now < h.settledAt {
-		successor.owner.reviewTimer.SetNoLaterThan(h.settledAt)
+	if slotCount == 1 && now < h.nextReturnAt {
+		successor.owner.reviewTimer.SetNoLaterThan(h.nextReturnAt)
 		return false
 	}
 	h.handovers, l.handoverBeganAt = append(h.handovers, l), now
+	if successor.isInRemoteSite() {
+		h.nextReturnAt = now + returnInterval
+	}
 	// A backup refers to its owner's cells, which must not outlive the handover.
 	h.preparations = slices.DeleteFunc(h.preparations, func(b *backup) bool { return b.owner.log == l })
 	return true
@@ -93,7 +99,6 @@ func (h *Host) releaseHandoverSlot(l *Log) {
 		return
 	}
 	h.handovers = slices.Delete(h.handovers, index, index+1)
-	h.settledAt = h.Clock.Now + min((h.Clock.Now-l.handoverBeganAt)*5/4, handoverSlotDuration)
 	reviewCount := 0
 	for index := 0; index < len(h.logs) && reviewCount < maxSlotReviewCount; index++ {
 		if o := h.logs[index].owner; o != nil && !o.isAsPreferred() {

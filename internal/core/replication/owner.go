@@ -97,6 +97,7 @@ type Owner struct {
 	successor                *backup
 	evacuation               evacuation
 	isReviewDue, needsReload bool
+	returnRequestExpiresAt   time.Duration
 
 	commitTimer, abortTimer, hedgeTimer, reviewTimer timer.Timer
 }

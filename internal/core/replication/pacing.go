@@ -23,8 +23,12 @@ const (
 	// maxPacingDuration bounds the time for which pacing leaves the owner with one current backup. It leaves
 	// a third of a minute for the changes of voters and the releases that restore redundancy.
 	maxPacingDuration = 40 * time.Second
-	// minCopyDuration is the least that the schedule of a wiped backup takes. Its rate is then about that of a busy node's logs.
-	minCopyDuration = 30 * time.Second
+	// copyRateFactor is the rate of the copy to a wiped node, over that at which its logs grow. The copy and the new records
+	// then keep the traffic within 1.5 times the healthy one. Logs that would need more than maxCopyDuration get a higher rate.
+	copyRateFactor  = 1.4
+	maxCopyDuration = 30 * time.Second
+	// minCopyBytesPerSecond is the rate of a node without writes, shared by its logs. It is about that of the logs of a machine at the city load.
+	minCopyBytesPerSecond = 256 << 10
 	// pacedAppendBytes is about one datagram. The lag falls by at least this much
 	// each second, and a lag below it is not paced.
 	pacedAppendBytes = 1 << 10
@@ -46,21 +50,56 @@ type pacing struct {
 	timer               timer.Timer
 }
 
+// copySchedule is the duration of the copies to the wiped process with nonce.
+type copySchedule struct {
+	nonce    uint64
+	duration time.Duration
+}
+
+// measureOutage returns the length of a silent backup's outage, and the rate at which the log grew in it. The log
+// may have been trimmed meanwhile, so its growth can exceed the lag.
+func (b *backup) measureOutage() (outage time.Duration, bytesPerSecond float64) {
+	end, p := b.owner.log.log.end, &b.pacing
+	growth := end - min(max(p.silentEnd, p.firstEnd, b.received), end)
+	outage = max(b.host.Clock.Now-b.unansweredSince, reachTimeout)
+	return outage, float64(growth) / outage.Seconds()
+}
+
+// computeCopyDuration returns the time that all logs of a wiped node take at copyRateFactor. One duration for all keeps the
+// node's rate constant. With a rate for each log, the short ones would end early, and the first seconds have the most traffic.
+func (c *contact) computeCopyDuration(nonce uint64) time.Duration {
+	if c.copySchedule.nonce == nonce {
+		return c.copySchedule.duration
+	}
+	var logBytes, growthBytesPerSecond float64
+	for _, b := range c.backups {
+		log := &b.owner.log.log
+		_, bytesPerSecond := b.measureOutage()
+		logBytes += float64(log.end - log.start)
+		growthBytesPerSecond += bytesPerSecond
+	}
+	nodeShare := float64(len(c.backups)) / float64(len(c.host.logs))
+	copyBytesPerSecond := max(copyRateFactor*growthBytesPerSecond, nodeShare*minCopyBytesPerSecond)
+	c.copySchedule = copySchedule{nonce, max(time.Duration(logBytes/copyBytesPerSecond*float64(time.Second)), reachTimeout)}
+	return c.copySchedule.duration
+}
+
 // startPacing runs when a silent backup has answered, and reports whether its lag needs a schedule.
 func (b *backup) startPacing(isWiped bool) bool {
-	log, now, p := &b.owner.log.log, b.host.Clock.Now, &b.pacing
+	now, p := b.host.Clock.Now, &b.pacing
 	lag := float64(b.getLag())
 	if lag <= pacedAppendBytes || !b.host.Link.IsBudgeted() || isWiped && !b.isInRemoteSite() {
 		return false
 	}
-	// The log may have been trimmed meanwhile, so its growth can exceed the lag.
-	growth, outage := float64(log.end-min(max(p.silentEnd, p.firstEnd, b.received), log.end)), max(now-b.unansweredSince, reachTimeout)
+	outage, growthBytesPerSecond := b.measureOutage()
 	// A replica with an old disk lacks more than that growth, and still takes no longer than its outage.
 	duration := min(outage, maxPacingDuration)
 	if isWiped {
-		duration = max(duration, minCopyDuration)
+		duration = min(b.computeCopyDuration(b.nonce), max(duration, maxCopyDuration))
+		p.bytesPerSecond = lag / duration.Seconds()
+	} else {
+		p.bytesPerSecond = max(growthBytesPerSecond, lag/duration.Seconds(), pacedAppendBytes)
 	}
-	p.bytesPerSecond = max(growth/outage.Seconds(), lag/duration.Seconds(), pacedAppendBytes)
 	p.endAt = now + time.Duration(lag/p.bytesPerSecond*float64(time.Second))
 	if b.isInRemoteSite() {
 		b.pacedUntil = max(b.pacedUntil, p.endAt)

@@ -107,7 +107,7 @@ func TestReturnOfASiteIsPaced(t *testing.T) {
 			}
 		}
 	}
-	healthy, down, after := runSiteOutage(t, m, "kill", 13)
+	healthy, down, after := runSiteOutage(t, m, "kill", 10)
 	for index, s := range after {
 		// A resignation that made the owner ask about all of its tiles again would cost thousands a second.
 		if s.ownerChangeCount > 20 || emptyAppendCounts[s] > 900 {
@@ -124,7 +124,7 @@ func TestReturnOfASiteIsPaced(t *testing.T) {
 func TestWipedSiteIsCopiedAtTheRateOfItsWrites(t *testing.T) {
 	t.Parallel()
 	m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 80, nodeCount: 3, batchLatency: 4 * time.Millisecond})
-	healthy, _, after := runSiteOutage(t, m, "wipe", 40)
+	healthy, _, after := runSiteOutage(t, m, "wipe", 32)
 	for index, s := range after {
 		maxBytes := healthy.byteCount * 3 / 2
 		if index == 0 {
@@ -133,6 +133,23 @@ func TestWipedSiteIsCopiedAtTheRateOfItsWrites(t *testing.T) {
 		if s.byteCount > maxBytes {
 			t.Errorf("second %d of the return has %d bytes, expected at most %d", index, s.byteCount, maxBytes)
 		}
+	}
+}
+
+// A wiped replica is a voter again before its copy ends, and the copy stops being paced once commits need it.
+func TestTilesServeIfASecondSiteFailsDuringTheCopy(t *testing.T) {
+	t.Parallel()
+	m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 80, nodeCount: 3, batchLatency: 4 * time.Millisecond})
+	_, end := failSite(t, m, "wipe")
+	end()
+	if m.runSeconds(t, 1)[0].isRedundant {
+		t.Fatal("the copy took less than 1 s, expected it to be paced")
+	}
+	siteFaults["kill"](m, m.listSiteNodes("s1"))
+	after := m.runSeconds(t, 3)
+	if agreedPercent := after[2].getAgreedPercent(); m.slowestAcknowledgement > time.Second || after[0].getLatency(100) > time.Second ||
+		mergeSeconds(after).ownerChangeCount != 120 || agreedPercent < 99.9 {
+		t.Errorf("the slowest acknowledgement took %v, expected at most 1 s, 120 failovers and 99.9%% agreed reads:\n%v", m.slowestAcknowledgement, m)
 	}
 }
 

@@ -3,7 +3,6 @@ package test
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 
 	"github.com/sarnhold-transit/sheafstore/client"
@@ -53,10 +52,5 @@ func TestDispatcherExampleProceedsOnlyOnAgreedBorderWithoutConflicts(t *testing.
 	f.selectNodes("n0").Pause()
 	runDispatcher().checkFailure("HOLD: the border is not agreed")
 	f.selectNodes("n1").Kill()
-	// The last refused connection and the call's deadline race.
-	result := runDispatcher()
-	result.checkExitStatus(1)
-	if expected := regexp.MustCompile(`^HOLD: \[(unavailable|deadline_exceeded)\]`); !expected.MatchString(result.stdout) {
-		t.Errorf("the dispatcher printed %q, expected %v", result.stdout, expected)
-	}
+	runDispatcher().checkFailure("HOLD: [unavailable]")
 }

@@ -10,6 +10,8 @@ import { type Cell, Client, OverlapStatus, UnsettledReason, createPrecondition, 
 
 const AGREEMENT_TIMEOUT_MS = 1000;
 const DECISION_TIMEOUT_MS = 5000;
+/** Retries end before the decision's timeout, so that the error names the cause of the last attempt. */
+const RETRY_TIMEOUT_MS = 3000;
 
 const [urls = "http://127.0.0.1:8001,http://127.0.0.1:8002", tile = "central", overlap = "west-central", block = "block-1", train = "train-8"] =
   process.argv.slice(2);
@@ -32,7 +34,7 @@ function requireFree(occupancy: Cell | undefined): asserts occupancy is Cell {
 
 /** Returns the fencing token of the train's claim, or throws the reason to hold it. */
 async function claimBlock(): Promise<bigint | undefined> {
-  const client = new Client({ seeds: urls.split(","), token: process.env["SHEAF_TOKEN"] });
+  const client = new Client({ seeds: urls.split(","), token: process.env["SHEAF_TOKEN"], retryTimeoutMs: RETRY_TIMEOUT_MS });
   const options = { signal: AbortSignal.timeout(DECISION_TIMEOUT_MS) };
   const border = await client.readOverlap({ tile, overlap, timeoutMs: AGREEMENT_TIMEOUT_MS }, options);
   if (border.status !== OverlapStatus.AGREED) {

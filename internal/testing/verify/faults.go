@@ -152,8 +152,10 @@ type injector struct {
 	wallClockSteps    []wallClockStep
 
 	// networkMutex is held during a network fault.
-	networkMutex      sync.Mutex
-	injectedNames     sync.Map
+	networkMutex  sync.Mutex
+	injectedNames sync.Map
+	// stopRelayPolls is nil before the first link fault.
+	stopRelayPolls    func()
 	hasRecoveryFailed atomic.Bool
 	// recoveries maps a node's name to its recovery.
 	recoveries sync.Map
@@ -219,6 +221,7 @@ func (i *injector) run(ctx context.Context) {
 	i.runSchedule(ctx, newRandom(i.options.Seed, streamNetworkFaults), networkFaults, &i.networkMutex, minNetworkFaultGap, maxNetworkFaultGap)
 	group.Wait()
 	<-ctx.Done()
+	i.stopPollingRelays()
 	if err := i.undoWallClockSteps(); err != nil {
 		i.history.AppendEvent(history.Event{RecoveryFailure: err.Error()})
 	}

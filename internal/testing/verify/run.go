@@ -212,7 +212,6 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 	}
 	options.RelayNetwork, options.Faults = true, r.injector.listFaultKinds()
 	options.SiteRoundTrips = r.options.SiteRoundTrips
-	r.options.Load.OverlapTimeoutMs = r.options.computeOverlapTimeoutMs()
 	r.injector.cluster, err = localcluster.New(options)
 	if err != nil {
 		return fmt.Errorf("prepare the cluster: %w", err)

@@ -21,19 +21,14 @@ const (
 	// A flapping link changes its state more often than a relay is found, or less often.
 	minFlapDuration = 20 * time.Millisecond
 	maxFlapDuration = time.Second
-
-	defaultReadTimeout = 100 * time.Millisecond
-
-	faultSiteLink     = "site-link"
-	faultFlappingLink = "flapping-link"
 )
 
 var siteFaults = []faultType{
 	{name: "site-failure", inject: (*injector).failSite},
 	{name: "site-wipe", inject: (*injector).wipeSite},
 	{name: "site-outage", inject: (*injector).failMachineWithoutSite},
-	{name: faultSiteLink, inject: (*injector).cutSiteLink},
-	{name: faultFlappingLink, inject: (*injector).flapSiteLink},
+	{name: "site-link", inject: (*injector).cutSiteLink},
+	{name: "flapping-link", inject: (*injector).flapSiteLink},
 }
 
 // getSiteName returns the site with index, or "" if the cluster has none.
@@ -42,16 +37,6 @@ func (o *Options) getSiteName(index int) string {
 		return ""
 	}
 	return fmt.Sprint("s", index%o.SiteCount)
-}
-
-// computeOverlapTimeoutMs adds to the default what docs/operate/sites.md advises for a relayed link. It is 0 unless a delayed link may fail.
-func (o *Options) computeOverlapTimeoutMs() uint32 {
-	failsLink := func(name string) bool { return name == faultSiteLink || name == faultFlappingLink || name == FaultsAll }
-	if len(o.SiteRoundTrips) == 0 || !slices.ContainsFunc(o.Faults, failsLink) {
-		return 0
-	}
-	relayedRoundTrip := 2 * slices.Max(o.SiteRoundTrips)
-	return uint32((defaultReadTimeout + 3*relayedRoundTrip).Milliseconds())
 }
 
 func (i *injector) shuffleSites(current *injection) (sites []localcluster.Group) {
@@ -106,6 +91,7 @@ func (i *injector) failSiteLink(ctx context.Context, current *injection, inject 
 	}
 	sites := i.shuffleSites(current)
 	current.BypassedCuts = chooseDirections(current, history.Cut{Senders: sites[0].Names(), Receivers: sites[1].Names()})
+	defer i.raiseReadTimeout(ctx)()
 	defer i.cluster.Network().Heal()
 	inject(func() {
 		for _, cut := range current.BypassedCuts {

@@ -1,16 +1,13 @@
 package mixing
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -165,7 +162,7 @@ func (c *processCluster) visitMetrics(visit func(series string, value float64)) 
 	for _, n := range c.cluster.Nodes() {
 		if n.IsRunning() {
 			scrapes.Go(func() {
-				if err := c.scrapeNode(n, func(series string, value float64) {
+				if err := c.cluster.ScrapeMetrics(c.ctx, n, func(series string, value float64) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					visit(series, value)
@@ -177,29 +174,6 @@ func (c *processCluster) visitMetrics(visit func(series string, value float64)) 
 	}
 	scrapes.Wait()
 	return context.Cause(c.ctx)
-}
-
-func (c *processCluster) scrapeNode(n *localcluster.Node, visit func(series string, value float64)) error {
-	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, n.URL()+"/metrics", nil)
-	if err != nil {
-		return err
-	}
-	response, err := c.cluster.Transport().RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("status is %s, expected 200", response.Status)
-	}
-	lines := bufio.NewScanner(response.Body)
-	for lines.Scan() {
-		series, text, _ := strings.Cut(lines.Text(), " ")
-		if value, err := strconv.ParseFloat(text, 64); err == nil {
-			visit(series, value)
-		}
-	}
-	return lines.Err()
 }
 
 func (c *processCluster) kill(nodes []string) {

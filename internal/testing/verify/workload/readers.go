@@ -38,7 +38,7 @@ func (t *target) chooseConsistency(random *rand.Rand) (session string, allowStal
 // readOverlap reads overlap at target. It sometimes asks for the agreed version again, or reads the other
 // tile's own state, which must include that version.
 func (w *Workload) readOverlap(ctx context.Context, random *rand.Rand, route route, target *target, overlap *model.Overlap) *history.Failure {
-	request := &sheafv1.ReadOverlapRequest{Tile: target.Name, Overlap: overlap.Name, TimeoutMs: w.options.OverlapTimeoutMs}
+	request := &sheafv1.ReadOverlapRequest{Tile: target.Name, Overlap: overlap.Name, TimeoutMs: w.OverlapTimeoutMs.Load()}
 	request.Session, request.AllowStale = target.chooseConsistency(random)
 	response, failure := route.readOverlap(ctx, random, request)
 	if response.GetVersion() == 0 || random.Float64() >= crossCheckShare {

@@ -37,8 +37,6 @@ type Options struct {
 	// WatchersPerTile is the number of streams that watch all of a tile's overlaps.
 	WatchersPerTile   int
 	HeartbeatInterval time.Duration
-	// OverlapTimeoutMs is the timeoutMs of the reads from which P8 demands agreement, or 0 for the default.
-	OverlapTimeoutMs uint32
 }
 
 // Workload is the set of clients of one generation of the topology.
@@ -71,6 +69,8 @@ type runState struct {
 	clientsByName, clientsByAddress, tileStates sync.Map
 
 	randomCount, streamCount, valueCount atomic.Uint64
+	// OverlapTimeoutMs is the timeoutMs of the reads from which P8 demands agreement, or 0 for the default.
+	OverlapTimeoutMs atomic.Uint32
 }
 
 // target is a tile, with the strips of it that the run writes and the overlaps that carry them.

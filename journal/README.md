@@ -470,6 +470,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [kt7-omitted-test-cases](bugs/tests/kt7-omitted-test-cases.md): KT7: two tests omitted a failing seed and the default setting
 - [masked-planted-bugs](bugs/tests/masked-planted-bugs.md): Six planted bugs no longer failed their scenarios
 - [ordering-in-server-and-client-tests](bugs/tests/ordering-in-server-and-client-tests.md): Tests of the server and the client assumed an order of events
+- [retransmitted-write-after-convergence](bugs/tests/retransmitted-write-after-convergence.md): `sheaf verify` reported P2 for a write that TCP delivered late
 - [tests-on-a-busy-host](bugs/tests/tests-on-a-busy-host.md): Real-time tests failed now and then
 - [unchecked-timed-reads](bugs/tests/unchecked-timed-reads.md): sheaf bench did not check its timed reads
 

@@ -89,7 +89,7 @@ found a violation. *Purged* counts the final reads of deleted keys. Removing a t
 
 ## Planted bugs
 
-These results are from before commit c8d0076, by which some of the bugs were no longer detected.
+[planted-bugs-and-ci.md](planted-bugs-and-ci.md) has the latest run. These results are from before commit c8d0076, by which some of the bugs were no longer detected.
 
 The Simulator column gives the lowest failing seed, the promise that it broke, and how many of the seeds
 run failed. It stops at 1,500 seeds or about 20 failures, and any change to the code changes what a seed does. Scenarios

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 )
@@ -53,7 +54,7 @@ func (w *workspace) compile(ctx context.Context, subcommand, binaryPath string, 
 	if err != nil {
 		return err
 	}
-	environment := []string{"GOCACHEPROG='" + executablePath + "'",
+	environment := []string{"GOCACHEPROG='" + executablePath + "'", "GOMAXPROCS=" + strconv.Itoa(threadsPerCheck),
 		cacheLayersVariable + "=" + w.getOutputPath("cache") + string(filepath.ListSeparator) + w.cacheDirectory}
 	return w.runGo(ctx, environment, slices.Concat([]string{subcommand, "-overlay", w.getOutputPath("overlay.json"), "-o", binaryPath}, arguments)...)
 }

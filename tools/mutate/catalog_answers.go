@@ -145,11 +145,13 @@ var answerMutations = []mutation{
 	{
 		"trust-stale-digest", "A read reuses the last agreement if the local digest is unchanged", agreementDirectory + "read.go",
 		"r := e.engine.takeRead()",
-		"if e.lastAgreed.Version != 0 && e.lastAgreed.View.Digest == e.TakeView().Digest { done(&e.lastAgreed); return }\nr := e.engine.takeRead()", "",
+		"if e.lastAgreed.Version != 0 && e.lastAgreed.View.Digest == e.TakeView().Digest { done(&e.lastAgreed); return }\nr := e.engine.takeRead()",
+		"TestReadDoesNotShareEarlierRound",
 	},
 	{
 		"skip-digest-check", "An echo counts as agreement whatever its digest", agreementDirectory + "receive.go",
-		"return view, view.Digest == message.Digest", "return view, true", "",
+		"return view, view.Digest == message.Digest", "return view, true",
+		"./TestSearchFindsACellThatNoBacklogHas",
 	},
 	{
 		"share-earlier-round", "A read joins a round that began before it", agreementDirectory + "read.go",
@@ -163,6 +165,7 @@ var answerMutations = []mutation{
 	},
 	{
 		"accept-stale-proposal", "The coordinator accepts a version below its latest", agreementDirectory + "versions.go",
-		"version == sentVersion+1 && v.latest.version == sentVersion", "version == sentVersion+1", "",
+		"version == sentVersion+1 && v.latest.version == sentVersion", "version == sentVersion+1",
+		"./TestProposalBelowTheLatestVersionIsRejected",
 	},
 }

@@ -74,7 +74,8 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"keep-old-definition", "An owner keeps serving a tile that a generation has redefined", tileDirectory + "host.go",
-		"t.Reload()", "", "",
+		"t.Reload()", "",
+		"TestRemovedFieldIsDroppedBetweenTheTilesOfOneNode",
 	},
 	{
 		"redundant-without-state", "A node reports redundancy before it has the present revision", nodeDirectory + "survey.go",
@@ -148,7 +149,8 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"two-uncommitted-revisions", "The controller proposes a revision while another is uncommitted", controllerDirectory + "controller.go",
-		"isIdle := c.proposed == nil && ", "isIdle := ", "",
+		"isIdle := c.proposed == nil && ", "isIdle := ",
+		"TestOnlyOneVersionOfAGenerationIsApplied",
 	},
 	{
 		"apply-on-any-base", "A generation replaces another than the one against which it was checked", controllerDirectory + "command.go",
@@ -163,19 +165,23 @@ var clusterStateMutations = []mutation{
 	{
 		"replicas-share-machine", "The controller puts two replicas of a tile on one machine", controllerDirectory + "choose.go",
 		"placement.Choose(candidates, kept,",
-		"placement.Choose(placement.Select(slices.Collect(candidates), 0, func(node *nodeModel) bool { return !slices.Contains(kept, node) }), kept[:0],", "",
+		"placement.Choose(placement.Select(slices.Collect(candidates), 0, func(node *nodeModel) bool { return !slices.Contains(kept, node) }), kept[:0],",
+		"operations/TestReplicasReturnAfterTheRepairOfTwoMachines",
 	},
 	{
 		"never-repair", "The controller never replaces a silent replica", controllerDirectory + "steps.go",
-		"delay := p.RepairDelay", "delay := p.RepairDelay + time.Hour", "",
+		"delay := p.RepairDelay", "delay := p.RepairDelay + time.Hour",
+		"./TestMassFailureIsRepairedAlthoughEveryCopyIsToASilentMachine",
 	},
 	{
 		"added-field-redefines-all", "Adding a field redefines every overlap", "internal/model/clusterstate/change.go",
-		"next, difference.ChangesFields)", "next, difference.ChangesFields || difference.AddsFields)", "",
+		"next, difference.ChangesFields)", "next, difference.ChangesFields || difference.AddsFields)",
+		"./TestChangeKeepsPlacementsAndAnAddedFieldKeepsDefinitions",
 	},
 	{
 		"delta-skips-placement", "A delta lacks the placements of its first revision", "internal/model/clusterstate/delta.go",
-		"ListChangedAfter(from)", "ListChangedAfter(min(from+1, s.Revision-1))", "",
+		"ListChangedAfter(from)", "ListChangedAfter(min(from+1, s.Revision-1))",
+		"./TestDeltaLeadsFromEveryRevisionToEveryLaterOne",
 	},
 	{
 		"never-search-state", "A node whose reports get no answer asks no other node", "internal/core/statesync/statesync.go",

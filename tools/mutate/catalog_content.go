@@ -110,7 +110,7 @@ var contentMutations = []mutation{
 	{
 		"compress-across-abort", "A record refers to records that an abort has removed", tileDirectory + "log_writer.go",
 		"end != t.compressedEnd", "false",
-		"",
+		"TestAbortedRecordCompletesNoPrefix",
 	},
 	{
 		"forget-producers", "A log rewrite omits the producers' receipts", tileDirectory + "log_rewrite.go",
@@ -119,20 +119,24 @@ var contentMutations = []mutation{
 	},
 	{
 		"storage-skips-fsync", "An append does not sync its file", "internal/platform/storage/store.go",
-		"return s.current.file.Sync()", "return nil", "",
+		"return s.current.file.Sync()", "return nil",
+		"./TestRandomFaultsLoseNoDurableBlock",
 	},
 	{
 		"drop-sibling", "A join keeps one of two concurrent registers", "internal/model/cell/join.go",
-		"buffer := make([]byte, 0, 128)", "if len(a) == len(b) { return max(a, b) }\nbuffer := make([]byte, 0, 128)", "",
+		"buffer := make([]byte, 0, 128)", "if len(a) == len(b) { return max(a, b) }\nbuffer := make([]byte, 0, 128)",
+		"./TestDeltasInAnyOrderLeaveExactlyTheUnsupersededWrites",
 	},
 	{
 		"wrong-restriction-map", "Restriction maps are composed in the wrong order", "internal/model/topology/resolve.go",
 		"m.ToRoot.Get(field).Then(target.ToRoot.Get(field).Invert(field.Modulus), field.Modulus)",
-		"target.ToRoot.Get(field).Invert(field.Modulus).Then(m.ToRoot.Get(field), field.Modulus)", "",
+		"target.ToRoot.Get(field).Invert(field.Modulus).Then(m.ToRoot.Get(field), field.Modulus)",
+		"./TestTransportComposesMapsInOrder",
 	},
 	{
 		"ignore-gossip-budget", "Gossip has no byte budget", "internal/core/node/config.go",
-		"Bytes.Rate = config.GossipBytesPerSecond", "Bytes.Rate = 0", "",
+		"Bytes.Rate = config.GossipBytesPerSecond", "Bytes.Rate = 0",
+		"TestCatchUpUnderWritesKeepsWithinTheBudget",
 	},
 	{
 		"reuse-cipher-nonce", "Every datagram is encrypted under the same nonce", "internal/platform/transport/session.go",
@@ -141,10 +145,12 @@ var contentMutations = []mutation{
 type fixedNonce struct{ cipher.AEAD }
 var zeroNonce [12]byte
 func (f fixedNonce) Seal(output, _, text, data []byte) []byte { return f.AEAD.Seal(output, zeroNonce[:], text, data) }
-func (f fixedNonce) Open(output, _, text, data []byte) ([]byte, error) { return f.AEAD.Open(output, zeroNonce[:], text, data) }`, "",
+func (f fixedNonce) Open(output, _, text, data []byte) ([]byte, error) { return f.AEAD.Open(output, zeroNonce[:], text, data) }`,
+		"./TestEqualPayloadsHaveDifferentCiphertexts",
 	},
 	{
 		"accept-replays", "A datagram is accepted twice", "internal/platform/transport/replay.go",
-		"return isNew", "return isNew || true", "",
+		"return isNew", "return isNew || true",
+		"./TestReplayDeliversNothingAndKeepsTheSession",
 	},
 }

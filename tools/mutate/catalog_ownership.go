@@ -4,19 +4,23 @@ package main
 var ownershipMutations = []mutation{
 	{
 		"owner-skips-fsync", "A write is acknowledged before the owner's fsync", replicationDirectory + "owner.go",
-		"min(backedEnd, o.durableEnd)", "backedEnd", "",
+		"min(backedEnd, o.durableEnd)", "backedEnd",
+		"TestTornTailsOnTwoMachinesLoseNothingCommitted",
 	},
 	{
 		"backup-skips-fsync", "A backup acknowledges before its fsync", replicationDirectory + "backup.go",
-		"h.pendingAcks.Add(", "pendingAck.send(", "",
+		"h.pendingAcks.Add(", "pendingAck.send(",
+		"TestFenceCountsOnlyOnceDurable",
 	},
 	{
 		"skip-backup", "A write commits on the owner alone", replicationDirectory + "owner.go",
-		"min(backedEnd, o.durableEnd)", "o.durableEnd", "",
+		"min(backedEnd, o.durableEnd)", "o.durableEnd",
+		"./TestDeposedOwnerHasNoLeaseConfirmationOrCommit",
 	},
 	{
 		"never-refuse", "An owner without a backup accepts writes", replicationDirectory + "owner.go",
-		"return ErrNoBackup", "return nil", "",
+		"return ErrNoBackup", "return nil",
+		"./TestDeposedOwnerHasNoLeaseConfirmationOrCommit",
 	},
 	{
 		"abort-not-durable", "A write fails before its abort is on disk", replicationDirectory + "abort.go",
@@ -201,7 +205,7 @@ var ownershipMutations = []mutation{
 	{
 		"election-outlasts-attempt", "An election of an abandoned attempt creates the log of the next", replicationDirectory + "topology.go",
 		"l.route.AttemptRevision > l.election.revision", "false",
-		"",
+		"./TestElectionOfAnAbandonedAttemptCreatesNoLog",
 	},
 	{
 		"early-checkpoint-keeps-disk-id-0", "A checkpoint before the first cluster state stores empty logs", replicationDirectory + "host.go",

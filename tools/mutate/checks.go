@@ -10,7 +10,6 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -22,7 +21,7 @@ import (
 )
 
 const (
-	// threadsPerCheck is the GOMAXPROCS of a test binary, so that -parallel bounds the load.
+	// threadsPerCheck is the GOMAXPROCS of a mutant's build and test binary, so that -parallel bounds the load.
 	threadsPerCheck = 2
 	// healTimeout is shorter than the default of sheaf verify, since many mutants never converge.
 	healTimeout = 20 * time.Second
@@ -73,7 +72,9 @@ func (w *workspace) runTests(ctx context.Context, name, packagePath string, buil
 		return "", nil
 	}
 	command := exec.CommandContext(ctx, binaryPath, append(arguments, "-test.timeout=30m")...)
-	command.Dir, command.Env = filepath.Join(w.moduleDirectory, packagePath), append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadsPerCheck))
+	command.Dir = filepath.Join(w.moduleDirectory, packagePath)
+	// A property test must give the same verdict in every run, and save no counterexample in the source tree.
+	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadsPerCheck), "RAPID_SEED=1", "RAPID_NOFAILFILE=true")
 	output, hasFailed, err := w.runLogged(command, name)
 	if err = errors.Join(err, os.Remove(binaryPath)); err != nil || !hasFailed {
 		return "", err
@@ -109,33 +110,27 @@ func describeSeedFailures(output string) string {
 	return fmt.Sprintf("seed %s: %s (%d of %s)", first[1], cmp.Or(first[2], "other"), len(failures), total[1])
 }
 
-// runScenarios runs the mutation's own scenario, or all of them if it has none.
-func runScenarios(ctx context.Context, w *workspace, s *settings) (string, error) {
-	switch {
-	case w.scenario != "":
-		finding, err := w.runNamedScenarios(ctx, []string{w.scenario})
-		if finding == "" && err == nil {
-			err = fmt.Errorf("%s passes without the rule that it tests", w.scenario)
-		}
-		return finding, err
-	case w.mutation == control && s.controlScenarios != nil:
-		return w.runNamedScenarios(ctx, s.controlScenarios)
+// runScenarios runs a mutation's own scenario. The control runs those of the whole catalog.
+func runScenarios(ctx context.Context, w *workspace, _ *settings) (string, error) {
+	if w.mutation == control {
+		return w.runScenariosOf(ctx, catalog)
 	}
-	output, err := w.runTests(ctx, "scenarios", simulatorDirectory+"scenario", nil)
-	return describeTestFailures(output), err
+	finding, err := w.runScenariosOf(ctx, []mutation{w.mutation})
+	if finding == "" && err == nil {
+		err = fmt.Errorf("%s passes without the rule that it tests", w.scenario)
+	}
+	return finding, err
 }
 
-// runNamedScenarios takes values of mutation.scenario.
-func (w *workspace) runNamedScenarios(ctx context.Context, scenarios []string) (string, error) {
+func (w *workspace) runScenariosOf(ctx context.Context, mutations []mutation) (string, error) {
 	testsByPackage := map[string][]string{}
-	for _, scenario := range scenarios {
-		packageName, testName := path.Split(scenario)
-		packageName = path.Clean(cmp.Or(packageName, "scenario"))
-		testsByPackage[packageName] = append(testsByPackage[packageName], testName)
+	for _, m := range mutations {
+		packagePath, testName := m.getScenario()
+		testsByPackage[packagePath] = append(testsByPackage[packagePath], testName)
 	}
-	for _, packageName := range slices.Sorted(maps.Keys(testsByPackage)) {
-		selection := "-test.run=^(" + strings.Join(testsByPackage[packageName], "|") + ")$"
-		output, err := w.runTests(ctx, "scenarios", simulatorDirectory+packageName, unoptimizedFlags, selection)
+	for _, packagePath := range slices.Sorted(maps.Keys(testsByPackage)) {
+		selection := "-test.run=^(" + strings.Join(testsByPackage[packagePath], "|") + ")$"
+		output, err := w.runTests(ctx, "scenarios", packagePath, unoptimizedFlags, selection)
 		if output != "" || err != nil {
 			return describeTestFailures(output), err
 		}

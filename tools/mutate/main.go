@@ -4,7 +4,7 @@
 //	go run ./tools/mutate [flags] [MUTATION...]
 //
 // It exits with status 1 if no check detects some mutation, if the scenario that a mutation names passes,
-// or if a check fails on the unchanged code. With -checks scenarios alone, it plants only the mutations that name a scenario.
+// or if a check fails on the unchanged code.
 package main
 
 import (
@@ -33,8 +33,6 @@ type settings struct {
 	stopsAtFirstFinding      bool
 	// checkerPath is the unchanged sheaf binary.
 	checkerPath string
-	// controlScenarios, unless nil, holds the only scenarios that the mutants run, and so that the control must pass.
-	controlScenarios []string
 }
 
 // row holds the findings of the checks on one mutant.
@@ -90,13 +88,6 @@ func runMutations(ctx context.Context, s *settings, checkNames, mutationNames []
 	mutations, err := selectByName(append([]mutation{control}, catalog...), func(m mutation) string { return m.name }, mutationNames)
 	if err != nil {
 		return err
-	}
-	if len(mutationNames) == 0 && slices.Equal(checkNames, []string{"scenarios"}) {
-		mutations = slices.DeleteFunc(mutations, func(m mutation) bool { return m != control && m.scenario == "" })
-		log.Printf("%d of %d mutations name a scenario; the others need the other checks", len(mutations)-1, len(catalog))
-		for _, m := range mutations[1:] {
-			s.controlScenarios = append(s.controlScenarios, m.scenario)
-		}
 	}
 	sourceModule, err := findModule(ctx)
 	if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,8 +17,8 @@ type mutation struct {
 	// path is relative to the module's root. It is "" for the control, which changes nothing.
 	path                  string
 	original, replacement string
-	// scenario, unless "", is the test that was written for the rule. It must fail. A prefix such as "purge/"
-	// names its package in the simulator, if that is not "scenario".
+	// scenario is the test of the rule. It must fail. A prefix such as "purge/" names its package in the
+	// simulator, if that is not "scenario". The prefix "./" names the mutated package.
 	scenario string
 }
 
@@ -33,6 +34,15 @@ func (m mutation) listEdits() []edit {
 }
 
 func (m mutation) getPackage() string { return "./" + path.Dir(m.path) }
+
+// getScenario splits m.scenario.
+func (m mutation) getScenario() (packagePath, testName string) {
+	prefix, testName := path.Split(m.scenario)
+	if prefix == "./" {
+		return m.getPackage(), testName
+	}
+	return simulatorDirectory + path.Clean(cmp.Or(prefix, "scenario")), testName
+}
 
 // workspace builds the module with one mutation, and leaves the source tree unchanged.
 type workspace struct {

@@ -96,6 +96,9 @@ func TestEveryMutationAppliesAndCompiles(t *testing.T) {
 		if err := checker.checkMutation(m, moduleDirectory); err != nil {
 			t.Errorf("%s: %v", m.name, err)
 		}
+		if m.scenario == "" {
+			t.Errorf("%s has no scenario, expected a test that detects it, such as ./TestName in its own package", m.name)
+		}
 	}
 	source, err := os.ReadFile(filepath.Join(moduleDirectory, catalog[0].path))
 	if err != nil {

@@ -46,3 +46,14 @@ func TestRestoredDigestDoesNotLowerTheVersion(t *testing.T) {
 		t.Errorf("the next version is %d, expected more than %d", version, proposal)
 	}
 }
+
+func TestProposalBelowTheLatestVersionIsRejected(t *testing.T) {
+	original, proposed, latest := cell.Digest{Low: 1}, cell.Digest{Low: 2}, cell.Digest{Low: 3}
+	coordinator, participant := newVersions(true, 1), newVersions(false, 1)
+	sentVersion := coordinator.number(original)
+	participant.observe(sentVersion, original)
+	proposal, latestVersion := participant.number(proposed), coordinator.number(latest)
+	if coordinator.accept(sentVersion, proposal, proposed) {
+		t.Errorf("version %d was accepted after %d was issued, expected a rejection", proposal, latestVersion)
+	}
+}

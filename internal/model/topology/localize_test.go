@@ -32,6 +32,26 @@ func TestExampleTransportsValues(t *testing.T) {
 	}
 }
 
+// A shift and a reversal do not commute, so the order of their composition shows between two tiles that are not the root.
+func TestTransportComposesMapsInOrder(t *testing.T) {
+	// x at t0 reads x + 100 at t1, and 900 - x at t2.
+	local, err := mustCompile(t, newRing(t, "position", newShift(100), newReversal(1000), newReversal(900))).Localize("n0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	values := map[string]int64{"t0": 7, "t1": 107, "t2": 893}
+	for source, written := range values {
+		var register cell.Register
+		register, _ = register.Write(NewTileID(source), 1, cell.NewInteger(written))
+		for target, expected := range values {
+			siblings := local.TilesByName[target].StripsByName["ring"].AppendSiblings(nil, local.FieldsByName["position"], register)
+			if actual := siblings[0].Value.Integer(); actual != expected {
+				t.Errorf("%d at %s reads %d at %s, expected %d", written, source, actual, target, expected)
+			}
+		}
+	}
+}
+
 // Logs store the IDs, and nodes of different builds compare the definitions.
 func TestIDsAndDefinitionsAreStable(t *testing.T) {
 	local, err := LoadLocal(examplePath, "n0")

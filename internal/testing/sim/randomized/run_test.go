@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,59 +17,15 @@ import (
 
 var (
 	firstSeed  = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount  = flag.Uint64("seed-count", 1700, "the number of seeds that TestSeeds runs, on GOMAXPROCS threads")
+	seedCount  = flag.Uint64("seed-count", SeedsPerPackage, "the number of seeds that TestSeeds runs, on GOMAXPROCS threads")
 	sitesOnly  = flag.Bool("sites-only", false, "makes TestSeeds skip most of the seeds without sites, which are three quarters")
 	traceSeed  = flag.Uint64("seed", 0, "the seed whose whole trace TestReplay prints")
 	digestPath = flag.String("digest-file", "", "the file to which TestWriteTraceDigests writes a hash of each seed's trace")
 )
 
-const (
-	// maxFailureCount ends a long run early, since further failures probably repeat these.
-	maxFailureCount = 20
-	// traceTailLineCount is the part of the first failure's trace that TestSeeds prints.
-	traceTailLineCount = 60
-)
-
-func describeFailure(seed uint64, err error) string {
-	return fmt.Sprintf("seed %d: %v\nreplay: go test ./internal/testing/sim/randomized -run TestReplay -seed %d", seed, err, seed)
-}
-
-func recordTrace(seed uint64) (string, Result) {
-	var trace strings.Builder
-	result, _ := Run(seed, &trace)
-	return trace.String(), result
-}
-
 func TestSeeds(t *testing.T) {
-	// The live heap is a few megabytes, so the default would collect several times in each run.
-	defer debug.SetGCPercent(debug.SetGCPercent(1000))
-	var next, failureCount atomic.Uint64
-	var mutex sync.Mutex
-	var workers sync.WaitGroup
 	totals := map[string]int{}
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for index := next.Add(1) - 1; index < *seedCount && failureCount.Load() < maxFailureCount; index = next.Add(1) - 1 {
-				seed := *firstSeed + index
-				if kind, _ := drawSiteKind(seed); *sitesOnly && kind > lastSiteKind {
-					continue
-				}
-				result, err := Run(seed, nil)
-				if err != nil {
-					t.Error(describeFailure(seed, err))
-					if failureCount.Add(1) == 1 {
-						trace, _ := recordTrace(seed)
-						lines := strings.Split(trace, "\n")
-						t.Logf("the trace of seed %d ends:\n%s", seed, strings.Join(lines[max(len(lines)-traceTailLineCount, 0):], "\n"))
-					}
-				}
-				mutex.Lock()
-				addResult(totals, result)
-				mutex.Unlock()
-			}
-		})
-	}
-	workers.Wait()
+	CheckSeeds(t, *firstSeed, *seedCount, *sitesOnly, func(result Result) { addResult(totals, result) })
 	t.Logf("totals: %v", totals)
 	for name, count := range totals {
 		if count == 0 && *seedCount >= 100 && !*sitesOnly {

@@ -194,6 +194,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [performance-operations](measurements/performance-operations.md): Performance of single operations
 - [performance-packed](measurements/performance-packed.md): Performance on one machine
 - [performance-peers](measurements/performance-peers.md): Against etcd, NATS and Valkey
+- [planted-bugs-and-ci](measurements/planted-bugs-and-ci.md): Every planted bug, the disk use of CI, and the tests on two cores
 - [recovery-time](measurements/recovery-time.md): The time to restart a node
 - [reference-layout](measurements/reference-layout.md): The city on 1,000 machines
 - [regional-machines](measurements/regional-machines.md): The regional layout on separate machines

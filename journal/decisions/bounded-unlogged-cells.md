@@ -31,6 +31,9 @@ whole after its last part, and no log rewrite begins in between. A seventh of th
 That broke P4 in seed 7314705371778. A backup's log holds a committed part before the owner joins it, and a replica read showed its value. A later
 write at the owner did not supersede it. Hiding parts from replica reads would have needed the message's end in the log, so a write now starts from them instead.
 
+While a message waited for its parts, the tile dropped the later ones of that neighbour. One could be a round, whose read then waited for a timeout
+(seed 9200000017313). The tile now keeps the latest, so it holds at most two messages of a neighbour.
+
 Lowering the neighbour's credit instead was rejected by reading. It limits neither a round nor the message that is already on its way.
 
 ## Cost

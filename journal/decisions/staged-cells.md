@@ -30,6 +30,6 @@ The three others are no majority, and an empty machine cannot show that it never
 | Seed | Failure | Cause |
 |---|---|---|
 | 9200000001280 | A repeated restore is refused | A refused claim is logged as a write (K229). |
-| 9200000017313 | An overlap within one node is not agreed 40 ms after a drained machine has stopped | It fails without these changes too. Two pushes cross and wait for their commits, each side then sends a round, and one round is never applied, so its sender waits for a timeout of 30 ms. Probably `bulk_learning.go` drops it. |
+| 9200000017313 | An overlap within one node is not agreed 40 ms after a drained machine has stopped | It fails without these changes too. Two pushes cross and wait for their commits, each side then sends a round, and one round is never applied, so its sender waits for a timeout of 30 ms. The tile dropped it behind the push, [which it now does not](bounded-unlogged-cells.md#what-failed). |
 
 **Tests.** `TestWriterThatIsCutOffInATransferLeavesTheOtherOverlapAgreed` and `TestNewOwnerThatIsCutOffLeavesTheOtherOverlapAgreed` cut the sender off after each of its messages in turn.

@@ -39,7 +39,7 @@ var memoryMutations = []mutation{
 	},
 	{
 		"bulk-message-in-one-record", "A large message that must commit first is one record", "internal/core/tile/bulk_learning.go",
-		"case !t.needsParts(updates):", "case true:",
+		" && !t.needsParts(updates) {", " {",
 		"TestBacklogThatCommitsFirstAbortsNoWriteOnASlowLink",
 	},
 	{

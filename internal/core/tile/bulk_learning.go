@@ -20,7 +20,7 @@ import (
 //	T' -> T  AppendAck
 //	T -> N   Exchange          after the last part, T learns the cells of wide strips as usual, and joins the whole message
 //
-// Meanwhile T drops the further cells of N, which N repeats.
+// Meanwhile T keeps only the latest further message of N. That may be a round, whose sender would otherwise wait for a timeout.
 //
 // Invariants:
 //
@@ -45,15 +45,22 @@ type bulkMessage struct {
 
 // Learn implements agreement.Owner.
 func (t *ownedTile) Learn(source *agreement.Endpoint, updates []section.Update, groups order.Groups, done func()) {
-	switch {
-	case slices.ContainsFunc(t.bulkMessages, func(m *bulkMessage) bool { return m.source == source }):
-	case !t.needsParts(updates):
+	isOfSource := func(m *bulkMessage) bool { return m.source == source }
+	if !slices.ContainsFunc(t.bulkMessages, isOfSource) && !t.needsParts(updates) {
 		t.learn(source, updates, groups, done)
-	default:
-		t.bulkMessages = append(t.bulkMessages, &bulkMessage{source: source, updates: updates, groups: groups, done: done})
-		if len(t.bulkMessages) == 1 {
-			t.advanceBulkMessages()
-		}
+		return
+	}
+	added := &bulkMessage{source: source, updates: updates, groups: groups, done: done}
+	if len(t.bulkMessages) == 0 {
+		t.bulkMessages = append(t.bulkMessages, added)
+		t.advanceBulkMessages()
+		return
+	}
+	// Only the first message has parts in the log.
+	if index := slices.IndexFunc(t.bulkMessages[1:], isOfSource); index >= 0 {
+		t.bulkMessages[1+index] = added
+	} else {
+		t.bulkMessages = append(t.bulkMessages, added)
 	}
 }
 

@@ -218,3 +218,30 @@ func TestWriteSupersedesTheCommittedPartOfAMessage(t *testing.T) {
 	register := owner.StateMachine().InspectTiles().InspectCell(key)
 	s.require(len(listLiveVersions(register)) == 1 && listLiveVersions(register)[0].Origin == west, "only the write of west to be live")
 }
+
+// The push of east waits for its commit at west when the round of a read arrives.
+func TestRoundThatFollowsALargeMessageNeedsNoRepetition(t *testing.T) {
+	file := addOverlaps(makeGroupFile(1, "abc def", "west@a", "east@d"), "border", "west-east")
+	s := startUncheckedWithConfig(t, file, 1, func(config *node.Config) { config.MaxUnloggedBytes = 10 })
+	west, east, westID := s.GetNode("a"), s.GetNode("d"), s.GetTileID("west")
+	parts := intercept(s.scenario, west, nil, func(m *wire.Append) bool { return m.Tile == westID && len(m.Data) > 0 })
+	s.submitTexts(textBatch{"east", "border", 0, 1, 10}, func(error) {})
+	s.waitUntil("west to log the push", parts.hasMatched)
+
+	rounds := observe(s.scenario, east, west, func(m *wire.Exchange) bool { return m.IsRound })
+	var result *node.OverlapResult
+	request := &node.ReadOverlapRequest{Overlap: east.Local.TilesByName["east"].OverlapsByName["west-east"], Timeout: time.Second}
+	request.Done = func(answer node.OverlapResult, _ error) { result = &answer }
+	east.Submit(func(machine *node.Node) { machine.ReadOverlap(request) })
+	s.waitUntil("a round", rounds.hasMatched)
+	s.RunFor(2 * s.hopDelay)
+	roundID := rounds.packets[0].DecodeMessage().(*wire.Exchange).ID
+	replies := observe(s.scenario, west, east, func(m *wire.Exchange) bool { return m.Echo == roundID })
+	repetitions := intercept[wire.Exchange](s.scenario, east, west)
+	s.remove(parts)
+	s.deliver(parts)
+	s.waitUntil("west to answer that very round", replies.hasMatched)
+	s.remove(repetitions)
+	s.waitUntil("the read to end", func() bool { return result != nil })
+	s.require(result.Status == node.StatusAgreed, "an agreed read")
+}

@@ -58,6 +58,8 @@ type WriteRequest struct {
 	Position uint64
 	// Done receives an *Error unless the request committed.
 	Done func(WriteResults, error)
+	// arrivedAt is the time of Host.Write.
+	arrivedAt time.Duration
 }
 
 // WriteResults holds the results of a committed request.

@@ -4,17 +4,22 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/admission"
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 // MaxPrefetchCount is the number of writes whose cells stay in a core's own cache until they are used.
 const MaxPrefetchCount = 256
+
+// maxRefusalDelay is within the 2 s of P5, and precedes the deadline at which the server reports an unknown outcome.
+const maxRefusalDelay = 1800 * time.Millisecond
 
 // pendingWrite is a request that is in the log and has not committed.
 type pendingWrite struct {
@@ -49,6 +54,7 @@ func (h *Host) PrefetchWrites(requests []*WriteRequest) {
 
 // Write submits a write request.
 func (h *Host) Write(request *WriteRequest) {
+	request.arrivedAt = h.Clock.Now
 	switch t := h.getTile(request.Tile); {
 	case t == nil:
 		request.Done("", h.Node.NewNotOwnerError(request.Tile))
@@ -85,8 +91,20 @@ func (t *ownedTile) write(request *WriteRequest) {
 	t.refuseWriteIfConfirmed(request, err)
 }
 
+// refuseWriteIfConfirmed ends by the request's own deadline. The request may have waited for a strip or for a commit
+// already, and on a slow link a confirmation takes more than its timeout.
 func (t *ownedTile) refuseWriteIfConfirmed(request *WriteRequest, refusal *Error) {
-	t.refuseIfConfirmed(refusal, func(err error) { request.Done("", err) })
+	deadline, done := new(timer.Timer), request.Done
+	finish := func(err error) {
+		if pending := done; pending != nil {
+			done = nil
+			deadline.Stop()
+			pending("", err)
+		}
+	}
+	t.host.Clock.Init(deadline, func() { finish(t.newUnconfirmedError()) })
+	deadline.Set(request.arrivedAt + maxRefusalDelay)
+	t.refuseIfConfirmed(refusal, finish)
 }
 
 // getAcceptedRegister returns what a new write to c supersedes: its committed and pending writes, and the broadcasts

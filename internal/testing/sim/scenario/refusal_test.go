@@ -86,6 +86,22 @@ func TestRetryWindowSurvivesWipe(t *testing.T) {
 	s.requireLive(s.a, privateKey, requests[windowSize].Writes[0])
 }
 
+// The lower sequence waits for the commit of the higher one, and its refusal then for a confirmation that never comes. The round
+// trip of 0.9 s has lengthened that confirmation's timeouts. The checker requires that each write ends within 2 s.
+func TestSkippedSequenceEndsInTimeAfterASlowCommit(t *testing.T) {
+	s := startReplicaSet(t)
+	for s.hopDelay < 450*time.Millisecond {
+		s.hopDelay += 10 * time.Millisecond
+		s.commit(s.a, privateKey)
+	}
+	higher, lower := makeRequest(s.a, privateKey), makeRequest(s.a, privateKey)
+	higher.Producer, higher.Sequence, lower.Producer, lower.Sequence = "gateway", 2, "gateway", 1
+	committed, skipped := s.checker.SubmitWrite(higher, nil), s.checker.SubmitWrite(lower, nil)
+	s.requireOutcome(committed, promise.OutcomeAcknowledged)
+	s.isolate(s.a)
+	s.requireOutcome(skipped, promise.OutcomeRefused)
+}
+
 // makeLargeRequest returns a request near the limit of 4 MiB.
 func makeLargeRequest() *promise.Request {
 	request := &promise.Request{Tile: soleTile}

@@ -321,6 +321,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k78-distant-catch-up](bugs/large-requests-and-slow-links/k78-distant-catch-up.md): K78: a distant backup caught up at the minimum rate
 - [k80-distant-backups-lost](bugs/large-requests-and-slow-links/k80-distant-backups-lost.md): K80: distant backups were declared lost
 - [k94-inherited-rewrites](bugs/large-requests-and-slow-links/k94-inherited-rewrites.md): K94: inherited log rewrites filled a slow link
+- [refusal-outlasts-deadline](bugs/large-requests-and-slow-links/refusal-outlasts-deadline.md): A refusal could take more than 2 s
 
 ### memory
 

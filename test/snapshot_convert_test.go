@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,9 +34,14 @@ func hashFiles(t testing.TB, directories ...string) map[string]string {
 // runConvert converts directories with the working tree's executable, and requires that this changes none of them.
 func (f *fixture) runConvert(topologyPath string, directories ...string) (snapshotPath string, _ commandResult) {
 	f.t.Helper()
+	return f.runConvertWithFlags(topologyPath, directories)
+}
+
+func (f *fixture) runConvertWithFlags(topologyPath string, directories []string, flags ...string) (snapshotPath string, _ commandResult) {
+	f.t.Helper()
 	snapshotPath = filepath.Join(f.t.TempDir(), "snapshot")
 	expected := hashFiles(f.t, directories...)
-	arguments := append([]string{"snapshot", "convert", "--topology", topologyPath, "--output", snapshotPath}, directories...)
+	arguments := slices.Concat([]string{"snapshot", "convert", "--topology", topologyPath, "--output", snapshotPath}, flags, directories)
 	result := runProgram(f.t, clustertest.BuildBinary(f.t), arguments...)
 	checkEqual(f.t, expected, hashFiles(f.t, directories...))
 	return snapshotPath, result
@@ -51,9 +57,9 @@ func (f *fixture) listDataDirectories() (directories []string) {
 
 // convertAndRestore takes a stopped cluster through the steps of "Upgrade from stored format 1" in the manual.
 // A later format has an identity, which the hosts may have recorded.
-func (f *fixture) convertAndRestore() {
+func (f *fixture) convertAndRestore(convertFlags ...string) {
 	f.t.Helper()
-	snapshotPath, result := f.runConvert(f.TopologyPath(), f.listDataDirectories()...)
+	snapshotPath, result := f.runConvertWithFlags(f.TopologyPath(), f.listDataDirectories(), convertFlags...)
 	result.checkSuccess("verified")
 	if match := regexp.MustCompile(`identity +([0-9a-f]{16})`).FindStringSubmatch(result.stdout); match != nil {
 		f.recreateCluster(match[1])
@@ -137,6 +143,42 @@ func TestConversionRefusesOneDirectoryOfAnIdleClustersClone(t *testing.T) {
 	f.checkConversionIsRefused("has run since", conflictAdvice)
 }
 
+// No two nodes of the ring back each other up, and the original has no write after the copy.
+func TestConversionRefusesOneDirectoryOfAnIdleRingsClone(t *testing.T) {
+	f := startRelease(t, format1Commit, localcluster.Options{TopologyPath: writeRingTopology(t, 6)})
+	f.writeToAllTiles("key", 1)
+	checkNoError(t, f.Nodes().Stop())
+	restoreOriginal := copyDirectories(t, f.Nodes())
+	f.restartAllNodes()
+	f.writeToAllTiles("key", 2)
+	checkNoError(t, f.Nodes().Stop())
+	restoreClonedOwner, restoreClonedBackup := copyDirectories(t, f.selectNodes("n0")), copyDirectories(t, f.selectNodes("n2"))
+	for _, restoreClone := range []func(){restoreClonedOwner, restoreClonedBackup} {
+		restoreOriginal()
+		restoreClone()
+		f.checkConversionIsRefused("has run since", conflictAdvice)
+	}
+	checkNoError(t, f.selectNodes("n2").Wipe())
+	f.installWorkingTree()
+	f.convertAndRestore()
+	checkInteger(t, f.readLocalCells("west"), "west-depot/position/key", 1)
+}
+
+// The clone writes only to a log of which its directory is a backup, so that replica equals the last of a rolling copy.
+func TestRollingCopyFlagAcceptsNoDirectoryThatHasOutlivedAPair(t *testing.T) {
+	f := startRelease(t, format1Commit, localcluster.Options{})
+	f.writeToAllTiles("key", 1)
+	checkNoError(t, f.Nodes().Stop())
+	restoreOriginalPair := copyDirectories(t, f.selectNodes("n0", "n1"))
+	f.restartAllNodes()
+	f.write("west", newPositionWrite("west-depot", "key", 2))
+	time.Sleep(batchDelay)
+	checkNoError(t, f.Nodes().Stop())
+	restoreOriginalPair()
+	_, result := f.runConvertWithFlags(f.TopologyPath(), f.listDataDirectories(), "--rolling-copy")
+	result.checkFailure("has run since", conflictAdvice)
+}
+
 const conflictAdvice = "pass the directories of one cluster from one stop"
 
 func TestConversionRefusesMostDirectoriesFromAnAbandonedUpgrade(t *testing.T) {
@@ -191,25 +233,30 @@ func TestRollingCopyOfFormat1IsConverted(t *testing.T) {
 	checkNoError(t, f.Nodes().Stop())
 	restoreBackup()
 	f.installWorkingTree()
-	f.convertAndRestore()
+	f.checkConversionIsRefused("has run since", "--rolling-copy")
+	f.convertAndRestore("--rolling-copy")
 	checkInteger(t, f.readLocalCells("west"), "west-depot/position/before-copy-3", 1)
 	checkInteger(t, f.readLocalCells("east"), "east-bridge/position/before-copy-1", 1)
 }
 
-// writeSplitTopology returns the path of a file that places west on n0 to n2, and the other tiles on n3 to n5.
-func writeSplitTopology(t *testing.T) string {
+// writeRingTopology returns the path of a file with six nodes in rings of ringSize, in which the next two back a node up.
+// It places west on n0, central on n3 and east on n4.
+func writeRingTopology(t *testing.T, ringSize int) string {
 	t.Helper()
 	file := must(topology.Load(exampleTopologyPath))(t)
 	for _, name := range []string{"n3", "n4", "n5"} {
 		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: name, Machine: name, PeerAddress: name + ":1", ClientAddress: name + ":2"})
 	}
 	for index := range file.Nodes {
-		first := index / 3 * 3
-		file.Nodes[index].Backups = []string{file.Nodes[first+(index+1)%3].Name, file.Nodes[first+(index+2)%3].Name}
+		first := index / ringSize * ringSize
+		file.Nodes[index].Backups = []string{file.Nodes[first+(index+1)%ringSize].Name, file.Nodes[first+(index+2)%ringSize].Name}
 	}
 	file.Tiles[1].Node, file.Tiles[2].Node = "n3", "n4"
 	return writeTopologyFile(t, file)
 }
+
+// writeSplitTopology returns the path of a file that places west on n0 to n2, and the other tiles on n3 to n5.
+func writeSplitTopology(t *testing.T) string { return writeRingTopology(t, 3) }
 
 // Only the machines without a replica of west are copied after its write.
 func TestConversionRefusesAWriteThatItsOwnTileLacks(t *testing.T) {

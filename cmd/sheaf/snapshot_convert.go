@@ -19,7 +19,7 @@ func init() {
 
 func newSnapshotConvertCommand() *cobra.Command {
 	var topologyPath, outputPath string
-	var printsJSON bool
+	var printsJSON, isRollingCopy bool
 	command := &cobra.Command{
 		Use:   "convert --topology FILE --output FILE DIRECTORY...",
 		Short: "Make a snapshot from the data directories of a stopped cluster",
@@ -29,7 +29,7 @@ func newSnapshotConvertCommand() *cobra.Command {
 		Example: "  sheaf snapshot convert --topology city.json --output city.snapshot copies/m0 copies/m1 copies/m2",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			if err := convertDirectories(command, topologyPath, outputPath, paths); err != nil {
+			if err := convertDirectories(command, topologyPath, outputPath, paths, isRollingCopy); err != nil {
 				return err
 			}
 			return inspectSnapshot(command.OutOrStdout(), outputPath, printsJSON)
@@ -38,12 +38,14 @@ func newSnapshotConvertCommand() *cobra.Command {
 	command.Flags().StringVar(&topologyPath, "topology", "", "the topology `file` that the cluster last ran with")
 	command.Flags().StringVar(&outputPath, "output", "", "the snapshot `file` to create or replace")
 	command.Flags().BoolVar(&printsJSON, "json", false, "print the summary as JSON")
+	command.Flags().BoolVar(&isRollingCopy, "rolling-copy", false,
+		"state that directories of stored format 1 were copied one machine at a time; the last cannot be distinguished from a clone's")
 	cobra.CheckErr(command.MarkFlagRequired("topology"))
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
 }
 
-func convertDirectories(command *cobra.Command, topologyPath, outputPath string, paths []string) error {
+func convertDirectories(command *cobra.Command, topologyPath, outputPath string, paths []string, isRollingCopy bool) error {
 	compiled, err := topology.LoadTopology(topologyPath)
 	if err != nil {
 		return err
@@ -58,7 +60,7 @@ func convertDirectories(command *cobra.Command, topologyPath, outputPath string,
 		}
 		defer temporary.Close()
 		return converter.Convert(command.Context(), output, converter.Options{
-			Topology: compiled, Paths: paths, TemporaryFile: temporary,
+			Topology: compiled, Paths: paths, IsRollingCopy: isRollingCopy, TemporaryFile: temporary,
 			OnProgress: func(description string) { fmt.Fprintln(command.ErrOrStderr(), escapeText(description)) },
 		})
 	})

@@ -39,6 +39,8 @@ type Options struct {
 	Topology *topology.Topology
 	// Paths lists data directories of nodes, or of machines with those in "nodes".
 	Paths []string
+	// IsRollingCopy states that directories of stored format 1 were copied one machine at a time, while the others ran.
+	IsRollingCopy bool
 	// TemporaryFile must be safe for concurrent use.
 	TemporaryFile spill.File
 	OnProgress    func(description string)

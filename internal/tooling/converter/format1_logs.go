@@ -19,6 +19,13 @@ import (
 //	greatest  process 1: a b,   process 2: d     refused: it may be of a cluster that was started from a backup
 //
 // The second can also follow a crash of the owner while a backup was down. That backup's directory is then the one to leave out.
+//
+// An epoch that only one replica has cannot have committed, so it cannot have changed the log:
+//
+//	two replicas  process 1: a b
+//	greatest      process 1: a b, process 2: c   refused: it may be of a cluster that was started from a copy of an idle one
+//
+// The last directory of a rolling copy has the same bytes, if it is a backup of that log. Only Options.IsRollingCopy tells them apart.
 
 // format1Copy is a replica of stored format 1, whose log is in extent.
 type format1Copy struct {
@@ -46,11 +53,14 @@ func (c *converter) splitFormat1Logs() error {
 		return nil
 	}
 	c.format1Logs = &format1Logs{extents: map[cell.TileID][]spill.Extent{}}
-	adopted := copiesByOwner[format1.LearnedCellsOwner]
+	// Learned cells have no epoch, so only the node's own log shows that they are of this cluster. Their writers' logs have them too.
+	adopted := slices.DeleteFunc(copiesByOwner[format1.LearnedCellsOwner], func(learned *format1Copy) bool {
+		return learned.directory.format1Copies[learned.directory.node] == nil
+	})
 	delete(copiesByOwner, format1.LearnedCellsOwner)
 	greatestByOwner := map[topology.NodeID]*format1Copy{}
 	for _, owner := range slices.Sorted(maps.Keys(copiesByOwner)) {
-		greatest, err := c.chooseFormat1Copy(copiesByOwner[owner])
+		greatest, err := c.chooseFormat1Copy(owner, copiesByOwner[owner])
 		if err != nil {
 			return err
 		}
@@ -67,7 +77,7 @@ func (c *converter) splitFormat1Logs() error {
 	return nil
 }
 
-func (c *converter) chooseFormat1Copy(copies []*format1Copy) (*format1Copy, error) {
+func (c *converter) chooseFormat1Copy(owner topology.NodeID, copies []*format1Copy) (*format1Copy, error) {
 	greatest := slices.MaxFunc(copies, func(a, b *format1Copy) int { return a.Compare(b.Replica) })
 	if generation := c.compiled.File.Generation; !c.hasStoredState && greatest.Generation > generation {
 		return nil, fmt.Errorf("the topology file has generation %d, but %s was written under generation %d; pass the file that the cluster last ran with",
@@ -85,7 +95,29 @@ func (c *converter) chooseFormat1Copy(copies []*format1Copy) (*format1Copy, erro
 			return nil, newDivergenceError(greatest.directory, other.directory)
 		}
 	}
-	return greatest, nil
+	return greatest, c.checkFormat1Commit(owner, greatest, copies)
+}
+
+// checkFormat1Commit refuses a greatest replica whose log was changed by a process of owner that no other replica has seen.
+// Of two replicas, the absent third may have seen it.
+func (c *converter) checkFormat1Commit(owner topology.NodeID, greatest *format1Copy, copies []*format1Copy) error {
+	others := slices.DeleteFunc(slices.Clone(copies), func(other *format1Copy) bool { return other == greatest })
+	isConfirmed := slices.ContainsFunc(others, func(other *format1Copy) bool {
+		return other.Epoch.Incarnation == greatest.Epoch.Incarnation || other.End == greatest.End
+	})
+	isOnBackup := greatest.directory.node != owner
+	if len(others) < 2 || isConfirmed || isOnBackup && c.IsRollingCopy {
+		return nil
+	}
+	err := newLaterRunError(greatest.directory, others[0].directory, others[1].directory)
+	if isOnBackup {
+		return fmt.Errorf("%w; if you copied them one machine at a time from a running cluster, pass --rolling-copy", err)
+	}
+	return err
+}
+
+func newLaterRunError(later, first, second *directory) error {
+	return fmt.Errorf("%s has run since %s and %s were stopped, so its log diverges from theirs; %s", later, first, second, conflictAdvice)
 }
 
 // continuesFormat1Copy reports that greatest descends from all of other, whose epoch another process may have begun.
@@ -119,8 +151,7 @@ func (c *converter) checkFormat1Stop(greatestByOwner map[topology.NodeID]*format
 	for _, first := range outlived {
 		for _, second := range outlived {
 			if first != second && isOutlivedOn(first, second.node) && isOutlivedOn(second, first.node) {
-				return fmt.Errorf("%s has run since %s and %s were stopped, so its log diverges from theirs; %s",
-					greatestByOwner[first.node].directory, first, second, conflictAdvice)
+				return newLaterRunError(greatestByOwner[first.node].directory, first, second)
 			}
 		}
 	}

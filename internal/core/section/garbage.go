@@ -73,11 +73,14 @@ func (u *Update) Resolve() {
 // findGarbage returns the timestamp that getSweepLimit must reach, and false unless the cell is empty or this tile must purge it.
 // That falls to the tile of the latest write if every live one is a delete, and otherwise to a tile that has withdrawn its reading.
 func (c *Cell) findGarbage() (timestamp uint64, isGarbage bool) {
+	if c.register.HasOnlyValues() {
+		return 0, false
+	}
 	summary := c.register.Summarize()
 	if summary.DeleteCount == summary.LiveCount {
 		return summary.MaxTimestamp, c.register.IsEmpty() || c.Strip.isResponsibleFor(summary.LatestWrite.Origin)
 	}
-	if summary.DeleteCount == 0 || !c.Field.SupersedesOwn {
+	if !c.Field.SupersedesOwn {
 		return 0, false
 	}
 	for entry := range c.register.Entries() {

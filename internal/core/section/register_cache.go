@@ -67,3 +67,11 @@ func (u Update) OmitKnown() cell.Register {
 	operands := joinOperands{held: u.Cell.register, received: u.Register}
 	return u.Cell.Strip.Section.store.cache.differences.getResult(operands, func(o joinOperands) cell.Register { return o.received.OmitKnown(o.held) })
 }
+
+// EstimateUnknownBytes returns the length of the result of OmitKnown. For a small register it returns an upper bound, and does not allocate.
+func (u Update) EstimateUnknownBytes() int {
+	if len(u.Register) < minCachedRegisterBytes {
+		return len(u.Register)
+	}
+	return len(u.OmitKnown())
+}

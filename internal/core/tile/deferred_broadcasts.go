@@ -47,7 +47,7 @@ func (t *ownedTile) deferBroadcast(broadcast order.Broadcast) bool {
 		return false
 	}
 	for _, update := range broadcast.Updates {
-		d.byteCount += len(update.Cell.Key) + len(update.Register)
+		d.byteCount += len(update.Cell.Key) + update.EstimateUnknownBytes()
 	}
 	d.broadcasts = append(d.broadcasts, broadcast)
 	if d.timer.SetNoLaterThan(h.Clock.Now + h.HeartbeatInterval); d.byteCount > maxDeferredBytes {

@@ -5,14 +5,9 @@ import "iter"
 // ListGainedOrigins yields the origin of each live write of r whose version previous does not list.
 func (r Register) ListGainedOrigins(previous Register) iter.Seq[TileID] {
 	return func(yield func(TileID) bool) {
-		for rest, known := r, previous; len(rest) > 0; rest = rest[rest.firstSize():] {
-			if rest.firstKind() == KindSuperseded {
-				continue
-			}
+		for rest, known := r.skipSuperseded(), previous; len(rest) > 0; rest = rest.skipToNextLive() {
 			origin := rest.firstOrigin()
-			for len(known) > 0 && known.firstOrigin() < origin {
-				known = known[known.firstSize():]
-			}
+			known = known.skipBelow(origin)
 			isKnown := len(known) > 0 && known.firstOrigin() == origin && known.firstTimestamp() == rest.firstTimestamp()
 			if !isKnown && !yield(origin) {
 				return
@@ -23,10 +18,8 @@ func (r Register) ListGainedOrigins(previous Register) iter.Seq[TileID] {
 
 // GetTimestamp returns that of the entry of origin, live or not, or 0 if r has none.
 func (r Register) GetTimestamp(origin TileID) uint64 {
-	for ; len(r) > 0 && r.firstOrigin() <= origin; r = r[r.firstSize():] {
-		if r.firstOrigin() == origin {
-			return r.firstTimestamp()
-		}
+	if r = r.skipBelow(origin); len(r) > 0 && r.firstOrigin() == origin {
+		return r.firstTimestamp()
 	}
 	return 0
 }

@@ -96,15 +96,49 @@ var fixedSizes = func() (sizes [256]uint8) {
 	return sizes
 }()
 
+// skipSuperseded returns r from its first live entry. A key that has passed many tiles consists of superseded entries, and with their
+// constant size the next address does not wait for the load of a tag.
+func (r Register) skipSuperseded() Register {
+	tagOffset := entryHeaderSize - 1
+	for tagOffset < len(r) && r[tagOffset] == byte(KindSuperseded) {
+		tagOffset += entryHeaderSize
+	}
+	return r[tagOffset-(entryHeaderSize-1):]
+}
+
+// skipToNextLive returns r from the first live entry after its first entry.
+func (r Register) skipToNextLive() Register { return r[r.firstSize():].skipSuperseded() }
+
+// skipBelow returns r from its first entry whose origin is at least origin.
+func (r Register) skipBelow(origin TileID) Register {
+	for len(r) > 0 && r.firstOrigin() < origin {
+		if r[16] != byte(KindSuperseded) {
+			r = r[r.firstSize():]
+			continue
+		}
+		offset := entryHeaderSize
+		for offset+entryHeaderSize <= len(r) && r[offset+16] == byte(KindSuperseded) && r[offset:offset+8].firstOrigin() < origin {
+			offset += entryHeaderSize
+		}
+		r = r[offset:]
+	}
+	return r
+}
+
 // HasConflict reports that r has more than one live write.
 func (r Register) HasConflict() bool {
-	liveCount := 0
-	for ; len(r) > 0 && liveCount < 2; r = r[r.firstSize():] {
-		if r.firstKind() != KindSuperseded {
-			liveCount++
-		}
+	r = r.skipSuperseded()
+	return r != "" && r.skipToNextLive() != ""
+}
+
+// HasOnlyValues reports that r has a live write, and that none is a delete.
+func (r Register) HasOnlyValues() bool {
+	r = r.skipSuperseded()
+	hasLiveWrite := r != ""
+	for r != "" && r.firstKind() != KindDeleted {
+		r = r.skipToNextLive()
 	}
-	return liveCount > 1
+	return hasLiveWrite && r == ""
 }
 
 // Validate returns ErrMalformed unless r is canonical. Every other method requires a valid register.

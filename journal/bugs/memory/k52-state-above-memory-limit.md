@@ -28,4 +28,16 @@ Skipping equal runs of entries in the join gained nothing either, probably becau
 Broadcasting only the change would let a tile that missed a write show an older value, and an earlier floor needs a second kind of watermark.
 The 780 MB of that case are mostly the collector's headroom: under a limit of 256 MiB the node had 262 MB.
 
-**Tests.** `TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys`, `TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites`, `TestLogIsRewrittenEarlyAtTheMemoryLimit`, `TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit`, `TestRemovingAQuarterOfTheCellsFreesThem`, `TestTilesShareTheResultsForALargeRegister`.
+**Its return.** The conflict count and the [order of writes](../../decisions/ordered-agreement.md) later added four scans of the register to each tile's join, and the ratio reached 2.9 to 3.3 on a busy host.
+The table has the CPU time of a write in four rounds, each with all variants at once. A key with one writer took 24 to 29 ms in all.
+
+| Variant | ms | Ratio |
+|---|---|---|
+| Before | 54 to 60 | 1.9 to 2.4 |
+| The scans skip runs of superseded entries, whose size is constant, so no address waits for the load of a tag | 41 to 55 | 1.5 to 1.9 |
+| An unread tile also defers such a broadcast: its limit of 4 KiB counts the entries that it will log, not the register | 43 to 46 | 1.5 to 1.9 |
+| A leaf of the broadcast tree also skips its copy of the message (no gain, removed) | 40 to 49 | 1.4 to 1.9 |
+
+Caching the scans' results was not built, because it would help only a node with many tiles of the strip.
+
+**Tests.** `TestScansThatSkipSupersededEntriesEqualAFullScan`, `TestBroadcastOfALargeRegisterWithASmallChangeIsDeferred`, `TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys`, `TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites`, `TestLogIsRewrittenEarlyAtTheMemoryLimit`, `TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit`, `TestRemovingAQuarterOfTheCellsFreesThem`, `TestTilesShareTheResultsForALargeRegister`.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
-
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
@@ -46,6 +46,26 @@ func TestDeferredBroadcastIsShownWithinAHeartbeatInterval(t *testing.T) {
 	s, deferred := startLineWithDeferredWrite(t)
 	s.RunFor(s.c.Config.HeartbeatInterval - 100*time.Millisecond)
 	s.require(s.isShown(s.c, deferred), "c to show the write")
+}
+
+// A broadcast carries the whole register, but the tile's record holds only the entries that the tile lacks.
+func TestBroadcastOfALargeRegisterWithASmallChangeIsDeferred(t *testing.T) {
+	field := topology.FieldSpec{Name: "report", Type: "text", Supersedes: topology.SupersedesOwn}
+	key := promise.Key{Strip: "line", Field: field.Name, Name: "train"}
+	s, a, b, c := startFieldLine(t, field, nil)
+	large := makeRequest(a, key)
+	large.Writes[0].TextSize = 8 << 10
+	s.requireOutcome(s.checker.SubmitWrite(large, nil), promise.OutcomeAcknowledged)
+	s.RunFor(2 * a.Config.ProbeInterval)
+	// The write postpones the next heartbeat.
+	s.commit(b, promise.Key{Strip: "b", Field: "note", Name: "k"})
+	s.RunFor(20 * time.Millisecond)
+	deferred := s.commit(c, key)
+	s.RunFor(10 * time.Millisecond)
+	cells, _ := s.checker.Inspect("b", key.Strip)
+	versions := listLiveVersions(cells[key])
+	s.require(len(versions) == 1 && versions[0] != deferred.Version, "b to hold the large write, and to defer the small one")
+	s.requireConvergence()
 }
 
 func TestWriteSupersedesTwoConcurrentDeferredBroadcasts(t *testing.T) {

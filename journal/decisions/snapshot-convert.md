@@ -23,7 +23,15 @@ Bytes and ancestors tell the two apart. Cells remain as the last resort, and the
 like beside two of a clone. The refusal costs a legitimate cluster only that directory, which it may leave out.
 
 **A clone that only continues the log** looks like the last directory of a rolling copy, log by log. With all directories at hand the two differ: in a
-rolling copy, of two nodes that back each other up, one has seen the other's next process. The check needs such a pair. Without one, the later directory is accepted, and no write is lost.
+rolling copy, of two nodes that back each other up, one has seen the other's next process. That check needs such a pair, which a ring of five or more nodes lacks.
+The first version accepted the later directory there, and the clone's values replaced the real ones; 6f7d712 had refused it. Its rule is back: a process that only one of three replicas has seen cannot have changed the log.
+
+| The later process is | Result |
+|---|---|
+| on its own node's directory | Refused. A rolling copy takes each directory before its node restarts. |
+| on one backup's directory | Refused unless the operator passes `--rolling-copy`, because [no rule on the bytes](../bugs/format-migration/k98-rolling-format-1-backup.md) separates the two. The check of pairs still applies. |
+
+The cells that a node had learned from neighbours have no epoch, so they count only beside that node's own log.
 
 **What else it costs.** The upgrade from format 1 gives the cluster a new identity, and needs a place where all directories can be read together.
 A directory in which an earlier release had not finished its conversion is refused too; that release can finish it, or `convert` reads it.

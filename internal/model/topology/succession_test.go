@@ -23,3 +23,18 @@ func TestEachTileThatMayHaveHadAPredecessorGetsAHigherRange(t *testing.T) {
 		t.Errorf("after unknown removals the floors are %v, expected %v", actual, expected)
 	}
 }
+
+// Stored format 3 may have removed a tile in any earlier generation, and has no entry in ReuseTimes.
+func TestTileAddedAfterGenerationsOfFormat3GetsAHigherRange(t *testing.T) {
+	previous := &Topology{RoutesByTile: map[string]*Route{"present": {}}}
+	next := &Topology{RoutesByTile: map[string]*Route{"present": {}, "removed": {}}}
+	for revision, expected := range map[uint64]map[cell.TileID]uint64{
+		firstSuccessionRevision:     {},
+		firstSuccessionRevision + 1: {NewTileID("removed"): ComputeIssueTimeLimit(0)},
+	} {
+		removals := previous.Lineage.deriveUnknownRemovals(Succession{Revision: revision, Time: 7})
+		if actual := previous.deriveReuseTimes(next, removals != nil); !maps.Equal(actual, expected) {
+			t.Errorf("the floors of revision %d are %v, expected %v", revision, actual, expected)
+		}
+	}
+}

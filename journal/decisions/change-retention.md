@@ -57,6 +57,20 @@ free it still includes the segments. Halving them after some seconds of a blocke
 
 The wait for the copies has a price (K231): in seed 8830000015641 each replaced voter took 50 s, and redundancy missed its minute.
 
+With default budgets the minute holds at the city's load for a machine. This simulates 15 minutes of 3,600 writes a second on three nodes in three sites, and then wipes one:
+
+```sh
+go test ./internal/testing/experiment/citysim -run '^$' -bench RetainedCopy -benchtime 1x -timeout 0 -retained-seconds 900
+```
+
+| Retained at the wipe | Redundant after | Worst second, over the healthy bytes | p99 during the copy |
+|---|---|---|---|
+| 298 MiB | 32 s | 17 | 63 to 73 ms |
+| Nothing, after 2 minutes of writes | 35 s | 1.8 | 61 to 74 ms |
+
+Each log's segments are copied as soon as that log is installed, so they overlap the paced catch-up and add no time. They are not paced themselves: within 1.5 times the traffic they would need over 7 minutes.
+The two fetches of a node carried about 10 MB a second each, at round trips of 7 and 15 ms. At that rate a single log of more than about 300 MB, which the busiest overlap's tile may have, could miss the minute. That was not run, and the simulator charges no CPU time.
+
 A replica that misses more than 12 epochs still drops its segments, and copies them from the others. If they have none, the cursor fails
 with `out_of_range`. So does one at an owner that has evicted its segments, even if a backup has them, until the owner has space again.
 

@@ -66,8 +66,8 @@ func (h *Host) AppendReports(reports []wire.TileReport) []wire.TileReport {
 		if !t.hasCurrentDefinition() {
 			report.Revision = 0
 		}
-		// A request and its response, and an append or a probe and its answer.
-		report.Load = 4 * t.requestCount
+		// A request and its response, and an append or a probe and its answer. A further write costs about a quarter of that.
+		report.Load = 4*t.requestCount + t.extraWriteCount
 		for _, endpoint := range t.endpoints.Endpoints {
 			report.Load += endpoint.MessageCount
 		}

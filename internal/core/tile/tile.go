@@ -39,8 +39,8 @@ type ownedTile struct {
 	resignTimer   timer.Timer
 	// resumptionTimer ends the time in which watches resume with their changes.
 	resumptionTimer timer.Timer
-	// requestCount counts the requests of clients.
-	requestCount uint64
+	// requestCount counts the requests of clients, and extraWriteCount their writes other than the first.
+	requestCount, extraWriteCount uint64
 	logWriter
 }
 

@@ -71,6 +71,7 @@ func (h *Host) Write(request *WriteRequest) {
 
 func (t *ownedTile) write(request *WriteRequest) {
 	t.requestCount++
+	t.extraWriteCount += uint64(max(len(request.Writes)-1, 0))
 	t.commitDeferredBroadcasts()
 	if t.answerRetry(request) {
 		return

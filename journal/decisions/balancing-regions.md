@@ -31,3 +31,38 @@ With only datagrams charged, six nodes and no sites, the earlier balancer raised
 - The onset of a load moved 28 tiles to another site on the real machines. A site's deviation must now last 20 s. That made the small simulated sites slower to even out: the first version of the tests asked for 20% above the mean within a minute, and got 21 to 39%.
 - The weight of an overlap is unknown to the controller, so each counts as one, and a busy pair is recognized by its two loads. A report of each overlap's traffic would be exact, and needs a new format.
 - Tiles do not return when the load ends.
+
+## At national size
+
+In the [first national run](../measurements/national-machines.md) the balancer made 4,934 moves in 11 minutes, and built nodes with up to 200 partners, which collapsed the cluster. The logs of the 252 nodes show four causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A machine that had shed load was refilled by count as soon as the load ended, from every other machine in turn | In one second ten donors gave 129 tiles, with 0.02 cores in all, to three machines each | No refill for a day after a machine has shed load. No move gives a one-core node more than 12 partners. |
+| A saturated machine seemed to have room | A node that got 0.14 of a full core counted as 56% busy, since a capacity is at least 0.25 | Its load rises to match the busy share. |
+| A tile's load counted requests, and the busiest tile's are merged | Its 18,000 writes/s were reported as 0.018 cores. It moved in the warm-up, and 39,795 writes were refused | Each further write counts as a quarter of a request. |
+| A move within a site takes two handovers, and the first backup owns the tile between them | That backup had 44% steal, and kept the busiest tile for 6 s | The first backup is passed over if it is 88% busy. If both are, a busy tile stays. |
+
+The same run shows what a move can gain. These are means over the machines, for 15 s. "Own" is the busy share without steal, and a slow request took over 100 ms in the node.
+
+| Machines with under 15% steal, by writes/s | Count | Own, % | Slow, % | All machines, by steal | Count | Own, % | Slow, % |
+|---|---|---|---|---|---|---|---|
+| under 500 | 14 | 64 | 0.4 | under 4% | 97 | 67 | 0.3 |
+| 750 to 1,000 | 84 | 69 | 0.6 | 4 to 8% | 76 | 70 | 0.5 |
+| 1,500 to 2,500 | 16 | 70 | 0.9 | 8 to 15% | 44 | 70 | 1.2 |
+| 2,500 to 5,000 | 9 | 69 | 0.4 | 15 to 25% | 18 | 63 | 3.6 |
+| 5,000 and more | 5 | 72 | 0.8 | 35% and more | 9 | 48 | 5.3 |
+
+**A machine's latency follows its steal, and hardly its writes.** The first plan, to give the busiest tile a machine to itself, would therefore gain nothing: it ran beside 93 other tiles, with 1% of slow requests.
+The balancer instead moves a busy tile, with the neighbour across its busy overlap, to a machine that is 1.35 times as strong. With sites it no longer moves small backups, each of which added a pair of partners and ended none.
+
+| Model | Before | After |
+|---|---|---|
+| An empty machine joins 63: the most partners of a node, idle and under load | 42, 38 | at most 12 |
+| Moves after a load has ended | 167 | 0 |
+| A one-sided busy pair on a machine with much steal | the written tile stays, and its neighbour leaves | both move to one machine |
+| The nine simulated nodes above, seeds 1 to 6: highest busy share with twice the writes | 0.79 to 0.81 | 0.78 to 0.81 |
+| The same with a busy pair | 0.79 to 0.93 | 0.80 to 0.81 |
+
+The changes were not measured one by one. Two first versions failed: the backups of an added machine used up its partners, so that it got no tile, and a wait of 20 s before every region's move left a saturated machine 23% above the mean.
+A move within a site still takes two handovers, since an election can choose only a voter, and two voters never share a site.

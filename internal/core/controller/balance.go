@@ -59,6 +59,10 @@ const (
 	maxRoundDelay   = 2 * time.Second
 	// minReturnDelay is how long load does not move a tile back to a machine that it has left.
 	minReturnDelay = 10 * time.Minute
+	// minRefillDelay is how long a machine that has shed load gets no tile or replica for its count. It outlasts a night.
+	minRefillDelay = 24 * time.Hour
+	// minShedLoad is the least load of a donor's tiles, or of its backups. Below, something else keeps it busy.
+	minShedLoad = 0.02
 	// maxPreparedDonorCount bounds the machines whose tiles' neighbours are loaded before they are needed.
 	maxPreparedDonorCount = 8
 	// maxMachineMoveCount and maxRoundMoveCount bound the moves that one plan starts.
@@ -72,6 +76,8 @@ type machineHistory struct {
 	changedAt, normalAt time.Duration
 	// refinesUntil ends the refinement that follows a large deviation.
 	refinesUntil time.Duration
+	// relievedAt is when it last shed load, or 0.
+	relievedAt time.Duration
 	// startDeviation is its deviation when it last started moves. isEvaluated reports that backoff reflects their effect,
 	// or that a saturation hides it.
 	startDeviation        float64
@@ -131,6 +137,8 @@ type balancer struct {
 	movable map[*machineModel][]tileModel
 	// links holds the machines of each tile's owner and first backup. It is nil until hasLink needs it.
 	links map[[2]*machineModel]bool
+	// partners holds the results of getPartners.
+	partners map[*nodeModel]map[*nodeModel]bool
 }
 
 func (b *balancer) getHistory(machine *machineModel) *machineHistory {
@@ -158,6 +166,7 @@ func (b *balancer) balance(p *plan) {
 		return
 	}
 	b.moveCounts, b.moveCount, b.isRefining, b.movable, b.links = map[*machineModel]int{}, 0, false, map[*machineModel][]tileModel{}, nil
+	b.partners = map[*nodeModel]map[*nodeModel]bool{}
 	b.evenReplicas(p, usable)
 	getRemainingCooldown := func(m *machineModel) time.Duration { return b.getHistory(m).changedAt + machineCooldown - now }
 	eligible := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return getRemainingCooldown(m) > 0 })
@@ -189,6 +198,15 @@ func (b *balancer) measureLoads(usable []*machineModel) {
 
 func (b *balancer) isSaturated(machine *machineModel) bool {
 	return machine.hasMeasuredCapacity() && machine.busyShare >= saturatedBusyShare && b.mean < maxSpareMean
+}
+
+func (b *balancer) wasRelievedWithin(p *plan, machine *machineModel, duration time.Duration) bool {
+	relievedAt := b.getHistory(machine).relievedAt
+	return relievedAt != 0 && p.Clock.Now-relievedAt < duration
+}
+
+func (b *balancer) hasLastingDeviation(p *plan, machine *machineModel) bool {
+	return p.Clock.Now-b.getHistory(machine).normalAt >= smallDeviationDuration
 }
 
 func (b *balancer) isAboveGoal(donor *machineModel) bool {
@@ -245,18 +263,30 @@ func (b *balancer) evenLoads(p *plan, eligible []*machineModel) {
 		case deviation < 0:
 			b.fillLoad(p, machine, eligible)
 		case machine.load >= minDonorLoad && !machine.isMostlyIdle() && b.adjacency.load(p, machine):
-			// A former owner stays a backup, so moving tiles does little for a machine whose backups
-			// are a larger part of its load than elsewhere.
-			if machine.sumOwnedLoad()/machine.load < b.ownedShare {
-				b.shedBackups(p, machine, eligible)
+			if b.relieveMachine(p, machine, eligible); b.moveCounts[machine] > 0 {
+				history.relievedAt = p.Clock.Now
 			}
-			b.shedLoad(p, machine, eligible)
-			b.shedBackups(p, machine, eligible)
 		}
 		if b.moveCounts[machine] > 0 {
 			history.startDeviation, history.isEvaluated = deviation, b.isSaturated(machine)
 		}
 	}
+}
+
+func (b *balancer) relieveMachine(p *plan, donor *machineModel, targets []*machineModel) {
+	hasOwnedLoad := donor.sumOwnedLoad() >= minShedLoad
+	if hasOwnedLoad && b.moveBusyTiles(p, donor, targets) {
+		return
+	}
+	// A former owner stays a backup, so moving tiles does little for a machine whose backups
+	// are a larger part of its load than elsewhere.
+	if donor.sumOwnedLoad()/donor.load < b.ownedShare {
+		b.shedBackups(p, donor, targets)
+	}
+	if hasOwnedLoad {
+		b.shedLoad(p, donor, targets)
+	}
+	b.shedBackups(p, donor, targets)
 }
 
 func compareUtilization(a, b *machineModel) int {

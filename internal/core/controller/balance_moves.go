@@ -21,6 +21,8 @@ const (
 	maxMovedLogBytes = 16 << 20
 	// A backup with less than minBackupShare of its machine's load moves only to a first backup of the same owner.
 	minBackupShare = 0.03
+	// With sites all tiles of a node share two backups. One that leaves adds a pair of partners and ends none, so it needs minSiteBackupShare.
+	minSiteBackupShare = 0.15
 )
 
 func (b *balancer) isMovable(p *plan, tile tileModel) bool {
@@ -72,7 +74,7 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 		// The first backup stays, or exchanges its role with the owner.
 		first := p.nodesByID[tile.Replicas[1]].machine
 		candidates := slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool {
-			return !b.mayShedTo(donor, m) || b.hasLeft(tile, m)
+			return !b.mayShedTo(donor, m) || b.hasLeft(tile, m) || !b.mayOwn(p, tile, m) || !b.hasPassage(p, tile, m)
 		})
 		best := b.chooseTarget(p, tile, load, donor, candidates, func(target *machineModel) bool {
 			return b.hasLink(p, target, first) || target == first && b.hasLink(p, target, donor)
@@ -81,7 +83,7 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 			break
 		}
 		// A tile that is more than the share of its target would only make that the busiest machine, unless it is faster.
-		if load*donor.speed > b.mean*best.capacity*best.speed && load > donor.load/2 && best.capacity*best.speed < startRatio*donor.capacity*donor.speed {
+		if load*donor.speed > b.mean*best.getStrength() && load > donor.load/2 && best.getStrength() < startRatio*donor.getStrength() {
 			continue
 		}
 		movedLoad := b.getMovedLoad(p, tile, best)
@@ -107,7 +109,7 @@ func (b *balancer) chooseExchanged(p *plan, load float64, donor, target *machine
 	for _, tile := range b.listMovable(p, target) {
 		movedLoad := b.getMovedLoad(p, tile, donor)
 		exchangedLoad = movedLoad * target.speed / donor.speed
-		if b.hasLeft(tile, donor) || !tile.fitsOnMachine(donor) || exchangedLoad > load/2 || movedLoad < refinedDeviation*target.load/2 {
+		if b.hasLeft(tile, donor) || !b.mayOwn(p, tile, donor) || exchangedLoad > load/2 || movedLoad < refinedDeviation*target.load/2 {
 			continue
 		}
 		if predicted-movedLoad/target.capacity >= b.mean/stopRatio {
@@ -174,24 +176,30 @@ func (b *balancer) getMovedLoad(p *plan, tile tileModel, target *machineModel) f
 // records in rare batches, and costs little. The first is assumed to cost in proportion to its tile.
 func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineModel) {
 	var tiles []tileModel
+	totalLoad, minLoad := 0.0, minTileShare*donor.load/float64(donor.replicaCount)
+	if donor.getSite() != "" {
+		minLoad = minSiteBackupShare * donor.load
+	}
 	for _, node := range donor.nodes {
 		for _, placement := range node.placements {
 			if report := p.getCurrentReport(placement.Tile); report != nil && report.Revision == placement.Revision && report.owner == placement.Replicas[0] && placement.Replicas[1] == node.ID {
 				tiles = append(tiles, tileModel{placement, report})
+				totalLoad += b.backupCost * tiles[len(tiles)-1].getLoad()
 			}
 		}
 	}
 	slices.SortStableFunc(tiles, func(a, b tileModel) int { return cmp.Compare(b.report.Load, a.report.Load) })
 	for _, tile := range tiles {
 		load := b.backupCost * tile.getLoad()
-		if !b.isAboveGoal(donor) || !b.canMove(donor) || load < minTileShare*donor.load/float64(donor.replicaCount) {
+		if !b.isAboveGoal(donor) || !b.canMove(donor) || load < minLoad || totalLoad < minShedLoad {
 			return
 		}
 		owner := p.nodesByID[tile.Replicas[0]].machine
 		isLinked := func(target *machineModel) bool { return b.hasLink(p, owner, target) }
 		candidates := slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool {
 			isPermitted := p.findReplica(tile, m) != 0 || p.canPlace(m.nodes[0], tile.listOthers(tile.Replicas[1]))
-			return m == owner || m.getSite() != donor.getSite() || !isPermitted || load < minBackupShare*donor.load && !isLinked(m)
+			return m == owner || m.getSite() != donor.getSite() || !isPermitted || load < minBackupShare*donor.load && !isLinked(m) ||
+				!b.mayPair(p, chooseNode(m, tile.Replicas), p.nodesByID[tile.Replicas[0]])
 		})
 		best := b.chooseTarget(p, tile, load, donor, candidates, isLinked)
 		if best == nil || tile.report.LogBytes > maxMovedLogBytes || !b.isMovable(p, tile) || !lowersPeak(load, donor, best) {
@@ -207,6 +215,7 @@ func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineM
 		donor.load, best.load = donor.load-load, best.predictUtilization(load, donor)*best.capacity
 		b.countMove(p, donor, best)
 		b.addLink(p, owner, best)
+		b.addPartners(p, first, p.nodesByID[tile.Replicas[0]])
 		p.Logger.Info("moving a backup to balance the load", "tile", p.local.GetRoute(tile.Tile).Tile, "from", donor.name, "to", first.Name, "load_cores", load)
 	}
 }
@@ -222,7 +231,7 @@ func (p *plan) findReplica(tile tileModel, machine *machineModel) topology.NodeI
 }
 
 // fillLoad takes tiles from the machines above the mean, in turn. It first makes up half of a large deficit, in
-// case the tiles cause more load than their reports say.
+// case the tiles cause more load than their reports say. Once it may get no further partner, its donors go below the mean.
 func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineModel) {
 	goal := (target.getUtilization() + b.mean) / 2
 	if target.getUtilization() > (1-largeDeviation)*b.mean || p.Clock.Now < b.getHistory(target).refinesUntil {
@@ -235,10 +244,15 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 			if target.getUtilization() >= goal || !b.canMove(target) {
 				return
 			}
-			if donor.getUtilization() <= b.mean || donor.load < minDonorLoad || donor.isMostlyIdle() && !lacksTiles || !b.canMove(donor) {
+			minUtilization := b.mean
+			if b.lacksPartnerSlots(p, target) {
+				minUtilization *= refinedFillRatio
+			}
+			if donor == target || donor.getUtilization() <= minUtilization || donor.load < minDonorLoad || donor.isMostlyIdle() && !lacksTiles || !b.canMove(donor) {
 				continue
 			}
-			if !b.mayShedTo(donor, target) || !b.adjacency.load(p, donor) {
+			tiles := b.listMovable(p, donor)
+			if !b.mayShedTo(donor, target) || !slices.ContainsFunc(tiles, func(tile tileModel) bool { return b.mayOwn(p, tile, target) }) || !b.adjacency.load(p, donor) {
 				continue
 			}
 			if tile, isFound := b.chooseFillingTile(p, donor, target, lacksTiles); isFound {
@@ -255,7 +269,7 @@ func (b *balancer) chooseFillingTile(p *plan, donor, target *machineModel, lacks
 	p.countVisits(donor.ownedCount)
 	tiles := slices.DeleteFunc(slices.Clone(b.listMovable(p, donor)), func(tile tileModel) bool {
 		load := tile.getLoad()
-		return load < donor.getMinTileLoad() || b.hasLeft(tile, target) || !tile.fitsOnMachine(target) || b.isInBusyPair(p, tile, ownedLoad) ||
+		return load < donor.getMinTileLoad() || b.hasLeft(tile, target) || !b.mayOwn(p, tile, target) || b.isInBusyPair(p, tile, ownedLoad) ||
 			target.predictUtilization(load, donor) > min(b.mean, (donor.load-load)/donor.capacity)
 	})
 	switch {
@@ -313,6 +327,7 @@ func (b *balancer) countMove(p *plan, donor, target *machineModel) {
 // move gives the tile a goal on target.
 func (b *balancer) move(p *plan, tile tileModel, donor, target *machineModel) {
 	goal, load := chooseNode(target, tile.Replicas), b.getMovedLoad(p, tile, target)
+	b.addPartners(p, goal, p.listKeptReplicas(tile, target)...)
 	addedLoad := load * donor.speed / target.speed
 	donor.load, donor.ownedCount = donor.load-load, donor.ownedCount-1
 	target.load, target.ownedCount, goal.load, goal.replicaCount = target.load+addedLoad, target.ownedCount+1, goal.load+addedLoad, goal.replicaCount+1

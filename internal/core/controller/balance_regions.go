@@ -10,9 +10,9 @@ import (
 // An overlap within a node costs no packet, so a move that separates neighbours adds load to both machines. The balancer therefore
 // treats a donor's tiles in three ways (journal/decisions/balancing-regions.md):
 //
-//	two neighbours that each have minPairShare of its tiles' load    stay, since the load is that of their overlap
-//	any other tile with minSingleShare                               moves by itself, the busiest first (shedLoad)
-//	the remaining small tiles                                        move as a connected region, from the edge inwards
+//	a tile with minPairShare of its tiles' load, and a neighbour with minSingleShare    stay together, since the load is their overlap's
+//	any other tile with minSingleShare                                                  moves by itself, the busiest first (shedLoad)
+//	the remaining small tiles                                                           move as a connected region, from the edge inwards
 const (
 	minPairShare   = 0.2
 	minSingleShare = 0.05
@@ -22,13 +22,18 @@ const (
 
 func (t tileModel) getLoad() float64 { return float64(t.report.Load) / 1e6 }
 
-// isInBusyPair reports that tile and a neighbour on its machine each have minPairShare of ownedLoad.
+// isInBusyPair reports that of tile and a neighbour on its machine, one has minPairShare of ownedLoad and the other minSingleShare.
+// The loads differ that much if only one side of their overlap is written.
 func (b *balancer) isInBusyPair(p *plan, tile tileModel, ownedLoad float64) bool {
 	isBusyOnMachine := func(id cell.TileID) bool {
 		report := p.getCurrentReport(id)
-		return report != nil && report.owner == tile.report.owner && float64(report.Load)/1e6 >= minPairShare*ownedLoad
+		if report == nil || report.owner != tile.report.owner {
+			return false
+		}
+		load := float64(report.Load) / 1e6
+		return load >= minSingleShare*ownedLoad && max(load, tile.getLoad()) >= minPairShare*ownedLoad
 	}
-	return tile.getLoad() >= minPairShare*ownedLoad && slices.ContainsFunc(b.adjacency.neighbours[tile.Tile], isBusyOnMachine)
+	return tile.getLoad() >= minSingleShare*ownedLoad && slices.ContainsFunc(b.adjacency.neighbours[tile.Tile], isBusyOnMachine)
 }
 
 // shedRegions moves small tiles of donor with up to allowance cores, of the ownedLoad that it had before this plan.
@@ -59,28 +64,30 @@ func (b *balancer) shedRegions(p *plan, donor *machineModel, targets []*machineM
 }
 
 // listRegionTargets returns the machines below maxUtilization that may take tiles of donor. Those of other sites count only if no
-// machine of its own has room, and donor has been above the threshold for a while.
+// machine of its own has room, and donor has been above the threshold for a while. A machine that was relieved is not filled above the mean again.
 func (b *balancer) listRegionTargets(p *plan, donor *machineModel, machines []*machineModel, maxUtilization float64) []*machineModel {
 	withRoom := slices.DeleteFunc(slices.Clone(machines), func(m *machineModel) bool {
-		return m == donor || m.getUtilization() >= maxUtilization
+		return m == donor || m.getUtilization() >= maxUtilization || m.getUtilization() >= b.mean && b.wasRelievedWithin(p, m, minReturnDelay)
 	})
 	permitted := slices.DeleteFunc(slices.Clone(withRoom), func(m *machineModel) bool { return !b.mayShedTo(donor, m) })
 	siteHasRoom := slices.ContainsFunc(p.machines, func(m *machineModel) bool {
 		return m.getSite() == donor.getSite() && !m.isSilent && m.getUtilization() < b.mean
 	})
-	if len(permitted) > 0 || siteHasRoom || p.Clock.Now-b.getHistory(donor).normalAt < smallDeviationDuration {
+	if len(permitted) > 0 || siteHasRoom || !b.hasLastingDeviation(p, donor) {
 		return permitted
 	}
 	return slices.DeleteFunc(withRoom, func(m *machineModel) bool { return m.getUtilization() >= b.mean })
 }
 
 // needsRegionMoves lets a load that is mostly in other tiles last longer first, since a bulk write or a restart soon ends by itself.
+// A machine that is measured to have time left waits as long.
 func (b *balancer) needsRegionMoves(p *plan, donor *machineModel, tiles []tileModel, ownedLoad float64) bool {
 	smallLoad := 0.0
 	for _, tile := range tiles {
 		smallLoad += tile.getLoad()
 	}
-	isLasting := 2*smallLoad >= ownedLoad || p.Clock.Now-b.getHistory(donor).normalAt >= smallDeviationDuration
+	isUrgent := !donor.hasMeasuredCapacity() || b.isSaturated(donor)
+	isLasting := 2*smallLoad >= ownedLoad && isUrgent || b.hasLastingDeviation(p, donor)
 	return isLasting && donor.isShortOfTime()
 }
 
@@ -101,7 +108,7 @@ func (b *balancer) chooseRegionMove(p *plan, donor *machineModel, tiles []tileMo
 		for _, target := range targets {
 			gain := float64(overlapCounts[target]-overlapCounts[donor]) / float64(max(len(neighbours), 1))
 			isBetter := best == nil || gain > bestGain || gain == bestGain && target.getUtilization() < best.getUtilization()
-			if isBetter && !b.hasLeft(tile, target) && tile.fitsOnMachine(target) {
+			if isBetter && !b.hasLeft(tile, target) && b.mayOwn(p, tile, target) {
 				bestIndex, best, bestGain = index, target, gain
 			}
 		}

@@ -55,8 +55,8 @@ func newFleet(tb testing.TB, machineCount, nodeCount, tileCount int, utilization
 	return newSiteFleet(tb, 0, machineCount, nodeCount, tileCount, utilization)
 }
 
-// newSiteFleet is newFleet with sites of consecutive machines, unless siteCount is 0.
-func newSiteFleet(tb testing.TB, siteCount, machineCount, nodeCount, tileCount int, utilization float64) *fleet {
+// newSiteFleet is newFleet with sites of consecutive machines, unless siteCount is 0. editors change its topology.
+func newSiteFleet(tb testing.TB, siteCount, machineCount, nodeCount, tileCount int, utilization float64, editors ...func(*topology.File)) *fleet {
 	file := &topology.File{FormatVersion: topology.FormatVersion, ClusterID: "fleet", Generation: 1}
 	for index := range nodeCount {
 		file.Nodes = append(file.Nodes, topology.NodeSpec{
@@ -69,6 +69,9 @@ func newSiteFleet(tb testing.TB, siteCount, machineCount, nodeCount, tileCount i
 	}
 	for index := range tileCount {
 		file.Tiles = append(file.Tiles, topology.TileSpec{Name: fmt.Sprint("t", index), Node: file.Nodes[index*nodeCount/tileCount].Name})
+	}
+	for _, edit := range editors {
+		edit(file)
 	}
 	f := &fleet{tb: tb, random: rand.New(rand.NewPCG(1, 0)), loads: map[cell.TileID]float64{}, noise: 0.05, silentSince: map[string]time.Duration{}}
 	clock := new(timer.Clock)

@@ -57,9 +57,11 @@ func (m *machineModel) isMostlyIdle() bool {
 
 // setCapacity allows for what the nodes' packets and fsyncs cost outside their processes, which differs more between
 // machines than their own CPU time. A machine with more cores may also run other programs, so only its cores count.
+// The load then rises to match the busy share, or a machine that leaves its nodes little time would seem to have room.
 func (m *machineModel) setCapacity() {
 	if m.capacity = m.coreCount; m.coreCount == 1 && m.busyShare > m.load {
 		m.capacity = max(m.load/m.busyShare, minCapacity)
+		m.load = max(m.load, m.busyShare*m.capacity)
 	}
 }
 
@@ -215,6 +217,8 @@ func (p *plan) addNodes() {
 		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))
 		machine.isSilent = machine.isSilent || !node.isAlive || record.Health != wire.Healthy
 		machine.busyShare = max(machine.busyShare, float64(record.BusyShare)/1e6)
+	}
+	for _, machine := range p.machines {
 		machine.setCapacity()
 	}
 }

@@ -303,7 +303,14 @@ func (p *plan) preferAnother(tile tileModel) {
 	isSuitable := func(id topology.NodeID) bool {
 		return id != tile.report.owner && p.nodesByID[id].isEligible && tile.isReady(id)
 	}
-	index := slices.IndexFunc(tile.Replicas, func(id topology.NodeID) bool { return isSuitable(id) && p.canSucceed(tile, id) })
+	canSucceed := func(id topology.NodeID) bool { return isSuitable(id) && p.canSucceed(tile, id) }
+	// The choice must not change while the handover waits for its turn.
+	index := slices.IndexFunc(tile.Replicas, func(id topology.NodeID) bool {
+		return canSucceed(id) && (id == tile.Replicas[0] || !p.nodesByID[id].machine.isOverloaded())
+	})
+	if index < 0 {
+		index = slices.IndexFunc(tile.Replicas, canSucceed)
+	}
 	if index < 0 {
 		index = slices.IndexFunc(tile.Replicas, isSuitable)
 	}

@@ -65,6 +65,7 @@ type Engine struct {
 	spareReads      []*read
 	spareMessage    *incomingMessage
 	receivedRenewal wire.Renewal
+	renewalBuffers  renewalBufferPool
 	renewedOutcome  Outcome
 	local           localExchange
 }

@@ -41,6 +41,8 @@ type renewal struct {
 	batch     *renewalBatch
 	peer      *link.Peer
 	endpoints []*Endpoint
+	// buffer holds the entries and endpoints until they have been reported.
+	buffer *renewalBuffer
 	// unchangedMask is from the reply. The renewal also waits for the leases of this node's tiles.
 	unchangedMask                   uint64
 	hasReply, hasLeases, isFinished bool
@@ -89,10 +91,8 @@ func (b *renewalBatch) getRenewal(peer *link.Peer) *renewal {
 	}
 	b.engine.lastRenewalID++
 	r := &renewal{Renewal: wire.Renewal{SenderTime: b.beganAt, ID: b.engine.lastRenewalID}, batch: b, peer: peer}
-	if peer.IsSelf() {
-		// Most overlaps of a node with many tiles lie within it.
-		r.Entries, r.endpoints = make([]wire.RenewalEntry, 0, wire.MaxRenewalEntries), make([]*Endpoint, 0, wire.MaxRenewalEntries)
-	}
+	r.buffer = b.engine.renewalBuffers.acquire()
+	r.Entries, r.endpoints = r.buffer.entries[:0], r.buffer.endpoints[:0]
 	b.engine.Clock.Init(&r.deadline, r.handleTimeout)
 	b.unsent = append(b.unsent, r)
 	b.pendingCount++
@@ -158,7 +158,8 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 		return err
 	}
 	g.observeSenderTime(received, request.SenderTime)
-	id, peer, receivedAt, unchanged := request.ID, received.Peer, g.Clock.Now, make([]*Endpoint, len(request.Entries))
+	id, peer, receivedAt, buffer := request.ID, received.Peer, g.Clock.Now, g.renewalBuffers.acquire()
+	unchanged := buffer.endpoints[:len(request.Entries)]
 	for index, entry := range request.Entries {
 		unchanged[index] = g.bySide[entry.Receiver]
 	}
@@ -177,6 +178,7 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 				reply.UnchangedMask |= 1 << index
 			}
 		}
+		g.renewalBuffers.release(buffer)
 		if g.canSendRenewal(peer) {
 			g.message = reply.Append(g.message[:0])
 			g.Sender.Send(peer, wire.ClassAgreement, g.message)
@@ -237,6 +239,8 @@ func (b *renewalBatch) report() {
 		for index, e := range r.endpoints {
 			e.reportRenewal(r.Entries[index].Version, b.beganAt, r.hasReply, r.unchangedMask&(1<<index) != 0)
 		}
+		b.engine.renewalBuffers.release(r.buffer)
+		r.buffer, r.Entries, r.endpoints = nil, nil, nil
 	}
 	b.finished = nil
 }

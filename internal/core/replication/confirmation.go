@@ -93,7 +93,9 @@ func (c *contact) updateConfirmations() {
 	}
 	// A callback may ask for another confirmation.
 	c.confirmingTime = c.grant.RequestTime
-	for _, o := range c.confirming.takeAll() {
+	owners := c.confirming.takeAll()
+	defer c.confirming.recycleList(owners)
+	for _, o := range owners {
 		if o.updateConfirmations(); o.waiters.Len() > 0 {
 			c.confirming.add(o)
 		}

@@ -5,6 +5,8 @@ package replication
 type ownerSet struct {
 	owners   []*Owner
 	isListed map[*Owner]bool
+	// spare is an empty list for the next takeAll to continue with.
+	spare []*Owner
 }
 
 func (s *ownerSet) add(o *Owner) {
@@ -19,10 +21,16 @@ func (s *ownerSet) add(o *Owner) {
 // takeAll empties the set.
 func (s *ownerSet) takeAll() []*Owner {
 	owners := s.owners
-	s.owners = nil
+	s.owners, s.spare = s.spare, nil
 	// Clearing the map would take as long as at its largest size.
 	for _, o := range owners {
 		delete(s.isListed, o)
 	}
 	return owners
+}
+
+// recycleList takes back a result of takeAll that is no longer used.
+func (s *ownerSet) recycleList(owners []*Owner) {
+	clear(owners)
+	s.spare = owners[:0]
 }

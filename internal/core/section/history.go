@@ -5,6 +5,9 @@ import "time"
 // changesPerChunk makes a chunk about 4 KiB.
 const changesPerChunk = 73
 
+// maxSpareChunkCount bounds the emptied chunks that are kept for reuse.
+const maxSpareChunkCount = 16
+
 // change holds the state that a change of a cell replaced.
 type change struct {
 	strip    *Strip
@@ -23,6 +26,8 @@ type changeQueue struct {
 	// chunks[0] holds the oldest change.
 	chunks              []*[changesPerChunk]change
 	popCount, pushCount uint64
+	// spareChunks holds emptied chunks, since a steady load fills them as fast as it empties them.
+	spareChunks []*[changesPerChunk]change
 }
 
 func (q *changeQueue) isEmpty() bool { return q.popCount == q.pushCount }
@@ -46,17 +51,30 @@ func (q *changeQueue) getState(index uint64) state {
 // pushChange returns the index of c.
 func (q *changeQueue) pushChange(c change) uint64 {
 	if q.pushCount%changesPerChunk == 0 {
-		q.chunks = append(q.chunks, new([changesPerChunk]change))
+		q.chunks = append(q.chunks, q.takeChunk())
 	}
 	q.pushCount++
 	*q.getChange(q.pushCount) = c
 	return q.pushCount
 }
 
+func (q *changeQueue) takeChunk() *[changesPerChunk]change {
+	if len(q.spareChunks) == 0 {
+		return new([changesPerChunk]change)
+	}
+	last := len(q.spareChunks) - 1
+	chunk := q.spareChunks[last]
+	q.spareChunks[last], q.spareChunks = nil, q.spareChunks[:last]
+	return chunk
+}
+
 func (q *changeQueue) popChange() (popped change) {
 	oldest := q.getOldest()
 	popped, *oldest = *oldest, change{}
 	if q.popCount++; q.popCount%changesPerChunk == 0 {
+		if len(q.spareChunks) < maxSpareChunkCount {
+			q.spareChunks = append(q.spareChunks, q.chunks[0])
+		}
 		q.chunks[0], q.chunks = nil, q.chunks[1:]
 	}
 	return popped

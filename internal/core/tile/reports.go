@@ -57,6 +57,7 @@ func (s *Statistics) addEndpoint(endpoint *agreement.Endpoint) {
 
 // AppendReports appends what the controller needs to know of each owned tile.
 func (h *Host) AppendReports(reports []wire.TileReport) []wire.TileReport {
+	reports = slices.Grow(reports, len(h.tiles))
 	for t := range h.listOwnedTiles() {
 		report := t.Describe()
 		report.DepartureRevision = t.departure.getCompletedRevision()

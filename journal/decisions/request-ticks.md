@@ -47,6 +47,9 @@ The schedule travels with responses that leave anyway, and a client forgets it a
 | 18 | 1,722, 1,884 | 0.49, 0.48 | 0.183, 0.178 |
 | 24 | 1,665 | 0.48 | 0.179 |
 
+Three further runs on a quieter host give the latency that idle cores would have under such pacing. Write-to-agreed had a p50 and a p99 of 24 and 64 ms without ticks, 29 and 68 at 12 ms, and 35 and 73 at 24 ms.
+Their segments were 3,276, 2,221 and 1,711.
+
 With iterations 2 or 3 ms apart instead of 6, the peer packets rose to 0.53 and the context switches by a third, so the cycles stay.
 
 ## Cost

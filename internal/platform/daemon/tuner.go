@@ -35,8 +35,10 @@ const (
 	maxTakenShare         = 0.9
 	// preferredCollectionInterval applies on one core, where a collection delays the event loop, as long as the
 	// whole heap stays within the limit of the headroom and within maxPreferredHeapBytes (journal/decisions/dense-tail.md).
-	preferredCollectionInterval = time.Minute
-	maxPreferredHeapBytes       = 200 << 20
+	// A larger heap takes longer to mark, so it gets a second for each preferredMarkedBytesPerSecond if that is more.
+	preferredCollectionInterval   = time.Minute
+	preferredMarkedBytesPerSecond = 1 << 20
+	maxPreferredHeapBytes         = 300 << 20
 	// packedCollectionInterval applies to a packed node on several cores, within half the limit of the headroom. It
 	// doubles the node's memory, for 5% more throughput (journal/decisions/cell-layout.md).
 	packedCollectionInterval = 10 * time.Second
@@ -50,7 +52,7 @@ const (
 	defaultGCPercent = 100
 	minGCPercent     = 40
 	minHeapBytes     = 4 << 20
-	// gcPercentTolerance is the factor by which the setting may differ from its target, since a change stops the world.
+	// gcPercentTolerance is the factor by which the setting may differ from its target.
 	gcPercentTolerance = 1.15
 
 	// packedTileCount is the number of tiles from which a node's heap is large whatever its load.
@@ -94,10 +96,12 @@ type runtimeTuner struct {
 	minProcessorCount, maxProcessorCount, processorCount int
 	lastBusyAt                                           time.Time
 	// maxHeadroomBytes is 0 if the collector is not tuned.
-	maxHeadroomBytes        uint64
-	gcPercent               int
-	allocatedBytesPerSecond float64
-	hasOneCore, isPacked    bool
+	maxHeadroomBytes uint64
+	// gcPercent is the headroom, and runtimeGCPercent the runtime's setting, which includes the runway of collector.
+	gcPercent, runtimeGCPercent int
+	collector                   earlyCollector
+	allocatedBytesPerSecond     float64
+	hasOneCore, isPacked        bool
 	// takenShare is the part of a single core that other processes and the hypervisor take.
 	takenShare float64
 
@@ -110,7 +114,7 @@ type runtimeTuner struct {
 func newRuntimeTuner(tileCount int, tasks *taskRunner, surveys *surveyFilter) *runtimeTuner {
 	t := &runtimeTuner{
 		tasks: tasks, surveys: surveys, maxProcessorCount: 1, processorCount: 1, heap: newHeapReader(),
-		gcPercent: defaultGCPercent, sampledAt: time.Now(), cpuTime: readCPUTime(), hasOneCore: runtime.NumCPU() == 1,
+		gcPercent: defaultGCPercent, runtimeGCPercent: defaultGCPercent, sampledAt: time.Now(), cpuTime: readCPUTime(), hasOneCore: runtime.NumCPU() == 1,
 	}
 	_ = affinity.AvoidDiskInterruptCore() // After a failure the node runs on every core.
 	var liveBytes uint64
@@ -148,7 +152,9 @@ func (t *runtimeTuner) tune(now time.Time) {
 	t.sampledAt = now
 	if !t.filter.isUndisturbed(t.tasks) {
 		t.cpuTime = readCPUTime()
-		t.allocatedBytes, _ = t.heap.read()
+		var liveBytes uint64
+		t.allocatedBytes, liveBytes = t.heap.read()
+		t.collectIfDue(liveBytes)
 		return
 	}
 	if t.maxProcessorCount > 1 {
@@ -165,11 +171,28 @@ func (t *runtimeTuner) tune(now time.Time) {
 		if t.surveys.isUndisturbed() {
 			rate = float64(allocatedBytes-t.allocatedBytes) / elapsed.Seconds()
 		}
-		if percent := t.chooseGCPercent(rate, liveBytes); percent != t.gcPercent {
-			t.gcPercent = percent
-			debug.SetGCPercent(percent)
-		}
 		t.allocatedBytes = allocatedBytes
+		t.applyGCPercent(t.chooseGCPercent(rate, liveBytes), liveBytes)
+	}
+}
+
+func (t *runtimeTuner) applyGCPercent(percent int, liveBytes uint64) {
+	if t.collector.hasStarted {
+		percent = max(percent, t.gcPercent) // The running collection keeps its runway.
+	}
+	if t.gcPercent = percent; t.hasOneCore {
+		percent = addRunway(percent)
+	}
+	if percent != t.runtimeGCPercent {
+		t.runtimeGCPercent = percent
+		debug.SetGCPercent(percent)
+	}
+	t.collectIfDue(liveBytes)
+}
+
+func (t *runtimeTuner) collectIfDue(liveBytes uint64) {
+	if t.hasOneCore && t.runtimeGCPercent > t.gcPercent {
+		t.collector.startIfDue(t.allocatedBytes, liveBytes, t.gcPercent)
 	}
 }
 
@@ -205,7 +228,8 @@ func (t *runtimeTuner) chooseGCPercent(allocatedBytesPerSecond float64, liveByte
 	headroomBytes := min(t.allocatedBytesPerSecond*max(minCollectionInterval.Seconds(), markSeconds), float64(t.maxHeadroomBytes))
 	if t.hasOneCore {
 		spareBytes := float64(min(t.maxHeadroomBytes, maxPreferredHeapBytes)) - heapBytes
-		headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*preferredCollectionInterval.Seconds(), spareBytes))
+		preferredSeconds := max(preferredCollectionInterval.Seconds(), heapBytes/preferredMarkedBytesPerSecond)
+		headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*preferredSeconds, spareBytes))
 	} else if t.isPacked {
 		headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*packedCollectionInterval.Seconds(), float64(t.maxHeadroomBytes)/2))
 	}

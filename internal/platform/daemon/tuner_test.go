@@ -45,10 +45,17 @@ func TestHeapHeadroomFollowsAllocationWithinItsLimit(t *testing.T) {
 }
 
 func TestOneCoreCollectsRarelyWithinItsHeapLimit(t *testing.T) {
-	for allocatedBytesPerSecond, expected := range map[float64]int{1 << 20: 375, 32 << 20: 1150} {
-		tuner := &runtimeTuner{maxHeadroomBytes: 256 << 20, gcPercent: defaultGCPercent, hasOneCore: true, allocatedBytesPerSecond: allocatedBytesPerSecond}
-		if percent := tuner.chooseGCPercent(allocatedBytesPerSecond, 16<<20); percent != expected {
-			t.Errorf("at %v bytes/s the GC percentage is %d, expected %d", allocatedBytesPerSecond, percent, expected)
+	for _, test := range []struct {
+		allocatedBytesPerSecond     float64
+		liveBytes, maxHeadroomBytes uint64
+		expected                    int
+	}{
+		{1 << 20, 16 << 20, 256 << 20, 375}, {32 << 20, 16 << 20, 256 << 20, 1500}, {32 << 20, 16 << 20, 512 << 20, 1775},
+		{3 << 19, 100 << 20, 512 << 20, 150}, {4 << 20, 100 << 20, 512 << 20, 200},
+	} {
+		tuner := &runtimeTuner{maxHeadroomBytes: test.maxHeadroomBytes, gcPercent: defaultGCPercent, hasOneCore: true, allocatedBytesPerSecond: test.allocatedBytesPerSecond}
+		if percent := tuner.chooseGCPercent(test.allocatedBytesPerSecond, test.liveBytes); percent != test.expected {
+			t.Errorf("with %+v the GC percentage is %d", test, percent)
 		}
 	}
 }

@@ -13,6 +13,21 @@ var failoverMutations = []mutation{
 		"scenario/TestOwnerThatLagsBeyondTheCommitTimeoutLosesItsTiles",
 	},
 	{
+		"overload-is-not-recorded", "Probes and elections ignore that a node is overloaded", "internal/core/link/overload.go",
+		"if lag >= MinOverloadDelay {", "if false {",
+		"operations/TestNodeWithManyPeersRecoversFromAnOverload",
+	},
+	{
+		"overloaded-node-becomes-a-voter", "Commits wait for the fence of an overloaded node", replicationDirectory + "membership.go",
+		"return b.peer.IsOverloaded() && b.owner.hasPartnerBesides(b)", "return false",
+		"operations/TestReturnOfAnOverloadedBackupStopsNoCommits",
+	},
+	{
+		"path-probes-without-limit", "Each path to a site that is down is probed", "internal/core/relay/probe_budget.go",
+		"if fullAt-now > ", "if false && fullAt-now > ",
+		"operations/TestPathProbesToAFailedSiteAreBounded",
+	},
+	{
 		"dead-control-port", "A machine that is down is the control of a client port's test", "internal/core/health/client_port.go",
 		"return peer.LastHeardAt >= t.failedAt", "return true",
 		"operations/TestBlockedClientPortIsFoundInTimeAfterAnotherFault",

@@ -72,6 +72,8 @@ type Link struct {
 	queueDelay     queueDelay
 	slowReplies    slowReplies
 
+	lag, lagRecordedAt time.Duration
+
 	scratch, compressed, decompressed []byte
 	// skippedAppendCount is the number of further appends that compress does not try.
 	skippedAppendCount int

@@ -40,10 +40,11 @@ type Peer struct {
 	lossScore     int
 	lossCountedAt time.Duration
 	// lateReplyAt is the time of the last reply that took longer than the timeout.
-	lateReplyAt time.Duration
-	probe       probe
-	pingTimer   timer.Timer
-	pingCount   int
+	lateReplyAt     time.Duration
+	overloadedUntil time.Duration
+	probe           probe
+	pingTimer       timer.Timer
+	pingCount       int
 	// open holds, for each class, the position plus one of the datagram that still takes messages.
 	open     [wire.ClassCount]int
 	incoming map[uint32]*reassembly

@@ -5,5 +5,6 @@ import "time"
 // ReportLag takes the time for which the driver has left datagrams unread, or has been late for Output.Deadline. It may be
 // called between any two inputs. If it returns true, the driver should send the result of TakeDatagrams at once.
 func (n *Node) ReportLag(lag time.Duration) (isAnnounced bool) {
+	n.link.RecordLag(lag)
 	return n.err == nil && n.host.ReportLag(lag)
 }

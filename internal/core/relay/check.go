@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -15,6 +16,8 @@ const (
 	maxRoundInterval = 500 * time.Millisecond
 	// checkTimeout ends a check that has had no reply and no further suspicion.
 	checkTimeout = 3 * time.Second
+	// An overloaded node must leave queuedProbeCount probes unanswered, in queuedRoundTripCount of its round trips.
+	queuedProbeCount, queuedRoundTripCount = 12, 4
 )
 
 // check is the search for a path that works. A reply by the present path ends it. Another path is taken only if the
@@ -31,10 +34,12 @@ type check struct {
 	beganAt, suspectedAt time.Duration
 	round                int
 
-	// alternative is the first other path that has replied, if hasAlternative. It is taken at switchAt.
+	// alternative is the first other path that has replied, if hasAlternative. It is taken at switchAt. Until then the present path
+	// gets a probe in each probeInterval.
 	alternative                    topology.NodeID
 	hasAlternative                 bool
 	alternativeRoundTrip, switchAt time.Duration
+	probeInterval                  time.Duration
 }
 
 func (c *check) init(p *path) {
@@ -44,7 +49,7 @@ func (c *check) init(p *path) {
 
 func (c *check) isOverdue() bool { return c.isRunning && c.round > fastRoundCount }
 
-// begin also prolongs a check that is running.
+// begin also prolongs a check that is running. Without a budget it does nothing, and the next unanswered send repeats it.
 func (c *check) begin(isOwn bool) {
 	now := c.path.router.Clock.Now
 	c.suspectedAt = now
@@ -52,8 +57,10 @@ func (c *check) begin(isOwn bool) {
 		c.isOwn = c.isOwn || isOwn
 		return
 	}
-	c.isRunning, c.isOwn, c.beganAt, c.round = true, isOwn, now, 0
-	c.runRound()
+	if c.path.acquireCheckRound(0) {
+		c.isRunning, c.isOwn, c.beganAt, c.round = true, isOwn, now, 0
+		c.runRound()
+	}
 }
 
 func (c *check) end() {
@@ -74,8 +81,10 @@ func (c *check) handleTimer() {
 		p.setRelay(0, true)
 	case now-c.suspectedAt >= checkTimeout:
 		c.end()
-	default:
+	case p.acquireCheckRound(reservedRoundCount):
 		c.runRound()
+	default:
+		c.scheduleRound()
 	}
 }
 
@@ -90,14 +99,18 @@ func (c *check) runRound() {
 	if relay != 0 {
 		p.sendProbe(relay, wire.ProbeForCheck, c.isOwn)
 	}
-	c.timer.SetAfter(min(p.getTimeout()<<min(c.round/fastRoundCount, 8), maxRoundInterval))
+	c.scheduleRound()
+}
+
+func (c *check) scheduleRound() {
+	c.timer.SetAfter(min(c.path.getTimeout()<<min(c.round/fastRoundCount, 8), maxRoundInterval))
 	c.round++
 }
 
 func (c *check) probePresentPath() {
 	p := c.path
 	p.sendProbe(p.relay, wire.ProbeForCheck, c.isOwn)
-	c.timer.Set(min(p.router.Clock.Now+p.getTimeout()/2, c.switchAt))
+	c.timer.Set(min(p.router.Clock.Now+c.probeInterval, c.switchAt))
 }
 
 func (c *check) handleReply(relay topology.NodeID, sentAt time.Duration) {
@@ -113,7 +126,12 @@ func (c *check) handleReply(relay topology.NodeID, sentAt time.Duration) {
 		}
 	case !c.hasAlternative:
 		c.hasAlternative, c.alternative, c.alternativeRoundTrip = true, relay, now-sentAt
-		c.switchAt = now + min(max(p.getTimeout(), now-sentAt), maxTimeout)
+		c.switchAt, c.probeInterval = now+min(max(p.getTimeout(), now-sentAt), maxTimeout), p.getTimeout()/2
+		if p.relay == 0 && p.computeQueueDelay(now-sentAt) >= link.MinOverloadDelay {
+			// The direct probes wait in the same queue, which drops some when it is full.
+			c.switchAt = now + min(queuedRoundTripCount*(now-sentAt), checkTimeout)
+			c.probeInterval = (c.switchAt - now) / queuedProbeCount
+		}
 		if p.relay != 0 {
 			// The relay's site may have failed, and the node must hear from this one within its failure timeout.
 			c.switchAt = max(now, sentAt+computeTimeout(cmp.Or(p.relayRoundTrip, 2*(now-sentAt))))

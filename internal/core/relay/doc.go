@@ -12,7 +12,7 @@
 //	A -> B        copies of the commit class  while those probes are answered
 //
 // The same silence starts a check while a relay is in use, which replaces a failed relay. A link that passes its checks
-// but keeps causing them is compared with a relay for its loss.
+// but keeps causing them is compared with a relay for its loss. The probes of both have a budget for each site.
 //
 // Invariants:
 //

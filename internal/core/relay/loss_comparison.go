@@ -47,24 +47,26 @@ func (c *lossComparison) init(p *path) {
 	p.router.Clock.Init(&c.timer, c.handleTimer)
 }
 
-// beginForSite disregards the pause.
-func (c *lossComparison) beginForSite() {
+// beginForSite disregards the pause. It reports false if no comparison runs, or if the site had already caused it.
+func (c *lossComparison) beginForSite() bool {
+	wasSiteSuspected := c.isSiteSuspected
 	c.pause = 0
 	c.begin()
 	c.isSiteSuspected = c.isRunning
+	return c.isSiteSuspected && !wasSiteSuspected
 }
 
 func (c *lossComparison) begin() {
 	p, now := c.path, c.path.router.Clock.Now
 	// A direct path that does not answer its recovery probes is no alternative.
-	if c.isRunning || now < c.endedAt+c.pause || p.relay != 0 && !p.isRecovering() {
+	if c.isRunning || now < c.endedAt+c.pause || p.isOverloaded() || p.relay != 0 && !p.isRecovering() {
 		return
 	}
 	if p.relay == 0 {
 		c.alternative = p.chooseCandidate(c.attempt)
 		c.attempt++
 	}
-	c.isRunning, c.beganAt = c.alternative != p.relay, now
+	c.isRunning, c.beganAt = c.alternative != p.relay && (p.relay != 0 || p.acquireComparison()), now
 	c.round, c.presentCount, c.alternativeCount, c.relayRoundTrip = 0, 0, 0, 0
 	if c.isRunning {
 		c.runRound()
@@ -105,6 +107,9 @@ func (c *lossComparison) handleReply(relay topology.NodeID, sentAt time.Duration
 func (c *lossComparison) handleTimer() {
 	seriesCount, excessLossCount := c.round/seriesRoundCount, c.alternativeCount-c.presentCount
 	switch {
+	case c.path.isOverloaded():
+		// A full queue in front of both paths drops probes at random, which would favour either by chance.
+		c.giveUp()
 	case c.round%seriesRoundCount != 0:
 		c.runRound()
 	case c.round-c.alternativeCount > seriesCount:

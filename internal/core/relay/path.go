@@ -17,6 +17,8 @@ const (
 	maxTimeout = 200 * time.Millisecond
 	// suspicionSendCount sends without a datagram in return start a check. Two may be the replies to one request.
 	suspicionSendCount = 3
+	// The timeout follows the latest direct probe for sampleLifetime, so that a slow node gets fewer probes.
+	sampleLifetime = 2 * time.Second
 
 	// The direct path is used again once its probes have been answered for the hold time. One lost probe in
 	// minLossInterval is tolerated, since 2% loss would otherwise keep a relay for ever.
@@ -36,6 +38,8 @@ type path struct {
 	relay, activeRelay topology.NodeID
 	// roundTrip is the shortest of a direct probe, or 0. The others may have waited for a paused process.
 	roundTrip time.Duration
+	// latestRoundTrip is that of the direct probe which was answered last, at latestReplyAt.
+	latestRoundTrip, latestReplyAt time.Duration
 	// relayRoundTrip is that of the probe which has found relay, or 0 if the other node has.
 	relayRoundTrip time.Duration
 
@@ -69,7 +73,23 @@ func computeTimeout(roundTrip time.Duration) time.Duration {
 	return min(max(roundTrip*3/2, minTimeout), maxTimeout)
 }
 
-func (p *path) getTimeout() time.Duration { return computeTimeout(p.roundTrip) }
+func (p *path) getTimeout() time.Duration {
+	if p.relay == 0 && p.router.Clock.Now-p.latestReplyAt < sampleLifetime {
+		return computeTimeout(p.latestRoundTrip)
+	}
+	return computeTimeout(p.roundTrip)
+}
+
+// computeQueueDelay returns the excess of a probe's round trip over the shortest known one.
+func (p *path) computeQueueDelay(roundTrip time.Duration) time.Duration {
+	exchangeRoundTrip := p.peer.RoundTrip.Minimum()
+	return roundTrip - min(cmp.Or(p.roundTrip, exchangeRoundTrip), cmp.Or(exchangeRoundTrip, p.roundTrip))
+}
+
+// isOverloaded also holds for a node that shares no tile with this one, and so announces no lag to it.
+func (p *path) isOverloaded() bool {
+	return p.peer.IsPathOverloaded() || p.router.Clock.Now-p.latestReplyAt < link.GetOverloadDuration(p.computeQueueDelay(p.latestRoundTrip))
+}
 
 func (p *path) noteSend() {
 	now := p.router.Clock.Now
@@ -124,7 +144,7 @@ func (p *path) handleReply(relay topology.NodeID, probe wire.PathProbe) {
 	sentAt := time.Duration(probe.SentAt)
 	if relay == 0 {
 		sample := max(p.router.Clock.Now-sentAt, 1)
-		p.roundTrip = min(cmp.Or(p.roundTrip, sample), sample)
+		p.roundTrip, p.latestRoundTrip, p.latestReplyAt = min(cmp.Or(p.roundTrip, sample), sample), sample, p.router.Clock.Now
 	}
 	switch probe.Purpose {
 	case wire.ProbeForCheck:
@@ -191,6 +211,7 @@ func (p *path) setRelay(relay topology.NodeID, hasPreviousFailed bool) {
 	}
 	if previous == 0 {
 		p.beginHoldTime()
+		p.getBudget().recordSwitch()
 		r.suspectSite(r.local.NodesByID[p.node].Site)
 	}
 	node := r.local.NodesByID[p.node]

@@ -46,6 +46,8 @@ type Router struct {
 	paths map[topology.NodeID]*path
 	// candidates caches the result of listCandidates for each site.
 	candidates map[string][]topology.NodeID
+	// budgets is by site.
+	budgets map[string]*probeBudget
 	// changes wait for the end of Route.
 	changes  []Change
 	onChange func(Change)
@@ -61,7 +63,9 @@ type Router struct {
 
 // New returns a router that does nothing until SetTopology shows it sites.
 func New(options Options) *Router {
-	r := &Router{Options: options, paths: map[topology.NodeID]*path{}, candidates: map[string][]topology.NodeID{}}
+	r := &Router{
+		Options: options, paths: map[topology.NodeID]*path{}, candidates: map[string][]topology.NodeID{}, budgets: map[string]*probeBudget{},
+	}
 	for class := range r.queues {
 		r.queues[class].init(r, wire.Class(class))
 	}
@@ -129,12 +133,16 @@ func (r *Router) Suspect(node topology.NodeID) {
 }
 
 // suspectSite follows the failure of one path to site. The others that are in use need not wait for their own timeouts.
+// Only a few are compared for their loss, since the failure may be that of one node.
 func (r *Router) suspectSite(site string) {
+	comparisonCount := 0
 	for _, node := range r.local.Nodes {
 		p := r.paths[node.ID]
 		if p != nil && node.Site == site && p.relay == 0 && r.Clock.Now-p.countedAt < checkTimeout {
 			p.check.begin(true)
-			p.lossComparison.beginForSite()
+			if comparisonCount < comparisonsPerSwitch && p.lossComparison.beginForSite() {
+				comparisonCount++
+			}
 		}
 	}
 }

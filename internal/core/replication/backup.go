@@ -111,6 +111,7 @@ func (p pendingAck) send() {
 		h.Disk.AfterDurable(p.send)
 		return
 	}
+	p.receiver.attachLagNotice()
 	h.message = p.ack.Append(h.message[:0])
 	p.receiver.send(h.message)
 }

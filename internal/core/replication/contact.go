@@ -26,9 +26,7 @@ type contact struct {
 	// changedAt is when the node last became silent or answered again.
 	changedAt, probeUntil time.Duration
 	probeTimer, idleTimer timer.Timer
-	// Its latest lag notice lasts for lagTimeouts failure timeouts, until laggingUntil.
-	laggingUntil time.Duration
-	lagTimeouts  int
+	sentLag, receivedLag  lagNotice
 	linkTest
 	probeStream
 	exitTest

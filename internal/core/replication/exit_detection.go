@@ -40,6 +40,6 @@ func (c *contact) testExit() {
 
 // declareSilent skips the remaining probes.
 func (c *contact) declareSilent() {
-	c.missCount, c.laggingUntil = silenceProbeCount, 0
+	c.missCount, c.receivedLag = silenceProbeCount, lagNotice{}
 	c.handleProbeTimeout()
 }

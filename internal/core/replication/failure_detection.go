@@ -33,6 +33,8 @@ const (
 	minReachWait = 400 * time.Millisecond
 	// silentProbeInterval is the time to notice that a silent node has returned.
 	silentProbeInterval = 250 * time.Millisecond
+	// overloadedProbeInterval replaces it while that node or this one is overloaded.
+	overloadedProbeInterval = time.Second
 	// suspicionProbeDuration is how long a node is probed for the sake of a suspicion alone.
 	suspicionProbeDuration = 3 * time.Second
 )
@@ -52,7 +54,11 @@ func (c *contact) getProbeInterval() time.Duration {
 }
 
 // getReachWait returns the least time that the node is probed before it is lost. It covers the round trip of a distant node.
+// An overload gets no such allowance, which needs a stream of probes.
 func (c *contact) getReachWait() time.Duration {
+	if c.peer.IsPathOverloaded() {
+		return minReachWait
+	}
 	return max(minReachWait, min(c.roundTrip.PathDelay()*3/2, reachTimeout))
 }
 
@@ -65,9 +71,14 @@ func (c *contact) suspect() {
 
 func (c *contact) beginProbing() {
 	c.awaitAnswer()
-	if c.missCount == 0 && c.lastProbeTime <= c.grant.RequestTime || c.isSilent() && c.peer.LastHeardAt > time.Duration(c.lastProbeTime) {
+	if c.missCount == 0 && c.lastProbeTime <= c.grant.RequestTime || c.isSilent() && c.peer.LastHeardAt > time.Duration(c.lastProbeTime) && c.mayRepeatProbe() {
 		c.sendProbe()
 	}
+}
+
+// mayRepeatProbe is false while the probes of a silent node would add to an overload.
+func (c *contact) mayRepeatProbe() bool {
+	return !c.peer.IsPathOverloaded() || c.host.Clock.Now-time.Duration(c.lastProbeTime) >= overloadedProbeInterval
 }
 
 // awaitAnswer makes the node suspected until it answers a request.
@@ -106,11 +117,13 @@ func (c *contact) makeProbe() wire.Probe {
 func (c *contact) handleProbeTimeout() {
 	now := c.host.Clock.Now
 	if c.missCount++; c.missCount == 1 {
-		c.host.Health.NoteTimeout()
+		c.reportLoss()
 	}
 	switch {
 	case c.state == contactSuspected && (c.missCount < silenceProbeCount || c.isLagging()):
-		c.sendProbe()
+		if !c.isLagging() || c.missCount%laggingProbeDivisor == 0 {
+			c.sendProbe()
+		}
 		c.probeTimer.SetAfter(c.getProbeInterval())
 		if c.missCount == c.getOverdueMissCount() && c.followedCount > 0 {
 			c.shareSuspicion()
@@ -125,12 +138,13 @@ func (c *contact) handleProbeTimeout() {
 	case c.state == contactSuspected:
 		c.preloadTiles(c.host.FailureTimeout)
 		c.becomeSilent()
-	case len(c.backups)+c.followedCount == 0 && now > c.probeUntil:
+	case c.countSharedTiles() == 0 && now > c.probeUntil:
 		c.becomeAlive()
 		return
 	}
-	c.endFollowing(0)
-	c.sendProbe()
+	if c.endFollowing(0); c.mayRepeatProbe() {
+		c.sendProbe()
+	}
 	c.probeTimer.SetAfter(silentProbeInterval)
 }
 
@@ -191,7 +205,7 @@ func (c *contact) becomeAlive() {
 
 func (c *contact) becomeSilent() {
 	h := c.host
-	if len(c.backups)+c.followedCount > 0 {
+	if c.countSharedTiles() > 0 {
 		h.Logger.Warn("node is silent", "peer", c.node.Name, "machine", c.node.Machine, "failure_timeout", h.FailureTimeout)
 	}
 	if c.returnBackoff = min(c.returnBackoff+1, maxReturnBackoff); h.Clock.Now-c.changedAt > stableDurationFactor*c.getReturnDelay() {

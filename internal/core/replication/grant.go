@@ -40,6 +40,7 @@ func (s sender) handleProbe(body []byte) error {
 	s.leaseExtension = min(probe.RoundTrip, s.host.getMaxLeaseExtension())
 	reply := wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.RequestTime), WallClock: s.host.Clock.Wall}
 	s.addTimes(&reply)
+	s.attachLagNotice()
 	s.host.message = reply.Append(s.host.message[:0])
 	s.send(s.host.message)
 	return nil
@@ -94,6 +95,7 @@ func (s sender) observeGrant(grant wire.Grant) {
 	mustAskAgain := wasSilent || c.isLost || hasRestarted || grant.ChangeCount > c.grant.ChangeCount
 	c.hasFailed = c.hasFailed || wasSilent || hasRestarted && c.grantNonce != 0
 	c.grant, c.grantNonce, c.isDiskFailed = grant, s.nonce, c.isDiskFailed && grant.IsDiskSuspected
+	c.recordQueueDelay(time.Duration(grant.RequestTime))
 	c.host.Health.NoteAnswer()
 	c.host.Link.RecordRoundTrip(time.Duration(grant.RequestTime))
 	if wasSilent && now-c.getAnsweredAt() >= reachTimeout {

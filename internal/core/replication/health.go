@@ -93,10 +93,17 @@ func (b *backup) hasPathForSuccession() bool {
 // minLossDelay is the wait for an acknowledgement from which a repeated timeout starts a check of the links.
 const minLossDelay = 250 * time.Millisecond
 
+// reportLoss takes a request that has had no answer in time. An overload explains that without a fault of the links.
+func (c *contact) reportLoss() {
+	if !c.peer.IsPathOverloaded() {
+		c.host.Health.NoteTimeout()
+	}
+}
+
 func (b *backup) reportTimeout() {
 	if h := b.host; b.timeoutCount == 1 {
-		h.Health.NoteTimeout()
-	} else if b.timeoutCount == 2 && h.Clock.Now-b.unansweredSince >= minLossDelay {
+		b.reportLoss()
+	} else if b.timeoutCount == 2 && h.Clock.Now-b.unansweredSince >= minLossDelay && !b.peer.IsPathOverloaded() {
 		h.Health.NoteRepeatedTimeout()
 	}
 }
@@ -133,7 +140,7 @@ func (h *Host) ListPartners(count int) (partners []topology.NodeID) {
 		if node.Site != self.Site {
 			domain = node.Site
 		}
-		if len(partners) < count && !slices.Contains(domains, domain) {
+		if len(partners) < count && !slices.Contains(domains, domain) && !h.Link.GetPeer(node.ID).IsOverloaded() {
 			partners, domains = append(partners, node.ID), append(domains, domain)
 		}
 	}

@@ -240,7 +240,7 @@ func (h *Host) HandleMessage(message link.Message) error {
 	case wire.TypeProbeReply:
 		return sender.handleProbeReply(message.Body)
 	case wire.TypeLagNotice:
-		from.handleLagNotice()
+		from.receivedLag.renew(h)
 		return nil
 	case wire.TypeAppend:
 		return h.handleAppend(sender, message.Body)

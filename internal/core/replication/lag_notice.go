@@ -12,6 +12,7 @@ package replication
 // that receives nothing does not lag, so both fail over as soon as before (journal/decisions/needless-failovers.md).
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
@@ -26,7 +27,29 @@ const (
 	minLagTimeouts = 2
 	// maxLagTimeouts bounds that, and the whole postponement. By default it is reachTimeout: a later answer commits nothing in time.
 	maxLagTimeouts = 6
+	// Notices add to the load that causes them. One that lasts for maxLagTimeouts is repeated only after lagBackoffFactor
+	// intervals, and an interval has at most maxLagNoticeCount, for the nodes that share most tiles.
+	lagBackoffFactor, maxLagNoticeCount = 4, 8
+	// A node that lags gets one in laggingProbeDivisor probes, since the earlier ones still wait in its socket.
+	laggingProbeDivisor = 4
 )
+
+// lagNotice is the latest of a series in one direction. It lasts for timeoutCount failure timeouts from noticedAt.
+type lagNotice struct {
+	noticedAt    time.Duration
+	timeoutCount int
+}
+
+func (n lagNotice) isInEffect(h *Host) bool {
+	return h.Clock.Now < n.noticedAt+time.Duration(n.timeoutCount)*h.FailureTimeout
+}
+
+func (n *lagNotice) renew(h *Host) {
+	if !n.isInEffect(h) {
+		n.timeoutCount = 0
+	}
+	*n = lagNotice{h.Clock.Now, min(max(n.timeoutCount+1, minLagTimeouts), maxLagTimeouts)}
+}
 
 // ReportLag takes the time for which datagrams may have waited unread, and reports whether it has queued notices.
 func (h *Host) ReportLag(lag time.Duration) (isAnnounced bool) {
@@ -35,24 +58,46 @@ func (h *Host) ReportLag(lag time.Duration) (isAnnounced bool) {
 		return false
 	}
 	h.nextLagNoticeAt = h.Clock.Now + interval
-	for _, c := range h.contacts {
-		if len(c.backups)+c.followedCount > 0 {
-			c.send([]byte{byte(wire.TypeLagNotice)})
-		}
+	receivers := slices.DeleteFunc(slices.Clone(h.contacts), func(c *contact) bool {
+		// The verdict of an owner causes no failover, so it is not worth a datagram of an overloaded node.
+		isConcerned := len(c.backups) > 0 || c.followedCount > 0 && h.Link.GetLag() == 0
+		return !isConcerned || c.sentLag.timeoutCount == maxLagTimeouts && h.Clock.Now-c.sentLag.noticedAt < lagBackoffFactor*interval
+	})
+	slices.SortStableFunc(receivers, func(a, b *contact) int { return b.countSharedTiles() - a.countSharedTiles() })
+	for _, c := range receivers[:min(len(receivers), maxLagNoticeCount)] {
+		c.sendLagNotice()
 	}
-	return true
+	return len(receivers) > 0
 }
 
-func (c *contact) handleLagNotice() {
-	h := c.host
-	if h.Clock.Now >= c.laggingUntil {
-		c.lagTimeouts = 0
-	}
-	c.lagTimeouts = min(max(c.lagTimeouts+1, minLagTimeouts), maxLagTimeouts)
-	c.laggingUntil = h.Clock.Now + time.Duration(c.lagTimeouts)*h.FailureTimeout
+func (c *contact) sendLagNotice() {
+	c.sentLag.renew(c.host)
+	c.send([]byte{byte(wire.TypeLagNotice)})
 }
 
-// isLagging reports that the verdict on the node is postponed.
+// attachLagNotice precedes an answer with a grant, whose datagram it shares. It tells the node that a queue has delayed the answer.
+func (c *contact) attachLagNotice() {
+	if h := c.host; h.Link.GetLag() > 0 && c.sentLag.noticedAt != h.Clock.Now && h.Topology.ClusterVersion.Supports(version.LagNotices) {
+		c.sendLagNotice()
+	}
+}
+
+// recordQueueDelay takes the answer to the request of requestTime. Without a notice, its round trip is taken for distance.
+func (c *contact) recordQueueDelay(requestTime time.Duration) {
+	var queueDelay time.Duration
+	if c.receivedLag.isInEffect(c.host) {
+		queueDelay = c.host.Clock.Now - requestTime
+	}
+	c.peer.RecordQueueDelay(queueDelay)
+}
+
+// countSharedTiles returns the number of tiles of which one of the two nodes is the owner and the other a backup.
+func (c *contact) countSharedTiles() int { return len(c.backups) + c.followedCount }
+
+// isLagging reports that the verdict on the node is postponed. While this node is overloaded, the answers wait or get lost in its own
+// socket. Any datagram then shows that the other runs, unless its port has refused a connection.
 func (c *contact) isLagging() bool {
-	return c.host.Clock.Now < c.laggingUntil && c.missCount < maxLagTimeouts*silenceProbeCount
+	h := c.host
+	isHeardLate := h.Link.GetLag() > 0 && h.Clock.Now-c.peer.LastHeardAt < h.FailureTimeout+h.Link.GetLag() && c.refusedNonce != c.peer.Nonce()
+	return (isHeardLate || c.receivedLag.isInEffect(h)) && c.missCount < maxLagTimeouts*silenceProbeCount
 }

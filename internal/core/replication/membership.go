@@ -83,19 +83,24 @@ func (b *backup) isUnheard() bool {
 	return b.ackedRequestTime == 0 && b.progress != backupSilent && !b.isSilent()
 }
 
+// wouldDelayCommits reports that the tile commits without the replica, and would stop for its overloaded node to store a fence.
+func (b *backup) wouldDelayCommits() bool {
+	return b.peer.IsOverloaded() && b.owner.hasPartnerBesides(b)
+}
+
 // chooseChange returns the next change of voters, and whether the tile needs a new epoch with or without one.
 func (o *Owner) chooseChange() (change quorum.VoterChange, isDue bool) {
 	l := o.log
 	isDue = o.needsEpoch() || l.lost != 0 && !o.canCommit()
 	for _, b := range o.backups {
-		isDue = isDue || b.member.Node != 0 && b.isResponsive() && b.nonce != b.member.Nonce
+		isDue = isDue || b.member.Node != 0 && b.isResponsive() && b.nonce != b.member.Nonce && !b.wouldDelayCommits()
 	}
 	if l.header.IsChanging() {
 		return change, isDue
 	}
 	for _, b := range o.backups {
 		// Commits would wait for a failed disk in each election that adds it again.
-		if b.member.IsVoter || !b.isPlaced || !b.isAvailable() || b.isDiskFailed && b.grant.HasFault {
+		if b.member.IsVoter || !b.isPlaced || !b.isAvailable() || b.isDiskFailed && b.grant.HasFault || b.wouldDelayCommits() {
 			continue
 		}
 		if groupChange := o.chooseGroupChange(b); groupChange != (quorum.VoterChange{}) {

@@ -63,6 +63,6 @@ func (c *contact) reportLostProbe(requestTime uint64) {
 	previous := c.answeredProbeTime
 	c.answeredProbeTime = max(previous, time.Duration(requestTime))
 	if previous >= c.getProbingStartTime() && c.answeredProbeTime-previous > streamProbeInterval+pauseGrace {
-		c.host.Health.NoteTimeout()
+		c.reportLoss()
 	}
 }

@@ -35,6 +35,8 @@ type Degradation struct {
 	LossProbability float64
 	// InputLag is the time for which each datagram waits in the socket of a process that runs, as on a core that is nearly taken.
 	InputLag time.Duration
+	// PacketCost is the time for which each datagram sent or received occupies the node's only core; see core.go.
+	PacketCost time.Duration
 	// IsClientPortBlocked fails the connections of other nodes. Requests that a test submits still arrive.
 	IsClientPortBlocked bool
 	// FailsAbandonedLogs leaves no space for a file of abandoned logs.

@@ -54,6 +54,8 @@ type process struct {
 	shrinksSegments bool
 
 	cycle cycle
+	// coreBusyUntil is when the core will have handled the datagrams so far; see Degradation.PacketCost.
+	coreBusyUntil time.Duration
 }
 
 func (p *process) hasEnded() bool { return p.node.process != p }
@@ -86,7 +88,11 @@ func (p *process) admits(packet *Packet) bool {
 }
 
 func (p *process) receive(packet *Packet) {
-	lag := p.node.InputLag
+	coreDelay, isQueued := p.enqueueOnCore()
+	if !isQueued {
+		return
+	}
+	lag := p.node.InputLag + coreDelay
 	if lag == 0 || p.isPaused {
 		p.deliver(packet)
 		return
@@ -132,7 +138,7 @@ func (p *process) resume() {
 func (p *process) scheduleFlush() {
 	if !p.isFlushScheduled {
 		p.isFlushScheduled = true
-		p.cluster.Schedule(p.getCycleDelay()+p.cluster.Options.BatchLatency.Draw(p.cluster.Random), p.flush)
+		p.cluster.Schedule(max(p.getCycleDelay(), p.getIterationDelay())+p.cluster.Options.BatchLatency.Draw(p.cluster.Random), p.flush)
 	}
 }
 
@@ -143,6 +149,7 @@ func (p *process) flush() {
 	}
 	p.setTime()
 	output := p.takeOutput()
+	p.chargeCore(len(output.Datagrams))
 	for _, datagram := range output.Datagrams {
 		p.cluster.Network.send(p.node, datagram)
 	}

@@ -28,11 +28,15 @@ func getSiteDelay(from, to *sim.Node) time.Duration {
 	return siteRoundTrips[min(a, b)+max(a, b)] / 2
 }
 
+func isOfRelay(packet *sim.Packet) bool {
+	return wire.TypeRelayRequest <= packet.MessageType() && packet.MessageType() <= wire.TypePathProbeReply
+}
+
 func startDistantRing(t *testing.T, configure func(*sim.Options)) *distantRing {
 	r := &distantRing{ring: startRing(t, addSites(makeRingFile(1, 9, 9), 3), configure), agreedAt: map[string]time.Duration{}}
 	r.Network.GetPathDelay = getSiteDelay
 	r.Network.Intercept = func(packet *sim.Packet) bool {
-		if wire.TypeRelayRequest <= packet.MessageType() && packet.MessageType() <= wire.TypePathProbeReply {
+		if isOfRelay(packet) {
 			r.relayPacketCount++
 		}
 		return false

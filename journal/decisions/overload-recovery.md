@@ -1,0 +1,51 @@
+# An overloaded node gets fewer probes, not more
+
+## Problem
+
+In the first run on 252 one-core machines, a few nodes shared tiles with most others. Four minutes after the load had ended, one of them still sent and
+received 4,100 datagrams a second, at about 55 µs each. 44 tiles had no owner: the messages of the nodes that waited name two such nodes as the missing replicas, or one after the exclusion of the other.
+With a site down, the median survivor sent 1,848 datagrams a second and received 1,181, so over a third went to the dead site.
+
+The simulator had no cost for a datagram. With one (`sim.Degradation.PacketCost`), a node that backs up 40 others and is overloaded twofold for 6 s reproduces the state:
+it never recovers, although its core could then serve twice its healthy 338 datagrams a second.
+
+## What the datagrams were
+
+| Source | Behaviour before | Now |
+|---|---|---|
+| Path checks and loss comparisons | Each path to a dead site probed, directly and through a relay; one false switch tested every path to the site | A budget for each site, which a successful switch refills |
+| Relays for a slow node | A full socket buffer drops direct and relayed probes at random, which looked like a failed link | No test during an overload; a late reply needs 12 unanswered direct probes |
+| Lag notices | 20 a second to every node that shares a tile | At most 8 in an interval, 5 a second once renewed, and otherwise in the datagram of an answer |
+| Probe streams | A queue of 270 ms passed for distance, which starts 10 probes a second in each direction | None during an overload |
+| Probes of a silent node | 4 a second, and one for each suspicion | One a second during an overload |
+| Health checks | Timeouts started 67 queries a second to the overloaded node | It is no partner, and its timeouts are no symptom |
+
+## Each step, in that simulation
+
+Datagrams a second at the node, about 10 s after its core has recovered. The steps are cumulative.
+
+| Step | Datagrams | Recovers |
+|---|---|---|
+| Before | 2,916 | no |
+| The budget of path probes, and fewer lag notices | 2,836 | no; relayed paths are exempt from the budget |
+| No path tests, and slow probes, during an overload | 845 | no; health queries fill the core |
+| No health checks with an overloaded partner | 743 | no; the probe streams keep the queue between 270 ms and 1 s |
+| No probe streams during an overload | 260 | after 5 s |
+
+The budget matters for a dead site instead. A node that suspects 20 dead nodes sent 192 path probes a second, and now sends under 40, whatever the size of the site.
+A cut link between sites of 20 nodes is bypassed as quickly as before: 424 ms without agreement, against 423.
+
+Two of eight seeds then showed one more way in which the node delayed others. Its tiles had excluded it and added it again, and an owner commits nothing while
+it waits for the new voter's fence: 500 ms here. An overloaded node is now added only if the tile has no other backup.
+
+## What failed
+
+- Taking every round trip 200 ms above the minimum for an overload. The minimum of a distant node is biased low by its first sample, so it would lose
+  the probe stream on which the refusal of writes within 1 s depends. The node's own lag notice is the evidence instead.
+- The first model of the core let sent datagrams queue without limit. The node then read nothing for minutes, which a real event loop never does.
+
+## Failovers without a fault
+
+The idle cluster's 200 handovers in 10 s were the balancer's, and the return of tiles after real stalls. The logs of those stalls show iterations of 270 to 730 ms with 4 to 22 ms of CPU time,
+and steal of over 80%. Such a machine cannot be told from a frozen one. A longer timeout for a machine that has stalled before would have avoided about half of the verdicts, and was
+rejected because it delays a real failover. Only a node that is itself overloaded now waits longer, by its own lag, since the answers wait in its socket. A refused connection still decides at once.

@@ -106,6 +106,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [ordered-agreement](decisions/ordered-agreement.md): Agreed versions keep each writer's order (P3(d), K178)
 - [outage-method](decisions/outage-method.md): Timing an outage without multiplying the load
 - [overdue-confirmations](decisions/overdue-confirmations.md): A renewal does not wait for an overdue confirmation (K186)
+- [overload-recovery](decisions/overload-recovery.md): An overloaded node gets fewer probes, not more
 - [overload](decisions/overload.md): Overload: a shared window, and eviction of clients that stop reading
 - [ownership](decisions/ownership.md): One log for each tile, and owners that confirm
 - [packed-node](decisions/packed-node.md): Making a packed node faster

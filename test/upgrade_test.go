@@ -18,12 +18,11 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
-// The last commits that wrote each earlier stored format.
 const (
-	format1Commit = "dc5f4d6"
-	format2Commit = "c8d0076"
-	format3Commit = "94a9312"
-	format5Commit = "6f7d712"
+	format1Commit = clustertest.Format1Commit
+	format2Commit = clustertest.Format2Commit
+	format3Commit = clustertest.Format3Commit
+	format5Commit = clustertest.Format5Commit
 )
 
 // releaseFixture is a cluster that an earlier release has created.

@@ -22,7 +22,7 @@ const (
 	simulatorFile = "simulator_test.go"
 )
 
-var commitsByPlaceholder = map[string]string{"FORMAT_2_BINARY": "c8d0076", "FORMAT_3_BINARY": "94a9312"}
+var commitsByPlaceholder = map[string]string{"FORMAT_2_BINARY": clustertest.Format2Commit, "FORMAT_3_BINARY": clustertest.Format3Commit}
 
 func TestMain(m *testing.M) { isolation.RunPackage(m) }
 

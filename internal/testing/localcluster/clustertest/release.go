@@ -8,8 +8,16 @@ import (
 	"testing"
 )
 
+// The last commits that wrote each earlier stored format.
+const (
+	Format1Commit = "dc5f4d6"
+	Format2Commit = "c8d0076"
+	Format3Commit = "94a9312"
+	Format5Commit = "6f7d712"
+)
+
 // PreviousReleaseCommit is the release with which a cluster can be mixed.
-const PreviousReleaseCommit = "6f7d712"
+const PreviousReleaseCommit = Format5Commit
 
 // BuildRelease returns the path of a sheaf executable built from commit, which it keeps in the module's ignored
 // bin directory. It skips the test if the Git history lacks commit.
@@ -39,7 +47,8 @@ func buildCommit(ctx context.Context, moduleDirectory, commit, sourceDirectory, 
 	for _, arguments := range [][]string{
 		{"git", "-C", moduleDirectory, "archive", "--output", archivePath, commit},
 		{"tar", "-C", sourceDirectory, "-xf", archivePath},
-		{"env", "CGO_ENABLED=0", "go", "-C", sourceDirectory, "build", "-buildvcs=false", "-trimpath", "-o", outputPath + ".tmp", "./cmd/sheaf"},
+		// A compiler that collects its garbage less often needs half of the CPU time.
+		{"env", "GOGC=400", "CGO_ENABLED=0", "go", "-C", sourceDirectory, "build", "-buildvcs=false", "-trimpath", "-o", outputPath + ".tmp", "./cmd/sheaf"},
 	} {
 		if err := runBuildCommand(ctx, arguments[0], arguments[1:]...); err != nil {
 			return err

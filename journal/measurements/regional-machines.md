@@ -99,3 +99,8 @@ These are single runs of `tools/measure-sites.sh` at 5945505f, with seed 51 and 
 | A further machine killed 70 s after a site | 634 | 78 | 99.8 | 61 | |
 | Moving rush hour | | 34 | | | |
 | 1,920 clients disconnected for 1 s | | | | 2,671 in the next 2 s | all agreed 3.1 s after the end; the generator was late |
+
+## Common send times
+
+A busy node can tell its clients common send times, which saves TCP segments and adds half an interval of latency. One host has no cost for a packet, so it cannot say
+which interval is best, or whether any gains. The regional layout with six generators is the smallest that can.

@@ -41,6 +41,9 @@ Lowering the neighbour's credit instead was rejected by reading. It limits neith
 A backlog now arrives no faster than the receiver logs it. Up to 500 kB/s, the 3 MB above took more than 30 s, in which the overlap was unsettled.
 At 200 kB/s, a fiftieth of the default gossip budget, the sender's own traffic makes both tiles change owners, and some writes still fail.
 
+One overlap that is saturated with batches meets the same limit. In `peerbench` at 55f0312b its writer acknowledged 377,000 writes/s, and the watcher's p99 was
+above a second in all three runs; 6f7d712 acknowledged 452,000 to 515,000 and stayed below it. A profile of the neighbour has most of its work in these parts, each of which waits for the previous commit.
+
 ## Not fixed
 
 The bound does not touch K58 and K92, which were listed with these bugs. One unlogged cell is enough for both: a new owner must hear from the

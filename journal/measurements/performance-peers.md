@@ -93,3 +93,17 @@ virtio disk. A cell gives the median of five runs, and the worst in parentheses.
 | watcher | An agreed event needs one more message and the neighbour's fsync, about 1.4 ms. Valkey's replica notifies before its fsync. |
 
 The journal has [each change's gain](../decisions/write-path.md) and [the earlier comparisons](../decisions/peer-comparison.md).
+
+## At 55f0312b
+
+These are three runs of `peerbench/run.sh -r 1`, alternating with 6f7d712 on an otherwise idle 32-core AMD EPYC virtual machine. NATS was not run.
+
+| Figure | 6f7d712 | 55f0312b | Valkey | etcd |
+|---|---|---|---|---|
+| Single writes, 1,000/s | 237, 210, 240 | 314, 306, 326 | 33, 34, 34 | 45, 42, 44 (lagging) |
+| Batches of 64, 1,000 writes/s | 452, 474, 515 | 377, 384, 376 (lagging) | 215, 217, 175 | 85, 91, 91 |
+| CPU for each single write, µs | 15.2, 14.9, 13.2 | 9.4, 9.6, 8.8 | 35, 33, 33 | 229, 247, 234 |
+| p99 until the watcher has it at 60,000/s, ms | 3.8, 4.2, 3.6 | 4.9, 5.2, 5.0 | 6.5, 6.2, 5.8 | 32, 86, 68 |
+
+*Lagging* means that the watcher's p99 was above a second. Single writes are 7.0 to 7.4 times the better peer's. Batches are 1.8 to 2.2 times, and worse than at 6f7d712;
+[the bound on unlogged cells](../decisions/bounded-unlogged-cells.md#cost) explains the lag. The cause of the higher p99 was not isolated.

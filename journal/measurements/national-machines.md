@@ -60,3 +60,8 @@ Its node's share of the core was only 14%, because the tunnel took the rest, so 
 
 In the 30 of 42 shards that finished their checks in time, 6.4% of the writes failed. The median tile's outage was over 2 s, and 44 tiles had no owner four minutes after the load.
 The final checks of those shards failed 7,471 times. Of the 249 examples that they kept, 239 are tiles that did not answer, and 10 are strips whose tiles still differed. The rush hour and the apply were not run.
+
+## A third of the nation
+
+The balancer now bounds each node's partners, and an overloaded node's probes back off. Does a cluster with many machines then survive the kill, and what do the rush hour
+and an apply do? On 24 machines no node can become a hub. 84 machines and 15 generators have seven times the new limit of partners, at a third of the national cluster's cost.

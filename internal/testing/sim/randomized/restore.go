@@ -136,6 +136,8 @@ func (r *run) runRestoreCommand(deadline time.Duration, allowsRival bool) bool {
 			return errInterrupted
 		}
 		if !r.isActive {
+			// The command blocks waitFor, which does this in every other step of the recovery.
+			r.correctMistakes()
 			return nil
 		}
 		switch r.random.IntN(4 * eventPeriod) {

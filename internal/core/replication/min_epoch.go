@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -198,6 +199,17 @@ func (e *election) countNewWitnesses() int {
 		return 0
 	}
 	return len(e.newMachines)
+}
+
+// listAwaitedWitnesses returns the machines of which missingCount must answer. If the new machines would complete the quorum,
+// those are only the others, all of which they wait for.
+func (e *election) listAwaitedWitnesses() (machines []string, missingCount int) {
+	machines = slices.Sorted(maps.Keys(e.pendingMachines))
+	others := slices.DeleteFunc(slices.Clone(machines), func(machine string) bool { return e.newMachines[machine] })
+	if e.acceptsNewMachines && 0 < len(others) && len(others) < e.missingMachineCount {
+		return others, len(others)
+	}
+	return machines, e.missingMachineCount
 }
 
 func (e *election) sendMinEpochQueries() {

@@ -3,7 +3,6 @@ package replication
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -201,14 +200,14 @@ func (l *Log) DescribeWait() string {
 	case e == nil || o != nil:
 		return "waiting for a new epoch to commit"
 	case e.phase == phaseMinEpoch && len(e.pendingMachines) > 0 && e.waitReason != belowMinEpochWaitReason:
-		machines := slices.Sorted(maps.Keys(e.pendingMachines))
-		missing := fmt.Sprintf("%d more", e.missingMachineCount)
+		machines, missingCount := e.listAwaitedWitnesses()
+		missing := fmt.Sprintf("%d more", missingCount)
 		if e.sites != nil {
 			missing = fmt.Sprintf("in each of %d sites", e.sites.requiredCount)
 		}
 		detail := fmt.Sprintf("%s (%s, such as %q)", e.waitReason, missing, machines[:min(len(machines), maxNamedMachineCount)])
 		// A second declaration would only replace the first.
-		if _, header := e.FindGreatest(); e.missingMachineCount >= len(machines) && e.getLostMachine(&header) == "" {
+		if _, header := e.FindGreatest(); missingCount >= len(machines) && e.getLostMachine(&header) == "" {
 			detail += declarationAdvice
 		}
 		return detail

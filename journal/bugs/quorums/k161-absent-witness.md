@@ -7,6 +7,10 @@ Eight of nine machines run, but no controller is elected and nothing is repaired
 
 **Cause.** Since [K11](../identity-and-addresses/k11-former-machines-elect.md), machines that no controller has confirmed are witnesses only once all others have answered.
 
-**Not fixed.** This is a cost of the fix for K11. Nothing has been tried beyond the attempts in that entry.
+**Not fixed.** This is a cost of the fix for K11. A majority of the machines that are not new would not do instead of all: they need not be an earlier topology.
+If f and g of six machines added to a, b and c are confirmed, old copies on a, f and g are such a majority, but half of no topology.
+
+**Mitigation.** `declare-lost` of the absent machine ends the wait. The status used to list the running new machines beside it, and gave no such advice. It now names only that one
+(`TestStatusNamesTheMachineThatAddedMachinesWaitFor`).
 
 **Test.** `absent_witness` in `test/knownbugs` is expected to fail, in the simulator.

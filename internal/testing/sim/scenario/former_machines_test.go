@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,6 +92,28 @@ func TestAddedMachinesAreWitnessesOnceAllOthersAre(t *testing.T) {
 	s.cutAllPower()
 	s.startAndSettle("abcdefg")
 	s.requireRedundancy()
+}
+
+// The replicas of the cluster state are a, b and e. The added machines count only once d has answered or is declared lost.
+func TestStatusNamesTheMachineThatAddedMachinesWaitFor(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abcde", "first@a"), 1)
+	addition := s.beginApply(makeGroupFile(2, "abcde fghi", "first@a"))
+	for _, n := range s.listNodes("fghi") {
+		n.Crash()
+	}
+	s.awaitOperation(addition)
+	s.RunFor(settleTime)
+	s.GetNode("e").Machine.Wipe()
+	s.cutAllPower()
+	s.startAndSettle("abcefghi")
+	s.RunFor(settleTime)
+
+	absent := s.GetNode("d").Machine.Name
+	_, detail := s.GetNode("a").StateMachine().State()
+	expected := fmt.Sprintf("(1 more, such as [%q]), or run 'sheaf cluster declare-lost", absent)
+	s.require(strings.Contains(detail, expected), "a to name only d, but it reports: "+detail)
+	// The command completes only at a controller.
+	s.awaitOperation(s.DeclareLost(absent))
 }
 
 func TestAddedMachinesDoNotWaitForAWipedVoterThatMissedTheFirstEpoch(t *testing.T) {

@@ -3,6 +3,7 @@ package promise
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -258,8 +259,9 @@ func (s *Consumer) checkExpiries(route *topology.Route, t *consumedTile, change 
 }
 
 // findExpiredWrite returns the streamed value with a TTL that has the key and the timestamp of expired, or nil.
+// Under a wrong clock, a removed strip or field of the same name may have had such a value too, so the latest counts.
 func (c *Checker) findExpiredWrite(t *consumedTile, expired changes.Cell) *Write {
-	for _, request := range t.requests {
+	for _, request := range slices.Backward(t.requests) {
 		for _, write := range request.Writes {
 			if write.streamedTimestamp == expired.Timestamp && write.Name == expired.Key && !write.IsDelete && c.getField(write.Key).TTL != 0 &&
 				(expired.Field == "" || expired.Field == trimQualifier(write.Field)) &&

@@ -83,6 +83,9 @@ const catchUpShare = 0.9
 // pacedCatchUpShare applies instead while overlaps wait for the budget and no commit waits for the catch-up.
 const pacedCatchUpShare = 0.1
 
+// retainedLogShare applies to the copy of a retained log while overlaps wait. No commit waits for that, but moves and redundancy do.
+const retainedLogShare = 0.5
+
 // SendCatchUp sends a message of bulk log bytes within the gossip budget. It leaves after the
 // catch-up messages before it have had their share of that budget.
 func (l *Link) SendCatchUp(peer *Peer, message []byte, isPaced bool) *Transfer {
@@ -91,9 +94,22 @@ func (l *Link) SendCatchUp(peer *Peer, message []byte, isPaced bool) *Transfer {
 
 // SendOwnedCatchUp is SendCatchUp in constant time. It retains message, and does not compress it.
 func (l *Link) SendOwnedCatchUp(peer *Peer, message []byte, isPaced bool) *Transfer {
+	if isPaced {
+		return l.sendWithinShare(peer, message, pacedCatchUpShare)
+	}
+	return l.sendWithinShare(peer, message, catchUpShare)
+}
+
+// SendRetainedLog is SendCatchUp for the segments of a retained log.
+func (l *Link) SendRetainedLog(peer *Peer, message []byte) *Transfer {
+	return l.sendWithinShare(peer, bytes.Clone(l.compress(peer, message)), retainedLogShare)
+}
+
+// sendWithinShare uses contendedShare of the gossip budget while overlaps wait for it, and otherwise catchUpShare.
+func (l *Link) sendWithinShare(peer *Peer, message []byte, contendedShare float64) *Transfer {
 	gossip, share := &l.Budgets[wire.ClassGossip], catchUpShare
-	if isPaced && gossip.HasWaiters {
-		share = pacedCatchUpShare
+	if gossip.HasWaiters {
+		share = contendedShare
 	}
 	transfer := l.startTransfer(peer, wire.ClassGossip, message)
 	transfer.notBefore = max(l.catchUp.ReadyAt(), l.clock.Now)

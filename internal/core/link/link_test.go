@@ -249,3 +249,23 @@ func TestDeferredMessageLeavesWithAnotherOrAtItsDeadline(t *testing.T) {
 		t.Errorf("sent %d gossip packets, expected 1", actual)
 	}
 }
+
+func TestRetainedLogGetsHalfOfAContendedBudget(t *testing.T) {
+	const budgetBytes, messageCount = 100_000, 20
+	p := newPair(t)
+	l, message := p.links[0], make([]byte, 10_000)
+	for index := range message {
+		message[index] = byte(p.random.Uint32())
+	}
+	message[0] = byte(wire.TypeRetainedReply)
+	gossip := &l.Budgets[wire.ClassGossip]
+	gossip.Bytes.Rate, gossip.HasWaiters = budgetBytes, true
+	for range messageCount {
+		l.SendRetainedLog(l.GetPeer(1), message)
+	}
+	p.sentBytes = 0
+	p.runFor(2 * time.Second)
+	if p.sentBytes < budgetBytes*9/10 || p.sentBytes > budgetBytes*12/10 {
+		t.Errorf("sent %d bytes in 2 s, expected about %d", p.sentBytes, budgetBytes)
+	}
+}

@@ -301,7 +301,7 @@ func (s *Store) HandleFetch(message link.Message) error {
 		s.Link.Send(message.Peer, wire.ClassCommit, reply.Append(nil))
 		return nil
 	}
-	s.replies = append(s.replies, pendingReply{message.Peer.ID, request.Round, s.Link.SendCatchUp(message.Peer, reply.Append(nil), true)})
+	s.replies = append(s.replies, pendingReply{message.Peer.ID, request.Round, s.Link.SendRetainedLog(message.Peer, reply.Append(nil))})
 	return nil
 }
 

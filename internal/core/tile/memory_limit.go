@@ -71,11 +71,14 @@ func (h *Host) chargeWrite(recordBytes, cellCount int) {
 
 // chargeLearnedCells is chargeWrite for the changes that the tile takes from other tiles.
 func (h *Host) chargeLearnedCells(changes []section.Update) {
-	byteCount := 0
+	h.chargeWrite(countChangedBytes(changes), len(changes))
+}
+
+func countChangedBytes(changes []section.Update) (byteCount int) {
 	for index := range changes {
 		byteCount += len(changes[index].Cell.Key) + len(changes[index].Register)
 	}
-	h.chargeWrite(byteCount, len(changes))
+	return byteCount
 }
 
 // checkMemory admits only deletes of existing keys while the owner or its last backup lacks memory, since their purge frees it.
@@ -98,7 +101,10 @@ func (t *ownedTile) checkMemory(request *WriteRequest) *Error {
 // lacksMemoryToLearn reports that the node or the tile's last backup is out of memory, and that changes of other tiles would add a
 // value under a new key. The overlap is then unsettled until the tile has moved or memory is free.
 func (t *ownedTile) lacksMemoryToLearn(changes []section.Update) bool {
-	isOutOfMemory := t.host.Memory.IsOutOfMemory() || t.FindVoterOutOfMemory() != nil
+	// One message may be larger than the replica share. Its bytes enter both the cells and the log.
+	ledger := t.host.Memory
+	exceedsLimit := ledger.HasLimit() && !ledger.CanHold(2*int64(countChangedBytes(changes)))
+	isOutOfMemory := exceedsLimit || ledger.IsOutOfMemory() || t.FindVoterOutOfMemory() != nil
 	return isOutOfMemory && slices.ContainsFunc(changes, func(change section.Update) bool {
 		summary := change.Register.Summarize()
 		return change.Cell.Register() == "" && summary.LiveCount > summary.DeleteCount

@@ -56,6 +56,8 @@ That check accompanies a disk write, so it pauses while one is blocked. If somet
 free it still includes the segments. Halving them after some seconds of a blocked write is not built.
 
 The wait for the copies has a price (K231): in seed 8830000015641 each replaced voter took 50 s, and redundancy missed its minute.
+In seed 7500000001252, polls for a watermark behind a frozen clock kept a budget of 100 packets a second busy, and the copy got the tenth of a paced catch-up.
+It now gets half, and that run is redundant 8 s after its faults instead of missing the minute.
 
 With default budgets the minute holds at the city's load for a machine. This simulates 15 minutes of 3,600 writes a second on three nodes in three sites, and then wipes one:
 

@@ -29,3 +29,17 @@ node for all routes every 100 ms, and decoded every response, which took a save 
 | `restore` | 66 s, 368 MB | 194 s, 281 MB, 94 CPU-s |
 
 These are single runs, and the loads make their times incomparable. The nodes of the second run counted 3,630 failovers by the end of the restore.
+
+## What still grows
+
+With 4,000 tiles and 2,112,700 keys on four nodes of a busy host, one save took 18 s and 187 MB, and one restore 17 s and 87 MB. Into a stub, the restore kept 27 MB, or 7 kB for each tile:
+
+| Live memory | Share |
+|---|---|
+| The compressed topologies of the snapshot and of the cluster | 26% |
+| Their two tables of memberships | 21% |
+| Their routes | 12% |
+| A map of each strip's number of tiles | 9%; removed, since the table has it |
+| The strips of each tile | 8% |
+
+No part dominates, so constant memory would need both topologies on disk. That was not built. Decompressing a block for each strip of each tile takes 43% of the CPU time.

@@ -31,7 +31,7 @@ var orderMutations = []mutation{
 	},
 	{
 		"restore-without-marks", "A restored log has no proof of its writes", restorerDirectory + "translator.go",
-		"t.memberCounts[nameID] > 2", "false",
+		"len(t.memberships.ListMembers(nameID)) > 2", "false",
 		"scenario/TestRestoredStripIsAgreedWithoutHearingFromItsWriter",
 	},
 	{

@@ -24,19 +24,13 @@ type translator struct {
 	stripsByTile map[string][]topology.StripID
 	// originNames is the source's topology.Topology.IndexOrigins.
 	originNames map[cell.TileID]string
-	// memberCounts holds the number of tiles of each strip of stripsByTile.
-	memberCounts map[topology.StripID]int
+	// memberships is that of the target.
+	memberships  *topology.Memberships
 	maxPartBytes int
 }
 
 func newTranslator(source *Source, target *topology.Topology, memberships *topology.Memberships, maxPartBytes int) *translator {
-	stripsByTile, memberCounts := memberships.ListStripsByTile(), map[topology.StripID]int{}
-	for _, strips := range stripsByTile {
-		for _, strip := range strips {
-			memberCounts[strip]++
-		}
-	}
-	return &translator{source, target, stripsByTile, source.Topology.IndexOrigins(), memberCounts, maxPartBytes}
+	return &translator{source, target, memberships.ListStripsByTile(), source.Topology.IndexOrigins(), memberships, maxPartBytes}
 }
 
 // partWriter cuts the records of one tile into parts.
@@ -118,7 +112,7 @@ func (t *translator) addStrip(writer *partWriter, nameID topology.StripID) error
 		saved = part.Strip
 		return t.addCells(writer, origins, targetID, part, writers)
 	})
-	if err == nil && len(writers) > 0 && t.memberCounts[nameID] > 2 {
+	if err == nil && len(writers) > 0 && len(t.memberships.ListMembers(nameID)) > 2 {
 		marks := stored.Record{Type: stored.RecordCells, Marks: order.EncodeRestoredMarks(targetID, slices.Collect(maps.Keys(writers)))}
 		err = writer.addRecord(marks.Append(nil))
 	}

@@ -39,6 +39,22 @@ That fix was wrong too, and its test passed because the fake node shared the ass
 and a frozen owner, saw 64 to 1,325 valid writes end with an unknown outcome. Behind the fence the client now sends the sequence without writes, which cannot commit and is answered as aborted or as existing.
 A full window also had no sequence left for the fence, so merged requests leave the last one free.
 
+## Refusals limit a key's rate (K232)
+
+A request names the unfinished ones of its keys, so the node also refuses every request behind a refused one. The client sends those again once all attempts have ended.
+A key therefore passes about one refused write in each commit latency. The members of a refused merge leave alone, at 128 for each.
+These are the slowest valid writes on a fake clock, with a commit latency of 30 ms and 4,000 writes/s for 3 s:
+
+| Keys | Refused writes | No outage | An outage of 1 s |
+|---|---|---|---|
+| 1,000 | 0.2%; 2% | 0.2 s; 0.2 s | 1.7 s; 1.8 s |
+| 25 | 0.2%; 2% | 0.2 s; 0.3 s | 1.9 s; 2.0 s |
+| 1 | 0.2%; 2% | 0.7 s; 5.0 s | 2.4 s; 6.0 s |
+
+At a commit latency of 5 ms and 2,000 writes/s, refusals added at most 110 ms to an outage of 500 ms.
+Isolating only the member that the refusal names would take a round for each such member, which is worse from 1% on. A real fix lets the node commit a merge without its refused members,
+and pass a refused predecessor. That changes the stored results and the meaning of `afterSequences`, and was not built.
+
 ## Costs
 
 - A member whose context has ended is still repeated with the others, if their attempt must keep its sequence.

@@ -35,7 +35,25 @@ and none without the check. At a third of that rate, 0 of 528 were. Nothing belo
 | Wait for 0.9 of the timeout in place of half, at the lower rate | 4, against 0 |
 | Tiles expire other tiles' values 250 ms later, at the lower rate | 12, against 0 |
 
-Each tile expires its own batches, so two tiles often never pass through the same set. A proof for each value might help, and was not built.
+Each tile expires its own batches, so two tiles often never pass through the same set. With a node for each tile and a delay of 2 to 4 ms, about 70% of the events were `BACKLOG`,
+and 0 to 4% without the check. Expiries alone cause it; a refresh of an expired value is not needed. Twelve tiles on four nodes had hidden that, at 0 to 1%.
+
+| Second proof | Result |
+|---|---|
+| A hash of each expired or superseded value since a moment with equal digests | Not built. At a high rate there is no such moment. |
+| For each origin and field, the source's first fresh timestamp exceeds the overlap's last expired one | Chosen. It needs no history, since one origin's values of one TTL expire about in order. |
+
+The bounds come from a scan of the strip after each change of its expired values, which all watches share, and are widened by each later value. A heap for each series
+would avoid the scan, but costs every write. A strip above 8,192 cells keeps only the digest, and one without an expired value costs nothing.
+
+| 12 tiles on 12 nodes, TTL 700 ms, 660 heartbeats in 15 s | `BACKLOG` events, digest only | With bounds | And `timeoutMs` 300 |
+|---|---|---|---|
+| 300 writes/s to 300 keys, 120 expiries/s | 1,521, 1,451, 1,312 | 112, 128, 201 | 0 |
+| 130 writes/s to new keys | 1,291, 1,608, 478 | 9, 6, 55 | 0 |
+| 300 writes/s to new keys | 1,297, 1,301, 1,441 | 277, 517, 341 | 0 |
+
+The host was busy. A withheld event is repeated, so the counts exceed the heartbeats. The remainder vanishes with a longer wait. Its likely cause is that an expiry
+travels overlap by overlap, so that the copy does lack it after 50 ms.
 
 Values of a wide strip are in the coordinates of the request's first tile, so that positions do not jump when the source changes.
 A strip of two tiles has no sequences. If parallel overlaps share one, each delivers it.

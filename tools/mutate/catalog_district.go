@@ -14,6 +14,11 @@ var districtMutations = []mutation{
 		"scenario/TestSourceClaimsOnlyTheCellsOfItsEvent",
 	},
 	{
+		"source-hides-fresh-value", "A strip's expiry bounds omit the values since their last scan", "internal/core/section/store.go",
+		"if strip.expiryBounds != nil {", "if false {",
+		"scenario/TestBoundsProveNoExpiryThatTheSourceLacks",
+	},
+	{
 		"private-strip-of-deposed-owner", "A private strip is agreed without a confirmed owner", tileDirectory + "watch_private.go",
 		"case s.isConfirmed || w.tile.IsLeasedAt(s.beganAt):", "case true:",
 		"scenario/TestPrivateStripOfADeposedOwnerIsUnsettled",

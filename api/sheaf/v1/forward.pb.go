@@ -545,9 +545,12 @@ type CoverageReport struct {
 	Digest  uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	IsFirst bool                   `protobuf:"varint,3,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
 	// Origins and their sequences, alternately.
-	Marks         []uint64 `protobuf:"fixed64,4,rep,packed,name=marks,proto3" json:"marks,omitempty"`
-	Definition    uint64   `protobuf:"fixed64,5,opt,name=definition,proto3" json:"definition,omitempty"`
-	ExpiryDigest  uint64   `protobuf:"fixed64,6,opt,name=expiry_digest,json=expiryDigest,proto3" json:"expiry_digest,omitempty"`
+	Marks        []uint64 `protobuf:"fixed64,4,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	Definition   uint64   `protobuf:"fixed64,5,opt,name=definition,proto3" json:"definition,omitempty"`
+	ExpiryDigest uint64   `protobuf:"fixed64,6,opt,name=expiry_digest,json=expiryDigest,proto3" json:"expiry_digest,omitempty"`
+	// An origin, a field's ID and a timestamp for each bound.
+	Bounds        []uint64 `protobuf:"fixed64,7,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	HasBounds     bool     `protobuf:"varint,8,opt,name=has_bounds,json=hasBounds,proto3" json:"has_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +625,20 @@ func (x *CoverageReport) GetExpiryDigest() uint64 {
 		return x.ExpiryDigest
 	}
 	return 0
+}
+
+func (x *CoverageReport) GetBounds() []uint64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *CoverageReport) GetHasBounds() bool {
+	if x != nil {
+		return x.HasBounds
+	}
+	return false
 }
 
 type DowngradedEvent struct {
@@ -780,7 +797,7 @@ const file_sheaf_v1_forward_proto_rawDesc = "" +
 	"\boverlaps\x18\x01 \x03(\tR\boverlaps\x12\x16\n" +
 	"\x06strips\x18\x02 \x03(\tR\x06strips\x12\x12\n" +
 	"\x04tile\x18\x03 \x01(\tR\x04tile\x124\n" +
-	"\bcoverage\x18\x04 \x03(\v2\x18.sheaf.v1.CoverageReportR\bcoverage\"\xb4\x01\n" +
+	"\bcoverage\x18\x04 \x03(\v2\x18.sheaf.v1.CoverageReportR\bcoverage\"\xeb\x01\n" +
 	"\x0eCoverageReport\x12\x14\n" +
 	"\x05strip\x18\x01 \x01(\tR\x05strip\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x19\n" +
@@ -789,7 +806,10 @@ const file_sheaf_v1_forward_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x05 \x01(\x06R\n" +
 	"definition\x12#\n" +
-	"\rexpiry_digest\x18\x06 \x01(\x06R\fexpiryDigest\"C\n" +
+	"\rexpiry_digest\x18\x06 \x01(\x06R\fexpiryDigest\x12\x16\n" +
+	"\x06bounds\x18\a \x03(\x06R\x06bounds\x12\x1d\n" +
+	"\n" +
+	"has_bounds\x18\b \x01(\bR\thasBounds\"C\n" +
 	"\x0fDowngradedEvent\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12\x16\n" +
 	"\x06urgent\x18\x02 \x01(\bR\x06urgent\"\x84\x01\n" +

@@ -9,10 +9,17 @@
 // If the first is at least the second for every origin, the copy includes or supersedes every write that the overlap's tile
 // holds, and so its agreed version. Equal digests prove the same, and need no sequence to have spread.
 //
-// An expiry has no sequence, so the source must also have had exactly the expired values of the overlap's tile. Both must have
-// the same definition of the strip, which fixes the coordinates.
+// An expiry has no sequence, and needs one of two further proofs. The source has had exactly the expired values of the overlap's
+// tile, which a digest shows. That fails while values keep expiring, since each tile expires and receives them in its own order.
+// Or, for each origin and field, the source's oldest unexpired value is later than the overlap's latest expired one:
 //
-// A stream reports only the sequences that have risen since its previous event.
+//	timestamps of one series   1 2 3 4 5
+//	source                     x x x . .   the first fresh one is 4
+//	other overlap              x x . . .   the last expired one is 2, so the copy has 1 and 2 as expired or superseded
+//
+// Both must have the same definition of the strip, which fixes the coordinates.
+//
+// A stream reports only the sequences and bounds that have changed since its previous event.
 package coverage
 
 import (
@@ -38,6 +45,9 @@ type Report struct {
 	Marks  []Mark
 	// Definition is that of the strip. ExpiryDigest identifies the expired values, and is 0 if there is none, or no claim.
 	Definition, ExpiryDigest uint64
+	// Bounds holds ExpiryBounds.FirstFresh for a source, and otherwise LastExpired. They describe this report only if HasBounds is set.
+	Bounds    []Bound
+	HasBounds bool
 	// IsFirst marks the first report of a stream, which replaces all earlier ones.
 	IsFirst bool
 }
@@ -45,7 +55,8 @@ type Report struct {
 // Reporter creates the reports of one stream and strip.
 type Reporter struct {
 	// reported is nil before the first report.
-	reported []Mark
+	reported       []Mark
+	reportedBounds []Bound
 }
 
 // CreateReport takes the present marks. They must list the origins in the order of each earlier call, with new ones last.
@@ -72,6 +83,7 @@ type State struct {
 	definition uint64
 	// expiryDigests holds the last distinct ones, the latest last.
 	expiryDigests []uint64
+	bounds        boundState
 	// isSuspended is set while the copy is incomplete.
 	isSuspended bool
 }
@@ -86,8 +98,13 @@ func (s *State) Apply(report Report) {
 	if s.getExpiryDigest() != report.ExpiryDigest {
 		s.expiryDigests = append(s.expiryDigests[max(len(s.expiryDigests)+1-expiryDigestCount, 0):], report.ExpiryDigest)
 	}
-	for _, mark := range report.Marks {
-		s.sequences[mark.Origin] = max(s.sequences[mark.Origin], mark.Sequence)
+	raiseSequences(s.sequences, report.Marks)
+	s.bounds.apply(report)
+}
+
+func raiseSequences(sequences map[cell.TileID]uint64, marks []Mark) {
+	for _, mark := range marks {
+		sequences[mark.Origin] = max(sequences[mark.Origin], mark.Sequence)
 	}
 }
 
@@ -110,10 +127,14 @@ func (s *State) Includes(required *State) bool {
 		return true
 	}
 	if expected := required.getExpiryDigest(); expected != 0 && !slices.Contains(s.expiryDigests, expected) {
-		return false
+		return s.bounds.includes(required)
 	}
-	for origin, sequence := range required.sequences {
-		if s.sequences[origin] < sequence {
+	return includesSequences(s.sequences, required.sequences)
+}
+
+func includesSequences(complete, seen map[cell.TileID]uint64) bool {
+	for origin, sequence := range seen {
+		if complete[origin] < sequence {
 			return false
 		}
 	}

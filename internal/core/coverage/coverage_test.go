@@ -19,3 +19,40 @@ func TestCopyNeedsTheExpiriesAndTheDefinition(t *testing.T) {
 		}
 	}
 }
+
+func TestBoundsProveExpiriesWithoutEqualDigests(t *testing.T) {
+	series, otherField := Series{Origin: 1, Field: 1}, Series{Origin: 1, Field: 2}
+	createReport := func(digest, sequence uint64, bounds ...Bound) Report {
+		var reporter Reporter
+		report := reporter.CreateReport("line", digest, []Mark{{Origin: 1, Sequence: sequence}})
+		report.ExpiryDigest = digest
+		reporter.AddBounds(&report, bounds)
+		return report
+	}
+	var required State
+	required.Apply(createReport(1, 5, Bound{series, 20}, Bound{otherField, 0}))
+	for name, test := range map[string]struct {
+		reports  []Report
+		expected bool
+	}{
+		"a later fresh value":             {[]Report{createReport(2, 5, Bound{series, 21}, Bound{otherField, 3})}, true},
+		"no value of the series":          {[]Report{createReport(2, 5, Bound{otherField, 3})}, true},
+		"the expired value is fresh":      {[]Report{createReport(2, 5, Bound{series, 20})}, false},
+		"a missing write":                 {[]Report{createReport(2, 4, Bound{series, 21})}, false},
+		"no bounds":                       {[]Report{createReport(2, 5)}, false},
+		"the writes of an earlier source": {[]Report{createReport(2, 5), createReport(2, 4, Bound{series, 21})}, false},
+	} {
+		var source State
+		for _, report := range test.reports {
+			source.Apply(report)
+		}
+		if source.Includes(&required) != test.expected {
+			t.Errorf("with %s, Includes is %v", name, !test.expected)
+		}
+		source.SkipReport()
+		source.Apply(Report{Digest: 3, Marks: []Mark{{Origin: 1, Sequence: 6}}, HasBounds: true})
+		if source.Includes(&required) {
+			t.Errorf("with %s, Includes is true after a skipped report", name)
+		}
+	}
+}

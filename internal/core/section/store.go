@@ -133,6 +133,9 @@ func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 	if c.Field.TTL != 0 || strip.ExpiryDigest != 0 {
 		strip.ExpiryDigest += c.hashExpiredValues(register) - c.hashExpiredValues(previous)
 	}
+	if strip.expiryBounds != nil {
+		strip.expiryBounds.addCell(c)
+	}
 	if c.Field.TTL != 0 && strip.Section.OnExpiringChange != nil {
 		strip.Section.OnExpiringChange(c, previous)
 	}

@@ -46,6 +46,8 @@ type Strip struct {
 	ConflictCount int
 	// ExpiryDigest identifies the expired values, and is 0 if there is none.
 	ExpiryDigest uint64
+	// expiryBounds is nil until GetExpiryBounds has returned any.
+	expiryBounds *expiryBounds
 	// NextSerial is that of the next cell.
 	NextSerial uint32
 	// IsRecreated reports that the tile has lost its log during its present membership, and so joins the strip again.

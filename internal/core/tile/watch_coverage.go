@@ -16,8 +16,9 @@ type coveredStrip struct {
 	// marks is a buffer, except at a source. There it holds the complete sequences as of the store's change markedAt.
 	marks    []coverage.Mark
 	markedAt uint64
-	// expiryDigest is that of the strip at markedAt.
+	// expiryDigest and, at a source, firstFresh are those of the strip at markedAt.
 	expiryDigest uint64
+	firstFresh   []coverage.Bound
 }
 
 func (w *Watch) listCoveredStrips(selection topology.Selection) []coveredStrip {
@@ -37,11 +38,15 @@ func (w *Watch) listCoveredStrips(selection topology.Selection) []coveredStrip {
 func (c *coveredStrip) recordComplete() {
 	c.marks, c.markedAt = c.sequences.AppendComplete(c.marks[:0]), c.strip.GetLastSequence()
 	c.expiryDigest = c.strip.ExpiryDigest
+	if c.isSource {
+		c.firstFresh = append(c.firstFresh[:0], c.strip.GetExpiryBounds().FirstFresh...)
+	}
 }
 
-func (c *coveredStrip) completeReport(digest, expiryDigest uint64, marks []coverage.Mark) coverage.Report {
+func (c *coveredStrip) completeReport(digest, expiryDigest uint64, marks []coverage.Mark, bounds []coverage.Bound) coverage.Report {
 	report := c.reporter.CreateReport(c.strip.Name, digest, marks)
 	report.Definition, report.ExpiryDigest = c.strip.Definition, expiryDigest
+	c.reporter.AddBounds(&report, bounds)
 	return report
 }
 
@@ -50,15 +55,15 @@ func (c *coveredStrip) completeReport(digest, expiryDigest uint64, marks []cover
 func (c *coveredStrip) createReport(view *section.View) coverage.Report {
 	if !c.isSource {
 		c.marks = c.sequences.AppendSeen(c.marks[:0])
-		return c.completeReport(c.strip.GetDigest().Low^c.strip.Definition, c.strip.ExpiryDigest, c.marks)
+		return c.completeReport(c.strip.GetDigest().Low^c.strip.Definition, c.strip.ExpiryDigest, c.marks, c.strip.GetExpiryBounds().LastExpired)
 	}
 	digest, isCurrent := view.Digest.Low^c.strip.Definition, view.Digest == c.strip.GetDigest()
 	if isCurrent {
 		c.recordComplete()
 	} else if view.Sequence < c.markedAt {
-		return c.completeReport(digest, 0, nil)
+		return c.completeReport(digest, 0, nil, nil)
 	}
-	report := c.completeReport(digest, c.expiryDigest, c.marks)
+	report := c.completeReport(digest, c.expiryDigest, c.marks, c.firstFresh)
 	if !isCurrent {
 		c.recordComplete()
 	}

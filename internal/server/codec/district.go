@@ -18,8 +18,8 @@ import (
 const (
 	maxDistrictTileCount  = 2000
 	maxDistrictStripCount = 2000
-	// markBytes is the memory of a coverage.Mark.
-	markBytes = 16
+	// The memory of a coverage.Mark and of a coverage.Bound.
+	markBytes, boundBytes = 16, 24
 )
 
 const (
@@ -92,7 +92,7 @@ func NewDistrictEvent(event *node.WatchEvent, coordinates *topology.LocalStrip) 
 // EstimateCoverageSize approximates the memory of reports.
 func EstimateCoverageSize(reports []coverage.Report) (size int) {
 	for _, report := range reports {
-		size += cellOverheadBytes + markBytes*len(report.Marks)
+		size += cellOverheadBytes + markBytes*len(report.Marks) + boundBytes*len(report.Bounds)
 	}
 	return size
 }
@@ -199,6 +199,10 @@ func (e *WatchEvent) appendDetail(buffer []byte) []byte {
 		for _, mark := range report.Marks {
 			message.Marks = append(message.Marks, uint64(mark.Origin), mark.Sequence)
 		}
+		message.HasBounds = report.HasBounds
+		for _, bound := range report.Bounds {
+			message.Bounds = append(message.Bounds, uint64(bound.Origin), uint64(bound.Field), bound.Timestamp)
+		}
 		detail.Coverage = append(detail.Coverage, message)
 	}
 	buffer, start := beginMessage(buffer, tagEventDetail)
@@ -219,6 +223,11 @@ func (e *WatchEvent) decodeDetail(data []byte) error {
 		report.Definition, report.ExpiryDigest = message.Definition, message.ExpiryDigest
 		for index := 0; index+1 < len(message.Marks); index += 2 {
 			report.Marks = append(report.Marks, coverage.Mark{Origin: cell.TileID(message.Marks[index]), Sequence: message.Marks[index+1]})
+		}
+		report.HasBounds = message.HasBounds
+		for index := 0; index+2 < len(message.Bounds); index += 3 {
+			series := coverage.Series{Origin: cell.TileID(message.Bounds[index]), Field: uint32(message.Bounds[index+1])}
+			report.Bounds = append(report.Bounds, coverage.Bound{Series: series, Timestamp: message.Bounds[index+2]})
 		}
 		e.Coverage = append(e.Coverage, report)
 	}

@@ -320,6 +320,9 @@ func (w *watch) sendResponse(batch []*submission, size int) error {
 				return err
 			}
 			if !isAdmitted {
+				if source := next.feed.source; source != nil {
+					source.copy.SkipReport()
+				}
 				continue
 			}
 			if isContested && event.Status == node.StatusAgreed {

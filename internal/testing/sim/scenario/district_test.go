@@ -28,6 +28,33 @@ func TestSourceClaimsOnlyTheCellsOfItsEvent(t *testing.T) {
 	s.require(s.checker.CoverageProofCount > 100, "the sequences to prove inclusions while the line is busy")
 }
 
+// The source begins after both expiries, so it has never had the overlap's set of expired values.
+func TestBoundsProveExpiriesThatTheSourceHadInAnotherOrder(t *testing.T) {
+	s, a, b, c := startFieldLine(t, sensorField, nil)
+	district := new(promise.District)
+	s.requireExpiredBy(s.getExpiryDeadline(), s.commit(b, sensorKey), a, b, c)
+	part := s.checker.StartPart(district, c, "c", selectAllStrips)
+	s.RunFor(time.Second)
+	part.Stop()
+	s.requireExpiredBy(s.getExpiryDeadline(), s.commit(b, promise.Key{Strip: "line", Field: "sensor", Name: "other"}), a, b, c)
+	s.checker.StartSource(district, a, "a", "line")
+	s.RunFor(time.Second)
+	s.require(s.checker.CoverageProofCount > 0, "the bounds to prove the inclusion")
+}
+
+// The checker fails the test if the source that has ended counts as including the second expiry.
+func TestBoundsProveNoExpiryThatTheSourceLacks(t *testing.T) {
+	s, a, b, c := startFieldLine(t, sensorField, nil)
+	district := new(promise.District)
+	source := s.checker.StartSource(district, a, "a", "line")
+	s.checker.StartPart(district, c, "c", selectAllStrips)
+	s.requireExpiredBy(s.getExpiryDeadline(), s.commit(b, sensorKey), a, b, c)
+	second, deadline := s.commit(b, promise.Key{Strip: "line", Field: "sensor", Name: "other"}), s.getExpiryDeadline()
+	s.RunFor(time.Second)
+	source.Stop()
+	s.requireExpiredBy(deadline+time.Second, second, a, b, c)
+}
+
 func TestPrivateStripOfADeposedOwnerIsUnsettled(t *testing.T) {
 	s := startReadingsScenario(t, 1)
 	a, b := s.GetNode("a"), s.GetNode("b")

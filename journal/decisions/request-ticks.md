@@ -52,7 +52,27 @@ Their segments were 3,276, 2,221 and 1,711.
 
 With iterations 2 or 3 ms apart instead of 6, the peer packets rose to 0.53 and the context switches by a third, so the cycles stay.
 
+## On 24 machines
+
+A throwaway build of 04ed8fc0 alternated six settings every 5 s for 240 s. One of six generators missed the start, so the load was 25,400 writes/s, and the balancer made 656 moves.
+Each row has 32 seconds, without the first of each period. The latencies are medians over those seconds, and the other figures means over the machines. *By load* is the pacer's own choice.
+
+| Ticks, ms | Iterations, ms | p50 | p99, and its quartiles | Busy, % | The node, cores | Packets in and out |
+|---|---|---|---|---|---|---|
+| none | by load | 40 | 120 (100, 158) | 72 | 0.275 | 5,050 |
+| by load, 10 on average | by load | 37 | 112 (92, 154) | 70 | 0.271 | 4,960 |
+| 12 | by load | 36 | 98 (88, 114) | 67 | 0.266 | 4,730 |
+| 24 | by load | 41 | 110 (95, 138) | 64 | 0.257 | 4,340 |
+| 24 | 3 | 41 | 118 (92, 133) | 56 | 0.227 | 3,860 |
+| 36 | 9 | 55 | 129 (112, 197) | 51 | 0.211 | 3,520 |
+
+The floor's p99 was 37 to 47 ms. Seconds without a handover had a median p99 of 107, and those with four or more 142, which is as much as the settings differ.
+
+The pacer spent most of the saving on shorter cycles, although cycles of 3 ms freed 8% of the core at the same p50. They are now the least under ticks.
+Fixed ticks of 12 ms were also better than the first ramp, so a node whose backups are 5 ms away or more begins them earlier. Others keep the later ramp, since earlier pacing [harmed the sparse layout](dense-tail.md).
+
 ## Cost
 
-A write or a read waits half an interval and 3 ms, in place of the client's own hold and the wait for the next cycle. The interval is 0 until the core is 64% busy, and reaches 24 ms at 86%.
+A write or a read waits half an interval and 3 ms, in place of the client's own hold and the wait for the next cycle. The interval is 0 until the core is 71% busy, or 53% with remote backups.
+It is then 12 ms, and reaches 24 at 86% or 83%.
 A caller with one request at a time gets at most one for each tick from such a node.

@@ -117,6 +117,9 @@ func (n *Node) SetPressure(busyShare float64) {
 	n.link.MixesClasses = busyShare > minBusyShare
 }
 
+// HasRemoteBackups is that of replication.Host.
+func (n *Node) HasRemoteBackups() bool { return n.host.HasRemoteBackups() }
+
 // reportSource implements controller.Source.
 type reportSource Node
 

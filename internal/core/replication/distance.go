@@ -23,4 +23,10 @@ func (h *Host) ListDistances() (distances wire.Distances) {
 	return distances
 }
 
+// HasRemoteBackups reports that even the nearest other site adds several milliseconds to each commit.
+func (h *Host) HasRemoteBackups() bool {
+	distances := h.ListDistances()
+	return len(distances) > 0 && !slices.ContainsFunc(distances, func(d wire.Distance) bool { return d.RoundTrip < minRemoteRoundTrip })
+}
+
 func (c *contact) isRelayed() bool { return c.peer.RelayOverhead != 0 }

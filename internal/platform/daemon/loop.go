@@ -312,6 +312,7 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 	if usage, isDue := l.usage.sample(l.now); isDue {
 		l.node.SetUsage(usage)
 		busyShare := l.usage.samplePressure()
+		l.pacer.hasRemoteBackups = l.node.HasRemoteBackups()
 		l.pacer.adjustIntervals(busyShare, l.usage.usedCores, usage.CoreCount)
 		l.tickInterval.Store(int64(l.pacer.getTickInterval()))
 		l.node.SetPressure(busyShare)

@@ -14,6 +14,10 @@ const (
 	minOutsideCores = 0.15
 	// tickStep divides every interval between ticks, so that nodes with a similar load choose the same.
 	tickStep = 6 * time.Millisecond
+	// minTickInterval is the least that saves more packets than the clients' own batches.
+	minTickInterval = 2 * tickStep
+	// minTickIterationInterval applies while there are ticks. It freed 8% of a core, and added no latency (journal/decisions/request-ticks.md).
+	minTickIterationInterval = 3 * time.Millisecond
 	// tickArrivalDelay is the time after a tick within which the requests of nearby clients arrive.
 	tickArrivalDelay = 3 * time.Millisecond
 )
@@ -30,6 +34,8 @@ var (
 	admissionRamp = pacingRamp{minBusyShare: 0.5, maxBusyShare: 0.85, minUsedCores: minPressureCores, maxInterval: 12 * time.Millisecond}
 	iterationRamp = pacingRamp{minBusyShare: 0.65, maxBusyShare: 0.8, minUsedCores: 0.1, maxInterval: 6 * time.Millisecond}
 	tickRamp      = pacingRamp{minBusyShare: 0.6, maxBusyShare: 0.9, minUsedCores: 0.1, maxInterval: 4 * tickStep}
+	// Beside the round trip to another site, a tick costs less than the queues of a core that is two thirds busy.
+	remoteTickRamp = pacingRamp{minBusyShare: 0.3, maxBusyShare: 0.9, minUsedCores: 0.1, maxInterval: 4 * tickStep}
 )
 
 // adjustInterval moves interval halfway to the target, since a longer interval lowers the next busyShare.
@@ -64,9 +70,9 @@ func (r pacingRamp) adjustInterval(interval time.Duration, busyShare, usedCores 
 type loopPacer struct {
 	admissionInterval, iterationInterval time.Duration
 	// exactTickInterval is the interval between ticks before its rounding to tickStep.
-	exactTickInterval time.Duration
-	admittedAt        time.Time
-	hasSeveralCores   bool
+	exactTickInterval                 time.Duration
+	admittedAt                        time.Time
+	hasSeveralCores, hasRemoteBackups bool
 }
 
 func (p *loopPacer) adjustIntervals(busyShare, usedCores float64, coreCount int) {
@@ -77,11 +83,23 @@ func (p *loopPacer) adjustIntervals(busyShare, usedCores float64, coreCount int)
 	}
 	p.admissionInterval = admissionRamp.adjustInterval(p.admissionInterval, busyShare, usedCores)
 	p.iterationInterval = iterationRamp.adjustInterval(p.iterationInterval, busyShare, usedCores)
-	p.exactTickInterval = tickRamp.adjustInterval(p.exactTickInterval, busyShare, usedCores)
+	ramp := tickRamp
+	if p.hasRemoteBackups {
+		ramp = remoteTickRamp
+	}
+	p.exactTickInterval = ramp.adjustInterval(p.exactTickInterval, busyShare, usedCores)
+	if p.getTickInterval() > 0 {
+		p.iterationInterval = max(p.iterationInterval, minTickIterationInterval)
+	}
 }
 
 // getTickInterval returns the interval of the clients' multiplex.Schedule.
-func (p *loopPacer) getTickInterval() time.Duration { return p.exactTickInterval.Round(tickStep) }
+func (p *loopPacer) getTickInterval() time.Duration {
+	if interval := p.exactTickInterval.Round(tickStep); interval >= minTickInterval {
+		return interval
+	}
+	return 0
+}
 
 // getTimeUntilArrival returns the time from now until the requests of the current or the next tick have arrived, or maxWaitDuration.
 func (p *loopPacer) getTimeUntilArrival(now time.Time) time.Duration {

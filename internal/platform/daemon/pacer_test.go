@@ -46,3 +46,23 @@ func TestRequestsOfOneTickAreAdmittedOnceAllHaveArrived(t *testing.T) {
 		}
 	}
 }
+
+func TestTicksBeginEarlierWithRemoteBackups(t *testing.T) {
+	const millisecond = time.Millisecond
+	for _, test := range []struct {
+		hasRemoteBackups                bool
+		busyShare                       float64
+		expectedTick, expectedIteration time.Duration
+	}{
+		{true, 0.5, 0, 0}, {true, 0.55, 12 * millisecond, 3 * millisecond}, {true, 0.7, 18 * millisecond, 3 * millisecond},
+		{true, 1, 24 * millisecond, 6 * millisecond}, {false, 0.65, 0, 0}, {false, 0.72, 12 * millisecond, 3 * millisecond},
+	} {
+		pacer := loopPacer{hasRemoteBackups: test.hasRemoteBackups}
+		for range 30 {
+			pacer.adjustIntervals(test.busyShare, 0.3, 1)
+		}
+		if tick, iteration := pacer.getTickInterval(), pacer.iterationInterval.Round(time.Microsecond); tick != test.expectedTick || iteration != test.expectedIteration {
+			t.Errorf("with %+v the ticks are %v apart, and the iterations %v", test, tick, iteration)
+		}
+	}
+}

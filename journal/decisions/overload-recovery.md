@@ -44,6 +44,15 @@ it waits for the new voter's fence: 500 ms here. An overloaded node is now added
   the probe stream on which the refusal of writes within 1 s depends. The node's own lag notice is the evidence instead.
 - The first model of the core let sent datagrams queue without limit. The node then read nothing for minutes, which a real event loop never does.
 
+## A slow failover was treated as a healed partition
+
+On 24 one-core machines without such nodes, a killed site's tiles had owners after 0.7 s at the median and 2.1 s at most, but the worst tile acknowledged a write only after 4.7 s.
+An overlap that had failed for 1 s waited for the congestion window, which starts at an eighth of a datagram and took the cores' delay for a full link. Two tiles of one node waited for it too.
+Meanwhile the new owner refused writes to the open strips.
+
+A silence that a new owner ends now needs 5 s to count as an outage, and an overlap within a node never waits. In the simulator, with stalling cores and elections delayed by 1 s,
+the slowest acknowledgement fell from 5.2 to 2.1 s.
+
 ## Failovers without a fault
 
 The idle cluster's 200 handovers in 10 s were the balancer's, and the return of tiles after real stalls. The logs of those stalls show iterations of 270 to 730 ms with 4 to 22 ms of CPU time,

@@ -139,6 +139,7 @@ func (e *Endpoint) reset() {
 	}
 	e.versions.forgetNeighbour()
 	e.repeatJoinRequests()
+	e.repair.ownerChangedAt = e.engine.Clock.Now
 	e.resume()
 }
 

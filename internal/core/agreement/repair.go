@@ -14,8 +14,11 @@ import (
 // waits for the window, so it adds nothing to the latency or the packets of the steady state.
 
 const (
-	// minOutageDuration is the silence that counts as an outage. A failover or a pause of 500 ms does not.
+	// minOutageDuration is the silence of one owner that counts as an outage. A pause of 500 ms does not.
 	minOutageDuration = time.Second
+	// maxFailoverDuration applies instead to a silence that a new owner ends. On a busy core a failover can exceed minOutageDuration.
+	// The window would take that core's delay for a full link, and the new owner would refuse writes for seconds more.
+	maxFailoverDuration = 5 * time.Second
 	// minDeferredBytes exempts a backlog that is smaller than the rest of its message.
 	minDeferredBytes = 100
 	// minDeferredReplyTimeout applies while the reply may wait for the neighbour's window. The repeats are
@@ -28,20 +31,24 @@ type repair struct {
 	isActive bool
 	beganAt  time.Duration
 	flow     link.Flow
+	// ownerChangedAt is when the neighbour last got a new owner.
+	ownerChangedAt time.Duration
 	// unsentBytes is the backlog that the previous message left out.
 	unsentBytes int
 }
 
 // resume runs when the neighbour has a new owner, or its node answers again.
 func (e *Endpoint) resume() {
-	if r := &e.repair; e.HasFailedFor(minOutageDuration) && e.engine.Link.IsBudgeted() {
+	r := &e.repair
+	hasSameOwner := e.engine.Clock.Now-r.ownerChangedAt >= minOutageDuration
+	if (hasSameOwner && e.HasFailedFor(minOutageDuration) || e.HasFailedFor(maxFailoverDuration)) && e.engine.Link.IsBudgeted() {
 		r.isActive, r.beganAt, r.unsentBytes, r.flow.HandleGrant = true, e.engine.Clock.Now, 0, e.markDirty
 	}
 	e.markDirty()
 }
 
 func (e *Endpoint) needsGrant() bool {
-	return e.repair.isActive && e.backlog.CountBytes() > minDeferredBytes
+	return e.repair.isActive && !e.neighbour.peer.IsSelf() && e.backlog.CountBytes() > minDeferredBytes
 }
 
 // requestGrant reports whether the congestion window permits the next message. If not, it marks the

@@ -79,6 +79,19 @@ func TestTilesServeWithoutASite(t *testing.T) {
 	}
 }
 
+// The long failure timeout stands for a successor that loads its tiles slowly.
+func TestSlowFailoverOnBusyCoresIsNotFollowedByAPacedRepair(t *testing.T) {
+	t.Parallel()
+	m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 80, nodeCount: 6, batchLatency: 25 * time.Millisecond, failureTimeout: time.Second})
+	startStalls(m.city)
+	m.runSeconds(t, 1)
+	siteFaults["cut"](m, m.listSiteNodes("s0"))
+	m.runSeconds(t, 5)
+	if limit := 2500 * time.Millisecond; m.slowestAcknowledgement > limit {
+		t.Errorf("the slowest write was acknowledged after %v, expected at most %v", m.slowestAcknowledgement, limit)
+	}
+}
+
 // runSiteOutage returns the merged seconds before and during the outage of site s0, and each second after it.
 func runSiteOutage(t *testing.T, m *siteTimeline, fault string, secondCount int) (healthy, down *second, after []*second) {
 	healthy = mergeSeconds(m.runSeconds(t, 1))

@@ -1,6 +1,7 @@
 package citysim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,6 +25,8 @@ type siteLayout struct {
 	// batchLatency and busyShare are those of sim.Options. The first stands for the paced loop of a busy core.
 	batchLatency time.Duration
 	busyShare    float64
+	// failureTimeout, unless 0, replaces the default.
+	failureTimeout time.Duration
 }
 
 // second holds the writes and reads that began in one second, and what the nodes did in it.
@@ -95,6 +98,9 @@ func startSiteTimeline(t testing.TB, layout siteLayout) *siteTimeline {
 		settings.BatchLatency = sim.Latency{Min: layout.batchLatency / 2, Max: layout.batchLatency}
 	}
 	settings.BusyShare = layout.busyShare
+	settings.Configure = func(config *node.Config) {
+		config.FailureTimeout = cmp.Or(layout.failureTimeout, config.FailureTimeout)
+	}
 	settings.Network.Latency = sim.Latency{Min: hopLatency}
 	settings.GetPathDelay = func(from, to *sim.Node) time.Duration {
 		return getSiteRoundTrip(from.Local.Self.Site, to.Local.Self.Site) / 2

@@ -33,6 +33,11 @@ var memoryMutations = []mutation{
 		"TestPlannedChangeRefusesNoWriteWhileTheNeighbourOutrunsTheLogging",
 	},
 	{
+		"message-exceeds-limit", "A tile learns a message that exceeds its node's whole limit", "internal/core/tile/memory_limit.go",
+		"exceedsLimit := ledger.HasLimit()", "exceedsLimit := false",
+		"TestTileLearnsNoMessageBeyondItsWholeLimit",
+	},
+	{
 		"write-misses-hidden-part", "A write does not supersede a part that a replica can show", "internal/core/tile/bulk_learning.go",
 		"t.recordHiddenCells(changes)", "t.recordHiddenCells(nil)",
 		"TestWriteSupersedesTheCommittedPartOfAMessage",

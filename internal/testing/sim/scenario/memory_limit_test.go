@@ -168,16 +168,16 @@ func TestTileWithoutMemoryLearnsNoNewKeys(t *testing.T) {
 
 // The node has free memory when the one message arrives, and would be beyond its limit afterwards.
 func TestTileLearnsNoMessageBeyondItsWholeLimit(t *testing.T) {
-	const limitBytes = 200 << 10
+	const limitBytes = 100 << 10
 	s := startWithMemory(t, addOverlaps(makeGroupFile(1, "abc xyz", "depot@a", "yard@x"), "line", "depot-yard"))
 	for _, n := range s.listNodes("xyz") {
 		n.SetMemoryLimit(limitBytes)
 	}
 	s.commitTexts(textBatch{"depot", "line", 0, 1, 10})
-	s.commitTexts(textBatch{"depot", "line", 1, 24, 10_000})
-	s.RunFor(stepTimeout)
-	usedBytes := s.GetOwner("yard").StateMachine().EstimateMemory()
-	s.require(usedBytes < limitBytes, fmt.Sprintf("the owner to stay within its limit, but it has %d bytes", usedBytes))
+	s.commitTexts(textBatch{"depot", "line", 1, 1, 60_000})
+	exceedsLimit := func(n *sim.Node) bool { return n.StateMachine().EstimateMemory() > limitBytes }
+	s.require(!s.RunUntil(stepTimeout, func() bool { return slices.ContainsFunc(s.listNodes("xyz"), exceedsLimit) }),
+		"every node to stay within its limit")
 	s.setMemoryExhausted("xyz", false)
 	s.RunFor(stepTimeout)
 	s.require(s.readOverlap("depot", "depot-yard").Status == node.StatusAgreed, "the overlap to be agreed")

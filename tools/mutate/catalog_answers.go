@@ -13,6 +13,11 @@ var answerMutations = []mutation{
 		"TestReadWaitsUntilAbortHasCommitted",
 	},
 	{
+		"change-count-restarts", "The change count of a node that is added again begins at 0", replicationDirectory + "contact.go",
+		"c.ownChangeCount = h.firstChangeCount", "",
+		"TestDeposedOwnerThatWasAddedAgainIsNotConfirmed",
+	},
+	{
 		"ignore-change-count", "Any reply of a backup confirms, even if it follows another owner", replicationDirectory + "confirmation.go",
 		" && b.grant.ChangeCount == b.ack.ChangeCount", "",
 		"TestDeposedOwnerGivesNoDefinitiveAnswer",

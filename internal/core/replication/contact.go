@@ -110,6 +110,7 @@ func (h *Host) getContact(id topology.NodeID) *contact {
 	h.Clock.Init(&c.lazyTimer, c.sendLazyRecords)
 	// An earlier process of this node may have granted a lease until just before this one started.
 	c.grantedAt = h.startedAt + h.getMaxLeaseExtension()
+	c.ownChangeCount = h.firstChangeCount
 	h.contacts, h.contactsByNode[id] = append(h.contacts, c), c
 	return c
 }

@@ -124,6 +124,9 @@ type Host struct {
 	logsByTile     map[cell.TileID]*Log
 	contacts       []*contact
 	contactsByNode map[topology.NodeID]*contact
+	// firstChangeCount exceeds the ownChangeCount of every removed contact. If its node is added again, a count that began at 0
+	// could match an earlier acknowledgement, and so confirm a deposed owner.
+	firstChangeCount uint64
 
 	// designatedBackups caches the results of getDesignatedBackup for the present topology.
 	designatedBackups map[cell.TileID]topology.NodeID

@@ -28,6 +28,7 @@ func (h *Host) SetTopology(local *topology.Local) {
 			return false
 		}
 		delete(h.contactsByNode, c.node.ID)
+		h.firstChangeCount = max(h.firstChangeCount, c.ownChangeCount+1)
 		c.endFollowing(0)
 		return true
 	})

@@ -98,3 +98,25 @@ func TestUnlistedPeerThatClaimsALaterGenerationGetsNoAnswer(t *testing.T) {
 	s.RunFor(settleTime)
 	s.require(sentCount == 0, "e to send d nothing")
 }
+
+// The backups forget a removed node, and with it the count that shows a that they have stopped following it.
+func TestDeposedOwnerThatWasAddedAgainIsNotConfirmed(t *testing.T) {
+	s, _, _ := startMovableSet(t)
+	s.commit(s.a, privateKey)
+	s.startAll()
+	s.deposeUnnoticed()
+	s.awaitOperation(s.beginApply(makePlacementFile(2, "bcdexyz")))
+	s.commit(s.a, privateKey)
+	s.RunFor(settleTime)
+	s.awaitOperation(s.beginApply(makePlacementFile(3, "bcdaexyz")))
+	s.RunFor(settleTime)
+
+	s.interceptOwnerAnnouncements(s.a)
+	s.withholdState(s.a)
+	intercept[wire.AppendAck](s.scenario, nil, s.a)
+	replies := observe[wire.ProbeReply](s.scenario, nil, s.a)
+	s.Network.Heal()
+	s.a.Resume()
+	s.require(isOwner(s.a, soleTile), "a to believe that it owns the tile")
+	s.require(s.readAt(s.a).Err != nil && replies.hasMatched(), "a plain read to fail although the backups answer")
+}

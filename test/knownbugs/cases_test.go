@@ -41,7 +41,8 @@ func readCases(t *testing.T, path string) []bugCase {
 
 func TestManualListsExactlyTheBugsWithCases(t *testing.T) {
 	var listedIDs, testedIDs []string
-	for _, match := range regexp.MustCompile(`(?m)^\| (K\w+) \|`).FindAllStringSubmatch(readText(t, "../../docs/reference/known-issues.md"), -1) {
+	sectionsWithTests, _, _ := strings.Cut(readText(t, "../../docs/reference/known-issues.md"), "\n## Without a test yet\n")
+	for _, match := range regexp.MustCompile(`(?m)^- (K\w+): `).FindAllStringSubmatch(sectionsWithTests, -1) {
 		listedIDs = append(listedIDs, match[1])
 	}
 	for _, testCase := range readCases(t, "cases.txt") {

@@ -1,4 +1,4 @@
-// Package knownbugs holds an expected-failure test for each table row of docs/reference/known-issues.md.
+// Package knownbugs holds an expected-failure test for each bug of docs/reference/known-issues.md, except in its last section.
 //
 // Each line of cases.txt names a bug, a script and the script's arguments. A script runs real processes in network namespaces
 // of its own. It exits with status 1 while its bug exists, 0 if the product is right, and 2 if its set-up fails. With --control it

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -129,7 +128,8 @@ func (f *fixture) waitUntilGapIsRecorded() {
 		}
 		for _, path := range must(filepath.Glob(filepath.Join(f.options.DataDirectory, "state", "sheaf", "origin-*")))(f.t) {
 			content := strings.TrimSpace(string(must(os.ReadFile(path))(f.t)))
-			gapEnd, _ := strconv.ParseUint(content[strings.LastIndexByte(content, ' ')+1:], 10, 64)
+			var gapEnd uint64
+			_, _ = fmt.Sscanf(content, "%s %s %s %q %s %d", new(string), new(string), new(string), new(string), new(string), &gapEnd)
 			if gapEnd == 0 || status.Revision-gapEnd >= clusterstate.MinGapSize {
 				return fmt.Errorf("the record %s is %q, expected a gap that ends just before revision %d", path, content, status.Revision)
 			}

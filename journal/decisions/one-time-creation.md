@@ -33,6 +33,18 @@ The new cluster overwrites the records, so a script that repeats the command can
 
 The cost: deleting the data and starting again with `--bootstrap` at the same addresses now waits for one command, which the status and the log print. `sheaf dev` keeps its records in its own directory.
 
+## Scratch clusters
+
+That cost also stopped every script that creates clusters in turn at fixed addresses, each in a directory from `mktemp`, as the manual of 6f7d712 allows: three reproductions of K13, and a measurement of two topology sizes.
+The refusal protected nothing there. An empty node therefore ignores a record if all of these hold:
+
+- The recorded data directory was inside the temporary directory, where no data is expected to last.
+- The node's data directory is another.
+- Its topology file is in another directory. A mistyped `--data-dir` or a missing mount leaves that unchanged.
+
+Without the first condition, a deployment that is moved without its data would be created again, empty. With it, nothing changes for a cluster whose data is anywhere else.
+A node with data still compares every record, so the directories of one scratch cluster are refused in the next. A script that deletes its data and reuses the paths still needs `--abandon`, or its own `XDG_STATE_HOME`.
+
 ## What remains is a first creation
 
 Suppose that no host has a record, every directory is empty, and a node has the flag. Take a second world in which no cluster has ever existed, and the operator types the same commands.

@@ -52,6 +52,8 @@ type Config struct {
 	// Node configures the state machine. Its Topology is File.Local. Run sets its Seed and its functions.
 	Node node.Config
 	File TopologyFile
+	// TopologyDirectory is the absolute path of the directory in which the operator keeps File.
+	TopologyDirectory string
 	// Machine, unless empty, is the machine to which the node must belong.
 	Machine       string
 	DataDirectory string

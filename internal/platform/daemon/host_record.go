@@ -14,13 +14,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
 // recordFormat holds a hostRecord. The previous release keeps a digest in place of all but the origin, and only under the key of the
 // namespace.
-const recordFormat = "%016x %016x %d %q %d %d\n"
+const recordFormat = "%016x %016x %d %q %d %d %q\n"
 
 // maxInitialNamespaceID is NET_NS_INIT_ID. Earlier kernels give the initial network namespace the ID 1.
 const maxInitialNamespaceID = 7
@@ -34,6 +33,8 @@ type hostRecord struct {
 	mark clusterstate.Mark
 	// dataDirectory is an absolute path, which shows an operator where the data was.
 	dataDirectory string
+	// scratchDirectory is that of the node's topology file if dataDirectory is in the temporary directory, and otherwise empty.
+	scratchDirectory string
 }
 
 // recordStore keeps a node's host records: files outside its data directory that name the cluster to which the node belonged
@@ -47,18 +48,20 @@ type recordStore struct {
 	// directory is empty if the process has no state directory.
 	directory                          string
 	clusterID, nodeName, dataDirectory string
+	topologyDirectory                  string
 	namespaceID, bootID                uint64
 	// isDedicated reports that directory is from XDG_STATE_HOME.
 	isDedicated bool
 }
 
-func newRecordStore(file *topology.Local, dataDirectory string) (recordStore, error) {
-	absolutePath, err := filepath.Abs(dataDirectory)
+func newRecordStore(config *Config) (recordStore, error) {
+	file := config.File.Local
+	absolutePath, err := filepath.Abs(config.DataDirectory)
 	if err != nil {
 		return recordStore{}, err
 	}
 	store := recordStore{clusterID: file.ClusterID, nodeName: file.Self.Name, dataDirectory: absolutePath, namespaceID: getNetworkNamespaceID()}
-	store.bootID = getBootID()
+	store.bootID, store.topologyDirectory = getBootID(), config.TopologyDirectory
 	stateDirectory := os.Getenv("XDG_STATE_HOME")
 	store.isDedicated = stateDirectory != ""
 	if !store.isDedicated {
@@ -131,7 +134,27 @@ func (s *recordStore) findLastOrigin(peerAddress string) uint64 {
 		// The ID belonged to an unrelated namespace before the reboot.
 		record = hostRecord{}
 	}
-	return cmp.Or(record.origin, readRecord(byDirectory).origin, readRecord(s.getNodePath(peerAddress)).origin)
+	for _, candidate := range []hostRecord{record, readRecord(byDirectory), readRecord(s.getNodePath(peerAddress))} {
+		if candidate.origin != 0 && !s.isOfOtherScratchCluster(candidate) {
+			return candidate.origin
+		}
+	}
+	return 0
+}
+
+// isOfOtherScratchCluster reports that record is of a cluster in the temporary directory, and that this node shares neither its data
+// directory nor the directory of its topology file. Scripts create such clusters in turn at fixed addresses.
+func (s *recordStore) isOfOtherScratchCluster(record hostRecord) bool {
+	return record.scratchDirectory != "" && record.scratchDirectory != s.topologyDirectory && record.dataDirectory != s.dataDirectory
+}
+
+// newRecord describes this process as a node of the cluster with origin.
+func (s *recordStore) newRecord(origin uint64, mark clusterstate.Mark) hostRecord {
+	record := hostRecord{origin: origin, bootID: s.bootID, mark: mark, dataDirectory: s.dataDirectory}
+	if relativePath, err := filepath.Rel(os.TempDir(), s.dataDirectory); err == nil && filepath.IsLocal(relativePath) {
+		record.scratchDirectory = s.topologyDirectory
+	}
+	return record
 }
 
 // readOwnRecord returns the record of the node that has last run on this very directory at peerAddress.
@@ -173,7 +196,7 @@ func readRecord(path string) (record hostRecord) {
 	if strings.HasSuffix(string(content), "\n") {
 		// The origin is read even if the rest fails.
 		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.bootID, &record.mark.Generation,
-			&record.dataDirectory, &record.mark.Gap.From, &record.mark.Gap.To)
+			&record.dataDirectory, &record.mark.Gap.From, &record.mark.Gap.To, &record.scratchDirectory)
 	}
 	return record
 }
@@ -188,7 +211,7 @@ func writeRecord(path string, record hostRecord) error {
 		return err
 	}
 	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.bootID, record.mark.Generation,
-		record.dataDirectory, record.mark.Gap.From, record.mark.Gap.To)
+		record.dataDirectory, record.mark.Gap.From, record.mark.Gap.To, record.scratchDirectory)
 	if err == nil {
 		err = file.Truncate(int64(size))
 	}

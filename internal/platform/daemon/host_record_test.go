@@ -89,3 +89,31 @@ func TestEmptyNodeFindsItsLastClusterOnAnotherDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyNodeIgnoresOnlyTheRecordOfAnotherScratchCluster(t *testing.T) {
+	stateDirectory := t.TempDir()
+	t.Setenv("TMPDIR", "/tmp")
+	for name, test := range map[string]struct {
+		recordedDirectory, dataDirectory, topologyDirectory string
+		expected                                            uint64
+	}{
+		"other scratch cluster":            {"/tmp/first/n0", "/tmp/second/n0", "/tmp/second", 0},
+		"deployment after a trial":         {"/tmp/first/n0", "/var/lib/sheaf", "/etc/sheaf", 0},
+		"mistyped data directory":          {"/tmp/first/n0", "/tmp/frist/n0", "/tmp/first", 11},
+		"other file on an empty directory": {"/tmp/first/n0", "/tmp/first/n0", "/tmp/second", 11},
+		"trial after a deployment":         {"/var/lib/sheaf", "/tmp/second/n0", "/tmp/second", 11},
+		"moved deployment":                 {"/tmp-data/n0", "/srv/sheaf/n0", "/srv/sheaf", 11},
+	} {
+		store := recordStore{
+			directory: filepath.Join(stateDirectory, name), dataDirectory: test.recordedDirectory, topologyDirectory: "/tmp/first", isDedicated: true,
+		}
+		if err := store.write(recordedAddress, store.newRecord(11, recordedMark)); err != nil {
+			t.Fatal(err)
+		}
+		store.dataDirectory, store.topologyDirectory = test.dataDirectory, test.topologyDirectory
+		if actual := store.findLastOrigin(recordedAddress); actual != test.expected {
+			t.Errorf("%s: the last origin is %d, expected %d", name, actual, test.expected)
+		}
+		checkRecord(t, store, 12, 11)
+	}
+}

@@ -54,7 +54,7 @@ func newIdentityGuard(loop *eventLoop, config *Config) *identityGuard {
 		markChanges: make(chan struct{}, 1),
 	}
 	var err error
-	g.records, err = newRecordStore(g.file, config.DataDirectory)
+	g.records, err = newRecordStore(config)
 	g.logRecordError(err)
 	return g
 }
@@ -196,8 +196,7 @@ func (g *identityGuard) updateRecord(ctx context.Context) (isCurrent bool) {
 		return false
 	}
 	mark := clusterstate.Mark{Generation: local.Generation, Gap: state.GetLatestGap()}
-	record := hostRecord{origin: local.Origin, bootID: g.records.bootID, mark: mark, dataDirectory: g.records.dataDirectory}
-	g.logRecordError(g.records.write(local.Self.PeerAddress, record))
+	g.logRecordError(g.records.write(local.Self.PeerAddress, g.records.newRecord(local.Origin, mark)))
 	return true
 }
 

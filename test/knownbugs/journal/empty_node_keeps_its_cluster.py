@@ -5,7 +5,7 @@ The address of n2 once belonged to a staging cluster, which still runs, lists it
 n2 loses its disk, and starts while it is cut off from its own cluster. A staging node restarts, and so contacts it.
 
 Usage: empty_node_keeps_its_cluster.py SHEAF_BINARY"""
-from cluster import (AGREED, Cluster, call_method, create_node, create_overlap, create_topology, get_values, heal_network, is_acknowledged,
+from cluster import (AGREED, Cluster, create_node, create_overlap, create_topology, get_values, heal_network, is_acknowledged,
                      partition_network, read_overlap, run_main, wait_until, write_values)
 
 def main() -> tuple[bool, str]:
@@ -16,12 +16,7 @@ def main() -> tuple[bool, str]:
     assert is_acknowledged(write_values(10, "west", "border", staging=1))
     staging.wait_until_settled()
     staging.wipe_node(2)
-    cluster = Cluster(create_topology([create_node(index) for index in range(3)], tiles, overlaps))
-    for index in range(3):
-        cluster.start_node(index)
-    # The host of n2 has recorded the staging cluster.
-    cluster.run_command("cluster", "init", "--wait", "--abandon", call_method(10, "GetClusterStatus")["identity"])
-    cluster.wait_until_settled()
+    cluster = Cluster(create_topology([create_node(index) for index in range(3)], tiles, overlaps)).bootstrap_nodes()
     assert is_acknowledged(write_values(2, "west", "border", production=1))
     cluster.wait_until_settled()
     cluster.wipe_node(2)

@@ -34,7 +34,10 @@ func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *cluste
 			continue
 		}
 		name, holders := c.Host.Topology().GetRoute(placement.Tile).Tile, lost.omitNodes(c.listHolders(placement))
-		next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{Name: name, Revision: next.Revision, Holders: holders})
+		// An added tile serves only after the revision that confirms its log, and this one will never get that.
+		if hasNeverServed := placement.IsNew && placement.AttemptRevision != 0; !hasNeverServed {
+			next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{Name: name, Revision: next.Revision, Holders: holders})
+		}
 		next.RetireRecreation(name, placement)
 	}
 }

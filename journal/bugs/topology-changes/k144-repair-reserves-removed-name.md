@@ -12,5 +12,7 @@ under the conditions that [apply to an installed one](../restored-directories/k1
 **Limit.** A replica that no header has listed yet still reports all holders, because it cannot tell its disk from a replaced one. That lasts until its first append in a repair,
 and until it becomes a voter in a move.
 
+An added tile that is removed before the controller has confirmed its log has never served, so it reserves no name (seed 7500000019944, `TestTileThatHasNeverServedReservesNoName`).
+
 **Test.** `TestRemovalDuringARepairReservesNoName`.
 The case `removal_during_move` in `test/knownbugs` shows the limit, and is expected to fail.

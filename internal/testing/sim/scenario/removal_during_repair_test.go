@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
@@ -31,4 +32,21 @@ func TestRemovalDuringARepairReservesNoName(t *testing.T) {
 			s.writeValue("depot/depot/note/k", cell.NewText("kept"))
 		})
 	}
+}
+
+// The log of the added tile waits for d, which never starts. Without a header, e and f cannot rule out that they are paired with it.
+func TestTileThatHasNeverServedReservesNoName(t *testing.T) {
+	s := startUncheckedWithConfig(t, makeGroupFile(1, "abc", "first@a"), 1, func(config *node.Config) { config.RepairDelay = time.Hour })
+	queries := intercept[wire.Query](s.scenario, nil, nil)
+	addition := s.beginApply(makeGroupFile(2, "abc def", "first@a", "added@d"))
+	s.GetNode("d").Crash()
+	s.awaitOperation(addition)
+	s.RunFor(time.Second)
+	s.require(s.State.Find(s.GetTileID("added")).IsNew, "the added tile to have no log")
+	s.remove(queries)
+	s.awaitOperation(s.beginApply(makeGroupFile(3, "abc def", "first@a")))
+	s.RunFor(settleTime)
+	s.awaitOperation(s.beginApply(makeGroupFile(4, "abc def", "first@a", "added@a")))
+	s.RunFor(settleTime)
+	s.writeValue(addedTilePath, cell.NewText("v"))
 }

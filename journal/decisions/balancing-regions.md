@@ -66,3 +66,12 @@ The balancer instead moves a busy tile, with the neighbour across its busy overl
 
 The changes were not measured one by one. Two first versions failed: the backups of an added machine used up its partners, so that it got no tile, and a wait of 20 s before every region's move left a saturated machine 23% above the mean.
 A move within a site still takes two handovers, since an election can choose only a voter, and two voters never share a site.
+
+## The rush hour
+
+**The balancer does not relieve the moving rush hour, and one core does not carry it.** Its 24,000 writes/s on each of five nodes are spread over 80 tiles, so few merge, and nearly each causes an event. Three pinned nodes with that load, which also backed each other up, used
+0.71 cores each, in a flat profile. The owner's 7,500 packets a second would add 0.4 cores on a real machine, whose cores are slower too.
+
+The district stays on a node for about 12 s. A move within a site pauses its tile twice, and took 3 to 10 s in the national run. In the controller's model the balancer followed the district with 362 moves in 40 s, each as the load ended.
+A saturation must now last 15 s before a region moves, and there are none. On seeds 1 to 8 of the nine simulated nodes, the highest busy share is then 0.76 to 0.83, and once 0.88.
+What could carry the load is a placement that deals each district's tiles to more nodes beforehand. That splits more overlaps all day, and was not built.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -145,5 +146,24 @@ func TestBusyPairLeavesAMachineWithMuchSteal(t *testing.T) {
 	expected := []string{"n0", pair[0].Replicas[2].Name, last.Name}
 	if !slices.Equal(owners[0], expected) || !slices.Equal(owners[1], expected) || last.Site != "s0" {
 		t.Errorf("the pair had the owners %v, expected both to go through the second backup to another node of site s0", owners)
+	}
+}
+
+// The district of the rush hour saturates each machine on its path for about 12 s. Tiles would arrive elsewhere as it ends.
+func TestPassingRushHourMovesNoTile(t *testing.T) {
+	t.Parallel()
+	const districtTileCount, tilesPerSecond = 5 * regionTileCount, regionTileCount / 2
+	f := newRegionFleet(t, 0.006)
+	f.getBusyShare = func(_ topology.NodeID, load float64) float64 { return min(0.45+load, 1) }
+	f.runFor(warmUpDuration)
+	for second := range 40 {
+		f.setLoads(0.006)
+		for index := max(second*tilesPerSecond-districtTileCount, 0); index < second*tilesPerSecond; index++ {
+			f.loads[topology.NewTileID(fmt.Sprint("t", index))] = 0.014
+		}
+		f.runFor(time.Second)
+	}
+	if f.moveCount > 0 {
+		t.Errorf("there were %d moves, expected none", f.moveCount)
 	}
 }

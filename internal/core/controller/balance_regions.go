@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
@@ -18,6 +19,8 @@ const (
 	minSingleShare = 0.05
 	// minRegionBusyShare is the busy share from which a one-core machine gains more by losing a region than its new edge costs.
 	minRegionBusyShare = 0.75
+	// minSaturationDuration outlasts the 12 s for which the district of a moving rush hour saturates a machine.
+	minSaturationDuration = 15 * time.Second
 )
 
 func (t tileModel) getLoad() float64 { return float64(t.report.Load) / 1e6 }
@@ -86,7 +89,7 @@ func (b *balancer) needsRegionMoves(p *plan, donor *machineModel, tiles []tileMo
 	for _, tile := range tiles {
 		smallLoad += tile.getLoad()
 	}
-	isUrgent := !donor.hasMeasuredCapacity() || b.isSaturated(donor)
+	isUrgent := !donor.hasMeasuredCapacity() || b.isSaturated(donor) && p.Clock.Now-b.getHistory(donor).normalAt >= minSaturationDuration
 	isLasting := 2*smallLoad >= ownedLoad && isUrgent || b.hasLastingDeviation(p, donor)
 	return isLasting && donor.isShortOfTime()
 }

@@ -16,6 +16,8 @@ const (
 	// minOverloadBytes exempts a short queue, which waits for a lost packet, a paused backup or one large
 	// request. It counts what follows the oldest write, and holds about 60,000 integer writes.
 	minOverloadBytes = 2 << 20
+	// maxExemptBytes holds the small writes of a tile with 500 a second, for MaxDrainTime.
+	maxExemptBytes = 16 << 10
 )
 
 // Queue links the pending writes of all tiles in the order in which they were appended.
@@ -68,4 +70,10 @@ func (q *Queue) IsOverloaded(now time.Duration) bool {
 	}
 	age, drainedBytes := now-q.oldest.appendedAt, q.finishedBytes-q.oldest.finishedBytes
 	return age > minSampleTime && float64(q.pendingBytes)*age.Seconds() > float64(drainedBytes)*MaxDrainTime.Seconds()
+}
+
+// IsWithinShare reports that a tile with pendingBytes, its next request included, is not the cause of an overload. Such writes are
+// admitted even then. Those of all tileCount tiles of the node add at most minOverloadBytes.
+func IsWithinShare(pendingBytes uint64, tileCount int) bool {
+	return pendingBytes <= min(minOverloadBytes/uint64(max(tileCount, 1)), maxExemptBytes)
 }

@@ -46,13 +46,24 @@ func (t *ownedTile) checkCapacity(request *WriteRequest) *Error {
 		return NewRefusal(CodeResourceExhausted, "node %q is overloaded: %v", name, err)
 	case err != nil:
 		return NewRefusal(CodeUnavailable, "node %q refuses writes: %v", name, err)
-	case h.pendingWrites.IsOverloaded(h.Clock.Now):
+	case h.pendingWrites.IsOverloaded(h.Clock.Now) && !admission.IsWithinShare(t.CountPendingBytes()+estimateRecordBytes(request), len(h.tiles)):
 		return NewRefusal(CodeResourceExhausted, "node %q is overloaded: %d bytes of writes wait, which would take more than %v to commit; retry later",
 			name, h.Logs.CountPendingBytes(), admission.MaxDrainTime)
 	case t.logRewriter.isOutrun():
 		return NewRefusal(CodeResourceExhausted, "node %q is overloaded: writes extend the log of tile %q faster than it is rewritten; retry later", name, request.Tile.Name)
 	}
 	return nil
+}
+
+// writeOverheadBytes is about the compressed record of a write without its key and text.
+const writeOverheadBytes = 48
+
+func estimateRecordBytes(request *WriteRequest) (byteCount uint64) {
+	for index := range request.Writes {
+		write := &request.Writes[index]
+		byteCount += uint64(writeOverheadBytes + len(write.Name) + len(write.Value.Text()))
+	}
+	return byteCount
 }
 
 // checkSupported refuses the parts of a write that need a later cluster version.

@@ -88,6 +88,8 @@ func (n *testNode) Submit(function func(*node.Node)) {
 	n.hasWork.Notify()
 }
 
+func (n *testNode) SubmitAdmitted(function func(*node.Node)) { n.Submit(function) }
+
 func (n *testNode) NotifyAfterFlush(signal wait.Signal) { n.signals.Add(signal) }
 
 func (n *testNode) RunTask(task func()) { task() }

@@ -3,7 +3,7 @@ package server
 // Requests wait for the event loop in one queue. The limits on bytes and calls bound its length, but not its delay, which
 // follows from the speed of the machine. Three rules bound that (journal/decisions/surges.md):
 //
-//   - From longQueueDelay, a write stream with minStreamPendingBytes in the queue stops reading. Its client keeps the backlog.
+//   - From longQueueDelay, a write stream with minStreamPendingBytes in or before the queue stops reading. Its client keeps the backlog.
 //   - Reads have no such flow control, and would then take the whole queue. Only a few are in it, and the others wait beside it.
 //   - After maxQueueDelay in all, a read or a write is refused when its turn comes. That costs little, so the queue drains at
 //     once, and no write starts so late that its deadline would leave the outcome unknown.

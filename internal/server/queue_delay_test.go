@@ -3,9 +3,11 @@ package server
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -112,5 +114,35 @@ func TestConnectionWritesAgainAfterItsQueuedWritesExpired(t *testing.T) {
 		}
 		connection.sendBytes(t, request)
 		connection.checkResponse(t, "", 1)
+	})
+}
+
+func TestBusyConnectionDoesNotDelayAnother(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const requestCount, writesPerRequest = 40, 128
+		west := startCluster(t).west
+		busy, quiet := west.upgradeConnection(t), west.upgradeConnection(t)
+		resume := west.pauseEventLoop(t)
+		for request := range requestCount {
+			busy.sendBytes(t, encodeRequest(t, slices.Repeat([]*sheafv1.Write{newPositionWrite("train", int64(request))}, writesPerRequest)...))
+		}
+		synctest.Wait()
+		quiet.sendBytes(t, encodeRequest(t, newPositionWrite("train", requestCount)))
+		synctest.Wait()
+		resume()
+		// The timestamps of one key rise in the order in which its writes have started.
+		quietTimestamp, earlierCount, lastTimestamp := quiet.receiveResponse(t).Results[0].Version.Timestamp, 0, uint64(0)
+		for request := range requestCount {
+			timestamp := busy.receiveResponse(t).Results[0].Version.Timestamp
+			if timestamp <= lastTimestamp {
+				t.Fatalf("request %d has the timestamp %d, expected one above its predecessor's %d", request, timestamp, lastTimestamp)
+			}
+			if lastTimestamp = timestamp; timestamp < quietTimestamp {
+				earlierCount += writesPerRequest
+			}
+		}
+		if limit := maxQueuedWriteCount + node.MaxPrefetchCount; earlierCount > limit {
+			t.Errorf("%d writes of the busy connection started before the other's, expected at most %d", earlierCount, limit)
+		}
 	})
 }

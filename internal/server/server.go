@@ -36,11 +36,14 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
-// Backend is the event loop that owns the node. Any goroutine may call its methods, except NotifyAfterFlush.
+// Backend is the event loop that owns the node. Any goroutine may call its methods, except SubmitAdmitted and NotifyAfterFlush.
 type Backend interface {
 	// Submit runs function inside the event loop soon, in submission order, with the current Node.
 	// It must not drop function and should not block: the server bounds what it has in flight.
 	Submit(function func(*node.Node))
+	// SubmitAdmitted is Submit for work that has waited already. It may pass the functions that wait for a paced admission. Only
+	// code that runs in the event loop may call it.
+	SubmitAdmitted(function func(*node.Node))
 	// Now returns the node time, on the clock that the daemon passes to Node.SetTime.
 	Now() time.Duration
 	// RunTask runs a slow computation outside the event loop, and returns when it has ended.

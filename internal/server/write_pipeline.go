@@ -84,6 +84,9 @@ type writePipeline struct {
 	pendingBytes atomic.Int64
 	// queuedBytes is the part that waits for the event loop.
 	queuedBytes atomic.Int64
+	// isDelayed reports that the latest request to start had waited for longQueueDelay, in its turns and in the queue.
+	isDelayed atomic.Bool
+	turns     writeTurns
 	// memory is nil for a unary call. It counts the submitted requests until their results are released, because a client that does
 	// not read keeps them in memory after their commit.
 	memory *quota.Account
@@ -126,7 +129,8 @@ func (p *writePipeline) isFull() bool {
 	if pendingBytes < minStreamPendingBytes {
 		return false
 	}
-	return pendingBytes >= maxStreamPendingBytes || p.server.queue.isLong.Load() && p.queuedBytes.Load() >= minStreamPendingBytes ||
+	isDelayed := p.isDelayed.Load() || p.server.queue.isLong.Load()
+	return pendingBytes >= maxStreamPendingBytes || isDelayed && p.queuedBytes.Load() >= minStreamPendingBytes ||
 		limits.pendingWriteBytes.Usage.Load() >= limits.sharedPendingBytes || p.memory.CheckExhausted()
 }
 
@@ -183,9 +187,7 @@ func (p *writePipeline) submitBatch(maxWriteCount int) {
 	for index, write := range admitted {
 		size += write.size
 		if writeCount += max(len(write.request.Writes), 1); writeCount >= maxWriteCount || index == len(admitted)-1 {
-			writes := admitted[start : index+1]
-			p.queuedBytes.Add(int64(size))
-			p.server.backend.Submit(func(n *node.Node) { p.startQueuedWrites(n, writes) })
+			p.submitGroup(writeGroup{admitted[start : index+1], writeCount, size})
 			start, writeCount, size = index+1, 0, 0
 		}
 	}
@@ -221,15 +223,13 @@ func (p *writePipeline) enqueueBatch() []*pendingWrite {
 	return admitted
 }
 
-// startQueuedWrites starts or refuses a part of one batch. It runs in the event loop.
-func (p *writePipeline) startQueuedWrites(n *node.Node, writes []*pendingWrite) {
-	size := 0
-	for _, write := range writes {
-		size += write.size
-	}
-	p.queuedBytes.Add(-int64(size))
-	refusal := p.server.queue.admit(writes[0].startTime, writes[0].startTime, len(writes))
-	if p.startDeadline != 0 && p.server.backend.Now() >= p.startDeadline {
+// startQueuedWrites starts or refuses a part of one batch, which joined the queue at submittedAt. It runs in the event loop.
+func (p *writePipeline) startQueuedWrites(n *node.Node, group writeGroup, submittedAt time.Duration) {
+	writes, now := group.writes, p.server.backend.Now()
+	p.queuedBytes.Add(-int64(group.size))
+	p.isDelayed.Store(now-writes[0].startTime >= longQueueDelay)
+	refusal := p.server.queue.admit(writes[0].startTime, submittedAt, len(writes))
+	if p.startDeadline != 0 && now >= p.startDeadline {
 		refusal = forward.ErrLate
 	}
 	if refusal != nil {

@@ -27,3 +27,20 @@ below the meter that counts uncompressed bodies.
 of a read or a watch's snapshot 50 ms. Both now visit 20,000 cells between two other inputs. `go test -run - -bench Stalls ./internal/testing/sim/scenario` then shows
 2 to 3 ms for the watch, 2 to 73 ms for the read, and 54 to 96 ms for one event of a failover (five runs on a shared machine). The target of 20 ms is therefore missed. The
 likely cause, not confirmed, is single large allocations: the list, the hash table and the backlog each grow in one piece. A new owner also read its whole log at once; it now reads 128 KiB at a time.
+
+## One overloaded tile
+
+A tile that was offered more than its node could serve delayed the node's 79 others as much, since all requests shared one queue. The run of [the busiest overlap](busiest-overlap.md) had 85,000 writes/s on it,
+24 clients, and two busy loops on its node's core. The host was shared, so only the ratios count. Each cell lists three alternating runs.
+
+| | One queue | Connections take turns |
+|---|---|---|
+| p90 of the node's median tile, over that of the other nodes' tiles | 9.4, 6.6, 10.1 | 3.2, 3.4, 3.2 |
+| Thousands of writes/s acknowledged | 76, 79, 61 | 69, 84, 75 |
+
+No tile failed over in either. The rest of the delay is the core, which the overload fills. The tiles that share a client with the overloaded one still wait with it, because its connection stops being read.
+
+**The first version** let a connection's next 1,024 writes wait for the loop's next admission. With iterations of 15 ms that limited the tile to 68,000 writes/s, and one run refused 64,008 writes of a load that one queue had carried.
+On a machine with much steal the limit would have been near the national load. A turn now follows the last at once, behind whatever has been admitted.
+
+**Refusals.** A node whose writes would take over 400 ms to commit refused those of every tile. In the simulator, with a link that one tile overloads five times, 25 of another's 300 writes committed. A tile within its share of 2 MiB is now exempt, and all 300 commit.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/fifo"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/bootclock"
@@ -70,10 +71,10 @@ type eventLoop struct {
 	node *node.Node
 	// disk is nil once node has stopped. A stopped node only refuses requests.
 	disk *diskWriter
-	// running is a batch taken from submitted, of which runCount functions have run.
-	running, spareCompletions []func(*node.Node)
-	runCount                  int
-	now                       time.Time
+	// admitted holds the functions that were taken from submitted, and have not run.
+	admitted         fifo.Queue[func(*node.Node)]
+	spareCompletions []func(*node.Node)
+	now              time.Time
 	// busySince is the start of the first iteration since the loop has parked or yielded.
 	busySince      time.Time
 	monitorWokenAt time.Time
@@ -114,6 +115,9 @@ func (l *eventLoop) getTickInterval() time.Duration { return time.Duration(l.tic
 
 // Submit queues function for the loop. It does not block.
 func (l *eventLoop) Submit(function func(*node.Node)) { l.enqueueFunction(&l.submitted, function) }
+
+// SubmitAdmitted queues function behind those that are admitted, and ahead of the next admission. Only the loop may call it.
+func (l *eventLoop) SubmitAdmitted(function func(*node.Node)) { l.admitted.Push(function) }
 
 // NotifyAfterFlush postpones a notification until the node has flushed. Only the loop may call it.
 func (l *eventLoop) NotifyAfterFlush(signal wait.Signal) { l.signals.Add(signal) }
@@ -213,7 +217,7 @@ func (l *eventLoop) waitForInput(deadline time.Time) {
 	iterationDuration := endTime - l.stalls.phaseEnds[phaseWake]
 	l.gate.beginSlice(iterationDuration)
 	busyLimit := maxBusyDuration
-	if l.runCount == len(l.running) {
+	if l.admitted.Len() == 0 {
 		busyLimit = max(busyLimit, l.pacer.admissionInterval/2)
 		if l.pacer.isCycling() {
 			l.pacer.waitForNextIteration(l.now)
@@ -287,17 +291,20 @@ func (l *eventLoop) runCompletions() {
 // runSubmitted reports whether functions wait for the next admission.
 func (l *eventLoop) runSubmitted() (hasQueued bool) {
 	l.mutex.Lock()
-	if l.runCount == len(l.running) && len(l.submitted) > 0 && !l.now.Before(l.pacer.getAdmissionTime(l.now)) {
-		l.running, l.submitted, l.runCount, l.pacer.admittedAt = l.submitted, l.running[:0], 0, l.now
+	if len(l.submitted) > 0 && !l.now.Before(l.pacer.getAdmissionTime(l.now)) {
+		for _, function := range l.submitted {
+			l.admitted.Push(function)
+		}
+		clear(l.submitted)
+		l.submitted, l.pacer.admittedAt = l.submitted[:0], l.now
 	}
 	hasQueued = len(l.submitted) > 0
 	l.mutex.Unlock()
 	deadline := l.Now() + l.pacer.getRequestDuration()
-	for ; l.runCount < len(l.running) && l.Now() < deadline; l.runCount++ {
-		l.running[l.runCount](l.node)
-		l.running[l.runCount] = nil
+	for l.admitted.Len() > 0 && l.Now() < deadline {
+		l.admitted.Pop()(l.node)
 	}
-	if l.runCount < len(l.running) {
+	if l.admitted.Len() > 0 {
 		l.transport.Interrupt()
 	}
 	return hasQueued

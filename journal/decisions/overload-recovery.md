@@ -53,6 +53,17 @@ Meanwhile the new owner refused writes to the open strips.
 A silence that a new owner ends now needs 5 s to count as an outage, and an overlap within a node never waits. In the simulator, with stalling cores and elections delayed by 1 s,
 the slowest acknowledgement fell from 5.2 to 2.1 s.
 
+**No gain, and removed.** Sending the writes of the last 4 s instead of 2 s to a new owner changed no simulated acknowledgement. Load steps of up to 768 KiB instead of 240 KiB on a slow loop were
+tried on six processes that got a third of a core: the median outage was 877 to 1,090 ms against 831 to 881, in three runs each. The failover is short of CPU time, in whichever order it is spent.
+
+## The clients' gate opened for good
+
+On 84 machines with a site down, one survivor had 42% steal. A stall of 0.8 s was followed by iterations of 2, 2 and 12 s, and 21,216 writes failed at that node and at the one that it backed up.
+Its event loop got 22% of the process's CPU time. The gate that keeps client goroutines behind the loop opened after 500 ms, for a loop that is stuck, and stayed open until the iteration ended.
+The runtime preempts the loop every 10 ms, so it then waited behind all retries and probes, which its delay multiplied.
+
+The clients of a late loop now get 20 ms in every 100. The unit test shows that share. A local process that was throttled to an eighth of a core did not show the long iterations, before or after.
+
 ## Failovers without a fault
 
 The idle cluster's 200 handovers in 10 s were the balancer's, and the return of tiles after real stalls. The logs of those stalls show iterations of 270 to 730 ms with 4 to 22 ms of CPU time,

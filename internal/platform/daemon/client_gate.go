@@ -27,13 +27,17 @@ const (
 	maxHandshakeCount = 16
 	// minAbandonmentDelay spares a client that ends its output right after its request.
 	minAbandonmentDelay = time.Second
-	// maxGateDelay opens the gate while the loop is stuck, so that health checks are answered and writes fail on time.
-	maxGateDelay = 500 * time.Millisecond
+	// maxGateDelay begins a slice while the loop is stuck, so that health checks are answered and writes fail on time. Further ones
+	// follow overdueGateDelay apart. The loop may only be slow, and an open gate would then leave it too little time to end its iteration.
+	maxGateDelay     = 500 * time.Millisecond
+	overdueGateDelay = 4 * maxClientSlice
 )
 
 // clientSlice is the time between two iterations.
 type clientSlice struct {
 	duration time.Duration
+	// isOverdue reports that it has begun during an iteration.
+	isOverdue bool
 	// startTime is 0 until the first pass.
 	startTime, passCount, handshakeCount atomic.Int64
 	// ended is nil until a goroutine waits. It is closed, or set to closedChannel, at the end of the next iteration.
@@ -112,12 +116,16 @@ func (g *clientGate) passNewConnection(isAbandoned func() bool) bool {
 	return isWanted
 }
 
-// waitForIteration returns when the loop has ended slice, or maxGateDelay after waking it for that.
+// waitForIteration returns when the loop has ended slice, or when a timer has done so for a loop that is late.
 func (g *clientGate) waitForIteration(slice *clientSlice) {
 	ended := make(chan struct{})
 	if slice.ended.CompareAndSwap(nil, &ended) {
 		g.wakeLoop()
-		defer time.AfterFunc(maxGateDelay, func() { g.endSlice(slice, nil) }).Stop()
+		delay := maxGateDelay
+		if slice.isOverdue {
+			delay = overdueGateDelay
+		}
+		defer time.AfterFunc(delay, func() { g.endSlice(slice, &clientSlice{duration: maxClientSlice, isOverdue: true}) }).Stop()
 	}
 	<-*slice.ended.Load()
 }
@@ -138,7 +146,8 @@ func (g *clientGate) endSlice(slice, next *clientSlice) (isReplaced bool) {
 // beginSlice follows an iteration that took iterationDuration. Only the loop may call it.
 func (g *clientGate) beginSlice(iterationDuration time.Duration) {
 	g.isIterating.Store(false)
-	if slice := g.slice.Load(); slice != nil && slice.startTime.Load() == 0 && slice.handshakeCount.Load() == 0 && slice.duration >= iterationDuration {
+	slice := g.slice.Load()
+	if slice != nil && !slice.isOverdue && slice.startTime.Load() == 0 && slice.handshakeCount.Load() == 0 && slice.duration >= iterationDuration {
 		return
 	}
 	next := &clientSlice{duration: min(max(iterationDuration, minClientSlice), maxClientSlice)}

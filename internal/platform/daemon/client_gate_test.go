@@ -78,6 +78,21 @@ func TestGateOpensWhileTheLoopIsStuck(t *testing.T) {
 	})
 }
 
+func TestSlowIterationKeepsMostOfTheProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const iterationDuration, workDuration = 5 * time.Second, time.Millisecond
+		gate, _ := newTestGate()
+		var clientTime time.Duration
+		for endTime := time.Now().Add(iterationDuration); time.Now().Before(endTime); clientTime += workDuration {
+			gate.pass()
+			time.Sleep(workDuration)
+		}
+		if clientTime < iterationDuration/10 || clientTime > iterationDuration/4 {
+			t.Errorf("the clients ran for %v of an iteration of %v, expected a tenth to a quarter", clientTime, iterationDuration)
+		}
+	})
+}
+
 func TestClientsRunBesideAnIterationOnAnotherProcessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, _ := newTestGate()

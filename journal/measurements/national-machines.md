@@ -65,3 +65,16 @@ The final checks of those shards failed 7,471 times. Of the 249 examples that th
 
 The balancer now bounds each node's partners, and an overloaded node's probes back off. Does a cluster with many machines then survive the kill, and what do the rush hour
 and an apply do? On 24 machines no node can become a hub. 84 machines and 15 generators have seven times the new limit of partners, at a third of the national cluster's cost.
+
+These are single runs at 97acc4ff, in this order on one cluster, at 100,800 writes/s. No checked value was wrong.
+
+| Run | Failed writes | p50, p99, ms | Floor's p99 | Reads agreed, % | Other |
+|---|---|---|---|---|---|
+| Healthy | 0 | 36, 115 | 54 | 99.8 | no failover, 27 moves |
+| Site killed, seconds 2 to 20 | 21,197 in the run | 85, infinite | 140 | 88.6 | the median tile's outage was 1,056 ms |
+| The 25 s after its restart; the next 25 | | 73, 934; 37, 125 | 57; 47 | 95.8; 99.7 | redundant after 44 s |
+| Two applies | 0 | 37, 115 | 58 | 99.8 | they took 2.1 and 1.8 s; 63 failovers |
+| Rush hour | 0 | 49, 1,196 | 45 | 99.1 | |
+
+The cluster no longer collapsed. The failed writes came from one machine with 42% steal. After a stall its event loop lost most of the core to its clients' connections,
+so it acknowledged nothing as the only backup of other tiles. In the rush hour the district's machines had no idle time, at up to 24,000 writes/s each.

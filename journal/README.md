@@ -200,6 +200,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [recovery-time](measurements/recovery-time.md): The time to restart a node
 - [reference-layout](measurements/reference-layout.md): The city on 1,000 machines
 - [regional-machines](measurements/regional-machines.md): The regional layout on separate machines
+- [reproductions](measurements/reproductions.md): The first reproductions, and the earlier releases, against this release
 - [roofline](measurements/roofline.md): The roofline of one large machine
 - [site-kill](measurements/site-kill.md): A killed site in the regional layout on one host
 - [unhealthy-machines](measurements/unhealthy-machines.md): A slow disk and a lossy link

@@ -130,16 +130,22 @@ func TestConversionRefusesTheDirectoriesOfAClone(t *testing.T) {
 	}
 }
 
+// mixInDirectoryOfIdleClustersClone leaves the nodes of originalNames with the original's directories, and the third with the clone's.
 // The original has no write after the copy, so each of its logs is a prefix of the clone's.
-func TestConversionRefusesOneDirectoryOfAnIdleClustersClone(t *testing.T) {
+func mixInDirectoryOfIdleClustersClone(t *testing.T, writeToClone func(*releaseFixture), originalNames ...string) *releaseFixture {
 	f := startRelease(t, format1Commit, localcluster.Options{})
 	f.writeToAllTiles("key", 1)
 	checkNoError(t, f.Nodes().Stop())
-	restoreOriginalPair := copyDirectories(t, f.selectNodes("n1", "n2"))
+	restoreOriginalPair := copyDirectories(t, f.selectNodes(originalNames...))
 	f.restartAllNodes()
-	f.writeToAllTiles("key", 2)
+	writeToClone(f)
 	checkNoError(t, f.Nodes().Stop())
 	restoreOriginalPair()
+	return f
+}
+
+func TestConversionRefusesOneDirectoryOfAnIdleClustersClone(t *testing.T) {
+	f := mixInDirectoryOfIdleClustersClone(t, func(f *releaseFixture) { f.writeToAllTiles("key", 2) }, "n1", "n2")
 	f.checkConversionIsRefused("has run since", conflictAdvice)
 }
 
@@ -166,15 +172,10 @@ func TestConversionRefusesOneDirectoryOfAnIdleRingsClone(t *testing.T) {
 
 // The clone writes only to a log of which its directory is a backup, so that replica equals the last of a rolling copy.
 func TestRollingCopyFlagAcceptsNoDirectoryThatHasOutlivedAPair(t *testing.T) {
-	f := startRelease(t, format1Commit, localcluster.Options{})
-	f.writeToAllTiles("key", 1)
-	checkNoError(t, f.Nodes().Stop())
-	restoreOriginalPair := copyDirectories(t, f.selectNodes("n0", "n1"))
-	f.restartAllNodes()
-	f.write("west", newPositionWrite("west-depot", "key", 2))
-	time.Sleep(batchDelay)
-	checkNoError(t, f.Nodes().Stop())
-	restoreOriginalPair()
+	f := mixInDirectoryOfIdleClustersClone(t, func(f *releaseFixture) {
+		f.write("west", newPositionWrite("west-depot", "key", 2))
+		time.Sleep(batchDelay)
+	}, "n0", "n1")
 	_, result := f.runConvertWithFlags(f.TopologyPath(), f.listDataDirectories(), "--rolling-copy")
 	result.checkFailure("has run since", conflictAdvice)
 }

@@ -1,6 +1,6 @@
 # The first reproductions, and the earlier releases, against this release
 
-Model-run tests wrote 156 cases for 95 bugs between K1 and K194, when those bugs were found. They run real processes, and are kept outside the repository. The host had 32 cores and a load average of 40 to 270.
+Model-run tests wrote 156 cases for 95 bugs between K1 and K194, when those bugs were found. They run real processes, and are kept outside the repository. The host had 32 cores and a load average of 25 to 270.
 
 | Commit | Pass | Fail | Stop in their set-up |
 |---|---|---|---|
@@ -33,7 +33,7 @@ A script in the last column is in `test/knownbugs/journal`, passes, and fails at
 K66 was left as it is. Its limit would hold only if a client began to merge after some round trips, which would delay every burst.
 
 Of 22 further variants of these scripts, five with such a step adapted, 21 passed. One of K10 needs the conversion of stored format 1 in place. The seven memory scripts of `fixed_cases.txt` passed twice.
-From 2,000 to 20,000 tiles, a node's CPU time for a restart grew from 0.29 to 0.51 s, and that for a revision, a new replica or an apply by at most 11%.
+From 2,000 to 20,000 tiles, a node's CPU time for a restart grew from 0.21 to 0.51 s. A new replica took 62 and 53 ms, and an apply that changes its tiles 125 and 105 ms. That is one run.
 
 ## Stored data
 

@@ -72,6 +72,9 @@ A move within a site still takes two handovers, since an election can choose onl
 **The balancer does not relieve the moving rush hour, and one core does not carry it.** Its 24,000 writes/s on each of five nodes are spread over 80 tiles, so few merge, and nearly each causes an event. Three pinned nodes with that load, which also backed each other up, used
 0.71 cores each, in a flat profile. The owner's 7,500 packets a second would add 0.4 cores on a real machine, whose cores are slower too.
 
+On 84 real machines at 97acc4ff its p99 was 1,196 ms, beside a floor of 45. The three worst machines were 10, 12 and 24% idle over the 30 s. At the median machine's 33% outside the district, that leaves about none inside it.
+Over 17 s with a mean of 10,700 writes/s, one node used 0.39 cores, and a request spent 174 ms in it. No function of the node had 2% of the profile. Five times as long for the requests of each iteration gave no consistent gain on a shared host.
+
 The district stays on a node for about 12 s. A move within a site pauses its tile twice, and took 3 to 10 s in the national run. In the controller's model the balancer followed the district with 362 moves in 40 s, each as the load ended.
 A saturation must now last 15 s before a region moves, and there are none. On seeds 1 to 8 of the nine simulated nodes, the highest busy share is then 0.76 to 0.83, and once 0.88.
 What could carry the load is a placement that deals each district's tiles to more nodes beforehand. That splits more overlaps all day, and was not built.

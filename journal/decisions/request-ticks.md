@@ -71,6 +71,16 @@ The floor's p99 was 37 to 47 ms. Seconds without a handover had a median p99 of 
 The pacer spent most of the saving on shorter cycles, although cycles of 3 ms freed 8% of the core at the same p50. They are now the least under ticks.
 Fixed ticks of 12 ms were also better than the first ramp, so a node whose backups are 5 ms away or more begins them earlier. Others keep the later ramp, since earlier pacing [harmed the sparse layout](dense-tail.md).
 
+## Tried beside the ticks, and not kept
+
+These ran on one host with ticks of 12 ms. A node then sends about 720 datagrams a second: 400 for replication, 200 with exchanges, 55 for renewals alone, and 65 others.
+
+| Change, alone | Gain | Verdict |
+|---|---|---|
+| A push's acknowledgement waits 25 ms for another datagram instead of 10 | 0.59 and 0.61 packets for each write, against 0.61 twice | Most exchanges are pushes and rounds. |
+| Renewals and their replies also wait 10 ms | 0.58 twice, or half a percent of the core | It takes a fifth of a watch's timeout. |
+| Prefetching a heartbeat's subscription, overlap and name | 1% of the node's CPU time | Too little for two more prefetch functions. |
+
 ## Cost
 
 A write or a read waits half an interval and 3 ms, in place of the client's own hold and the wait for the next cycle. The interval is 0 until the core is 71% busy, or 53% with remote backups.

@@ -57,8 +57,8 @@ func (b *frameBuffer) flush(minBytes int) error {
 func (m *multiplexer) sendBatch(writes []*pendingWrite, replies []reply, responses []watchResponse) error {
 	output := frameBuffer{Message: acquireResponse(nil), write: m.connection.writeFrames}
 	defer releaseResponse(output.Message)
-	if len(writes)+len(replies) > 0 && m.server.getTickInterval != nil && !m.connection.isFirstProtocol {
-		output.Data = m.schedule.appendIfDue(output.Data, m.server.getTickInterval())
+	if len(writes)+len(replies) > 0 && m.server.getSchedule != nil && !m.connection.isFirstProtocol {
+		output.Data = m.schedule.appendIfDue(output.Data, m.server.getSchedule())
 	}
 	if len(writes) > 0 {
 		m.appendWriteResponses(&output, writes)

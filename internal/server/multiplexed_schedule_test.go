@@ -15,8 +15,12 @@ func TestScheduleAccompaniesRepliesWhileItIsNewOrDue(t *testing.T) {
 	local := loadExampleTopology(t)
 	synctest.Test(t, func(t *testing.T) {
 		var current atomic.Int64
+		startTime := time.Now()
+		getSchedule := func() multiplex.Schedule {
+			return multiplex.Schedule{Interval: time.Duration(current.Load()), NodeTime: time.Since(startTime)}
+		}
 		connection := newTestConnection(startPipeServer(t, New(Config{
-			Backend: new(testNode), Owners: owners.NewTable(local), GetTickInterval: func() time.Duration { return time.Duration(current.Load()) },
+			Backend: new(testNode), Owners: owners.NewTable(local), GetSchedule: getSchedule,
 		})))
 		defer connection.Close()
 		for _, step := range []struct {
@@ -32,7 +36,7 @@ func TestScheduleAccompaniesRepliesWhileItIsNewOrDue(t *testing.T) {
 			frame, err := connection.frames.ReadResponse()
 			requireNoError(t, err)
 			if step.hasSchedule {
-				expected := multiplex.Schedule{Interval: step.interval, NodeTime: time.Duration(time.Now().UnixNano())}
+				expected := multiplex.Schedule{Interval: step.interval, NodeTime: time.Since(startTime)}
 				if actual, err := multiplex.DecodeSchedule(frame.Payload); frame.Kind != multiplex.KindSchedule || actual != expected {
 					t.Fatalf("at %+v a frame of kind %d has %+v and error %v, expected %+v", step, frame.Kind, actual, err, expected)
 				}

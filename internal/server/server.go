@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -58,8 +59,8 @@ type Config struct {
 	Backend Backend
 	// Yield, unless nil, precedes each call and each batch of output. It may wait for the event loop, which never calls it.
 	Yield func()
-	// GetTickInterval, unless nil, returns the interval of the multiplex.Schedule that clients should follow.
-	GetTickInterval func() time.Duration
+	// GetSchedule, unless nil, returns the schedule that clients should follow.
+	GetSchedule func() multiplex.Schedule
 	// BeginSurvey, unless nil, brackets each call whose garbage follows the size of the cluster.
 	BeginSurvey func() (end func())
 	// Owners must receive the node's Config.OnOwnerChange and Config.OnTopologyChange.
@@ -100,7 +101,7 @@ type Config struct {
 type Server struct {
 	backend            Backend
 	yield              func()
-	getTickInterval    func() time.Duration
+	getSchedule        func() multiplex.Schedule
 	beginSurvey        func() (end func())
 	security           *credentials.Reloader
 	allowedOrigins     []string
@@ -157,7 +158,7 @@ func New(config Config) *Server {
 	s := &Server{
 		backend:            config.Backend,
 		yield:              config.Yield,
-		getTickInterval:    config.GetTickInterval,
+		getSchedule:        config.GetSchedule,
 		security:           config.Security,
 		allowedOrigins:     config.AllowedOrigins,
 		softwareVersion:    config.SoftwareVersion,

@@ -71,6 +71,26 @@ The floor's p99 was 37 to 47 ms. Seconds without a handover had a median p99 of 
 The pacer spent most of the saving on shorter cycles, although cycles of 3 ms freed 8% of the core at the same p50. They are now the least under ticks.
 Fixed ticks of 12 ms were also better than the first ramp, so a node whose backups are 5 ms away or more begins them earlier. Others keep the later ramp, since earlier pacing [harmed the sparse layout](dense-tail.md).
 
+### A second trial
+
+This build also had that policy and [the earlier collections](rare-collections.md). It ran the full load with balancing off, on other machines. The first 50 s had a floor of up to 193 ms and are left out, so each row has 24 or 28 seconds.
+In the first row all nodes had their ticks at the same wall-clock times. In the others each node had its own phase.
+
+| Setting | p50 | p99, and its quartiles | Busy, % | Packets in and out |
+|---|---|---|---|---|
+| By load, 15 ms on average; common phase | 36.3 | 95 (86, 117) | 66 | 3,830 |
+| **By load (chosen)** | 35.2 | 86 (81, 104) | 65 | 3,890 |
+| By load, and a tick's appends leave before the owner's disk write ends | 35.7 | 89 (83, 101) | 66 | 3,940 |
+| By load, and the admission 1.5 ms after the tick instead of 3 | 36.7 | 87 (79, 95) | 67 | 3,880 |
+| Ticks of 12 ms, cycles of 3 | 34.3 | 89 (84, 94) | 66 | 3,960 |
+| Ticks of 18 ms, cycles of 5 | 38.7 | 88 (79, 102) | 59 | 3,580 |
+
+The guess that a common phase would let neighbours share their packets was wrong. It saved 1% of them, and had the highest p99. That row also followed a change of every node's phase, so
+the evidence is weak; the second row did too. The other settings do not differ by more than the noise.
+
+The whole run had a p99 of 110 ms beside a floor of 44, and its four minutes 148, 96, 90 and 104. No write failed, and no tile failed over. Two fifths of the tail were at one machine, whose stalls were stolen time.
+The median machine had 27% in the node, 31% in the tunnel and 31% idle. The largest node had 406 MB.
+
 ## Tried beside the ticks, and not kept
 
 These ran on one host with ticks of 12 ms. A node then sends about 720 datagrams a second: 400 for replication, 200 with exchanges, 55 for renewals alone, and 65 others.

@@ -172,7 +172,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		BeginSurvey:        surveys.beginSurvey,
 		Backend:            d.loop,
 		Yield:              d.loop.gate.pass,
-		GetTickInterval:    d.loop.getTickInterval,
+		GetSchedule:        d.loop.getSchedule,
 		Owners:             d.owners,
 		FileNodes:          d.listFileNodes(),
 		Dial:               d.resolver.Dial,

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/core/fifo"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -96,7 +97,7 @@ type eventLoop struct {
 
 func newEventLoop(clocks bootclock.Source) *eventLoop {
 	l := &eventLoop{clock: bootclock.New(clocks), startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{})}
-	l.usage = newUsageMeter(&l.tasks)
+	l.usage, l.pacer.firstTick = newUsageMeter(&l.tasks), l.startTime
 	l.stalls = stallLog{logger: slog.New(slog.DiscardHandler), stallSeconds: l.metrics.stallSeconds}
 	l.gate = newClientGate(func() { l.transport.Interrupt() }, func() bool { return l.tasks.processors.baseCount.Load() <= 1 })
 	return l
@@ -111,7 +112,9 @@ func (l *eventLoop) convertDeadline(deadline time.Duration) time.Time {
 	return l.startTime.Add(min(deadline-l.clock.SuspendedDuration(), l.now.Sub(l.startTime)+maxWaitDuration))
 }
 
-func (l *eventLoop) getTickInterval() time.Duration { return time.Duration(l.tickInterval.Load()) }
+func (l *eventLoop) getSchedule() multiplex.Schedule {
+	return multiplex.Schedule{Interval: time.Duration(l.tickInterval.Load()), NodeTime: time.Since(l.startTime)}
+}
 
 // Submit queues function for the loop. It does not block.
 func (l *eventLoop) Submit(function func(*node.Node)) { l.enqueueFunction(&l.submitted, function) }

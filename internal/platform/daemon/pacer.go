@@ -12,7 +12,7 @@ const (
 	// minOutsideCores is the least use of the core outside the process at which a node is paced. One that fills
 	// the core by itself batches anyway, and waiting would lower its throughput.
 	minOutsideCores = 0.15
-	// tickStep divides every interval between ticks, so that nodes with a similar load choose the same.
+	// tickStep divides every interval between ticks, so that the interval and the clients' timers rarely change.
 	tickStep = 6 * time.Millisecond
 	// minTickInterval is the least that saves more packets than the clients' own batches.
 	minTickInterval = 2 * tickStep
@@ -70,7 +70,9 @@ func (r pacingRamp) adjustInterval(interval time.Duration, busyShare, usedCores 
 type loopPacer struct {
 	admissionInterval, iterationInterval time.Duration
 	// exactTickInterval is the interval between ticks before its rounding to tickStep.
-	exactTickInterval                 time.Duration
+	exactTickInterval time.Duration
+	// firstTick is when the clock of the multiplex.Schedule was 0.
+	firstTick                         time.Time
 	admittedAt                        time.Time
 	hasSeveralCores, hasRemoteBackups bool
 }
@@ -106,7 +108,7 @@ func (p *loopPacer) getTimeUntilArrival(now time.Time) time.Duration {
 	if p.getTickInterval() == 0 {
 		return maxWaitDuration
 	}
-	return multiplex.GetTimeUntilTick(time.Duration(now.UnixNano())-tickArrivalDelay, p.getTickInterval())
+	return multiplex.GetTimeUntilTick(now.Sub(p.firstTick)-tickArrivalDelay, p.getTickInterval())
 }
 
 // getRequestDuration returns how long one iteration runs client requests.

@@ -32,7 +32,8 @@ func TestOnlyABusyNodeThatSharesOneCoreIsPaced(t *testing.T) {
 
 func TestRequestsOfOneTickAreAdmittedOnceAllHaveArrived(t *testing.T) {
 	const millisecond = time.Millisecond
-	tick := time.Unix(0, int64(1000*tickRamp.maxInterval))
+	firstTick := time.Unix(0, int64(7*millisecond))
+	tick := firstTick.Add(1000 * tickRamp.maxInterval)
 	for _, test := range []struct{ admittedAt, now, expected time.Duration }{
 		{-20 * millisecond, 0, tickArrivalDelay},
 		{-20 * millisecond, millisecond, tickArrivalDelay},
@@ -40,7 +41,9 @@ func TestRequestsOfOneTickAreAdmittedOnceAllHaveArrived(t *testing.T) {
 		{-2 * millisecond, -millisecond, tickArrivalDelay},
 		{tickArrivalDelay, 5 * millisecond, tickArrivalDelay + admissionRamp.maxInterval},
 	} {
-		pacer := loopPacer{admissionInterval: admissionRamp.maxInterval, exactTickInterval: tickRamp.maxInterval, admittedAt: tick.Add(test.admittedAt)}
+		pacer := loopPacer{
+			admissionInterval: admissionRamp.maxInterval, exactTickInterval: tickRamp.maxInterval, firstTick: firstTick, admittedAt: tick.Add(test.admittedAt),
+		}
 		if actual := pacer.getAdmissionTime(tick.Add(test.now)).Sub(tick); actual != test.expected {
 			t.Errorf("with %+v the admission is %v after the tick", test, actual)
 		}

@@ -22,14 +22,15 @@ const (
 //	client B      w    |  w  w    |          | is a tick
 //	node                ^ one disk write, one batch of appends, and later one segment to each client
 //
-// The ticks are the multiples of Interval on the node's wall clock, so nodes with synchronized clocks share them too. No result
-// depends on that, and the node also admits a request at any other time (journal/decisions/request-ticks.md).
+// The ticks are the multiples of Interval on a monotonic clock of the node. Each node has its own phase, so that a client with
+// many nodes and a node's backups are not busy at the same moment. The node also admits a request at any other time
+// (journal/decisions/request-ticks.md).
 //
 //	| Interval: 8 bytes | NodeTime: 8 bytes |
 type Schedule struct {
 	// Interval is 0 if requests should leave at once.
 	Interval time.Duration
-	// NodeTime is the node's wall clock when it sent the frame, as the time since the Unix epoch.
+	// NodeTime is that clock when the node sent the frame.
 	NodeTime time.Duration
 }
 

@@ -36,7 +36,7 @@ The cost: deleting the data and starting again with `--bootstrap` at the same ad
 ## Scratch clusters
 
 That cost also stopped every script that creates clusters in turn at fixed addresses, each in a directory from `mktemp`, as the manual of 6f7d712 allows: three reproductions of K13, and a measurement of two topology sizes.
-The refusal protected nothing there. An empty node therefore ignores a record if all of these hold:
+An empty node therefore ignores a record if all of these hold:
 
 - The recorded data directory was inside the temporary directory, where no data is expected to last.
 - The node's data directory is another.
@@ -44,6 +44,9 @@ The refusal protected nothing there. An empty node therefore ignores a record if
 
 Without the first condition, a deployment that is moved without its data would be created again, empty. With it, nothing changes for a cluster whose data is anywhere else.
 A node with data still compares every record, so the directories of one scratch cluster are refused in the next. A script that deletes its data and reuses the paths still needs `--abandon`, or its own `XDG_STATE_HOME`.
+
+An independent check objected that P1 forbids this: a copy of the deployment directory without its data, started with the flag, answers `AGREED` without the first cluster's writes.
+Those inputs equal a script's second cluster, so no rule separates them. The scripts are far more common than data worth keeping in the temporary directory, so the rule stays, and K242 lists the deviation.
 
 ## What remains is a first creation
 

@@ -37,6 +37,15 @@ Six nodes of the regional layout ran on one host, each with one processor, for 1
 
 The last three rows also include the larger heap, which changes the number of collections and not their runway.
 
+## On separate machines
+
+| Healthy load | Node-seconds, about | Stalls above 100 ms that were at least 45% CPU time |
+|---|---|---|
+| Before, on 252 machines | 23,000 | 115 |
+| After, on 84 and on 24 machines, with other changes too | 16,000 | 3 |
+
+The other stalls began evenly over the collector's cycle. On the 84 machines the median node had 330 to 380 MB, and the largest 458 with a site down.
+
 ## What remains
 
 - The background worker still takes the processor for 10 to 20 ms at a time.

@@ -64,6 +64,12 @@ The runtime preempts the loop every 10 ms, so it then waited behind all retries 
 
 The clients of a late loop now get 20 ms in every 100. The unit test shows that share. A local process that was throttled to an eighth of a core did not show the long iterations, before or after.
 
+## Repairs made such nodes too
+
+Each repaired or temporary replica went to the emptiest node. In a model of 63 machines with 40 tiles each, one failed machine gave a node 21 partners, and a site that stayed down gave one 41, which is every running machine.
+An owner's new replicas now go to at most three nodes of a site, and only to nodes below the balancer's limit of 12 partners, unless there is none. The peaks are 7 and at most 12.
+A first version counted only the tiles that had been reported since their last change, and so missed its own recent choices: the peak was 15 to 17.
+
 ## Failovers without a fault
 
 The idle cluster's 200 handovers in 10 s were the balancer's, and the return of tiles after real stalls. The logs of those stalls show iterations of 270 to 730 ms with 4 to 22 ms of CPU time,

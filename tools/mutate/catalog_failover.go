@@ -28,6 +28,11 @@ var failoverMutations = []mutation{
 		"operations/TestPathProbesToAFailedSiteAreBounded",
 	},
 	{
+		"repairs-ignore-partners", "An owner's repaired replicas go to any number of nodes", "internal/core/controller/repair_partners.go",
+		"return slices.DeleteFunc(candidates, isNeedless)", "return candidates",
+		"./TestRepairsGiveNoNodeManyPartners",
+	},
+	{
 		"dead-control-port", "A machine that is down is the control of a client port's test", "internal/core/health/client_port.go",
 		"return peer.LastHeardAt >= t.failedAt", "return true",
 		"operations/TestBlockedClientPortIsFoundInTimeAfterAnotherFault",

@@ -47,8 +47,9 @@ func (f *fleet) measurePeakPartnerCount(duration time.Duration) (peak int) {
 		f.runFor(time.Second)
 		isPair, counts := map[[2]topology.NodeID]bool{}, map[topology.NodeID]int{}
 		for route := range f.local.Routes.Values() {
-			for _, backup := range route.Replicas[1:] {
-				isPair[[2]topology.NodeID{route.Node.ID, backup.ID}], isPair[[2]topology.NodeID{backup.ID, route.Node.ID}] = true, true
+			running := slices.DeleteFunc(slices.Clone(route.Replicas), f.isSilent)
+			for _, backup := range running[1:] {
+				isPair[[2]topology.NodeID{running[0].ID, backup.ID}], isPair[[2]topology.NodeID{backup.ID, running[0].ID}] = true, true
 			}
 		}
 		for pair := range isPair {

@@ -16,6 +16,10 @@ type replicaRequest struct {
 	near    topology.NodeID
 	// byteCount is the memory that it needs.
 	byteCount int64
+	// limitsPartners applies limitPartners to near.
+	limitsPartners bool
+	// hasCopySlot, unless nil, then leaves the request unmet while the nodes that suit it are busy.
+	hasCopySlot func(*nodeModel) bool
 }
 
 // requestInsteadOf returns the request for a replica of t on another machine than removed, which may be 0.
@@ -52,8 +56,14 @@ func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, request rep
 	}
 	p.countVisits(len(p.nodeList))
 	candidates := placement.Select(p.nodeList, 0, func(node *nodeModel) bool {
-		return isCandidate(node) && node.hasSpareBytes(request.byteCount) && (avoided == nil || node.machine != avoided.machine)
+		return isCandidate(node) && node.hasSpareBytes(request.byteCount) && (avoided == nil || node.machine != avoided.machine) &&
+			placement.CanPlace(node, kept)
 	})
+	if request.limitsPartners {
+		candidates = placement.Select(p.limitPartners(slices.Collect(candidates), p.nodesByID[request.near]), 0, func(node *nodeModel) bool {
+			return request.hasCopySlot == nil || request.hasCopySlot(node)
+		})
+	}
 	meanCount := float64((topology.BackupCount+1)*p.state.Placements.Len()) / float64(len(p.nodeList))
 	partners := p.findPartners(request.near)
 	best, _ := placement.Choose(candidates, kept, func(node *nodeModel) float64 {

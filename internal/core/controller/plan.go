@@ -120,6 +120,8 @@ type plan struct {
 	distances      map[[2]string]time.Duration
 	reorderedCount int
 	temporaryCopies
+	// presentPartners is nil until getPresentPartners has run.
+	presentPartners map[*nodeModel]map[*nodeModel]bool
 
 	copyCount, silentMachineCount int
 	activityLog
@@ -128,7 +130,7 @@ type plan struct {
 func (c *Controller) newPlan(countVisits func(int)) *plan {
 	p := &plan{Controller: c, local: c.Host.Topology(), nodesByID: map[topology.NodeID]*nodeModel{}, countVisits: countVisits}
 	p.collectReports()
-	p.isSiteBusy = map[*machineModel]bool{}
+	p.isSearchFutile = map[temporarySearch]bool{}
 	p.addNodes()
 	p.recordSites()
 	p.measureDistances()

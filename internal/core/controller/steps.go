@@ -143,7 +143,9 @@ func (p *plan) repair(tile tileModel) {
 		if !tile.isReady(failed.ID) {
 			chooseTarget = p.chooseReplicaOrDrained
 		}
-		switch target := cmp.Or(p.findOutgoingVoter(tile, failed.ID), chooseTarget(tile.requestInsteadOf(failed.ID))); {
+		request := tile.requestInsteadOf(failed.ID)
+		request.limitsPartners = true
+		switch target := cmp.Or(p.findOutgoingVoter(tile, failed.ID), chooseTarget(request)); {
 		case target == nil && failed.isRetiring:
 			return
 		case target == nil && failed.Site != "":
@@ -155,6 +157,7 @@ func (p *plan) repair(tile tileModel) {
 			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one%s", failed.Machine, condition, p.formatUndrainAdvice()), 0)
 			return
 		case p.replaceFailed(tile, failed, target):
+			p.addPresentPartners(tile, target)
 			p.Logger.Info("replacing a failed replica", "tile", p.local.GetRoute(tile.Tile).Tile, "node", failed.Name, "condition", condition, "replacement", target.Name)
 		}
 	}

@@ -41,8 +41,14 @@ const maxDissolvedCount = 2048
 // temporaryCopies is the part of a plan that limits the copies and the searches for temporary replicas.
 type temporaryCopies struct {
 	temporaryCopyCount, dissolvedCount int
-	// isSiteBusy holds the machines beside which no node can get a temporary replica in this plan.
-	isSiteBusy map[*machineModel]bool
+	// isSearchFutile holds the searches that no node can satisfy in this plan.
+	isSearchFutile map[temporarySearch]bool
+}
+
+// temporarySearch is that for a replica beside the machine kept, of a tile of owner.
+type temporarySearch struct {
+	owner topology.NodeID
+	kept  *machineModel
 }
 
 func (p *plan) countTemporaryReplicas(placed *clusterstate.Placement) {
@@ -100,23 +106,23 @@ func (p *plan) findTemporaryReplica(tile tileModel, node *nodeModel) *nodeModel 
 
 // addTemporaryReplica reports whether it has added one in the site of kept. The cluster state, which every repair needs, does not wait.
 func (p *plan) addTemporaryReplica(tile tileModel, kept *nodeModel) bool {
-	isState := tile.Tile == topology.StateTile
-	if !isState && (p.temporaryCopyCount >= maxCopyCount || p.isSiteBusy[kept.machine]) {
+	isState, search := tile.Tile == topology.StateTile, temporarySearch{tile.report.owner, kept.machine}
+	if !isState && (p.temporaryCopyCount >= maxCopyCount || p.isSearchFutile[search]) {
 		return false
 	}
-	isCandidate := func(node *nodeModel) bool {
-		return node.Site == kept.Site && node.acceptsTiles() && (isState || node.copyCount < node.getTemporaryCopyLimit())
-	}
-	request := replicaRequest{avoided: kept.ID, near: tile.report.owner, byteCount: tile.getReplicaBytes()}
+	isCandidate := func(node *nodeModel) bool { return node.Site == kept.Site && node.acceptsTiles() }
+	request := replicaRequest{avoided: kept.ID, near: tile.report.owner, byteCount: tile.getReplicaBytes(), limitsPartners: !isState}
+	request.hasCopySlot = func(node *nodeModel) bool { return isState || node.copyCount < node.getTemporaryCopyLimit() }
 	target := p.chooseReplicaAmong(isCandidate, request)
 	if target == nil {
-		p.isSiteBusy[kept.machine] = !slices.ContainsFunc(p.nodeList, func(node *nodeModel) bool {
-			return isCandidate(node) && node.machine != kept.machine
-		})
+		// A smaller tile may still fit.
+		request.byteCount = 0
+		p.isSearchFutile[search] = p.chooseReplicaAmong(isCandidate, request) == nil
 		return false
 	}
 	next := p.edit(tile.Tile)
 	next.TemporaryReplicas = append(slices.Clip(next.TemporaryReplicas), target.ID)
+	p.addPresentPartners(tile, target)
 	target.spareBytes -= tile.getReplicaBytes()
 	target.copyCount++
 	target.replicaCount++

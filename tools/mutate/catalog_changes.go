@@ -35,7 +35,7 @@ var changeMutations = []mutation{
 	{
 		"move-outruns-retained-log", "A voter is replaced before its replacement has the retained log", replicationDirectory + "backup.go",
 		"ack.Memory.LacksRetainedLog = l.lacksRetainedLog()", "",
-		"TestMovesDoNotOutrunTheCopiesOfTheRetainedLog",
+		"TestRemovedBackupStaysUntilItsReplacementHasTheRetainedLog",
 	},
 	{
 		"replacement-drops-retained-log", "A replica that copies the log again drops its segments", retentionDirectory + "store.go",

@@ -190,11 +190,8 @@ func TestRetainedLogOutlastsAFullDisk(t *testing.T) {
 	s.require(getRetainedBytes(s.a) >= retainedBytes, "one blocked write to drop no segment")
 }
 
-func TestMovesDoNotOutrunTheCopiesOfTheRetainedLog(t *testing.T) {
-	s := startStreamedTile(t, nil, "d", "e", "f")
-	s.overwriteKeys()
-	retainedBytes := getRetainedBytes(s.a) * 9 / 10
-	// The replicas answer, so none counts as silent, but the copies take long.
+// delayRetainedFetches makes the copies of a retained log slow. The replicas answer, so none counts as silent.
+func (s streamedTile) delayRetainedFetches() {
 	s.Network.Intercept = func(packet *sim.Packet) bool {
 		for _, part := range packet.Split() {
 			delay := time.Millisecond
@@ -205,6 +202,27 @@ func TestMovesDoNotOutrunTheCopiesOfTheRetainedLog(t *testing.T) {
 		}
 		return true
 	}
+}
+
+// The owner stays and has every segment, so only the acknowledgements of the new backup can delay the replacement.
+func TestRemovedBackupStaysUntilItsReplacementHasTheRetainedLog(t *testing.T) {
+	s := startStreamedTile(t, nil, "d")
+	s.overwriteKeys()
+	retainedBytes := getRetainedBytes(s.a) * 9 / 10
+	s.delayRetainedFetches()
+	file := makeFile([]topology.NodeSpec{makeNode("a", "m-a", "c", "d"), makeNode("c", "m-c", "a", "d"), makeNode("d", "m-d", "a", "c")})
+	file.Generation, file.Tiles = 2, file.Tiles[:1]
+	s.beginApply(file)
+	s.require(s.RunUntil(5*time.Minute, func() bool { return s.b.IsRemoved }), "b to exit")
+	copiedBytes := getRetainedBytes(s.GetNode("d"))
+	s.require(copiedBytes >= retainedBytes, fmt.Sprintf("d to retain %d bytes when b exits, but it has %d", retainedBytes, copiedBytes))
+}
+
+func TestMovesDoNotOutrunTheCopiesOfTheRetainedLog(t *testing.T) {
+	s := startStreamedTile(t, nil, "d", "e", "f")
+	s.overwriteKeys()
+	retainedBytes := getRetainedBytes(s.a) * 9 / 10
+	s.delayRetainedFetches()
 	for _, spare := range s.Nodes[3:] {
 		move := s.moveTile(spare)
 		s.require(s.RunUntil(5*time.Minute, func() bool { return move.IsDone }), "the move to end")

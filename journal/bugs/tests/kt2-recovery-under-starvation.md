@@ -29,3 +29,9 @@ The checker allows for a delete that waits at a paused node, but only if the pro
 
 **Fix.** The delete's own connection now counts as such evidence for the node that it went to, if it stayed open until the deadline. The saved history then has no violation.
 `TestDeleteThatWaitsAtAPausedNode` has this case, and three that must still fail. A streamed delete, or one through the Go client, may still cause the same false alarm.
+
+## At cd2db281
+
+Three more runs on a 32-core host with a load average of 50 to 75 each missed the minute: one on two shared cores, and two unpinned. The last had 1,302 commit timeouts, and its nodes
+logged about 10% of stolen CPU time. Its report lists replicas that were still copying, and the same run showed two readings 1 s later than their limit for expiry.
+The seed has still not run on an idle host, so these runs neither confirm nor refute the cause above.

@@ -92,8 +92,8 @@ func TestControllerKeepsPromises(t *testing.T) {
 func runEachFault(t *testing.T, faults ...string) { runEachFaultInSites(t, 0, faults...) }
 
 func runEachFaultInSites(t *testing.T, siteCount int, faults ...string) {
-	// A run's nodes, clients and relay need a core, and its load does not slow down without one. Other packages' tests share the cores.
-	slots := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/8))
+	// A run's nodes, clients and relay need up to 1.6 cores, and its load does not slow down without them. Other packages' tests share the cores.
+	slots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
 	for _, fault := range faults {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()

@@ -47,3 +47,27 @@ A whole `.ci/run` from empty caches then passed with a peak of 6.9 GB, sampled b
 | Step directory and other temporary files | 590 | mostly `check_release` |
 | 16 mutants at a time | 508 | `run_planted_bugs` |
 | Caches of npm and the linter | 194 | `install_npm_packages`, `lint_go` |
+
+The step of the planted bugs took 3,970 CPU-seconds before, and 4,408 and 4,549 afterwards on a far busier host, the last with 408 bugs.
+That last run found that the fix of K235 masked `move-outruns-retained-log` in its scenario. The bug got a new one, in which the owner stays.
+
+## Two cores
+
+`go test ./...` ran in a fresh clone with an empty build cache, as `nobody`, pinned to two cores that other work shared. Go runs two
+packages at a time there, and gives each 600 s. A whole run took about 2,500 CPU-seconds.
+
+| Package | CPU-seconds before | After | Change |
+|---|---|---|---|
+| `sim/randomized` | 395 | 231, and 154 in `moreseeds` | The fixed seeds are in two packages. Their profile is flat. |
+| `test` | 503, with two of the four earlier releases compiled already | 373 and 396 | `clustertest` builds the earlier releases first, in 223. |
+| `verify` | 138 without its upgrade test, and 207 in a run that failed | 169 | One run at a time on fewer than 16 cores. |
+| `sim/operations` | 203 | 198 | None. |
+
+`test` is the closest to the timeout: it used 62 to 72% of it in four runs, one of them as root.
+
+`TestSitesKeepPromises` failed in the second whole run, with late expiries and a cluster that was not redundant 60 s after a cut link.
+One such run needs 1.6 cores, and two ran at a time. Beside two busy loops, two at a time failed again in 100 CPU-seconds, and one
+at a time passed in 57. So a cluster that lacks CPU under an open-loop load recovers slowly. The change avoids that in the test, and does not cure it.
+`verify` and all later packages then passed. The whole command was not repeated.
+
+`go run ./cmd/sheaf dev`, the README's "One border", and the executables of the archive and the Debian package also worked on two cores.

@@ -27,12 +27,12 @@ const (
 	tagCellOverlapValue, tagCellSettled           = 8<<3 | bytesTag, 9<<3 | varintTag
 	tagResultVersion, tagResultSupersedes         = 1<<3 | bytesTag, 2<<3 | bytesTag
 
-	tagWatchEventOverlap, tagWatchEventCells        = 1<<3 | bytesTag, 5<<3 | bytesTag
-	tagWatchEventStatus, tagWatchEventReason        = 2<<3 | varintTag, 4<<3 | varintTag
-	tagWatchEventVersion, tagWatchEventSnapshot     = 3<<3 | varintTag, 6<<3 | varintTag
-	tagWatchEventResidual, tagWatchEventResidualAge = 7<<3 | fixed64Tag, 8<<3 | varintTag
-	tagWatchEventPartial, tagWatchEventDigest       = 9<<3 | varintTag, 10<<3 | fixed64Tag
-	tagWatchEventPreviousAge                        = 11<<3 | varintTag
+	tagWatchEventOverlap, tagWatchEventCells         = 1<<3 | bytesTag, 5<<3 | bytesTag
+	tagWatchEventStatus, tagWatchEventReason         = 2<<3 | varintTag, 4<<3 | varintTag
+	tagWatchEventVersion, tagWatchEventSnapshot      = 3<<3 | varintTag, 6<<3 | varintTag
+	tagWatchEventResidual, tagWatchEventResidualAge  = 7<<3 | fixed64Tag, 8<<3 | varintTag
+	tagWatchEventPartial, tagWatchEventDigest        = 9<<3 | varintTag, 10<<3 | fixed64Tag
+	tagWatchEventPreviousAge, tagWatchEventExpiresIn = 11<<3 | varintTag, 12<<3 | varintTag
 
 	tagWriteResponseOutcome, tagWriteResponseSession      = 2<<3 | varintTag, 4<<3 | bytesTag
 	tagWriteResponseResults, tagWatchResponseEvents       = 1<<3 | bytesTag, 1<<3 | bytesTag
@@ -189,6 +189,8 @@ func decodeWatchEvent(data []byte) (*sheafv1.WatchEvent, error) {
 			event.ResidualAgeMs = uint32(field.number)
 		case field.tag == tagWatchEventPreviousAge:
 			event.PreviousAgreedAgeMs = uint32(field.number)
+		case field.tag == tagWatchEventExpiresIn:
+			event.ExpiresInMs = uint32(field.number)
 		case field.tag == tagWatchEventPartial:
 			event.Partial = field.number != 0
 		case field.tag == tagWatchEventDigest:

@@ -34,7 +34,7 @@ func createResponses(count int, unusualCells ...*sheafv1.Cell) []proto.Message {
 	agreed := sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
 	return []proto.Message{
 		&sheafv1.WriteResponse{Results: results, Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED, Session: "s1"},
-		&sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{{Overlap: "o1", Status: agreed, Version: 7, Cells: cells, Residual: proto.Float64(0)}, {
+		&sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{{Overlap: "o1", Status: agreed, Version: 7, Cells: cells, Residual: proto.Float64(0), ExpiresInMs: 9}, {
 			Overlap: "o2", Reason: sheafv1.UnsettledReason_UNSETTLED_REASON_BACKLOG, Snapshot: true, Partial: true, ResidualAgeMs: 3, Digest: 1 << 63,
 		}}},
 		&sheafv1.ReadOverlapResponse{Status: agreed, Version: 7, Cells: cells},

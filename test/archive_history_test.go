@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -250,5 +251,21 @@ func TestReplayIsAgreedUpToAWriteBetweenLongHeartbeats(t *testing.T) {
 			}
 		}
 		return err
+	})
+}
+
+// Only the events' expires_in_ms shows that their reads took less than this --timeout.
+func TestReplayIsAgreedWithATimeoutAboveTheReplayLag(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	a := f.startArchiver(f.options.BinaryPath, t.TempDir(), "--timeout", "1s")
+	waitUntil(t, func() error {
+		reader, err := store.OpenReader(a.directory)
+		if err != nil {
+			return err
+		}
+		if border, err := reader.Replay("west-central", time.Now().Add(-time.Second), 0); err != nil || border.Status != store.StatusAgreed {
+			return errors.Join(err, fmt.Errorf("the replay is %+v, expected it to be agreed", border))
+		}
+		return nil
 	})
 }

@@ -37,7 +37,7 @@ func (m *multiplexer) startWatch(ctx context.Context, frame multiplex.Frame) err
 	} else if err != nil {
 		return s.addOwner(tile, err)
 	}
-	w := &multiplexedWatch{watchSink: watchSink{backend: s.backend, callID: frame.CallID}}
+	w := &multiplexedWatch{watchSink: watchSink{backend: s.backend, callID: frame.CallID, includesExpiry: message.IncludeExpiry}}
 	request.Sink, w.startTime, w.hasOutput, w.onEvents = &w.watchSink, s.backend.Now(), m.hasOutput, func() { m.markReady(w) }
 	w.onEnd = func(cause error) { m.endWatch(w.callID, s.addOwner(tile, cause)) }
 

@@ -81,7 +81,7 @@ func (s *Server) runLocalWatch(ctx context.Context, watch *forward.Watch, sink *
 	hasEvents := wait.NewSignal()
 	request.Sink, sink.backend, sink.hasOutput, sink.onEnd = sink, s.backend, hasEvents, cancel
 	sink.memory, sink.isJSON = getCall(ctx).newAccount(s.limits.watchEventBytes), getCall(ctx).isForJSON
-	sink.memory.Group = codec.HashWatch(watch.Request, watch.Part)
+	sink.memory.Group, sink.includesExpiry = codec.HashWatch(watch.Request, watch.Part), watch.Request.IncludeExpiry && manifest == nil
 	if manifest != nil {
 		sink.coordinates = manifest.District.Coordinates
 	}

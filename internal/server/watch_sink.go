@@ -25,6 +25,8 @@ type watchSink struct {
 	callID  uint64
 	backend Backend
 	isJSON  bool
+	// includesExpiry is sheaf.v1.WatchRequest.include_expiry.
+	includesExpiry bool
 	// hasOutput wakes the sender. onEvents, unless nil, runs before each notification, and must not block.
 	hasOutput wait.Signal
 	onEvents  func()
@@ -71,7 +73,9 @@ func (w *watchSink) Deliver(event node.WatchEvent) {
 	size := eventOverheadBytes + codec.EstimateSize(event.Cells) + codec.EstimateCoverageSize(event.Coverage)
 	w.queuedBytes.Add(int64(size))
 	w.memory.Add(size)
-	queued := codec.WatchEvent{WatchEvent: event, Size: size, IsJSON: w.isJSON, District: codec.NewDistrictEvent(&event, w.coordinates)}
+	queued := codec.WatchEvent{
+		WatchEvent: event, Size: size, IsJSON: w.isJSON, IncludesExpiry: w.includesExpiry, District: codec.NewDistrictEvent(&event, w.coordinates),
+	}
 	w.mutex.Lock()
 	w.events = append(w.events, queued)
 	isFirst := !w.isSending

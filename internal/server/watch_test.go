@@ -126,6 +126,29 @@ func TestEventDatesTheLastCheckBetweenLongHeartbeats(t *testing.T) {
 	})
 }
 
+func TestAgreedEventHasItsExpiryOnlyOnRequest(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		cluster.central.readAgreed(t)
+		for role, called := range map[string]*testNode{"owner": cluster.central, "forwarder": cluster.west} {
+			for _, includesExpiry := range []bool{false, true} {
+				stream, err := called.client.Watch(t.Context(), &sheafv1.WatchRequest{
+					Tile: "central", Overlaps: []string{"west-central"}, TimeoutMs: 1000, IncludeExpiry: includesExpiry,
+				})
+				requireNoError(t, err)
+				if !stream.Receive() {
+					t.Fatal(stream.Err())
+				}
+				event := stream.Msg().Events[0]
+				if includesExpiry && (event.ExpiresInMs < 900 || event.ExpiresInMs > 1000) || !includesExpiry && event.ExpiresInMs != 0 {
+					t.Errorf("with include_expiry %t the %s sent {%v}, expected expires_in_ms from 900 to 1000 only if it is true", includesExpiry, role, event)
+				}
+				requireNoError(t, stream.Close())
+			}
+		}
+	})
+}
+
 func TestEventThatExpiresDuringEncodingIsSentOnceAsUnsettled(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		west := startCluster(t).west

@@ -1779,6 +1779,8 @@ type WatchRequest struct {
 	ResumeDigests map[string]uint64 `protobuf:"bytes,5,rep,name=resume_digests,json=resumeDigests,proto3" json:"resume_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Lets a first event with another digest list only the cells that have changed since, instead of a snapshot.
 	ResumeWithChanges bool `protobuf:"varint,6,opt,name=resume_with_changes,json=resumeWithChanges,proto3" json:"resume_with_changes,omitempty"`
+	// Adds expires_in_ms to the agreed events of a tile's watch.
+	IncludeExpiry bool `protobuf:"varint,7,opt,name=include_expiry,json=includeExpiry,proto3" json:"include_expiry,omitempty"`
 	// In place of tile, a district of up to 2,000 tiles. The watch has each of their overlaps once, and their private strips.
 	// A private or wide strip has events of its own, so that each change is delivered once. overlaps must be empty.
 	Tiles []string `protobuf:"bytes,110,rep,name=tiles,proto3" json:"tiles,omitempty"`
@@ -1858,6 +1860,13 @@ func (x *WatchRequest) GetResumeDigests() map[string]uint64 {
 func (x *WatchRequest) GetResumeWithChanges() bool {
 	if x != nil {
 		return x.ResumeWithChanges
+	}
+	return false
+}
+
+func (x *WatchRequest) GetIncludeExpiry() bool {
+	if x != nil {
+		return x.IncludeExpiry
 	}
 	return false
 }
@@ -1971,6 +1980,8 @@ type WatchEvent struct {
 	// Unless 0, the previous event's version was agreed again by a read that began this long before the response was sent.
 	// A node checks every 250 ms, also between longer heartbeats. A forwarded watch and a district omit this.
 	PreviousAgreedAgeMs uint32 `protobuf:"varint,11,opt,name=previous_agreed_age_ms,json=previousAgreedAgeMs,proto3" json:"previous_agreed_age_ms,omitempty"`
+	// With include_expiry: the read of this agreed event began at most timeout_ms minus this before the response was sent.
+	ExpiresInMs uint32 `protobuf:"varint,12,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
 	// In a district: the tile in whose coordinates the values are. For a wide strip, that is the first of tiles that shares it.
 	// An event without overlap and strip repeats while this tile has never answered, so that its overlaps are unknown.
 	Tile string `protobuf:"bytes,110,opt,name=tile,proto3" json:"tile,omitempty"`
@@ -2087,6 +2098,13 @@ func (x *WatchEvent) GetDigest() uint64 {
 func (x *WatchEvent) GetPreviousAgreedAgeMs() uint32 {
 	if x != nil {
 		return x.PreviousAgreedAgeMs
+	}
+	return 0
+}
+
+func (x *WatchEvent) GetExpiresInMs() uint32 {
+	if x != nil {
+		return x.ExpiresInMs
 	}
 	return 0
 }
@@ -6664,7 +6682,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05cells\x18\x01 \x03(\v2\x0e.sheaf.v1.CellR\x05cells\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x122\n" +
 	"\boverlaps\x18\x03 \x03(\v2\x16.sheaf.v1.OverlapStateR\boverlaps\x12,\n" +
-	"\x11owner_unconfirmed\x18\x87\x01 \x01(\bR\x10ownerUnconfirmed\"\xbf\x03\n" +
+	"\x11owner_unconfirmed\x18\x87\x01 \x01(\bR\x10ownerUnconfirmed\"\xe6\x03\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x1a\n" +
 	"\boverlaps\x18\x02 \x03(\tR\boverlaps\x12\x1d\n" +
@@ -6672,7 +6690,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\x12P\n" +
 	"\x0eresume_digests\x18\x05 \x03(\v2).sheaf.v1.WatchRequest.ResumeDigestsEntryR\rresumeDigests\x12.\n" +
-	"\x13resume_with_changes\x18\x06 \x01(\bR\x11resumeWithChanges\x12\x14\n" +
+	"\x13resume_with_changes\x18\x06 \x01(\bR\x11resumeWithChanges\x12%\n" +
+	"\x0einclude_expiry\x18\a \x01(\bR\rincludeExpiry\x12\x14\n" +
 	"\x05tiles\x18n \x03(\tR\x05tiles\x12\x16\n" +
 	"\x06strips\x18o \x03(\tR\x06strips\x12:\n" +
 	"\rresume_points\x18p \x03(\v2\x15.sheaf.v1.ResumePointR\fresumePoints\x1a@\n" +
@@ -6683,7 +6702,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x18\n" +
 	"\aoverlap\x18\x02 \x01(\tR\aoverlap\x12\x14\n" +
 	"\x05strip\x18\x03 \x01(\tR\x05strip\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\x06R\x06digest\"\xfa\x03\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\"\x9e\x04\n" +
 	"\n" +
 	"WatchEvent\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12/\n" +
@@ -6697,7 +6716,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\apartial\x18\t \x01(\bR\apartial\x12\x16\n" +
 	"\x06digest\x18\n" +
 	" \x01(\x06R\x06digest\x123\n" +
-	"\x16previous_agreed_age_ms\x18\v \x01(\rR\x13previousAgreedAgeMs\x12\x12\n" +
+	"\x16previous_agreed_age_ms\x18\v \x01(\rR\x13previousAgreedAgeMs\x12\"\n" +
+	"\rexpires_in_ms\x18\f \x01(\rR\vexpiresInMs\x12\x12\n" +
 	"\x04tile\x18n \x01(\tR\x04tile\x12\x14\n" +
 	"\x05strip\x18o \x01(\tR\x05strip\x12%\n" +
 	"\x0esource_overlap\x18p \x01(\tR\rsourceOverlapB\v\n" +

@@ -322,12 +322,12 @@ func TestForwardedEventsAreSentOnUnchangedUntilTheyExpire(t *testing.T) {
 		{Overlap: "agreed", Status: sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED, Version: 7, Cells: cells, Snapshot: true, Digest: 9, Residual: new(1.5), ResidualAgeMs: 3},
 		{Overlap: "partial", Status: sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, Reason: sheafv1.UnsettledReason_UNSETTLED_REASON_BACKLOG, Cells: cells, Partial: true},
 	}}
-	if fieldCount := expected.Events[0].ProtoReflect().Descriptor().Fields().Len(); fieldCount != 11+3 {
-		t.Fatalf("WatchEvent has %d fields, expected the 11 that decodeWatchEvent and this test know, and the 3 that no owner sends", fieldCount)
+	if fieldCount := expected.Events[0].ProtoReflect().Descriptor().Fields().Len(); fieldCount != 12+3 {
+		t.Fatalf("WatchEvent has %d fields, expected the 12 that decodeWatchEvent and this test know, and the 3 that no owner sends", fieldCount)
 	}
-	expected.Events[0].PreviousAgreedAgeMs = 200
+	expected.Events[0].PreviousAgreedAgeMs, expected.Events[0].ExpiresInMs = 200, 900
 	data := AppendWatchExpiry(marshalResponse(t, expected), time.Second)
-	expected.Events[0].PreviousAgreedAgeMs = 0 // The age would lack the time of the forwarding.
+	expected.Events[0].PreviousAgreedAgeMs, expected.Events[0].ExpiresInMs = 0, 0 // They would lack the time of the forwarding.
 	events, err := DecodeForwardedEvents(data)
 	for _, now := range []time.Duration{time.Second, time.Second + 1} {
 		var encoded []byte

@@ -17,6 +17,8 @@ type WatchEvent struct {
 	Size int
 	// IsJSON is set if the event will reach the client in JSON.
 	IsJSON bool
+	// IncludesExpiry is sheaf.v1.WatchRequest.include_expiry.
+	IncludesExpiry bool
 	// isPartial is set if another node has announced further cells of this event.
 	isPartial bool
 	// omittedCount is the number of cells that did not fit in the last Append.
@@ -25,6 +27,8 @@ type WatchEvent struct {
 	isDowngraded bool
 	// previousAgreedAgeMs is the age of PreviousAgreedAt, or 0 to omit it.
 	previousAgreedAgeMs uint32
+	// expiresInMs is the time from the send until Expiry, or 0 to omit it.
+	expiresInMs uint32
 	// encodedCells replaces Cells in an event from another node, whose Overlap has only a name.
 	encodedCells []byte
 	// District is nil unless the event belongs to a watch of a district.
@@ -97,10 +101,13 @@ func (e *WatchEvent) AdvanceToNextPart() {
 	e.Cells, e.IsSnapshot = e.Cells[len(e.Cells)-e.omittedCount:], false
 }
 
-// SetSendTime makes Append include the age of PreviousAgreedAt at the node time now, rounded up.
+// SetSendTime makes Append include the age of PreviousAgreedAt at the node time now, rounded up, and the time until Expiry, rounded down.
 func (e *WatchEvent) SetSendTime(now time.Duration) {
 	if e.PreviousAgreedAt != 0 {
 		e.previousAgreedAgeMs = uint32((now-e.PreviousAgreedAt)/time.Millisecond) + 1
+	}
+	if e.IncludesExpiry {
+		e.expiresInMs = uint32(max(e.Expiry-now, 0) / time.Millisecond)
 	}
 }
 
@@ -133,6 +140,9 @@ func (e *WatchEvent) Append(buffer []byte) []byte {
 	buffer = appendUnlessZero(buffer, tagEventReason, uint64(state.Reason))
 	buffer = appendFlag(buffer, tagEventSnapshot, e.IsSnapshot)
 	buffer = appendUnlessZero(buffer, tagEventPreviousAge, uint64(e.previousAgreedAgeMs))
+	if e.Status == node.StatusAgreed {
+		buffer = appendUnlessZero(buffer, tagEventExpiresIn, uint64(e.expiresInMs))
+	}
 	if e.ResumeDigest() != 0 {
 		buffer = appendFixed64(buffer, tagEventDigest, e.Digest)
 	}
@@ -168,7 +178,7 @@ func DecodeForwardedEvents(data []byte) ([]WatchEvent, error) {
 }
 
 // decodeWatchEvent is the inverse of Append, which puts the cells next to each other. It drops previous_agreed_age_ms, which
-// would lack the time of the forwarding.
+// would lack the time of the forwarding. SetSendTime computes expires_in_ms again.
 func decodeWatchEvent(data []byte) (event WatchEvent, _ error) {
 	event.Overlap = new(topology.LocalOverlap)
 	var fromFirstCell []byte
@@ -196,6 +206,8 @@ func decodeWatchEvent(data []byte) (event WatchEvent, _ error) {
 			event.Reason = agreement.Reason(reader.scalar)
 		case tagEventSnapshot:
 			event.IsSnapshot = reader.scalar != 0
+		case tagEventExpiresIn:
+			event.IncludesExpiry = true
 		case tagEventDigest:
 			event.Digest = reader.scalar
 		case tagEventResidual:

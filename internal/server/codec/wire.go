@@ -86,6 +86,7 @@ const (
 	tagEventResidual    = 7<<3 | fixed64Type
 	tagEventResidualAge = 8<<3 | varintType
 	tagEventPreviousAge = 11<<3 | varintType
+	tagEventExpiresIn   = 12<<3 | varintType
 )
 
 // siblingTags holds the fields that Cell and Conflict have in common.

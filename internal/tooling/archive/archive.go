@@ -115,7 +115,7 @@ func executeRun(parent context.Context, r *run, identity store.Cluster, tiles []
 		"heartbeat", options.HeartbeatInterval)
 	ctx, stop := context.WithCancelCause(context.WithoutCancel(parent))
 	maxEventAge := min(max(options.HeartbeatInterval, options.Timeout), maxUnverifiedAge)
-	r.stop, r.recorder = stop, newRecorder(time.Now, silenceHeartbeatCount*options.HeartbeatInterval, maxEventAge)
+	r.stop, r.recorder = stop, newRecorder(time.Now, silenceHeartbeatCount*options.HeartbeatInterval, maxEventAge, options.Timeout)
 	defer context.AfterFunc(parent, func() { stop(errStopped) })()
 	// The sources outlast the last batch, which thus ends with the overlaps' real states.
 	sourceContext, cancelSources := context.WithCancel(context.WithoutCancel(parent))

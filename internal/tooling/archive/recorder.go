@@ -43,8 +43,9 @@ var (
 //  3. The first event after a silence may have waited for any time, so only its cells count.
 //  4. An event does not date its writes: a partition, a pause of the archiver or a replacement of the stream may have delayed them.
 //     Nor does a timestamp: clocks may be wrong, and a later write hides it. The time before an event that changes the overlap is
-//     therefore agreed only until maxUnverifiedAge after the earliest time at which the node may have sent the previous event.
-//  5. An event that is recorded maxEventAge or more after its send time has no status, so 4 never backdates across the horizon.
+//     therefore agreed only until maxUnverifiedAge after the earliest time at which the previous event's read may have begun.
+//  5. An event that is recorded maxEventAge or more after its send time has no status. Nor has an agreed one that is recorded
+//     maxUnverifiedAge or more after the start of its read, so 4 never backdates across the horizon.
 //  6. A time is recorded as unsettled only from maxUnverifiedAge before an unsettled event. A time that is neither agreed nor unsettled
 //     by these rules is unknown, with store.ReasonUnverified: the archiver has no evidence against the overlap either.
 type recorder struct {
@@ -52,6 +53,8 @@ type recorder struct {
 	silenceTimeout int64
 	// maxEventAge is at most maxUnverifiedAge. The client turns an older agreed event into an unsettled one.
 	maxEventAge time.Duration
+	// readTimeout is that of the watches, which bounds the time from the start of an agreed event's read until its send.
+	readTimeout time.Duration
 
 	mutex sync.Mutex
 	// hasRoom is signalled by takeBatch and stop.
@@ -70,7 +73,7 @@ type recorder struct {
 type overlapRecord struct {
 	store.State
 	lastEventTime int64
-	// unverifiedTime is maxUnverifiedAge after the earliest send time of the last event. It is valid with store.StatusAgreed.
+	// unverifiedTime is maxUnverifiedAge after the earliest start of the last read. It is valid with store.StatusAgreed.
 	unverifiedTime int64
 }
 
@@ -80,8 +83,8 @@ func (o *overlapRecord) extendAgreement(readTime int64) {
 	o.unverifiedTime = max(o.unverifiedTime, readTime+maxUnverifiedAge.Microseconds())
 }
 
-func newRecorder(readClock func() time.Time, silenceTimeout, maxEventAge time.Duration) *recorder {
-	r := &recorder{readClock: readClock, silenceTimeout: silenceTimeout.Microseconds(), maxEventAge: maxEventAge}
+func newRecorder(readClock func() time.Time, silenceTimeout, maxEventAge, readTimeout time.Duration) *recorder {
+	r := &recorder{readClock: readClock, silenceTimeout: silenceTimeout.Microseconds(), maxEventAge: maxEventAge, readTimeout: readTimeout}
 	r.hasRoom.L, r.batch, r.overlaps = &r.mutex, new(store.Batch), map[string]*overlapRecord{}
 	return r
 }
@@ -155,10 +158,13 @@ func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent, getAge func(
 	if !followsSilence && record.Status == store.StatusAgreed && event.PreviousAgreedAgeMs > 0 {
 		record.extendAgreement(sendTime - int64(event.PreviousAgreedAgeMs)*time.Millisecond.Microseconds())
 	}
+	readTime := sendTime - (r.readTimeout - time.Duration(event.ExpiresInMs)*time.Millisecond).Microseconds()
+	unverifiedTime := readTime + maxUnverifiedAge.Microseconds()
 	switch {
 	case followsSilence:
 		next = store.State{Tile: tile, Status: store.StatusUnknown, Reason: reasonNoContact}
-	case next.Status != store.StatusUnknown && eventTime-sendTime >= r.maxEventAge.Microseconds():
+	case next.Status != store.StatusUnknown && eventTime-sendTime >= r.maxEventAge.Microseconds(),
+		next.Status == store.StatusAgreed && eventTime >= unverifiedTime:
 		next = newUnverifiedState(tile, 0)
 	}
 	switch {
@@ -170,7 +176,7 @@ func (r *recorder) addEvent(tile string, event *sheafv1.WatchEvent, getAge func(
 	case now > record.unverifiedTime && (hasCells || next.Version != record.Version):
 		r.storeEvent(event.Overlap, record, newUnverifiedState(tile, record.unverifiedTime), false, nil)
 	}
-	record.lastEventTime, record.unverifiedTime = eventTime, sendTime+maxUnverifiedAge.Microseconds()
+	record.lastEventTime, record.unverifiedTime = eventTime, unverifiedTime
 	next.Time = record.Time
 	if hasCells || next != record.State {
 		next.Time = record.lastEventTime

@@ -27,11 +27,13 @@ type recording struct {
 	eventAge time.Duration
 	// previousAgreedAgeMs is that of the next event.
 	previousAgreedAgeMs uint32
+	// readAge is the time from the start of the next event's read until its send.
+	readAge time.Duration
 }
 
 func startRecording(t *testing.T) *recording {
 	r := &recording{t: t, path: t.TempDir(), origin: "west"}
-	r.recorder = newRecorder(func() time.Time { return convertMilliseconds(r.nowMs) }, 750*time.Millisecond, maxUnverifiedAge)
+	r.recorder = newRecorder(func() time.Time { return convertMilliseconds(r.nowMs) }, 750*time.Millisecond, maxUnverifiedAge, time.Second)
 	var err error
 	r.writer, err = store.Open(r.path, store.Options{SegmentDuration: time.Hour, Logger: slog.New(slog.DiscardHandler)})
 	r.checkNoError(err)
@@ -64,6 +66,7 @@ func (r *recording) receiveEvent(nowMs int, reason sheafv1.UnsettledReason, vers
 	event.PreviousAgreedAgeMs, r.previousAgreedAgeMs = r.previousAgreedAgeMs, 0
 	if reason == agreed {
 		event.Status, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED, version
+		event.ExpiresInMs = uint32((r.readTimeout - r.readAge).Milliseconds())
 	}
 	if value != 0 {
 		written := &sheafv1.Version{Origin: r.origin, Timestamp: 1}
@@ -175,6 +178,26 @@ func TestAgreedIntervalIsMeasuredFromTheSendTimeOfAnEvent(t *testing.T) {
 	r.appendBatch(800)
 	r.checkReplays(map[int]string{
 		419: "agreed 7 = 1", 469: "agreed 8 = 2", 470: "unknown unverified = 2", 699: "unknown unverified = 2", 700: "agreed 9 = 3",
+	})
+}
+
+func TestAgreedIntervalIsMeasuredFromTheStartOfTheRead(t *testing.T) {
+	r := startRecording(t)
+	r.readAge = 300 * time.Millisecond
+	r.receiveEvent(400, agreed, 7, 1)
+	r.receiveEvent(700, agreed, 8, 2)
+	r.appendBatch(710)
+	r.readAge = 350 * time.Millisecond
+	r.receiveEvent(1050, agreed, 9, 3)
+	// The event has no expires_in_ms, so its read may have taken the whole timeout.
+	r.readAge = r.readTimeout
+	r.receiveEvent(1100, agreed, 10, 4)
+	r.readAge = 5 * time.Millisecond
+	r.receiveEvent(1200, agreed, 10, 0)
+	r.appendBatch(1300)
+	r.checkReplays(map[int]string{
+		449: "agreed 7 = 1", 450: "unknown unverified = 1", 700: "agreed 8 = 2", 750: "unknown unverified = 2",
+		1050: "unknown unverified = 3", 1100: "unknown unverified = 4", 1200: "agreed 10 = 4",
 	})
 }
 

@@ -179,7 +179,7 @@ func (s *watchSet) replaceWatches(ctx context.Context, overlapsByTile map[string
 func (s *watchSet) runWatch(ctx context.Context, tile string, watch *tileWatch, startDelay time.Duration) {
 	defer close(watch.done)
 	request := &sheafv1.WatchRequest{
-		Tile: tile, Overlaps: watch.overlaps,
+		Tile: tile, Overlaps: watch.overlaps, IncludeExpiry: true,
 		TimeoutMs: uint32(s.options.Timeout.Milliseconds()), HeartbeatIntervalMs: uint32(s.options.HeartbeatInterval.Milliseconds()),
 	}
 	addEvent := func(event *sheafv1.WatchEvent, getAge func() time.Duration) error {

@@ -238,6 +238,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k234-replay-unsettled-between-heartbeats](bugs/clients-and-watches/k234-replay-unsettled-between-heartbeats.md): K234: a replay called a healthy overlap unsettled between long heartbeats
 - [k235-repair-drops-retained-log](bugs/clients-and-watches/k235-repair-drops-retained-log.md): K235: a repair dropped the only copy of retained changes
 - [k24-cut-response-through-nginx](bugs/clients-and-watches/k24-cut-response-through-nginx.md): K24: a cut response through nginx counted as complete
+- [k243-replay-agreed-after-slow-read](bugs/clients-and-watches/k243-replay-agreed-after-slow-read.md): K243: an agreed replay lacked writes older than 350 ms after a slow read
 - [k61-clients-kept-isolated-node](bugs/clients-and-watches/k61-clients-kept-isolated-node.md): K61: clients stayed at a node that was cut off
 - [k67-refusing-strip-blocked-others](bugs/clients-and-watches/k67-refusing-strip-blocked-others.md): K67: a refusing strip held up a Go client's other strips
 - [k86-paused-go-watch](bugs/clients-and-watches/k86-paused-go-watch.md): K86: a Go client that was paused while its watch opened agreed on old events

@@ -38,12 +38,15 @@ type connection struct {
 	// ctx ends with the connection, and its cause is the error of the open calls.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// opened is closed once the node has answered the upgrade request, which sets isDeclined.
+	// opened is closed once the node has answered the upgrade request, which sets isDeclined and openedAt.
 	opened     chan struct{}
+	openedAt   time.Time
 	isDeclined atomic.Bool
-	// isAccepted is set once the TCP connection exists. followsUnanswered reports that the previous one got no further.
-	isAccepted        atomic.Bool
-	followsUnanswered bool
+	// accepted is closed once the TCP connection exists. followsUnanswered reports that the previous one got no further,
+	// and followsFailedDial that it did not get so far.
+	accepted                             chan struct{}
+	followsUnanswered, followsFailedDial bool
+	createdAt                            time.Time
 	// hasUnsent and batchTimer each make everything leave that is unsent.
 	hasUnsent  wait.Signal
 	batchTimer *time.Timer
@@ -74,9 +77,11 @@ func (c *Client) getConnection(destination endpoint) *connection {
 	defer c.connectionsMutex.Unlock()
 	current := c.connections[destination]
 	if current == nil || current.ctx.Err() != nil {
-		followsUnanswered := current != nil && current.isUnanswered()
+		previous := current
 		current = newConnection(destination, c.config.ResponseTimeout)
-		current.followsUnanswered = followsUnanswered
+		if previous != nil {
+			current.followsUnanswered, current.followsFailedDial = previous.isUnanswered(), !isClosed(previous.accepted)
+		}
 		c.connections[destination] = current
 		go current.run(c.ctx, c.transport)
 	}
@@ -87,6 +92,7 @@ func newConnection(destination endpoint, responseTimeout time.Duration) *connect
 	c := &connection{
 		endpoint: destination, responseTimeout: responseTimeout, opened: make(chan struct{}), hasUnsent: wait.NewSignal(),
 		batchTimer: time.NewTimer(math.MaxInt64), calls: map[uint64]*multiplexedCall{}, silentSince: time.Now(),
+		accepted: make(chan struct{}), createdAt: time.Now(),
 	}
 	c.writes.roundTrip = minBatchingRoundTrip
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
@@ -99,11 +105,12 @@ func (c *connection) fail(cause error) { c.cancel(convertConnectionError(c.addre
 // run carries the calls until the connection fails or clientContext ends.
 func (c *connection) run(clientContext context.Context, transport *transport) {
 	defer context.AfterFunc(clientContext, func() { c.fail(context.Cause(clientContext)) })()
-	socket, err := transport.upgrade(withProgressHandler(c.ctx, func() { c.isAccepted.Store(true) }), c.endpoint)
+	socket, err := transport.upgrade(withProgressHandler(c.ctx, sync.OnceFunc(func() { close(c.accepted) })), c.endpoint)
 	c.setToken(socket.token)
 	c.writes.hasUploadReports.Store(socket.reportsUploads)
 	isRefused := err != nil
 	if c.isDeclined.Store(errors.Is(err, errUpgradeDeclined)); err == nil || c.isDeclined.Load() {
+		c.openedAt = time.Now()
 		close(c.opened)
 		go c.monitorSilence()
 	}
@@ -123,9 +130,11 @@ func (c *connection) run(clientContext context.Context, transport *transport) {
 	c.grantTurns()
 }
 
-func (c *connection) isOpened() bool {
+func (c *connection) isOpened() bool { return isClosed(c.opened) }
+
+func isClosed(channel <-chan struct{}) bool {
 	select {
-	case <-c.opened:
+	case <-channel:
 		return true
 	default:
 		return false

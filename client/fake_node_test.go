@@ -179,7 +179,9 @@ func (n *fakeNode) connect(t *testing.T, config client.Config) *client.Client {
 
 func connectInMemory(t *testing.T, config client.Config) *client.Client {
 	t.Helper()
-	config.DialContext = memnet.Dial
+	if config.DialContext == nil {
+		config.DialContext = memnet.Dial
+	}
 	store, err := client.Connect(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)

@@ -21,6 +21,8 @@ const (
 	maxInputAge = 500 * time.Millisecond
 	// maxHandshakeWait is how long a middlebox that accepts connections and drops their bytes can hide a gateway.
 	maxHandshakeWait = 3 * time.Second
+	// maxDialWait is how long a new dial of the owner may delay a probe through a gateway. It exceeds the round trip to any site.
+	maxDialWait = 100 * time.Millisecond
 	// sharedProbeInterval spaces the probes of all tiles of such an owner. It exceeds the longest gap between those of one tile.
 	sharedProbeInterval = 2500 * time.Millisecond
 )
@@ -71,9 +73,7 @@ func reportAcceptance(dial dialFunction) dialFunction {
 // inspectConnection reports whether the connection to destination has had input within maxInputAge, and whether its host
 // has accepted it and its node has yet to answer. The latter counts for maxHandshakeWait, and not if the previous connection has ended like that.
 func (c *Client) inspectConnection(destination endpoint) (hasRecentInput, isAwaitingNode bool) {
-	c.connectionsMutex.Lock()
-	current := c.connections[destination]
-	c.connectionsMutex.Unlock()
+	current := c.findConnection(destination)
 	if current == nil || current.ctx.Err() != nil {
 		return false, false
 	}
@@ -83,7 +83,38 @@ func (c *Client) inspectConnection(destination endpoint) (hasRecentInput, isAwai
 	return time.Since(current.inputTime) < maxInputAge, isAwaitingNode
 }
 
-func (c *connection) isUnanswered() bool { return c.isAccepted.Load() && !c.isOpened() }
+func (c *connection) isUnanswered() bool { return isClosed(c.accepted) && !c.isOpened() }
+
+// isReconnecting reports that the dials of destination have failed and now succeed, so the failures of its calls are outdated. That
+// holds until the new connection has been open for maxInputAge. Its calls may be backing off, so it repeats a failed dial itself.
+func (c *Client) isReconnecting(destination endpoint) bool {
+	current := c.findConnection(destination)
+	if current != nil && !isClosed(current.accepted) {
+		current = c.getConnection(destination)
+	}
+	if current == nil || !current.followsFailedDial {
+		return false
+	}
+	select {
+	case <-current.accepted:
+	case <-current.ctx.Done():
+	case <-time.After(maxDialWait - time.Since(current.createdAt)):
+	}
+	if !isClosed(current.accepted) || current.ctx.Err() != nil {
+		return false
+	}
+	if current.isOpened() {
+		return time.Since(current.openedAt) < maxInputAge
+	}
+	return time.Since(current.createdAt) < maxHandshakeWait
+}
+
+// findConnection returns the latest connection to destination, which may have ended, or nil.
+func (c *Client) findConnection(destination endpoint) *connection {
+	c.connectionsMutex.Lock()
+	defer c.connectionsMutex.Unlock()
+	return c.connections[destination]
+}
 
 // admitsGatewayProbe reports whether the tile may be probed through another node now. It needs the route's mutex.
 //
@@ -112,6 +143,9 @@ func (r *route) hasConnectedBackup() bool {
 // When a node fails, all its tiles ask the same backups, where each probe waits for the election. Only the first is therefore
 // sent at once. The others wait for its end, and are dropped if their tile has a new target or has been served by then.
 func (r *route) probeInTurn(called *target, destination endpoint) {
+	if !called.isGateway && r.router.client.isReconnecting(called.endpoint) {
+		return // The probe's handshakes would compete with those of the reconnection (journal/decisions/reconnection.md).
+	}
 	leaders, hasEnded := &called.liveness.leadingProbes, make(chan struct{})
 	leader, hasLeader := leaders.LoadOrStore(destination, hasEnded)
 	if !hasLeader {

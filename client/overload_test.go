@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,6 +31,8 @@ type overloadedCluster struct {
 	// readCount counts the reads on multiplexed connections, and gatewayCallCount those in ordinary calls.
 	readCount, gatewayCallCount atomic.Int64
 	topologyRequestCount        atomic.Int64
+	// isDisconnected fails all dials of the client, and isOwnerDisconnected those of the owner.
+	isDisconnected, isOwnerDisconnected atomic.Bool
 }
 
 func connectToOverloadedCluster(t *testing.T, tileCount int, kind multiplex.Kind, answer proto.Message) (*overloadedCluster, *client.Client) {
@@ -43,7 +48,14 @@ func connectToOverloadedCluster(t *testing.T, tileCount int, kind multiplex.Kind
 		tile := &sheafv1.TileRoute{Name: fmt.Sprint(index), Node: "n0", Owner: "n0", Epoch: 1, Replicas: []string{"n0", "n1"}}
 		c.topology.Tiles = append(c.topology.Tiles, tile)
 	}
-	return c, connectInMemory(t, client.Config{Seeds: []string{c.topology.Nodes[0].ClientAddress}})
+	return c, connectInMemory(t, client.Config{Seeds: []string{c.topology.Nodes[0].ClientAddress}, DialContext: c.dial})
+}
+
+func (c *overloadedCluster) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if c.isDisconnected.Load() || c.isOwnerDisconnected.Load() && address == c.topology.Nodes[0].ClientAddress {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ENETUNREACH}
+	}
+	return memnet.Dial(ctx, network, address)
 }
 
 func (c *overloadedCluster) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -166,4 +178,47 @@ func TestSlowHandshakeOpensNoGatewayUnlessItTimesOut(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The probes of a tile are due 500 ms apart, so some of the outages end just before one.
+func TestReconnectionOpensNoGateway(t *testing.T) {
+	for outage := 399 * time.Millisecond; outage < 2*time.Second; outage += 100 * time.Millisecond {
+		t.Run(outage.String(), func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				cluster, store := connectToOverloadedCluster(t, 1, multiplex.KindResponse, &sheafv1.ReadOverlapResponse{})
+				cluster.upgradeDelay.Store(int64(50 * time.Millisecond))
+				cluster.isDisconnected.Store(true)
+				time.AfterFunc(outage, func() { cluster.isDisconnected.Store(false) })
+				_, err := store.ReadOverlap(t.Context(), &sheafv1.ReadOverlapRequest{Tile: "0", Overlap: "o"})
+				if count := cluster.gatewayCallCount.Load(); count > 0 || err != nil {
+					t.Errorf("an outage of %v caused %d probes through gateways and the error %v, expected neither", outage, count, err)
+				}
+			})
+		})
+	}
+}
+
+func TestReconnectedOwnerThatServesNothingIsProbedThroughAGateway(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster, store := connectToOverloadedCluster(t, 1, multiplex.KindError, &sheafv1.WriteError{Code: connect.CodeUnavailable.String()})
+		cluster.isDisconnected.Store(true)
+		time.AfterFunc(time.Second, func() { cluster.isDisconnected.Store(false) })
+		_, err := store.ReadOverlap(t.Context(), &sheafv1.ReadOverlapRequest{Tile: "0", Overlap: "o"})
+		if count := cluster.gatewayCallCount.Load(); count == 0 || connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("the read made %d probes through gateways and ended with %v, expected a probe and unavailable", count, err)
+		}
+	})
+}
+
+func TestFailedDialOfTheOwnerDelaysNoProbe(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster, store := connectToOverloadedCluster(t, 1, multiplex.KindResponse, &sheafv1.ReadOverlapResponse{})
+		cluster.isOwnerDisconnected.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 510*time.Millisecond)
+		defer cancel()
+		_, err := store.ReadOverlap(ctx, &sheafv1.ReadOverlapRequest{Tile: "0", Overlap: "o"})
+		if count := cluster.gatewayCallCount.Load(); count != 1 || err == nil {
+			t.Errorf("the read made %d probes through gateways in 510 ms and ended with %v, expected 1 and an error", count, err)
+		}
+	})
 }

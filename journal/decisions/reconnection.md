@@ -45,6 +45,39 @@ The probes existed because a slow handshake with the owner looked like a broken 
 **Stale streams.** A watch dates its events from its request. It counted the handshake as transit, and so replaced every stream that took 250 ms to connect. One whose request waited at the node was unsettled for 2 s before it was replaced.
 The time now starts once the connection is open, and a stream that has never been in time is replaced after one heartbeat, once.
 
+## What the last overlap waits for
+
+The regional layout was agreed 3.1 s after the disconnection with 1,920 clients on one host, and 5.9 s after it with 192 clients on 24 one-core machines.
+A trace of dials, handshakes, probes and events explains the first figure. It used six nodes, 480 tiles and a disconnection of 1 s, on a busy host, so only its counts and its order are reliable.
+
+- With 48 watching and 48 writing clients, all overlaps were agreed after 0.3 s. The backoff alone can take 200 ms.
+- With 240 or 480 watching clients, the slowest tile spent most of its time between the dial and the end of the upgrade. Its first events followed within 0.2 s. No client fetched the topology.
+- A handshake costs the client about 0.85 ms: 60% for the hybrid key exchange, and a quarter for two signatures. Each client makes three.
+- The generator runs all clients on six processors. With 480 clients it used 1.5 cores on average, and was 0.2 to 1.4 s late. Four times that load leaves it no time for 5 s of handshakes.
+  The 3.1 s therefore measure the generator, and the target needs a run with the clients on several machines.
+- About 30% of the overlaps resumed with a snapshot, in all about 18,000 cells for each node. A tile keeps its recent changes for only 10 s after its election.
+
+The 5.9 s were not reproduced. That run predates the changes of the pacing and of the client gate, and a surge had a p99 of 1.4 s on the same machines.
+
+### No gateway during a reconnection
+
+A quarter of the handshakes were for probes through gateways. A tile's probe is due 500 ms after its first failed call, and every 500 ms or more from then on. One that was due just after the
+network had returned found the owner's connection still backing off, or open without input. If it was served first, it also moved the tile to the gateway, with a further watch and a later return.
+
+The client now repeats a failed dial of the owner before it probes. If that dial succeeds, it makes no probe until the connection has been open for 500 ms. A refused dial delays
+nothing, and an unanswered one at most 100 ms. Three alternating pairs with 240 watching clients, while the host's load varied threefold:
+
+| | Before | After |
+|---|---|---|
+| Handshakes with replicas | 780, 819, 825 | 780, 819, 825 |
+| Handshakes with gateways | 274, 281, 215 | 87, 162, 72 |
+| Changes of a tile's target | 36, 10, 6 | 0, 34, 4 |
+| All agreed after, in s | 1.6, 1.4, 1.4 | 1.3, 2.7, 1.2 |
+| The generator's greatest send delay, in s | 1.2, 1.2, 0.5 | 0.7, 1.9, 0.5 |
+
+That is 14% fewer handshakes. The times follow the generator's delay, and show no gain beyond the noise. Probes remain where the generator takes over 100 ms to see its own dial succeed.
+`TestReconnectionOpensNoGateway` fails without the change. Treating a backup in its handshake as connected was tried first, and missed the owners whose connection had no input yet.
+
 ## Not built
 
 - A client opens a connection to each replica of its tiles, so two thirds of the handshakes are not urgent. Delaying them would slow the failover of a node that is frozen just then.

@@ -137,6 +137,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [rolled-back-hosts](decisions/rolled-back-hosts.md): What a restore of directories can still get wrong (K9, K99, K148)
 - [rotation](decisions/rotation.md): Rotation of tokens, the cluster key and certificates
 - [sheaf-research](decisions/sheaf-research.md): What the design takes from the literature
+- [shutdown-pause](decisions/shutdown-pause.md): The pause of a site that stops without a drain
 - [simulator-cluster-state](decisions/simulator-cluster-state.md): Simulating the cluster state and the controller
 - [simulator-failover](decisions/simulator-failover.md): The simulator against replication by tile
 - [simulator-reconfiguration](decisions/simulator-reconfiguration.md): Why a million seeds missed two lost writes

@@ -38,6 +38,11 @@ var memoryMutations = []mutation{
 		"TestTileLearnsNoMessageBeyondItsWholeLimit",
 	},
 	{
+		"trimmed-bytes-are-paced", "A catch-up paces a rest that a trim has made smaller than one append", replicationDirectory + "pacing.go",
+		"b.catchUpEnd > max(b.received, log.start)+pacedAppendBytes", "b.catchUpEnd > b.received+pacedAppendBytes",
+		"TestCatchUpEndsAfterATrimLeavesLessThanOneAppend",
+	},
+	{
 		"write-misses-hidden-part", "A write does not supersede a part that a replica can show", "internal/core/tile/bulk_learning.go",
 		"t.recordHiddenCells(changes)", "t.recordHiddenCells(nil)",
 		"TestWriteSupersedesTheCommittedPartOfAMessage",

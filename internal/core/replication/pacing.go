@@ -138,7 +138,9 @@ func (b *backup) advancePacing() (withheldBytes uint64) {
 	if b.lagLimit.unbudgetedEnd <= b.lagLimit.budgetedEnd {
 		b.enforceLagLimit()
 	}
-	if p.isActive = p.endAt != 0 || b.catchUpEnd > b.received+pacedAppendBytes && !isNeeded && b.host.Link.IsBudgeted(); !p.isActive {
+	// A trim may have removed most of what the backup lacks. The window grants nothing for a rest below one append.
+	hasPacedBytes := b.catchUpEnd > max(b.received, log.start)+pacedAppendBytes
+	if p.isActive = p.endAt != 0 || hasPacedBytes && !isNeeded && b.host.Link.IsBudgeted(); !p.isActive {
 		b.isDue = b.isDue || b.next >= b.catchUpEnd && len(b.inFlight) == 0
 		return 0
 	}

@@ -65,3 +65,20 @@ func TestCatchUpUnderWritesKeepsWithinTheBudget(t *testing.T) {
 		})
 	}
 }
+
+// The trim skips nearly all that c lacks. What remains is less than a paced append, and no further write adds to it.
+func TestCatchUpEndsAfterATrimLeavesLessThanOneAppend(t *testing.T) {
+	s := startWithGossipBudget(t, 20_000)
+	lagging := s.GetNode("c")
+	lagging.Crash()
+	for range 3 {
+		s.commitTexts(textBatch{"depot", "depot", 0, 1, 30_000})
+	}
+	s.RunFor(settleTime)
+	lagging.Start()
+	s.RunFor(100 * time.Millisecond)
+	s.commitTexts(textBatch{"depot", "depot", 0, 1, 50_000})
+	s.commitTexts(textBatch{"depot", "depot", 0, 1, 10})
+	s.RunFor(time.Minute)
+	s.requireRedundancy()
+}

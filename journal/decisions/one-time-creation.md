@@ -48,6 +48,14 @@ A node with data still compares every record, so the directories of one scratch 
 An independent check objected that P1 forbids this: a copy of the deployment directory without its data, started with the flag, answers `AGREED` without the first cluster's writes.
 Those inputs equal a script's second cluster, so no rule separates them. The scripts are far more common than data worth keeping in the temporary directory, so the rule stays, and K242 lists the deviation.
 
+## A crash of the creator
+
+A record is written only once its state is durable. A creator that was killed in between restarted with a directory and no record, and waited for its peers, which were empty and could get the state only from it.
+That happened in 5 of 48 runs with a kill 3 to 8 ms after the creation.
+
+The creator now writes `prepared ORIGIN` in place of its directory's missing record before it installs the state. That admits a directory of this origin if no record names another, and any other start on the path removes it.
+An ordinary record would not do: after a crash before the state is durable, it would block the next creation. The note never replaces or overrides a record, so a creation with `--abandon` keeps the window, as does a host that keeps no record (K244).
+
 ## What remains is a first creation
 
 Suppose that no host has a record, every directory is empty, and a node has the flag. Take a second world in which no cluster has ever existed, and the operator types the same commands.

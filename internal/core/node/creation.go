@@ -109,6 +109,9 @@ func (n *eventHandler) HandleWithdrawal() { n.judge.PermitFetch() }
 
 // InstallFirstState implements creation.Host.
 func (n *eventHandler) InstallFirstState(state *clusterstate.State) {
+	if n.config.OnCreation != nil {
+		n.config.OnCreation(state.Origin)
+	}
 	n.config.Logger.Info("creating the cluster", "origin", fmt.Sprintf("%016x", state.Origin))
 	n.syncer.Offer(state)
 }

@@ -21,6 +21,10 @@ import (
 // namespace.
 const recordFormat = "%016x %016x %d %q %d %d %q\n"
 
+// preparedFormat takes the place of a missing record while the node creates a cluster, whose state may never become durable.
+// readRecord finds no origin in it, so it restricts no empty node.
+const preparedFormat = "prepared %016x\n"
+
 // maxInitialNamespaceID is NET_NS_INIT_ID. Earlier kernels give the initial network namespace the ID 1.
 const maxInitialNamespaceID = 7
 
@@ -163,6 +167,26 @@ func (s *recordStore) readOwnRecord(peerAddress string) hostRecord {
 	return readRecord(byDirectory)
 }
 
+// writePreparedOrigin notes that the node is about to create the cluster with origin, unless its directory has a record.
+func (s *recordStore) writePreparedOrigin(peerAddress string, origin uint64) error {
+	_, byDirectory := s.getPaths(peerAddress)
+	if byDirectory == "" || readRecord(byDirectory).origin != 0 {
+		return nil
+	}
+	return overwriteFile(byDirectory, fmt.Sprintf(preparedFormat, origin))
+}
+
+// confirmPreparedOrigin returns actual, the origin of the data directory, if the previous process there has prepared it, and otherwise 0.
+// It removes any other prepared origin, which must not outlast a process that may join another cluster.
+func (s *recordStore) confirmPreparedOrigin(peerAddress string, actual uint64) (prepared uint64, _ error) {
+	_, byDirectory := s.getPaths(peerAddress)
+	content, _ := os.ReadFile(byDirectory)
+	if count, _ := fmt.Sscanf(string(content), preparedFormat, &prepared); count == 0 || prepared == actual {
+		return prepared, nil
+	}
+	return 0, errors.Join(os.Remove(byDirectory), storage.SyncDirectory(s.directory))
+}
+
 // checkWritable returns why no record can be written, or nil.
 func (s *recordStore) checkWritable() error {
 	if s.directory == "" {
@@ -201,8 +225,13 @@ func readRecord(path string) (record hostRecord) {
 	return record
 }
 
-// writeRecord overwrites the file without truncating it first, so that a crash leaves the old or the new identity.
 func writeRecord(path string, record hostRecord) error {
+	return overwriteFile(path, fmt.Sprintf(recordFormat, record.origin, record.bootID, record.mark.Generation,
+		record.dataDirectory, record.mark.Gap.From, record.mark.Gap.To, record.scratchDirectory))
+}
+
+// overwriteFile does not truncate the file first, so that a crash leaves the old or the new identity.
+func overwriteFile(path, content string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -210,8 +239,7 @@ func writeRecord(path string, record hostRecord) error {
 	if err != nil {
 		return err
 	}
-	size, err := fmt.Fprintf(file, recordFormat, record.origin, record.bootID, record.mark.Generation,
-		record.dataDirectory, record.mark.Gap.From, record.mark.Gap.To, record.scratchDirectory)
+	size, err := file.WriteString(content)
 	if err == nil {
 		err = file.Truncate(int64(size))
 	}

@@ -117,3 +117,41 @@ func TestEmptyNodeIgnoresOnlyTheRecordOfAnotherScratchCluster(t *testing.T) {
 		checkRecord(t, store, 12, 11)
 	}
 }
+
+func TestPreparedOriginAdmitsOnlyTheCreatorsNextStart(t *testing.T) {
+	store := recordStore{directory: t.TempDir(), clusterID: "city", nodeName: "n0", dataDirectory: "/data", namespaceID: 1}
+	otherDirectory := store
+	otherDirectory.dataDirectory = "/trial"
+	prepareOrigin := func(origin uint64) {
+		t.Helper()
+		if err := store.writePreparedOrigin(recordedAddress, origin); err != nil {
+			t.Fatal(err)
+		}
+	}
+	checkPreparedOrigin := func(store recordStore, directoryOrigin, expected uint64) {
+		t.Helper()
+		if actual, err := store.confirmPreparedOrigin(recordedAddress, directoryOrigin); actual != expected || err != nil {
+			t.Errorf("a directory of origin %d finds the prepared origin %d with error %v, expected %d", directoryOrigin, actual, err, expected)
+		}
+	}
+	for _, otherOrigin := range []uint64{0, 12} {
+		prepareOrigin(11)
+		if origin := store.findLastOrigin(recordedAddress); origin != 0 {
+			t.Errorf("an empty node finds the record %d, expected none", origin)
+		}
+		checkPreparedOrigin(otherDirectory, 11, 0)
+		checkPreparedOrigin(store, 11, 11)
+		checkPreparedOrigin(store, otherOrigin, 0)
+		checkPreparedOrigin(store, 11, 0)
+	}
+
+	// A record replaces a prepared origin, and is not replaced by one.
+	prepareOrigin(11)
+	recordOrigin(t, store, 11)
+	prepareOrigin(12)
+	checkPreparedOrigin(store, 11, 0)
+	checkPreparedOrigin(store, 12, 0)
+	if record := store.readOwnRecord(recordedAddress); record.origin != 11 {
+		t.Errorf("the record is %+v, expected the origin 11", record)
+	}
+}

@@ -81,11 +81,19 @@ func (g *identityGuard) mayBootstrap() bool {
 	return err == nil
 }
 
+// recordCreation is the node's Config.OnCreation. Without it, a creator that crashes before updateRecord would wait for its empty
+// peers, which can get the state only from it.
+func (g *identityGuard) recordCreation(origin uint64) {
+	g.logRecordError(g.records.writePreparedOrigin(g.file.Self.PeerAddress, origin))
+}
+
 // checkDirectory isolates the node unless the origin of local, its stored topology, is the expected one. The loop must not run yet.
 func (g *identityGuard) checkDirectory(local *topology.Local) {
+	preparedOrigin, err := g.records.confirmPreparedOrigin(g.file.Self.PeerAddress, local.Origin)
+	g.logRecordError(err)
 	// The previous release has kept the record under the address in the file.
 	expected := cmp.Or(g.pinnedOrigin, g.records.findOrigin(local.Self.PeerAddress, local.Origin),
-		g.records.findOrigin(g.file.Self.PeerAddress, local.Origin))
+		g.records.findOrigin(g.file.Self.PeerAddress, local.Origin), preparedOrigin)
 	if local.Origin == 0 || local.Origin == expected {
 		return
 	}

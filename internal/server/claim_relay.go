@@ -42,7 +42,10 @@ func (w *pendingWrite) forwardClaim(err error) bool {
 	if route == nil {
 		return false // The tile is about to get another definition, and the refusal causes a retry.
 	}
-	w.Owner, w.Data, w.tile = table.GetOwnOwnership(w.tile), codec.AppendDecidingTile(w.Data, route.Tile), table.Get(route)
+	w.Owner, w.Data = table.GetOwnOwnership(w.tile), codec.AppendDecidingTile(w.Data, route.Tile)
+	w.pipeline.mutex.Lock() // expireWrites reads w.tile.
+	w.tile = table.Get(route)
+	w.pipeline.mutex.Unlock()
 	return w.pipeline.claims.enqueue(w, true)
 }
 

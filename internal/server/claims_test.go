@@ -13,7 +13,9 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
@@ -223,5 +225,25 @@ func TestClaimsAndOtherWritesOutlastAFailover(t *testing.T) {
 		c.west.freeze(t)
 		writeBoth("during")
 		writeBoth("after")
+	})
+}
+
+// The race detector reports a change of the write's tile without the pipeline's mutex.
+func TestClaimIsForwardedWhileItsPipelineChecksDeadlines(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startClaimCluster(t).west
+		pipeline, decider := &writePipeline{server: west.server}, west.getTileOwner("central")
+		// An existing queue starts no goroutine that would take the write.
+		pipeline.claims.queues = map[*owners.Tile][]*pendingWrite{decider: nil}
+		write := &pendingWrite{pipeline: pipeline, tile: west.getTileOwner("west")}
+		write.isComplete.Store(true)
+		pipeline.queue = []*pendingWrite{write}
+		var timer sync.WaitGroup
+		timer.Go(pipeline.expireWrites)
+		isForwarded := write.forwardClaim(&node.Error{Decider: decider.Route.Load().ID})
+		timer.Wait()
+		if !isForwarded || write.tile != decider {
+			t.Errorf("forwardClaim returned %t and the write's tile is %q, expected true and %q", isForwarded, write.tile.Name, decider.Name)
+		}
 	})
 }

@@ -175,8 +175,10 @@ func (s *Source) poll(ctx context.Context) (byteCount int, hasMore bool, _ error
 	if len(s.subscriptions) == 0 {
 		return 0, false, nil
 	}
+	// After an error the function may still run, so it must not assign a named result.
 	var results []*subscription
-	err := s.RunInLoop(ctx, func(n *node.Node) { results, hasMore = s.readPages(n) })
+	var hasMorePages bool
+	err := s.RunInLoop(ctx, func(n *node.Node) { results, hasMorePages = s.readPages(n) })
 	if err != nil {
 		return 0, false, err
 	}
@@ -185,10 +187,10 @@ func (s *Source) poll(ctx context.Context) (byteCount int, hasMore bool, _ error
 		byteCount += len(polled.page.Data)
 		s.decodePage(polled)
 	}
-	if hasMore {
+	if hasMorePages {
 		err = wait.Sleep(ctx, time.Since(startTime))
 	}
-	return byteCount, hasMore, err
+	return byteCount, hasMorePages, err
 }
 
 // readPages runs in the event loop, and returns the subscriptions that have a page or an error.

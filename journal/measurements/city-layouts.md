@@ -56,3 +56,8 @@ Two benchmarks with seed 107. The last column is the time for which the machine'
 | c8d0076, earlier | 93, 4.8, 39 | 1,606, 18.2, 244 | 211, 119, 536 | 206, 265, 224 | 580, 710, 612 | 295, 173, 111 |
 
 The targets of 7 ms, 900,000 writes/s and 175 µs are missed. That of 350 bytes is met in the median. On a quiet host, [nearly the same code](../decisions/write-stages.md) had a p99 of 9 to 13.
+
+## The dense city after the work on sites
+
+The pacing, the common send times and the balancer were tuned on three sites. Have they helped or hurt the city in one room, where a commit takes a millisecond?
+One host has no cost for a packet, so this needs the dense layout: 50 one-core machines and ten generators. A tenth of the sparse layout runs on the same machines.

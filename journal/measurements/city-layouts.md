@@ -61,3 +61,20 @@ The targets of 7 ms, 900,000 writes/s and 175 µs are missed. That of 350 bytes 
 
 The pacing, the common send times and the balancer were tuned on three sites. Have they helped or hurt the city in one room, where a commit takes a millisecond?
 One host has no cost for a packet, so this needs the dense layout: 50 one-core machines and ten generators. A tenth of the sparse layout runs on the same machines.
+
+These runs alternated on one set of machines, each on a new cluster, with 15 s after 5 s of warm-up and the generator of 8fd4e2e4. No write failed, and no checked value was wrong.
+In every run at least one generator sent over 10 ms late at the p99, and the floor's p99 was 40 to 62 ms. Times are write-to-agreed, in ms.
+
+| Figure | 6f7d712 | 8fd4e2e4 |
+|---|---|---|
+| Dense p50 | 18.0, 19.5, 22.3 | 18.9, 20.9, 18.4 |
+| Dense p99 | 73, 136, 158 | 173, 117, 122 |
+| The floor's p99 in those runs | 40, 57, 56 | 58, 53, 62 |
+| CPU for each write, µs | 233, 222, 227 | 227, 228, 233 |
+| Peer datagrams for each write | 0.90, 0.85, 0.85 | 0.89, 0.83, 0.92 |
+| At 180,000 writes/s: p50, p99; CPU in µs | not run | 36, 184; 99 |
+| A killed machine: the median tile's outage, and the slowest | not run | 480, 548 |
+| A tenth of the sparse city: p99; its floor | 55; 48 | 59; 40 |
+
+The two commits cannot be told apart here.
+The sparse figures are single runs, whose floor has only 864 probes.

@@ -164,8 +164,9 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"replicas-share-machine", "The controller puts two replicas of a tile on one machine", controllerDirectory + "choose.go",
-		"placement.Choose(candidates, kept,",
-		"placement.Choose(placement.Select(slices.Collect(candidates), 0, func(node *nodeModel) bool { return !slices.Contains(kept, node) }), kept[:0],",
+		"kept, avoided := p.listNodes(request.kept),",
+		"isPermitted := isCandidate; isCandidate = func(node *nodeModel) bool { return isPermitted(node) && !slices.Contains(request.kept, node.ID) }; " +
+			"kept, avoided := []*nodeModel(nil),",
 		"operations/TestReplicasReturnAfterTheRepairOfTwoMachines",
 	},
 	{

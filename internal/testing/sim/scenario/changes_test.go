@@ -244,8 +244,9 @@ func TestMovesDoNotOutrunTheCopiesOfTheRetainedLog(t *testing.T) {
 	s.requireStream(s.consumer)
 }
 
-func TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor(t *testing.T) {
-	s := startStreamedTile(t, nil)
+// crashOnlyHolder crashes a while no other replica has copied its retained log.
+func (s streamedTile) crashOnlyHolder() {
+	s.t.Helper()
 	s.overwriteKeys()
 	fetches := intercept[wire.RetainedFetch](s.scenario, nil, nil)
 	for _, n := range []*sim.Node{s.b, s.c} {
@@ -255,6 +256,11 @@ func TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor(t *testing.T) {
 	}
 	s.a.Crash()
 	s.remove(fetches)
+}
+
+func TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor(t *testing.T) {
+	s := startStreamedTile(t, nil)
+	s.crashOnlyHolder()
 	s.electFor("a", s.b)
 	s.require(!s.catchesUp(s.consumer, stepTimeout), "the stream to wait")
 	s.require(s.catchesUp(s.checker.NewConsumer(), stepTimeout), "a stream without a cursor to begin")
@@ -262,19 +268,11 @@ func TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor(t *testing.T) {
 	s.requireStream(s.consumer)
 }
 
-// replaceOnlyHolder lets a repair replace a while it is down, and while no other replica has copied its retained log.
+// replaceOnlyHolder lets a repair replace a after crashOnlyHolder.
 func replaceOnlyHolder(t *testing.T, retention time.Duration) streamedTile {
 	t.Helper()
 	s := startStreamedTile(t, func(config *node.Config) { config.RepairDelay, config.ChangeRetention = 3*settleTime, retention }, "d", "e", "f")
-	s.overwriteKeys()
-	fetches := intercept[wire.RetainedFetch](s.scenario, nil, nil)
-	for _, n := range []*sim.Node{s.b, s.c} {
-		n.Machine.Wipe()
-		n.Start()
-		s.RunFor(2 * settleTime)
-	}
-	s.a.Crash()
-	s.remove(fetches)
+	s.crashOnlyHolder()
 	s.waitUntil("a to be replaced", func() bool { return !slices.Contains(s.ListReplicas("a"), s.a) })
 	s.RunFor(settleTime)
 	return s

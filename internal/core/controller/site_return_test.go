@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -146,5 +147,22 @@ func TestSiteThatCatchesUpGetsNoOtherTiles(t *testing.T) {
 	f.runFor(40 * time.Second)
 	if f.moveCount > 0 || !slices.Equal(placed, slices.Collect(f.state.Placements.Values())) {
 		t.Errorf("the controller began %d moves while the site caught up, expected no changed placement", f.moveCount)
+	}
+}
+
+// The site has returned while both permanent replicas of the other two were cut off, so the temporary ones are the voters there.
+func TestTemporaryVotersLeaveOneAtATime(t *testing.T) {
+	t.Parallel()
+	f := newFleetWithoutSite(t, 6, 6)
+	f.runFor(5 * time.Second)
+	placed := f.state.Placements.At(1)
+	returned := slices.IndexFunc(placed.Replicas, func(id topology.NodeID) bool { return f.local.NodesByID[id].Site == "s0" })
+	report := f.getCurrentReport(placed.Tile)
+	report.Silent, report.Voters = 0, nil
+	for _, id := range append([]topology.NodeID{placed.Replicas[returned]}, placed.TemporaryReplicas...) {
+		report.Voters = append(report.Voters, wire.VoterReport{Node: id, IsReady: true})
+	}
+	if actual := len(f.planAtOnce().Find(placed.Tile).TemporaryReplicas); actual != 1 {
+		t.Errorf("the tile keeps %d temporary replicas, expected 1, so that two of its voters stay placed", actual)
 	}
 }

@@ -147,10 +147,16 @@ func (p *plan) reviewTemporaryReplicas(tile tileModel) bool {
 	if !isNeeded {
 		p.dissolvedCount++
 	}
+	readyCount := len(slices.DeleteFunc(slices.Clone(tile.ListAllReplicas()), func(id topology.NodeID) bool { return !tile.isReady(id) }))
 	p.removeTemporaryReplicas(tile, func(node *nodeModel) bool {
+		// The voters of three sites may be the temporary ones. They then leave one at a time, since only a placed voter can own the tile.
+		isDissolved := !isNeeded && (!tile.isReady(node.ID) || readyCount > 2 || !p.mayHaveTemporaryReplicas(tile))
+		if isDissolved && tile.isReady(node.ID) {
+			readyCount--
+		}
 		// A change of the sites may have left it in one of its own, or beside the other.
 		isBeside := !p.canPlace(node, tile.Replicas) && p.findTemporaryReplica(tile, node) == node
-		return !isNeeded || !isBeside || node.isRetiring || p.hasFailedForGood(tile, node)
+		return isDissolved || !isBeside || node.isRetiring || p.hasFailedForGood(tile, node)
 	})
 	if p.isEdited(tile.Tile) {
 		return true

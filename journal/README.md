@@ -377,6 +377,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k163-restarts-without-controller](bugs/quorums/k163-restarts-without-controller.md): K163: agreement waits for a controller after many restarts
 - [k208-site-loss-after-addition](bugs/quorums/k208-site-loss-after-addition.md): K208: the cluster state waits for an added machine after the loss of a site
 - [k240-readded-node-is-confirmed](bugs/quorums/k240-readded-node-is-confirmed.md): K240: a deposed owner was confirmed after its node was removed and added again
+- [k245-temporary-voters-leave-together](bugs/quorums/k245-temporary-voters-leave-together.md): K245: both temporary voters left the placement together
 - [k31-machine-swap](bugs/quorums/k31-machine-swap.md): K31: a swap of machines passed through two replicas
 - [k44-failed-disk-not-excluded](bugs/quorums/k44-failed-disk-not-excluded.md): K44: a voter with a failed disk was never excluded
 - [k45-cut-link-and-restart](bugs/quorums/k45-cut-link-and-restart.md): K45: a cut link and a restart stopped a tile

@@ -6,11 +6,12 @@ Model-run tests wrote 156 cases for 95 bugs between K1 and K194, when those bugs
 |---|---|---|---|
 | a43ff3ac | 135 | 4 | 17 |
 | cfcdad19 | 141 | 2 | 13 |
+| 609033b0 | 141 | 2 | 13 |
 
 ## What the first run found
 
 - K52 had [returned](../bugs/memory/k52-state-above-memory-limit.md) at 2.5 to 2.9 times, against a limit of 2.5. It is fixed.
-- Three cases of K13, and a measurement of two topology sizes, could not create their second cluster. [That is fixed](../decisions/one-time-creation.md#scratch-clusters).
+- Three cases of K13, and a measurement of two topology sizes, could not create their second cluster. [That is fixed](../decisions/one-time-creation.md#scratch-clusters), at the cost of K242.
 - K70 took 530 ms against a limit of 500 at a load of 250. Three further runs took 271 to 350 ms, and 6f7d712 took 183 to 285 ms beside them. K76 had no network for its build.
 
 ## Cases that do not pass
@@ -20,7 +21,7 @@ A script in the last column is in `test/knownbugs/journal`, passes, and fails at
 | Bug | Why | Checked by |
 |---|---|---|
 | K64 fails | It is a known issue. | Its expected failure |
-| K66 fails | It allows 128 calls in flight, and [merged requests](../decisions/merged-requests.md) held 1,058 and 2,298. None started after the cancellation in the test. | `TestCancelledBacklogCommitsOnlyTheRequestsInFlight` |
+| K66 fails | It allows 128 calls in flight, and [merged requests](../decisions/merged-requests.md) held 1,058 to 3,108. None started after the cancellation in the test. | `TestCancelledBacklogCommitsOnlyTheRequestsInFlight` |
 | K5, one case | `apply` waits before it reuses the name. | `readded_strip_keeps_write.py` |
 | K6, both | Nothing is purged while a tile is cut off (K158). | `departure_keeps_delete.py`, `replacement_keeps_delete.py` |
 | K7 and K39, two each | A node no longer converts stored format 1. | `test/snapshot_convert_test.go` |

@@ -78,3 +78,7 @@ These are single runs at 97acc4ff, in this order on one cluster, at 100,800 writ
 
 The cluster no longer collapsed. The failed writes came from one machine with 42% steal. After a stall its event loop lost most of the core to its clients' connections,
 so it acknowledged nothing as the only backup of other tiles. In the rush hour the district's machines had no idle time, at up to 24,000 writes/s each.
+
+## The final code
+
+Do the fixes hold at full size, and which targets does the nation meet? This repeats the first cluster, with another seed for the topology and the load.

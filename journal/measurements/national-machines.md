@@ -82,3 +82,49 @@ so it acknowledged nothing as the only backup of other tiles. In the rush hour t
 ## The final code
 
 Do the fixes hold at full size, and which targets does the nation meet? This repeats the first cluster, with another seed for the topology and the load.
+
+These runs are at 609033b0, with 30 s measured unless the scenario needs more. The first five ran in this order on one cluster, and the rush hour on a new one. In each, 4 to 12 generators sent late.
+
+| Run | Failed writes | p50, p99, ms | Floor | Reads agreed, % | Failovers | Moves | Peer datagrams for each write |
+|---|---|---|---|---|---|---|---|
+| Healthy | 0 | 36.9, 138 | 16.1, 48 | 99.6 | 50 | 179 | 0.78 |
+| Healthy, 41 of 42 generators | 0 | 38.4, 166 | 16.2, 54 | 99.5 | 119 | 344 | 0.83 |
+| Healthy | 0 | 39.2, 168 | 16.5, 64 | 99.6 | 33 | 349 | 0.87 |
+| Two applies, of 7.8 s each | 0 | 39.2, 177 | 16.6, 70 | 99.6 | 2 | 288 | 0.90 |
+| A site killed for 20 s, of 80 | 737,424, or 3.1% | 107, infinite | 18.6, 91 | 77.8 | 6,680 | 1,047 | 1.09 |
+| Rush hour | 854,087, or 9.5% | 115, infinite | 17.7, 97 | 82.8 | 105 | 1,130 | 1.17 |
+
+Every target for the p99 is missed. The healthy p99 fell from 258 ms, but so did the floor's, from 89, so this is no proof of a gain; the alternating trials on 24 machines are in [request-ticks](../decisions/request-ticks.md).
+
+No check failed in five of the runs. In the kill, two generators reported 13,483 violations. They were still checking when a rush hour began, by a mistake in the schedule, and wrote to their strips.
+Each of the 20 examples that they kept is a version from after that start, or a value missing from such a key. The other violations could not be examined. The other 40 generators found none.
+A second rush hour on that cluster left it so overloaded that only two generators finished in time.
+
+### Where the time goes
+
+This is the third healthy run, whose p50 and p99 are 2.4 and 2.6 times the floor's.
+
+| Phase, ms | p50: half | 90% | last | p99: half | 90% | last |
+|---|---|---|---|---|---|---|
+| Send to acknowledgement | 34.8 | 45.1 | 90.1 | 86 | 213 | 819 |
+| Acknowledgement to agreed | 0.9 | 3.8 | 22.5 | 39 | 74 | 1,049 |
+| Both | 38.9 | 49.2 | 102 | 102 | 246 | 1,573 |
+| Floor | 12.3 | 20.5 | 36.9 | 37 | 82 | 246 |
+
+| % of the core | Computing: the node | Sending: its system calls | Sending: tunnel and other processes | Interrupts | Waiting for the disk | Stolen by the host | Idle |
+|---|---|---|---|---|---|---|---|
+| Healthy: median machine | 21 | 9 | 29 | 6 | 1 | 3 | 29 |
+| Healthy: 90% | 24 | 10 | 34 | 7 | 2 | 9 | 40 |
+| Killed site: a survivor with 8% of the failed writes | 16 | 6 | 36 | 6 | 0 | 35 | 0 |
+| Rush hour: the machine with 30% of them | 10 | 3 | 53 | 9 | 0 | 25 | 0 |
+
+Eight machines had half of the slowest 1% of the healthy writes. Four of them had floors above 100 ms, so they were slower machines. The other four had floors of 41 to 74 ms, and 8 to 11% steal where it is known; their cause was not traced.
+
+### What stands in the way
+
+- **The cost of a packet.** Packets take 44% of the median core, and the node's own work 21%. The node batches to keep a core from saturating, and that wait is probably most of the 27 ms between the median machine's p50 and its floor.
+  Without it, [the latency was no better](regional-machines.md#the-healthy-load-and-the-pacing).
+- **No way back from an overload by clients.** On six machines with failed writes, packets and steal took 74 to 90% of the core. A node can refuse a request only after its packets have been paid for,
+  and its clients then retry and probe. The next step is for clients to send less to such a node.
+- **Balancing loses locality.** It made 180 to 350 moves in each healthy run. Over four runs the datagrams for each write rose by 15%, the floor's p99 from 48 to 70 ms and the p99 from 138 to 177.
+  One machine already failed writes before the kill. On 24 machines with balancing off, the figure was 0.66 datagrams and the p99 110 ms. No national run had it off, and that is the first thing to try.

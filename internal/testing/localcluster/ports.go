@@ -85,12 +85,26 @@ func (a *PortAllocator) allocateAddress() (string, error) {
 				return "", err
 			}
 		}
-		address := formatLoopbackAddress(a.nextPort)
+		port := a.nextPort
 		a.nextPort++
-		if CheckAddressFree(address) == nil {
-			return address, nil
+		if canBindPort(port, syscall.SOCK_STREAM) && canBindPort(port, syscall.SOCK_DGRAM) {
+			return formatLoopbackAddress(port), nil
 		}
 	}
+}
+
+// canBindPort avoids package net, because the caller may bind the loopback port at once. A thread in epoll_wait can keep a
+// registered socket bound after its Close.
+func canBindPort(port, socketType int) bool {
+	// A child that is forked meanwhile would keep the socket open.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	descriptor, err := syscall.Socket(syscall.AF_INET, socketType, 0)
+	if err != nil {
+		return false
+	}
+	err = syscall.Bind(descriptor, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
+	return errors.Join(err, syscall.Close(descriptor)) == nil
 }
 
 func (a *PortAllocator) lockBlock() error {

@@ -93,8 +93,8 @@ func (a *PortAllocator) allocateAddress() (string, error) {
 	}
 }
 
-// canBindPort avoids package net, because the caller may bind the loopback port at once. A thread in epoll_wait can keep a
-// registered socket bound after its Close.
+// canBindPort tests a loopback port that the caller may bind at once. It keeps the socket out of the network poller, so that
+// no other thread can hold a reference to it.
 func canBindPort(port, socketType int) bool {
 	// A child that is forked meanwhile would keep the socket open.
 	syscall.ForkLock.RLock()

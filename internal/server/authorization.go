@@ -1,11 +1,13 @@
 package server
 
-// A request passes three checks. Each node makes them itself, with the token that a forwarding node passes on unchanged.
+// A request passes four checks. Each node makes them itself, with the token that a forwarding node passes on unchanged.
 //
 //  1. requirePermission authenticates the token and compares it with permission.Routes, before the body is read.
 //  2. For a token with a scope, each tile is checked: by scopeInterceptor for Connect's reads and watches, by the multiplexer
 //     for its own, and by writePipeline.acceptRequest for every write. A token without a scope costs one nil check there.
 //  3. While a stream or a multiplexed connection is open, streamRegistry repeats 1 and 2 after each change of the tokens or labels.
+//  4. The client decides how long its body takes, and how long a read waits. admitCall therefore repeats 1 once it has buffered a
+//     body, and scopeInterceptor repeats 1 and 2 before the response of a unary read.
 
 import (
 	"context"
@@ -37,10 +39,12 @@ type caller struct {
 	token *access.Token
 	// stream is nil unless the request is in the streamRegistry.
 	stream *openStream
+	// reauthorize repeats the check of requirePermission against the present tokens.
+	reauthorize func() error
 }
 
 // anonymousCaller makes every request of a cluster without credentials.
-var anonymousCaller = &caller{token: &access.Token{Role: access.RoleAdmin}}
+var anonymousCaller = &caller{token: &access.Token{Role: access.RoleAdmin}, reauthorize: func() error { return nil }}
 
 type callerContextKey struct{}
 
@@ -75,7 +79,10 @@ func (s *Server) requirePermission(pattern string, isStream bool, next http.Hand
 			s.refuseRequest(writer, request, err)
 			return
 		}
-		current := &caller{token: token}
+		current := &caller{token: token, reauthorize: func() error {
+			_, err := s.authorize(required, bearer, request)
+			return err
+		}}
 		ctx := context.WithValue(request.Context(), callerContextKey{}, current)
 		// A token that revokes itself still gets the result.
 		if isStream && pattern != sheafv1connect.AccessServiceRevokeTokenProcedure {

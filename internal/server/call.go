@@ -171,9 +171,13 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			s.refuseRequest(writer, request, err)
 			return
 		}
+		requester := getCaller(request.Context())
 		if kind == bidiStreamCall && request.ProtoMajor > 1 {
-			current.request.Body = current.body
+			current.request.Body, current.body.stream = current.body, requester.stream
 		} else if size, err := current.bufferBody(); err != nil {
+			s.refuseRequest(writer, request, err)
+			return
+		} else if err := requester.reauthorize(); err != nil {
 			s.refuseRequest(writer, request, err)
 			return
 		} else if kind == unaryCall && size > largeMessageBytes {
@@ -186,6 +190,9 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 		} else if kind == bidiStreamCall {
 			// Connect refuses a bidirectional stream over HTTP/1, which is safe once its requests have all arrived.
 			current.request.ProtoMajor = 2
+		}
+		if requester.stream != nil {
+			defer requester.stream.interruptAtRevocation(current)()
 		}
 		// Connect rejects malformed requests without calling a handler, so a write counts as refused
 		// until its handler says otherwise.

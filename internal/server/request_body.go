@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -27,6 +28,8 @@ type meteredBody struct {
 	// isEvicted is set when the client has stopped sending while quota is used up.
 	isEvicted atomic.Bool
 	writer    *corkedWriter
+	// stream is nil unless the handler reads the body while it arrives. The body ends with the stream's permission.
+	stream *openStream
 	// readAhead is the unread end of buffer. Only receiveMessage reads ahead.
 	buffer, readAhead []byte
 
@@ -88,7 +91,9 @@ func (b *meteredBody) readSource(destination []byte) (int, error) {
 		return 0, b.err
 	}
 	size, err := progressReader{Reader: b.source, progress: &b.progress}.Read(destination)
-	if b.err = err; errors.Is(err, os.ErrDeadlineExceeded) && b.isEvicted.Load() {
+	if b.err = err; b.stream != nil && b.stream.permission.Err() != nil {
+		size, b.err = 0, toConnectError(context.Cause(b.stream.permission))
+	} else if errors.Is(err, os.ErrDeadlineExceeded) && b.isEvicted.Load() {
 		b.err = b.quota.Overload
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		b.err = connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("the request did not arrive within %s", transferTimeout))

@@ -36,7 +36,7 @@ func (s *Server) newHandler() http.Handler {
 	}
 	handle := func(path string, kind callKind, handler http.Handler) {
 		handler = s.admitCall(kind, s.relayCall(kind, addContentLength(kind, handler)))
-		addRoute(path, kind >= serverStreamCall, s.rejectOtherClusters(s.rejectOutdatedNodes(handler)))
+		addRoute(path, kind != unaryCall, s.rejectOtherClusters(s.rejectOutdatedNodes(handler)))
 	}
 
 	path := sheafv1connect.SheafServiceWriteProcedure

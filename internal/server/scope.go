@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -95,13 +96,30 @@ func needsScopeCheck(ctx context.Context, spec connect.Spec) bool {
 
 func (i scopeInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if needsScopeCheck(ctx, request.Spec()) {
-			if err := i.server.checkRead(getCaller(ctx), request.Any(), false); err != nil {
-				return nil, err
-			}
+		if err := i.checkUnaryScope(ctx, request); err != nil {
+			return nil, err
 		}
-		return next(ctx, request)
+		response, err := next(ctx, request)
+		if err != nil || !isReadRequirement(permission.Routes[request.Spec().Procedure]) {
+			return response, err
+		}
+		// The read may have waited for its timeout, and so hold values that were written after a revocation.
+		if err := cmp.Or(getCaller(ctx).reauthorize(), i.checkUnaryScope(ctx, request)); err != nil {
+			return nil, err
+		}
+		return response, nil
 	}
+}
+
+func isReadRequirement(required permission.Requirement) bool {
+	return required == permission.Metadata || required == permission.ReadTiles || required == permission.ReadCluster
+}
+
+func (i scopeInterceptor) checkUnaryScope(ctx context.Context, request connect.AnyRequest) error {
+	if !needsScopeCheck(ctx, request.Spec()) {
+		return nil
+	}
+	return i.server.checkRead(getCaller(ctx), request.Any(), false)
 }
 
 func (i scopeInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {

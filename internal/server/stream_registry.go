@@ -13,6 +13,9 @@ import (
 // forcedEndDelay lets an ended stream answer the writes that it has submitted, which take 2 s at most. Then its context is cancelled.
 const forcedEndDelay = 3 * time.Second
 
+// interruptionDelay leaves a cancelled handler a second to send its error.
+const interruptionDelay = forcedEndDelay + time.Second
+
 // streamRegistry holds the open streams and multiplexed connections of a cluster with credentials, and ends those whose token no
 // longer permits them.
 //
@@ -132,6 +135,17 @@ func (o *openStream) addTiles(tiles []string) error {
 		o.tiles[tile] = struct{}{}
 	}
 	return nil
+}
+
+// interruptAtRevocation ends the transfers of current once the token no longer permits them. A handler that is blocked in one
+// does not see its context.
+func (o *openStream) interruptAtRevocation(current *call) (stop func() bool) {
+	return context.AfterFunc(o.permission, func() {
+		time.AfterFunc(interruptionDelay, current.writer.interrupt)
+		if current.body.stream != nil {
+			_ = current.body.Close() // The blocked read returns the refusal.
+		}
+	})
 }
 
 // cancelAtRevocation is the part of withLifetime that ends a stream whose token no longer permits it.

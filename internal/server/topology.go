@@ -175,6 +175,10 @@ func (s *Server) handleGetTopologyFile(ctx context.Context, request *sheafv1.Get
 	err := s.runDocumentTask(ctx, func(state *clusterstate.State) error {
 		var text bytes.Buffer
 		generation := cmp.Or(request.Generation, state.Document.Generation)
+		if token := getCaller(ctx).token; token.Scope != nil && generation < state.Document.Generation {
+			return newAccessError(connect.CodePermissionDenied, "token %q is limited to some tiles, and generation %d is part of the history",
+				token.Name, generation)
+		}
 		err := state.WriteGeneration(&text, generation)
 		if errors.Is(err, clusterstate.ErrUnknownGeneration) {
 			return connect.NewError(connect.CodeNotFound, err)

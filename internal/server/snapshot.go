@@ -60,10 +60,7 @@ func (s *Server) readSnapshotState(ctx context.Context, _ *sheafv1.ReadSnapshotS
 	if err != nil {
 		return nil, err
 	}
-	// A restore keeps the new cluster's own tokens and history: those of a snapshot would revive every token revoked since.
-	saved := *state
-	saved.Tokens, saved.AuditTrail = nil, nil
-	response := &sheafv1.ReadSnapshotStateResponse{ClusterState: saved.AppendDelta(nil, 0)}
+	response := &sheafv1.ReadSnapshotStateResponse{ClusterState: state.OmitAccessData().AppendDelta(nil, 0)}
 	return response, s.reserveResponse(ctx, len(response.ClusterState))
 }
 

@@ -81,7 +81,7 @@ func Convert(ctx context.Context, output io.Writer, options Options) error {
 			return err
 		}
 	}
-	merger, err := cut.NewMerger(c.state, c.compiled, c.store)
+	merger, err := cut.NewMerger(c.state.OmitAccessData(), c.compiled, c.store)
 	if err != nil {
 		return err
 	}

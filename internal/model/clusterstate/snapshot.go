@@ -1,0 +1,9 @@
+package clusterstate
+
+// OmitAccessData returns the state as a snapshot holds it, without the tokens and the audit trail. A restore keeps the new
+// cluster's own, since those of a snapshot would revive every token that was revoked since.
+func (s *State) OmitAccessData() *State {
+	saved := *s
+	saved.Tokens, saved.AuditTrail = nil, nil
+	return &saved
+}

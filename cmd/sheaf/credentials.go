@@ -30,7 +30,7 @@ func newCredentialsCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			subjects := listSubjects(compiled.File)
+			subjects := listSubjects(compiled.File.Nodes)
 			issuedNames, err := credentials.Create(outputDirectory, compiled.File.ClusterID, subjects)
 			if err != nil {
 				return err
@@ -51,8 +51,8 @@ func newCredentialsCreateCommand() *cobra.Command {
 	return command
 }
 
-func listSubjects(file *topology.File) (subjects []credentials.Subject) {
-	for _, node := range file.Nodes {
+func listSubjects(nodes []topology.NodeSpec) (subjects []credentials.Subject) {
+	for _, node := range nodes {
 		subjects = append(subjects, credentials.Subject{Name: node.Name, ClientAddress: node.ClientAddress})
 	}
 	return subjects

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -19,9 +20,12 @@ func newCredentialsExportCommand() *cobra.Command {
 		Use:   "export --credentials DIR --topology FILE --machine NAME --output-dir DIR",
 		Short: "Copy exactly the files that one machine needs",
 		Long: "Copy exactly the files that one machine needs: never the authority's key, another machine's keys, or a token unless --token names it.\n" +
-			"Run it again to update the output directory.",
+			"Run it again to update the output directory. That also updates its token, unless --token names another.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if !command.Flags().Changed("token") {
+				flags.token = credentials.FindExportedRole(flags.outputDirectory).String()
+			}
 			nodeCount, err := flags.exportFiles()
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "%s holds the credentials of machine %q (nodes: %d, token: %s)\n",
@@ -52,14 +56,9 @@ func (f *exportFlags) exportFiles() (nodeCount int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	var nodeNames []string
-	for _, node := range compiled.File.Nodes {
-		if node.Machine == f.machine {
-			nodeNames = append(nodeNames, node.Name)
-		}
-	}
-	if len(nodeNames) == 0 {
+	nodes := slices.DeleteFunc(slices.Clone(compiled.File.Nodes), func(node topology.NodeSpec) bool { return node.Machine != f.machine })
+	if len(nodes) == 0 {
 		return 0, fmt.Errorf("%s has no node on machine %q", f.topologyPath, f.machine)
 	}
-	return len(nodeNames), credentials.Export(credentialsDirectory, f.outputDirectory, compiled.File.ClusterID, nodeNames, role)
+	return len(nodes), credentials.Export(credentialsDirectory, f.outputDirectory, compiled.File.ClusterID, listSubjects(nodes), role)
 }

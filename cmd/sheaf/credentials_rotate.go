@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,31 +10,28 @@ import (
 	"github.com/spf13/cobra"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
-	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
-	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
-const (
-	// defaultDistributionTimeout covers the minute or more in which Kubernetes updates a mounted Secret.
-	defaultDistributionTimeout = 3 * time.Minute
-	distributionPollInterval   = 250 * time.Millisecond
-)
+// defaultDistributionTimeout covers the minute or more in which Kubernetes updates a mounted Secret.
+const defaultDistributionTimeout = 3 * time.Minute
 
 // rotationStep is one subcommand of 'sheaf credentials rotate'.
 type rotationStep struct {
 	use, description, nextAction string
 	checkArguments               cobra.PositionalArgs
-	run                          func(rotation credentials.Rotation, secrets []string) error
+	run                          func(command *cobra.Command, rotation credentials.Rotation, secrets []string) error
+	// needsFinalization is false for the later steps, whose completion lets the previous release read the files again.
+	needsFinalization bool
 }
 
 func newCredentialsRotateCommand() *cobra.Command {
 	const distribution = "give every machine its export, and every client "
 	steps := []rotationStep{{
 		use: "prepare [SECRET...]", description: "Draw new secrets, and accept them beside the present ones",
-		nextAction: distribution + "ca.crt. Then run 'sheaf credentials rotate switch'", checkArguments: cobra.OnlyValidArgs,
-		run: func(rotation credentials.Rotation, secrets []string) error {
+		nextAction: distribution + "ca.crt. Then run 'sheaf credentials rotate switch'", checkArguments: cobra.OnlyValidArgs, needsFinalization: true,
+		run: func(_ *cobra.Command, rotation credentials.Rotation, secrets []string) error {
 			if len(secrets) == 0 {
 				secrets = credentials.AllSecrets
 			}
@@ -44,11 +40,17 @@ func newCredentialsRotateCommand() *cobra.Command {
 	}, {
 		use: "switch", description: "Use the new secrets, and still accept the old ones",
 		nextAction: distribution + "its new token. Then run 'sheaf credentials rotate finish'", checkArguments: cobra.NoArgs,
-		run: func(rotation credentials.Rotation, _ []string) error { return rotation.Switch() },
+		run: func(command *cobra.Command, rotation credentials.Rotation, _ []string) error {
+			if rotation.LacksOldAuthorityKey() {
+				fmt.Fprintln(command.ErrOrStderr(), "The old authority.key is missing, so restart the clients that read ca.crt only at their start, "+
+					"such as Node.js, before you hand these files out.")
+			}
+			return rotation.Switch()
+		},
 	}, {
 		use: "finish", description: "Stop accepting the old secrets",
 		nextAction: distribution + "ca.crt. Each node then refuses the old secrets within 5 s", checkArguments: cobra.NoArgs,
-		run: func(rotation credentials.Rotation, _ []string) error { return rotation.Finish() },
+		run: func(_ *cobra.Command, rotation credentials.Rotation, _ []string) error { return rotation.Finish() },
 	}}
 	command := newCommandGroup("rotate", "Replace tokens, the cluster key and certificates in a running cluster", nil)
 	command.Long = "Replace secrets of the --credentials directory in three steps, with no restart and no refused call. A SECRET is one of\n" +
@@ -66,7 +68,7 @@ func (s rotationStep) newCommand() *cobra.Command {
 	var flags clientFlags
 	command.Flags().StringVar(&flags.topologyPath, "topology", "", "the cluster's present topology `file`")
 	timeout := command.Flags().Duration("timeout", defaultDistributionTimeout, "how long to wait until every node uses the present files")
-	skipsCheck := command.Flags().Bool("skip-check", false, "do not ask the nodes; give a stopped one the latest files before it starts")
+	skipsStoppedNodes := command.Flags().Bool("skip-check", false, "do not wait for stopped nodes; give them the latest files before they start")
 	cobra.CheckErr(command.MarkFlagRequired("topology"))
 	command.RunE = func(command *cobra.Command, secrets []string) error {
 		if credentialsDirectory == "" {
@@ -76,71 +78,18 @@ func (s rotationStep) newCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		rotation := credentials.Rotation{Directory: credentialsDirectory, ClusterID: compiled.File.ClusterID, Subjects: listSubjects(compiled.File)}
-		if !*skipsCheck {
-			if err := waitForDistribution(command, &flags, rotation, *timeout); err != nil {
-				return fmt.Errorf("nothing was changed: %w\nGive those machines their export, or pass --skip-check if they are stopped", err)
-			}
+		rotation := credentials.Rotation{Directory: credentialsDirectory, ClusterID: compiled.File.ClusterID, Subjects: listSubjects(compiled.File.Nodes)}
+		check := distributionCheck{rotation: rotation, skipsStoppedNodes: *skipsStoppedNodes, needsFinalization: s.needsFinalization}
+		if err := check.waitForNodes(command, &flags, *timeout); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
 		}
-		if err := s.run(rotation, secrets); err != nil {
+		if err := s.run(command, rotation, secrets); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Now %s.\n", s.nextAction)
 		return err
 	}
 	return command
-}
-
-// waitForDistribution returns once every node of the cluster has loaded the files that the directory holds for it.
-func waitForDistribution(command *cobra.Command, flags *clientFlags, rotation credentials.Rotation, timeout time.Duration) error {
-	ctx := command.Context()
-	store, err := flags.connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	deadline, nextProgressTime := time.Now().Add(timeout), time.Now().Add(waitProgressInterval)
-	for {
-		err := checkDistribution(ctx, store, rotation)
-		if err == nil || time.Now().After(deadline) || wait.Sleep(ctx, distributionPollInterval) != nil {
-			return err
-		}
-		if time.Now().After(nextProgressTime) {
-			nextProgressTime = time.Now().Add(waitProgressInterval)
-			fmt.Fprintln(command.ErrOrStderr(), "waiting:", escapeText(err.Error()))
-		}
-	}
-}
-
-func checkDistribution(ctx context.Context, store *client.Client, rotation credentials.Rotation) error {
-	status, err := store.GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{Passive: true, NodesOnly: true, IncludeNodes: true})
-	if err != nil {
-		return err
-	}
-	if len(status.UnreachableNodes) > 0 {
-		return fmt.Errorf("these nodes do not answer, or refuse the token: %s", formatShortList(status.UnreachableNodes))
-	}
-	var outdated []string
-	var problem string
-	for _, node := range status.Nodes {
-		if node.MaxClusterVersion == 0 {
-			return fmt.Errorf("node %q runs the previous release, which cannot take part in a rotation; upgrade it", node.Node)
-		}
-		expected, err := credentials.LoadNode(rotation.Directory, rotation.ClusterID, node.Node)
-		if err != nil {
-			return err
-		}
-		if node.CredentialsDigest != expected.Digest {
-			outdated, problem = append(outdated, node.Node), cmp.Or(problem, node.CredentialsProblem)
-		}
-	}
-	if problem != "" {
-		problem = "; " + problem
-	}
-	if len(outdated) > 0 {
-		return fmt.Errorf("these nodes use other files than those of %s: %s%s", rotation.Directory, formatShortList(outdated), problem)
-	}
-	return nil
 }
 
 // listCredentialsRows returns the lines of 'sheaf status' on nodes whose credentials differ from their files.

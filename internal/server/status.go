@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
@@ -160,6 +162,9 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 	status.ReturnedNodes = result.ReturnedNodes
 	if s.security != nil {
 		status.CredentialsDigest, status.CredentialsProblem = s.security.Node().Digest, s.security.DescribeProblem()
+		if err := s.security.Node().CheckHost(credentials.Subject{Name: local.Self.Name, ClientAddress: local.Self.ClientAddress}); err != nil {
+			status.CredentialsProblem = cmp.Or(status.CredentialsProblem, err.Error())
+		}
 	}
 	if s.listAbandonedFiles != nil {
 		status.AbandonedFiles = s.listAbandonedFiles()

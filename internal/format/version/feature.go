@@ -37,6 +37,8 @@ var (
 
 	// NamedTokens is 'sheaf token'. From then on only a token with the role admin changes the cluster.
 	NamedTokens = Feature{"named tokens", 6}
+	// CredentialRotation is 'sheaf credentials rotate', whose files the previous release cannot parse.
+	CredentialRotation = Feature{"a rotation of the credentials", 6}
 	// AuditTrail is 'sheaf topology history'.
 	AuditTrail = Feature{"the history of changes", 6}
 

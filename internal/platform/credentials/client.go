@@ -104,7 +104,9 @@ func verifyChain(state tls.ConnectionState, roots *x509.CertPool, name string) e
 	if len(state.PeerCertificates) == 0 || name == "" {
 		return errors.New("the server has sent no certificate, or its expected name is empty")
 	}
-	options := x509.VerifyOptions{Roots: roots, DNSName: name, Intermediates: newCertificatePool(state.PeerCertificates[1:])}
+	// crypto/x509 counts a rollover certificate against the path length, so it would only obscure the error of an outdated ca.crt.
+	intermediates := slices.DeleteFunc(slices.Clone(state.PeerCertificates[1:]), isRollover)
+	options := x509.VerifyOptions{Roots: roots, DNSName: name, Intermediates: newCertificatePool(intermediates)}
 	if _, err := state.PeerCertificates[0].Verify(options); err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 	}

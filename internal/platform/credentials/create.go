@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
@@ -33,7 +34,7 @@ type Subject struct {
 
 // Create writes whatever directory lacks for the given nodes, and returns the names of the nodes
 // that received a certificate. It never replaces a key or a token. It reissues a TLS certificate,
-// for the same key, when the node's host has changed.
+// for the same key, when the node's host has changed. That keeps the earlier hosts, at which a cluster may still run.
 func Create(directory, clusterID string, subjects []Subject) (issuedNames []string, err error) {
 	if directory == "" {
 		return nil, errors.New("the output directory is empty, expected a path")
@@ -62,6 +63,8 @@ func Create(directory, clusterID string, subjects []Subject) (issuedNames []stri
 type authority struct {
 	key         *ecdsa.PrivateKey
 	certificate *x509.Certificate
+	// rollovers follow each TLS certificate that it issues; see rollover.go.
+	rollovers []*x509.Certificate
 }
 
 // ensureAuthority loads the authority, or creates it if ca.crt is missing. Once ca.crt exists, a
@@ -71,7 +74,7 @@ func ensureAuthority(directory, clusterID string) (*authority, error) {
 		if err := ensureClusterKey(directory); err != nil {
 			return nil, err
 		}
-		if err := ensureAuthorityFiles(directory, clusterID); err != nil {
+		if err := ensureAuthorityFiles(directory, clusterID, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -95,7 +98,8 @@ func loadAuthority(directory, clusterID string) (*authority, error) {
 	}
 	for _, certificate := range certificates {
 		if key.PublicKey.Equal(certificate.PublicKey) {
-			return &authority{key: key, certificate: certificate}, nil
+			rollovers, err := readRollovers(filepath.Join(directory, authorityKeyFile))
+			return &authority{key: key, certificate: certificate, rollovers: rollovers}, err
 		}
 	}
 	return nil, fmt.Errorf("%s: %s does not match %s", directory, authorityKeyFile, authorityCertificateFile)
@@ -109,8 +113,9 @@ func ensureClusterKey(directory string) error {
 	return writeHexKey(path, [keySize]byte(generateKey()))
 }
 
-// ensureAuthorityFiles writes ca.crt last, so that a later run completes an interrupted one.
-func ensureAuthorityFiles(directory, clusterID string) error {
+// ensureAuthorityFiles writes ca.crt last, so that a later run completes an interrupted one. rawSubject is that of the authority
+// which a rotation replaces, or nil.
+func ensureAuthorityFiles(directory, clusterID string, rawSubject []byte) error {
 	if !isMissing(filepath.Join(directory, authorityCertificateFile)) {
 		return nil
 	}
@@ -118,10 +123,11 @@ func ensureAuthorityFiles(directory, clusterID string) error {
 	if err != nil {
 		return err
 	}
-	// Two authorities of one cluster get different subjects, by which some TLS libraries choose the issuer.
+	// Unrelated authorities of one cluster_id get different subjects, by which some TLS libraries choose the issuer.
 	serialNumber := rand.Text()[:8]
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: authorityName, OrganizationalUnit: []string{clusterID}, SerialNumber: serialNumber},
+		RawSubject:            rawSubject,
 		NotBefore:             notBefore,
 		NotAfter:              notAfter,
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -133,13 +139,19 @@ func ensureAuthorityFiles(directory, clusterID string) error {
 	return issuer.writeCertificate(filepath.Join(directory, authorityCertificateFile), template, key)
 }
 
+// getHost returns the host of ClientAddress as a certificate lists it.
+func (s Subject) getHost() (string, error) {
+	host, _, err := net.SplitHostPort(s.ClientAddress)
+	if ip, parseErr := netip.ParseAddr(host); parseErr == nil {
+		host = ip.WithZone("").String()
+	}
+	return host, err
+}
+
 func (a *authority) ensureNode(nodeDirectory string, subject Subject) (isIssued bool, err error) {
-	host, _, err := net.SplitHostPort(subject.ClientAddress)
+	host, err := subject.getHost()
 	if err != nil {
 		return false, err
-	}
-	if ip, err := netip.ParseAddr(host); err == nil {
-		host = ip.WithZone("").String()
 	}
 	identity := PeerIdentity{authorities: []*ecdsa.PublicKey{&a.key.PublicKey}}
 	if identity.readKeyPair(nodeDirectory, subject.Name) != nil {
@@ -148,10 +160,11 @@ func (a *authority) ensureNode(nodeDirectory string, subject Subject) (isIssued 
 			return false, err
 		}
 	}
-	if keyPair, err := readTLSKeyPair(nodeDirectory, subject.Name, a.certificate); err == nil && keyPair.Leaf.VerifyHostname(host) == nil {
+	keyPair, err := readTLSKeyPair(nodeDirectory, subject.Name, a.certificate)
+	if err == nil && keyPair.Leaf.VerifyHostname(host) == nil {
 		return isIssued, nil
 	}
-	return true, a.issueTLSCertificate(nodeDirectory, subject.Name, host)
+	return true, a.issueTLSCertificate(nodeDirectory, subject.Name, host, keyPair.Leaf)
 }
 
 func (a *authority) issuePeerCertificate(nodeDirectory, nodeName string) error {
@@ -168,7 +181,8 @@ func (a *authority) issuePeerCertificate(nodeDirectory, nodeName string) error {
 	return writePEM(filepath.Join(nodeDirectory, peerCertificateFile), peerCertificateBlockType, certificate)
 }
 
-func (a *authority) issueTLSCertificate(nodeDirectory, nodeName, host string) error {
+// issueTLSCertificate adds host to the hosts of previous, which may be nil.
+func (a *authority) issueTLSCertificate(nodeDirectory, nodeName, host string, previous *x509.Certificate) error {
 	key, err := ensurePrivateKey(filepath.Join(nodeDirectory, tlsKeyFile), generateSigningKey)
 	if err != nil {
 		return err
@@ -182,8 +196,11 @@ func (a *authority) issueTLSCertificate(nodeDirectory, nodeName, host string) er
 		BasicConstraintsValid: true,
 		DNSNames:              []string{GetServerName(nodeName), anyNodeServerName},
 	}
+	if previous != nil {
+		template.DNSNames, template.IPAddresses = previous.DNSNames, previous.IPAddresses
+	}
 	if ip := net.ParseIP(host); ip != nil {
-		template.IPAddresses = []net.IP{ip}
+		template.IPAddresses = append(template.IPAddresses, ip)
 	} else {
 		template.DNSNames = append(template.DNSNames, host)
 	}
@@ -195,7 +212,7 @@ func (a *authority) writeCertificate(path string, template *x509.Certificate, su
 	if err != nil {
 		return err
 	}
-	return writePEM(path, certificateBlockType, encoded)
+	return writeFile(path, encodeCertificates(slices.Concat([]*x509.Certificate{{Raw: encoded}}, a.rollovers)))
 }
 
 // ensurePrivateKey reads the key at path, or generates and writes one if the file is missing.

@@ -13,13 +13,13 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 )
 
-// Export makes outputDirectory hold exactly what the named nodes need of directory, and the token of role unless that is RoleNone.
+// Export makes outputDirectory hold exactly what the nodes of subjects need of directory, and the token of role unless that is RoleNone.
 // It deletes another file only if directory has an equal one, and otherwise fails before it changes anything.
-func Export(directory, outputDirectory, clusterID string, nodeNames []string, role access.Role) error {
+func Export(directory, outputDirectory, clusterID string, subjects []Subject, role access.Role) error {
 	if outputDirectory == "" {
 		return errors.New("the output directory is empty, expected a path")
 	}
-	contents, err := readMachineFiles(directory, clusterID, nodeNames, role)
+	contents, err := readMachineFiles(directory, clusterID, subjects, role)
 	if err != nil {
 		return err
 	}
@@ -40,6 +40,21 @@ func Export(directory, outputDirectory, clusterID string, nodeNames []string, ro
 	return nil
 }
 
+// FindExportedRole returns the role of the token that an earlier Export has written to outputDirectory, or RoleNone. A directory
+// with several tokens is no export.
+func FindExportedRole(outputDirectory string) access.Role {
+	var roles []access.Role
+	for role := access.RoleRead; role < access.RoleCount; role++ {
+		if !isMissing(getTokenPath(outputDirectory, role)) {
+			roles = append(roles, role)
+		}
+	}
+	if len(roles) != 1 {
+		return access.RoleNone
+	}
+	return roles[0]
+}
+
 // listMachinePaths returns the relative paths of the files that the nodes read.
 func listMachinePaths(nodeNames []string) []string {
 	paths := []string{authorityCertificateFile, clusterKeyFile}
@@ -55,11 +70,17 @@ func listMachinePaths(nodeNames []string) []string {
 }
 
 // readMachineFiles returns the contents by relative path.
-func readMachineFiles(directory, clusterID string, nodeNames []string, role access.Role) (map[string][]byte, error) {
-	for _, nodeName := range nodeNames {
-		if _, err := LoadNode(directory, clusterID, nodeName); err != nil {
+func readMachineFiles(directory, clusterID string, subjects []Subject, role access.Role) (map[string][]byte, error) {
+	var nodeNames []string
+	for _, subject := range subjects {
+		node, err := LoadNode(directory, clusterID, subject.Name)
+		if err == nil {
+			err = node.CheckHost(subject)
+		}
+		if err != nil {
 			return nil, err
 		}
+		nodeNames = append(nodeNames, subject.Name)
 	}
 	paths := listMachinePaths(nodeNames)
 	if isOptionalHashFile(directory, access.RoleAdmin) {

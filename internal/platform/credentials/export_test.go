@@ -28,22 +28,22 @@ func requireMachineFiles(t *testing.T, directory, outputDirectory string, extraP
 
 func TestRepeatedExportLeavesExactlyOneMachinesFiles(t *testing.T) {
 	directory, outputDirectory := createDirectory(t), filepath.Join(t.TempDir(), "machine")
-	requireNoError(t, Export(directory, outputDirectory, testClusterID, []string{"n0"}, access.RoleNone))
+	requireNoError(t, Export(directory, outputDirectory, testClusterID, testSubjects[:1], access.RoleNone))
 	requireMachineFiles(t, directory, outputDirectory)
-	requireNoError(t, Export(directory, outputDirectory, testClusterID, []string{"n0"}, access.RoleWrite))
+	requireNoError(t, Export(directory, outputDirectory, testClusterID, testSubjects[:1], access.RoleWrite))
 	requireMachineFiles(t, directory, outputDirectory, "write.token")
 
 	for path, content := range readFiles(t, directory) {
 		requireNoError(t, writeFile(filepath.Join(outputDirectory, path), []byte(content)))
 	}
-	requireNoError(t, Export(directory, outputDirectory, testClusterID, []string{"n0"}, access.RoleNone))
+	requireNoError(t, Export(directory, outputDirectory, testClusterID, testSubjects[:1], access.RoleNone))
 	requireMachineFiles(t, directory, outputDirectory)
 
 	requireNoError(t, os.Remove(filepath.Join(directory, "write.token")))
 	requireNoError(t, os.Remove(filepath.Join(directory, "write.sha256")))
 	_, err := Create(directory, testClusterID, testSubjects)
 	requireNoError(t, err)
-	requireNoError(t, Export(directory, outputDirectory, testClusterID, []string{"n0"}, access.RoleNone))
+	requireNoError(t, Export(directory, outputDirectory, testClusterID, testSubjects[:1], access.RoleNone))
 	requireMachineFiles(t, directory, outputDirectory)
 }
 
@@ -59,7 +59,7 @@ func TestRefusedExportChangesNothing(t *testing.T) {
 		{otherDirectory, "n0", `"admin.token" is not one of the machine's files`},
 		{otherDirectory, "absent", `load credentials of node "absent"`},
 	} {
-		err := Export(directory, test.outputDirectory, testClusterID, []string{test.nodeName}, access.RoleNone)
+		err := Export(directory, test.outputDirectory, testClusterID, []Subject{{test.nodeName, testSubjects[0].ClientAddress}}, access.RoleNone)
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("the export to %s gave the error %v, expected %q", test.outputDirectory, err, test.expected)
 		}

@@ -98,24 +98,39 @@ func readPEM(path, blockType string) ([]byte, error) {
 }
 
 // readCertificates returns at least one certificate, or an error.
-func readCertificates(path string) (certificates []*x509.Certificate, _ error) {
+func readCertificates(path string) ([]*x509.Certificate, error) {
 	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}
-	// A file that editors have written may be a concatenation, with a byte order mark before each part.
-	text = bytes.ReplaceAll(text, []byte("\ufeff"), nil)
-	for block, rest := pem.Decode(text); block != nil && block.Type == certificateBlockType; block, rest = pem.Decode(rest) {
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		certificates = append(certificates, certificate)
+	certificates, err := parseCertificates(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if len(certificates) == 0 {
 		return nil, fmt.Errorf("%s: expected a PEM block of type %q", path, certificateBlockType)
 	}
 	return certificates, nil
+}
+
+func parseCertificates(text []byte) (certificates []*x509.Certificate, _ error) {
+	// A file that editors have written may be a concatenation, with a byte order mark before each part.
+	text = bytes.ReplaceAll(text, []byte("\ufeff"), nil)
+	for block, rest := pem.Decode(text); block != nil && block.Type == certificateBlockType; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		certificates = append(certificates, certificate)
+	}
+	return certificates, nil
+}
+
+func encodeCertificates(certificates []*x509.Certificate) (text []byte) {
+	for _, certificate := range certificates {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw})...)
+	}
+	return text
 }
 
 func readPrivateKey[Key any](path string) (Key, error) {

@@ -134,6 +134,16 @@ func readNode(directory, clusterID, nodeName string) (*Node, error) {
 	return node, nil
 }
 
+// CheckHost returns an error unless the TLS certificate is valid for the host of subject. Only the Go client does not verify that.
+func (n *Node) CheckHost(subject Subject) error {
+	host, err := subject.getHost()
+	if err == nil && n.TLSConfig.Certificates[0].Leaf.VerifyHostname(host) != nil {
+		err = fmt.Errorf("the TLS certificate of node %q is not valid for its host %s; run 'sheaf credentials create' with the present topology file, "+
+			"and then export the machine's credentials", subject.Name, host)
+	}
+	return err
+}
+
 // readKeyPair reads PrivateKey and Certificate, and checks that an authority issued them to nodeName.
 func (p *PeerIdentity) readKeyPair(nodeDirectory, nodeName string) (err error) {
 	p.PrivateKey, err = readPrivateKey[*ecdh.PrivateKey](filepath.Join(nodeDirectory, peerKeyFile))
@@ -167,5 +177,9 @@ func readTLSKeyPair(nodeDirectory, nodeName string, authorities ...*x509.Certifi
 	if !isIssued || leaf.VerifyHostname(GetServerName(nodeName)) != nil || !key.PublicKey.Equal(leaf.PublicKey) {
 		return tls.Certificate{}, fmt.Errorf("%s: not issued by %s for this node and its %s", path, authorityCertificateFile, tlsKeyFile)
 	}
-	return tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}, nil
+	keyPair := tls.Certificate{PrivateKey: key, Leaf: leaf}
+	for _, certificate := range certificates {
+		keyPair.Certificate = append(keyPair.Certificate, certificate.Raw)
+	}
+	return keyPair, nil
 }

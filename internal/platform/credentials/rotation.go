@@ -53,8 +53,7 @@ func (r Rotation) describeSecret(name string) (rotatedSecret, error) {
 	case SecretClusterKey:
 		return rotatedSecret{listFile: clusterKeyFile, create: ensureClusterKey}, nil
 	case SecretCertificates:
-		create := func(directory string) error { return ensureAuthorityFiles(directory, r.ClusterID) }
-		return rotatedSecret{authorityCertificateFile, authorityKeyFile, create}, nil
+		return rotatedSecret{authorityCertificateFile, authorityKeyFile, r.createNextAuthority}, nil
 	}
 	role, err := access.ParseRole(name)
 	if err != nil {
@@ -162,22 +161,25 @@ func (r Rotation) Switch() error {
 		return nil
 	}
 	return r.visitPendingSecrets(check, func(secret rotatedSecret, lists secretLists) error {
-		if secret.privateFile != "" {
-			if err := copyFile(r.getNextPath(secret.privateFile), r.getPath(secret.privateFile)); err != nil {
-				return err
-			}
+		var err error
+		if secret.privateFile == authorityKeyFile {
+			err = r.switchAuthority()
+		} else if secret.privateFile != "" {
+			err = copyFile(r.getNextPath(secret.privateFile), r.getPath(secret.privateFile))
 		}
-		if secret.listFile == authorityCertificateFile {
-			if err := r.reissueNodes(); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 		// This is last, so that it tells Finish that the secret's other files are complete.
 		return writeFile(r.getPath(secret.listFile), slices.Concat(lists.next, lists.others))
 	})
 }
 
-func (r Rotation) reissueNodes() error {
+// switchAuthority puts the prepared authority into use, and reissues the nodes' certificates.
+func (r Rotation) switchAuthority() error {
+	if err := r.replaceAuthorityKey(); err != nil {
+		return err
+	}
 	issuer, err := loadAuthority(r.Directory, r.ClusterID)
 	if err != nil {
 		return err

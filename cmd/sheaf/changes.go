@@ -2,12 +2,14 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -36,13 +38,15 @@ func newChangesCommand() *cobra.Command {
 		Long: "Print each committed request of the tiles, in each tile's order, from the oldest retained one until interrupted.\n" +
 			"A line has the time, tile, position, token, strip, field, key, value and version of one write or expiry.\n\n" +
 			"The command follows failovers and moves. With --cursor-file, the next run continues where this one has ended; after a kill\n" +
-			"it repeats up to a second of changes, with the same positions. It fails if changes are missing, unless --allow-gaps is set.\n\n" +
-			"A tile retains its changes from the first time that they are read, for the nodes' --change-retention.",
+			"it repeats up to a second of changes, with the same positions. It fails if changes are missing, unless --allow-gaps is set.\n" +
+			"If the output is a file, it is synced before each update of the cursors. The reader of a pipe may lose what it has not synced.\n\n" +
+			"A tile retains its changes from the first time that they are read, for the nodes' --change-retention. One that an apply\n" +
+			"has added retains them from its start.",
 		Example:           "  sheaf changes west --until-now\n  sheaf changes --cursor-file cursors.json --json >> changes.jsonl",
 		ValidArgsFunction: flags.completeArguments(listTileNames),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			request.Tiles = arguments
-			if err := cursors.load(request); err != nil {
+			request.Tiles, cursors.output = arguments, findRegularFile(command.OutOrStdout())
+			if err := cmp.Or(endPartialLine(cursors.output), cursors.load(request)); err != nil {
 				return err
 			}
 			ctx := command.Context()
@@ -61,23 +65,26 @@ func newChangesCommand() *cobra.Command {
 				}
 				return errCaughtUp
 			})
-			return errors.Join(explainChangesError(ctx, err), cursors.save())
+			return errors.Join(explainChangesError(ctx, err, &cursors), cursors.save())
 		},
 	}
 	flags.register(command)
 	command.Flags().StringVar(&cursors.path, "cursor-file", "", "`file` from which to resume, and which is kept up to date; created if missing")
+	command.Flags().StringSliceVar(&cursors.droppedTiles, "drop-cursor", nil, "`tiles` whose cursors to delete from --cursor-file, as after their removal")
 	command.Flags().BoolVar(&request.FromNow, "from-now", false, "begin with the next change, unless --cursor-file has cursors")
 	command.Flags().BoolVar(&stopsWhenCaughtUp, "until-now", false, "exit after the changes that were committed before the start")
 	command.Flags().BoolVar(&request.AllowGaps, "allow-gaps", false, "report missing changes, and continue with the oldest retained one")
 	return command
 }
 
-func explainChangesError(ctx context.Context, err error) error {
+func explainChangesError(ctx context.Context, err error, cursors *cursorFile) error {
 	switch {
 	case ctx.Err() != nil || errors.Is(err, errCaughtUp):
 		return nil
 	case connect.CodeOf(err) == connect.CodeOutOfRange:
 		return fmt.Errorf("%w\nPass --allow-gaps to continue. The nodes' --change-retention and --change-retention-bytes limit a stop", err)
+	case connect.CodeOf(err) == connect.CodeNotFound && len(cursors.content.Cursors) > 0:
+		return fmt.Errorf("%w\nPass --drop-cursor TILE to continue without a removed tile, and still fail at any other gap", err)
 	default:
 		return err
 	}
@@ -85,14 +92,21 @@ func explainChangesError(ctx context.Context, err error) error {
 
 // cursorFile holds a sheaf.v1.StreamChangesRequest in JSON that has only cursors. Without a path, it does nothing.
 type cursorFile struct {
-	path      string
-	content   sheafv1.StreamChangesRequest
-	isUnsaved bool
-	savedAt   time.Time
+	path string
+	// output is nil unless the changes go to a regular file. No cursor may become durable before them.
+	output *os.File
+	// droppedTiles lists those whose cursors load deletes.
+	droppedTiles []string
+	content      sheafv1.StreamChangesRequest
+	isUnsaved    bool
+	savedAt      time.Time
 }
 
 // load sets the cursors of request. It creates a missing file, so that a wrong path fails before anything is printed.
 func (f *cursorFile) load(request *sheafv1.StreamChangesRequest) error {
+	if f.path == "" && len(f.droppedTiles) > 0 {
+		return errors.New("--drop-cursor needs --cursor-file")
+	}
 	if f.path == "" {
 		return nil
 	}
@@ -109,6 +123,10 @@ func (f *cursorFile) load(request *sheafv1.StreamChangesRequest) error {
 	}
 	// A tile that was added since the last run must not begin with its next change.
 	request.Cursors, request.FromNow = f.content.Cursors, request.FromNow && len(f.content.Cursors) == 0
+	for _, tile := range f.droppedTiles {
+		delete(f.content.Cursors, tile)
+		f.isUnsaved = true
+	}
 	return f.save()
 }
 
@@ -135,7 +153,13 @@ func (f *cursorFile) save() error {
 	if !f.isUnsaved {
 		return nil
 	}
+	// A second sync could succeed although the pages of the first are lost, so a failure must end the saving.
 	f.isUnsaved, f.savedAt = false, time.Now()
+	if f.output != nil {
+		if err := f.output.Sync(); err != nil && !errors.Is(err, syscall.EINVAL) {
+			return fmt.Errorf("sync the output before --cursor-file: %w", err)
+		}
+	}
 	err := atomicfile.Replace(f.path, func(output io.Writer) error { return printMessageJSON(output, &f.content) })
 	if err != nil {
 		return fmt.Errorf("--cursor-file: %w", err)

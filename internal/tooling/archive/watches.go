@@ -71,8 +71,12 @@ func (s *watchSet) fetchChangedTopology(ctx context.Context) (_ *sheafv1.GetTopo
 	defer cancel()
 	fileContext, cancel := context.WithTimeout(ctx, topologyFileTimeout)
 	defer cancel()
-	address, err := s.client.GetAddress(pollContext, s.tiles[rand.IntN(len(s.tiles))])
-	if connect.CodeOf(err) == connect.CodeNotFound {
+	var address string
+	var err error
+	if len(s.tiles) > 0 {
+		address, err = s.client.GetAddress(pollContext, s.tiles[rand.IntN(len(s.tiles))])
+	}
+	if len(s.tiles) == 0 || connect.CodeOf(err) == connect.CodeNotFound {
 		response, err := s.client.GetTopologyFileAllowingStale(fileContext)
 		return response, 0, err
 	} else if err != nil {
@@ -100,12 +104,15 @@ func (s *watchSet) pollTopology(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("generation %d %w: %w", response.Generation, errInvalidTopology, err)
 	}
+	isKnown := digest == 0 && response.Generation == s.generation
 	s.generation, s.digest, s.mismatchCount = response.Generation, digest, 0
 	if len(tiles) > 0 {
 		s.tiles = tiles
 	}
 	s.replaceWatches(ctx, overlapsByTile)
-	s.options.Logger.Info("following the topology", "generation", s.generation, "tiles", len(tiles))
+	if !isKnown {
+		s.options.Logger.Info("following the topology", "generation", s.generation, "tiles", len(tiles))
+	}
 	return nil
 }
 

@@ -34,6 +34,7 @@ func (c *Client) StreamChanges(
 ) error {
 	s := &changeStream{client: c, request: proto.CloneOf(request), handle: handle, moveDelay: minChangesMoveDelay}
 	s.request.Tiles = slices.Compact(slices.Sorted(slices.Values(request.Tiles)))
+	s.isRemoved = map[string]bool{}
 	if s.request.Cursors == nil {
 		s.request.Cursors = map[string][]byte{}
 	}
@@ -61,7 +62,9 @@ type changeStream struct {
 	handle       func(*sheafv1.StreamChangesResponse) error
 	handlerError error
 	hasResponse  bool
-	backoff      backoff
+	// isRemoved holds the named tiles whose last part was a GAP_TILE_REMOVED.
+	isRemoved map[string]bool
+	backoff   backoff
 	// moveDelay doubles with each move for an unreachable tile, since other nodes may do no better.
 	moveDelay time.Duration
 }
@@ -111,23 +114,29 @@ func (s *changeStream) receiveResponses(parent context.Context, address string) 
 	return convertError(stream.Err())
 }
 
-// advanceRequest makes the next call continue after response.
+// advanceRequest makes the next call continue after response. It takes out a removal that an earlier call has reported.
 func (s *changeStream) advanceRequest(response *sheafv1.StreamChangesResponse) {
 	s.hasResponse, s.backoff = true, backoff{}
 	// A later "now" would leave out what has been written since this response.
 	request := s.request
 	request.FromNow = false
+	parts := response.Tiles[:0]
 	for _, part := range response.Tiles {
-		if part.Gap != sheafv1.Gap_GAP_TILE_REMOVED {
+		switch {
+		case part.Gap != sheafv1.Gap_GAP_TILE_REMOVED:
 			request.Cursors[part.Tile] = part.Cursor
+			delete(s.isRemoved, part.Tile)
+		case len(request.Tiles) == 0:
+			delete(request.Cursors, part.Tile)
+		case s.isRemoved[part.Tile]:
 			continue
+		default:
+			// The name and its cursor stay, so that the next call covers a tile that is added under that name.
+			s.isRemoved[part.Tile] = true
 		}
-		delete(request.Cursors, part.Tile)
-		// The last name stays, since none would mean all tiles. The node fails the call for it.
-		if len(request.Tiles) > 1 {
-			request.Tiles = slices.DeleteFunc(request.Tiles, func(tile string) bool { return tile == part.Tile })
-		}
+		parts = append(parts, part)
 	}
+	response.Tiles = parts
 }
 
 func (c *Client) newChangeService(address string) sheafv1connect.ChangeServiceClient {

@@ -39,7 +39,7 @@ func (s *Server) handleStreamChanges(
 	if err := current.reserveRequest(request); err != nil {
 		return err
 	}
-	if err := codec.RequireFeature(s.owners.Topology(), version.Changes); err != nil {
+	if err := s.confirmFeature(ctx, current.authorization, version.Changes); err != nil {
 		return err
 	}
 	ctx, cancel := s.withLifetime(ctx)

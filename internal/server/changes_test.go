@@ -399,7 +399,8 @@ func TestChangesFromNowLeaveOutNothingAfterTheFirstResponse(t *testing.T) {
 
 		c.west.isIsolated.Store(true)
 		time.Sleep(2 * time.Second)
-		log, _ := c.spare.followChanges(t, request)
+		c.spare.checkChangesFail(t, request, connect.CodeUnavailable, `such as that of "west"`)
+		log, _ := c.spare.followChanges(t, &sheafv1.StreamChangesRequest{FromNow: true, AllowGaps: true})
 		waitUntil(t, "the first response", func() bool { return log.hasCursor("east") })
 		c.west.isIsolated.Store(false)
 		_, err = connectStore(t, c.west).Write(t.Context(), "west", newNoteWrite("later", ""))

@@ -11,6 +11,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/disagreement"
 )
@@ -26,6 +27,9 @@ func (s *Server) addDisagreementRoutes(handle func(string, callKind, http.Handle
 func (s *Server) handleGetDisagreements(ctx context.Context, request *sheafv1.GetDisagreementsRequest) (*sheafv1.GetDisagreementsResponse, error) {
 	defer s.beginSurvey()()
 	current := getCall(ctx)
+	if err := s.confirmFeature(ctx, current.authorization, version.Readings); err != nil {
+		return nil, err
+	}
 	response, err := s.collector.GetDisagreements(ctx, request, disagreement.Caller{Authorization: current.authorization, ReserveBytes: current.reserveBytes})
 	if err != nil {
 		return nil, err

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -32,13 +34,17 @@ func (s *Server) handleDistrictWatch(ctx context.Context, message *sheafv1.Watch
 		}
 		config.TileIDs = append(config.TileIDs, uint64(tiles[name].Route.Load().ID))
 	}
-	if err := codec.RequireFeature(s.owners.Topology(), version.DistrictWatches); err != nil {
+	if err := s.confirmFeature(ctx, current.authorization, version.DistrictWatches); err != nil {
 		return err
 	}
 	ctx, cancel := s.withLifetime(ctx)
 	defer cancel(nil)
 	output := s.newWatchOutput(ctx, stream.Conn(), cancel)
+	identities := s.newTileIdentities(slices.Collect(maps.Values(tiles))...)
 	config.Send = func(events []codec.WatchEvent, size int) error {
+		if err := identities.checkReplacement(); err != nil {
+			return err
+		}
 		return output.sendResponse(node.Ownership{}, events, size)
 	}
 	partBytes := proto.Size(&sheafv1.DistrictPart{TileIds: config.TileIDs, Strips: message.Strips})

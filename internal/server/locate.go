@@ -31,8 +31,11 @@ func (s *Server) reportSilence(tile *owners.Tile) {
 }
 
 func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
-	if info, exists := connect.CallInfoForHandlerContext(ctx); exists && s.hasCurrentState.Load() {
-		info.ResponseHeader().Set(forward.CurrentStateHeader, "true")
+	if info, exists := connect.CallInfoForHandlerContext(ctx); exists {
+		if s.hasCurrentState.Load() {
+			info.ResponseHeader().Set(forward.CurrentStateHeader, "true")
+		}
+		info.ResponseHeader().Set(forward.ClusterVersionHeader, strconv.Itoa(int(s.owners.Topology().ClusterVersion)))
 	}
 	return s.locateTile(ctx, getCall(ctx).request.Header, getCall(ctx).authorization, request)
 }

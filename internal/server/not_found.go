@@ -1,15 +1,18 @@
 package server
 
 // A name that this node does not know may belong to a generation that it has missed. It then answers unavailable,
-// because clients do not retry not_found (journal/bugs/clients-and-watches/watch-ended-by-outdated-node.md).
+// because clients do not retry not_found (journal/bugs/clients-and-watches/watch-ended-by-outdated-node.md). The same holds for a
+// label that a tile lacks, and for a feature that the cluster version lacks.
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
@@ -22,6 +25,28 @@ func isNotFound(err error) bool {
 	}
 	code, _ := codec.ClassifyError(err)
 	return code == connect.CodeNotFound
+}
+
+// stateRefusal is a final refusal that a later cluster state could lift. It is confirmed like not_found.
+type stateRefusal struct{ error }
+
+func (r stateRefusal) Unwrap() error { return r.error }
+
+func isStateRefusal(err error) bool {
+	_, matches := errors.AsType[stateRefusal](err)
+	return matches
+}
+
+func needsConfirmation(err error) bool { return isNotFound(err) || isStateRefusal(err) }
+
+// confirmFeature refuses a call that needs a later cluster version. The refusal is final only if the node has missed no finalization.
+func (s *Server) confirmFeature(ctx context.Context, authorization string, feature version.Feature) error {
+	local := s.owners.Topology()
+	err := codec.RequireFeature(local, feature)
+	if err == nil || local.ClusterVersion == 0 {
+		return err
+	}
+	return s.confirmNotFoundByMajority(ctx, local, authorization, "", stateRefusal{err})
 }
 
 func newOutdatedError(notFound error) error {
@@ -82,13 +107,13 @@ func (s *Server) waitForCatchUpCheck() {
 // confirmNotFound takes the error, which may be nil, of resolving a request's names in local or a later topology. It turns
 // not_found into unavailable while a restarted node catches up. The event loop must not call it.
 func (s *Server) confirmNotFound(local *topology.Local, err error) error {
-	if !isNotFound(err) {
+	if !needsConfirmation(err) {
 		return err
 	}
 	if !s.hasCaughtUp.Load() {
 		s.waitForCatchUpCheck()
 	}
-	if !s.hasCaughtUp.Load() || s.owners.Topology().Generation != local.Generation {
+	if latest := s.owners.Topology(); !s.hasCaughtUp.Load() || latest.Generation != local.Generation || latest.ClusterVersion != local.ClusterVersion {
 		return newOutdatedError(err)
 	}
 	return err
@@ -97,7 +122,7 @@ func (s *Server) confirmNotFound(local *topology.Local, err error) error {
 // confirmNotFoundByMajority is confirmNotFound for a goroutine that delays no other call while it waits. It also asks other nodes,
 // since this one may have been cut off, or have started together with an equally outdated one.
 func (s *Server) confirmNotFoundByMajority(ctx context.Context, local *topology.Local, authorization, tile string, err error) error {
-	if err = s.confirmNotFound(local, err); isNotFound(err) && !s.confirmGeneration(ctx, local, authorization, tile) {
+	if err = s.confirmNotFound(local, err); needsConfirmation(err) && !s.confirmGeneration(ctx, local, authorization, tile) {
 		return newOutdatedError(err)
 	}
 	return err

@@ -38,10 +38,11 @@ func (s *Server) addAccessRoutes(handle func(string, callKind, http.Handler), op
 // requireFeature refuses a call before the finalization, when the controller may run a release that lacks the method.
 func (s *Server) requireFeature(feature version.Feature, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		clusterVersion := s.owners.Topology().ClusterVersion
-		if err := clusterVersion.Require(feature); err != nil && clusterVersion != 0 {
-			s.refuseRequest(writer, request, connect.NewError(connect.CodeFailedPrecondition, err))
-			return
+		if s.owners.Topology().ClusterVersion != 0 {
+			if err := s.confirmFeature(request.Context(), request.Header.Get("Authorization"), feature); err != nil {
+				s.refuseRequest(writer, request, err)
+				return
+			}
 		}
 		next.ServeHTTP(writer, request)
 	})

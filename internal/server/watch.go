@@ -40,6 +40,14 @@ func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest,
 	if !current.mayForward() {
 		return s.addOwner(tile.Name, s.runLocalWatch(ctx, watch, new(watchSink)))
 	}
+	identities := s.newTileIdentities(tile)
+	watch.Send = func(owner node.Ownership, events []codec.WatchEvent, size int) error {
+		if err := identities.checkReplacement(); err != nil {
+			cancel(err)
+			return err
+		}
+		return output.sendResponse(owner, events, size)
+	}
 	watch.ReserveRelay = sync.OnceValue(func() error { return current.reserveBytes(relayOverheadBytes + s.limits.countedWindowBytes) })
 	return s.followOwner(ctx, watch)
 }

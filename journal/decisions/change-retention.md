@@ -41,7 +41,8 @@ A source polls its tiles every 10 to 100 ms, so a write does not look for reader
 
 At first each owner fixed its tile's start when the subscription arrived. If the called node could not reach it for 2.5 s, 18 to 20 of 40
 writes that followed the first response were missing without a gap. A filter by time would trust the clocks, and waiting for every owner would
-let one tile stop all. The first response now waits up to 0.9 s, and a tile that is later begins with its oldest retained change.
+let one tile stop all. The first response then waited up to 0.9 s, and a later tile began with its oldest retained change. That could still
+[omit changes](../bugs/streams/k256-stream-omits-first-changes.md), so it now needs `allowGaps`.
 
 ## What the simulator found
 

@@ -28,7 +28,7 @@ const (
 	Gap_GAP_UNSPECIFIED Gap = 0
 	// The tile had no cursor, and its first changes are no longer retained. This is never an error.
 	Gap_GAP_BEFORE_START Gap = 1
-	// The changes after the cursor are no longer retained.
+	// The changes after the cursor are no longer retained, or those of an added or late tile before its oldest retained one.
 	Gap_GAP_TRIMMED Gap = 2
 	// The cursor is of another cluster, of the predecessor of a restore, of a tile that was created again, or follows lost writes.
 	Gap_GAP_OTHER_HISTORY Gap = 3
@@ -85,11 +85,13 @@ func (Gap) EnumDescriptor() ([]byte, []int) {
 type StreamChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Default: every tile to which the token applies, and each one that is added later.
+	// A name outlasts GAP_TILE_REMOVED, and covers a tile that is added under it. To resume with that name, keep its last cursor.
 	Tiles []string `protobuf:"bytes,1,rep,name=tiles,proto3" json:"tiles,omitempty"`
 	// By tile, the last TileChanges.cursor that the consumer has processed. Each must be of a tile that the call covers.
 	Cursors map[string][]byte `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A tile without a cursor begins with its next change, instead of its oldest retained one. Nothing that is written after the first
-	// response is left out: a tile that is added later, or whose owner has not answered within a second, begins with its oldest one.
+	// response is left out: a tile that is added later begins with its first change. That response waits for every tile's owner, and the
+	// call fails with unavailable after 3 s. With allow_gaps, a tile that has not answered within a second begins with its oldest change.
 	// After any response, call again without from_now.
 	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// Reports an invalid cursor as TileChanges.gap, and continues the tile with its oldest retained change.
@@ -158,7 +160,7 @@ func (x *StreamChangesRequest) GetAllowGaps() bool {
 
 type StreamChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A tile may appear more than once. A response is sent at least once a second, and may be empty.
+	// A tile may appear more than once. A response is sent at least once a second, unless from_now delays the first, and may be empty.
 	Tiles []*TileChanges `protobuf:"bytes,1,rep,name=tiles,proto3" json:"tiles,omitempty"`
 	// The number of tiles that the call covers.
 	TileCount uint32 `protobuf:"varint,2,opt,name=tile_count,json=tileCount,proto3" json:"tile_count,omitempty"`
@@ -646,10 +648,12 @@ func (x *ChangeSubscription) GetTrimmedOffset() uint64 {
 
 // ForwardChangesResponse is sent at least twice a second.
 type ForwardChangesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parts         []*ForwardedChanges    `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Parts []*ForwardedChanges    `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The revision of the cluster state that applied the node's topology.
+	DocumentRevision uint64 `protobuf:"varint,2,opt,name=document_revision,json=documentRevision,proto3" json:"document_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ForwardChangesResponse) Reset() {
@@ -687,6 +691,13 @@ func (x *ForwardChangesResponse) GetParts() []*ForwardedChanges {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *ForwardChangesResponse) GetDocumentRevision() uint64 {
+	if x != nil {
+		return x.DocumentRevision
+	}
+	return 0
 }
 
 type ForwardedChanges struct {
@@ -828,9 +839,10 @@ const file_sheaf_v1_changes_proto_rawDesc = "" +
 	"\atile_id\x18\x03 \x01(\x06R\x06tileId\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x19\n" +
 	"\bfrom_now\x18\x05 \x01(\bR\afromNow\x12%\n" +
-	"\x0etrimmed_offset\x18\x06 \x01(\x04R\rtrimmedOffset\"J\n" +
+	"\x0etrimmed_offset\x18\x06 \x01(\x04R\rtrimmedOffset\"w\n" +
 	"\x16ForwardChangesResponse\x120\n" +
-	"\x05parts\x18\x01 \x03(\v2\x1a.sheaf.v1.ForwardedChangesR\x05parts\"\xdb\x01\n" +
+	"\x05parts\x18\x01 \x03(\v2\x1a.sheaf.v1.ForwardedChangesR\x05parts\x12+\n" +
+	"\x11document_revision\x18\x02 \x01(\x04R\x10documentRevision\"\xdb\x01\n" +
 	"\x10ForwardedChanges\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\fR\achanges\x12\x16\n" +

@@ -15,6 +15,8 @@ const maxMoveDelayMs = 30_000;
 export class ChangeStream {
   /** By tile, the cursor after the responses so far. */
   readonly #cursors: Map<string, Uint8Array>;
+  /** The named tiles whose last part was a TILE_REMOVED. */
+  readonly #removedTiles = new Set<string>();
   #moveDelayMs = minMoveDelayMs;
   #hasResponse = false;
   #failureCount = 0;
@@ -78,23 +80,26 @@ export class ChangeStream {
     }
   }
 
-  /** Makes the next call continue after response. */
+  /** Makes the next call continue after response. It takes out a removal that an earlier call has reported. */
   #advanceRequest(response: StreamChangesResponse): void {
     const { request } = this;
     this.#hasResponse = true;
     this.#failureCount = 0;
-    for (const { tile, cursor, gap } of response.tiles) {
+    response.tiles = response.tiles.filter(({ tile, cursor, gap }) => {
       if (gap !== Gap.TILE_REMOVED) {
         // The cursor is a view of the whole response.
         this.#cursors.set(tile, cursor.slice());
-        continue;
+        this.#removedTiles.delete(tile);
+      } else if (request.tiles.length === 0) {
+        this.#cursors.delete(tile);
+      } else if (this.#removedTiles.has(tile)) {
+        return false;
+      } else {
+        // The name and its cursor stay, so that the next call covers a tile that is added under that name.
+        this.#removedTiles.add(tile);
       }
-      this.#cursors.delete(tile);
-      // The last name stays, since none would mean all tiles. The node fails the call for it.
-      if (request.tiles.length > 1) {
-        request.tiles = request.tiles.filter((name) => name !== tile);
-      }
-    }
+      return true;
+    });
     // A later "now" would leave out what has been written since this response.
     request.fromNow = false;
   }

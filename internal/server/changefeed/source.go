@@ -91,7 +91,8 @@ func (s *Source) Run(
 			return err
 		}
 		if len(s.parts) > 0 || time.Since(sentAt) >= sourceHeartbeatInterval {
-			if err := send(&sheafv1.ForwardChangesResponse{Parts: s.parts}); err != nil {
+			response := &sheafv1.ForwardChangesResponse{Parts: s.parts, DocumentRevision: s.Owners.Topology().DocumentRevision}
+			if err := send(response); err != nil {
 				return err
 			}
 			s.parts, sentAt = nil, time.Now()

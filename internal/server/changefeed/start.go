@@ -3,15 +3,22 @@ package changefeed
 import (
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
 // With from_now, each owner chooses its tile's first cursor when the subscription arrives. A consumer relies on getting whatever is
-// written after its first response, so the responses wait for those cursors. A tile that is late, because its owner is out of reach,
-// begins with its oldest retained change instead. A timestamp could not replace that, since clocks may be wrong.
+// written after its first response, so the responses wait for those cursors. A tile that has not answered may not retain its changes
+// yet, and a timestamp could not show whether any is missing, since clocks may be wrong.
 
-// The responses wait for at most heartbeatInterval, and until they have maxHeldBytes.
-const maxHeldBytes = 8 << 20
+const (
+	// startTimeout outlasts a failover, and is below the time after which the clients take a node for silent. A request with
+	// allow_gaps waits only for heartbeatInterval.
+	startTimeout = 3 * time.Second
+	// Once the waiting responses have maxHeldBytes, the tiles with a cursor pause.
+	maxHeldBytes = 8 << 20
+)
 
 type pendingStart struct {
 	deadline time.Time
@@ -22,7 +29,10 @@ type pendingStart struct {
 }
 
 func (s *Stream) beginStart() {
-	start := &pendingStart{deadline: time.Now().Add(heartbeatInterval)}
+	start := &pendingStart{deadline: time.Now().Add(startTimeout)}
+	if s.Request.AllowGaps {
+		start.deadline = time.Now().Add(heartbeatInterval)
+	}
 	for _, t := range s.tiles {
 		if t.isFromNow {
 			start.tileCount++
@@ -40,10 +50,15 @@ func (s *Stream) endFromNow(t *streamTile) {
 	}
 }
 
+// isPausedByStart reports that t must have no subscription until the start has ended.
+func (s *Stream) isPausedByStart(t *streamTile) bool {
+	return s.start != nil && s.start.heldBytes >= maxHeldBytes && !t.isFromNow
+}
+
 // advanceStart holds the output back, or sends what it has held and ends the start.
 func (s *Stream) advanceStart() error {
 	start := s.start
-	if start.tileCount > 0 && start.heldBytes < maxHeldBytes && time.Now().Before(start.deadline) {
+	if start.tileCount > 0 && time.Now().Before(start.deadline) {
 		if len(s.output) < responseBytes {
 			return nil
 		}
@@ -52,10 +67,16 @@ func (s *Stream) advanceStart() error {
 		return s.Reserve(cap(response))
 	}
 	for _, t := range s.tiles {
-		if t.isFromNow {
-			s.endFromNow(t)
-			s.unsubscribe(t)
+		if !t.isFromNow {
+			continue
 		}
+		if !s.Request.AllowGaps {
+			return newError(connect.CodeUnavailable, "fromNow needs the owner of every tile, and %d have not answered within %v, such as that "+
+				"of %.80q; see 'sheaf status', leave those tiles out, or set allowGaps", start.tileCount, startTimeout, t.entry.Name)
+		}
+		t.needsBeginning = true
+		s.endFromNow(t)
+		s.unsubscribe(t)
 	}
 	s.start = nil
 	for _, response := range start.responses {

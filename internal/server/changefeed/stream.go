@@ -27,6 +27,8 @@ const (
 	maxSearchCount = 16
 	// A response takes the parts that are ready until it has responseBytes.
 	responseBytes = 256 << 10
+	// maxOutdatedDuration is how long this node may lack a topology that the node of a feed has. A revision spreads in milliseconds.
+	maxOutdatedDuration = 3 * time.Second
 )
 
 // Config holds what a Stream uses of its call and its node.
@@ -37,7 +39,7 @@ type Config struct {
 	// call end if it stops to.
 	IsInScope      func(*topology.Route) bool
 	AuthorizeTiles func(names []string) error
-	// ConfirmNotFound returns nil if a tile that local lacks does not exist, and otherwise a transient error.
+	// ConfirmNotFound returns nil if local, which lacks a tile or its label, is the cluster's topology, and otherwise a transient error.
 	ConfirmNotFound func(ctx context.Context, local *topology.Local, tile string, notFound error) error
 	// Reserve counts memory until the call ends, and ReserveFeed that of one more feed.
 	Reserve     func(byteCount int) error
@@ -58,8 +60,17 @@ type Stream struct {
 	subscribed                    map[uint64]*streamTile
 	lastID                        uint64
 	behindCount, unreachableCount int
-	// generation and changeCount are those of Owners at the last review.
-	generation, changeCount uint64
+	// documentRevision and changeCount are those of Owners at the last review. A restore replaces every tile within one generation.
+	documentRevision, changeCount uint64
+	// namedTiles is Request.Tiles without repetitions.
+	namedTiles []string
+	// feedRevision is the highest document revision of the feeds' nodes. outdatedAt is when it last rose above documentRevision.
+	feedRevision uint64
+	outdatedAt   time.Time
+	// confirmedAt is when ConfirmNotFound last ran for a call without tiles.
+	confirmedAt time.Time
+	// hasCaughtUp reports that a response has had no behind tile.
+	hasCaughtUp bool
 
 	feeds             map[topology.NodeID]*feed
 	reservedFeedCount int
@@ -78,6 +89,8 @@ type streamTile struct {
 	cursor []byte
 	// isFromNow is set only while the tile has no cursor and the Stream has a start.
 	isFromNow bool
+	// needsBeginning makes GAP_BEFORE_START count as GAP_TRIMMED, since the consumer was promised changes that may be in that gap.
+	needsBeginning bool
 	// trimmedOffset is that of changes.Start.
 	trimmedOffset uint64
 	// gap is for the next part.
@@ -133,7 +146,12 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (s *Stream) sendResponse() error {
-	err := s.Send(codec.AppendTileCounts(s.output, len(s.tiles), s.behindCount, s.unreachableCount))
+	behindCount := s.behindCount
+	if !s.hasCaughtUp && s.mayLackTiles() {
+		behindCount = max(behindCount, 1)
+	}
+	s.hasCaughtUp = s.hasCaughtUp || behindCount == 0
+	err := s.Send(codec.AppendTileCounts(s.output, len(s.tiles), behindCount, s.unreachableCount))
 	s.output, s.sentAt = s.output[:0], time.Now()
 	if cap(s.output) > 4*responseBytes {
 		s.output = nil
@@ -147,6 +165,7 @@ func (s *Stream) handleEvents(event feedEvent) error {
 		if event.response == nil {
 			s.handleFeedEnd(event.feed)
 		}
+		s.recordFeedRevision(event.response.GetDocumentRevision())
 		for _, part := range event.response.GetParts() {
 			if err := s.handlePart(event.feed, part); err != nil {
 				return err
@@ -179,6 +198,17 @@ func (s *Stream) handlePart(source *feed, part *sheafv1.ForwardedChanges) error 
 	}
 	if part.Failure != nil {
 		return s.handleFailure(t, part)
+	}
+	if s.isPausedByStart(t) {
+		s.unsubscribe(t)
+		return nil
+	}
+	if part.Gap == sheafv1.Gap_GAP_BEFORE_START && t.needsBeginning {
+		if !s.Request.AllowGaps {
+			return newError(connect.CodeOutOfRange, "tile %q was added during the call, and its first changes are no longer retained; "+
+				"call again to go on without them, or set allowGaps", t.entry.Name)
+		}
+		part.Gap = sheafv1.Gap_GAP_TRIMMED
 	}
 	// The part counts as sent, because a failed Send ends the call.
 	part.Gap, part.CaughtUp = cmp.Or(t.gap, part.Gap), part.CaughtUp && !t.isCaughtUp
@@ -261,6 +291,9 @@ func (s *Stream) review(ctx context.Context) error {
 		}
 		s.leaveFormerOwners()
 	}
+	if err := s.checkTopologyIsCurrent(ctx); err != nil {
+		return err
+	}
 	now, searchCount := time.Now(), 0
 	for t := range s.waiting {
 		view := t.entry.View.Load()
@@ -268,7 +301,7 @@ func (s *Stream) review(ctx context.Context) error {
 			s.SearchOwner(t.entry)
 			t.needsSearch, searchCount = false, searchCount+1
 		}
-		if view == t.view && now.Before(t.retryAt) {
+		if view == t.view && now.Before(t.retryAt) || s.isPausedByStart(t) {
 			continue
 		}
 		if err := s.subscribe(ctx, t, view); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -19,7 +20,7 @@ const streamTileBytes = 768
 // selectTiles resolves the request's tiles and cursors.
 func (s *Stream) selectTiles(ctx context.Context) error {
 	request, local := s.Request, s.Owners.Topology()
-	s.generation = local.Generation
+	s.documentRevision, s.namedTiles = local.DocumentRevision, slices.Compact(slices.Sorted(slices.Values(request.Tiles)))
 	isNamed := map[string]bool{}
 	for _, name := range request.Tiles {
 		isNamed[name] = true
@@ -37,15 +38,13 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 	isConfirmed := false
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(request.Tiles, cursorTiles)))) {
 		route, notFound := codec.ResolveRoute(local, name)
-		if notFound == nil && len(isNamed) == 0 && !s.IsInScope(route) {
-			if err := s.reportExclusion(name); err != nil {
-				return err
-			}
-			continue
-		}
-		if notFound == nil {
+		isExcluded := notFound == nil && len(isNamed) == 0 && !s.IsInScope(route)
+		if notFound == nil && !isExcluded {
 			routes = append(routes, route)
 			continue
+		}
+		if isExcluded {
+			notFound = newError(connect.CodeNotFound, "the token's scope lacks tile %.80q", name)
 		}
 		if !isConfirmed {
 			if err := s.ConfirmNotFound(ctx, local, name, notFound); err != nil {
@@ -53,26 +52,33 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 			}
 		}
 		isConfirmed = true
-		if request.Cursors[name] == nil {
-			return notFound
+		err := notFound
+		if isExcluded {
+			err = s.reportExclusion(name)
+		} else if request.Cursors[name] != nil {
+			err = s.reportRemoval(name)
 		}
-		if err := s.reportRemoval(name); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	if err := s.addTiles(routes, request.Cursors, request.FromNow); err != nil {
 		return err
 	}
-	return s.addUnnamedTiles(local, request.FromNow)
+	if err := s.addTiles(s.listMissingRoutes(local), nil, request.FromNow); err != nil {
+		return err
+	}
+	return s.requireNamedTile()
 }
 
-// followTopology ends the tiles that a generation has removed, and begins those that it has added.
+// followTopology ends the tiles that a topology has removed, and begins those that it has added.
 func (s *Stream) followTopology() error {
 	local := s.Owners.Topology()
-	if local.Generation == s.generation {
+	previousRevision := s.documentRevision
+	if local.DocumentRevision == previousRevision {
 		return nil
 	}
-	s.generation = local.Generation
+	s.documentRevision = local.DocumentRevision
 	for _, name := range slices.Sorted(maps.Keys(s.tiles)) {
 		t := s.tiles[name]
 		if local.GetRoute(t.entry.Route.Load().ID) != nil {
@@ -88,7 +94,42 @@ func (s *Stream) followTopology() error {
 			return err
 		}
 	}
-	return s.addUnnamedTiles(local, false)
+	routes := s.listMissingRoutes(local)
+	if err := s.addTiles(routes, nil, false); err != nil {
+		return err
+	}
+	for _, route := range routes {
+		// An older tile has only entered the token's scope, and its earlier changes are not the consumer's.
+		s.tiles[route.Tile].needsBeginning = route.CreatedRevision > previousRevision
+	}
+	return s.requireNamedTile()
+}
+
+func (s *Stream) recordFeedRevision(revision uint64) {
+	if s.feedRevision <= s.documentRevision && revision > s.documentRevision {
+		s.outdatedAt = time.Now()
+	}
+	s.feedRevision = max(s.feedRevision, revision)
+}
+
+// mayLackTiles reports that another node has a later topology, which could add a tile to the call.
+func (s *Stream) mayLackTiles() bool {
+	return s.feedRevision > s.documentRevision && (len(s.namedTiles) == 0 || len(s.tiles) < len(s.namedTiles))
+}
+
+// checkTopologyIsCurrent fails at a node that is cut off from the cluster state, although its feeds may work.
+func (s *Stream) checkTopologyIsCurrent(ctx context.Context) error {
+	local := s.Owners.Topology()
+	switch {
+	case s.mayLackTiles() && time.Since(s.outdatedAt) > maxOutdatedDuration:
+		return newError(connect.CodeUnavailable, "node %q lacks the topology of revision %d, which may have added tiles; call another node",
+			local.Self.Name, s.feedRevision)
+	case len(s.tiles) == 0 && time.Since(s.confirmedAt) > maxOutdatedDuration:
+		// No feed could report a later topology.
+		s.confirmedAt = time.Now()
+		return s.ConfirmNotFound(ctx, local, "", newError(connect.CodeNotFound, "the call covers no tile"))
+	}
+	return nil
 }
 
 func (s *Stream) reportRemoval(name string) error {
@@ -109,21 +150,29 @@ func (s *Stream) reportExclusion(name string) error {
 	return s.reportRemoval(name)
 }
 
-// addUnnamedTiles adds the rest of the token's scope to a request without tiles.
-func (s *Stream) addUnnamedTiles(local *topology.Local, isFromNow bool) error {
-	if len(s.Request.Tiles) > 0 {
-		if len(s.tiles) == 0 {
-			return newError(connect.CodeNotFound, "tile %.80q and all others of the request have been removed", s.Request.Tiles[0])
+// listMissingRoutes returns the tiles of local that the request covers and the Stream lacks.
+func (s *Stream) listMissingRoutes(local *topology.Local) (routes []*topology.Route) {
+	for _, name := range s.namedTiles {
+		if route := local.GetRouteByName(name); route != nil && s.tiles[name] == nil {
+			routes = append(routes, route)
 		}
-		return nil
 	}
-	var routes []*topology.Route
+	if len(s.namedTiles) > 0 {
+		return routes
+	}
 	for route := range local.Routes.Values() {
 		if s.tiles[route.Tile] == nil && s.IsInScope(route) {
 			routes = append(routes, route)
 		}
 	}
-	return s.addTiles(routes, nil, isFromNow)
+	return routes
+}
+
+func (s *Stream) requireNamedTile() error {
+	if len(s.namedTiles) > 0 && len(s.tiles) == 0 {
+		return newError(connect.CodeNotFound, "tile %.80q and all others of the request have been removed", s.namedTiles[0])
+	}
+	return nil
 }
 
 func (s *Stream) addTiles(routes []*topology.Route, cursors map[string][]byte, isFromNow bool) error {

@@ -1,0 +1,26 @@
+# K256: a running stream omitted acknowledged requests
+
+**Found by** independent model-run tests of the clients and connectors.
+
+**Symptom.** A stream lacked 6 of 30 requests of an added tile with no fault, 1,482 of 1,500 at a cut-off node, and 65 of 80 with `fromNow`.
+It reported only `GAP_BEFORE_START`, which is no error. An archiver that was stopped during an apply lacked the added tile's first changes too.
+
+**Cause.** A tile retained nothing until its first read. The stream took its tiles from the called node's topology, and `fromNow` let a late tile begin with its oldest change.
+
+**Fix.**
+
+- An added tile begins a lease with its first log rewrite, so it trims nothing unretained for `--change-retention`. A tile that never rewrites its log pays nothing.
+- If a tile that was added during a call still lacks its first changes, the call fails with `out_of_range`, or reports `GAP_TRIMMED` with `allowGaps`.
+- Each feed reports its node's topology. A called node that lacks it reports no catch-up, and ends the call with `unavailable` after 3 s.
+- The first response with `fromNow` waits for every owner, and the call fails with `unavailable` after 3 s. With `allowGaps` it leaves after 0.9 s as before, and a late tile's gap is `GAP_TRIMMED`.
+
+**Rejected.** Failing once the late tile answers would end the consumer for any tile that has ever been trimmed. It would also miss a consumer that has moved to another node,
+whose request cannot tell a late tile from a first read.
+
+**Cost.** An added tile retains its log for 15 minutes without a consumer, in free memory, and its moves wait for the copies meanwhile (K231). `fromNow` without `allowGaps` cannot start while a tile is down.
+
+**Limit.** A cursor holds no topology revision, so a new call cannot tell a tile that was added since from one whose cursor the consumer has dropped. If the retention has ended too,
+the gap is `GAP_BEFORE_START`. The same holds for an older tile that gains a token's label. A revision in the cursor would need a new cluster version.
+
+**Tests.** `TestAddedTileRetainsItsChangesWithoutAReader`, `TestStreamFailsIfAnAddedTileHasDroppedItsFirstChanges`, `TestStreamOfAllTilesEndsAtANodeThatMissesATopology`,
+`TestFirstResponseFromNowWaitsForALateOwner`, `TestLateTileFromNowReportsMissingChangesAsTrimmed`, `TestBacklogPausesWhileTheFirstResponseWaits`.

@@ -53,7 +53,17 @@ func (s *Server) handleStreamChanges(
 		return requester.token.Scope == nil || requester.token.Scope.Includes(route.Tile, route.Labels)
 	}
 	config.AuthorizeTiles = func(names []string) error {
-		return s.checkRead(requester, &sheafv1.StreamChangesRequest{Tiles: names}, true)
+		local := s.owners.Topology()
+		err := s.checkScope(requester, names, true)
+		if isNotFound(err) {
+			return newOutdatedError(err) // The tile was removed just now, which the next call reports.
+		}
+		return s.confirmNotFoundByMajority(ctx, local, current.authorization, "", err)
+	}
+	config.ReleaseTile = func(name string) {
+		if requester.stream != nil {
+			requester.stream.removeTile(name)
+		}
 	}
 	config.ConfirmNotFound = func(ctx context.Context, local *topology.Local, tile string, notFound error) error {
 		if err := s.confirmNotFoundByMajority(ctx, local, current.authorization, tile, notFound); !isNotFound(err) {

@@ -181,8 +181,9 @@ func (m *multiplexer) handleFrame(ctx context.Context, frame multiplex.Frame) er
 	case multiplex.KindReadTile:
 		return startMultiplexedRead(m, frame, new(sheafv1.ReadTileRequest), m.server.prepareTileRead)
 	case multiplex.KindWatch:
+		local := m.server.owners.Topology()
 		if err := m.checkWatchScope(frame); err != nil {
-			return err
+			return m.refuseOutOfScope(frame, local, err)
 		}
 		return m.startWatch(ctx, frame)
 	case multiplex.KindPauseWatch, multiplex.KindResumeWatch:
@@ -231,10 +232,10 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 		return err
 	}
 	s, kind, callID := m.server, frame.Kind, frame.CallID
-	if err := s.checkRead(m.caller, message, false); err != nil {
-		return err
-	}
 	local := s.owners.Topology()
+	if err := s.checkRead(m.caller, message, false); err != nil {
+		return m.refuseOutOfScope(frame, local, err)
+	}
 	start, err := prepare(message, false, false)
 	if tile := message.GetTile(); isNotFound(err) {
 		return m.replyLater(message, func() reply {

@@ -14,6 +14,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/permission"
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -25,13 +26,19 @@ func isInScope(token *access.Token, local *topology.Local, tile string) bool {
 	return token.Scope.Includes(tile, labels)
 }
 
-// checkTile returns a refusal unless the token's scope includes the tile. A tile that local lacks has no labels.
+// checkTile returns a refusal unless the token's scope includes the tile. If that depends on a label, it is a stateRefusal, and
+// not_found for a tile that local lacks.
 func checkTile(token *access.Token, local *topology.Local, tile string) error {
 	if token.Scope == nil || isInScope(token, local, tile) {
 		return nil
 	}
-	return newAccessError(connect.CodePermissionDenied, "token %q does not apply to tile %.80q; it is limited to %v",
+	denial := newAccessError(connect.CodePermissionDenied, "token %q does not apply to tile %.80q; it is limited to %v",
 		token.Name, tile, token.Scope)
+	if len(token.Scope.Labels) == 0 || tile == "" {
+		return denial
+	}
+	_, notFound := codec.ResolveRoute(local, tile)
+	return stateRefusal{cmp.Or(notFound, denial)}
 }
 
 // listRequestedTiles returns the tiles of a request of permission.ReadTiles. If it names none, that is the tile "", which no scope has.
@@ -56,10 +63,27 @@ func (s *Server) checkRead(current *caller, message any, isStream bool) error {
 	if forwarded, isForwarded := message.(*sheafv1.ForwardWatchRequest); isForwarded {
 		message = forwarded.Watch
 	}
-	if request, isChanges := message.(*sheafv1.StreamChangesRequest); isChanges && len(request.Tiles) == 0 {
-		return nil // It selects the token's scope, and its handler passes those tiles.
+	request, isChanges := message.(*sheafv1.StreamChangesRequest)
+	if isChanges && (len(request.Tiles) == 0 || len(current.token.Scope.Labels) > 0) {
+		return nil // It selects the token's scope, or may name removed tiles. Its handler passes each tile that it reads to checkScope.
 	}
-	tiles := listRequestedTiles(message)
+	return s.checkScope(current, listRequestedTiles(message), isStream)
+}
+
+// confirmRead is checkRead for a goroutine that may wait for the confirmation of a refusal.
+func (s *Server) confirmRead(ctx context.Context, message any, isStream bool) error {
+	local := s.owners.Topology()
+	if err := s.checkRead(getCaller(ctx), message, isStream); err != nil {
+		return s.confirmReadNotFound(ctx, local, "", err)
+	}
+	return nil
+}
+
+// checkScope is checkRead for a list of tiles.
+func (s *Server) checkScope(current *caller, tiles []string, isStream bool) error {
+	if current.token.Scope == nil {
+		return nil
+	}
 	if isStream && current.stream != nil {
 		return current.stream.addTiles(tiles)
 	}
@@ -85,6 +109,17 @@ func (m *multiplexer) checkWatchScope(frame multiplex.Frame) error {
 		return err
 	}
 	return m.server.checkRead(m.caller, message, true)
+}
+
+// refuseOutOfScope returns err, the result of checkRead in local or a later topology, or answers frame once that is confirmed.
+func (m *multiplexer) refuseOutOfScope(frame multiplex.Frame, local *topology.Local, err error) error {
+	if !isStateRefusal(err) {
+		return err
+	}
+	s, kind, callID, authorization := m.server, frame.Kind, frame.CallID, m.getAuthorization()
+	return m.replyLater(new(sheafv1.LocateTileRequest), func() reply {
+		return m.newErrorReply(kind, callID, s.confirmNotFoundByMajority(s.lifetime, local, authorization, "", err))
+	})
 }
 
 // scopeInterceptor applies checkRead to every route of permission.ReadTiles, so that no handler can omit it.
@@ -119,13 +154,13 @@ func (i scopeInterceptor) checkUnaryScope(ctx context.Context, request connect.A
 	if !needsScopeCheck(ctx, request.Spec()) {
 		return nil
 	}
-	return i.server.checkRead(getCaller(ctx), request.Any(), false)
+	return i.server.confirmRead(ctx, request.Any(), false)
 }
 
 func (i scopeInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, connection connect.StreamingHandlerConn) error {
 		if needsScopeCheck(ctx, connection.Spec()) {
-			connection = &scopedConnection{StreamingHandlerConn: connection, server: i.server, caller: getCaller(ctx)}
+			connection = &scopedConnection{StreamingHandlerConn: connection, server: i.server, ctx: ctx}
 		}
 		return next(ctx, connection)
 	}
@@ -139,7 +174,7 @@ func (scopeInterceptor) WrapStreamingClient(next connect.StreamingClientFunc) co
 type scopedConnection struct {
 	connect.StreamingHandlerConn
 	server     *Server
-	caller     *caller
+	ctx        context.Context
 	hasRequest bool
 }
 
@@ -152,7 +187,7 @@ func (c *scopedConnection) Receive(message any) error {
 		return nil
 	}
 	c.hasRequest = true
-	return c.server.checkRead(c.caller, message, true)
+	return c.server.confirmRead(c.ctx, message, true)
 }
 
 // restrictStatus returns the status without the overlaps of which the token's scope has neither tile. Other callers may share status.

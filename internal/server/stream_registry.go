@@ -67,15 +67,15 @@ func (r *streamRegistry) close(stream *openStream) {
 // run checks every stream after each change of the tokens, the topology or the credentials, until the server's lifetime ends.
 func (r *streamRegistry) run() {
 	type inputs struct {
-		tokens      *access.Set
-		generation  uint64
-		credentials string
+		tokens           *access.Set
+		documentRevision uint64
+		credentials      string
 	}
 	s := r.server
 	for checked := (inputs{}); s.lifetime.Err() == nil; {
 		hasUpdate, hasNewCredentials := s.owners.GetUpdateSignal(), s.security.GetChangeSignal()
 		local := s.owners.Topology()
-		if current := (inputs{local.Tokens, local.Generation, s.security.Node().Digest}); current != checked {
+		if current := (inputs{local.Tokens, local.DocumentRevision, s.security.Node().Digest}); current != checked {
 			checked = current
 			r.checkStreams()
 		}
@@ -105,7 +105,10 @@ func (o *openStream) check() {
 		err = errUnauthenticated
 	}
 	if err == nil {
-		err = checkTiles(token, o.server.owners.Topology(), slices.Collect(maps.Keys(o.tiles)))
+		// A removed tile ends only its own watches. Its name is checked again if a tile is added under it.
+		local := o.server.owners.Topology()
+		isRemoved := func(tile string) bool { return local.GetRouteByName(tile) == nil }
+		err = checkTiles(token, local, slices.DeleteFunc(slices.Collect(maps.Keys(o.tiles)), isRemoved))
 	}
 	if err != nil && o.permission.Err() == nil {
 		o.endPermission(err)
@@ -135,6 +138,13 @@ func (o *openStream) addTiles(tiles []string) error {
 		o.tiles[tile] = struct{}{}
 	}
 	return nil
+}
+
+// removeTile follows the end of the stream's only use of a tile.
+func (o *openStream) removeTile(tile string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	delete(o.tiles, tile)
 }
 
 // interruptAtRevocation ends the transfers of current once the token no longer permits them. A handler that is blocked in one

@@ -98,7 +98,7 @@ type writePipeline struct {
 	acceptedCount uint64
 	// batch holds the accepted requests that have not been submitted.
 	batch []*pendingWrite
-	// unconfirmed holds the requests of batch whose not_found awaits its confirmation, and unconfirmedTile the tile of the last.
+	// unconfirmed holds the requests of batch whose not_found or stateRefusal awaits its confirmation, and unconfirmedTile the tile of the last.
 	unconfirmed     []*pendingWrite
 	unconfirmedTile string
 	// routing is the topology of batch. With one, a change of a tile's definition cannot refuse a request and admit the next.
@@ -148,7 +148,7 @@ func (p *writePipeline) acceptRequest(data []byte, refusal error) *pendingWrite 
 	}
 	if refusal != nil {
 		*write = pendingWrite{done: write.done, size: requestOverheadBytes, Write: forward.Write{Err: refusal}}
-		write.isComplete.Store(!p.confirmsNotFound || !isNotFound(refusal))
+		write.isComplete.Store(!isStateRefusal(refusal) && (!p.confirmsNotFound || !isNotFound(refusal)))
 		if !write.isComplete.Load() {
 			p.unconfirmed, p.unconfirmedTile = append(p.unconfirmed, write), codec.FindWriteTile(data)
 		}

@@ -36,9 +36,10 @@ type Config struct {
 	Request *sheafv1.StreamChangesRequest
 	Owners  *owners.Table
 	// IsInScope reports whether the caller's token applies to a tile. AuthorizeTiles refuses tiles unless it does, and makes the
-	// call end if it stops to.
+	// call end if it stops to, until ReleaseTile.
 	IsInScope      func(*topology.Route) bool
 	AuthorizeTiles func(names []string) error
+	ReleaseTile    func(name string)
 	// ConfirmNotFound returns nil if local, which lacks a tile or its label, is the cluster's topology, and otherwise a transient error.
 	ConfirmNotFound func(ctx context.Context, local *topology.Local, tile string, notFound error) error
 	// Reserve counts memory until the call ends, and ReserveFeed that of one more feed.

@@ -90,6 +90,7 @@ func (s *Stream) followTopology() error {
 		s.setUnreachable(t, false)
 		delete(s.tiles, name)
 		delete(s.waiting, t)
+		s.ReleaseTile(name)
 		if err := s.reportRemoval(name); err != nil {
 			return err
 		}

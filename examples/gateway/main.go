@@ -1,8 +1,8 @@
 // Command gateway hands a train over from one tile to its neighbour. Its defaults suit examples/topology.json.
 //
 // Each tile has a gateway that talks only to its own tile. The key TRAIN of the exclusive field "holder" says who controls the
-// train. Every change of it has a precondition, so the two never control the train at once. A gateway reports positions only
-// while that key still has the version that it was granted.
+// train. Every change of it has a precondition, so the two never control the train at once. A position is a reading, which
+// replaces only its own tile's, so a former holder's late report cannot overwrite the next holder's.
 package main
 
 import (
@@ -79,7 +79,7 @@ func (g gateway) offerTrain(ctx context.Context) error {
 		return err
 	}
 	for position := int64(0); position <= handoverPosition; position += stepDistance {
-		if err := g.reportPosition(ctx, position, grant); err != nil {
+		if err := g.reportPosition(ctx, position); err != nil {
 			return err
 		}
 	}
@@ -107,14 +107,13 @@ func (g gateway) acceptTrain(ctx context.Context) error {
 	if reading.GetValue() == nil || reading.Expired {
 		return fmt.Errorf("%s has no fresh position", g.train)
 	}
-	grant, err := g.takeControl(ctx, cells["holder"])
-	if err != nil {
+	if _, err := g.takeControl(ctx, cells["holder"]); err != nil {
 		return err
 	}
 	// The store has converted the position to this tile's coordinates, which run the other way.
 	position := reading.Value.GetInteger()
 	fmt.Printf("%s accepted %s at position %d\n", g.tile, g.train, position)
-	return g.reportPosition(ctx, position-stepDistance, grant)
+	return g.reportPosition(ctx, position-stepDistance)
 }
 
 // changeControl fails unless the holder is still as in current.
@@ -132,11 +131,11 @@ func (g gateway) takeControl(ctx context.Context, current *sheafv1.Cell) (*sheaf
 	return cells["holder"], err
 }
 
-// reportPosition is refused if the tile has a later observation, or knows of another holder.
-func (g gateway) reportPosition(ctx context.Context, position int64, grant *sheafv1.Cell) error {
+// reportPosition is refused if the tile has a later observation.
+func (g gateway) reportPosition(ctx context.Context, position int64) error {
 	write := client.Put(g.strip, "position", g.train, client.Integer(position))
 	write.ObservedAtMs = uint64(time.Now().UnixMilli()) // A real gateway takes the time from its sensor.
-	_, err := g.store.Write(ctx, g.tile, write, client.Check(g.strip, "holder", g.train, client.IfUnchanged(grant)))
+	_, err := g.store.Write(ctx, g.tile, write)
 	return err
 }
 

@@ -125,7 +125,7 @@ func TestExpiredLeaseIsTakenOverAndFencesItsHolder(t *testing.T) {
 		requireNoError(t, err)
 		writeAsFirst := func() error {
 			guard := client.Check("line-a", "lease", "k", &sheafv1.Precondition{Versions: []*sheafv1.Version{first[0].Version}})
-			results, err := store.Write(t.Context(), "west", newNoteWrite("route", "set"), guard)
+			results, err := store.Write(t.Context(), "central", client.Put("line-a", "note", "route", client.Text("set")), guard)
 			if err == nil && (results[0].Version == nil || results[1].Version != nil) {
 				t.Errorf("results %v, expected a version for the write alone", results)
 			}
@@ -143,7 +143,6 @@ func TestExpiredLeaseIsTakenOverAndFencesItsHolder(t *testing.T) {
 		if second[0].Version.Timestamp <= first[0].Version.Timestamp {
 			t.Errorf("token %v, expected more than %v", second[0].Version, first[0].Version)
 		}
-		time.Sleep(100 * time.Millisecond)
 		if err := writeAsFirst(); connect.CodeOf(err) != connect.CodeFailedPrecondition {
 			t.Errorf("the former holder gets %v, expected a failed precondition", err)
 		}

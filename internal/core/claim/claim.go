@@ -8,6 +8,9 @@
 //	client 2 -> B    claim(unwritten)      B's owner sends it on, with its own name, whose coordinates the value has
 //	B -> A           claim(unwritten)      A refuses it, and commits that refusal under the producer's sequence
 //
+// Only the deciding tile checks a key of an exclusive field, and only the called tile any other key. A request with both kinds is
+// refused unless these are the same tile.
+//
 // The deciding tile changes only when it leaves the strip, which stops its writes and passes its cells to a neighbour. That need
 // not be the successor, which therefore takes over only once it holds a view of every member, and logs that it has.
 //

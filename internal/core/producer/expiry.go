@@ -58,6 +58,8 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration, wallClo
 		return AdmissionGranted, ""
 	}
 	switch issueTime := parseIssueTime(name); {
+	case p == nil && isRouteName(name) && t.routes.Len() >= maxCountFactor*t.limits.MaxCount:
+		return AdmissionFull, fmt.Sprintf("tile %q remembers the claims of %d producers, which is its limit; reuse an ID", tileName, t.routes.Len())
 	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && t.isInRetryWindow(now)):
 		expiry := t.DescribeExpiry(now, wallClock)
 		// The clients of cluster version 5 parse both numbers of this message.
@@ -68,9 +70,9 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration, wallClo
 		return AdmissionExpiring, fmt.Sprintf("producer %q is about to expire; retry", name)
 	case issueTime > t.computeMaxValidIssueTime():
 		return AdmissionInvalid, fmt.Sprintf("producer %q has the stamp %d, expected milliseconds since 1970", name, issueTime)
-	case t.getList(issueTime).Len() >= maxCountFactor*t.limits.MaxCount:
+	case t.getList(name, issueTime).Len() >= maxCountFactor*t.limits.MaxCount:
 		return AdmissionFull, fmt.Sprintf("tile %q remembers %d producers, which is its limit; reuse an ID, or use IDs of the form @MILLISECONDS:NAME, which it can forget early",
-			tileName, t.getList(issueTime).Len())
+			tileName, t.getList(name, issueTime).Len())
 	}
 	return AdmissionGranted, ""
 }
@@ -158,7 +160,7 @@ func (t *Table) BeginForgetting(now time.Duration, wallClock uint64) *stored.Rec
 		return queue.Front().Value.(*Producer)
 	}
 	forget := func(p *Producer) {
-		t.getList(p.issueTime).Remove(p.element)
+		t.getList(p.name, p.issueTime).Remove(p.element)
 		p.isForgotten, f.watermark, f.producers, names = true, max(f.watermark, p.issueTime), append(f.producers, p), append(names, p.name)
 	}
 	// A full table loses a sixteenth at once, so that not every new producer costs a record.
@@ -175,12 +177,14 @@ func (t *Table) BeginForgetting(now time.Duration, wallClock uint64) *stored.Rec
 			forget(p)
 		}
 	}
-	for p := getOldest(&t.undated); p != nil; p = getOldest(&t.undated) {
-		isFew := t.undated.Len() <= min(fewUndatedCount, maxCount)
-		if idleTime := now - p.usedAt; idleTime < retention || isFew && idleTime < undatedRetentionFactor*retention {
-			break
+	for _, queue := range [...]*list.List{&t.undated, &t.routes} {
+		for p := getOldest(queue); p != nil; p = getOldest(queue) {
+			isFew := queue.Len() <= min(fewUndatedCount, maxCount)
+			if idleTime := now - p.usedAt; idleTime < retention || isFew && idleTime < undatedRetentionFactor*retention {
+				break
+			}
+			forget(p)
 		}
-		forget(p)
 	}
 	if len(names) == 0 {
 		return nil
@@ -194,7 +198,7 @@ func (t *Table) FinishForgetting(isCommitted bool) (hasMore bool) {
 	f := t.forgetting
 	if t.forgetting = nil; !isCommitted {
 		for _, p := range slices.Backward(f.producers) {
-			p.isForgotten, p.element = false, t.getList(p.issueTime).PushFront(p)
+			p.isForgotten, p.element = false, t.getList(p.name, p.issueTime).PushFront(p)
 		}
 		return false
 	}

@@ -33,7 +33,8 @@ type Table struct {
 	limits                   Limits
 	byName                   map[string]*Producer
 	// dated and undated hold the producers with and without an issue time that are not being forgotten, least recently used first.
-	dated, undated list.List
+	// routes holds those with RoutePrefix instead of undated.
+	dated, undated, routes list.List
 	// watermark is committed. forgetting is the RecordForget that has not committed yet, or nil.
 	watermark  uint64
 	forgetting *forgetting
@@ -57,9 +58,12 @@ func (t *Table) Find(name string) *Producer {
 	return t.byName[name]
 }
 
-func (t *Table) getList(issueTime uint64) *list.List {
-	if issueTime != 0 {
+func (t *Table) getList(name string, issueTime uint64) *list.List {
+	switch {
+	case issueTime != 0:
 		return &t.dated
+	case isRouteName(name):
+		return &t.routes
 	}
 	return &t.undated
 }
@@ -69,11 +73,11 @@ func (t *Table) markUsed(name string, now time.Duration) *Producer {
 	p := t.Find(name)
 	if p == nil {
 		p = &Producer{name: name, issueTime: parseIssueTime(name)}
-		t.byName[name], p.element = p, t.getList(p.issueTime).PushBack(p)
+		t.byName[name], p.element = p, t.getList(p.name, p.issueTime).PushBack(p)
 		t.nameBytes, t.maxIssueTime = t.nameBytes+uint64(len(name)), max(t.maxIssueTime, p.issueTime)
 	}
 	if p != t.latest {
-		t.getList(p.issueTime).MoveToBack(p.element)
+		t.getList(p.name, p.issueTime).MoveToBack(p.element)
 	}
 	t.latest, p.usedAt = p, now
 	return p
@@ -107,7 +111,7 @@ func (t *Table) Finish(pending *Pending, isCommitted bool) {
 // ListProducers includes those whose RecordForget may still be aborted.
 func (t *Table) ListProducers() []*Producer {
 	producers := make([]*Producer, 0, len(t.byName))
-	for _, queue := range []*list.List{&t.dated, &t.undated} {
+	for _, queue := range []*list.List{&t.dated, &t.undated, &t.routes} {
 		for element := queue.Front(); element != nil; element = element.Next() {
 			producers = append(producers, element.Value.(*Producer))
 		}
@@ -143,7 +147,7 @@ func (t *Table) LoadRecord(record *stored.Record, now time.Duration) {
 
 func (t *Table) removeProducer(p *Producer) {
 	t.removeReceipts(p, len(p.receipts))
-	t.getList(p.issueTime).Remove(p.element)
+	t.getList(p.name, p.issueTime).Remove(p.element)
 	delete(t.byName, p.name)
 	t.latest, t.nameBytes = nil, t.nameBytes-uint64(len(p.name))
 }

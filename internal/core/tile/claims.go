@@ -36,10 +36,33 @@ func (r *WriteRequest) FindClaimStrip() *topology.LocalStrip {
 	return checked
 }
 
-// routeClaim refuses a request that this tile must not commit, with Error.Decider if its owner should forward it. That precedes
-// the search for a retry, since the deciding tile counts the sequence.
-func (t *ownedTile) routeClaim(request *WriteRequest) *Error {
+// routeWrite passes a request to the tile that counts its sequence, which then searches for a retry.
+func (t *ownedTile) routeWrite(request *WriteRequest) {
 	strip := request.FindClaimStrip()
+	if refusal := checkClaimForm(request, strip); refusal != nil {
+		request.Done("", refusal)
+		return
+	}
+	switch {
+	case request.Source != "":
+		separateClaim(request, strip)
+	case strip == nil || claim.IsDecider(strip) && strip.TakeoverCount == 0:
+		if t.refuseFormerClaim(request) {
+			return
+		}
+	case !t.recordClaimRoute(request, strip):
+		return
+	case !claim.IsDecider(strip):
+		t.forwardClaim(request, strip)
+		return
+	default:
+		separateClaim(request, strip)
+	}
+	t.admitWrite(request)
+}
+
+// checkClaimForm takes the result of FindClaimStrip. It reads no state of the tile, since any client can set Source.
+func checkClaimForm(request *WriteRequest, strip *topology.LocalStrip) *Error {
 	if strip == nil && request.Source == "" {
 		return nil
 	}
@@ -49,25 +72,23 @@ func (t *ownedTile) routeClaim(request *WriteRequest) *Error {
 				"stay on one strip and write no other field, but key %q has strip %q and field %q", index, write.Name, write.Strip.Name, write.Field.Name)
 		}
 	}
-	if strip == nil {
+	switch {
+	case strip == nil:
 		return NewRefusal(CodeInvalidArgument, "decidingTile is set, but the request is no claim")
+	case request.Source != "" && strip.FindMember(request.Source) == nil:
+		return newMisroutedError(request, strip)
 	}
-	if request.Source != "" || claim.IsDecider(strip) {
-		separateClaim(request, strip)
-		return nil
-	}
-	decider := strip.FindDecider()
-	refusal := NewRefusal(CodeUnavailable, "tile %q decides the claims of strip %q", decider.Name, strip.Name)
-	refusal.Decider = decider.Tile
-	return refusal
+	return nil
 }
 
-// separateClaim gives a claim the producer of claim.FormatProducer, unless the strip's first deciding tile was called. An earlier
-// deciding tile may have had a successor's own claim as a forwarded one, so that counts as forwarded too.
+func newMisroutedError(request *WriteRequest, strip *topology.LocalStrip) *Error {
+	return NewRefusal(CodeUnavailable, "tile %q does not decide the claims of tile %q on strip %q in its topology; retry",
+		request.Tile.Name, request.Source, strip.Name)
+}
+
+// separateClaim gives a claim the producer of claim.FormatProducer. An earlier deciding tile may have had a successor's own claim
+// as a forwarded one, so that counts as forwarded too.
 func separateClaim(request *WriteRequest, strip *topology.LocalStrip) {
-	if request.Source == "" && strip.TakeoverCount == 0 {
-		return
-	}
 	request.Source = cmp.Or(request.Source, request.Tile.Name)
 	if request.Producer != "" {
 		request.Producer = claim.FormatProducer(request.Producer, request.Source, strip)
@@ -114,33 +135,60 @@ func (t *ownedTile) computeMinClaimTimestamp(request *WriteRequest, c *section.C
 	return timestamp
 }
 
-// checkClaim refuses a new claim that this tile may not decide now.
+// checkClaim refuses a new request with a key of an exclusive field that this tile may not decide now.
 func (t *ownedTile) checkClaim(request *WriteRequest) *Error {
 	strip := request.FindClaimStrip()
-	switch {
-	case strip == nil:
-		return nil
-	case !claim.IsDecider(strip) || request.Source != "" && strip.FindMember(request.Source) == nil:
-		return NewRefusal(CodeUnavailable, "tile %q does not decide the claims of tile %q on strip %q in its topology; retry",
-			request.Tile.Name, request.Source, strip.Name)
-	case t.authority.NeedsTakeover(strip):
-		return NewRefusal(CodeUnavailable, "tile %q has become the deciding tile of strip %q, and waits for the cells of its other tiles; retry",
-			request.Tile.Name, strip.Name)
+	if strip != nil && !claim.IsDecider(strip) {
+		return newMisroutedError(request, strip)
 	}
-	if refusal := t.checkClaimProducer(request, strip); refusal != nil {
+	if refusal := checkSingleJudge(request); refusal != nil {
 		return refusal
+	}
+	if strip != nil {
+		if refusal := cmp.Or(t.checkTakeover(strip), t.checkClaimProducer(request, strip)); refusal != nil {
+			return refusal
+		}
 	}
 	if !slices.ContainsFunc(request.Writes, func(write Write) bool { return write.HasPrecondition }) {
 		return nil
 	}
 	for index := range request.Writes {
 		write := &request.Writes[index]
-		if loss := t.authority.DescribeLoss(t.host.Installed.State, strip, write.Field); loss != "" && write.Field.IsExclusive {
+		if !write.Field.IsExclusive {
+			continue
+		}
+		if refusal := t.checkTakeover(write.Strip); refusal != nil {
+			return refusal
+		}
+		if loss := t.authority.DescribeLoss(t.host.Installed.State, write.Strip, write.Field); loss != "" {
 			return NewRefusal(CodeFailedPrecondition, "strip %q grants no claim, because %s and may lack some that were granted; make sure "+
-				"that no holder acts on those, then run 'sheaf cluster reset-claims'", strip.Name, loss)
+				"that no holder acts on those, then run 'sheaf cluster reset-claims'", write.Strip.Name, loss)
 		}
 	}
 	return nil
+}
+
+// checkSingleJudge refuses a request whose keys no single tile has in their present state. Only the deciding tile has that of an
+// exclusive field, and only the called tile has its own writes of another field.
+func checkSingleJudge(request *WriteRequest) *Error {
+	isForwarded := request.Source != "" && request.Source != request.Tile.Name
+	for index := range request.Writes {
+		write := &request.Writes[index]
+		if write.Field.IsExclusive && !claim.IsDecider(write.Strip) || !write.Field.IsExclusive && isForwarded {
+			return NewRefusal(CodeInvalidArgument, "writes[%d]: tile %q cannot check key %q of field %q, because the request has both exclusive "+
+				"and other fields, and tile %q decides strip %q; send it to that tile, or use separate requests",
+				index, cmp.Or(request.Source, request.Tile.Name), write.Name, write.Field.Name, write.Strip.FindDecider().Name, write.Strip.Name)
+		}
+	}
+	return nil
+}
+
+func (t *ownedTile) checkTakeover(strip *topology.LocalStrip) *Error {
+	if !t.authority.NeedsTakeover(strip) {
+		return nil
+	}
+	return NewRefusal(CodeUnavailable, "tile %q has become the deciding tile of strip %q, and waits for the cells of its other tiles; retry",
+		strip.Tile.Name, strip.Name)
 }
 
 // checkClaimProducer refuses a producer whose request may be the retry of one that an earlier deciding tile has committed.
@@ -163,10 +211,9 @@ func (t *ownedTile) commitRefusal(request *WriteRequest, refusal *Error) {
 	t.appendRequest(w)
 }
 
-// isCommittedRefusal reports that commitRefusal has made results for a request with the digest of this one.
-func isCommittedRefusal(request *WriteRequest, results WriteResults) bool {
-	for range results.All() {
-		return false
-	}
-	return len(request.Writes) > 0
+// isCommittedRefusal reports that commitRefusal has made receipt. A request without writes has no results either, but its digest
+// is 0, 1 or nameDigestTag, depending on the stored format.
+func isCommittedRefusal(receipt stored.Receipt) bool {
+	reader := receipt.Results.NewReader()
+	return !reader.HasMore() && receipt.Digest > nameDigestTag
 }

@@ -29,6 +29,12 @@ func (t *ownedTile) answerRetry(request *WriteRequest) bool {
 	case status == producer.StatusSkipped:
 		t.refuseWriteIfConfirmed(request, NewRefusal(CodeAborted, "producer %q: sequence %d did not commit and never will, because sequence %d has",
 			request.Producer, request.Sequence, p.HighestSequence))
+	case isCommittedRefusal(receipt) && receipt.Digest == computeRequestDigest(request):
+		t.refuseWriteIfConfirmed(request, NewRefusal(CodeFailedPrecondition,
+			"producer %q: the precondition of sequence %d has failed", request.Producer, request.Sequence))
+	case isCommittedRefusal(receipt):
+		t.refuseWriteIfConfirmed(request, NewRefusal(CodeAborted, "producer %q: sequence %d did not commit and never will, because the precondition "+
+			"of a claim with it has failed; continue above its highest sequence %d", request.Producer, request.Sequence, p.HighestSequence))
 	case !matchesReceipt(request, receipt, t.host.Installed.Local.Format3Names) && mayMatchReceipt(request, receipt):
 		t.refuseWriteIfConfirmed(request, NewRefusal(CodeOutOfRange,
 			"producer %q: sequence %d committed before the upgrade, and can no longer be compared with these writes; continue above its highest sequence %d",
@@ -36,9 +42,6 @@ func (t *ownedTile) answerRetry(request *WriteRequest) bool {
 	case !matchesReceipt(request, receipt, t.host.Installed.Local.Format3Names):
 		t.refuseWriteIfConfirmed(request, NewRefusal(CodeAlreadyExists, "producer %q has already committed other writes as its sequence %d; continue above its highest sequence %d",
 			request.Producer, request.Sequence, p.HighestSequence))
-	case isCommittedRefusal(request, receipt.Results):
-		t.refuseWriteIfConfirmed(request, NewRefusal(CodeFailedPrecondition,
-			"producer %q: the precondition of sequence %d has failed", request.Producer, request.Sequence))
 	default:
 		request.Position = t.CommitEnd()
 		request.Done(receipt.Results, nil)
@@ -84,10 +87,12 @@ func (t *ownedTile) checkProducer(request *WriteRequest) *Error {
 	}
 	for _, sequence := range request.AfterSequences {
 		p := t.producers.Find(request.Producer)
-		if p.HasAccepted(sequence) {
+		status, receipt := p.FindNextReceipt(sequence)
+		// The receipt of a forwarded claim, dropped or not, may be that of a refusal.
+		if p.HasAccepted(sequence) && (request.Source == "" || status != producer.StatusDropped && !isCommittedRefusal(receipt)) {
 			continue
 		}
-		if status, _, _ := p.Classify(sequence); status == producer.StatusDropped {
+		if status == producer.StatusDropped {
 			return NewRefusal(CodeOutOfRange, "producer %q: sequence %d must follow sequence %d, whose outcome is no longer known; omit it from afterSequences if it has committed",
 				request.Producer, request.Sequence, sequence)
 		}

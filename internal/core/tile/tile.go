@@ -29,6 +29,8 @@ type ownedTile struct {
 	deferred  deferredBroadcasts
 	departure departure
 	takeover  claimTakeover
+	// pendingRouteCount counts the uncommitted claim routes, and the claims that wait for them.
+	pendingRouteCount int
 	// pendingCells holds the cells of wide strips that wait for their commit.
 	pendingCells map[*section.Cell]pendingCell
 	logRewriter  logRewriter

@@ -59,12 +59,11 @@ func (h *Host) Write(request *WriteRequest) {
 	case t == nil:
 		request.Done("", h.Node.NewNotOwnerError(request.Tile))
 	case request.Refusal == nil:
-		if refusal := t.routeClaim(request); refusal != nil {
-			request.Done("", refusal)
-		} else {
-			t.admitWrite(request)
-		}
-	case !t.refuseUnknownClaim(request) && !t.answerRetry(request):
+		t.routeWrite(request)
+	case request.Source != "":
+		// The tile's producers of that name are not those of the called tile, and its caller may have no access to them.
+		request.Done("", request.Refusal)
+	case !t.refuseFormerClaim(request) && !t.refuseUnknownClaim(request) && !t.answerRetry(request):
 		t.refuseWriteIfConfirmed(request, request.Refusal)
 	}
 }

@@ -15,7 +15,7 @@ import (
 //   - a write that begins after another's acknowledgement has a higher timestamp, which is the fencing token;
 //   - no write lies between a conditional one and its precondition, so a race has one winner.
 //
-// A check, on any field, must not pass on a precondition that its tile had replaced before it began.
+// A check must not pass on a precondition that the called tile had replaced before it began, or any tile for an exclusive field.
 
 func (c *Checker) checkOneHolder(tile string, history *keyHistory, register cell.Register) {
 	if c.getField(history.Key).IsExclusive && register.Summarize().LiveCount > 1 {
@@ -28,7 +28,8 @@ func (c *Checker) checkClaims(request *Request) {
 	isEarlier := func(other *Write) bool { return other.request.acknowledgedAt < request.attempts[0].start }
 	for _, check := range request.Checks {
 		for _, other := range check.history.acknowledged {
-			if other.request.tileID == request.tileID && isEarlier(other) && check.isOutdatedBy(other) {
+			isOfCalledTile := other.request.tileID == request.tileID || other.request.Tile == request.Source
+			if (isOfCalledTile || c.getField(check.Key).IsExclusive) && isEarlier(other) && check.isOutdatedBy(other) {
 				c.cluster.Failf("checks: %v has passed a check of %s for %v, although %v preceded it", request, check.Key, check.Precondition, other)
 			}
 		}

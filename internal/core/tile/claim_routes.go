@@ -1,0 +1,130 @@
+package tile
+
+// The called tile logs and checks the claim.Route of each sequence that it does not count among its own.
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// formatRouteProducer returns "" for a request that has no sequence or changes no key, whose repetition needs no route.
+func formatRouteProducer(request *WriteRequest) string {
+	index := slices.IndexFunc(request.Writes, func(write Write) bool { return !write.IsCheck })
+	if request.Producer == "" || index < 0 {
+		return ""
+	}
+	return claim.FormatRouteProducer(request.Producer, request.Writes[index].Strip.Name, request.Writes[index].Field.Name)
+}
+
+func newReroutedError(request *WriteRequest) *Error {
+	refusal := NewRefusal(CodeOutOfRange, "producer %q: the outcome of sequence %d is no longer known, because another tile may have counted it, "+
+		"as before its strip or field was removed and added again; read the keys, and continue with a new sequence", request.Producer, request.Sequence)
+	refusal.IsForwardedClaim = true
+	return refusal
+}
+
+// refuseFormerClaim takes a request that this tile would count among its own. It reports whether an earlier attempt was counted as a
+// claim elsewhere, and refuses the request then.
+func (t *ownedTile) refuseFormerClaim(request *WriteRequest) bool {
+	if !t.producers.HasRoutes() {
+		return false
+	}
+	if status, _, _ := t.producers.Find(formatRouteProducer(request)).Classify(request.Sequence); status == producer.StatusNew || t.hasOwnReceipt(request) {
+		return false
+	}
+	if request.Refusal == nil {
+		t.refuseWriteIfConfirmed(request, newReroutedError(request))
+	} else {
+		markErrorsAsForwarded(request)
+		t.refuseWriteIfConfirmed(request, request.Refusal)
+	}
+	return true
+}
+
+// hasOwnReceipt reports that the request is committed or pending under its producer's own name.
+func (t *ownedTile) hasOwnReceipt(request *WriteRequest) bool {
+	status, receipt := t.producers.Find(request.Producer).FindNextReceipt(request.Sequence)
+	return status != producer.StatusNew && status != producer.StatusDropped && receipt.Sequence == request.Sequence &&
+		matchesReceipt(request, receipt, t.host.Installed.Local.Format3Names)
+}
+
+// mayReuseName reports that the strip or field of write was added after the first generation.
+func mayReuseName(write Write) bool {
+	return write.Field.Revision != 0 || write.Strip.ID != topology.NewStripID(write.Strip.Name)
+}
+
+// recordClaimRoute takes a claim on strip that is about to be counted under claim.FormatProducer. It appends the route of its sequence
+// unless the log has it. It reports false if it has answered the request instead.
+func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.LocalStrip) bool {
+	name := formatRouteProducer(request)
+	if name == "" {
+		return true
+	}
+	if t.hasOwnReceipt(request) && t.answerRetry(request) {
+		return false
+	}
+	status, logged := t.producers.Find(name).FindNextReceipt(request.Sequence)
+	ownStatus, _, _ := t.producers.Find(request.Producer).Classify(request.Sequence)
+	// The tile may have dropped the receipt of an ordinary request, or have ruled that request out with a later one.
+	isUncertain := status == producer.StatusDropped || ownStatus != producer.StatusNew && (status == producer.StatusNew || logged.Sequence != request.Sequence)
+	isRerouted := status != producer.StatusNew && status != producer.StatusDropped && !claim.Route(logged.Digest).IsRecognizedOn(strip)
+	if isRerouted || isUncertain && slices.ContainsFunc(request.Writes, mayReuseName) {
+		t.refuseWriteIfConfirmed(request, newReroutedError(request))
+		return false
+	}
+	if status != producer.StatusNew {
+		return true // A route also stands for the lower sequences that have none.
+	}
+	if refusal := t.checkRouteCapacity(request, name); refusal != nil {
+		request.Done("", refusal)
+		return false
+	}
+	t.appendClaimRoute(name, request.Sequence, claim.ComputeRoute(strip))
+	return true
+}
+
+func (t *ownedTile) checkRouteCapacity(request *WriteRequest, name string) *Error {
+	if refusal := t.checkCapacity(request); refusal != nil {
+		return refusal
+	}
+	// The retry window of a reused tile name concerns only the sequences that the tile counts itself.
+	switch admission, message := t.producers.CheckAdmission(request.Tile.Name, name, t.host.Clock.Now, t.host.Clock.Wall); admission {
+	case producer.AdmissionExpiring, producer.AdmissionFull:
+		return NewRefusal(admissionCodes[admission], "%s", message)
+	default:
+		return nil
+	}
+}
+
+func (t *ownedTile) appendClaimRoute(name string, sequence uint64, route claim.Route) {
+	clock, results := t.host.Clock, WriteResults(stored.BeginResults(nil, t.section.ID))
+	pending := &producer.Pending{Receipt: stored.Receipt{Sequence: sequence, Digest: uint64(route), Results: results}}
+	t.producers.Begin(name, pending, clock.Now, clock.Wall)
+	record := stored.Record{Type: stored.RecordReceipts, Time: clock.Wall, Producer: name, Receipts: []stored.Receipt{pending.Receipt}}
+	t.pendingRouteCount++
+	t.Append(record.Append(nil), finishFunc(func(err error) {
+		t.pendingRouteCount--
+		t.producers.Finish(pending, err == nil)
+	}))
+}
+
+// forwardClaim tells the server to forward the claim, once every route in the log has committed. Claims therefore keep their order.
+func (t *ownedTile) forwardClaim(request *WriteRequest, strip *topology.LocalStrip) {
+	decider := strip.FindDecider()
+	refusal := NewRefusal(CodeUnavailable, "tile %q decides the claims of strip %q", decider.Name, strip.Name)
+	if refusal.Decider = decider.Tile; t.pendingRouteCount == 0 {
+		request.Done("", refusal)
+		return
+	}
+	t.pendingRouteCount++
+	t.AfterCommit(finishFunc(func(err error) {
+		if t.pendingRouteCount--; err != nil {
+			refusal = NewRefusal(CodeUnavailable, "tile %q has not forwarded the claim, because it could not commit: %v", request.Tile.Name, err)
+		}
+		request.Done("", refusal)
+	}))
+}

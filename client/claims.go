@@ -109,6 +109,14 @@ func (c *Client) getClaimWriter(route *route, strip string) *tileWriter {
 	return writer.(*tileWriter)
 }
 
+// recordCountingTile takes the answer to an attempt, which shows a forwarded claim even if the client lacks the field's definition.
+// Only the commit of such a claim has no session.
+func (w *tileWriter) recordCountingTile(request *writeRequest, response *sheafv1.WriteResponse, err error) {
+	isForwarded := err == nil && response.GetSession() == "" || err != nil && isForwardedClaim(err)
+	request.isCountedElsewhere = isForwarded && w.exclusiveStrip == "" && request.fencedRequest == nil
+	w.producers.hasSharedClaims = w.producers.hasSharedClaims || request.isCountedElsewhere
+}
+
 func isForwardedClaim(err error) bool {
 	failure, isConnectError := errors.AsType[*connect.Error](err)
 	return isConnectError && failure.Meta().Get(sheafv1.ForwardedClaimHeader) == "true"

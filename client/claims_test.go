@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -84,6 +87,83 @@ func TestClaimIsRefusedIfItsFieldsHaveDifferentWriters(t *testing.T) {
 		}
 		node.declareExclusiveFields(t, store, "holder", "position")
 		_, err := store.Write(t.Context(), tileName, holder, newWrite("block", 2))
+		checkWriteError(t, err, client.ErrRefused, connect.CodeAborted)
+	})
+}
+
+func (n *fakeNode) checkHistories(t *testing.T, writes []*sheafv1.Write) {
+	t.Helper()
+	for _, write := range writes {
+		if actual, expected := n.getHistory(write.Key), []int64{write.Value.GetInteger()}; !slices.Equal(actual, expected) {
+			t.Fatalf("key %s has the history %v, expected %v", write.Key, actual, expected)
+		}
+	}
+}
+
+// K248.
+func TestForwardedClaimFencesNoOtherRequest(t *testing.T) {
+	for name, expiresProducer := range map[string]bool{"commit": false, "expiry": true} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				node := startFakeNode(t)
+				store := node.connect(t, client.Config{})
+				deliver := node.abandonWrites(t, store, listWrites(1))
+				node.update(func() {
+					node.forwardedField = "holder"
+					node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+						if expiresProducer && len(node.expiredClaimants) == 0 {
+							node.expiredClaimants = []string{request.ProducerId}
+						}
+						return faultNone
+					}
+				})
+				for _, writes := range [][]*sheafv1.Write{{client.Claim("strip", "holder", "block", client.Integer(1), nil)}, listWrites(2)} {
+					if _, err := store.Write(t.Context(), tileName, writes...); err != nil {
+						t.Fatal(err)
+					}
+				}
+				deliver()
+				node.checkHistories(t, listWrites(2))
+			})
+		})
+	}
+}
+
+func TestOtherRequestFencesNoClaimOfAFieldThatIsNotKnownToBeExclusive(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeNode(t)
+		store := node.connect(t, client.Config{})
+		node.update(func() { node.forwardedField = "position" })
+		deliver := node.abandonWrites(t, store, listWrites(1))
+		// The notes in flight together reach every producer.
+		var notes sync.WaitGroup
+		node.update(func() {
+			for _, write := range listWrites(1) {
+				notes.Add(1)
+				note := client.Put("strip", "note", "note-"+write.Key, client.Integer(1))
+				store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{note}, func([]*sheafv1.WriteResult, error) { notes.Done() })
+			}
+		})
+		notes.Wait()
+		for _, write := range listWrites(2) {
+			if _, err := store.Write(t.Context(), tileName, write); err != nil {
+				t.Fatal(err)
+			}
+		}
+		deliver()
+		node.checkHistories(t, listWrites(2))
+	})
+}
+
+func TestClaimIsRefusedIfItsAbandonedAttemptsHaveDifferentProducers(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeNode(t)
+		store := node.connect(t, client.Config{})
+		node.abandonWrites(t, store, listWrites(1))
+		node.declareExclusiveFields(t, store, "position")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := store.Write(ctx, tileName, listWrites(2)...)
 		checkWriteError(t, err, client.ErrRefused, connect.CodeAborted)
 	})
 }

@@ -67,6 +67,9 @@ type fakeCluster struct {
 	refusedStrip string
 	// watermark is the issue time up to which unknown producers are refused.
 	watermark uint64
+	// forwardedField, unless "", has a deciding tile, which counts sequences by itself and refuses the producers in expiredClaimants.
+	forwardedField   string
+	expiredClaimants []string
 	// expiryAgeMs is the age that such a refusal reports.
 	expiryAgeMs int
 	owner       *sheafv1.TileOwner
@@ -448,6 +451,15 @@ func (n *fakeNode) applyWrite(request *sheafv1.WriteRequest) *sheafv1.WriteRespo
 	committed := &sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED, Session: fmt.Sprintf("%08d", n.commitCount+1)}
 	for _, write := range request.Writes {
 		committed.Results = append(committed.Results, &sheafv1.WriteResult{Version: &sheafv1.Version{Origin: write.Key, Timestamp: uint64(write.Value.GetInteger())}})
+	}
+	if len(request.Writes) > 0 && request.Writes[0].Field == n.forwardedField {
+		if slices.Contains(n.expiredClaimants, request.ProducerId) {
+			refusal := newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeOutOfRange, "the producer has expired")
+			refusal.Error.MinProducerStamp, refusal.Error.ForwardedClaim = 1, true
+			return refusal
+		}
+		request, committed.Session = proto.CloneOf(request), ""
+		request.ProducerId += " at the deciding tile"
 	}
 	commits, sequence := n.commits[request.ProducerId], request.GetSequence()
 	sequenceKey := fmt.Sprint(request.ProducerId, " ", sequence)

@@ -34,6 +34,9 @@ type producer struct {
 	// id is replaced only while the window is empty. isExpired reports that the tile refuses it for good.
 	id        string
 	isExpired bool
+	// isRetired replaces isExpired if claims and other requests may have shared id. Two tiles count those, and one may still apply
+	// abandoned attempts. The producer then keeps its id for the keys that are pinned to it, and gets no others.
+	isRetired bool
 	// isDraining holds back its keys until the window is empty.
 	isDraining bool
 	// idleSince is when the window last became empty.
@@ -77,7 +80,7 @@ func (p keyPin) hasOpenAttempt() bool {
 // ordered as long as they share a producer. Each request also names its predecessors, the unfinished
 // requests for its keys, so that it cannot commit in place of one that must be retried.
 //
-// An abandoned attempt may still reach the node, until a higher sequence of its producer commits. Its keys do not
+// An abandoned attempt may still reach the node, until a higher sequence of its producer commits at the same tile. Its keys do not
 // leave that producer before then.
 //
 // The pool pins a key only while it is in flight, and gives a new pin to the producer with the fewest requests.
@@ -95,6 +98,8 @@ type producerPool struct {
 	spreadAt time.Time
 	// hasOmittedPredecessors is set once a request has been sent without its predecessors.
 	hasOmittedPredecessors bool
+	// hasSharedClaims is set once a request is known to be a claim that shares these producers with other requests.
+	hasSharedClaims bool
 }
 
 func (p *producerPool) isSpreading() bool {
@@ -108,7 +113,7 @@ func (p *producerPool) assignSequence(request *writeRequest, producer *producer)
 		p.issueID(producer)
 	}
 	producer.issueSequence(request)
-	producer.isDraining = false
+	producer.isDraining, p.hasSharedClaims = false, p.hasSharedClaims || request.isSharedClaim
 	request.predecessors = request.inlinePredecessor[:0]
 	for _, hash := range request.keyHashes {
 		pin := p.pins[hash]
@@ -162,10 +167,17 @@ func (p *producer) assignFence(fence *writeRequest) bool {
 
 // findRequiredProducer returns the producer to which a key of request is pinned, or nil. isConflict reports several.
 func (p *producerPool) findRequiredProducer(request *writeRequest) (required *producer, isConflict bool) {
+	// fencedSequence says nothing of a claim's deciding tile, and the client may not know that the request is a claim.
+	if required, isConflict = p.findPinnedProducer(request, true); isConflict && !request.isSharedClaim {
+		return p.findPinnedProducer(request, false)
+	}
+	return required, isConflict
+}
+
+func (p *producerPool) findPinnedProducer(request *writeRequest, includesFenced bool) (required *producer, isConflict bool) {
 	for _, hash := range request.keyHashes {
 		switch pin := p.pins[hash]; {
-		// The commit that has raised fencedSequence need not have reached a claim's deciding tile.
-		case pin.requestCount == 0 && !pin.hasOpenAttempt() && (pin.unknownSequence == 0 || !request.isSharedClaim):
+		case pin.requestCount == 0 && !pin.hasOpenAttempt() && (pin.unknownSequence == 0 || !includesFenced):
 		case required == nil:
 			required = pin.producer
 		case required != pin.producer:
@@ -237,9 +249,28 @@ func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
 		// A new deciding tile may have a lower range of issue times, so another prefix keeps the IDs distinct.
 		p.idPrefix, p.minIssueTime = drawProducerPrefix(), 0
 	}
-	request.producer.isExpired, p.minIssueTime = true, max(p.minIssueTime, refusal.minIssueTime)
-	request.producer.fencedSequence = request.producer.nextSequence - 1
+	expired := request.producer
+	if p.minIssueTime = max(p.minIssueTime, refusal.minIssueTime); !request.isCountedElsewhere {
+		expired.fencedSequence = expired.nextSequence - 1
+	}
+	if p.hasSharedClaims {
+		p.retireProducer(request)
+	} else {
+		expired.isExpired = true
+	}
 	return true
+}
+
+// retireProducer follows the expiry of the producer of request, which rules out only the abandoned attempts for that request's keys.
+func (p *producerPool) retireProducer(request *writeRequest) {
+	retired := request.producer
+	retired.isRetired = true
+	p.producers = slices.DeleteFunc(p.producers, func(other *producer) bool { return other == retired })
+	for _, hash := range request.keyHashes {
+		pin := p.pins[hash]
+		pin.unknownSequence = 0
+		p.pins[hash] = pin
+	}
 }
 
 // releaseSequence frees the request's sequence and keys, if it has one.
@@ -252,7 +283,7 @@ func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) 
 		p.transferPredecessors(request)
 	}
 	request.producer, request.predecessors, request.inlinePredecessor[0] = nil, nil, nil
-	if isCommitted {
+	if isCommitted && !request.isCountedElsewhere {
 		producer.fencedSequence = max(producer.fencedSequence, request.sequence)
 	}
 	producer.unfinished[request.sequence%producerWindow] = nil

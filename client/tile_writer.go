@@ -174,6 +174,10 @@ func (w *tileWriter) sendFences(request *writeRequest) error {
 			w.startAttempt(fence)
 		}
 	}
+	// The fences of this writer do not reach a deciding tile.
+	if request.isSharedClaim && w.attemptCount == 0 && !w.isRetrying {
+		return newCodedError(connect.CodeAborted, "earlier claims of unknown outcome could still overwrite this one; write its keys in separate requests")
+	}
 	return nil
 }
 
@@ -247,6 +251,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		request.isRepeated = false
 		w.repeatedCount--
 	}
+	w.recordCountingTile(request, response, err)
 	if err != nil {
 		request.recordFailure(err, isRefused)
 		isFinished = !w.client.isRetriable(err) || w.client.config.DisableRetries && !isRefused

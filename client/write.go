@@ -87,6 +87,8 @@ type writeRequest struct {
 	hasPrecondition bool
 	// isSharedClaim reports a claim that uses the producers of the tile's ordinary requests; see fieldRoutes.
 	isSharedClaim bool
+	// isCountedElsewhere reports that the latest answer is a deciding tile's, which fences no other request of the tile's ordinary writer.
+	isCountedElsewhere bool
 	// strips names each strip written, and inlineStrip backs it for a single one.
 	strips      []string
 	inlineStrip [1]string

@@ -227,7 +227,7 @@ func (r *writeRequest) reportToMembers(results []*sheafv1.WriteResult, err error
 
 // separateMembers follows a permanent refusal, and reports whether the request or its members will be retried.
 func (r *writeRequest) separateMembers() bool {
-	isUndecidable := r.withdrawal != nil || r.fenceError != nil || r.producer.isExpired
+	isUndecidable := r.withdrawal != nil || r.fenceError != nil || r.producer.isExpired || r.producer.isRetired
 	if r.members == nil || r.mayHaveCommitted && isUndecidable {
 		return false
 	}

@@ -4,6 +4,7 @@ import { ChangeStream } from "./changes.js";
 import { isOverloadRefusal, isSessionRejection, isWireError } from "./errors.js";
 import { StreamChangesRequestSchema, type StreamChangesResponse } from "./gen/sheaf/v1/changes_pb.js";
 import {
+  type FindOverlapsResponse,
   GetDisagreementsRequestSchema,
   type GetDisagreementsResponse,
   type GetTopologyResponse,
@@ -79,6 +80,11 @@ export class Client {
 
   getTopology({ signal }: CallOptions = {}): Promise<GetTopologyResponse> {
     return this.#router.callWithRetries("", (service, options) => service.getTopology({}, options), { signal });
+  }
+
+  /** Returns the overlaps of the tile or strip with that name, or the overlap itself, wherever in the cluster they are. */
+  findOverlaps(name: string, { signal }: CallOptions = {}): Promise<FindOverlapsResponse> {
+    return this.#router.callWithRetries("", (service, options) => service.findOverlaps({ name }, options), { signal });
   }
 
   /** Ranks the overlaps by how far their tiles' readings differ, and names the biased tiles. */

@@ -2,7 +2,7 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { readClockMs } from "./clock.js";
 import { isCertificateError, isTransient, isWireError } from "./errors.js";
-import { type Cell, type WriteRequest, WriteRequestSchema, type WriteResponse, type WriteResult, type WriteSchema } from "./gen/sheaf/v1/sheaf_pb.js";
+import { type Cell, type Write, type WriteRequest, WriteRequestSchema, type WriteResponse, type WriteResult, type WriteSchema } from "./gen/sheaf/v1/sheaf_pb.js";
 import { type CallOptions, type Router, copyRequest } from "./router.js";
 import type { Service } from "./transport.js";
 import { waitWithTimeout } from "./wait.js";
@@ -160,26 +160,76 @@ async function withdrawRequest(request: WriteRequest, cause: unknown, attempts: 
   throw cause;
 }
 
+function drawProducerName(): string {
+  return Array.from(crypto.getRandomValues(new Uint32Array(3)), (word) => word.toString(36)).join("-");
+}
+
+function findHighest(...values: bigint[]): bigint {
+  return values.reduce((highest, value) => (value > highest ? value : highest));
+}
+
+/** One producer ID. */
 class Producer {
-  readonly #name = Array.from(crypto.getRandomValues(new Uint32Array(3)), (word) => word.toString(36)).join("-");
-  #issueTime = BigInt(Date.now());
+  readonly #issueTime: bigint;
   #sequence = 0n;
   /** The wall time of the last commit, or undefined if a request has been sent since. */
   idleSince: number | undefined;
+  /** The fields, by strip, that a request of unknown outcome may still write. */
+  readonly #openFields = new Map<string, Set<string>>();
+  /** The results of formatField for which the ID has expired. The called tile and each deciding tile decide that separately. */
+  readonly #expiredFields = new Set<string>();
+
+  constructor(
+    minIssueTime = 0n,
+    private readonly name = drawProducerName(),
+  ) {
+    this.#issueTime = findHighest(BigInt(Date.now()), minIssueTime);
+  }
+
+  get hasOpenAttempts(): boolean {
+    return this.#openFields.size > 0;
+  }
+
+  get isIdle(): boolean {
+    return !this.hasOpenAttempts && this.idleSince !== undefined && Date.now() - this.idleSince > maxProducerIdleMs;
+  }
 
   assignSequence(request: WriteRequest): void {
-    if (this.idleSince !== undefined && Date.now() - this.idleSince > maxProducerIdleMs) {
-      this.replaceId(0n);
-    }
-    request.producerId = `@${this.#issueTime}:${this.#name}`;
+    request.producerId = `@${this.#issueTime}:${this.name}`;
     request.sequence = ++this.#sequence;
     this.idleSince = undefined;
   }
 
-  replaceId(minIssueTime: bigint): void {
-    const lowerBounds = [BigInt(Date.now()), minIssueTime, this.#issueTime + 1n];
-    this.#issueTime = lowerBounds.reduce((highest, bound) => (bound > highest ? bound : highest));
+  createSuccessor(minIssueTime: bigint): Producer {
+    return new Producer(findHighest(minIssueTime, this.#issueTime + 1n), this.name);
   }
+
+  /** Reports whether changes need this ID to rule out an earlier request on their strip. */
+  isRequiredFor(changes: Write[]): boolean {
+    return changes.some(({ strip }) => this.#openFields.has(strip)) && !changes.some((write) => this.#expiredFields.has(formatField(write)));
+  }
+
+  recordOutcome(changes: Write[], outcome: "committed" | "expired" | "unknown"): void {
+    for (const write of changes) {
+      const fields = this.#openFields.get(write.strip) ?? new Set();
+      if (outcome === "unknown") {
+        this.#openFields.set(write.strip, fields.add(write.field));
+      } else if (fields.delete(write.field) && fields.size === 0) {
+        this.#openFields.delete(write.strip);
+      }
+      if (outcome === "expired") {
+        this.#expiredFields.add(formatField(write));
+      }
+    }
+  }
+}
+
+function formatField({ strip, field }: Write): string {
+  return JSON.stringify([strip, field]);
+}
+
+function listChanges({ writes }: WriteRequest): Write[] {
+  return writes.filter((write) => !write.checkOnly);
 }
 
 /**
@@ -187,12 +237,14 @@ class Producer {
  * committed one, so a request that failed with an unknown outcome cannot overtake a later one.
  *
  * The deciding tile of a claim counts its sequence instead. Once that tile refuses the producer as expired, the strip's claims get
- * one of their own, since a new ID would end the order of the other requests.
+ * one of their own, since a new ID would end the order of the other requests. Likewise, an ID that only the called tile refuses
+ * stays in use for the claims that must rule out one of its attempts.
  */
 export class TileWriter {
   /** The session of the last committed request, or "". */
   session = "";
-  readonly #producer = new Producer();
+  #producer = new Producer();
+  #formerProducers: Producer[] = [];
   /** The producers of claims by strip, and the fields that their requests have shown to be exclusive. */
   readonly #claimProducers = new Map<string, Producer>();
   readonly #exclusiveFields = new Set<string>();
@@ -233,14 +285,21 @@ export class TileWriter {
       const response = await send(request).catch((cause: unknown) => withdrawRequest(request, cause, attempts, send));
       this.session = response.session || this.session;
       producer.idleSince = Date.now();
+      producer.recordOutcome(listChanges(request), "committed");
       return response.results;
     } catch (cause) {
       const error = ConnectError.from(cause);
       const expiry = parseExpiry(error);
       if (expiry === undefined) {
+        producer.recordOutcome(attempts.mayHaveCommitted ? listChanges(request) : [], "unknown");
         throw cause;
       }
-      (isForwardedClaim(error) ? this.#separateClaims(request) : producer).replaceId(expiry.minIssueTime);
+      producer.recordOutcome(listChanges(request), "expired");
+      if (isForwardedClaim(error)) {
+        this.#separateClaims(request, producer, expiry.minIssueTime);
+      } else {
+        this.#replaceProducer(producer, producer.createSuccessor(expiry.minIssueTime));
+      }
       // A new ID would apply the request twice if an earlier attempt has committed.
       if (attempts.mayHaveCommitted || performance.now() >= deadline) {
         throw cause;
@@ -249,21 +308,41 @@ export class TileWriter {
     }
   }
 
-  #chooseProducer({ writes }: WriteRequest): Producer {
-    const changes = writes.filter((write) => !write.checkOnly);
+  #chooseProducer(request: WriteRequest): Producer {
+    const changes = listChanges(request);
+    this.#formerProducers = this.#formerProducers.filter((producer) => producer.hasOpenAttempts);
     // Checks alone have no effect to order, so any producer that the deciding tile accepts will do.
-    const claim = changes.length === 0 ? writes[0] : changes.find((write) => this.#exclusiveFields.has(write.field));
-    return (claim && this.#claimProducers.get(claim.strip)) ?? this.#producer;
+    const claim = changes.length === 0 ? request.writes[0] : changes.find((write) => this.#exclusiveFields.has(write.field));
+    const present = (claim && this.#claimProducers.get(claim.strip)) ?? this.#producer;
+    const chosen = [...this.#formerProducers, present, this.#producer].find((producer) => producer.isRequiredFor(changes)) ?? present;
+    return chosen.isIdle ? this.#replaceProducer(chosen, chosen.createSuccessor(0n)) : chosen;
   }
 
-  /** Returns the producer that #chooseProducer will find for a forwarded claim. It is new, since the issue time may have to fall. */
-  #separateClaims({ writes }: WriteRequest): Producer {
-    const strip = writes[0]?.strip ?? "";
-    for (const write of writes.filter(({ checkOnly }) => !checkOnly)) {
+  /** Puts successor wherever producer is in use, and returns it. */
+  #replaceProducer(producer: Producer, successor: Producer): Producer {
+    if (!this.#formerProducers.includes(producer)) {
+      this.#formerProducers.push(producer);
+    }
+    if (producer === this.#producer) {
+      this.#producer = successor;
+    }
+    for (const [strip, claimProducer] of this.#claimProducers) {
+      if (claimProducer === producer) {
+        this.#claimProducers.set(strip, successor);
+      }
+    }
+    return successor;
+  }
+
+  /** Makes #chooseProducer find another producer than expired, which the request's deciding tile has refused. */
+  #separateClaims(request: WriteRequest, expired: Producer, minIssueTime: bigint): void {
+    const strip = request.writes[0]?.strip ?? "";
+    for (const write of listChanges(request)) {
       this.#exclusiveFields.add(write.field);
     }
-    const producer = new Producer();
-    this.#claimProducers.set(strip, producer);
-    return producer;
+    // The strip's present producer may have an open attempt. A new one has a new name, since the issue time may have to fall.
+    if ((this.#claimProducers.get(strip) ?? expired) === expired) {
+      this.#claimProducers.set(strip, new Producer(minIssueTime));
+    }
   }
 }

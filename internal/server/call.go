@@ -233,10 +233,13 @@ var errTopologyTooLarge = &node.Error{Code: node.CodeInvalidArgument, IsRefused:
 
 // getRequestLimit returns the size limit of one message of the request.
 func getRequestLimit(request *http.Request) int {
-	if request.URL.Path == sheafv1connect.SheafServiceApplyTopologyProcedure {
+	switch request.URL.Path {
+	case sheafv1connect.SheafServiceApplyTopologyProcedure, sheafv1connect.RestoreServiceStepRestoreProcedure,
+		sheafv1connect.RestoreServiceRestoreTileProcedure:
 		return maxTopologyRequestBytes
+	default:
+		return codec.MaxRequestBytes
 	}
-	return codec.MaxRequestBytes
 }
 
 // bufferBody reads the call's only request, within the size limit and transferTimeout.

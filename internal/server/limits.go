@@ -16,7 +16,8 @@ const (
 	maxPendingWriteBytes = 64 << 20
 	// maxReceivingBytes admits 16 requests of the largest size that are still arriving.
 	maxReceivingBytes = 64 << 20
-	// maxTopologyRequestBytes limits a request of ApplyTopology. The file of a city has 8 MB.
+	// maxTopologyRequestBytes limits a request of ApplyTopology. The file of a city has 8 MB. It also limits those of a restore, which
+	// cannot split a lineage, or a receipt of up to 8 MiB.
 	maxTopologyRequestBytes = 48 << 20
 	// maxResponseBytes limits large read responses that clients have not received yet.
 	maxResponseBytes = 256 << 20

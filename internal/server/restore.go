@@ -32,6 +32,7 @@ type restoreService struct {
 // addRestoreRoutes passes handle the procedures of the service.
 func (s *Server) addRestoreRoutes(handle func(string, callKind, http.Handler), options connect.HandlerOption) {
 	path := sheafv1connect.RestoreServiceRestoreTileProcedure
+	options = connect.WithHandlerOptions(options, connect.WithReadMaxBytes(maxTopologyRequestBytes))
 	service := &restoreService{s, semaphore.NewWeighted(maxPendingPartCount)}
 	// A node that lacks the tile tells whether it is behind the command, or the command behind it.
 	getRoute := func(local *topology.Local, request *sheafv1.RestoreTileRequest) *topology.Route {

@@ -268,6 +268,26 @@ func (r Register) Filter(isKept func(Entry) bool) Register {
 	return Register(buffer)
 }
 
+// Split yields registers whose join is r. Each has one entry, or at most maxBytes. A register with a floor stays whole, because
+// the floor would remove the entries of the other parts.
+func (r Register) Split(maxBytes int) iter.Seq[Register] {
+	return func(yield func(Register) bool) {
+		for len(r) > maxBytes && r.GetFloor() == 0 {
+			size := r.firstSize()
+			for size < len(r) && size+r[size:].firstSize() <= maxBytes {
+				size += r[size:].firstSize()
+			}
+			if !yield(r[:size]) {
+				return
+			}
+			r = r[size:]
+		}
+		if r != "" {
+			yield(r)
+		}
+	}
+}
+
 // OmitKnown returns r without the entries that known holds too, which leaves its join with known unchanged. It keeps
 // the floor, and the live entries that the floor would otherwise remove.
 func (r Register) OmitKnown(known Register) Register {

@@ -140,15 +140,18 @@ func (t *translator) addCells(writer *partWriter, origins map[cell.TileID]string
 		for origin := range cell.Register(register).ListGainedOrigins("") {
 			writers[origin] = true
 		}
-		if record == nil {
-			record = []byte{byte(stored.RecordCells)}
-		}
-		record = codec.AppendBytes(codec.AppendBytes(codec.AppendFixed(record, targetID), key), register)
-		if len(record) >= t.maxPartBytes {
-			if err := writer.addRecord(record); err != nil {
-				return err
+		// A cell has an entry for each member of its strip, so no request may be large enough for it. The tile joins the pieces.
+		for piece := range cell.Register(register).Split(t.maxPartBytes) {
+			if record == nil {
+				record = []byte{byte(stored.RecordCells)}
 			}
-			record = nil
+			record = codec.AppendBytes(codec.AppendBytes(codec.AppendFixed(record, targetID), key), piece)
+			if len(record) >= t.maxPartBytes {
+				if err := writer.addRecord(record); err != nil {
+					return err
+				}
+				record = nil
+			}
 		}
 	}
 	if record == nil {

@@ -66,18 +66,12 @@ spec:
       containers:
         - name: sheaf
           image: sheafstore:0.6.0
-          # A Secret has no directories. The links follow its updates, so a rotation restarts nothing.
           command:
             - /bin/sh
             - -ec
             - |
-              mkdir -p "$SHEAF_CREDENTIALS/nodes/$POD_NAME"
-              for name in ca.crt cluster.key read.sha256 write.sha256 admin.sha256; do
-                ln -sf "/etc/sheaf/secret/$name" "$SHEAF_CREDENTIALS/"
-              done
-              for name in tls.key tls.crt peer.key peer.crt; do
-                ln -sf "/etc/sheaf/secret/$POD_NAME.$name" "$SHEAF_CREDENTIALS/nodes/$POD_NAME/$name"
-              done
+              trap "exit 0" TERM
+              until [ -e "$SHEAF_CREDENTIALS/ca.crt" ]; do sleep 0.2; done
               gzip -dc /etc/sheaf/config/topology.json.gz > /run/sheaf/topology.json
               # Never add --bootstrap: on new volumes, it would create an empty cluster.
               [ -z "$SHEAF_IDENTITY" ] || set -- --identity "$SHEAF_IDENTITY"
@@ -90,7 +84,7 @@ spec:
             - name: SHEAF_IDENTITY
               valueFrom:
                 configMapKeyRef: {name: sheaf-identity, key: identity, optional: true}
-            - {name: SHEAF_CREDENTIALS, value: /run/sheaf/credentials}
+            - {name: SHEAF_CREDENTIALS, value: /etc/sheaf/credentials}
             - {name: XDG_STATE_HOME, value: /run/sheaf/state}
           ports:
             - {name: peer, containerPort: 7000, protocol: UDP}
@@ -116,7 +110,7 @@ spec:
           resources:
             requests: {cpu: "1", memory: 4Gi}
             limits: {memory: 4Gi}
-          securityContext:
+          securityContext: &restricted
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
@@ -124,9 +118,49 @@ spec:
             - {name: data, mountPath: /var/lib/sheaf}
             - {name: run, mountPath: /run/sheaf}
             - {name: config, mountPath: /etc/sheaf/config, readOnly: true}
+            - {name: credentials, mountPath: /etc/sheaf/credentials, readOnly: true}
+        # The Secret has the keys of all nodes, so only this container mounts it, and passes on those of its pod. It listens on no port.
+        # A subPath would not follow the updates of a rotation.
+        - name: credentials
+          image: sheafstore:0.6.0
+          command:
+            - /bin/sh
+            - -ec
+            - |
+              trap "exit 0" TERM
+              cd "$SHEAF_CREDENTIALS"
+              mkdir -p "nodes/$POD_NAME"
+              copy_file() { cat "$SECRET_DIRECTORY/$1" > .next && mv -f .next "$2"; }
+              copy_files() {
+                for name in tls.key tls.crt peer.key peer.crt; do
+                  copy_file "$POD_NAME.$name" "nodes/$POD_NAME/$name" || return
+                done
+                # The node waits for the last.
+                for name in cluster.key read.sha256 write.sha256 admin.sha256 ca.crt; do
+                  copy_file "$name" "$name" || return
+                done
+              }
+              while true; do
+                copy_files || echo "the Secret lacks a file of $POD_NAME; run publish.sh"
+                sleep 1
+              done
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - {name: SHEAF_CREDENTIALS, value: /etc/sheaf/credentials}
+            - {name: SECRET_DIRECTORY, value: /etc/sheaf/secret}
+          resources:
+            requests: {cpu: 20m, memory: 32Mi}
+            limits: {memory: 32Mi}
+          securityContext: *restricted
+          volumeMounts:
+            - {name: credentials, mountPath: /etc/sheaf/credentials}
             - {name: secret, mountPath: /etc/sheaf/secret, readOnly: true}
       volumes:
         - {name: run, emptyDir: {}}
+        - name: credentials
+          emptyDir: {medium: Memory}
         - name: config
           configMap: {name: sheaf}
         - name: secret

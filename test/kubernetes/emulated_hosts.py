@@ -75,14 +75,14 @@ class NameServer:
 
 
 class EmulatedPod:
-    """Runs the container of one pod in its own network namespace and root directory, at a new address."""
+    """Runs the containers of one pod in their own network namespace, at a new address. Each has its own root directory."""
 
     def __init__(self, hosts: "EmulatedHosts", pod: Json, number: int) -> None:
         self.hosts, self.pod, self.name = hosts, pod, pod["metadata"]["name"]
         self.container, self.address = pod["spec"]["containers"][0], f"10.244.0.{number}"
         self.root = hosts.directory / f"pod-{number}"
         self.contents: dict[str, dict[str, bytes]] = {}
-        self.process: subprocess.Popen[bytes] | None = None
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.is_ready = False
         self.network = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
         while os.readlink(f"/proc/{self.network.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
@@ -112,9 +112,9 @@ class EmulatedPod:
             (directory / "..next").rename(directory / "..data")
         return True
 
-    def list_environment(self) -> dict[str, str]:
+    def list_environment(self, container: Json) -> dict[str, str]:
         environment = {"PATH": "/opt:/usr/bin:/usr/sbin"}
-        for variable in self.container["env"]:
+        for variable in container["env"]:
             source = variable.get("valueFrom", {})
             if "fieldRef" in source:
                 environment[variable["name"]] = self.name
@@ -124,21 +124,22 @@ class EmulatedPod:
                 environment[variable["name"]] = config_map["data"][source["configMapKeyRef"]["key"]]
         return environment
 
-    def start_container(self) -> None:
+    def start_container(self, container: Json) -> None:
         volumes, context = {volume["name"]: volume for volume in self.pod["spec"]["volumes"]}, self.pod["spec"]["securityContext"]
-        script = f"cd {self.root}; mkdir -p usr proc dev opt; mount --bind /usr usr; mount --bind /proc proc; mount --bind /dev dev\n"
+        root = self.root / container["name"]
+        script = f"mkdir -p {root}; cd {root}; mkdir -p usr proc dev opt etc; mount --bind /usr usr; mount --bind /proc proc; mount --bind /dev dev\n"
         script += f"for name in bin lib lib64; do ln -sfT usr/$name $name; done; ln -f {self.hosts.executable} opt/sheaf\n"
         script += "cp /etc/resolv.conf etc/\n"
-        for mount in self.container["volumeMounts"]:
+        for mount in container["volumeMounts"]:
             target, claim = "." + mount["mountPath"], volumes[mount["name"]].get("persistentVolumeClaim")
-            if claim:
-                script += f"mkdir -p ../{claim['claimName']}; mount --bind ../{claim['claimName']} {target}\n"
+            source = self.hosts.directory / claim["claimName"] if claim else self.root / "volumes" / mount["name"]
+            script += f"mkdir -p {source} {target}; mount --bind {source} {target}\n"
             if not mount.get("readOnly"):
                 script += f"chown :{context['fsGroup']} {target}; chmod 2775 {target}\n"
         script += f"exec chroot --userspec {context['runAsUser']}:{context['runAsGroup']} . \"$@\""
         with open(self.hosts.directory / f"{self.name}.log", "ab") as log:
-            arguments = [*self.prefix.split(), "unshare", "--mount", "sh", "-ec", script, "sh", *self.container["command"]]
-            self.process = subprocess.Popen(arguments, env=self.list_environment(), stdout=log, stderr=log)
+            arguments = [*self.prefix.split(), "unshare", "--mount", "sh", "-ec", script, "sh", *container["command"]]
+            self.processes[container["name"]] = subprocess.Popen(arguments, env=self.list_environment(container), stdout=log, stderr=log)
         self.hosts.name_server.addresses[f"{self.name}.sheaf.default.svc"] = self.address
 
     def run_probe(self, name: str) -> bool:
@@ -152,14 +153,16 @@ class EmulatedPod:
             self.stop(pod["spec"]["terminationGracePeriodSeconds"])
             call_api("DELETE", path, {"gracePeriodSeconds": 0, "preconditions": {"uid": pod["metadata"]["uid"]}})
             return
-        volumes, has_volumes = {volume["name"]: volume for volume in pod["spec"]["volumes"]}, True
-        for mount in self.container["volumeMounts"]:
-            volume, directory = volumes[mount["name"]], self.root / mount["mountPath"][1:]
+        has_volumes = True
+        for volume in pod["spec"]["volumes"]:
+            directory = self.root / "volumes" / volume["name"]
             directory.mkdir(parents=True, exist_ok=True)
             if "secret" in volume or "configMap" in volume:
                 has_volumes = self.update_volume(volume, directory) and has_volumes
-        if has_volumes and (self.process is None or self.process.poll() is not None):
-            self.start_container()
+        for container in pod["spec"]["containers"]:
+            process = self.processes.get(container["name"])
+            if has_volumes and (process is None or process.poll() is not None):
+                self.start_container(container)
         is_ready = has_volumes and self.run_probe("startupProbe") and self.run_probe("livenessProbe") and self.run_probe("readinessProbe")
         if is_ready != self.is_ready:
             self.is_ready = is_ready
@@ -168,9 +171,10 @@ class EmulatedPod:
             call_api("PATCH", path + "/status", {"status": {"phase": "Running", "podIP": self.address, "conditions": conditions}})
 
     def stop(self, timeout: float) -> None:
-        if self.process:
-            self.process.terminate()
-            self.process.wait(timeout)
+        for process in self.processes.values():
+            process.terminate()
+        for process in self.processes.values():
+            process.wait(timeout)
         self.network.kill()
         self.network.wait()
 

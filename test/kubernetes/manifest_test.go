@@ -4,9 +4,13 @@ package kubernetes
 
 import (
 	"os"
+	"os/exec"
+	"path/filepath"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
@@ -56,10 +60,77 @@ func TestManifestMatchesTheSchemasAndStopsOnePodAtATime(t *testing.T) {
 		"service name":     {set.Spec.ServiceName, service.Name},
 		"maxUnavailable":   {budget.Spec.MaxUnavailable.String(), "1"},
 		"readiness path":   {container.ReadinessProbe.HTTPGet.Path, "/readyz"},
+		"sidecar image":    {pod.Spec.Containers[1].Image, container.Image},
 		"liveness path":    {container.LivenessProbe.HTTPGet.Path, "/livez"},
 	} {
 		if !reflect.DeepEqual(values[0], values[1]) {
 			t.Errorf("the %s is %v, expected %v", name, values[0], values[1])
+		}
+	}
+}
+
+func readPod(t *testing.T) corev1.PodSpec {
+	content, err := os.ReadFile("../../deploy/kubernetes/sheaf.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	objects, err := decodeStrictly(t, string(content))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return objects[2].(*appsv1.StatefulSet).Spec.Template.Spec
+}
+
+// readFiles returns the contents by relative path, without the sidecar's temporary file.
+func readFiles(directory string) map[string]string {
+	files := map[string]string{}
+	_ = filepath.WalkDir(directory, func(path string, _ os.DirEntry, _ error) error {
+		if content, err := os.ReadFile(path); err == nil && filepath.Base(path) != ".next" {
+			files[strings.TrimPrefix(path, directory+"/")] = string(content)
+		}
+		return nil
+	})
+	return files
+}
+
+func TestNodeGetsOnlyItsOwnKeysAndTheirUpdates(t *testing.T) {
+	pod := readPod(t)
+	for _, volume := range pod.Volumes {
+		for _, mount := range pod.Containers[0].VolumeMounts {
+			if mount.Name == volume.Name && volume.Secret != nil {
+				t.Fatalf("the node's container mounts the Secret %q", volume.Secret.SecretName)
+			}
+		}
+	}
+	secretDirectory, credentialsDirectory, script := t.TempDir(), t.TempDir(), pod.Containers[1].Command
+	sidecar := exec.Command(script[0], script[1:]...)
+	sidecar.Env = append(os.Environ(), "POD_NAME=sheaf-1", "SHEAF_CREDENTIALS="+credentialsDirectory, "SECRET_DIRECTORY="+secretDirectory)
+	if err := sidecar.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() {
+		_ = sidecar.Process.Signal(syscall.SIGTERM) // Wait reports a failure.
+		if err := sidecar.Wait(); err != nil {
+			t.Errorf("the sidecar has ended with %v, expected status 0 after SIGTERM", err)
+		}
+	}()
+	for _, step := range []string{"created", "rotated"} {
+		expected, keys := map[string]string{}, []string{"ca.crt", "cluster.key", "read.sha256", "write.sha256", "admin.sha256"}
+		for _, key := range keys {
+			expected[key] = step + " " + key
+		}
+		for _, name := range []string{"tls.key", "tls.crt", "peer.key", "peer.crt"} {
+			keys, expected["nodes/sheaf-1/"+name] = append(keys, "sheaf-1."+name, "sheaf-10."+name), step+" sheaf-1."+name
+		}
+		for _, key := range keys {
+			if err := os.WriteFile(filepath.Join(secretDirectory, key), []byte(step+" "+key), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for deadline := time.Now().Add(time.Minute); !reflect.DeepEqual(readFiles(credentialsDirectory), expected); time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the node has the files %v, expected %v", readFiles(credentialsDirectory), expected)
+			}
 		}
 	}
 }

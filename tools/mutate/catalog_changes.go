@@ -9,8 +9,13 @@ const (
 var changeMutations = []mutation{
 	{
 		"change-lease-not-restated", "A log rewrite omits the lease of a stream", tileDirectory + "log_rewrite.go",
-		"t.changes.lease.Restate()", "",
+		"t.restateChangeLease()", "",
 		"TestStreamResumesAfterTenMinutesOfFailoversPowerCutsAndWrongClocks",
+	},
+	{
+		"added-tile-retains-nothing", "An added tile trims its changes until a stream has read it", tileDirectory + "changes.go",
+		"t.changes.lease.BeginBeforeFirstTrim()", "t.changes.lease.Restate()",
+		"TestAddedTileRetainsItsChangesWithoutAReader",
 	},
 	{
 		"checkpoint-omits-retained-log", "A checkpoint omits the retained logs", nodeDirectory + "checkpoint.go",

@@ -74,13 +74,28 @@ func (l *Lease) renew() bool {
 		return false
 	}
 	if !l.committed.IsActive && l.owner.CheckWritable() == nil {
-		begun := stored.ChangeLease{LogID: l.committed.LogID, IsActive: true, Start: l.owner.GetLogStart()}
-		if begun.LogID == 0 {
-			begun.LogID = l.random.Uint64() | 1
-		}
-		l.replace(begun)
+		l.begin()
 	}
 	return l.committed.IsActive
+}
+
+func (l *Lease) begin() {
+	begun := stored.ChangeLease{LogID: l.committed.LogID, IsActive: true, Start: l.owner.GetLogStart()}
+	if begun.LogID == 0 {
+		begun.LogID = l.random.Uint64() | 1
+	}
+	l.replace(begun)
+}
+
+// BeginBeforeFirstTrim is Restate for the log of an added tile. A stream that covers the tile may not have found it yet, so the
+// first log rewrite counts as a read.
+func (l *Lease) BeginBeforeFirstTrim() {
+	if l.appended.LogID != 0 || l.owner.GetLogStart() > 0 {
+		l.Restate()
+		return
+	}
+	l.renewedAt = l.clock.Now
+	l.begin()
 }
 
 func (l *Lease) endIfUnused() {

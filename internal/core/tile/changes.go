@@ -40,6 +40,18 @@ func (t *ownedTile) stopChanges() {
 	t.changes.notices.Stop()
 }
 
+// restateChangeLease begins a log rewrite. The log of a restored tile begins with the snapshot's cells, which no stream sends.
+func (t *ownedTile) restateChangeLease() {
+	installed, tile := t.host.Installed, t.section.LocalTile
+	route := installed.Local.GetRoute(tile.ID)
+	isAdded := route != nil && route.CreatedRevision != 0 && !installed.State.IsRestoredTile(tile)
+	if isAdded && installed.Local.ClusterVersion.Supports(version.Changes) {
+		t.changes.lease.BeginBeforeFirstTrim()
+	} else {
+		t.changes.lease.Restate()
+	}
+}
+
 // getWriter returns the token's name for the record of request.
 func (h *Host) getWriter(request *WriteRequest) string {
 	if request.Token == "" || !h.Installed.Local.ClusterVersion.Supports(version.Changes) {

@@ -154,7 +154,7 @@ func (s *logRewriter) takeStep() {
 	budget := int(min(max(earnedBytes, minRewriteStep), maxRewriteStep))
 	s.beforeStep = s.rewriteProgress
 	if s.size == 0 {
-		t.changes.lease.Restate()
+		t.restateChangeLease()
 		if record, isRestored := t.restoreSummary.MakeRewriteRecord(); isRestored {
 			s.logMarker(record)
 		}

@@ -551,6 +551,7 @@ type CoverageReport struct {
 	// An origin, a field's ID and a timestamp for each bound.
 	Bounds        []uint64 `protobuf:"fixed64,7,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
 	HasBounds     bool     `protobuf:"varint,8,opt,name=has_bounds,json=hasBounds,proto3" json:"has_bounds,omitempty"`
+	FieldVersion  uint64   `protobuf:"varint,9,opt,name=field_version,json=fieldVersion,proto3" json:"field_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +640,13 @@ func (x *CoverageReport) GetHasBounds() bool {
 		return x.HasBounds
 	}
 	return false
+}
+
+func (x *CoverageReport) GetFieldVersion() uint64 {
+	if x != nil {
+		return x.FieldVersion
+	}
+	return 0
 }
 
 type DowngradedEvent struct {
@@ -797,7 +805,7 @@ const file_sheaf_v1_forward_proto_rawDesc = "" +
 	"\boverlaps\x18\x01 \x03(\tR\boverlaps\x12\x16\n" +
 	"\x06strips\x18\x02 \x03(\tR\x06strips\x12\x12\n" +
 	"\x04tile\x18\x03 \x01(\tR\x04tile\x124\n" +
-	"\bcoverage\x18\x04 \x03(\v2\x18.sheaf.v1.CoverageReportR\bcoverage\"\xeb\x01\n" +
+	"\bcoverage\x18\x04 \x03(\v2\x18.sheaf.v1.CoverageReportR\bcoverage\"\x90\x02\n" +
 	"\x0eCoverageReport\x12\x14\n" +
 	"\x05strip\x18\x01 \x01(\tR\x05strip\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x19\n" +
@@ -809,7 +817,8 @@ const file_sheaf_v1_forward_proto_rawDesc = "" +
 	"\rexpiry_digest\x18\x06 \x01(\x06R\fexpiryDigest\x12\x16\n" +
 	"\x06bounds\x18\a \x03(\x06R\x06bounds\x12\x1d\n" +
 	"\n" +
-	"has_bounds\x18\b \x01(\bR\thasBounds\"C\n" +
+	"has_bounds\x18\b \x01(\bR\thasBounds\x12#\n" +
+	"\rfield_version\x18\t \x01(\x04R\ffieldVersion\"C\n" +
 	"\x0fDowngradedEvent\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12\x16\n" +
 	"\x06urgent\x18\x02 \x01(\bR\x06urgent\"\x84\x01\n" +

@@ -17,7 +17,7 @@
 //	source                     x x x . .   the first fresh one is 4
 //	other overlap              x x . . .   the last expired one is 2, so the copy has 1 and 2 as expired or superseded
 //
-// Both must have the same definition of the strip, which fixes the coordinates.
+// Both must have the same definition of the strip, which fixes the coordinates, and the same fields, which fix the values.
 //
 // A stream reports only the sequences and bounds that have changed since its previous event.
 package coverage
@@ -45,6 +45,8 @@ type Report struct {
 	Marks  []Mark
 	// Definition is that of the strip. ExpiryDigest identifies the expired values, and is 0 if there is none, or no claim.
 	Definition, ExpiryDigest uint64
+	// FieldVersion is topology.LocalTile.FieldVersion plus 1, or 0 from a node whose release does not report it.
+	FieldVersion uint64
 	// Bounds holds ExpiryBounds.FirstFresh for a source, and otherwise LastExpired. They describe this report only if HasBounds is set.
 	Bounds    []Bound
 	HasBounds bool
@@ -81,6 +83,8 @@ type State struct {
 	digest     uint64
 	sequences  map[cell.TileID]uint64
 	definition uint64
+	// fieldVersion is that of the last report.
+	fieldVersion uint64
 	// expiryDigests holds the last distinct ones, the latest last.
 	expiryDigests []uint64
 	bounds        boundState
@@ -94,7 +98,7 @@ func (s *State) Apply(report Report) {
 	if s.sequences == nil || report.IsFirst && report.Digest != s.digest || report.Definition != s.definition {
 		s.sequences, s.expiryDigests = map[cell.TileID]uint64{}, nil
 	}
-	s.digest, s.definition, s.isSuspended = report.Digest, report.Definition, false
+	s.digest, s.definition, s.fieldVersion, s.isSuspended = report.Digest, report.Definition, report.FieldVersion, false
 	if s.getExpiryDigest() != report.ExpiryDigest {
 		s.expiryDigests = append(s.expiryDigests[max(len(s.expiryDigests)+1-expiryDigestCount, 0):], report.ExpiryDigest)
 	}
@@ -121,6 +125,9 @@ func (s *State) Suspend() { s.isSuspended = true }
 // Includes reports whether s, the state of a source, proves that the copy includes the cells of required.
 func (s *State) Includes(required *State) bool {
 	if s.sequences == nil || s.isSuspended || s.definition != required.definition {
+		return false
+	}
+	if s.fieldVersion != required.fieldVersion && s.fieldVersion != 0 && required.fieldVersion != 0 {
 		return false
 	}
 	if s.digest == required.digest {

@@ -129,7 +129,7 @@ func (w *Watch) subscribe(index int, heartbeatInterval time.Duration) subscripti
 		watched.strips, watched.covered = selected, w.listCoveredStrips(selection)
 		if selection.IsSource {
 			// The watch can then resume at any other source.
-			watched.definition = selection.Delivered[0].Definition
+			watched.definition = selection.Delivered[0].GetValueDefinition() + uint64(selection.CoordinateTile)
 		}
 	}
 	watched.subscription = w.tile.endpoints.Endpoints[overlap.Index].Subscribe((*watchSubscriber)(w), selected, w.request.Timeout, heartbeatInterval)

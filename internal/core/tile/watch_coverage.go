@@ -45,7 +45,7 @@ func (c *coveredStrip) recordComplete() {
 
 func (c *coveredStrip) completeReport(digest, expiryDigest uint64, marks []coverage.Mark, bounds []coverage.Bound) coverage.Report {
 	report := c.reporter.CreateReport(c.strip.Name, digest, marks)
-	report.Definition, report.ExpiryDigest = c.strip.Definition, expiryDigest
+	report.Definition, report.FieldVersion, report.ExpiryDigest = c.strip.Definition, c.strip.Tile.FieldVersion+1, expiryDigest
 	c.reporter.AddBounds(&report, bounds)
 	return report
 }

@@ -12,11 +12,15 @@ const PrivatePrefix = "\x00"
 // IsWide reports that the strip has more than two tiles.
 func (s *Strip) IsWide() bool { return len(s.Members) > 2 }
 
+// GetValueDefinition is LocalOverlap.Definition for one strip: equal cells are shown equally under equal results, at any of its tiles.
+// Strip.Definition alone omits the fields' properties, such as the merge rule.
+func (s *LocalStrip) GetValueDefinition() uint64 { return s.Definition + s.Tile.FieldVersion }
+
 // NewPrivateOverlap returns an overlap without a neighbour, under which a watch follows a strip that no overlap of its tile carries.
 func (s *LocalStrip) NewPrivateOverlap() *LocalOverlap {
 	return &LocalOverlap{
 		Name: PrivatePrefix + s.Name, Tile: s.Tile, Index: len(s.Tile.Overlaps) + s.Index,
-		Definition: s.Definition, Strips: []*LocalStrip{s}, ToOverlap: []FieldMaps{nil},
+		Definition: s.GetValueDefinition(), Strips: []*LocalStrip{s}, ToOverlap: []FieldMaps{nil},
 	}
 }
 
@@ -31,6 +35,8 @@ type Selection struct {
 	Covered []*LocalStrip
 	// IsSource makes the overlap that other one, for the only strip of Delivered.
 	IsSource bool
+	// CoordinateTile is the one in whose coordinates the watcher gets the values of a source.
+	CoordinateTile cell.TileID
 }
 
 // SelectDistrictPart returns what the tile contributes to a watch of the tiles for which isInDistrict holds, and of the strips for

@@ -182,7 +182,9 @@ type LocalTile struct {
 	// IsReuseUncertain reports that cluster version 5 has added the tile after UnknownRemovals. ReuseTime is then their Time.
 	IsReuseUncertain bool
 	// Definition is a hash of the tile's strips and overlaps.
-	Definition     uint64
+	Definition uint64
+	// FieldVersion is the argument of DefineTiles.
+	FieldVersion   uint64
 	Strips         []*LocalStrip
 	StripsByName   map[string]*LocalStrip
 	Overlaps       []*LocalOverlap

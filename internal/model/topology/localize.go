@@ -104,7 +104,7 @@ func (t *Topology) DefineTiles(isSelected func(cell.TileID) bool, fieldVersion u
 	for index, spec := range t.File.Tiles {
 		if route := t.RoutesByTile[spec.Name]; isSelected(route.ID) {
 			tiles[index] = &LocalTile{
-				ID: route.ID, Name: spec.Name, IdentityRevision: route.IdentityRevision,
+				ID: route.ID, Name: spec.Name, IdentityRevision: route.IdentityRevision, FieldVersion: fieldVersion,
 				StripsByName: map[string]*LocalStrip{}, OverlapsByName: map[string]*LocalOverlap{},
 			}
 			tiles[index].ReuseTime, tiles[index].IsReuseUncertain = t.Lineage.getReuseTime(spec.Name)

@@ -142,13 +142,15 @@ func selectSource(local *topology.Local, request *node.WatchRequest, part *sheaf
 	if len(request.Overlaps) != 1 || !slices.Contains(request.Overlaps[0].Strips, strip) || !strip.IsWide() {
 		return nil, refuseUnknownName(local, request.Tile, "overlap with the wide strip", part.SourceStrip)
 	}
-	request.Selections = []topology.Selection{{Delivered: []*topology.LocalStrip{strip}, IsSource: true}}
+	coordinates := strip
 	for _, id := range part.TileIds {
 		if index, isMember := strip.MemberIndexes[cell.TileID(id)]; isMember {
-			return strip.ViewFrom(index), nil
+			coordinates = strip.ViewFrom(index)
+			break
 		}
 	}
-	return strip, nil
+	request.Selections = []topology.Selection{{Delivered: []*topology.LocalStrip{strip}, IsSource: true, CoordinateTile: coordinates.Tile.ID}}
+	return coordinates, nil
 }
 
 // Withhold turns an agreed event into an unsettled one, because the watcher lacks cells of its version.
@@ -195,7 +197,7 @@ func (e *WatchEvent) appendDetail(buffer []byte) []byte {
 	}
 	for _, report := range e.Coverage {
 		message := &sheafv1.CoverageReport{Strip: report.Strip, Digest: report.Digest, IsFirst: report.IsFirst}
-		message.Definition, message.ExpiryDigest = report.Definition, report.ExpiryDigest
+		message.Definition, message.FieldVersion, message.ExpiryDigest = report.Definition, report.FieldVersion, report.ExpiryDigest
 		for _, mark := range report.Marks {
 			message.Marks = append(message.Marks, uint64(mark.Origin), mark.Sequence)
 		}
@@ -220,7 +222,7 @@ func (e *WatchEvent) decodeDetail(data []byte) error {
 	}
 	for _, message := range detail.Coverage {
 		report := coverage.Report{Strip: message.Strip, Digest: message.Digest, IsFirst: message.IsFirst}
-		report.Definition, report.ExpiryDigest = message.Definition, message.ExpiryDigest
+		report.Definition, report.FieldVersion, report.ExpiryDigest = message.Definition, message.FieldVersion, message.ExpiryDigest
 		for index := 0; index+1 < len(message.Marks); index += 2 {
 			report.Marks = append(report.Marks, coverage.Mark{Origin: cell.TileID(message.Marks[index]), Sequence: message.Marks[index+1]})
 		}

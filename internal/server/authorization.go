@@ -151,6 +151,14 @@ func (s *Server) authenticate(bearer string) (*access.Token, error) {
 		return nil, newAccessError(connect.CodeUnauthenticated, "the token is of the cluster with identity %s, expected %s",
 			topology.FormatIdentity(named.Origin), topology.FormatIdentity(local.Origin))
 	case token != nil && named.Origin == local.Origin && subtle.ConstantTimeCompare(hash[:], token.Hash[:]) == 1:
+		if s.isUnconfirmedCopy != nil && s.isUnconfirmedCopy() {
+			return nil, newAccessError(connect.CodeUnavailable, "node %q runs on a copy of its data directory, which may lack revocations, and accepts "+
+				"no named token until the controller has confirmed it; start two replicas of the cluster state", local.Self.Name)
+		}
+		if s.isUnconfirmedCopy != nil && s.isUnconfirmedCopy() {
+			return nil, newAccessError(connect.CodeUnavailable, "node %q runs on a copy of its data directory, which may lack revocations, and accepts "+
+				"no named token until the controller has confirmed it; start two replicas of the cluster state", local.Self.Name)
+		}
 		return token, nil
 	case named.Origin != 0 && named.Revision > local.Revision:
 		// The caller then turns to another node, as it does from any node that is cut off.

@@ -14,9 +14,8 @@ func (s *Server) handleAcceptDataLoss(ctx context.Context, request *sheafv1.Acce
 	if request.All == (len(request.Tiles) > 0) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("expected exactly one of tiles and all"))
 	}
-	tiles, err := queryNode(ctx, s, func(n *node.Node) []string { return n.AcceptDataLoss(request.Tiles) })
-	if err != nil {
-		return nil, err
-	}
-	return &sheafv1.AcceptDataLossResponse{Tiles: tiles}, nil
+	return queryNode(ctx, s, func(n *node.Node) *sheafv1.AcceptDataLossResponse {
+		accepted, unrecorded := n.AcceptDataLoss(request.Tiles)
+		return &sheafv1.AcceptDataLossResponse{Tiles: accepted, UnrecordedTiles: unrecorded}
+	})
 }

@@ -79,6 +79,8 @@ type Config struct {
 	Dial peer.DialFunction
 	// GetRefusalReason, unless nil, returns why the node must neither forward a call nor give out its routes, or "".
 	GetRefusalReason func() string
+	// IsUnconfirmedCopy, unless nil, reports that the node's cluster state is from a copy of its directory, and may lack revocations.
+	IsUnconfirmedCopy func() bool
 	// Finalization, unless nil, is the node's latch.
 	Finalization *version.Latch
 	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.
@@ -113,6 +115,7 @@ type Server struct {
 	listAbandonedFiles func() []string
 	getIsolationReason func() string
 	getRefusalReason   func() string
+	isUnconfirmedCopy  func() bool
 	failureTimeout     time.Duration
 	finalization       *version.Latch
 	dial               peer.DialFunction
@@ -170,6 +173,7 @@ func New(config Config) *Server {
 		listAbandonedFiles: config.ListAbandonedFiles,
 		getIsolationReason: config.GetIsolationReason,
 		getRefusalReason:   config.GetRefusalReason,
+		isUnconfirmedCopy:  config.IsUnconfirmedCopy,
 		failureTimeout:     config.FailureTimeout,
 		dial:               config.Dial,
 		finalization:       cmp.Or(config.Finalization, version.NewLatch()),

@@ -78,8 +78,8 @@ var readingMutations = []mutation{
 		"TestRestoredClusterBlocksClaims",
 	},
 	{
-		"accepted-loss-keeps-granting", "A tile grants claims after a loss of its data", tileDirectory + "claim_takeover.go",
-		"h.Logs.GetLog(t.section.ID).IsDataLossAccepted()", "false",
+		"accepted-loss-keeps-granting", "A tile grants claims after a loss of its data", "internal/core/replication/data_loss.go",
+		"case !l.dataLoss.isAccepted && !isRecreatedState:", "case !isRecreatedState:",
 		"TestAcceptedDataLossBlocksClaims",
 	},
 	{

@@ -78,9 +78,12 @@ func (x *AcceptDataLossRequest) GetAll() bool {
 type AcceptDataLossResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The selected tiles that were waiting at the called node. The cluster state is named "(cluster state)".
-	Tiles         []string `protobuf:"bytes,1,rep,name=tiles,proto3" json:"tiles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tiles []string `protobuf:"bytes,1,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	// The selected tiles that still wait there, because the cluster has an exclusive field and its state does not block claims yet.
+	// Call AccessService.RecordAcceptedLoss, and repeat this call.
+	UnrecordedTiles []string `protobuf:"bytes,2,rep,name=unrecorded_tiles,json=unrecordedTiles,proto3" json:"unrecorded_tiles,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AcceptDataLossResponse) Reset() {
@@ -120,6 +123,13 @@ func (x *AcceptDataLossResponse) GetTiles() []string {
 	return nil
 }
 
+func (x *AcceptDataLossResponse) GetUnrecordedTiles() []string {
+	if x != nil {
+		return x.UnrecordedTiles
+	}
+	return nil
+}
+
 var File_sheaf_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_recovery_proto_rawDesc = "" +
@@ -127,9 +137,10 @@ const file_sheaf_v1_recovery_proto_rawDesc = "" +
 	"\x17sheaf/v1/recovery.proto\x12\bsheaf.v1\"?\n" +
 	"\x15AcceptDataLossRequest\x12\x14\n" +
 	"\x05tiles\x18\x01 \x03(\tR\x05tiles\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\".\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"Y\n" +
 	"\x16AcceptDataLossResponse\x12\x14\n" +
-	"\x05tiles\x18\x01 \x03(\tR\x05tiles2f\n" +
+	"\x05tiles\x18\x01 \x03(\tR\x05tiles\x12)\n" +
+	"\x10unrecorded_tiles\x18\x02 \x03(\tR\x0funrecordedTiles2f\n" +
 	"\x0fRecoveryService\x12S\n" +
 	"\x0eAcceptDataLoss\x12\x1f.sheaf.v1.AcceptDataLossRequest\x1a .sheaf.v1.AcceptDataLossResponseB=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
 

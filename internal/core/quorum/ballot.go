@@ -22,6 +22,8 @@ type Ballot struct {
 	Votes []Vote
 	// TrustsCandidate waives any one missing voter; see node.Config.TrustLocalDisk.
 	TrustsCandidate bool
+	// IsRestore reports that the voters were restored from a backup, so that a copy of a directory counts as that directory.
+	IsRestore bool
 }
 
 // FindVote returns the vote of node, or nil.
@@ -107,7 +109,11 @@ func (b *Ballot) ListMissing(header *stored.Header) (missing []topology.NodeID) 
 // minimum epoch check. All directories of format 2 have DiskID 0, so there an empty log is the only sign of a wipe.
 func (b *Ballot) ListWiped(header *stored.Header) (wiped []topology.NodeID) {
 	for _, member := range b.listRequired(header) {
-		if v := b.FindVote(member.Node); v != nil && (v.DiskID != member.DiskID || v.DiskID == 0 && v.Log.Header.Epoch.Number == 0) {
+		v := b.FindVote(member.Node)
+		if v == nil || b.IsRestore && v.Log.Header.Epoch.Number != 0 {
+			continue
+		}
+		if v.DiskID != member.DiskID || v.DiskID == 0 && v.Log.Header.Epoch.Number == 0 {
 			wiped = append(wiped, member.Node)
 		}
 	}

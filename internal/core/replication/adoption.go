@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
@@ -17,6 +18,8 @@ type adoption struct {
 	parent stored.Header
 	// plan collects what the own replica lacks.
 	plan splice
+	// lossRecordsLength is that of the end of plan which appendLossRecords has added.
+	lossRecordsLength uint64
 	// prefetched is a part of the log of prefetchSource, which that process sent once it was fenced.
 	prefetched     wire.Fetch
 	prefetchSource stored.Process
@@ -69,7 +72,7 @@ func (e *election) makeHeader(ownerEpoch, length uint64) stored.Header {
 	return stored.Header{
 		Epoch: stored.Epoch{Number: e.number}, OwnerEpoch: ownerEpoch, BaseLength: length, Members: e.members,
 		Revision:  max(e.parent.Revision, l.route.Revision),
-		Ancestors: listAncestors(&e.parent, min(length, e.source.Log.End)),
+		Ancestors: listAncestors(&e.parent, min(length-e.lossRecordsLength, e.source.Log.End)),
 		Branches:  e.listBranches(length),
 	}
 }
@@ -133,7 +136,7 @@ func (e *election) continueLoad(maxBytes int) int {
 	byteCount, err := e.loadStep(&l.replica, plan, maxBytes)
 	if err != nil {
 		h.Logger.Error("cannot own a tile, because the topology would drop stored data", "tile", l.getName(), "error", err)
-		l.loadError = err
+		l.loadError = fmt.Errorf("the topology would drop stored data: %w", err)
 		e.beginRound()
 		return 0
 	}
@@ -142,6 +145,12 @@ func (e *election) continueLoad(maxBytes int) int {
 	}
 	// The epoch ends the log before a record that is incomplete.
 	plan.truncate(e.loadedEnd)
+	if err := e.appendLossRecords(); err != nil {
+		h.Logger.Error("cannot own a tile after a loss of its data", "tile", l.getName(), "error", err)
+		l.loadError = err
+		e.beginRound()
+		return 0
+	}
 	l.endElection()
 	l.leaseEnd = max(l.leaseEnd, e.GetLatestLeaseExpiry())
 	l.becomeOwner(e)

@@ -18,6 +18,45 @@ import (
 //	operator -> C    AcceptDataLoss  the next election fences, and its epoch lists the new disks
 //
 // The evidence is the header, so the wait survives restarts. An acceptance is for one process and one epoch, and so covers no later loss.
+// The epoch that ends that evidence begins with the records of a LossRecorder, so a replica stores both or neither (invariant 1).
+
+// Loss is the reason for which a log may lack committed records.
+type Loss uint8
+
+const (
+	// LossAccepted means that an operator has given up the records.
+	LossAccepted Loss = iota + 1
+	// LossRestore means that the replicas were restored from copies of their directories.
+	LossRestore
+)
+
+// LossRecorder is a StateMachine that must know of a Loss in all later owner epochs.
+type LossRecorder interface {
+	// MakeLossRecords runs after the whole log is loaded. It returns framed records, which Load gets next. After an error the node
+	// leaves the tile to others, as after one of Load.
+	MakeLossRecords(Loss) ([]byte, error)
+}
+
+// appendLossRecords extends the loaded log, before its epoch starts.
+func (e *election) appendLossRecords() error {
+	l, loss := e.log, LossAccepted
+	recorder, isRecorder := e.machine.(LossRecorder)
+	isRecreatedState := l.tile == topology.StateTile && e.parent.Epoch.Number == 0 && l.host.RecreateLostLogs
+	switch {
+	case !isRecorder:
+		return nil
+	case e.IsRestore:
+		loss = LossRestore
+	case !l.dataLoss.isAccepted && !isRecreatedState:
+		return nil
+	}
+	records, err := recorder.MakeLossRecords(loss)
+	if err != nil {
+		return err
+	}
+	e.plan.data, e.lossRecordsLength = append(e.plan.data, records...), uint64(len(records))
+	return e.machine.Load(records)
+}
 
 // dataLoss is what the latest quorum has shown of the disks of a log's voters.
 type dataLoss struct {
@@ -33,6 +72,9 @@ const acceptanceAdvice = "'sheaf cluster accept-data-loss'"
 // recordLostDisks updates Log.dataLoss from the answers of phaseQuery.
 func (e *election) recordLostDisks(header *stored.Header) {
 	loss, nodes := &e.log.dataLoss, e.ListLostDisks(header)
+	if len(nodes) == 0 && !e.IsRestore {
+		nodes = e.listOutlivedCopies(header)
+	}
 	if e.HasTrustedLog() {
 		nodes = nil
 	}
@@ -53,18 +95,23 @@ func (l *Log) reportsDataLoss() bool {
 }
 
 func (l *Log) describeDataLoss() string {
-	return fmt.Sprintf("%s have lost their disks, so acknowledged writes may be missing; start one of them on its own disk, "+
-		"or go on with the remaining copy by running %s", l.host.describeNodes(l.dataLoss.nodes), acceptanceAdvice)
+	return fmt.Sprintf("%s have lost their disks or run on copies of them, so acknowledged writes may be missing, or another replica may be of "+
+		"another history; start them on their own disks, or restore every machine from one backup, or go on with the latest remaining copy by running %s",
+		l.host.describeNodes(l.dataLoss.nodes), acceptanceAdvice)
 }
 
 // AcceptDataLoss lets the selected logs elect an owner although two of their voters have lost their disks. It returns the
-// names of those that were waiting for that, and has no effect on any other.
+// names of those that were waiting for that, and has no effect on any other. It calls isSelected only for a log that waits.
 func (h *Host) AcceptDataLoss(isSelected func(name string) bool) (names []string) {
 	for _, l := range h.logs {
 		if l.awaitsAcceptance() && isSelected(l.getName()) {
 			h.Logger.Warn("an operator has accepted that acknowledged writes may be lost", "tile", l.getName(), "epoch", l.dataLoss.epochNumber)
 			l.dataLoss.isAccepted = true
 			names = append(names, l.getName())
+			// Only a new owner epoch gets the records of the loss.
+			if l.owner != nil {
+				l.stepDown()
+			}
 		}
 	}
 	return names

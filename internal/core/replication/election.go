@@ -306,6 +306,7 @@ func (e *election) planEpoch() []stored.Member {
 		return nil
 	}
 	e.resolveDeclarations(&header)
+	e.IsRestore = e.detectRestore(&header)
 	switch e.waitReason = e.describeFork(greatest); {
 	case e.waitReason != "":
 	case header.Epoch.Number == 0:
@@ -317,7 +318,7 @@ func (e *election) planEpoch() []stored.Member {
 	case l.owner != nil:
 		return e.PlanMembers(&header, e.approveChange(), l.listPartners(&header))
 	case l.loadError != nil:
-		e.waitReason = fmt.Sprintf("the topology would drop stored data: %v", l.loadError)
+		e.waitReason = l.loadError.Error()
 	case !l.canOwn() || max(header.Revision, greatest.MinRevision) > l.host.Topology.Revision:
 		e.waitReason = "this node is stopping, has a stalled disk, or is still fetching the cluster state"
 	default:

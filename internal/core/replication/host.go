@@ -115,6 +115,8 @@ type Host struct {
 	hasReplayed bool
 	// isDiskUnconfirmed follows stored.EntryDiskUnconfirmed.
 	isDiskUnconfirmed bool
+	// isStateRestored is nil unless MarkAsCopy has run.
+	isStateRestored func() bool
 	// pairedVoters is the next result of TakePairedVoters.
 	pairedVoters map[string][]topology.NodeID
 	// isFrozen holds the tiles between Freeze and Thaw.

@@ -40,9 +40,6 @@ func (t *ownedTile) startTakeover() {
 	h := t.host
 	t.takeover.startedAt = h.Clock.Now
 	h.Clock.Init(&t.takeover.timer, t.advanceTakeover)
-	if h.Logs.GetLog(t.section.ID).IsDataLossAccepted() {
-		t.recordLostClaims()
-	}
 	for _, strip := range t.section.Strips {
 		if t.authority.NeedsTakeover(strip.LocalStrip) {
 			t.GetTree(strip).CollectAllViews()
@@ -54,10 +51,18 @@ func (t *ownedTile) startTakeover() {
 
 // recordLostClaims must precede advanceTakeover if the log may have lost committed requests.
 func (t *ownedTile) recordLostClaims() {
-	if installed := t.host.Installed; topology.HasExclusiveField(installed.Local.Fields) {
-		t.takeover.loss = &stored.Record{Type: stored.RecordClaimsLost, Revision: installed.State.Revision}
+	if t.takeover.loss = t.makeLostClaimsRecord(); t.takeover.loss != nil {
 		t.authority.ApplyRecord(t.takeover.loss)
 	}
+}
+
+// makeLostClaimsRecord returns nil if the cluster has no claims.
+func (t *ownedTile) makeLostClaimsRecord() *stored.Record {
+	installed := t.host.Installed
+	if !topology.HasExclusiveField(installed.Local.Fields) {
+		return nil
+	}
+	return &stored.Record{Type: stored.RecordClaimsLost, Revision: installed.State.Revision}
 }
 
 func (t *ownedTile) advanceTakeover() {

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -23,9 +25,17 @@ import (
 //
 // The stop needs no record. T has neither joined nor overwritten the write, so N offers it to each later owner, and their digests
 // differ until then. A write that T has superseded before it heard from N is no part of any state, and is not noticed.
+//
+// A tile that is known to be restored serves nothing until it holds a view of each member of its strips, so it cannot miss that evidence.
+// Its log has an acceptance up to restoredTimestamp, and then one up to verifiedTimestamp. Neither gives up a write.
 
-// acceptanceRetryDelay applies while the record of an acceptance cannot commit.
-const acceptanceRetryDelay = 100 * time.Millisecond
+const (
+	// acceptanceRetryDelay applies while the record of an acceptance cannot commit, or a view is missing.
+	acceptanceRetryDelay = 100 * time.Millisecond
+
+	restoredTimestamp = 1
+	verifiedTimestamp = 2
+)
 
 // lostWrites is what a tile knows of committed writes that its log lacks.
 type lostWrites struct {
@@ -45,17 +55,67 @@ type lossEvidence struct {
 
 func (c *tileContent) loadAcceptedLoss(record *stored.Record) {
 	c.lost.loggedTimestamp = max(c.lost.loggedTimestamp, record.Time)
+	if record.Time == restoredTimestamp {
+		c.lost.loggedTimestamp = restoredTimestamp
+	}
 	c.lost.acceptedTimestamp = c.lost.loggedTimestamp
+}
+
+// awaitsViews reports that the tile is restored, and that another may hold writes which its log lacks.
+func (l *lostWrites) awaitsViews() bool { return l.acceptedTimestamp == restoredTimestamp }
+
+// isStopped reports that the tile serves nothing, which an acceptance would end.
+func (l *lostWrites) isStopped() bool { return l.evidence != nil || l.awaitsViews() }
+
+// MakeLossRecords implements replication.LossRecorder.
+func (t *ownedTile) MakeLossRecords(loss replication.Loss) (records []byte, _ error) {
+	if t.host.Installed.Local.ClusterVersion.Supports(version.AcceptedLoss) {
+		record := stored.Record{Type: stored.RecordLossAccepted, Time: restoredTimestamp}
+		if loss == replication.LossAccepted {
+			record.Time = max(t.host.Clock.Wall, verifiedTimestamp)
+		}
+		records = codec.AppendBytes(records, record.Append(nil))
+	}
+	if record := t.makeLostClaimsRecord(); record != nil {
+		records = codec.AppendBytes(records, record.Append(nil))
+	}
+	return records, nil
 }
 
 func (t *ownedTile) startLostWrites() {
 	h := t.host
-	h.Clock.Init(&t.lost.timer, t.logAcceptedLoss)
+	h.Clock.Init(&t.lost.timer, func() {
+		t.verifyRestore()
+		t.logAcceptedLoss()
+	})
+	if t.lost.awaitsViews() {
+		t.lost.timer.SetAfter(0)
+	}
 	isRecreated := slices.ContainsFunc(t.section.Strips, func(strip *section.Strip) bool { return strip.IsRecreated && t.purger.IsJoining(strip) })
 	if isRecreated || h.Logs.GetLog(t.section.ID).IsDataLossAccepted() {
 		t.acceptLossUntil(h.Clock.Wall)
 	}
 	t.acceptLossUntil(h.acceptedLosses[t.section.ID])
+}
+
+// verifyRestore collects the views for which a restored tile waits. A view counts once the digests match, which a lost write prevents.
+func (t *ownedTile) verifyRestore() {
+	if !t.lost.awaitsViews() {
+		return
+	}
+	hasAllViews := t.lost.evidence == nil && !t.lost.isConfirming
+	for _, strip := range t.section.Strips {
+		if len(strip.OverlapIndexes) > 0 && !t.GetTree(strip).HasAllViews() {
+			hasAllViews = false
+			t.GetTree(strip).CollectAllViews()
+			t.purger.Schedule()
+		}
+	}
+	if hasAllViews {
+		t.acceptLossUntil(verifiedTimestamp)
+	} else {
+		t.lost.timer.SetAfter(acceptanceRetryDelay)
+	}
 }
 
 // findLostTimestamp returns the timestamp of a write or a floor in change that proves a loss, or 0.
@@ -107,8 +167,12 @@ func (t *ownedTile) confirmLoss(evidence lossEvidence) {
 
 // describeLostWrites returns "" unless the tile has stopped.
 func (c *tileContent) describeLostWrites() string {
-	if c.lost.evidence == nil {
+	if !c.lost.isStopped() {
 		return ""
+	}
+	if c.lost.evidence == nil {
+		return "it was restored from copies of directories, and waits for every other tile of its strips, which may hold a part of a request " +
+			"that its log lacks; start their machines, or go on without that check by running 'sheaf cluster accept-data-loss'"
 	}
 	return fmt.Sprintf("its log lacks writes to strip %q that a neighbour holds or has purged, as after a restore of directories from "+
 		"different times, so a request may be incomplete; restore a snapshot or the directories of a stopped cluster, or go on with "+
@@ -116,7 +180,7 @@ func (c *tileContent) describeLostWrites() string {
 }
 
 func (c *tileContent) checkLostWrites() *Error {
-	if c.lost.evidence == nil {
+	if !c.lost.isStopped() {
 		return nil
 	}
 	return NewRefusal(CodeUnavailable, "tile %q has stopped: %s", c.section.Name, c.describeLostWrites())
@@ -130,13 +194,16 @@ func (h *Host) DescribeLostWrites(tile cell.TileID) string {
 	return ""
 }
 
-// AcceptDataLoss lets the selected tiles go on that have stopped for lost writes, and returns their names.
+// AcceptDataLoss lets the selected tiles go on that have stopped for lost writes, and returns their names. It calls isSelected only
+// for such a tile.
 func (h *Host) AcceptDataLoss(isSelected func(name string) bool) (names []string) {
 	for t := range h.listOwnedTiles() {
-		if t.lost.evidence == nil || !isSelected(t.section.Name) {
+		if !t.lost.isStopped() || !isSelected(t.section.Name) {
 			continue
 		}
-		t.acceptLossUntil(max(t.lost.evidence.timestamp, h.Clock.Wall))
+		if t.acceptLossUntil(max(h.Clock.Wall, verifiedTimestamp)); t.lost.evidence != nil {
+			t.acceptLossUntil(t.lost.evidence.timestamp)
+		}
 		t.lost.evidence = nil
 		t.sequences.CoverLostWrites()
 		t.recordLostClaims()

@@ -1,7 +1,7 @@
 package stored
 
 // RecordLossAccepted states that an operator has accepted that the log may lack writes of its tile with a timestamp up to Time.
-// It needs version.AcceptedLoss.
+// It needs version.AcceptedLoss. A Time of 1 gives up no write, and marks a restored log until the next such record.
 //
 //	| RecordLossAccepted: 1 | Time: v |
 const RecordLossAccepted RecordType = 20

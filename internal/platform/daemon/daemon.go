@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -84,6 +85,7 @@ type daemon struct {
 	resolver               *peer.Resolver
 	identityGuard          *identityGuard
 	replacementGuard       *replacementGuard
+	copyGuard              copyGuard
 	peerPorts, clientPorts *portSet
 	// loggedPortError is the last error of updatePorts.
 	loggedPortError string
@@ -155,6 +157,15 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	directory, err := os.OpenRoot(d.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	d.copyGuard = copyGuard{loop: d.loop, logger: d.logger, directory: directory}
+	if err := d.copyGuard.checkDirectory(d.identityGuard.getMark(local)); err != nil {
+		return err
+	}
 	identity, reloader, err := loadCredentials(d.config.CredentialsDirectory, local)
 	if err != nil {
 		return err
@@ -181,6 +192,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		ListAbandonedFiles: d.listAbandonedFiles,
 		GetIsolationReason: d.getIsolationReason,
 		GetRefusalReason:   d.getRefusalReason,
+		IsUnconfirmedCopy:  d.copyGuard.isUnconfirmed.Load,
 		FailureTimeout:     d.config.Node.FailureTimeout,
 		Finalization:       d.config.Node.Finalization,
 		MemoryLimit:        d.config.Node.MemoryLimitBytes,
@@ -198,6 +210,8 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	go d.loop.run()
 	disk.startChecks(d.config.DataDirectory)
 	defer d.loop.close()
+	stopCopyGuard := d.copyGuard.start()
+	defer stopCopyGuard()
 	stopReplacementGuard := d.replacementGuard.start(d.server.EndStreams)
 	defer stopReplacementGuard()
 	defer d.shutDown()
@@ -315,7 +329,7 @@ func (d *daemon) openTransport(local *topology.Local, identity *credentials.Peer
 	config := transport.Config{
 		Topology: local, FileNodes: d.listFileNodes(), HasPortMapping: d.config.PeerListenAddress != "", Identity: identity, Logger: d.logger,
 		Conflicts: d.loop.node, Finalization: d.config.Node.Finalization,
-		Mark: d.identityGuard.getMark(local), IsDiskTrusted: d.config.Node.TrustLocalDisk,
+		Mark: d.identityGuard.getMark(local), IsCopy: d.copyGuard.isUnconfirmed.Load(), IsDiskTrusted: d.config.Node.TrustLocalDisk,
 	}
 	if d.relocation != nil {
 		config.IsRelocated, config.UnmovedPeers = true, d.relocation.unmovedPeers

@@ -12,7 +12,7 @@ import (
 // its node has stored (clusterstate.Mark). A backup of a stopped cluster always lacks the gap of the start that followed it. Until a
 // controller confirms it, a node is
 //
-//	rolled back    if its state precedes the mark
+//	rolled back    if its state precedes the mark, or its directory is a copy
 //	discarded      if its state has gone on without the marked gap
 //
 // One rolled-back machine or site is an old copy, and must catch up. Two are more than the fault model has, so they are part of a
@@ -30,9 +30,9 @@ const (
 
 // rollback is a node's evidence of a restore.
 type rollback struct {
-	// mark and isDiskTrusted are those of Config.
-	mark          clusterstate.Mark
-	isDiskTrusted bool
+	// mark, isCopy and isDiskTrusted are those of Config.
+	mark                  clusterstate.Mark
+	isCopy, isDiskTrusted bool
 	// surveyDeadline is zero until the first handshake.
 	surveyDeadline time.Time
 	// rolledBackPeerName is that of a node in another failure domain, or "".
@@ -40,7 +40,7 @@ type rollback struct {
 }
 
 func (e *endpoint) isRolledBack() bool {
-	return e.isMarkInForce() && e.mark.IsLaterThan(e.conflicts.ClusterState(), e.topology.Generation)
+	return e.isCopy && !e.conflicts.HasCurrentState() || e.isMarkInForce() && e.mark.IsLaterThan(e.conflicts.ClusterState(), e.topology.Generation)
 }
 
 func (e *endpoint) isMarkInForce() bool {

@@ -45,6 +45,8 @@ type Config struct {
 	UnmovedPeers map[topology.NodeID]bool
 	// Mark is that of the host's record. It needs Conflicts.
 	Mark clusterstate.Mark
+	// IsCopy reports that the node has started on a copy of its directory. It needs Conflicts.
+	IsCopy bool
 	// IsDiskTrusted reports that the operator has declared the node's directory current.
 	IsDiskTrusted bool
 	// HasPortMapping reports that the node's peer_address is forwarded to another port.
@@ -108,7 +110,7 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 	t.endpoint.getBufferUsage = func() float64 { return t.socket.getBufferUsage() } // t.socket may change.
 	t.endpoint.isListeningAt = func(address netip.AddrPort) bool { return t.isListeningAt(address, config.HasPortMapping) }
 	t.endpoint.isRelocated, t.endpoint.unmovedPeers = config.IsRelocated, config.UnmovedPeers
-	t.endpoint.mark, t.endpoint.isDiskTrusted = config.Mark, config.IsDiskTrusted
+	t.endpoint.mark, t.endpoint.isCopy, t.endpoint.isDiskTrusted = config.Mark, config.IsCopy, config.IsDiskTrusted
 	t.endpoint.checkOwnAddress()
 	t.endpoint.lookUpAddress(t.endpoint.self)
 	return t, nil

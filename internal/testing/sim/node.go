@@ -70,6 +70,9 @@ type Node struct {
 	Sent, Received [wire.ClassCount]Traffic
 	// StartCount and DiskLossCount count processes and calls of ReplaceDisk.
 	StartCount, DiskLossCount int
+	copyState                 storage.CopyState
+	// copyUser is the latest process that has started on a copy.
+	copyUser *node.Node
 	// Nonce is that of the latest process that has sent a datagram.
 	Nonce uint64
 	// RunningSince is the time of the latest start or resumption.
@@ -210,6 +213,7 @@ func (n *Node) Start() {
 		if err := machine.Start(); err != nil {
 			machine.Stop(err)
 		}
+		n.reportCopy(machine)
 	})
 	if c.Options.DatagramCost > 0 {
 		p.sampleUsage()
@@ -347,7 +351,7 @@ func (n *Node) endProcess() {
 // ReplaceDisk crashes the process and gives the node another data directory.
 func (n *Node) ReplaceDisk(disk *memdisk.Disk) {
 	n.Crash()
-	n.Disk = disk
+	n.Disk, n.copyState, n.copyUser = disk, storage.CopyNone, nil
 	n.DiskLossCount++
 }
 

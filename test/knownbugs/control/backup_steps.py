@@ -43,6 +43,12 @@ def restore_directories(cluster, nodes, backup_name):
         shutil.copytree(cluster.directory / backup_name / node, cluster.directory / node)
 
 
+def remove_copy_markers(cluster, nodes):
+    """Makes the copies as indistinguishable from their originals as block-level images are."""
+    for node in nodes:
+        (cluster.directory / node / "copy-marker").unlink()
+
+
 def write_keys(cluster, prefix, key_count):
     for index in range(key_count):
         assert wait_until(lambda: cluster.write_value("n0", "t0", "depot0", f"{prefix}{index}", index), 20)

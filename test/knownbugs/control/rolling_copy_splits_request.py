@@ -1,12 +1,15 @@
-"""Usage: SCRIPT SHEAF_BINARY [--control]
+"""Usage: SCRIPT SHEAF_BINARY [--image] [--control]
 
 One request writes a private and a shared cell at t0, between the copies of t0's machines and those of t1 and t2. After the
 restore, the two groups of machines run in turn, so t0 never hears from t1.
-Expected: t0 has the private cell if t1 and t2 agree on the shared one. The control writes before the first copy."""
+Expected: t0 has the private cell, or serves nothing, if t1 and t2 agree on the shared one. The control writes before the first copy.
+With --image the copies are like block-level images."""
+
+import sys
 
 from backup_steps import NODES, STATE_NODES, TILE_NODES
-from backup_steps import copy_directories, create_split_topology, kill_nodes, restore_directories, start_nodes
-from sheaf_cluster import Cluster, run_script
+from backup_steps import copy_directories, create_split_topology, kill_nodes, remove_copy_markers, restore_directories, start_nodes
+from sheaf_cluster import CallError, Cluster, run_script
 
 
 def check_restore(binary, is_control):
@@ -22,8 +25,13 @@ def check_restore(binary, is_control):
             cluster.wait_until_settled()
         kill_nodes(cluster, NODES)
         restore_directories(cluster, NODES, "backup")
+        remove_copy_markers(cluster, NODES if "--image" in sys.argv else [])
         start_nodes(cluster, TILE_NODES)
-        private_cells = cluster.call_method("n0", "ReadTile", tile="t0", strips=["depot0"]).get("cells", [])
+        try:
+            private_cells = cluster.call_method("n0", "ReadTile", tile="t0", strips=["depot0"]).get("cells", [])
+        except CallError as error:
+            assert "unavailable" in str(error), error
+            return False, f"t0 waits: {error}"
         kill_nodes(cluster, TILE_NODES)
         start_nodes(cluster, STATE_NODES)
         overlap = cluster.call_method("n3", "ReadOverlap", tile="t1", overlap="o1")

@@ -19,7 +19,7 @@ func (r *run) loseDisk() {
 	}
 	switch images := r.images[machine]; {
 	case len(images) > 0 && r.random.IntN(3) != 0:
-		machine.RollBack(pick(r.random, images...))
+		r.rollBack(machine, pick(r.random, images...))
 	case r.random.IntN(4) == 0:
 		r.damageFile(pick(r.random, machine.Nodes...))
 	case r.random.IntN(4) == 0 && r.cluster.GetController() != nil:
@@ -35,6 +35,15 @@ func (r *run) loseDisk() {
 	r.scheduleStart(machine.Nodes...)
 	// The recovery then has to do without a node or without some messages.
 	pick(r.random, r.crashNode, r.interceptMessages, func() {}, func() {})()
+}
+
+// rollBack restores image as a copy of the files in 4 of 13 seeds. In the others, the nodes cannot tell that their disk is old.
+func (r *run) rollBack(machine *sim.Machine, image sim.DiskImage) {
+	if r.cluster.Options.Seed%13 < 4 {
+		machine.RestoreCopy(image)
+	} else {
+		machine.RollBack(image)
+	}
 }
 
 // trustLocalDisk restarts a node with the operator's true declaration that its disk is current, while a

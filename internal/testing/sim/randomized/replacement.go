@@ -56,7 +56,7 @@ func (r *run) replaceMachine(lost *sim.Machine) {
 // restartReplacedMachines runs the replaced machines for a while behind a partition, with one other that has the next disk fault.
 func (r *run) restartReplacedMachines(replaced []*sim.Machine) {
 	faulty := pick(r.random, r.listMembers()...).Machine
-	pick(r.random, faulty.Wipe, func() { faulty.RollBack(pick(r.random, r.images[faulty]...)) })()
+	pick(r.random, faulty.Wipe, func() { r.rollBack(faulty, pick(r.random, r.images[faulty]...)) })()
 	r.DiskLossCount++
 	r.RevivalCount++
 	side := slices.Clone(faulty.Nodes)

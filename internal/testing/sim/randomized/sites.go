@@ -171,7 +171,7 @@ func (r *run) replaceDisks(machines []*sim.Machine) {
 	wipeProbability := pick(r.random, 0, 0.5, 1)
 	for _, machine := range machines {
 		if images := r.images[machine]; len(images) > 0 && r.random.Float64() >= wipeProbability {
-			machine.RollBack(pick(r.random, images...))
+			r.rollBack(machine, pick(r.random, images...))
 		} else {
 			// An earlier file may list no machine of another site, and --bootstrap would then create another cluster.
 			machine.InstallTopology()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -14,9 +15,31 @@ import (
 
 const lossPath = "first/first/note/k"
 
-func (s uncheckedScenario) acceptDataLoss(tiles ...string) (accepted []string) {
+// callForAcceptance calls each node once, and lets no time pass beyond that.
+func (s uncheckedScenario) callForAcceptance(tiles ...string) (accepted, unrecorded []string) {
 	for _, n := range s.Nodes {
-		n.Submit(func(machine *node.Node) { accepted = append(accepted, machine.AcceptDataLoss(tiles)...) })
+		n.Submit(func(machine *node.Node) {
+			acceptedHere, unrecordedHere := machine.AcceptDataLoss(tiles)
+			accepted, unrecorded = append(accepted, acceptedHere...), append(unrecorded, unrecordedHere...)
+		})
+	}
+	s.RunFor(time.Millisecond)
+	return accepted, unrecorded
+}
+
+func (s uncheckedScenario) recordAcceptedLoss() {
+	s.t.Helper()
+	s.awaitOperation(s.Control(controller.Command{RecordsLoss: true, Record: &controller.AuditRecord{AfterRevision: s.State.Revision}}))
+	s.RunFor(settleTime)
+}
+
+// acceptDataLoss takes the steps of 'sheaf cluster accept-data-loss'.
+func (s uncheckedScenario) acceptDataLoss(tiles ...string) []string {
+	accepted, unrecorded := s.callForAcceptance(tiles...)
+	if len(unrecorded) > 0 {
+		s.recordAcceptedLoss()
+		recorded, _ := s.callForAcceptance(tiles...)
+		accepted = append(accepted, recorded...)
 	}
 	s.RunFor(settleTime)
 	slices.Sort(accepted)

@@ -1,0 +1,122 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// CopyMarkerName is a file in the data directory that describes its own inode. A copy of the directory has the same content in
+// another inode. A rename, another mount point, a change of the owner and a block-level image keep the inode. A release that does not
+// know the file ignores it.
+const CopyMarkerName = "copy-marker"
+
+// copyMarkerFormat holds a CopyState and a fileIdentity.
+const copyMarkerFormat = "%s %d %d %d\n"
+
+// CopyState is what a directory's marker shows.
+type CopyState string
+
+const (
+	// CopyNone stands for a directory that is not known to be a copy, or that a controller has confirmed since.
+	CopyNone CopyState = "original"
+	// CopyDetected stands for a copy that still has the disk ID of its original.
+	CopyDetected CopyState = "detected"
+	// CopyUnconfirmed stands for a copy that has its own disk ID.
+	CopyUnconfirmed CopyState = "unconfirmed"
+)
+
+// fileIdentity holds what no program can give to a copy of a file. A field is 0 if the file system lacks it.
+type fileIdentity struct {
+	birthTimeNanoseconds int64
+	inode                uint64
+	// generation tells apart the files that have had one inode number.
+	generation uint32
+}
+
+// isOfSameFile prefers the birth time, since some file systems number their inodes anew at each mount.
+func (i fileIdentity) isOfSameFile(other fileIdentity) bool {
+	if i.birthTimeNanoseconds != 0 && other.birthTimeNanoseconds != 0 {
+		return i.birthTimeNanoseconds == other.birthTimeNanoseconds
+	}
+	return i.inode == other.inode && (i.generation == other.generation || i.generation == 0 || other.generation == 0)
+}
+
+func readFileIdentity(file *os.File) (identity fileIdentity, _ error) {
+	descriptor := int(file.Fd())
+	var status unix.Stat_t
+	var fileSystem unix.Statfs_t
+	if err := errors.Join(unix.Fstat(descriptor, &status), unix.Fstatfs(descriptor, &fileSystem)); err != nil {
+		return identity, err
+	}
+	// FUSE keeps inode numbers only on request, and each power cut would otherwise pass for a restore.
+	if fileSystem.Type != unix.FUSE_SUPER_MAGIC {
+		identity.inode, identity.generation = status.Ino, readInodeGeneration(descriptor)
+	}
+	var extended unix.Statx_t
+	if unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &extended) == nil && extended.Mask&unix.STATX_BTIME != 0 {
+		identity.birthTimeNanoseconds = extended.Btime.Sec*1e9 + int64(extended.Btime.Nsec)
+	}
+	return identity, nil
+}
+
+// readInodeGeneration returns 0 unless the file system supports FS_IOC_GETVERSION.
+func readInodeGeneration(descriptor int) uint32 {
+	// _IOR('v', 1, long) differs from FS_IOC_GETFLAGS, _IOR('f', 1, long), only in its type, on every architecture.
+	const request = unix.FS_IOC_GETFLAGS + ('v'-'f')<<8
+	// The result has the size of a long, of which the kernel writes an int.
+	generation, _ := unix.IoctlGetInt(descriptor, request)
+	return uint32(generation)
+}
+
+// ReadCopyState returns the state of directory. One without a marker is no copy, and one with a damaged marker is.
+func ReadCopyState(directory *os.Root) (CopyState, error) {
+	file, err := directory.Open(CopyMarkerName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return CopyNone, nil
+	}
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	actual, err := readFileIdentity(file)
+	if err != nil {
+		return "", fmt.Errorf("read the status of %s: %w", file.Name(), err)
+	}
+	var state CopyState
+	var recorded fileIdentity
+	_, err = fmt.Fscanf(file, copyMarkerFormat, &state, &recorded.birthTimeNanoseconds, &recorded.inode, &recorded.generation)
+	if err != nil || !recorded.isOfSameFile(actual) || state != CopyNone && state != CopyUnconfirmed {
+		return CopyDetected, nil
+	}
+	return state, nil
+}
+
+// WriteCopyState replaces the marker of directory, atomically and durably. The marker gets a new inode, so that a restore which
+// overwrites files in place, or skips unchanged ones, leaves no valid one.
+func WriteCopyState(directory *os.Root, state CopyState) error {
+	const temporaryName = CopyMarkerName + ".tmp"
+	_ = directory.Remove(temporaryName) // OpenFile fails if it remains.
+	file, err := directory.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	identity, err := readFileIdentity(file)
+	if err == nil {
+		_, err = fmt.Fprintf(file, copyMarkerFormat, state, identity.birthTimeNanoseconds, identity.inode, identity.generation)
+	}
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, directory.Remove(temporaryName))
+	}
+	if err := directory.Rename(temporaryName, CopyMarkerName); err != nil {
+		return err
+	}
+	opened, err := directory.Open(".")
+	if err != nil {
+		return err
+	}
+	return errors.Join(opened.Sync(), opened.Close())
+}

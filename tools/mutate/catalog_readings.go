@@ -158,6 +158,16 @@ var readingMutations = []mutation{
 		"TestHandoverAfterLogRewritesKeepsTheAge",
 	},
 	{
+		"outage-keeps-value-agreed", "A value that has outlasted a power cut stays fresh and agreed", expiryDirectory + "overdue.go",
+		"t.clock.Wall < s.values[0].overdueAt", "true",
+		"TestValueThatOutlastsAPowerCutIsNotAgreedUntilItExpires",
+	},
+	{
+		"late-value-travels-as-new", "A value that a tile got late counts as new at the next", "internal/core/agreement/send.go",
+		" || e.hasLateCells(cells[:backlogCellCount])", "",
+		"TestValueThatArrivesAfterACutIsNotAgreedBeyondItsTTL",
+	},
+	{
 		"queued-write-supersedes", "A write supersedes one that was observed later", tileDirectory + "freshness.go",
 		"observedAtMs = max(observedAtMs, entry.ObservedAtMs)", "_ = entry",
 		"TestWriteThatWasObservedEarlierIsRefused",

@@ -96,6 +96,9 @@ func (e *Endpoint) copyBacklog() bool {
 	local, other := &e.engine.local, e.opposite
 	defer local.releaseCells()
 	local.cells = e.backlog.AppendCells(local.cells)
+	if e.hasLateCells(local.cells) {
+		return false
+	}
 	for index := range local.cells {
 		c := section.GetPrefetched(local.cells, index)
 		if order.IsWide(c.Strip) && !c.Register().IsEmpty() {

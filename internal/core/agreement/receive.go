@@ -72,11 +72,15 @@ func (m *incomingMessage) apply() {
 	if m.resetCount != e.resetCount {
 		source = nil
 	}
-	hasWideChange := false
+	hasWideChange, isLate := false, e.isCatchingUp() || m.IsPartial || e.received.IsPartial || e.stages != nil
 	for update := range section.PrefetchUpdates(m.updates) {
 		isChanged := e.tile.join(update, m.groups, source, DeliveryByOverlap)
 		e.holdsWholeView = e.holdsWholeView && !isChanged
 		hasWideChange = hasWideChange || isChanged && order.IsWide(update.Cell.Strip)
+		if onLateChange := e.tile.section.OnLateChange; isLate && isChanged && onLateChange != nil && update.Cell.Field.TTL != 0 {
+			update.Resolve()
+			onLateChange(update.Cell)
+		}
 	}
 	e.applyMarks(m.groups, hasWideChange)
 	e.dropJoinedCells()

@@ -120,6 +120,7 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		IsLeased: isLeased, IsDelayed: e.isReplyDelayed, ConfirmID: e.getConfirmID(), ConfirmedID: e.confirmedID,
 		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(floorBatches), Cells: g.cells, HasShortTimeout: e.hasOwnShortTimeout(),
 	}
+	message.IsPartial = message.IsPartial || e.hasLateCells(cells[:backlogCellCount])
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
 	e.addStagedCells(&message, &view)
 	markBatches := e.addMarks(&message, cells, backlogCellCount, isByEnergy, s.markBatches[:0])

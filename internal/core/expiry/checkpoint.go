@@ -16,9 +16,10 @@ const (
 	minCheckpointInterval = 500 * time.Millisecond
 	maxCheckpointInterval = 30 * time.Second
 	checkpointsPerTTL     = 32
-	// maxAgeCount makes a record about minRecordBytes. A handover waits for at most maxHandoverRecordCount of them.
-	maxAgeCount            = 1536
-	maxHandoverRecordCount = 8
+	// maxAgeCount makes a record about minRecordBytes.
+	maxAgeCount = 1536
+	// maxUnloggedCount makes a checkpoint due at once, since a handover waits for all stamps that the log lacks.
+	maxUnloggedCount = 8 * maxAgeCount
 )
 
 // checkpoints holds what the log lacks of the tile time and the stamps.
@@ -81,7 +82,7 @@ func (t *Tracker) LoadAges(ages *stored.Ages) {
 
 func (t *Tracker) logCheckpointIfDue(now time.Duration) {
 	c := &t.checkpoints
-	if now < c.dueAt || c.isPending || len(t.deadlines) == 0 {
+	if now < c.dueAt && len(c.unlogged) < maxUnloggedCount || c.isPending || len(t.deadlines) == 0 {
 		return
 	}
 	c.interval = min(2*c.interval, max(c.shortestTTL/checkpointsPerTTL, minCheckpointInterval), maxCheckpointInterval)
@@ -134,8 +135,10 @@ func (t *Tracker) PrepareHandover() {
 		return
 	}
 	now := t.tileTime.advance(t.clock)
-	t.stampArrivals(now)
-	for range min(len(t.checkpoints.unlogged)/maxAgeCount+1, maxHandoverRecordCount) {
+	for len(t.arriving) > 0 {
+		t.stampArrivals(now)
+	}
+	for range len(t.checkpoints.unlogged)/maxAgeCount + 1 {
 		t.logCheckpoint(now)
 	}
 }

@@ -1,6 +1,9 @@
 package expiry
 
-import "container/heap"
+import (
+	"container/heap"
+	"time"
+)
 
 // deadlineHeap holds stamped values, with the earliest deadline first. It implements heap.Interface.
 type deadlineHeap []*heldValue
@@ -40,5 +43,14 @@ func (h *deadlineHeap) schedule(v *heldValue) {
 func (h *deadlineHeap) remove(v *heldValue) {
 	if v.position != 0 {
 		heap.Remove(h, v.position-1)
+	}
+}
+
+// visitDue visits the values at and below index whose deadline is at most now.
+func (h deadlineHeap) visitDue(index int, now time.Duration, visit func(*heldValue)) {
+	if index < len(h) && h[index].deadline <= now {
+		visit(h[index])
+		h.visitDue(2*index+1, now, visit)
+		h.visitDue(2*index+2, now, visit)
 	}
 }

@@ -33,6 +33,8 @@ type Owner interface {
 	AppendRecord(record []byte, done func(error))
 	// PublishExpiry joins a committed expiry, and sends it over the overlaps.
 	PublishExpiry(section.Update)
+	// ReportOverdueValue names the first cell for which a strip is not agreed.
+	ReportOverdueValue(*section.Cell)
 }
 
 type valueKey struct {
@@ -47,6 +49,8 @@ type heldValue struct {
 	timestamp uint64
 	// stamp is the tile time since which the tile holds the write, if isStamped is set.
 	stamp, deadline time.Duration
+	// overdueAt is that of the write in Tracker.unproved, or 0.
+	overdueAt uint64
 	// position is the index in the deadlineHeap plus one, or 0.
 	position  int
 	isStamped bool
@@ -59,37 +63,44 @@ type heldValue struct {
 type Tracker struct {
 	values map[valueKey]*heldValue
 	// arriving lists the values that have changed since they were last scheduled.
-	arriving    []*heldValue
-	deadlines   deadlineHeap
-	checkpoints checkpoints
+	arriving []*heldValue
+	// firstArrivalAt is the node time since which arriving has had a value.
+	firstArrivalAt time.Duration
+	deadlines      deadlineHeap
+	checkpoints    checkpoints
 	// loading finds values by their hash, until Start.
 	loading  map[uint64]*heldValue
 	tileTime tileClock
+	unproved map[*section.Strip]*unprovedStrip
+	// delaysMarkedAt is the tile time of the last markDelayedExpiries.
+	delaysMarkedAt time.Duration
 
 	// owner is nil unless the tracker runs.
-	owner           Owner
-	clock           *timer.Clock
-	timer           timer.Timer
-	isRecordPending bool
+	owner Owner
+	clock *timer.Clock
+	timer timer.Timer
+	// expiring lists the values of the record of expiries that is pending.
+	expiring []*heldValue
 	// recordBytes limits the next record of expiries.
 	recordBytes int
 }
 
 // valueBytes is the memory of a heldValue, with its entries in the map and the heap.
-const valueBytes = 130
+const valueBytes = 146
 
 // CountBytes returns about the tracker's memory. t may be nil.
 func (t *Tracker) CountBytes() int {
 	if t == nil {
 		return 0
 	}
-	return valueBytes * len(t.values)
+	return valueBytes*len(t.values) + t.countUnprovedBytes()
 }
 
 // NewTracker returns the tracker of a tile whose log is about to be loaded.
 func NewTracker(tile *section.Tile) *Tracker {
-	t := &Tracker{recordBytes: minRecordBytes}
-	tile.OnExpiringChange = t.handleChange
+	t := &Tracker{recordBytes: minRecordBytes, unproved: map[*section.Strip]*unprovedStrip{}}
+	tile.OnExpiringChange, tile.OnLateChange = t.handleChange, t.handleLateChange
+	tile.HasUnprovedAge = t.hasUnprovedValue
 	return t
 }
 
@@ -98,6 +109,11 @@ func (t *Tracker) Start(owner Owner, clock *timer.Clock) {
 	t.owner, t.clock, t.loading = owner, clock, nil
 	t.tileTime.resume(clock)
 	clock.Init(&t.timer, t.advance)
+	for _, v := range t.arriving {
+		if v.timestamp != 0 {
+			t.markUnproved(v)
+		}
+	}
 	if len(t.arriving) > 0 {
 		t.timer.SetAfter(0)
 	}
@@ -110,7 +126,12 @@ func (t *Tracker) Stop() {
 }
 
 func (t *Tracker) handleChange(c *section.Cell, previous cell.Register) {
-	c.Register().VisitExpiringChanges(previous, func(version cell.Version) { t.replaceValue(c, version) })
+	c.Register().VisitExpiringChanges(previous, func(version cell.Version) {
+		t.replaceValue(c, version)
+		if t.owner != nil && version.Timestamp != 0 && t.isCarried(version, c.Register(), previous) {
+			t.markUnproved(t.values[valueKey{c, version.Origin}])
+		}
+	})
 }
 
 // replaceValue takes a version with timestamp 0 if the origin's value has ended or expired.
@@ -127,6 +148,9 @@ func (t *Tracker) replaceValue(c *section.Cell, version cell.Version) {
 	if t.clock == nil {
 		t.reindexLoadedValue(v, version.Timestamp)
 	}
+	if v.overdueAt != 0 {
+		t.replaceUnproved(v, version.Timestamp)
+	}
 	v.timestamp, v.isStamped = version.Timestamp, false
 	if v.timestamp == 0 {
 		delete(t.values, key)
@@ -134,6 +158,9 @@ func (t *Tracker) replaceValue(c *section.Cell, version cell.Version) {
 		return
 	}
 	if !v.isArriving {
+		if len(t.arriving) == 0 && t.owner != nil {
+			t.firstArrivalAt = t.clock.Now
+		}
 		v.isArriving, t.arriving = true, append(t.arriving, v)
 	}
 	if t.owner != nil {
@@ -149,11 +176,14 @@ func (t *Tracker) advance() {
 		t.expireDueValues(now)
 		t.logCheckpointIfDue(now)
 	}
+	t.markDelayedExpiries(now)
 	switch {
 	case len(t.arriving) > 0:
 		t.timer.SetAfter(stepPause)
 	case len(t.values) == 0:
 		t.releaseMemory()
+	case t.expiring != nil:
+		t.timer.SetAfter(stepInterval)
 	default:
 		next := t.checkpoints.dueAt
 		if len(t.deadlines) > 0 {
@@ -168,6 +198,7 @@ func (t *Tracker) releaseMemory() { t.values, t.deadlines, t.checkpoints.unlogge
 
 func (t *Tracker) stampArrivals(now time.Duration) {
 	count := min(len(t.arriving), maxStampCount)
+	wasPaused := t.clock.Now-t.firstArrivalAt > maxTransitDuration
 	for _, v := range t.arriving[:count] {
 		v.isArriving = false
 		if v.timestamp == 0 {
@@ -176,6 +207,9 @@ func (t *Tracker) stampArrivals(now time.Duration) {
 		if !v.isStamped {
 			v.stamp, v.isStamped = now, true
 			t.checkpoints.addValue(v)
+			if wasPaused {
+				t.markUnproved(v)
+			}
 		}
 		t.deadlines.schedule(v)
 		t.checkpoints.followTTL(v.cell.Field.TTL, now)
@@ -197,7 +231,7 @@ func (t *Tracker) expireDueValues(now time.Duration) {
 	var updates []section.Update
 	var due []*heldValue
 	record := []byte{byte(stored.RecordCells)}
-	for !t.isRecordPending && t.hasDueValue(now) && len(record) < t.recordBytes {
+	for t.expiring == nil && t.hasDueValue(now) && len(record) < t.recordBytes {
 		first := t.deadlines[0]
 		if first.isArriving {
 			// Its deadline is that of the write before.
@@ -219,7 +253,7 @@ func (t *Tracker) expireDueValues(now time.Duration) {
 	if len(updates) == 0 {
 		return
 	}
-	t.isRecordPending = true
+	t.expiring = due
 	beganAt, byteCount := t.clock.Now, len(record)
 	t.owner.AppendRecord(record, func(err error) {
 		t.recordBytes = minRecordBytes
@@ -235,7 +269,7 @@ func (t *Tracker) hasDueValue(now time.Duration) bool {
 }
 
 func (t *Tracker) finishExpiry(updates []section.Update, due []*heldValue, err error) {
-	t.isRecordPending = false
+	t.expiring = nil
 	if t.owner == nil {
 		return
 	}

@@ -44,6 +44,8 @@ func (o *testOwner) PublishExpiry(update section.Update) {
 	o.updateCount++
 }
 
+func (o *testOwner) ReportOverdueValue(*section.Cell) {}
+
 func (o *testOwner) runFor(duration time.Duration) {
 	for end := o.Clock.Now + duration; o.Clock.Now < end; {
 		o.Clock.Now, o.Clock.Wall = o.Clock.Now+time.Millisecond, o.Clock.Wall+1000

@@ -48,6 +48,10 @@ type Tile struct {
 	OnReadingChange func(c *Cell, previous cell.Register)
 	// OnExpiringChange, unless nil, runs after each change of a cell whose field has a TTL.
 	OnExpiringChange func(c *Cell, previous cell.Register)
+	// OnLateChange, unless nil, follows OnExpiringChange if the change is from a neighbour that may have held it for long.
+	OnLateChange func(c *Cell)
+	// HasUnprovedAge, which is set with OnLateChange, reports that c has a value that may be older than the tile can prove.
+	HasUnprovedAge func(c *Cell) bool
 	// HasDroppedCells reports that DecodeStoredCells has left out something that the topology no longer defines.
 	HasDroppedCells bool
 

@@ -1,9 +1,13 @@
 package tile
 
 import (
+	"slices"
+	"time"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // expiryOwner implements expiry.Owner.
@@ -16,6 +20,19 @@ func (t expiryOwner) AppendRecord(record []byte, done func(error)) {
 func (t expiryOwner) PublishExpiry(update section.Update) {
 	t.endpoints.Join(update, agreement.DeliveryByOverlap)
 	t.host.counters.ExpiredCellCount++
+}
+
+func (t expiryOwner) ReportOverdueValue(c *section.Cell) {
+	t.host.Logs.Logger.Warn("a strip is unsettled, because the wall clock shows a value beyond its TTL, and the tile cannot prove its age; "+
+		"write or delete such keys, or wait at most the TTL",
+		"tile", t.section.Name, "strip", c.Strip.Name, "field", c.Field.Name, "key", c.Name(), "ttl", c.Field.TTL)
+}
+
+// hasOverdueValue reports that a read of strips which began at beganAt must not be agreed; see package expiry.
+func (t *ownedTile) hasOverdueValue(beganAt time.Duration, strips ...*topology.LocalStrip) bool {
+	return t.expiry.HasUnprovedValues() && slices.ContainsFunc(strips, func(strip *topology.LocalStrip) bool {
+		return t.expiry.HasOverdueValue(t.section.Strips[strip.Index], beganAt)
+	})
 }
 
 func (c *tileContent) loadAges(record *stored.Record) {

@@ -97,6 +97,8 @@ func (r *pendingRead) describeRound(endpoint *agreement.Endpoint, outcome *agree
 		*outcome = agreement.Outcome{Reason: agreement.ReasonOwnerUnconfirmed}
 	case outcome.Reason == agreement.ReasonOwnerUnconfirmed || outcome.Version != 0 && !outcome.View.IsReadable():
 		*outcome = agreement.Outcome{Reason: agreement.ReasonTimeout}
+	case outcome.Version != 0 && r.tile.hasOverdueValue(outcome.BeganAt, endpoint.Overlap.Strips...):
+		*outcome = agreement.Outcome{Reason: agreement.ReasonBacklog}
 	}
 	if outcome.Version == 0 {
 		outcome.View = endpoint.TakeView()

@@ -3,6 +3,7 @@ package tile
 import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -177,6 +178,9 @@ func (r *tileRead) describe(key Key, c *section.Cell) Cell {
 			register = r.source.GetRegister(c)
 		}
 		described.Register, described.ChangeNumber = hidePurged(register), c.GetChangeNumber(register)
+	}
+	if len(key.Strip.Overlaps) == 0 && r.isConfirmed && r.tile.hasOverdueValue(timer.Never, key.Strip) {
+		described.IsSettled = false
 	}
 	for _, overlap := range key.Strip.Overlaps {
 		outcome := r.outcomes[overlap.Index]

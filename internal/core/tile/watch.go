@@ -75,6 +75,8 @@ type watchedOverlap struct {
 	hasEvent   bool
 	// isWithdrawn is set if an unsettled event has overtaken the snapshot that is being listed.
 	isWithdrawn bool
+	// isOverdue is set if the last outcome was agreed, and its event unsettled for an overdue value.
+	isOverdue bool
 	// deliveredAt is the time of the last event that reported an outcome.
 	deliveredAt time.Duration
 	access      sinkAccess
@@ -159,6 +161,7 @@ func (w *Watch) check() {
 	w.checkCount++
 	w.grantSinkAccess()
 	w.reportBlockedOverlaps()
+	w.reportOverdueValues()
 	isHeartbeat, maxDelay := w.checkCount%w.checksPerHeartbeat == 0, min(w.request.Timeout, w.checkInterval)/heartbeatDelayDivisor
 	if isHeartbeat {
 		w.reportPacedOverlaps()
@@ -239,6 +242,10 @@ func (w *Watch) describeOutcome(watched *watchedOverlap, outcome *agreement.Outc
 func (w *Watch) handleOutcome(watched *watchedOverlap, outcome *agreement.Outcome, previous *section.View) bool {
 	event := WatchEvent{Digest: outcome.View.Digest.Low ^ watched.definition, Expiry: outcome.BeganAt + w.request.Timeout}
 	event.OverlapState = w.describeOutcome(watched, outcome)
+	watched.isOverdue = outcome.Version != 0 && w.tile.hasOverdueValue(outcome.BeganAt, watched.overlap.Strips...)
+	if watched.isOverdue {
+		event.OverlapState = w.describeOutcome(watched, &agreement.Outcome{Reason: agreement.ReasonBacklog})
+	}
 	if shared, isShared := watched.subscription.(*agreement.Subscription); isShared {
 		event.PreviousAgreedAt = shared.ConfirmedAt()
 	}
@@ -313,6 +320,21 @@ func (w *Watch) reportPacedOverlaps() {
 	for _, overlap := range w.request.Overlaps {
 		if watched := &w.overlaps[overlap.Index]; watched.admission == admissionAwaited && watched.hasEvent && watched.agreedDigest == 0 && !w.request.Sink.IsFull() {
 			w.withdrawAgreement(overlap)
+		}
+	}
+}
+
+// reportOverdueValues reports what no subscription notices: that a value has become overdue, or that none is any longer.
+func (w *Watch) reportOverdueValues() {
+	if !w.tile.expiry.HasUnprovedValues() {
+		return
+	}
+	for _, overlap := range w.request.Overlaps {
+		watched, isOverdue := &w.overlaps[overlap.Index], w.tile.hasOverdueValue(timer.Never, overlap.Strips...)
+		if isOverdue && watched.agreedDigest != 0 {
+			w.withdrawAgreement(overlap)
+		} else if !isOverdue && watched.isOverdue {
+			watched.subscription.RequestReport()
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Machine struct {
 	isSlewed    bool
 	slewGain    time.Duration
 	transmitEnd time.Duration
+	// HasHadWrongClock reports that one of the two clocks has ever differed from the true time.
+	HasHadWrongClock bool
 }
 
 // DiskImage is a copy of a machine's disk, with its topology file.
@@ -58,9 +60,15 @@ func (m *Machine) SetWallClock(offset time.Duration, isFrozen bool) {
 		m.rebaseClocks()
 	}
 	m.wallClockOffset, m.isClockFrozen = offset, isFrozen
+	m.HasHadWrongClock = m.HasHadWrongClock || offset != 0 || isFrozen
 	if isFrozen {
 		m.wallClockOffset += m.cluster.now
 	}
+}
+
+// ConvertTimestamp returns the simulated time at which a right wall clock shows timestamp.
+func ConvertTimestamp(timestamp uint64) time.Duration {
+	return time.UnixMicro(int64(timestamp)).Sub(wallClockOrigin)
 }
 
 func (m *Machine) readWallClock() time.Time {
@@ -118,7 +126,7 @@ func (m *Machine) SetClockRate(rate float64) {
 		m.tooFastUntil = m.cluster.now
 	}
 	m.rebaseClocks()
-	m.clockRate, m.isSlewed = rate, false
+	m.clockRate, m.isSlewed, m.HasHadWrongClock = rate, false, true
 	for _, n := range m.Nodes {
 		if n.process != nil {
 			n.process.scheduleTimer()

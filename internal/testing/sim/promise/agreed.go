@@ -102,6 +102,7 @@ func (c *Checker) checkAgreed(seen observation) {
 		}
 	}
 	c.checkIncludesReturned(seen)
+	c.checkNotOverdue(overlap, seen.keys, seen.cells, seen.start)
 	c.checkOrdered(seen, seen.keys)
 	c.checkRestoredCells(overlap.Tile, seen.keys, seen.cells)
 	c.checkVersionContent(seen)

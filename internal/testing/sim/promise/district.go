@@ -104,6 +104,7 @@ func (c *Checker) checkProof(source, required *coveredCopy) {
 
 // checkPrivateEvent requires an agreed event of a private strip to have what its tile acknowledged before start.
 func (c *Checker) checkPrivateEvent(overlap *topology.LocalOverlap, cells Cells, start time.Duration) {
+	c.checkNotOverdue(overlap, c.listKeys(overlap.Strips), cells, start)
 	for _, history := range c.listKeys(overlap.Strips) {
 		write := history.findLastAcknowledged(history.getOrigin(overlap.Tile, overlap.Tile.ID), start)
 		if write != nil && !write.isIncludedIn(cells[history.Key]) {

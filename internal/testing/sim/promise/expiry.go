@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -29,6 +30,26 @@ func (c *Checker) checkNotExpiredEarly(key Key, register cell.Register) {
 			c.cluster.Failf("expiry: %v has expired at the age of %v, expected at least its TTL of %v", write, age, ttl)
 		}
 		c.ExpiredCount++
+	}
+}
+
+// maxFreshDelay is MaxExpiryDelay, and as much again for a value that is on its way to a tile.
+const maxFreshDelay = 2 * MaxExpiryDelay
+
+// checkNotOverdue requires that, under right clocks, an agreed read from start on shows no value as fresh long after its TTL.
+func (c *Checker) checkNotOverdue(overlap *topology.LocalOverlap, keys []*keyHistory, cells Cells, start time.Duration) {
+	if slices.ContainsFunc(c.cluster.Machines, func(machine *sim.Machine) bool { return machine.HasHadWrongClock }) {
+		return
+	}
+	for _, history := range listKeysWithField(keys) {
+		ttl := c.getField(history.Key).TTL
+		for entry := range cells[history.Key].Entries() {
+			age := start - sim.ConvertTimestamp(entry.Timestamp)
+			if ttl != 0 && entry.Value.Kind > cell.KindDeleted && !entry.IsExpired && age > ttl+maxFreshDelay {
+				c.cluster.Failf("expiry: %s reports %s as agreed with %s = %s, which is fresh at the age of %v, expected at most %v beyond its TTL of %v",
+					overlap.Tile.Name, overlap.Name, history.Key, c.formatRegister(cells[history.Key]), age, maxFreshDelay, ttl)
+			}
+		}
 	}
 }
 

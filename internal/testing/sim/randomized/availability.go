@@ -257,6 +257,9 @@ func (r *run) runTimedFaults() {
 			r.runClients(duration)
 		}
 		r.checkTimedConvergence()
+		if required.timeout == 0 {
+			r.awaitEarlierExpiries()
+		}
 		if losesDisk || r.random.IntN(2) == 0 {
 			r.disableControllers(false)
 			r.waitUntilRedundant()

@@ -51,13 +51,19 @@ func (r *run) drawObservationTimes(request *promise.Request) {
 	}
 }
 
+// awaitEarlierExpiries also ends the effect of a fault beyond P8: a value that has outlasted that must not be agreed beyond its
+// TTL, and cannot expire before its tile has run for that long.
+func (r *run) awaitEarlierExpiries() {
+	r.waitUntilNone("expiry: expected every value to expire", r.checker.FindUnexpired)
+}
+
 // checkExpiry requires of a recovered cluster that every value expires, and with the default limits that a new one does so in time.
 func (r *run) checkExpiry() {
 	index := slices.IndexFunc(r.layout.fields, func(field topology.FieldSpec) bool { return field.TTLMs != nil })
 	if index < 0 || r.cluster.Err() != nil {
 		return
 	}
-	r.waitUntilNone("expiry: expected every value to expire", r.checker.FindUnexpired)
+	r.awaitEarlierExpiries()
 	if !r.hasDefaultLimits || r.cluster.Err() != nil {
 		return
 	}
@@ -71,5 +77,5 @@ func (r *run) checkExpiry() {
 			return r.checker.FindFreshValue(r.checker.QualifyKey(key))
 		})
 	}
-	r.waitUntilNone("expiry: expected every value to expire", r.checker.FindUnexpired)
+	r.awaitEarlierExpiries()
 }

@@ -1,0 +1,165 @@
+package expiry
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// Tile time is only a lower bound of a value's age. It omits an outage, the time in a snapshot, and the time before the tile
+// received the value. The age of a value is therefore unproved if an earlier owner has logged it, or a neighbour has sent it late.
+//
+// The write's timestamp and this node's wall clock estimate that age. They cannot expire the value, since either may be wrong.
+// They make it overdue instead, and its strip is not agreed until tile time has expired it, or a write or another tile's flag
+// has replaced it. A wrong wall clock thus costs at most one TTL of unsettled reads after such an event, and none otherwise.
+//
+// A value whose expiry is due and does not commit becomes overdue in the same way, by its tile time.
+
+const (
+	// maxDelay is how long after its TTL a value may read as fresh and agreed.
+	maxDelay = time.Second
+	// maxTransitDuration is the part of maxDelay that may pass between a write and its stamp.
+	maxTransitDuration = 400 * time.Millisecond
+)
+
+// unprovedBytes is the memory of an unprovedValue.
+const unprovedBytes = 24
+
+// unprovedValue is obsolete once value has another timestamp. overdueAt is a time of the wall clock.
+type unprovedValue struct {
+	value                *heldValue
+	timestamp, overdueAt uint64
+}
+
+// unprovedStrip holds the unproved values of one strip, with the first to be overdue first. It implements heap.Interface.
+type unprovedStrip struct {
+	values []unprovedValue
+	// replacedAt is the node time at which an overdue value last expired or ended, or 0.
+	replacedAt time.Duration
+	isReported bool
+}
+
+func (s *unprovedStrip) Len() int           { return len(s.values) }
+func (s *unprovedStrip) Less(i, j int) bool { return s.values[i].overdueAt < s.values[j].overdueAt }
+func (s *unprovedStrip) Swap(i, j int)      { s.values[i], s.values[j] = s.values[j], s.values[i] }
+func (s *unprovedStrip) Push(value any)     { s.values = append(s.values, value.(unprovedValue)) }
+
+// Pop returns nothing, which saves an allocation.
+func (s *unprovedStrip) Pop() any {
+	lastIndex := len(s.values) - 1
+	s.values[lastIndex] = unprovedValue{}
+	s.values = s.values[:lastIndex]
+	return nil
+}
+
+func (t *Tracker) markUnproved(v *heldValue) {
+	t.setOverdueTime(v, v.timestamp+uint64((v.cell.Field.TTL+maxDelay).Microseconds()))
+}
+
+// markDelayedExpiries covers the values that have been due for a whole step.
+func (t *Tracker) markDelayedExpiries(now time.Duration) {
+	if now < t.delaysMarkedAt+stepInterval {
+		return
+	}
+	t.delaysMarkedAt = now
+	mark := func(v *heldValue) {
+		if v.isStamped && v.deadline <= now-stepInterval {
+			t.setOverdueTime(v, t.clock.Wall+uint64(max(v.stamp+v.cell.Field.TTL+maxDelay-now, time.Microsecond).Microseconds()))
+		}
+	}
+	for _, v := range t.expiring {
+		mark(v)
+	}
+	t.deadlines.visitDue(0, now-stepInterval, mark)
+}
+
+func (t *Tracker) setOverdueTime(v *heldValue, overdueAt uint64) {
+	if v.overdueAt != 0 {
+		return
+	}
+	s := t.unproved[v.cell.Strip]
+	if s == nil {
+		s = new(unprovedStrip)
+		t.unproved[v.cell.Strip] = s
+	}
+	v.overdueAt, s.values = overdueAt, append(s.values, unprovedValue{v, v.timestamp, overdueAt})
+	heap.Fix(s, len(s.values)-1)
+}
+
+// handleLateChange follows the handleChange of a cell that a neighbour may have held for long.
+func (t *Tracker) handleLateChange(c *section.Cell) {
+	for entry := range c.Register().Entries() {
+		if v := t.values[valueKey{c, entry.Origin}]; v != nil && !v.isStamped {
+			t.markUnproved(v)
+		}
+	}
+}
+
+// isCarried reports that a value has arrived with a much later write, whose message holds the whole cell.
+func (t *Tracker) isCarried(version cell.Version, register, previous cell.Register) bool {
+	latestArrival := version.Timestamp + uint64(maxTransitDuration.Microseconds())
+	return t.clock.Wall > latestArrival && findLatestTimestamp(register) > max(latestArrival, findLatestTimestamp(previous))
+}
+
+func findLatestTimestamp(register cell.Register) (timestamp uint64) {
+	for entry := range register.Entries() {
+		timestamp = max(timestamp, entry.Timestamp)
+	}
+	return timestamp
+}
+
+// hasUnprovedValue reports that a neighbour which lacks c would get it late.
+func (t *Tracker) hasUnprovedValue(c *section.Cell) bool {
+	if !t.HasUnprovedValues() {
+		return false
+	}
+	for entry := range c.Register().Entries() {
+		if v := t.values[valueKey{c, entry.Origin}]; v != nil && v.overdueAt != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// replaceUnproved gives an unproved value timestamp, and keeps the first element of its strip's heap valid.
+func (t *Tracker) replaceUnproved(v *heldValue, timestamp uint64) {
+	s := t.unproved[v.cell.Strip]
+	if t.clock.Wall >= v.overdueAt {
+		s.replacedAt = t.clock.Now
+	}
+	v.overdueAt, v.timestamp = 0, timestamp
+	for len(s.values) > 0 && s.values[0].value.timestamp != s.values[0].timestamp {
+		heap.Pop(s)
+	}
+	if len(s.values) == 0 {
+		s.values, s.isReported = nil, false
+	}
+}
+
+// HasOverdueValue reports that strip has held an overdue value at some node time from since on.
+func (t *Tracker) HasOverdueValue(strip *section.Strip, since time.Duration) bool {
+	s := t.unproved[strip]
+	if s == nil {
+		return false
+	}
+	if len(s.values) == 0 || t.clock.Wall < s.values[0].overdueAt {
+		return s.replacedAt != 0 && since <= s.replacedAt
+	}
+	if !s.isReported && t.owner != nil {
+		s.isReported = true
+		t.owner.ReportOverdueValue(s.values[0].value.cell)
+	}
+	return true
+}
+
+// HasUnprovedValues reports that HasOverdueValue may be true for some strip.
+func (t *Tracker) HasUnprovedValues() bool { return len(t.unproved) > 0 }
+
+func (t *Tracker) countUnprovedBytes() (byteCount int) {
+	for _, s := range t.unproved {
+		byteCount += unprovedBytes * cap(s.values)
+	}
+	return byteCount
+}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
+	"github.com/sarnhold-transit/sheafstore/internal/server/socket"
 )
 
 // socketBufferBytes takes about 40 frames of one write each in one system call.
@@ -148,12 +149,24 @@ func (s *Server) dialNode(ctx context.Context, network, address string) (net.Con
 		release()
 		return nil, err
 	}
-	return &dialedConnection{newBatchingConnection(connection, true), release}, nil
+	return &dialedConnection{newBatchingConnection(connection, true), connection, release}, nil
 }
 
 type dialedConnection struct {
 	net.Conn
-	release func()
+	// unbatched is what Conn writes to.
+	unbatched net.Conn
+	release   func()
+}
+
+// DiscardAtClose implements forward.Resettable.
+func (c *dialedConnection) DiscardAtClose() { socket.DiscardAtClose(c.unbatched) }
+
+// CloseIfUnacknowledged implements forward.Resettable. The transport's reader then fails, and calls Close.
+func (c *dialedConnection) CloseIfUnacknowledged(onlyIfLost bool) {
+	if info := socket.GetTCPInfo(c.unbatched); info.Retransmits > 0 || !onlyIfLost && (info.Unacked > 0 || info.Notsent_bytes > 0) {
+		_ = c.unbatched.Close() // The descriptor is released whatever the result.
+	}
 }
 
 func (c *dialedConnection) Close() error {

@@ -131,6 +131,7 @@ type Server struct {
 	metrics           *metrics
 	limits            limits
 	queue             requestQueue
+	stalls            stallDetector
 	linkCache         linkCache
 	topologyCache     topologyCache
 	ownerFeed         ownerFeed
@@ -245,6 +246,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	ctx, cancel := context.WithCancel(s.lifetime)
 	defer cancel()
 	s.followPaths()
+	defer s.superviseConnections(listener)()
 	go s.pollCatchUp(ctx)
 	err := s.httpServer.Serve(clientListener{listener, s.limits.connectionPool, s.limits.bufferBytes, s.tlsConfig, s.httpServer.ErrorLog})
 	if errors.Is(err, http.ErrServerClosed) {

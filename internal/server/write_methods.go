@@ -50,6 +50,10 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 			return nil, err
 		}
 	}
+	if isCallerGone(ctx) {
+		markRefused(current.writer, current.request)
+		return nil, errCallerGone
+	}
 	err := s.runWrites(ctx, current.mayForward(), 0, [][]byte{message.Data}, func(write *pendingWrite) {
 		if failure = write.Err; failure == nil {
 			owners.SetHeaders(current.writer.Header(), write.Owner)

@@ -71,7 +71,7 @@ type writePipeline struct {
 	claims writeRelay
 	// requests is the event loop's buffer in startWrites.
 	requests []*node.WriteRequest
-	// arrivalTime, unless 0, is the node time from which the deadlines count.
+	// arrivalTime, unless 0, is the node time at which the process had read the requests.
 	arrivalTime time.Duration
 	// startDeadline, unless 0, is the node time from which the forwarding node may have failed the requests, so that none may start.
 	startDeadline time.Duration
@@ -174,7 +174,13 @@ func (p *writePipeline) submitBatch(maxWriteCount int) {
 		return
 	}
 	local := p.routing.Local
-	admitted := p.enqueueBatch()
+	admitted, isLate := p.enqueueBatch()
+	if isLate {
+		for _, write := range admitted {
+			write.finish(errStalled)
+		}
+		admitted = nil
+	}
 	if len(p.unconfirmed) > 0 {
 		go p.confirmUnknownNames(local, p.authorization, p.unconfirmedTile, p.unconfirmed)
 		p.unconfirmed, p.unconfirmedTile = nil, ""
@@ -193,10 +199,20 @@ func (p *writePipeline) submitBatch(maxWriteCount int) {
 	}
 }
 
-// enqueueBatch gives the batch its deadlines, moves it to the queue, and returns the requests that were not refused.
-func (p *writePipeline) enqueueBatch() []*pendingWrite {
+func (s *Server) getWriteTimeout() time.Duration {
+	return writeTimeout + max(s.forwarder.OwnerTimeout-forward.MinOwnerTimeout, 0)
+}
+
+// enqueueBatch gives the batch its deadlines, moves it to the queue, and returns the requests that were not refused. With isLate the
+// caller must refuse them.
+func (p *writePipeline) enqueueBatch() (admitted []*pendingWrite, isLate bool) {
 	now, admitted := p.server.backend.Now(), make([]*pendingWrite, 0, len(p.batch))
-	deadline := cmp.Or(p.arrivalTime, now) + writeTimeout + max(p.server.forwarder.OwnerTimeout-forward.MinOwnerTimeout, 0)
+	arrivalTime := cmp.Or(p.arrivalTime, now)
+	if p.startDeadline == 0 {
+		arrivalTime = p.server.stalls.estimateArrival(arrivalTime)
+	}
+	deadline := arrivalTime + p.server.getWriteTimeout()
+	isLate, deadline = deadline <= now, max(deadline, now)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	size := 0
@@ -220,7 +236,7 @@ func (p *writePipeline) enqueueBatch() []*pendingWrite {
 	}
 	clear(p.batch)
 	p.batch, p.routing = p.batch[:0], nil
-	return admitted
+	return admitted, isLate
 }
 
 // startQueuedWrites starts or refuses a part of one batch, which joined the queue at submittedAt. It runs in the event loop.
@@ -231,6 +247,8 @@ func (p *writePipeline) startQueuedWrites(n *node.Node, group writeGroup, submit
 	refusal := p.server.queue.admit(writes[0].startTime, submittedAt, len(writes))
 	if p.startDeadline != 0 && now >= p.startDeadline {
 		refusal = forward.ErrLate
+	} else if refusal == nil && now >= writes[0].Deadline {
+		refusal = errStalled
 	}
 	if refusal != nil {
 		for _, write := range writes {

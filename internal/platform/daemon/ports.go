@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -154,7 +155,10 @@ func (d *daemon) newClientPorts() *portSet {
 		if err := d.checkExposure(address); err != nil {
 			return nil, err
 		}
-		listener, err := net.Listen("tcp", address)
+		// A socket of Multipath TCP, which is Go's default, lacks options with which the server bounds the age of a request.
+		var config net.ListenConfig
+		config.SetMultipathTCP(false)
+		listener, err := config.Listen(context.Background(), "tcp", address)
 		if err != nil {
 			return nil, err
 		}

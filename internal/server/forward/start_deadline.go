@@ -16,6 +16,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -90,8 +91,14 @@ func (c Call) sendWithStartDeadline(ctx context.Context, target *topology.Peer, 
 			request.StartDeadline = reading.computeStartDeadline(deadline)
 		}
 		attempt.processID = request.StartDeadline.GetProcessId()
-		response, err := c.sendBatch(ctx, attempt, request)
+		var connection batchConnection
+		batchContext := ctx
+		if c.Owners.Topology().ClusterVersion < version.Finalization.Since {
+			batchContext = connection.attach(ctx)
+		}
+		response, err := c.sendBatch(batchContext, attempt, request)
 		if _, isUnanswered := errors.AsType[unansweredError](err); isUnanswered && attempt.MayHaveArrived() {
+			connection.discardAfter(deadline - c.Now())
 			for _, write := range writes {
 				write.unansweredAttempt = attempt
 			}

@@ -5,10 +5,11 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sarnhold-transit/sheafstore/internal/server/socket"
 )
 
 const (
@@ -36,6 +37,8 @@ type ConnectionLimits struct {
 type ConnectionPool struct {
 	ConnectionLimits
 	startTime time.Time
+	// probeCount is the number of unanswered keepalive probes that end a connection, if it exceeds minProbeCount.
+	probeCount atomic.Int64
 	// admissionMutex admits one new connection at a time.
 	admissionMutex sync.Mutex
 
@@ -62,7 +65,8 @@ func (p *ConnectionPool) Add(accepted net.Conn) *Connection {
 			}
 		}
 	}
-	setTCPOption(accepted, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	socket.SetTCPOption(accepted, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	socket.EnableKeepAlive(accepted, p.getProbeCount())
 	connection := &Connection{Conn: accepted, pool: p}
 	connection.recordActivity()
 	p.All.Usage.Add(1)
@@ -71,17 +75,6 @@ func (p *ConnectionPool) Add(accepted net.Conn) *Connection {
 	defer p.mutex.Unlock()
 	p.connections[connection] = struct{}{}
 	return connection
-}
-
-// setTCPOption leaves the option unchanged after a failure.
-func setTCPOption(connection net.Conn, option, value int) {
-	if socket, isSocket := connection.(syscall.Conn); isSocket {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) {
-				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
-			})
-		}
-	}
 }
 
 // findEvictable returns the longest silent connection without a stream, or nil if its silence is below minSilence.
@@ -114,6 +107,8 @@ type Connection struct {
 	pool *ConnectionPool
 	// activeAt is the time of the last transfer, in nanoseconds since pool.startTime.
 	activeAt atomic.Int64
+	// mayHaveUnsentData is false if the peer has acknowledged all that was written.
+	mayHaveUnsentData atomic.Bool
 	// These change only under the pool's mutex.
 	isAuthenticated              atomic.Bool
 	isClosed                     bool
@@ -127,12 +122,12 @@ func (c *Connection) SetUserTimeout(timeout time.Duration) (restore func()) {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
 	c.userTimeoutCount++
-	setTCPOption(c.Conn, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	socket.SetTCPOption(c.Conn, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	return func() {
 		c.pool.mutex.Lock()
 		defer c.pool.mutex.Unlock()
 		if c.userTimeoutCount--; c.userTimeoutCount == 0 {
-			setTCPOption(c.Conn, unix.TCP_USER_TIMEOUT, 0)
+			socket.SetTCPOption(c.Conn, unix.TCP_USER_TIMEOUT, 0)
 		}
 	}
 }
@@ -148,6 +143,9 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 
 func (c *Connection) Write(data []byte) (int, error) {
 	defer c.recordActivity()
+	// A write may block, and checkSilence may also clear the flag just before the data reaches the socket.
+	c.mayHaveUnsentData.Store(true)
+	defer c.mayHaveUnsentData.Store(true)
 	return c.Conn.Write(data)
 }
 

@@ -10,4 +10,4 @@ connection, with exponential backoff. The sixth retransmission arrived at 14.8 s
 
 **Fix.** The clients set `TCP_USER_TIMEOUT` to the call's timeout, as the Go client already does. No rule of the checker has changed. The same ten runs then passed.
 
-**Test.** `TestRequestIsNotRetransmittedAfterItsCallHasFailed`.
+**Undone.** The late write was the product's bug [K247](../retries/k247-late-write.md). The node now resets such a connection, and the clients set no option.

@@ -9,11 +9,9 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -64,16 +62,6 @@ func (t authorizingTransport) RoundTrip(request *http.Request) (*http.Response, 
 	return t.next.RoundTrip(request)
 }
 
-// setUserTimeout makes the kernel discard a request that is unacknowledged after callTimeout. It would otherwise retransmit the
-// request for minutes after the call has failed, and a write could arrive between the final reads.
-func setUserTimeout(_, _ string, connection syscall.RawConn) error {
-	var optionError error
-	err := connection.Control(func(descriptor uintptr) {
-		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(callTimeout.Milliseconds()))
-	})
-	return errors.Join(err, optionError)
-}
-
 func newNodeClient(node *model.Node, secrets *credentials.Client, output *history.Writer) *nodeClient {
 	c := &nodeClient{name: node.Name, url: "http://" + node.ClientAddress, history: output}
 	newHTTPClient := func(useHTTP2 bool) *http.Client {
@@ -87,7 +75,7 @@ func newNodeClient(node *model.Node, secrets *credentials.Client, output *histor
 		protocols.SetUnencryptedHTTP2(useHTTP2)
 		transport := &http.Transport{
 			Protocols: protocols, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections,
-			DialContext: (&net.Dialer{Timeout: callTimeout, Control: setUserTimeout}).DialContext, DisableCompression: true,
+			DialContext: (&net.Dialer{Timeout: callTimeout}).DialContext, DisableCompression: true,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
 		}
 		c.transports = append(c.transports, transport)

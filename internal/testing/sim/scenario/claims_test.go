@@ -377,3 +377,27 @@ func TestCheckGuardsAWriteOfAnotherKey(t *testing.T) {
 	s.commit(a, guard)
 	submit(promise.OutcomeRefused, first.Version)
 }
+
+// K333.
+func TestRestoredClusterBlocksGuardedWrites(t *testing.T) {
+	source := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+	granted := source.requireGrant(claim{tile: "east", strip: "line", key: "k"})
+	snapshot, err := source.SaveSnapshot()
+	source.require(err == nil, fmt.Sprint("a snapshot, but: ", err))
+	saved := savedCluster{scenario: source.scenario, source: snapshot}
+	s := startUnchecked(t, saved.makeTargetFile(), 1)
+	s.require(s.restoreWithHook(saved, nil) == nil, "the restore to succeed")
+	s.RunFor(settleTime)
+	tryGuardedWrite := func() (err error) {
+		owner, isDone := s.GetOwner("east"), false
+		check := node.Write{Key: resolveKey(owner, "east/line/holder/k"), IsCheck: true, HasPrecondition: true, Precondition: []cell.Version{granted}}
+		request := &node.WriteRequest{Tile: check.Strip.Tile, Writes: []node.Write{check, {Key: resolveKey(owner, "east/line/note/k"), Value: cell.Deleted}}}
+		request.Done = func(_ node.WriteResults, failure error) { isDone, err = true, failure }
+		owner.Submit(func(machine *node.Node) { machine.Write(request) })
+		s.waitUntil("the write to end", func() bool { return isDone })
+		return err
+	}
+	s.require(strings.Contains(fmt.Sprint(tryGuardedWrite()), "sheaf cluster reset-claims"), "a refusal that names the reset")
+	s.resetClaims()
+	s.require(tryGuardedWrite() == nil, "the write to commit after the reset")
+}

@@ -24,7 +24,7 @@ var failoverMutations = []mutation{
 	},
 	{
 		"path-probes-without-limit", "Each path to a site that is down is probed", "internal/core/relay/probe_budget.go",
-		"if fullAt-now > ", "if false && fullAt-now > ",
+		"(p.relay != 0 || p.getBudget()", "(true || p.getBudget()",
 		"operations/TestPathProbesToAFailedSiteAreBounded",
 	},
 	{

@@ -138,7 +138,11 @@ func (n *neighbour) locate() {
 	}
 	// While the node's link queues, every endpoint is late, and a repeat before the last answer could only lengthen the queue.
 	interval := min(max(delay, 2*n.peer.RoundTrip.GetExpected()), maxLocateInterval)
-	g.Directory.Locate(n.entry, class, interval)
+	priority := directory.PriorityRoutine
+	if silence := g.Clock.Now - max(failingSince, n.peer.LastHeardAt); n.entry.Epoch == 0 || silence >= delay && silence < maxLocateInterval {
+		priority = directory.PriorityUrgent
+	}
+	g.Directory.Locate(n.entry, class, priority, interval)
 	n.locateTimer.SetAfter(min(interval<<min(n.locateCount, 8), maxLocateInterval))
 	n.locateCount++
 }

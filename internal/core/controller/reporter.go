@@ -311,7 +311,7 @@ func (r *Reporter) check() {
 	case !r.isAcknowledged && r.missCount > 0 && age < min(busyCheckInterval<<min(r.missCount-1, 8), maxReportRetryInterval):
 		return
 	case r.missCount > 0:
-		r.directory.Locate(controller, wire.ClassCommit, checkInterval)
+		r.directory.Locate(controller, wire.ClassCommit, directory.PriorityUrgent, checkInterval)
 		// Once an owner has had the present state, its backups show it the later ones.
 		if len(report.Tiles) == 0 || !r.HasCurrentState {
 			r.source.SearchState()

@@ -13,8 +13,6 @@
 package directory
 
 import (
-	"time"
-
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -35,7 +33,8 @@ type Entry struct {
 	Ownership
 	// LearnedTime is a unique time of the node's clock from after the owner epoch had committed.
 	LearnedTime uint64
-	locatedAt   time.Duration
+	query
+	inquiries []inquiry
 }
 
 // Handler receives the directory's events.
@@ -48,17 +47,20 @@ type Handler interface {
 
 // Directory holds the entries of one node.
 type Directory struct {
-	local   *topology.Local
-	link    *link.Link
-	clock   *timer.Clock
-	handler Handler
-	entries map[cell.TileID]*Entry
-	message []byte
+	local    *topology.Local
+	link     *link.Link
+	clock    *timer.Clock
+	handler  Handler
+	entries  map[cell.TileID]*Entry
+	locators map[topology.NodeID]*locator
+	message  []byte
 }
 
 // New returns a directory that assumes the preferred owners.
 func New(local *topology.Local, l *link.Link, clock *timer.Clock, handler Handler) *Directory {
-	return &Directory{local: local, link: l, clock: clock, handler: handler, entries: map[cell.TileID]*Entry{}}
+	return &Directory{
+		local: local, link: l, clock: clock, handler: handler, entries: map[cell.TileID]*Entry{}, locators: map[topology.NodeID]*locator{},
+	}
 }
 
 // SetTopology follows a new revision. An entry whose node has been removed keeps its epoch.
@@ -70,8 +72,12 @@ func (d *Directory) SetTopology(local *topology.Local) {
 			delete(d.entries, tile)
 			continue
 		}
-		if entry.Route, entry.Node = route, local.NodesByID[entry.Node.ID]; entry.Node == nil || entry.Epoch == 0 {
+		previousNode := entry.Node.ID
+		if entry.Route, entry.Node = route, local.NodesByID[previousNode]; entry.Node == nil || entry.Epoch == 0 {
 			entry.Node = route.Node
+		}
+		if entry.Node.ID != previousNode {
+			entry.query = query{}
 		}
 	}
 }
@@ -100,6 +106,7 @@ func (d *Directory) GetOrDetach(tile cell.TileID) *Entry {
 // Observe records that node has served tile with the given owner epoch.
 func (d *Directory) Observe(tile cell.TileID, node topology.NodeID, ownerEpoch uint64) {
 	if entry := d.Get(tile); entry != nil && ownerEpoch > entry.Epoch && d.local.NodesByID[node] != nil {
+		d.cancelQueries(entry)
 		entry.Ownership, entry.LearnedTime = Ownership{d.local.NodesByID[node], ownerEpoch}, d.clock.TakeUniqueTime()
 		d.handler.HandleOwnerChange(entry)
 	}
@@ -129,37 +136,22 @@ func (d *Directory) Retire(peer *link.Peer, entry *Entry) {
 	d.sendOwner(peer, &Entry{Route: entry.Route, Ownership: Ownership{entry.Node, entry.Epoch + 1}})
 }
 
-// Announce records that this node now serves tile, and tells every replica of its neighbours.
+// Announce records that this node now serves tile, and tells every replica of its neighbours, and the nodes that have asked.
 func (d *Directory) Announce(tile *topology.LocalTile, ownerEpoch uint64) {
 	d.Observe(tile.ID, d.local.Self.ID, ownerEpoch)
 	isTold := map[*topology.Peer]bool{d.local.Self: true}
-	for _, overlap := range tile.Overlaps {
-		for _, node := range d.GetOrDetach(overlap.NeighbourID).Route.Replicas {
+	tellNodes := func(nodes []*topology.Peer) {
+		for _, node := range nodes {
 			if !isTold[node] {
 				isTold[node] = true
 				d.sendOwner(d.link.GetPeer(node.ID), d.Get(tile.ID))
 			}
 		}
 	}
-}
-
-// Locate asks a tile's replicas for a later owner, unless it has done so within minInterval. The queries travel in the class of
-// the message that got no answer, if its budget allows: a higher one would lengthen the queue that may have delayed that message.
-func (d *Directory) Locate(entry *Entry, class wire.Class, minInterval time.Duration) {
-	if entry.locatedAt != 0 && d.clock.Now-entry.locatedAt < minInterval {
-		return
+	for _, overlap := range tile.Overlaps {
+		tellNodes(d.GetOrDetach(overlap.NeighbourID).Route.Replicas)
 	}
-	entry.locatedAt = d.clock.Now
-	for _, node := range entry.Route.Replicas {
-		if node == d.local.Self {
-			d.handler.HandleSuspicion(entry.Route.ID)
-		} else {
-			if !d.link.Budgets[class].IsAvailable() {
-				class = wire.ClassCommit
-			}
-			d.link.Send(d.link.GetPeer(node.ID), class, d.encode(entry, wire.TypeLocate))
-		}
-	}
+	tellNodes(d.takeInquirers(d.GetOrDetach(tile.ID)))
 }
 
 // HandleMessage handles a wire.TypeOwner or a wire.TypeLocate.
@@ -172,6 +164,9 @@ func (d *Directory) HandleMessage(message link.Message) error {
 	// A correction that crosses the receiver's own news is not corrected again, so none circulates.
 	isAnnouncement := message.Type == wire.TypeOwner && owner.Node == message.Peer.ID
 	if (message.Type == wire.TypeLocate || isAnnouncement) && !d.Correct(message.Peer, owner.Tile, owner.OwnerEpoch) && !isAnnouncement {
+		if entry := d.Get(owner.Tile); entry != nil {
+			d.recordInquiry(entry, message.Peer)
+		}
 		d.handler.HandleSuspicion(owner.Tile)
 	}
 	return nil

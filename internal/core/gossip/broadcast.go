@@ -98,6 +98,8 @@ type Broadcaster struct {
 	// verdict of silence would start pings, which a tile that is cut off would send to its whole strip.
 	timedOutAt map[topology.NodeID]time.Duration
 	notices    map[noticeKey]*notice
+	// retryBudgets lacks the nodes whose budget is full.
+	retryBudgets map[topology.NodeID]*retryBudget
 	// seen and seenBefore are two generations of received broadcasts.
 	seen, seenBefore map[wire.BroadcastID]bool
 	contention
@@ -138,7 +140,8 @@ func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Cloc
 		unsent:     map[*section.Strip]unsentWrites{},
 		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
 		timedOutAt: map[topology.NodeID]time.Duration{}, notices: map[noticeKey]*notice{},
-		contention: contention{merges: map[mergeKey]*merge{}},
+		retryBudgets: map[topology.NodeID]*retryBudget{},
+		contention:   contention{merges: map[mergeKey]*merge{}},
 	}
 }
 
@@ -310,7 +313,7 @@ func (b *Broadcaster) send(d *delivery) {
 		// The scheduler decides how a scarce budget is spent.
 		b.fallBack(d.strip, d.updates)
 	case d.attemptCount == maxAttemptCount || d.attemptCount > 0 && b.isSuspected(peer, d):
-		b.directory.Locate(entry, wire.ClassGossip, locateInterval)
+		b.directory.Locate(entry, wire.ClassGossip, directory.PriorityRoutine, locateInterval)
 		if d.message.Kind == wire.BroadcastReport {
 			b.bypassCollector(d)
 			return
@@ -326,8 +329,10 @@ func (b *Broadcaster) send(d *delivery) {
 			d.firstSentAt = b.clock.Now
 			startsRound, delaysAck = b.relay.FindReaders(d.strip, peer.ID)
 		}
-		// Only the origin has joined the cells already, so only its round leaves now.
-		b.sendMessage(peer, b.scratch, startsRound && d.message.HopCount == 1)
+		if peer != d.peer || b.acquireRetry(peer) {
+			// Only the origin has joined the cells already, so only its round leaves now.
+			b.sendMessage(peer, b.scratch, startsRound && d.message.HopCount == 1)
+		}
 		timeout := max(peer.RoundTrip.GetTimeout(d.attemptCount), b.link.GossipRoundTrip.GetTimeout(d.attemptCount))
 		if delaysAck {
 			timeout += max(timeout, minAckDelayAllowance)
@@ -457,10 +462,13 @@ func (b *Broadcaster) HandleAck(received link.Message) error {
 		return err
 	}
 	if ack.Kind == wire.BroadcastNotice {
-		b.endNotice(ack.BroadcastID)
+		b.endNotice(received.Peer, ack.BroadcastID)
 	} else if d := b.deliveries[ack.BroadcastID]; d != nil {
 		if !received.Peer.IsSelf() && d.attemptCount > 0 {
 			b.link.GossipRoundTrip.AddSample(b.clock.Now - d.firstSentAt)
+		}
+		if d.attemptCount == 1 {
+			b.refillRetryBudget(received.Peer)
 		}
 		d.retryTimer.Stop()
 		b.endAttempt(d)

@@ -3,6 +3,8 @@ package gossip
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -33,6 +35,7 @@ type notice struct {
 	id             wire.BroadcastID
 	isAcknowledged bool
 	attemptCount   int
+	sentAt         time.Duration
 	timer          timer.Timer
 }
 
@@ -79,10 +82,11 @@ func (b *Broadcaster) sendNotice(n *notice) {
 	}
 	peer := b.link.GetPeer(entry.Node.ID)
 	if n.attemptCount >= maxAttemptCount {
-		b.directory.Locate(entry, wire.ClassGossip, locateInterval)
+		b.directory.Locate(entry, wire.ClassGossip, directory.PriorityRoutine, locateInterval)
 	}
 	// The link pings a silent peer.
-	if !peer.IsSilent() {
+	if !peer.IsSilent() && (n.attemptCount == 0 || b.acquireRetry(peer)) {
+		n.sentAt = b.clock.Now
 		b.scratch = (&wire.Broadcast{BroadcastID: n.id, Kind: wire.BroadcastNotice}).Append(b.scratch[:0], wire.TypeBroadcast)
 		b.sendMessage(peer, b.scratch, false)
 	}
@@ -91,8 +95,11 @@ func (b *Broadcaster) sendNotice(n *notice) {
 }
 
 // endNotice stops the repeats of the notice that id acknowledges, if there is one.
-func (b *Broadcaster) endNotice(id wire.BroadcastID) {
+func (b *Broadcaster) endNotice(peer *link.Peer, id wire.BroadcastID) {
 	if n := b.notices[getNoticeKey(id)]; n != nil && n.id == id && !n.isAcknowledged {
+		if b.clock.Now-n.sentAt < min(peer.RoundTrip.GetTimeout(0), noticeInterval) {
+			b.refillRetryBudget(peer)
+		}
 		n.isAcknowledged, n.attemptCount = true, 0
 		n.timer.SetAfter(noticeInterval)
 	}

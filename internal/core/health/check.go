@@ -85,8 +85,9 @@ func (m *Monitor) requestCheck() {
 }
 
 // requestClientPortCheck is limited only by the previous test of the port, whatever else the previous check has tested.
+// An overload explains the suspicions, and such frequent tests would add to it.
 func (m *Monitor) requestClientPortCheck() {
-	if !m.HasFault && !m.isChecking && m.Clock.Now >= m.nextPortCheckAt {
+	if !m.HasFault && !m.isChecking && m.Clock.Now >= m.nextPortCheckAt && m.Link.GetLag() == 0 {
 		m.beginCheck()
 	} else {
 		m.requestCheck()

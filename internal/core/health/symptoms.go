@@ -32,6 +32,9 @@ const (
 	// Suspicions at most maxSuspicionGap apart that last for minSuspicionDuration start a test of the client port.
 	maxSuspicionGap      = 120 * time.Millisecond
 	minSuspicionDuration = 200 * time.Millisecond
+	// A node that has used its budget for suspicions sends two a second. Those start a test in each sparseSuspicionDuration.
+	maxSparseSuspicionGap   = 750 * time.Millisecond
+	sparseSuspicionDuration = 1500 * time.Millisecond
 )
 
 // symptoms holds what the node notices in its ordinary work.
@@ -51,6 +54,8 @@ type symptoms struct {
 
 	lossScore                         int
 	firstSuspicionAt, lastSuspicionAt time.Duration
+	// sparseSuspicionsBeganAt is the start of the present sparseSuspicionDuration. The previous one asks for a test until portTestDueUntil.
+	sparseSuspicionsBeganAt, portTestDueUntil time.Duration
 }
 
 // BeginDiskWrite reports that the node has issued a write.
@@ -177,14 +182,21 @@ func (m *Monitor) NoteAbort(backups []topology.NodeID) {
 
 // NoteSuspicion reports that someone waits for a tile that this node serves.
 func (m *Monitor) NoteSuspicion() {
-	if m.Clock.Now-m.lastSuspicionAt > maxSuspicionGap {
-		m.firstSuspicionAt = m.Clock.Now
+	now := m.Clock.Now
+	if now-m.lastSuspicionAt > maxSuspicionGap {
+		m.firstSuspicionAt = now
 	}
-	if m.lastSuspicionAt = m.Clock.Now; m.isSuspected() {
+	if now-m.lastSuspicionAt > maxSparseSuspicionGap {
+		m.sparseSuspicionsBeganAt = now
+	} else if now-m.sparseSuspicionsBeganAt >= sparseSuspicionDuration {
+		m.sparseSuspicionsBeganAt, m.portTestDueUntil = now, now+maxSuspicionGap
+	}
+	if m.lastSuspicionAt = now; m.isSuspected() {
 		m.requestClientPortCheck()
 	}
 }
 
 func (m *Monitor) isSuspected() bool {
-	return m.Clock.Now-m.lastSuspicionAt <= maxSuspicionGap && m.lastSuspicionAt-m.firstSuspicionAt >= minSuspicionDuration
+	return m.Clock.Now < m.portTestDueUntil ||
+		m.Clock.Now-m.lastSuspicionAt <= maxSuspicionGap && m.lastSuspicionAt-m.firstSuspicionAt >= minSuspicionDuration
 }

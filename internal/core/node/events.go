@@ -154,7 +154,7 @@ func (n *eventHandler) NewStateMachine(tile cell.TileID) replication.StateMachin
 }
 
 func (n *eventHandler) ReportSuspicion(tile cell.TileID) {
-	n.directory.Locate(n.directory.Get(tile), wire.ClassCommit, 0)
+	n.directory.Locate(n.directory.Get(tile), wire.ClassCommit, directory.PriorityUrgent, 0)
 }
 
 func (n *eventHandler) ReportDelayedElection(tile cell.TileID) {

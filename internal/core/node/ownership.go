@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -47,9 +48,12 @@ func (n *Node) claimOwnerEpoch(tile cell.TileID, ownerEpoch uint64) bool {
 }
 
 // SuspectOwner asks a tile's replicas to check its owner, and to name a later one.
-func (n *Node) SuspectOwner(route *topology.Route) {
+func (n *Node) SuspectOwner(route *topology.Route) { n.LocateOwner(route, directory.PriorityUrgent) }
+
+// LocateOwner is SuspectOwner with any priority.
+func (n *Node) LocateOwner(route *topology.Route, priority directory.Priority) {
 	if entry := n.directory.Get(route.ID); entry != nil && n.err == nil {
-		n.directory.Locate(entry, wire.ClassCommit, suspectInterval)
+		n.directory.Locate(entry, wire.ClassCommit, priority, suspectInterval)
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	maxTimeout = 200 * time.Millisecond
 	// suspicionSendCount sends without a datagram in return start a check. Two may be the replies to one request.
 	suspicionSendCount = 3
-	// The timeout follows the latest direct probe for sampleLifetime, so that a slow node gets fewer probes.
+	// The timeout follows the latest direct probe for sampleLifetime beyond the pause that it causes, so that a slow node gets fewer probes.
 	sampleLifetime = 2 * time.Second
 
 	// The direct path is used again once its probes have been answered for the hold time. One lost probe in
@@ -74,7 +74,7 @@ func computeTimeout(roundTrip time.Duration) time.Duration {
 }
 
 func (p *path) getTimeout() time.Duration {
-	if p.relay == 0 && p.router.Clock.Now-p.latestReplyAt < sampleLifetime {
+	if p.relay == 0 && p.router.Clock.Now-p.latestReplyAt < p.getOverloadDuration()+sampleLifetime {
 		return computeTimeout(p.latestRoundTrip)
 	}
 	return computeTimeout(p.roundTrip)
@@ -88,7 +88,12 @@ func (p *path) computeQueueDelay(roundTrip time.Duration) time.Duration {
 
 // isOverloaded also holds for a node that shares no tile with this one, and so announces no lag to it.
 func (p *path) isOverloaded() bool {
-	return p.peer.IsPathOverloaded() || p.router.Clock.Now-p.latestReplyAt < link.GetOverloadDuration(p.computeQueueDelay(p.latestRoundTrip))
+	return p.peer.IsPathOverloaded() || p.router.Clock.Now-p.latestReplyAt < p.getOverloadDuration()
+}
+
+// getOverloadDuration returns the pause of the checks after the latest reply to a direct probe.
+func (p *path) getOverloadDuration() time.Duration {
+	return link.GetOverloadDuration(p.computeQueueDelay(p.latestRoundTrip))
 }
 
 func (p *path) noteSend() {

@@ -202,6 +202,7 @@ type clusterOptions struct {
 	// starts its cluster within memnet.RunOnFakeClock.
 	usesRealTime bool
 	addedFields  []topology.FieldSpec
+	addedTiles   []topology.TileSpec
 	// configure, unless nil, adjusts the configuration of each node.
 	configure func(*node.Config)
 }
@@ -218,7 +219,7 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	}
 	file, err := topology.Load("../../test/testdata/topology.json")
 	requireNoError(t, err)
-	file.Fields = append(file.Fields, options.addedFields...)
+	file.Fields, file.Tiles = append(file.Fields, options.addedFields...), append(file.Tiles, options.addedTiles...)
 	if options.hasSpare {
 		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "n3", Machine: "m3", PeerAddress: "127.0.0.1:7003", Backups: []string{"n0", "n1"}})
 	}
@@ -276,7 +277,7 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 		t.Cleanup(func() { member.checkIterationCPUTime(t) })
 		member.startServer(t, listeners[index], credentialsDirectory)
 	}
-	for index, tile := range file.Tiles {
+	for index, tile := range file.Tiles[:len(file.Tiles)-len(options.addedTiles)] {
 		nodes[index].tile = tile.Name
 	}
 	for _, member := range nodes {

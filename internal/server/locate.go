@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
@@ -21,11 +22,11 @@ import (
 
 const defaultLocateTimeout = 100 * time.Millisecond
 
-func (s *Server) reportSilence(tile *owners.Tile) {
+func (s *Server) reportSilence(tile *owners.Tile, priority directory.Priority) {
 	if s.limits.nodeCalls.Reserve(1) == nil {
 		s.backend.Submit(func(n *node.Node) {
 			s.limits.nodeCalls.Release(1)
-			n.SuspectOwner(tile.Route.Load())
+			n.LocateOwner(tile.Route.Load(), priority)
 		})
 	}
 }

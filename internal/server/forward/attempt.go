@@ -114,7 +114,7 @@ func (a *remoteAttempt) waitUntilSuperseded(ctx context.Context) {
 	// A probe tells a former owner that is about to answer, as after a handover, from a frozen one.
 	var isResponsive atomic.Bool
 	if a.isUnrepeatable {
-		defer time.AfterFunc(c.FailureTimeout/probeDelayDivisor, func() { isResponsive.Store(c.locateOwner(ctx, a.target) == nil) }).Stop()
+		defer time.AfterFunc(c.FailureTimeout/probeDelayDivisor, func() { isResponsive.Store(c.probeNode(ctx, a.target)) }).Stop()
 	}
 	for view := c.Tile.View.Load(); !view.IsSuperseded(a.target) && ctx.Err() == nil; view = c.Tile.View.Load() {
 		c.WaitForChange(ctx, c.Tile, view, time.Minute)
@@ -175,5 +175,6 @@ func (a *remoteAttempt) convertFailure(failure *sheafv1.WriteError, isRefused bo
 func (a *remoteAttempt) confirmOwner(epoch uint64) node.Ownership {
 	owner := node.Ownership{Node: a.target, Epoch: epoch}
 	a.caller.Owners.Learn(a.caller.Tile, owner)
+	a.caller.recordAnswer(a.target)
 	return owner
 }

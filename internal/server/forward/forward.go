@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
@@ -68,7 +70,7 @@ type Config struct {
 	// Now returns the node time.
 	Now func() time.Duration
 	// ReportSilence asks the replicas of a tile to check its owner. It must not block.
-	ReportSilence func(*owners.Tile)
+	ReportSilence func(*owners.Tile, directory.Priority)
 	// FailureTimeout is that of the node.
 	FailureTimeout time.Duration
 	// Calls limits the unary calls that wait for another node.
@@ -86,6 +88,7 @@ type Forwarder struct {
 	// interval at which that request, whose datagrams may be lost, is repeated.
 	suspicionDelay time.Duration
 	clocks         remoteClocks
+	livenessByNode sync.Map // topology.NodeID to *liveness
 
 	writes                *connect.Client[sheafv1.ForwardWritesRequest, sheafv1.ForwardWritesResponse]
 	watch                 *connect.Client[sheafv1.ForwardWatchRequest, codec.Message]

@@ -18,6 +18,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
@@ -54,7 +55,7 @@ func newTestCall(t *testing.T, handlersByNode map[string]http.Handler) *testCall
 	peers := peer.NewClient(c.dialNode, nil, table.Topology)
 	c.Tile, c.Forwarder = table.Get(local.GetRouteByName("west")), New(Config{
 		Owners: table, Peers: peers, WatchPeers: peers, FailureTimeout: testFailureTimeout,
-		Now: func() time.Duration { return time.Since(time.Unix(0, 0)) }, ReportSilence: func(*owners.Tile) {},
+		Now: func() time.Duration { return time.Since(time.Unix(0, 0)) }, ReportSilence: func(*owners.Tile, directory.Priority) {},
 		Calls: quota.NewLimit("calls", 10), Requests: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"kind"}),
 	})
 	c.setOwner("n0", 1)

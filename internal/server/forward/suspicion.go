@@ -20,8 +20,6 @@ const (
 	// A call that still waits repeats its suspicion after a quarter of its wait, up to maxRepeatFactor suspicion delays. A thousand
 	// such calls would otherwise take a core. By default that stays within the gap that continues a test of the client port.
 	maxRepeatFactor = 3
-	// successorSearchInterval is about the duration of a failover.
-	successorSearchInterval = 250 * time.Millisecond
 )
 
 // claimInterval sets lastTime to the node time, and reports so, unless it was set within minInterval.
@@ -33,10 +31,13 @@ func (f *Forwarder) claimInterval(lastTime *atomic.Int64, minInterval time.Durat
 // FindSuccessor follows a failure of the call. It asks the replicas other than the owner in the background, at their
 // client ports: if the peer datagrams of this node and of that owner are lost, neither learns of an election otherwise.
 func (c Call) FindSuccessor() {
-	if !c.claimInterval(&c.Tile.SearchedAt, successorSearchInterval) {
+	now, view := c.Now(), c.Tile.View.Load()
+	owner := c.Owners.SelectTarget(c.Tile, view)
+	state := c.getLiveness(owner)
+	if searchedAt := time.Duration(c.Tile.SearchedAt.Load()); searchedAt != 0 && now-searchedAt < successorSearchInterval || !state.reserveSearch(now) {
 		return
 	}
-	owner := c.Owners.SelectTarget(c.Tile, c.Tile.View.Load())
+	c.Tile.SearchedAt.Store(int64(now))
 	for _, replica := range c.Tile.Route.Load().Replicas {
 		if replica.ID == owner.ID || c.Owners.IsSelfNode(replica) || c.Calls.Reserve(1) != nil {
 			continue
@@ -45,7 +46,10 @@ func (c Call) FindSuccessor() {
 			defer c.Calls.Release(1)
 			ctx, cancel := context.WithTimeout(context.Background(), MinOwnerTimeout)
 			defer cancel()
-			_ = c.locateOwner(ctx, replica) // The next failure of a call asks again.
+			// After an error, the next failure of a call asks again.
+			if c.locateOwner(ctx, replica) == nil && c.Tile.View.Load().IsSuperseded(owner) {
+				state.recordSuccessor(c.Now())
+			}
 		}()
 	}
 }
@@ -59,16 +63,46 @@ func (c Call) locateOwner(ctx context.Context, asked *topology.Peer) error {
 	return err
 }
 
-// probeNode reports whether the node asked answers, if only with a refusal, before ctx ends.
+// probeNode reports whether the node asked answers this or any other call, if only with a refusal, before ctx ends.
+// All calls that wait for the node share one probe at a time.
 func (c Call) probeNode(ctx context.Context, asked *topology.Peer) bool {
+	state := c.getLiveness(asked)
+	verdict := state.getNextVerdict()
+	select {
+	case <-verdict.isKnown:
+	case <-ctx.Done():
+	case state.probeSlot <- struct{}{}:
+		defer func() { <-state.probeSlot }()
+		if !verdict.hasResult() {
+			c.runProbe(ctx, asked, verdict)
+		}
+	}
+	return verdict.hasResult() && verdict.isResponsive
+}
+
+// runProbe ends early if the answer to another call gives the verdict.
+func (c Call) runProbe(ctx context.Context, asked *topology.Peer, verdict *probeVerdict) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-verdict.isKnown:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	err := c.locateOwner(ctx, asked)
-	return err == nil || connect.IsWireError(err)
+	// The end of ctx says nothing about the calls with a later deadline.
+	if isResponsive := err == nil || connect.IsWireError(err); isResponsive || ctx.Err() == nil {
+		c.getLiveness(asked).publishVerdict(isResponsive)
+	}
 }
 
 // suspectOwner asks the tile's replicas to check its owner, unless that was done within minInterval.
 func (f *Forwarder) suspectOwner(tile *owners.Tile, minInterval time.Duration) {
 	if f.claimInterval(&tile.SuspectedAt, minInterval) {
-		f.ReportSilence(tile)
+		owner := f.Owners.SelectTarget(tile, tile.View.Load())
+		f.ReportSilence(tile, f.getLiveness(owner).recordSuspicion(f.Now(), f.suspicionDelay))
 	}
 }
 

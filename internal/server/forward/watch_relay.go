@@ -133,6 +133,8 @@ func (r *watchRelay) relayResponse(ctx context.Context) error {
 	// An owner that is cut off from its replicas does not learn of its successor.
 	if hasReason(events, agreement.ReasonOwnerUnconfirmed) {
 		r.suspectOwner(r.Tile, r.suspicionDelay)
+	} else {
+		r.recordAnswer(r.attempt.target)
 	}
 	if downgraded := codec.ListDowngrades(events); downgraded != nil {
 		select {

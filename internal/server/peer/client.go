@@ -58,12 +58,15 @@ type Client struct {
 	transport    *http.Transport
 	getTopology  func() *topology.Local
 	addressIndex *atomic.Pointer[addressIndex]
+	// handshakes is shared with the client's partitions.
+	handshakes *handshakePacer
 }
 
 // NewClient returns a client that speaks cleartext if tlsConfig is nil.
 func NewClient(dial DialFunction, tlsConfig *tls.Config, getTopology func() *topology.Local) *Client {
 	client := &Client{dial: dial, tlsConfig: tlsConfig, scheme: "https", getTopology: getTopology, addressIndex: new(atomic.Pointer[addressIndex])}
 	client.Paths = &Paths{byNode: map[topology.NodeID]path{}}
+	client.handshakes = &handshakePacer{nextTimes: map[string]time.Time{}}
 	client.transport = &http.Transport{
 		DialContext:        client.dialNode,
 		DialTLSContext:     client.dialNode,

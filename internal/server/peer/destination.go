@@ -60,7 +60,7 @@ func (c *Client) dialNode(ctx context.Context, network, poolKey string) (net.Con
 	}
 	dial := DialFunction(c.dial.DialHedged)
 	if c.tlsConfig != nil {
-		dial = dial.withTLS(c.tlsConfig, name)
+		dial = dial.withTLS(c.tlsConfig, name, c.handshakes)
 	} else if isShared || alternative != address && index.nodesByAddress[alternative] != nil {
 		dial = dial.withNameCheck(name)
 	}

@@ -11,6 +11,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 // TCP repeats a lost SYN after 1 s, which is longer than a survey waits. At 2% loss, a wave without
@@ -99,18 +100,24 @@ func (dial DialFunction) withAlternative(alternative string) DialFunction {
 }
 
 // withTLS verifies that the named node answers, on whichever host. For a nodeName of "", any node of the cluster will do.
-func (dial DialFunction) withTLS(config *tls.Config, nodeName string) DialFunction {
+func (dial DialFunction) withTLS(config *tls.Config, nodeName string, pacer *handshakePacer) DialFunction {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		delay, timeout := pacer.reserveHandshake(address)
+		if err := wait.Sleep(ctx, delay); err != nil {
+			return nil, err
+		}
 		connection, err := dial(ctx, network, address)
 		if err != nil {
+			pacer.resetBackoff(address)
 			return nil, err
 		}
 		nodeConfig := config.Clone()
 		nodeConfig.NextProtos, nodeConfig.ServerName = []string{"h2"}, credentials.GetServerName(nodeName)
 		secured := tls.Client(connection, nodeConfig)
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		if err := secured.HandshakeContext(ctx); err != nil {
+		err = secured.HandshakeContext(ctx)
+		if pacer.recordHandshake(address, err); err != nil {
 			_ = connection.Close() // The handshake's error says more.
 			return nil, err
 		}

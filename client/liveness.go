@@ -11,13 +11,17 @@ const (
 	suspicionFactor        = 1.5
 	maxSuspicionDelay      = 2 * time.Second
 	suspicionDecayInterval = 5 * time.Second
+	// A series of reports ends after maxReportGap without one.
+	maxReportGap = 2 * maxLocateTimeout
+	// tileReportDuration covers a failover.
+	tileReportDuration = time.Second
 )
 
 // liveness is what the tiles of one node share about its silences, so that a slow node with many tiles is
 // reported no more often than one with a single tile.
 type liveness struct {
-	// leadingProbes maps each endpoint that a tile of the node is probing to a channel, which the probe's end closes.
-	leadingProbes sync.Map
+	// gatewayProbes holds the probes of the node's tiles through other nodes, and ownerProbes those that would end such a detour.
+	gatewayProbes, ownerProbes probeQueue
 
 	mutex sync.Mutex
 	// lastCommitTime is when the node last showed that it runs and reaches a backup.
@@ -27,6 +31,8 @@ type liveness struct {
 	delayTime, raisedAt time.Time
 	// reportEndTimes holds when each LocateTile call about the node times out.
 	reportEndTimes map[report]time.Time
+	// The present series of reports lasts from firstReportTime to lastReportTime. Each tile may have its own until tileReportsEndTime.
+	firstReportTime, lastReportTime, tileReportsEndTime time.Time
 	// nextRetryTime is when the next read that the node has refused may be repeated, and nextProbeTime is that for a shared probe.
 	nextRetryTime, nextProbeTime time.Time
 }
@@ -69,17 +75,33 @@ func (l *liveness) recordAnswer(now time.Time, isCommit bool, suspectedAt time.T
 	}
 }
 
-// beginReport reports whether a call that waits for timeout is needed.
-func (l *liveness) beginReport(key report, timeout time.Duration) bool {
+// beginReport returns the timeout of the call to make, or 0 if none is needed. The timeout grows with the age of the series. That
+// delays no failover, since the backup probes the node throughout and answers as soon as it knows a successor.
+func (l *liveness) beginReport(key report, minTimeout time.Duration) (timeout time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
+	if now.Sub(l.lastReportTime) > maxReportGap {
+		l.firstReportTime, l.tileReportsEndTime = now, now.Add(tileReportDuration)
+		clear(l.reportEndTimes)
+	}
+	if l.lastReportTime = now; !now.Before(l.tileReportsEndTime) {
+		key.tile = ""
+	}
 	if now.Before(l.reportEndTimes[key]) {
-		return false
+		return 0
 	}
 	if l.reportEndTimes == nil {
 		l.reportEndTimes = map[report]time.Time{}
 	}
+	timeout = max(minTimeout, min(now.Sub(l.firstReportTime)/2, maxLocateTimeout))
 	l.reportEndTimes[key] = now.Add(timeout)
-	return true
+	return timeout
+}
+
+// recordSuccessor follows a report that has found another owner. The node's other tiles may have one too.
+func (l *liveness) recordSuccessor() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.tileReportsEndTime = time.Now().Add(tileReportDuration)
 }

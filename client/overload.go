@@ -138,34 +138,6 @@ func (r *route) hasConnectedBackup() bool {
 	return slices.ContainsFunc(r.replicas, func(address string) bool { return address != r.owner && r.router.isConnected(address) })
 }
 
-// probeInTurn probes destination for a tile whose calls go to called. It takes the route's mutex.
-//
-// When a node fails, all its tiles ask the same backups, where each probe waits for the election. Only the first is therefore
-// sent at once. The others wait for its end, and are dropped if their tile has a new target or has been served by then.
-func (r *route) probeInTurn(called *target, destination endpoint) {
-	if !called.isGateway && r.router.client.isReconnecting(called.endpoint) {
-		return // The probe's handshakes would compete with those of the reconnection (journal/decisions/reconnection.md).
-	}
-	leaders, hasEnded := &called.liveness.leadingProbes, make(chan struct{})
-	leader, hasLeader := leaders.LoadOrStore(destination, hasEnded)
-	if !hasLeader {
-		r.probe(destination)
-		leaders.Delete(destination)
-		close(hasEnded)
-		return
-	}
-	select {
-	case <-leader.(chan struct{}):
-	case <-called.ctx.Done():
-	}
-	r.mutex.Lock()
-	isNeeded := called.ctx.Err() == nil && !r.selector.IsIdle()
-	r.mutex.Unlock()
-	if isNeeded {
-		r.probe(destination)
-	}
-}
-
 // reserveSharedProbe reports true once in each sharedProbeInterval, from the end of the first in which it is called.
 func (l *liveness) reserveSharedProbe() bool {
 	l.mutex.Lock()

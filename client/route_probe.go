@@ -110,7 +110,7 @@ func (r *route) advanceSelector() {
 	if probed == called.address {
 		go r.probe(called)
 	} else if probed != "" && r.admitsGatewayProbe() {
-		go r.probeInTurn(r.target.Load(), endpoint{probed, probed != r.owner})
+		r.queueProbe(endpoint{probed, probed != r.owner})
 	}
 	switch deadline := r.selector.Deadline(); {
 	case deadline == routing.Never:
@@ -131,7 +131,7 @@ func (r *route) handleSelectorTimer() {
 }
 
 // probe takes the mutex. A gateway that serves the tile also knows its present owner, placement and generation.
-func (r *route) probe(destination endpoint) {
+func (r *route) probe(destination endpoint) routing.Outcome {
 	request := &sheafv1.ReadTileRequest{Tile: r.tile, Probe: true, Local: true, TimeoutMs: tileProbeReadTimeoutMs}
 	_, err := callWithTimeout(r.router.ctx, tileProbeTimeout, func(ctx context.Context) (*sheafv1.ReadTileResponse, error) {
 		return readNode(ctx, r.router.client, destination, multiplex.KindReadTile, request, sheafv1connect.SheafServiceClient.ReadTile)
@@ -147,9 +147,9 @@ func (r *route) probe(destination endpoint) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.router.ctx.Err() != nil {
-		return
+	if r.router.ctx.Err() == nil {
+		r.selector.RecordProbe(r.router.readClock(), destination.address, outcome)
+		r.advanceSelector()
 	}
-	r.selector.RecordProbe(r.router.readClock(), destination.address, outcome)
-	r.advanceSelector()
+	return outcome
 }

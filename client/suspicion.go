@@ -88,7 +88,7 @@ func (r *route) suspectOwner() {
 
 // startLocating asks each backup who owns the tile, unless that is being asked about the same node. Its
 // election then covers all tiles, and its owner watch names them.
-func (r *route) startLocating(timeout time.Duration) {
+func (r *route) startLocating(minTimeout time.Duration) {
 	called := r.target.Load()
 	for _, address := range r.replicas {
 		isConnected := r.router.isConnected(address)
@@ -99,9 +99,19 @@ func (r *route) startLocating(timeout time.Duration) {
 		if !isConnected || r.epoch == 0 {
 			key.tile = r.tile
 		}
-		if called.liveness.beginReport(key, timeout) {
-			go r.locateOwner(called.ctx, endpoint{address: address}, timeout)
+		if timeout := called.liveness.beginReport(key, minTimeout); timeout > 0 {
+			go r.reportOwner(called, r.owner, endpoint{address: address}, timeout)
 		}
+	}
+}
+
+// reportOwner takes the mutex.
+func (r *route) reportOwner(called *target, owner string, backup endpoint, timeout time.Duration) {
+	r.locateOwner(called.ctx, backup, timeout)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.owner != owner {
+		called.liveness.recordSuccessor()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"unsafe"
 
@@ -79,6 +80,7 @@ func (d *Decoder) begin(page *Page) {
 		d.skipEnd, d.lacksBeginning = min(d.TrimmedOffset, page.FirstEnd), page.Offset > 0
 	}
 	d.strips = make(map[topology.StripID]string, len(page.Tile.Strips))
+	maps.Copy(d.strips, page.Tile.FormerStripNames)
 	for _, strip := range page.Tile.Strips {
 		d.strips[strip.GetMember().StoredID] = strip.Name
 	}

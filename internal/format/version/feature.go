@@ -80,4 +80,7 @@ var (
 	Claims = Feature{`the field property "exclusive"`, 6}
 	// Checks is Write.check_only, whose result has no timestamp.
 	Checks = Feature{"checkOnly", 6}
+
+	// FormerStoredIDs is topology.FormerMember.StoredID.
+	FormerStoredIDs = Feature{"the stored IDs of former members", 7}
 )

@@ -168,7 +168,7 @@ func PrepareComparedChange(state *State, comparison *indexed.Comparison, permiss
 	// The hash of a tile covers the offsets of its overlaps but not their names, so an added overlap needs an unused offset.
 	succession := topology.Succession{
 		Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, Time: uint64(max(now.UnixMilli(), 1)),
-		MayLoseClaims: permissions.AbandonsWrites,
+		MayLoseClaims: permissions.AbandonsWrites, KeepsStoredIDs: state.ClusterVersion.Supports(version.FormerStoredIDs),
 	}
 	next, departure, err := previous.DeriveSuccessor(comparison.Next, succession)
 	if err != nil {

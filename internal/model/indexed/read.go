@@ -74,6 +74,14 @@ func (t *Topology) CompileTiles(names []string, adjust LineageAdjuster) (*topolo
 			stripKeys.Add(keys[firstStripKeyIndex:]...)
 		}
 	}
+	lineage, _, err := t.readLineage(listLineageKeys(new(blocks.KeySet), nil))
+	if err != nil {
+		return nil, err
+	}
+	for _, strip := range lineage.ListFormerStrips(names) {
+		stripKeys.Add(makeStripKey(strip))
+		tileKeys.Add(makeStripKey(strip)) // It may be private now.
+	}
 	overlaps, overlapIndexes, err := readSpecs[topology.OverlapSpec](t.overlaps, &stripKeys)
 	if err != nil {
 		return nil, err

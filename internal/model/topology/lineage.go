@@ -68,6 +68,8 @@ func (l *StripLineage) getFoundersRevision(memberCount int) uint64 {
 type FormerMember struct {
 	Origin cell.TileID `json:"origin"`
 	Name   string      `json:"name"`
+	// StoredID is that of the Member, unless that was the strip's ID or the membership ended without version.FormerStoredIDs.
+	StoredID StripID `json:"stored_id,omitzero"`
 	// ToAnchor maps its coordinates to those of Anchor, the nearest member that stayed. A later calibration therefore
 	// moves its values with those of Anchor. The keys are Field.ID.
 	Anchor   string                `json:"anchor"`

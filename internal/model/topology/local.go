@@ -189,6 +189,8 @@ type LocalTile struct {
 	StripsByName   map[string]*LocalStrip
 	Overlaps       []*LocalOverlap
 	OverlapsByName map[string]*LocalOverlap
+	// FormerStripNames holds, by Member.StoredID, the strips that the tile has left and that existed when it was defined.
+	FormerStripNames map[StripID]string
 }
 
 // Strip is the definition that all tiles of a strip share.

@@ -120,6 +120,7 @@ func (t *Topology) DefineTiles(isSelected func(cell.TileID) bool, fieldVersion u
 			}
 		}
 	}
+	t.addFormerStripNames(tiles)
 	tiles = slices.Clone(slices.DeleteFunc(tiles, func(tile *LocalTile) bool { return tile == nil }))
 	for _, tile := range tiles {
 		tile.buildLists()

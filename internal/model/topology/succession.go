@@ -19,6 +19,8 @@ type Succession struct {
 	Time uint64
 	// MayLoseClaims reports that the generation may go on without a complete Departure.
 	MayLoseClaims bool
+	// KeepsStoredIDs reports that the cluster version supports FormerMember.StoredID.
+	KeepsStoredIDs bool
 }
 
 // WholeTile is the strip of a Membership with which a controller of cluster version 5 asks a tile that it removes for the
@@ -151,7 +153,7 @@ func (s stripStep) deriveLineage(succession Succession, generation uint64) Strip
 		return lineage
 	}
 	lineage.Decider = s.deriveDeciderSuccession(generation, succession.MayLoseClaims)
-	lineage.FormerMembers = s.listFormerMembers(lineage.FormerMembers, anchors)
+	lineage.FormerMembers = s.listFormerMembers(lineage.FormerMembers, anchors, succession.KeepsStoredIDs)
 	return lineage
 }
 
@@ -170,11 +172,14 @@ func (s stripStep) findAnchors() map[string]string {
 }
 
 // listFormerMembers adds the members that leave to earlier, and gives each a remaining anchor.
-func (s stripStep) listFormerMembers(earlier []FormerMember, anchors map[string]string) []FormerMember {
+func (s stripStep) listFormerMembers(earlier []FormerMember, anchors map[string]string, keepsStoredIDs bool) []FormerMember {
 	strip, formerMembers := s.previous.GetStrip(s.name), slices.Clone(earlier)
 	for _, member := range strip.Members {
 		if !s.isRemaining(member.Name) {
 			formerMembers = append(formerMembers, FormerMember{Origin: member.Origin, Name: member.Name, Anchor: member.Name})
+			if keepsStoredIDs && member.StoredID != strip.ID {
+				formerMembers[len(formerMembers)-1].StoredID = member.StoredID
+			}
 		}
 	}
 	for index := range formerMembers {

@@ -12,6 +12,9 @@ const RoutePrefix = "claim routes "
 
 func isRouteName(name string) bool { return strings.HasPrefix(name, RoutePrefix) }
 
+// HasIssueTime reports whether name has the form "@MILLISECONDS:NAME".
+func HasIssueTime(name string) bool { return parseIssueTime(name) != 0 }
+
 // HasRoutes reports whether the table has a name with RoutePrefix.
 func (t *Table) HasRoutes() bool { return t.routes.Len() > 0 }
 

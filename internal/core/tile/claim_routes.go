@@ -22,7 +22,7 @@ func formatRouteProducer(request *WriteRequest) string {
 
 func newReroutedError(request *WriteRequest) *Error {
 	refusal := NewRefusal(CodeOutOfRange, "producer %q: the outcome of sequence %d is no longer known, because another tile may have counted it, "+
-		"as before its strip or field was removed and added again; read the keys, and continue with a new sequence", request.Producer, request.Sequence)
+		"before a change of its strip or field; read the keys, and continue with a new sequence", request.Producer, request.Sequence)
 	refusal.IsForwardedClaim = true
 	return refusal
 }
@@ -71,8 +71,9 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 	ownStatus, _, _ := t.producers.Find(request.Producer).Classify(request.Sequence)
 	// The tile may have dropped the receipt of an ordinary request, or have ruled that request out with a later one.
 	isUncertain := status == producer.StatusDropped || ownStatus != producer.StatusNew && (status == producer.StatusNew || logged.Sequence != request.Sequence)
-	isRerouted := status != producer.StatusNew && status != producer.StatusDropped && !claim.Route(logged.Digest).IsRecognizedOn(strip)
-	if isRerouted || isUncertain && slices.ContainsFunc(request.Writes, mayReuseName) {
+	isRerouted := status != producer.StatusNew && status != producer.StatusDropped && !claim.Route(logged.Digest).IsRecognizedOn(strip, request.Producer)
+	mayBeRerouted := slices.ContainsFunc(request.Writes, mayReuseName) || strip.TakeoverCount > 0 && !producer.HasIssueTime(request.Producer)
+	if isRerouted || isUncertain && mayBeRerouted {
 		t.refuseWriteIfConfirmed(request, newReroutedError(request))
 		return false
 	}

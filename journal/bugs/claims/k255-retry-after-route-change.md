@@ -15,7 +15,7 @@ then committed a second time, over a later claim. With the field merely removed,
 | The called tile logs where each sequence goes (chosen) | No clock and no new encoding: the route is a receipt of a pseudo-producer. |
 
 **Fix** (`core/tile/claim_routes.go`). The called tile answers from its own receipts first. It commits the route before it forwards a claim,
-and refuses with `out_of_range` an attempt whose route differs. A takeover passes, since the successor refuses those producers itself.
+and refuses with `out_of_range` an attempt whose route differs. A takeover passes for an ID with a timestamp, which the successor refuses itself.
 
 It needs no cluster version. To 0971154d a route is the receipt of a producer without a timestamp, which it loads, rewrites and forgets like any other.
 A cluster of 0971154d was upgraded, taken back and upgraded again, one node at a time and with forwarded claims in each phase. Every retry got

@@ -401,3 +401,19 @@ func TestRestoredClusterBlocksGuardedWrites(t *testing.T) {
 	s.resetClaims()
 	s.require(tryGuardedWrite() == nil, "the write to commit after the reset")
 }
+
+// K334.
+func TestClockStepAfterATakeoverAdmitsNoRetry(t *testing.T) {
+	for _, calledTile := range []string{"west", "north"} {
+		s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+		c := claim{tile: calledTile, strip: "line", key: "k", producer: "without an issue time"}
+		s.requireGrant(c)
+		s.applyFile(addClaimField(makeWestFile(2)))
+		s.requireGrant(claim{tile: calledTile, strip: "line", key: "after the takeover"})
+		for _, n := range s.Nodes {
+			n.Machine.SetWallClock(time.Hour, false)
+		}
+		s.RunFor(settleTime)
+		s.requireRefusedClaim(c, node.CodeOutOfRange, "no longer known")
+	}
+}

@@ -1,7 +1,9 @@
 package test
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -107,4 +109,18 @@ func TestStreamsDoNotStallAtARestore(t *testing.T) {
 		}
 		checkEqual(t, connect.CodeUnavailable, connect.CodeOf(watch.Err()))
 	}
+}
+
+func TestCLIChangesUntilNowFailIfInterrupted(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.selectNodes("n0", "n1").Kill()
+	command := exec.CommandContext(f.ctx, f.options.BinaryPath, "changes", "west", "--until-now",
+		"--address", f.Node("n2").ClientAddress(), "--credentials", f.options.CredentialsDirectory)
+	warnings := bufio.NewReader(must(command.StderrPipe())(t))
+	checkNoError(t, command.Start())
+	checkContains(t, must(warnings.ReadString('\n'))(t), "waiting for the owners")
+	checkNoError(t, command.Process.Signal(syscall.SIGTERM))
+	checkContains(t, string(must(io.ReadAll(warnings))(t)), "the output is incomplete")
+	_ = command.Wait()
+	checkEqual(t, 1, command.ProcessState.ExitCode())
 }

@@ -25,7 +25,10 @@ func init() { commandConstructors = append(commandConstructors, newChangesComman
 // cursorSaveInterval bounds the changes that the next run repeats if this one is killed.
 const cursorSaveInterval = time.Second
 
-var errCaughtUp = errors.New("every tile has caught up")
+var (
+	errCaughtUp           = errors.New("every tile has caught up")
+	errInterruptedCatchUp = errors.New("--until-now was interrupted before every tile had caught up, so the output is incomplete")
+)
 
 func newChangesCommand() *cobra.Command {
 	var flags clientFlags
@@ -65,6 +68,9 @@ func newChangesCommand() *cobra.Command {
 				}
 				return errCaughtUp
 			})
+			if stopsWhenCaughtUp && ctx.Err() != nil && !errors.Is(err, errCaughtUp) {
+				return errors.Join(errInterruptedCatchUp, cursors.save())
+			}
 			return errors.Join(explainChangesError(ctx, err, &cursors), cursors.save())
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"net/http/httptrace"
 	"slices"
@@ -24,6 +25,9 @@ const (
 	defaultHeartbeatIntervalMs = 250
 	defaultReadTimeoutMs       = 100
 )
+
+// resumePointOverheadBytes exceeds the encoding of a point without its names. It also keeps a request's elements below a node's limit.
+const resumePointOverheadBytes = 40
 
 // Watch calls handle with each event of the requested overlaps, one at a time. It returns when ctx
 // ends, handle returns an error, or the node rejects the request, and never returns nil.
@@ -170,22 +174,28 @@ func (w *watch) readClock() time.Time { return time.Unix(0, 0).Add(w.client.cloc
 func (w *watch) updateResumeDigests() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if isDistrict(w.request) {
-		w.request.ResumePoints = nil
-		for key, overlap := range w.overlaps {
-			point := &sheafv1.ResumePoint{Tile: overlap.tile, Overlap: key.overlap, Strip: key.strip, Digest: overlap.digest}
-			w.request.ResumePoints = append(w.request.ResumePoints, point)
-		}
-		return
-	}
-	if w.request.ResumeDigests == nil {
+	request := w.request
+	if !isDistrict(request) && request.ResumeDigests == nil {
 		// Every later digest is from an event that the caller has had, so the changes since are an ordinary event.
-		w.request.ResumeDigests, w.request.ResumeWithChanges = map[string]uint64{}, true
+		request.ResumeDigests, request.ResumeWithChanges = map[string]uint64{}, true
 	}
-	for key, overlap := range w.overlaps {
-		w.request.ResumeDigests[key.overlap] = overlap.digest
-		if overlap.digest == 0 {
-			delete(w.request.ResumeDigests, key.overlap)
+	request.ResumePoints = nil
+	// The caller's digest of an overlap stays until that has had an event.
+	maps.DeleteFunc(request.ResumeDigests, func(overlap string, _ uint64) bool { return w.overlaps[subject{overlap: overlap}] != nil })
+	// A subject that does not fit gets a snapshot. The strips, whose snapshots are the largest, come first.
+	remainingBytes := maxRequestBytes - proto.Size(request)
+	for _, key := range slices.Backward(slices.SortedFunc(maps.Keys(w.overlaps), compareSubjects)) {
+		overlap := w.overlaps[key]
+		size := resumePointOverheadBytes + len(overlap.tile) + len(key.overlap) + len(key.strip)
+		if overlap.digest == 0 || size > remainingBytes {
+			continue
+		}
+		remainingBytes -= size
+		if isDistrict(request) {
+			point := &sheafv1.ResumePoint{Tile: overlap.tile, Overlap: key.overlap, Strip: key.strip, Digest: overlap.digest}
+			request.ResumePoints = append(request.ResumePoints, point)
+		} else {
+			request.ResumeDigests[key.overlap] = overlap.digest
 		}
 	}
 }

@@ -229,14 +229,14 @@ func checkContentType(kind callKind, request *http.Request) error {
 	}
 }
 
-var errTopologyTooLarge = &node.Error{Code: node.CodeInvalidArgument, IsRefused: true, Message: fmt.Sprintf("the request size exceeds the limit of %d bytes", maxTopologyRequestBytes)}
-
 // getRequestLimit returns the size limit of one message of the request.
 func getRequestLimit(request *http.Request) int {
 	switch request.URL.Path {
 	case sheafv1connect.SheafServiceApplyTopologyProcedure, sheafv1connect.RestoreServiceStepRestoreProcedure,
 		sheafv1connect.RestoreServiceRestoreTileProcedure:
 		return maxTopologyRequestBytes
+	case sheafv1connect.ChangeServiceStreamChangesProcedure:
+		return maxChangesRequestBytes
 	default:
 		return codec.MaxRequestBytes
 	}
@@ -245,8 +245,8 @@ func getRequestLimit(request *http.Request) int {
 // bufferBody reads the call's only request, within the size limit and transferTimeout.
 func (c *call) bufferBody() (size int, _ error) {
 	limit, errTooLarge := int64(c.body.maxBytes), codec.ErrRequestTooLarge
-	if limit == maxTopologyRequestBytes {
-		errTooLarge = errTopologyTooLarge
+	if limit != codec.MaxRequestBytes {
+		errTooLarge = &node.Error{Code: node.CodeInvalidArgument, IsRefused: true, Message: fmt.Sprintf("the request size exceeds the limit of %d bytes", limit)}
 	}
 	if isEnveloped(c.request) {
 		limit += envelope.PrefixBytes

@@ -27,7 +27,7 @@ const changeBufferBytes = 512 << 10
 // addChangeRoutes passes handle the procedures of sheaf.v1.ChangeService.
 func (s *Server) addChangeRoutes(handle func(string, callKind, http.Handler), options connect.HandlerOption) {
 	path := sheafv1connect.ChangeServiceStreamChangesProcedure
-	handle(path, serverStreamCall, connect.NewServerStreamHandlerSimple(path, s.handleStreamChanges, options))
+	handle(path, serverStreamCall, connect.NewServerStreamHandlerSimple(path, s.handleStreamChanges, options, connect.WithReadMaxBytes(maxChangesRequestBytes)))
 	path = sheafv1connect.ChangeServiceForwardChangesProcedure
 	handle(path, bidiStreamCall, connect.NewBidiStreamHandler(path, s.handleForwardChanges, options))
 }

@@ -19,6 +19,8 @@ const (
 	// maxTopologyRequestBytes limits a request of ApplyTopology. The file of a city has 8 MB. It also limits those of a restore, which
 	// cannot split a lineage, or a receipt of up to 8 MiB.
 	maxTopologyRequestBytes = 48 << 20
+	// maxChangesRequestBytes holds a name and a cursor for each of topology.MaxTileCount tiles with the longest names, also as JSON.
+	maxChangesRequestBytes = 20 << 20
 	// maxResponseBytes limits large read responses that clients have not received yet.
 	maxResponseBytes = 256 << 20
 	// maxWatchEventBytes is the same for watch events, which wait for it.

@@ -1,7 +1,7 @@
-import { create } from "@bufbuild/protobuf";
+import { create, toBinary } from "@bufbuild/protobuf";
 import { readClockMs } from "./clock.js";
 import { CertificateFailures, isTransient } from "./errors.js";
-import { type Cell, OverlapStatus, ResumePointSchema, UnsettledReason, type WatchEvent, WatchEventSchema, type WatchRequest } from "./gen/sheaf/v1/sheaf_pb.js";
+import { type Cell, OverlapStatus, ResumePointSchema, UnsettledReason, type WatchEvent, WatchEventSchema, type WatchRequest, WatchRequestSchema } from "./gen/sheaf/v1/sheaf_pb.js";
 import type { Router } from "./router.js";
 import { checkSignal, listenForAbort, waitForRetry, waitWithTimeout } from "./wait.js";
 import { WatchClock } from "./watch_clock.js";
@@ -10,6 +10,10 @@ const defaultHeartbeatIntervalMs = 250;
 export const defaultReadTimeoutMs = 100;
 /** The time after which a stream whose responses are all late is replaced. A backlog that drains ends sooner. */
 const maxLateDurationMs = 2_000;
+/** A node's limit for one request. */
+const maxRequestBytes = 4 << 20;
+/** Exceeds the encoding of a resume point without its names. It also keeps a request's elements below a node's limit. */
+const resumePointOverheadBytes = 40;
 const minDistrictMoveDelayMs = 1_000;
 const maxDistrictMoveDelayMs = 30_000;
 
@@ -164,9 +168,19 @@ export class Watch {
     }
   }
 
+  /** Returns those that fit in a request. The others get a snapshot. The strips, whose snapshots are the largest, have priority. */
+  #selectResumedStates(): SubjectState[] {
+    const encoder = new TextEncoder();
+    let remainingBytes = maxRequestBytes - toBinary(WatchRequestSchema, { ...this.request, resumePoints: [], resumeDigests: {} }).length;
+    const reserveBytes = ({ tile, overlap, strip }: Subject) => (remainingBytes -= resumePointOverheadBytes + encoder.encode(tile + overlap + strip).length) >= 0;
+    const states = [...this.#overlaps.values()].filter(({ digest }) => digest);
+    const strips = new Set(states.filter((state) => state.strip && reserveBytes(state)));
+    return states.filter((state) => (state.strip ? strips.has(state) : reserveBytes(state)));
+  }
+
   #createResumeRequest(): WatchRequest {
     const { request } = this;
-    const states = [...this.#overlaps.values()].filter(({ digest }) => digest);
+    const states = this.#selectResumedStates();
     const resumeWithChanges = request.resumeWithChanges || Object.keys(request.resumeDigests).length + request.resumePoints.length === 0;
     if (this.#isDistrict) {
       return { ...request, resumePoints: states.map((state) => create(ResumePointSchema, state)), resumeWithChanges };

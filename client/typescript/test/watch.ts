@@ -134,3 +134,24 @@ test("a district passes every seed that reaches few of its tiles", { timeout: ha
     }
   }
 });
+
+test("a large district resumes with the points that fit in a request", { timeout: hangTimeoutMs }, async (t) => {
+  const tile = "t".repeat(200);
+  const events = Array.from({ length: 12_000 }, (_, index) => ({ tile, overlap: String(index).padEnd(200, "o"), digest: 1n }));
+  const requests: Uint8Array[] = [];
+  const url = await startNode(t, async (response, method, body) => {
+    if (method !== "Watch") {
+      return refuseAsUnavailable(response);
+    }
+    requests.push((await body).subarray(5));
+    response.end(encodeEnvelope(0, encodeMessage(WatchResponseSchema, { events: [...events, { tile, strip: "line", digest: 1n }] })));
+  });
+  for await (const _ of new Client({ seeds: [url] }).watch({ tiles: [tile] }, { signal: t.signal })) {
+    if (requests.length > 1) {
+      break;
+    }
+  }
+  const { resumePoints } = fromBinary(WatchRequestSchema, requests[1]!);
+  assert(requests[1]!.length <= 4 << 20, `the request has ${requests[1]!.length} bytes`);
+  assert(resumePoints.length > 9_000 && resumePoints.at(-1)!.strip === "line");
+});

@@ -144,11 +144,15 @@ func TestDirectoriesOfAnEarlierClusterWaitForItsIdentity(t *testing.T) {
 	}
 }
 
-func TestHostsWithoutARecordWaitForEveryNodeOrTheIdentity(t *testing.T) {
+// K242: the directories of another cluster were served as soon as every node had one.
+func TestHostsWithoutARecordWaitForTheIdentity(t *testing.T) {
 	for name, endIsolation := range map[string]func(*replacedCluster){
-		"every node": func(f *replacedCluster) {
+		"every node, one with the identity": func(f *replacedCluster) {
 			f.restoreThird()
 			checkNoError(f.t, f.selectNodes("n0").Start(f.ctx))
+			f.checkIsolation(f.Nodes(), "no other node shows one", "--identity "+f.trialIdentity)
+			f.selectNodes("n0").Kill()
+			checkNoError(f.t, f.selectNodes("n0").Start(f.ctx, "--identity", f.trialIdentity))
 		},
 		"identity": func(f *replacedCluster) {
 			f.Nodes().Kill()

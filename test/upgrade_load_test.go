@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -183,6 +184,7 @@ func (f *releaseFixture) interruptMigration() {
 			processes.Go(func() {
 				command := exec.CommandContext(ctx, binaryPath, "node", "--topology", f.TopologyPath(), "--name", node.Name(),
 					"--data-dir", node.DataDirectory(), "--credentials", f.options.CredentialsDirectory)
+				command.Env = append(os.Environ(), "XDG_STATE_HOME="+filepath.Join(f.options.DataDirectory, "state"))
 				if output, err := command.CombinedOutput(); ctx.Err() == nil {
 					f.t.Errorf("node %s exited by itself: %v\n%s", node.Name(), err, output)
 				}

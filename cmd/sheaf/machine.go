@@ -98,7 +98,6 @@ func newMachineCommand() *cobra.Command {
 			return err
 		}
 		options.CredentialsDirectory, options.NodeFlags = credentialsDirectory, listNodeArguments()
-		options.Environment = []string{cli.TopologyPathVariable + "=" + options.TopologyPath}
 		options.Reloads, options.Logger = reloads, logger.With("machine", options.Machine)
 		options.Apply = func(ctx context.Context, clientAddresses []string, content []byte, isDryRun bool) error {
 			return submitTopology(ctx, options.Logger, clientAddresses, content, isDryRun)

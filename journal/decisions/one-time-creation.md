@@ -46,7 +46,7 @@ Without the first condition, a deployment that is moved without its data would b
 A node with data still compares every record, so the directories of one scratch cluster are refused in the next. A script that deletes its data and reuses the paths still needs `--abandon`, or its own `XDG_STATE_HOME`.
 
 An independent check objected that P1 forbids this: a copy of the deployment directory without its data, started with the flag, answers `AGREED` without the first cluster's writes.
-Those inputs equal a script's second cluster, so no rule separates them. The scripts are far more common than data worth keeping in the temporary directory, so the rule stays, and K242 lists the deviation.
+Those inputs equal a script's second cluster, so no rule separates them. The scripts are far more common than data worth keeping in the temporary directory, so the rule stayed, and K242 listed the deviation. It has [since been deleted](../bugs/identity-and-addresses/k242-scratch-exemption.md).
 
 ## A crash of the creator
 

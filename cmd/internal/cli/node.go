@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -20,9 +18,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/notify"
 	"github.com/sarnhold-transit/sheafstore/internal/server"
 )
-
-// TopologyPathVariable holds the --topology of 'sheaf machine', whose nodes get only a descriptor of the file's content.
-const TopologyPathVariable = "SHEAF_MACHINE_TOPOLOGY"
 
 // The bounds of --failure-timeout. Below the minimum an ordinary fsync or scheduling delay passes for a failure.
 const (
@@ -158,10 +153,6 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	if err != nil {
 		return daemon.Config{}, err
 	}
-	topologyPath, err := filepath.Abs(cmp.Or(os.Getenv(TopologyPathVariable), f.topologyPath))
-	if err != nil {
-		return daemon.Config{}, err
-	}
 	config := node.NewConfig(file.Local)
 	config.RepairDelay, config.DisableBalancing = f.settings.RepairDelay, f.settings.DisableBalancing
 	config.PurgeDelay = f.settings.PurgeDelay
@@ -190,7 +181,6 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	return daemon.Config{
 		Node:                 config,
 		File:                 file,
-		TopologyDirectory:    filepath.Dir(topologyPath),
 		Machine:              f.machine,
 		PinnedOrigin:         pinnedOrigin,
 		PeerListenAddress:    f.peerListenAddress,

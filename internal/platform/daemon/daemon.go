@@ -53,8 +53,6 @@ type Config struct {
 	// Node configures the state machine. Its Topology is File.Local. Run sets its Seed and its functions.
 	Node node.Config
 	File TopologyFile
-	// TopologyDirectory is the absolute path of the directory in which the operator keeps File.
-	TopologyDirectory string
 	// Machine, unless empty, is the machine to which the node must belong.
 	Machine       string
 	DataDirectory string
@@ -174,6 +172,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer d.loop.transport.Close()
+	if d.relocation != nil {
+		d.identityGuard.storedPeerAddress = d.relocation.storedPeerAddress
+	}
 	d.identityGuard.checkDirectory(local)
 	if err := d.replacementGuard.checkDirectory(local); err != nil {
 		return err

@@ -18,8 +18,8 @@ import (
 )
 
 // recordFormat holds a hostRecord. The previous release keeps a digest in place of all but the origin, and only under the key of the
-// namespace.
-const recordFormat = "%016x %016x %d %q %d %d %q\n"
+// namespace. 0971154d writes one more field, and reads a record without it.
+const recordFormat = "%016x %016x %d %q %d %d\n"
 
 // preparedFormat takes the place of a missing record while the node creates a cluster, whose state may never become durable.
 // readRecord finds no origin in it, so it restricts no empty node.
@@ -37,8 +37,6 @@ type hostRecord struct {
 	mark clusterstate.Mark
 	// dataDirectory is an absolute path, which shows an operator where the data was.
 	dataDirectory string
-	// scratchDirectory is that of the node's topology file if dataDirectory is in the temporary directory, and otherwise empty.
-	scratchDirectory string
 }
 
 // recordStore keeps a node's host records: files outside its data directory that name the cluster to which the node belonged
@@ -52,7 +50,6 @@ type recordStore struct {
 	// directory is empty if the process has no state directory.
 	directory                          string
 	clusterID, nodeName, dataDirectory string
-	topologyDirectory                  string
 	namespaceID, bootID                uint64
 	// isDedicated reports that directory is from XDG_STATE_HOME.
 	isDedicated bool
@@ -65,7 +62,7 @@ func newRecordStore(config *Config) (recordStore, error) {
 		return recordStore{}, err
 	}
 	store := recordStore{clusterID: file.ClusterID, nodeName: file.Self.Name, dataDirectory: absolutePath, namespaceID: getNetworkNamespaceID()}
-	store.bootID, store.topologyDirectory = getBootID(), config.TopologyDirectory
+	store.bootID = getBootID()
 	stateDirectory := os.Getenv("XDG_STATE_HOME")
 	store.isDedicated = stateDirectory != ""
 	if !store.isDedicated {
@@ -106,7 +103,7 @@ func (s *recordStore) getPaths(peerAddress string) (byNamespace, byDirectory str
 	return byNamespace, s.getPath("origin", peerAddress, strconv.Quote(s.dataDirectory))
 }
 
-// getNodePath returns the third file of the node at peerAddress, or "". Only an empty node reads it.
+// getNodePath returns the third file of the node at peerAddress, or "". It isolates no node that has data.
 func (s *recordStore) getNodePath(peerAddress string) string {
 	if !s.isDedicated {
 		return ""
@@ -138,27 +135,12 @@ func (s *recordStore) findLastOrigin(peerAddress string) uint64 {
 		// The ID belonged to an unrelated namespace before the reboot.
 		record = hostRecord{}
 	}
-	for _, candidate := range []hostRecord{record, readRecord(byDirectory), readRecord(s.getNodePath(peerAddress))} {
-		if candidate.origin != 0 && !s.isOfOtherScratchCluster(candidate) {
-			return candidate.origin
-		}
-	}
-	return 0
-}
-
-// isOfOtherScratchCluster reports that record is of a cluster in the temporary directory, and that this node shares neither its data
-// directory nor the directory of its topology file. Scripts create such clusters in turn at fixed addresses.
-func (s *recordStore) isOfOtherScratchCluster(record hostRecord) bool {
-	return record.scratchDirectory != "" && record.scratchDirectory != s.topologyDirectory && record.dataDirectory != s.dataDirectory
+	return cmp.Or(record.origin, readRecord(byDirectory).origin, readRecord(s.getNodePath(peerAddress)).origin)
 }
 
 // newRecord describes this process as a node of the cluster with origin.
 func (s *recordStore) newRecord(origin uint64, mark clusterstate.Mark) hostRecord {
-	record := hostRecord{origin: origin, bootID: s.bootID, mark: mark, dataDirectory: s.dataDirectory}
-	if relativePath, err := filepath.Rel(os.TempDir(), s.dataDirectory); err == nil && filepath.IsLocal(relativePath) {
-		record.scratchDirectory = s.topologyDirectory
-	}
-	return record
+	return hostRecord{origin: origin, bootID: s.bootID, mark: mark, dataDirectory: s.dataDirectory}
 }
 
 // readOwnRecord returns the record of the node that has last run on this very directory at peerAddress.
@@ -220,14 +202,14 @@ func readRecord(path string) (record hostRecord) {
 	if strings.HasSuffix(string(content), "\n") {
 		// The origin is read even if the rest fails.
 		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.bootID, &record.mark.Generation,
-			&record.dataDirectory, &record.mark.Gap.From, &record.mark.Gap.To, &record.scratchDirectory)
+			&record.dataDirectory, &record.mark.Gap.From, &record.mark.Gap.To)
 	}
 	return record
 }
 
 func writeRecord(path string, record hostRecord) error {
 	return overwriteFile(path, fmt.Sprintf(recordFormat, record.origin, record.bootID, record.mark.Generation,
-		record.dataDirectory, record.mark.Gap.From, record.mark.Gap.To, record.scratchDirectory))
+		record.dataDirectory, record.mark.Gap.From, record.mark.Gap.To))
 }
 
 // overwriteFile does not truncate the file first, so that a crash leaves the old or the new identity.

@@ -90,31 +90,20 @@ func TestEmptyNodeFindsItsLastClusterOnAnotherDirectory(t *testing.T) {
 	}
 }
 
-func TestEmptyNodeIgnoresOnlyTheRecordOfAnotherScratchCluster(t *testing.T) {
-	stateDirectory := t.TempDir()
-	t.Setenv("TMPDIR", "/tmp")
-	for name, test := range map[string]struct {
-		recordedDirectory, dataDirectory, topologyDirectory string
-		expected                                            uint64
-	}{
-		"other scratch cluster":            {"/tmp/first/n0", "/tmp/second/n0", "/tmp/second", 0},
-		"deployment after a trial":         {"/tmp/first/n0", "/var/lib/sheaf", "/etc/sheaf", 0},
-		"mistyped data directory":          {"/tmp/first/n0", "/tmp/frist/n0", "/tmp/first", 11},
-		"other file on an empty directory": {"/tmp/first/n0", "/tmp/first/n0", "/tmp/second", 11},
-		"trial after a deployment":         {"/var/lib/sheaf", "/tmp/second/n0", "/tmp/second", 11},
-		"moved deployment":                 {"/tmp-data/n0", "/srv/sheaf/n0", "/srv/sheaf", 11},
-	} {
-		store := recordStore{
-			directory: filepath.Join(stateDirectory, name), dataDirectory: test.recordedDirectory, topologyDirectory: "/tmp/first", isDedicated: true,
-		}
-		if err := store.write(recordedAddress, store.newRecord(11, recordedMark)); err != nil {
-			t.Fatal(err)
-		}
-		store.dataDirectory, store.topologyDirectory = test.dataDirectory, test.topologyDirectory
-		if actual := store.findLastOrigin(recordedAddress); actual != test.expected {
-			t.Errorf("%s: the last origin is %d, expected %d", name, actual, test.expected)
-		}
-		checkRecord(t, store, 12, 11)
+// K242: the record of a cluster in the temporary directory was ignored. 0971154d marks it with a last field.
+func TestEmptyNodeHeedsTheRecordOfATemporaryCluster(t *testing.T) {
+	store := recordStore{directory: t.TempDir(), dataDirectory: "/tmp/first/n0", isDedicated: true}
+	path := store.getNodePath(recordedAddress)
+	if err := overwriteFile(path, `000000000000000b 0000000000000000 3 "/tmp/first/n0" 4 5 "/tmp/first"`+"\n"); err != nil {
+		t.Fatal(err)
+	}
+	expected := store.newRecord(11, clusterstate.Mark{Generation: 3, Gap: clusterstate.Gap{From: 4, To: 5}})
+	if actual := readRecord(path); actual != expected {
+		t.Errorf("the record is %+v, expected %+v", actual, expected)
+	}
+	store.dataDirectory = "/tmp/second/n0"
+	if actual := store.findLastOrigin(recordedAddress); actual != 11 {
+		t.Errorf("the last origin is %d, expected 11", actual)
 	}
 }
 

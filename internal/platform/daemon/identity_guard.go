@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
@@ -31,9 +32,11 @@ const (
 //	expected identity    the node
 //	the directory's      serves
 //	another              is isolated until it restarts
-//	none                 is isolated until a running cluster at the addresses of its file has that identity, or every node has
+//	none                 is isolated until a running cluster at the addresses of its file has that identity
 //
-// In the last row the node displaces no other cluster. It then writes the record, as does an empty node that joins a cluster.
+// A stopped cluster counts as running once every node has the identity, and one is not isolated, so one lost record needs no operator.
+// Directories of a release that kept no record need only the former. In the last row the node displaces no other cluster.
+// It then writes the record, as does an empty node that joins a cluster.
 type identityGuard struct {
 	loop   *eventLoop
 	logger *slog.Logger
@@ -42,6 +45,8 @@ type identityGuard struct {
 	pinnedOrigin uint64
 	records      recordStore
 	isolation    transport.Isolation
+	// storedPeerAddress is the node's own in its cluster state if its file has renumbered it, and otherwise empty.
+	storedPeerAddress string
 	// markChanges wakes run.
 	markChanges chan struct{}
 	// isolationReason is nil unless the node is isolated.
@@ -61,7 +66,7 @@ func newIdentityGuard(loop *eventLoop, config *Config) *identityGuard {
 
 func (g *identityGuard) logRecordError(err error) {
 	if err != nil && g.pinnedOrigin == 0 {
-		g.logger.Warn("cannot record the node's cluster on this host, so its next start needs a running cluster or every node; "+
+		g.logger.Warn("cannot record the node's cluster on this host, so its next start needs a running cluster; "+
 			"pass --identity, or set XDG_STATE_HOME to a writable directory", "error", err)
 	}
 }
@@ -94,7 +99,7 @@ func (g *identityGuard) checkDirectory(local *topology.Local) {
 	// The previous release has kept the record under the address in the file.
 	expected := cmp.Or(g.pinnedOrigin, g.records.findOrigin(local.Self.PeerAddress, local.Origin),
 		g.records.findOrigin(g.file.Self.PeerAddress, local.Origin), preparedOrigin)
-	if local.Origin == 0 || local.Origin == expected {
+	if local.Origin == 0 || local.Origin == expected || expected == 0 && g.hasLastRunIn(local) {
 		return
 	}
 	// The expected cluster counts as an unconfirmed peer of another cluster, which stops reads of the replicas.
@@ -114,6 +119,18 @@ func (g *identityGuard) checkDirectory(local *topology.Local) {
 			actual, topology.FormatIdentity(expected)))
 	}
 	g.logger.Error("isolating the node", "detail", g.getIsolationReason())
+}
+
+// hasLastRunIn reports that the node has last run on this host in the cluster of local, at another path or before a renumbering.
+// The record of another cluster refutes nothing there.
+func (g *identityGuard) hasLastRunIn(local *topology.Local) bool {
+	return g.records.findLastOrigin(local.Self.PeerAddress) == local.Origin ||
+		g.storedPeerAddress != "" && g.records.findLastOrigin(g.storedPeerAddress) == local.Origin
+}
+
+// mayPredateRecords reports that state may be from a release that kept no record. Its upgrade stops the cluster, and so ends with a gap.
+func mayPredateRecords(state *clusterstate.State) bool {
+	return len(state.Gaps) == 0 && !state.ClusterVersion.Supports(version.Finalization)
 }
 
 func (g *identityGuard) setIsolation(isolation transport.Isolation, reason string) {
@@ -143,13 +160,17 @@ func (g *identityGuard) checkPeers() {
 		listed := g.file.NodesByName[name]
 		return listed != nil && listed.PeerAddress == local.NodesByName[name].PeerAddress
 	})
-	if isClusterRunning || len(pendingNames) == 0 {
+	actual := topology.FormatIdentity(local.Origin)
+	switch {
+	case isClusterRunning || len(pendingNames) == 0 && (check.HasAdmittedPeer || mayPredateRecords(g.loop.node.ClusterState())):
 		g.setIsolation(transport.NotIsolated, "")
-		return
+	case len(pendingNames) == 0:
+		g.setIsolation(transport.WithoutDatagrams, fmt.Sprintf("this host has no record of the node's cluster, and no other node shows one, so "+
+			"the directories may be those of another; check --data-dir, and if it is right, restart with --identity %s", actual))
+	default:
+		g.setIsolation(transport.WithoutDatagrams, fmt.Sprintf("this host has no record of the node's cluster, and node %q does not run on a "+
+			"directory of it; check --data-dir, and if it is right, start every node, or restart with --identity %s", pendingNames[0], actual))
 	}
-	g.setIsolation(transport.WithoutDatagrams, fmt.Sprintf("this host has no record of the node's cluster, and node %q does not run on a "+
-		"directory of it; check --data-dir, and if it is right, start every node, or restart with --identity %s",
-		pendingNames[0], topology.FormatIdentity(local.Origin)))
 }
 
 func (g *identityGuard) handleMarkChange() {

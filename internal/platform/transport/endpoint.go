@@ -105,6 +105,8 @@ type peer struct {
 	expiresAt time.Time
 	// introduction is that of the latest session, or nil.
 	introduction *introduction
+	// isAdmitted reports that this node, while isolated, has dropped a datagram that the peer sent with the same origin.
+	isAdmitted bool
 	// claimedAt is zero unless another process has asked for the name since the latest session was adopted.
 	claimedAt time.Time
 }
@@ -268,6 +270,7 @@ func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topolog
 	case p != nil && (h.kind == kindData || h.kind == kindFinalizedData):
 		payload = e.receiveData(p, h, packet, source)
 		if e.isolation != NotIsolated {
+			p.isAdmitted = p.isAdmitted || len(payload) > 0 && p.introduction != nil && p.introduction.Origin == e.topology.Origin
 			payload = nil
 		}
 	case h.kind == kindData && h.sender == e.topology.Self.ID:

@@ -34,6 +34,8 @@ type OriginCheck struct {
 	PendingNames []string
 	// ConfirmedNames holds the peers that have shown it, and that a controller had confirmed by then.
 	ConfirmedNames []string
+	// HasAdmittedPeer reports that one which has shown it has also sent a datagram, and so is not isolated.
+	HasAdmittedPeer bool
 }
 
 // SetIsolation takes effect at once. Call it with WithoutSessions only before the first Receive.
@@ -51,6 +53,7 @@ func (e *endpoint) checkOrigins() (check OriginCheck) {
 		switch {
 		case p == nil:
 		case slices.ContainsFunc(p.sessions, e.showsOwnOrigin):
+			check.HasAdmittedPeer = check.HasAdmittedPeer || p.isAdmitted
 			if p.introduction.isConfirmed {
 				check.ConfirmedNames = append(check.ConfirmedNames, node.Name)
 			}

@@ -35,7 +35,7 @@ cluster.apply_topology(topology, "--delete-data")
 
 # SIGTERM could exclude n0 as a voter, and the others would then elect without it.
 cluster.stop_nodes(signal.SIGKILL)
-os.environ["XDG_STATE_HOME"] = cluster.directory + "/new-hosts"
+cluster.state_directory = cluster.directory + "/new-hosts"
 cluster.topology, cluster.topology_path = first_topology, cluster.save_topology(first_topology)
 for node in cluster.list_nodes():
     if IS_CONTROL or node != "n0":

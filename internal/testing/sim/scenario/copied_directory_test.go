@@ -216,7 +216,7 @@ func TestAcceptanceAtARunningOwnerBlocksClaims(t *testing.T) {
 func TestRestartAfterAnAcceptanceKeepsClaimsBlocked(t *testing.T) {
 	s := startWithLostClaim(t, true)
 	s.recordAcceptedLoss()
-	withheld := intercept[wire.Append](s.scenario, s.GetNode("a"), nil)
+	withheld := intercept[wire.Append](s.scenario, nil, nil)
 	s.callForAcceptance()
 	s.RunFor(time.Second)
 	s.cutAllPower()

@@ -76,7 +76,7 @@ func (c *Client) readPages(ctx context.Context, request *sheafv1.ReadTileRequest
 
 func appendPage(result, page *sheafv1.ReadTileResponse) {
 	result.Cells = append(result.Cells, page.Cells...)
-	result.NextPageToken = page.NextPageToken
+	result.NextPageToken, result.OwnerUnconfirmed = page.NextPageToken, result.OwnerUnconfirmed || page.OwnerUnconfirmed
 	for _, state := range page.Overlaps {
 		index := slices.IndexFunc(result.Overlaps, func(other *sheafv1.OverlapState) bool { return other.Overlap == state.Overlap })
 		if index < 0 {

@@ -34,7 +34,7 @@ func TestReadTileMergesPages(t *testing.T) {
 					{Overlap: "changed", Status: agreed, Version: 4},
 					{Overlap: "unsettled", Status: unsettled, Reason: backlog},
 				}},
-				"second": {Cells: []*sheafv1.Cell{{Key: "b"}}, Overlaps: []*sheafv1.OverlapState{
+				"second": {OwnerUnconfirmed: true, Cells: []*sheafv1.Cell{{Key: "b"}}, Overlaps: []*sheafv1.OverlapState{
 					{Overlap: "same", Status: agreed, Version: 4, ConflictCount: 2},
 					{Overlap: "changed", Status: agreed, Version: 5},
 					{Overlap: "unsettled", Status: agreed, Version: 9},
@@ -45,7 +45,7 @@ func TestReadTileMergesPages(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		expected := &sheafv1.ReadTileResponse{Cells: []*sheafv1.Cell{{Key: "a"}, {Key: "b"}}, Overlaps: []*sheafv1.OverlapState{
+		expected := &sheafv1.ReadTileResponse{OwnerUnconfirmed: true, Cells: []*sheafv1.Cell{{Key: "a"}, {Key: "b"}}, Overlaps: []*sheafv1.OverlapState{
 			{Overlap: "same", Status: agreed, Version: 4, ConflictCount: 3},
 			{Overlap: "changed", Status: agreed},
 			{Overlap: "unsettled", Status: unsettled, Reason: backlog},

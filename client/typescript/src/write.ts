@@ -36,8 +36,10 @@ export function createPut(strip: string, field: string, key: string, value: bigi
       return { strip, field, key, precondition, value: { kind: { case: "integer", value } } };
     case "number":
       return { strip, field, key, precondition, value: { kind: { case: "number", value } } };
-    default:
+    case "string":
       return { strip, field, key, precondition, value: { kind: { case: "text", value } } };
+    default:
+      throw new TypeError(`the value of key "${key}" has the type ${value === null ? "null" : typeof value}, expected a bigint, a number or a string`);
   }
 }
 

@@ -49,3 +49,9 @@ test("the expiry of another field's claim keeps the ID of an abandoned claim on 
   const abandonedId = await writeKey("holder", "lost");
   assert.deepEqual([await writeKey("route", "k"), await writeKey("holder", "k")], [abandonedId, abandonedId]);
 });
+
+test("createPut throws for a value of another type, which would be stored as its text", () => {
+  for (const value of [undefined, null, true, {}, ["text"]]) {
+    assert.throws(() => createPut("line-a", "note", "k", value as never), { name: "TypeError", message: /expected a bigint, a number or a string/ });
+  }
+});

@@ -39,7 +39,7 @@ func newSnapshotConvertCommand() *cobra.Command {
 	command.Flags().StringVar(&outputPath, "output", "", "the snapshot `file` to create or replace")
 	command.Flags().BoolVar(&printsJSON, "json", false, "print the summary as JSON")
 	command.Flags().BoolVar(&isRollingCopy, "rolling-copy", false,
-		"state that directories of stored format 1 were copied one machine at a time; the last cannot be distinguished from a clone's")
+		"state that the directories were copied one machine at a time; the last cannot be distinguished from a clone's")
 	cobra.CheckErr(command.MarkFlagRequired("topology"))
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command

@@ -17,7 +17,7 @@ No rule counts directories. Each other replica must be explained by the greatest
 | Both | No tile holds a write that is later than all in its writer's log, which would show copies from different times |
 
 **Rejected: comparing only cells.** A clone that overwrites the same keys has later timestamps from the same origins, so its cells dominate the original's.
-Bytes and ancestors tell the two apart. Cells remain as the last resort, and there such a clone passes if it has overwritten every key that differs.
+Bytes and ancestors tell the two apart. Cells remain as the last resort, and [the processes and branches in the headers](../bugs/restored-directories/k250-convert-accepts-two-stops.md) expose a clone that has overwritten every key that differs.
 
 **Rejected: accepting a tail that only one replica has.** The protocol took it for an abandoned write. It is also what the one right directory looks
 like beside two of a clone. The refusal costs a legitimate cluster only that directory, which it may leave out.

@@ -20,6 +20,27 @@ type StoredCopy struct {
 	CommitEnd uint64
 }
 
+func (c *StoredCopy) makeVote() quorum.Vote {
+	// No process has this even nonce, so no vote is verified.
+	restarted := stored.Process{Node: c.Node, Nonce: 2}
+	return quorum.Vote{Process: restarted, Answer: &wire.Answer{Log: c.LogState, Fence: c.Fence}}
+}
+
+// IsOutlivedBy reports that the node has voted for the later header since c was copied. hasMissedBranch is set if all replicas
+// have restarted in between, which they do not during a rolling backup.
+func (c *StoredCopy) IsOutlivedBy(header *stored.Header) (isOutlived, hasMissedBranch bool) {
+	vote := c.makeVote()
+	isOutlived = header.Epoch.Number > c.Header.Epoch.Number && isRolledBack(&vote, header)
+	return isOutlived, isOutlived && precedesLatestBranch(&vote, header)
+}
+
+// HasCommitsOutside reports that c has committed bytes beyond the start of a branch of header, of which it has never heard.
+func (c *StoredCopy) HasCommitsOutside(header *stored.Header) bool {
+	return slices.ContainsFunc(header.Branches, func(branch stored.Branch) bool {
+		return branch.Number > c.Fence.Number && c.CommitEnd > branch.BaseLength
+	})
+}
+
 // StoredReplicas replays the replicas of a directory outside a node. The zero value is empty.
 type StoredReplicas struct {
 	DiskID   uint64
@@ -63,9 +84,7 @@ func (s *StoredReplicas) ReadLog(tile cell.TileID) []byte {
 func ChooseStoredCopy(copies []StoredCopy) (greatestIndex, conflictIndex int) {
 	var ballot quorum.Ballot
 	for _, copied := range copies {
-		// No process has this even nonce, so no vote is verified.
-		restarted := stored.Process{Node: copied.Node, Nonce: 2}
-		ballot.SetVote(quorum.Vote{Process: restarted, Answer: &wire.Answer{Log: copied.LogState, Fence: copied.Fence}})
+		ballot.SetVote(copied.makeVote())
 	}
 	greatest, header := ballot.FindGreatest()
 	greatestIndex = slices.IndexFunc(copies, func(copied StoredCopy) bool { return copied.Node == greatest.Node })

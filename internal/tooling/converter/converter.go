@@ -7,6 +7,7 @@
 //
 //	directory.go     the files name the cluster_id and the nodes of the topology, each node once
 //	state.go         the cluster states have one identity and one history; one failure domain at most lacks its directories
+//	times.go         no node has run since its directory was copied, as far as the other directories show
 //	tile_logs.go     the greatest replica of each tile holds or supersedes all that another has committed
 //	format1_logs.go  the same for stored format 1, which has neither an identity nor a commit offset
 //	horizon.go       no tile holds a write that is later than the log of the tile that made it
@@ -39,7 +40,7 @@ type Options struct {
 	Topology *topology.Topology
 	// Paths lists data directories of nodes, or of machines with those in "nodes".
 	Paths []string
-	// IsRollingCopy states that directories of stored format 1 were copied one machine at a time, while the others ran.
+	// IsRollingCopy states that the directories were copied one machine at a time, while the others ran.
 	IsRollingCopy bool
 	// TemporaryFile must be safe for concurrent use.
 	TemporaryFile spill.File
@@ -88,7 +89,7 @@ func Convert(ctx context.Context, output io.Writer, options Options) error {
 	if err := c.progress.AddLogs(ctx, merger, len(c.compiled.Routes), c.readLog); err != nil {
 		return err
 	}
-	if err := c.horizons.check(c.compiled); err != nil {
+	if err := errors.Join(c.checkTimes(), c.horizons.check(c.compiled)); err != nil {
 		return err
 	}
 	return c.progress.WriteSnapshot(ctx, merger, output, beganAt)

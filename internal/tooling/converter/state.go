@@ -1,6 +1,7 @@
 package converter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -65,9 +66,13 @@ func (c *converter) loadStoredState() (err error) {
 	return err
 }
 
+func (c *converter) findLatestDirectory() *directory {
+	return slices.MaxFunc(c.directories, func(a, b *directory) int { return cmp.Compare(a.state.GetRevision(), b.state.GetRevision()) })
+}
+
 // checkHistories compares each directory with the one that has the latest state.
 func (c *converter) checkHistories() error {
-	latest := c.directories[slices.IndexFunc(c.directories, func(d *directory) bool { return d.state.GetRevision() == c.state.Revision })]
+	latest := c.findLatestDirectory()
 	for _, d := range c.directories {
 		switch {
 		case d.formatVersion == 1:

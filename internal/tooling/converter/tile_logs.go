@@ -64,6 +64,9 @@ func (c *converter) readCopy(copied *tileCopy) (cut.Log, error) {
 func (c *converter) checkDominance(definition *topology.LocalTile, copies []tileCopy, greatestIndex int, records []byte, content *tile.Replay) error {
 	greatest := &copies[greatestIndex]
 	for index, other := range copies {
+		if other.HasCommitsOutside(&greatest.Header) {
+			return newDivergenceError(greatest.directory, other.directory)
+		}
 		if index == greatestIndex || other.CommitEnd <= other.Start {
 			continue
 		}

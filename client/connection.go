@@ -56,8 +56,9 @@ type connection struct {
 	unsent     []byte
 	calls      map[uint64]*multiplexedCall
 	lastCallID uint64
-	// token is the one that the node has accepted for the upgraded connection, or "".
-	token  string
+	// token is the one that the node has accepted for the upgraded connection, or "". offeredToken is the latest replacement.
+	token, offeredToken string
+
 	writes writeQueue
 	turns  writerTurns
 	// silentSince is the time of the last input, or of the first call after an idle time.
@@ -244,6 +245,8 @@ func (c *connection) receiveFrames(socket io.Reader) error {
 			err = c.receiveSchedule(frame.Payload)
 		case frame.Kind == multiplex.KindToken:
 			c.setToken(string(frame.Payload))
+		case frame.Kind == multiplex.KindError && frame.CallID == 0: // Of the frames without a call, only a token can fail.
+			err = c.checkTokenRefusal(frame.Payload)
 		default:
 			c.deliverFrame(frame)
 		}

@@ -15,6 +15,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/permission"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
 
@@ -102,7 +103,7 @@ func (s *credentialSource) selectToken(loaded *credentials.Client, path string) 
 }
 
 // send authenticates request. If a node refuses the token, it repeats the request, which has had no effect, with a renewed token
-// and with the previous one. A nil source sends no token.
+// and, if mayFallBack, with the previous one. A nil source sends no token.
 func (s *credentialSource) send(request *http.Request, roundTrip func(*http.Request) (*http.Response, error)) (*http.Response, error) {
 	if s == nil {
 		return roundTrip(request)
@@ -113,10 +114,14 @@ func (s *credentialSource) send(request *http.Request, roundTrip func(*http.Requ
 	response, err := roundTrip(request)
 	if err == nil && isTokenRefused(response) && (request.Body == nil || request.GetBody != nil) {
 		renewed := s.renew()
-		for _, loaded := range []*credentials.Client{renewed.Client, renewed.previous} {
-			if err == nil && isTokenRefused(response) && loaded != nil && s.selectToken(loaded, path) != firstToken {
+		tokens := []string{s.selectToken(renewed.Client, path)}
+		if renewed.previous != nil && mayFallBack(tokens[0], s.selectToken(renewed.previous, path)) {
+			tokens = append(tokens, s.selectToken(renewed.previous, path))
+		}
+		for _, token := range tokens {
+			if err == nil && isTokenRefused(response) && token != firstToken {
 				_ = response.Body.Close()
-				response, err = repeatRequest(request, s.selectToken(loaded, path), roundTrip)
+				response, err = repeatRequest(request, token, roundTrip)
 			}
 		}
 	}
@@ -124,6 +129,14 @@ func (s *credentialSource) send(request *http.Request, roundTrip func(*http.Requ
 		s.isBeforeRoles.Store(response.Header.Get(sheafv1.AdminRoleHeader) == "")
 	}
 	return response, err
+}
+
+// mayFallBack reports that previous may stand in for a token that a node has refused, because the node may lack that token's hash file.
+// A named token has no such file: a node that does not know it yet answers unavailable, so its refusal is final.
+func mayFallBack(token, previous string) bool {
+	_, isNamed := access.ParseBearer(token)
+	_, wasNamed := access.ParseBearer(previous)
+	return !isNamed && !wasNamed
 }
 
 // isTokenRefused also recognizes the refusal of a stream, whose status is 200.

@@ -1,6 +1,12 @@
 package client
 
 import (
+	"errors"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
@@ -17,13 +23,31 @@ func (c *Client) followCredentials() {
 	}
 }
 
-// offerToken does nothing once the node has accepted token. A node that refuses it keeps the connection's present one.
+// offerToken does nothing once the node has accepted token.
 func (c *connection) offerToken(token string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ctx.Err() == nil && c.token != "" && c.token != token && len(token) <= multiplex.MaxRequestBytes {
+		c.offeredToken = token
 		c.queueFrame(multiplex.Frame{Kind: multiplex.KindToken, Payload: []byte(token)})
 	}
+}
+
+var errTokenReplaced = errors.New("the client's token has been replaced with one that needs a new connection")
+
+// checkTokenRefusal takes the node's error for offeredToken. It returns nil if the connection may keep its token until the next offer.
+func (c *connection) checkTokenRefusal(payload []byte) error {
+	var refusal sheafv1.WriteError
+	if err := proto.Unmarshal(payload, &refusal); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasOtherPermissions := refusal.Code == connect.CodeFailedPrecondition.String()
+	if hasOtherPermissions || refusal.Code == connect.CodeUnauthenticated.String() && !mayFallBack(c.offeredToken, c.token) {
+		return errTokenReplaced
+	}
+	return nil
 }
 
 func (c *connection) setToken(token string) {

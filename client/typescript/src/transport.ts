@@ -11,6 +11,7 @@ export interface TransportOptions {
   /**
    * The token of a cluster with credentials, or a function that returns the present one. The function runs before each request, so it
    * should cache. A call or a watch whose token is refused goes on if the function then returns another.
+   * An attempt fails, and is repeated, if the function takes more than responseTimeoutMs.
    */
   token?: string | (() => string | Promise<string>) | undefined;
   /** Replaces the global fetch, for example to trust another certificate authority. */
@@ -19,11 +20,14 @@ export interface TransportOptions {
 
 /** What the services of one client share. */
 export interface TransportState extends TransportOptions {
+  responseTimeoutMs?: number;
   /** The Sheaf-Cluster-Id of the first response that had one. Nodes of other clusters refuse the later requests. */
   clusterId?: string | undefined;
   /** The same for Sheaf-Cluster-Origin, which tells apart two clusters with one cluster_id. */
   clusterOrigin?: string | undefined;
 }
+
+export const defaultResponseTimeoutMs = 3_000;
 
 const identityHeaders = [["clusterId", "Sheaf-Cluster-Id"], ["clusterOrigin", "Sheaf-Cluster-Origin"]] as const;
 
@@ -67,7 +71,7 @@ export function createTransport(url: string, state: TransportState, monitor: Res
     }
     return new Response(body, response);
   };
-  const interceptors = token ? [createTokenInterceptor(token)] : [];
+  const interceptors = token ? [createTokenInterceptor(token, state.responseTimeoutMs ?? defaultResponseTimeoutMs)] : [];
   return createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: fetchResponse, interceptors });
 }
 

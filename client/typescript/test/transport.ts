@@ -47,6 +47,17 @@ test("a refused token is renewed, and is final if it has not changed", { timeout
   await assert.rejects(readStatus(), { code: Code.Unauthenticated });
 });
 
+test("a token function that stalls is called again, and yields to the signal", { timeout: hangTimeoutMs }, async (t) => {
+  const url = await startNode(t, (response) => response.end(encodeMessage(sheaf.ReadOverlapResponseSchema, {})));
+  const stall = () => new Promise<string>(() => {});
+  let callCount = 0;
+  const token = () => (callCount++ === 0 ? stall() : "token");
+  await new Client({ seeds: [url], token, responseTimeoutMs: 100, retryTimeoutMs: Infinity }).readOverlap(overlap);
+
+  const client = new Client({ seeds: [url], token: stall, responseTimeoutMs: Infinity });
+  await assert.rejects(client.streamChanges({}, { signal: AbortSignal.timeout(10) }).next(), { code: Code.DeadlineExceeded });
+});
+
 test("an event that waited during a suspension is not agreed", async (t) => {
   const url = await startNode(t, (response) => response.write(Buffer.concat([encodeAgreedEvent(), encodeAgreedEvent()])));
   const events = new Client({ seeds: [url] }).watch({ tile: "west", heartbeatIntervalMs: hangTimeoutMs });

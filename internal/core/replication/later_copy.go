@@ -36,6 +36,10 @@ func isLaterCopy(b *quorum.Ballot, greatest *quorum.Vote) bool {
 		return false
 	}
 	first, second := &copies[0], &copies[1]
+	// The two voters of one site are one disk fault.
+	if header.GetMember(first.Node).IsGroupedWith(header.GetMember(second.Node)) {
+		return false
+	}
 	return listsNoLaterProcessOf(first, second) && listsNoLaterProcessOf(second, first) && hasRestartedSince(greatest, first) && hasRestartedSince(greatest, second)
 }
 

@@ -166,6 +166,14 @@ func (e *election) selectMachines(header *stored.Header) {
 		// Two wiped voters may leave fewer machines than a quorum.
 		e.missingMachineCount = min(e.missingMachineCount, len(e.pendingMachines))
 	}
+	if header.Epoch.Number == 0 && h.RecreateLostLogs && !h.TrustLocalDisk {
+		// The new log continues from this node's state. After three lost disks no quorum need have the latest, and a machine
+		// that has a later one would be refused as of another history.
+		e.missingMachineCount = len(e.pendingMachines)
+		e.waitReason = "the cluster state is recreated from the latest copy, so every machine must answer; start them, on an empty disk if " +
+			"their own is lost, or add --trust-local-disk if none can have a later topology"
+		return
+	}
 	e.selectSites(header, wiped)
 }
 
@@ -239,7 +247,8 @@ func (h *Host) handleMinEpochMessage(message link.Message) error {
 	}
 	switch {
 	case message.Type == wire.TypeMinEpochAnswer:
-		if l, from := h.logsByTile[minEpoch.Tile], h.Topology.NodesByID[peer.ID]; l != nil && l.election != nil && from != nil {
+		l, from := h.logsByTile[minEpoch.Tile], h.Topology.NodesByID[peer.ID]
+		if l != nil && l.election != nil && from != nil && !l.election.lacksRevision(message.Revision) {
 			l.election.handleMinEpochAnswer(from, &minEpoch)
 		}
 	case minEpoch.Tile != topology.StateTile:
@@ -251,6 +260,12 @@ func (h *Host) handleMinEpochMessage(message link.Message) error {
 		sendAnswer(stateLog.getMinEpoch())
 	}
 	return nil
+}
+
+// lacksRevision reports that the election would recreate the cluster state from an earlier revision than a witness has.
+func (e *election) lacksRevision(revision uint64) bool {
+	l := e.log
+	return l.tile == topology.StateTile && l.isEmpty() && l.host.RecreateLostLogs && revision > l.host.Topology.Revision
 }
 
 func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinEpoch) {

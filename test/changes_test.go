@@ -62,8 +62,8 @@ func TestChangesBeginWithTheFinalization(t *testing.T) {
 	f.write(tile, newPositionWrite(strip, "previous", 1))
 	f.restartWith(f.workingTreePath, f.MachineNames()...)
 	f.runControlCommand("changes", tile, "--until-now").checkFailure("sheaf cluster finalize-upgrade")
-	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("version 6")
-	f.checkVersions(6)
+	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("version 7")
+	f.checkVersions(7)
 	f.write(tile, newPositionWrite(strip, "finalized", 2))
 	checkEqual(t, "previous=1 finalized=2", listKeysAndValues(f.runControlCommand("changes", tile, "--until-now").checkSuccess()))
 }

@@ -30,14 +30,21 @@ import (
 type rollingFixture struct {
 	*releaseFixture
 	workingTreePath string
+	// releaseVersion is the highest cluster version of the release.
+	releaseVersion uint32
 }
 
-// startRollingFixture starts four machines, whose tiles share strips in pairs and at junctions.
-func startRollingFixture(t *testing.T) rollingFixture {
+// releaseCommits holds the releases with which a cluster can be mixed, by their highest cluster version.
+var releaseCommits = map[uint32]string{5: clustertest.Format5Commit, 6: clustertest.Format6Commit}
+
+func startRollingFixture(t *testing.T) rollingFixture { return startRollingFixtureAt(t, 5) }
+
+// startRollingFixtureAt starts four machines, whose tiles share strips in pairs and at junctions.
+func startRollingFixtureAt(t *testing.T, releaseVersion uint32) rollingFixture {
 	city := must(generate.Generate(generate.Options{TileCount: 8, Deployment: generate.Deployment{NodeCount: 4, MachineCount: 4}}))(t)
 	addBranch(city, "junction")
-	f := rollingFixture{workingTreePath: clustertest.BuildBinary(t)}
-	f.releaseFixture = startRelease(t, clustertest.PreviousReleaseCommit, localcluster.Options{
+	f := rollingFixture{workingTreePath: clustertest.BuildBinary(t), releaseVersion: releaseVersion}
+	f.releaseFixture = startRelease(t, releaseCommits[releaseVersion], localcluster.Options{
 		TopologyPath: writeTopologyFile(t, city), CredentialsDirectory: filepath.Join(t.TempDir(), "credentials"),
 		NodeFlags: []string{"--purge-delay", "200ms"},
 	})
@@ -118,8 +125,26 @@ func (f rollingFixture) checkVersions(expectedVersion uint32, outdatedMachines .
 	}
 }
 
+// checkVersion6Command runs a command that needs cluster version 6 before the finalization.
+func (f rollingFixture) checkVersion6Command(arguments ...string) {
+	f.t.Helper()
+	if result := f.runControlCommand(arguments...); f.releaseVersion < 6 {
+		result.checkFailure("sheaf cluster finalize-upgrade")
+	} else {
+		result.checkSuccess()
+	}
+}
+
 func TestRollingUpgradeGoesBackAndIsFinalizedUnderLoad(t *testing.T) {
-	f := startRollingFixture(t)
+	startRollingFixture(t).checkRollingUpgrade()
+}
+
+func TestRollingUpgradeFromVersion6GoesBackAndIsFinalizedUnderLoad(t *testing.T) {
+	startRollingFixtureAt(t, 6).checkRollingUpgrade()
+}
+
+func (f rollingFixture) checkRollingUpgrade() {
+	t := f.t
 	machines := f.MachineNames()
 	first, second := machines[:2], machines[2:]
 	stopAndCheck := f.startCheckedLoad()
@@ -127,32 +152,36 @@ func TestRollingUpgradeGoesBackAndIsFinalizedUnderLoad(t *testing.T) {
 	// Each generation runs the new 'credentials create', so the directory has an admin.token that the previous release refuses.
 	// The cluster state prefers the last node, so the controller has the previous release here, and the new one on the way back.
 	f.restartWith(f.workingTreePath, first...)
-	f.checkVersions(5, second...)
+	f.checkVersions(f.releaseVersion, second...)
 	f.changeTopologyAndPlacement(0)
 	f.runControlCommand("cluster", "finalize-upgrade").checkFailure("the previous release still runs")
 	f.restartWith(f.workingTreePath, second...)
-	f.checkVersions(5)
+	f.checkVersions(f.releaseVersion)
 
 	f.restartWith(f.releasePath, first...)
-	f.checkVersions(5, first...)
+	f.checkVersions(f.releaseVersion, first...)
 	f.changeTopologyAndPlacement(1)
 	f.runControlCommand("cluster", "finalize-upgrade").checkFailure("the previous release still runs")
 	f.restartWith(f.releasePath, second...)
-	f.checkStoredFormat(5, f.Nodes())
+	f.checkStoredFormat(f.releaseVersion, f.Nodes())
 	f.changeTopologyAndPlacement(2)
 
 	f.restartWith(f.workingTreePath, machines...)
-	f.checkStoredFormat(5, f.Nodes())
-	f.runControlCommand("token", "create", "early", "--role", "read").checkFailure("sheaf cluster finalize-upgrade")
-	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("the cluster is at version 6")
-	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("the cluster is at version 6")
+	f.checkStoredFormat(f.releaseVersion, f.Nodes())
+	f.checkVersion6Command("token", "create", "early", "--role", "read")
+	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("the cluster is at version 7")
+	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("the cluster is at version 7")
 	f.runControlCommand("topology", "history").checkSuccess("cluster finalize-upgrade")
-	f.checkVersions(6)
-	f.checkStoredFormat(6, f.Nodes())
+	f.checkVersions(7)
+	f.checkStoredFormat(7, f.Nodes())
 	finalizedFile, finalizedGeneration := f.runControlCommand("topology", "get").checkSuccess(), fmt.Sprint(f.topology.Generation)
 	f.changeTopologyAndPlacement(3)
 	checkEqual(t, finalizedFile, f.runControlCommand("topology", "get", "--generation", finalizedGeneration).checkSuccess())
-	f.runControlCommand("topology", "get", "--generation", "1").checkFailure("expected one of [" + finalizedGeneration)
+	if first := f.runControlCommand("topology", "get", "--generation", "1"); f.releaseVersion < 6 {
+		first.checkFailure("expected one of [" + finalizedGeneration)
+	} else {
+		first.checkSuccess(`"generation": 1,`)
+	}
 
 	cellsByTile := stopAndCheck()
 	for round := range 4 {
@@ -163,11 +192,19 @@ func TestRollingUpgradeGoesBackAndIsFinalizedUnderLoad(t *testing.T) {
 }
 
 func TestFinalizedClusterRefusesThePreviousRelease(t *testing.T) {
-	f := startRollingFixture(t)
+	startRollingFixture(t).checkReleaseIsRefused()
+}
+
+func TestFinalizedClusterRefusesTheReleaseOfVersion6(t *testing.T) {
+	startRollingFixtureAt(t, 6).checkReleaseIsRefused()
+}
+
+func (f rollingFixture) checkReleaseIsRefused() {
+	t := f.t
 	machines := f.MachineNames()
 	outdated, upgraded := f.Machine(machines[0])[0], f.Machine(machines[1])[0]
 	stopAndCheck := f.startCheckedLoad()
-	f.runControlCommand("token", "list").checkFailure("sheaf cluster finalize-upgrade")
+	f.checkVersion6Command("token", "list")
 	f.restartWith(f.workingTreePath, machines[1:]...)
 
 	// The paused node keeps its sessions, and a watch that it forwards.
@@ -180,15 +217,17 @@ func TestFinalizedClusterRefusesThePreviousRelease(t *testing.T) {
 	checkEqual(t, true, watch.Receive())
 	localcluster.Group{outdated}.Pause()
 	f.runCommand("cluster", "finalize-upgrade", "--address", upgraded.ClientAddress(), "--credentials", f.options.CredentialsDirectory).
-		checkSuccess("version 6")
+		checkSuccess("version 7")
 	localcluster.Group{outdated}.Resume()
-	// The credentials are the previous release's. The running nodes take an admin.token that is created only now.
 	runAtUpgraded := func(arguments ...string) commandResult {
 		return f.runCommand(append(arguments, "--address", upgraded.ClientAddress(), "--credentials", f.options.CredentialsDirectory)...)
 	}
-	runAtUpgraded("cluster", "finalize-upgrade").checkSuccess("version 6")
-	runAtUpgraded("cluster", "undrain", machines[1]).checkFailure("needs admin", "sheaf credentials create")
-	f.createAdminToken()
+	runAtUpgraded("cluster", "finalize-upgrade").checkSuccess("version 7")
+	if f.releaseVersion == 5 {
+		// The credentials are that release's. The running nodes take an admin.token that is created only now.
+		runAtUpgraded("cluster", "undrain", machines[1]).checkFailure("needs admin", "sheaf credentials create")
+		f.createAdminToken()
+	}
 	runAtUpgraded("cluster", "undrain", machines[1]).checkSuccess()
 
 	f.waitForLogText(upgraded.Name(), "refused a peer that runs the previous release", outdated.Name())
@@ -207,19 +246,19 @@ func TestFinalizedClusterRefusesThePreviousRelease(t *testing.T) {
 			t.Fatalf("the previous release still forwards a watch: %s", text)
 		}
 	}
-	f.checkVersions(6, machines[0])
-	checkContains(t, f.readMetrics(upgraded), "\nsheaf_cluster_version 6\n", "\nsheaf_max_cluster_version 6\n")
-	f.checkStoredFormat(5, localcluster.Group{outdated})
+	f.checkVersions(7, machines[0])
+	checkContains(t, f.readMetrics(upgraded), "\nsheaf_cluster_version 7\n", "\nsheaf_max_cluster_version 7\n")
+	f.checkStoredFormat(f.releaseVersion, localcluster.Group{outdated})
 
 	localcluster.Group{outdated}.SetBinaryPath(f.workingTreePath)
 	f.restart(outdated.Name())
-	f.checkVersions(6)
-	f.checkStoredFormat(6, f.Nodes())
+	f.checkVersions(7)
+	f.checkStoredFormat(7, f.Nodes())
 	checkEqual(t, true, stopAndCheck()[tile][request.Writes[0].Strip+"/position/refused"] == nil)
 
 	checkNoError(t, localcluster.Group{upgraded}.Stop())
 	manifest := must(os.ReadFile(filepath.Join(upgraded.DataDirectory(), "manifest")))(t)
-	f.runReleasedCommand("node", "--name", upgraded.Name(), "--data-dir", upgraded.DataDirectory()).checkFailure("unsupported format", "version 6")
+	f.runReleasedCommand("node", "--name", upgraded.Name(), "--data-dir", upgraded.DataDirectory()).checkFailure("unsupported format", "version 7")
 	checkEqual(t, manifest, must(os.ReadFile(filepath.Join(upgraded.DataDirectory(), "manifest")))(t))
 }
 

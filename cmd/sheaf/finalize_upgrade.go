@@ -3,10 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
@@ -23,7 +26,13 @@ func newFinalizeUpgradeCommand() *cobra.Command {
 			"declared lost does not count, if the present controller has seen it run the new release.",
 		Args: cobra.NoArgs,
 	}, nil, func(run *controlRun) (string, error) {
+		if err := checkNodesAreUpgraded(run.ctx, run.store); err != nil {
+			return "", err
+		}
 		clusterVersion, err := run.store.FinalizeUpgrade(run.ctx, run.handleProgress)
+		if err == nil && clusterVersion < uint32(version.Highest) {
+			return "", newOutdatedReleaseError(fmt.Sprintf("the controller, so the cluster is at version %d", clusterVersion))
+		}
 		if err == nil && credentialsDirectory != "" && !credentials.HasAdminToken(credentialsDirectory) {
 			printWarnings(run.errorOutput, []string{"changes of the cluster now need admin.token, which " + credentialsDirectory + " lacks. " +
 				"Unless it exists elsewhere, run 'sheaf credentials create' and give every machine admin.sha256; no restart is needed"})
@@ -32,22 +41,47 @@ func newFinalizeUpgradeCommand() *cobra.Command {
 	})
 }
 
-// addVersions completes the status from a node of the previous release, which reports no version.
-func (s *statusSurvey) addVersions(ctx context.Context, status *sheafv1.GetClusterStatusResponse) error {
-	if status.ClusterVersion != 0 {
-		return nil
+// checkNodesAreUpgraded precedes the command, which a controller of an earlier release would complete at its own highest version.
+func checkNodesAreUpgraded(ctx context.Context, store *client.Client) error {
+	versions, err := fetchVersions(ctx, store)
+	if err != nil || versions.ClusterVersion >= uint32(version.Highest) || len(versions.OutdatedNodes) == 0 {
+		return err
 	}
-	listing := status
-	if len(status.Nodes)+len(status.UnreachableNodes) < int(status.NodeCount) {
+	return newOutdatedReleaseError(formatShortList(versions.OutdatedNodes))
+}
+
+func newOutdatedReleaseError(nodes string) error {
+	return connect.NewError(connect.CodeFailedPrecondition,
+		fmt.Errorf("the previous release still runs on %s; upgrade or stop each outdated node, and repeat the command", nodes))
+}
+
+// fetchVersions returns a status that has only the nodes, the cluster version and the outdated nodes.
+func fetchVersions(ctx context.Context, store *client.Client) (*sheafv1.GetClusterStatusResponse, error) {
+	listing, err := store.GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{Passive: true, NodesOnly: true, IncludeNodes: true})
+	if err != nil {
+		return nil, err
+	}
+	return summarizeVersions(listing), nil
+}
+
+func summarizeVersions(listing *sheafv1.GetClusterStatusResponse) *sheafv1.GetClusterStatusResponse {
+	versions := &sheafv1.GetClusterStatusResponse{ClusterVersion: listing.ClusterVersion, Nodes: listing.Nodes}
+	survey.SetVersions(versions)
+	return versions
+}
+
+// addVersions completes the status from a node of an earlier release, which may report no version, and does not list its own release as outdated.
+func (s *statusSurvey) addVersions(ctx context.Context, status *sheafv1.GetClusterStatusResponse) error {
+	versions := summarizeVersions(status)
+	// At version.Highest an outdated node is cut off, so status lists it.
+	if status.ClusterVersion < uint32(version.Highest) && len(status.Nodes)+len(status.UnreachableNodes) < int(status.NodeCount) {
 		var err error
-		listing, err = s.store.GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{Passive: true, NodesOnly: true, IncludeNodes: true})
-		if err != nil {
+		if versions, err = fetchVersions(ctx, s.store); err != nil {
 			return err
 		}
 	}
-	versions := &sheafv1.GetClusterStatusResponse{Nodes: listing.Nodes}
-	survey.SetVersions(versions)
-	status.ClusterVersion, status.OutdatedNodes = versions.ClusterVersion, versions.OutdatedNodes
+	status.ClusterVersion = max(status.ClusterVersion, versions.ClusterVersion)
+	status.OutdatedNodes = slices.Compact(slices.Sorted(slices.Values(append(status.OutdatedNodes, versions.OutdatedNodes...))))
 	return nil
 }
 

@@ -15,7 +15,7 @@ import (
 
 const outdatedCallerMessage = "the called node runs the previous release, and the upgrade is finalized; upgrade that node"
 
-// outdatedCallerKey marks the context of a call from a node of the previous release.
+// outdatedCallerKey holds, in the context of a call from a node of an earlier release, the highest version that it supports.
 type outdatedCallerKey struct{}
 
 func (s *Server) finalizeUpgrade(
@@ -27,17 +27,17 @@ func (s *Server) finalizeUpgrade(
 	})
 }
 
-// rejectOutdatedNodes refuses the calls of the previous release's nodes once the latch is set.
+// rejectOutdatedNodes refuses the calls of an earlier release's nodes once the latch exceeds their version.
 // They may still survey, so that 'sheaf status' shows at such a node too what is wrong.
 func (s *Server) rejectOutdatedNodes(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch {
-		case !peer.IsOutdatedCaller(request.Header) || request.URL.Path == sheafv1connect.SurveyServiceSurveySubtreeProcedure:
+		switch maxVersion, isOutdated := peer.ReadOutdatedVersion(request.Header); {
+		case !isOutdated || request.URL.Path == sheafv1connect.SurveyServiceSurveySubtreeProcedure:
 			next.ServeHTTP(writer, request)
-		case s.finalization.IsSet():
+		case maxVersion < s.finalization.GetVersion():
 			s.refuseRequest(writer, request, &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: outdatedCallerMessage})
 		default:
-			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), outdatedCallerKey{}, true)))
+			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), outdatedCallerKey{}, maxVersion)))
 		}
 	})
 }
@@ -45,8 +45,9 @@ func (s *Server) rejectOutdatedNodes(next http.Handler) http.Handler {
 // cancelAtFinalization is the part of withLifetime that ends the stream of an outdated node. That node then treats the owner
 // as out of reach. Cancelling the request's own context would give its clients the code canceled, which is final.
 func (s *Server) cancelAtFinalization(ctx context.Context, cancel context.CancelCauseFunc) (stop func() bool) {
-	if ctx.Value(outdatedCallerKey{}) == nil {
+	maxVersion, isOutdated := ctx.Value(outdatedCallerKey{}).(version.Cluster)
+	if !isOutdated {
 		return func() bool { return false }
 	}
-	return s.finalization.AfterSet(func() { cancel(&node.Error{Code: node.CodeUnavailable, Message: outdatedCallerMessage}) })
+	return s.finalization.CallWhenAbove(maxVersion, func() { cancel(&node.Error{Code: node.CodeUnavailable, Message: outdatedCallerMessage}) })
 }

@@ -29,12 +29,12 @@ var upgradeMutations = []mutation{
 	},
 	{
 		"propose-before-latch", "The controller replicates the finalization before it is latched", controllerDirectory + "finalization.go",
-		"c.Finalization.Set()", "c.propose(c.makeFinalRevision())",
+		"c.Finalization.Set()", "next := c.makeFinalRevision()\n\t\tnext.ClusterVersion = version.Highest\n\t\tc.propose(next)",
 		"TestBackupIsMarkedBeforeItHasInstalledTheFinalization",
 	},
 	{
 		"never-mark-directory", "A latched store keeps stored format 5", "internal/platform/storage/finalization.go",
-		"return finalizedFormatVersion", "return formatVersion",
+		"return uint32(s.options.Finalization.GetVersion())", "return formatVersion",
 		"TestBackupIsMarkedBeforeItHasInstalledTheFinalization",
 	},
 	{

@@ -13,7 +13,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// The finalization cuts off every node that runs the previous release; see version.Latch. That is as safe as any partition,
+// The finalization cuts off every node that runs an earlier release; see version.Latch. That is as safe as any partition,
 // so the checks here only keep the command from causing an outage. While the command is repeated, the controller pings
 // all nodes, and sorts them by what it has heard since the first ping:
 //
@@ -25,12 +25,12 @@ import (
 // The command also waits while two replicas of one log are absent. With the previous release they could go on serving
 // that tile, and would never learn of a later revision. A node that is downgraded after its answer is cut off.
 //
-// It waits too while one replica is absent and the others do not serve a tile of a wide strip. The proofs that earlier writes are
-// whole come from that tile or through it, so the finalization could not end until its return; see finalization_proofs.go.
+// Below version.OrderedAgreement it waits too while one replica is absent and the others do not serve a tile of a wide strip. The proofs
+// that earlier writes are whole come from that tile or through it, so the finalization could not end without it; see finalization_proofs.go.
 //
 // A node that is declared lost does not count as such a replica, if its last process has reported version.Highest. Should the
 // declaration be false, that process learns of the later revisions at its first contact; see abandonment. The cluster state
-// cannot hold the declaration before the finalization, so only this controller knows it, until it hears from the node again.
+// cannot hold the declaration at version.Lowest, so only this controller knows it, until it hears from the node again.
 
 const (
 	// finalizationProbeTimeout exceeds the pauses of a healthy process. A probe that no command prolongs for as long ends.
@@ -66,14 +66,14 @@ func (c *Controller) stepFinalization() {
 	for _, node := range c.Host.Topology().Nodes {
 		c.Link.Send(c.Link.GetPeer(node.ID), wire.ClassCommit, []byte{byte(wire.TypePing)})
 	}
-	if c.state.ClusterVersion < version.Highest {
+	if c.needsProofs() {
 		c.followLostTiles()
 	}
 }
 
 // latchIfUpgraded ends the way back to the previous release, once the command has found no obstacle.
 func (c *Controller) latchIfUpgraded() {
-	if c.Finalization.IsSet() || !c.canPropose() {
+	if c.Finalization.GetVersion() == version.Highest || !c.canPropose() {
 		return
 	}
 	if detail, err := c.checkReleases(); detail == "" && err == nil {
@@ -86,7 +86,7 @@ func (c *Controller) examineFinalization() (next *clusterstate.State, detail str
 	if c.state.ClusterVersion == version.Highest {
 		return nil, c.describeLaggingNodes(), nil
 	}
-	if !c.Finalization.IsSet() {
+	if c.Finalization.GetVersion() < version.Highest {
 		detail, err = c.checkReleases()
 		if detail == "" && err == nil {
 			detail = "waiting for the next revision of the cluster state"
@@ -99,9 +99,10 @@ func (c *Controller) examineFinalization() (next *clusterstate.State, detail str
 	return c.makeFinalRevision(), "", nil
 }
 
+// makeFinalRevision takes the version of the latch, which is below version.Highest if an earlier release has begun the finalization.
 func (c *Controller) makeFinalRevision() *clusterstate.State {
 	next := c.state.BeginRevision()
-	next.ClusterVersion = version.Highest
+	next.ClusterVersion = c.Finalization.GetVersion()
 	return next
 }
 
@@ -116,7 +117,7 @@ func (c *Controller) recordFinalRevision(next *clusterstate.State) {
 func (c *Controller) resumeFinalization() *clusterstate.State {
 	pingedAt := c.finalizationProbe.pingedAt
 	isAttended := pingedAt != 0 && c.Clock.Now-pingedAt <= finalizationProbeTimeout
-	if !c.Finalization.IsSet() || c.state.ClusterVersion == version.Highest || isAttended || c.describeMissingProofs() != "" {
+	if c.Finalization.GetVersion() <= c.state.ClusterVersion || isAttended || c.describeMissingProofs() != "" {
 		return nil
 	}
 	return c.makeFinalRevision()
@@ -192,7 +193,7 @@ func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
 				holders = append(holders, node)
 			}
 		}
-		if topology.CountMachines(holders) == 1 && c.isStopped(placement, absentByID) && c.mayHaveWideStrip(placement.Tile) {
+		if topology.CountMachines(holders) == 1 && c.needsProofs() && c.isStopped(placement, absentByID) && c.mayHaveWideStrip(placement.Tile) {
 			return fmt.Sprintf("tile %q is not served while %s does not answer; start it, or name it in 'sheaf cluster declare-lost'",
 				c.Host.Topology().GetRoute(placement.Tile).Tile, describeNodes(holders))
 		}

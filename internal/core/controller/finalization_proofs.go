@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -23,9 +24,13 @@ import (
 // lostTileDelay is how long a tile must be in that state. It exceeds a failover, and the time in which a new controller gets reports.
 const lostTileDelay = 10 * time.Second
 
+func (c *Controller) needsProofs() bool {
+	return !c.state.ClusterVersion.Supports(version.OrderedAgreement)
+}
+
 // describeMissingProofs returns "" if the latched controller may propose the cluster version.
 func (c *Controller) describeMissingProofs() string {
-	if probe := &c.finalizationProbe; probe.tileLostAt != 0 && probe.pingedAt-probe.tileLostAt >= lostTileDelay {
+	if probe := &c.finalizationProbe; !c.needsProofs() || probe.tileLostAt != 0 && probe.pingedAt-probe.tileLostAt >= lostTileDelay {
 		return ""
 	}
 	var waiting []*topology.Peer

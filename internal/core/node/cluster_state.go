@@ -12,7 +12,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/statesync"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -66,9 +65,7 @@ func (n *eventHandler) StoreDelta(delta []byte) {
 func (n *eventHandler) HandleTopology(previous *topology.Local) {
 	local := n.installed.Local
 	n.store.Local = local
-	if local.ClusterVersion.Supports(version.Finalization) {
-		n.config.Finalization.Set()
-	}
+	n.config.Finalization.Raise(local.ClusterVersion)
 	if n.config.OnTopologyChange != nil {
 		n.config.OnTopologyChange(local)
 	}

@@ -1,6 +1,7 @@
 package tile
 
 // The called tile logs and checks the claim.Route of each sequence that it does not count among its own.
+// Below version.ClaimRoutes it logs none, and has only its own receipts to go by.
 
 import (
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -71,13 +73,17 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 	ownStatus, _, _ := t.producers.Find(request.Producer).Classify(request.Sequence)
 	// The tile may have dropped the receipt of an ordinary request, or have ruled that request out with a later one.
 	isUncertain := status == producer.StatusDropped || ownStatus != producer.StatusNew && (status == producer.StatusNew || logged.Sequence != request.Sequence)
+	logsRoutes := t.host.Installed.Local.ClusterVersion.Supports(version.ClaimRoutes)
+	if !logsRoutes && ownStatus == producer.StatusSkipped {
+		isUncertain = false // Without routes, that is the status of every claim that an ordinary request has followed.
+	}
 	isRerouted := status != producer.StatusNew && status != producer.StatusDropped && !claim.Route(logged.Digest).IsRecognizedOn(strip, request.Producer)
 	mayBeRerouted := slices.ContainsFunc(request.Writes, mayReuseName) || strip.TakeoverCount > 0 && !producer.HasIssueTime(request.Producer)
 	if isRerouted || isUncertain && mayBeRerouted {
 		t.refuseWriteIfConfirmed(request, newReroutedError(request))
 		return false
 	}
-	if status != producer.StatusNew {
+	if status != producer.StatusNew || !logsRoutes {
 		return true // A route also stands for the lower sequences that have none.
 	}
 	if refusal := t.checkRouteCapacity(request, name); refusal != nil {

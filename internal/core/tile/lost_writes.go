@@ -27,7 +27,8 @@ import (
 // differ until then. A write that T has superseded before it heard from N is no part of any state, and is not noticed.
 //
 // A tile that is known to be restored serves nothing until it holds a view of each member of its strips, so it cannot miss that evidence.
-// Its log has an acceptance up to restoredTimestamp, and then one up to verifiedTimestamp. Neither gives up a write.
+// Its log has an acceptance up to restoredTimestamp, and then one up to verifiedTimestamp. Neither gives up a write. Below
+// version.RestoredLogs only Host.acceptedLosses has them, so an owner in another process does not wait.
 
 const (
 	// acceptanceRetryDelay applies while the record of an acceptance cannot commit, or a view is missing.
@@ -69,17 +70,27 @@ func (l *lostWrites) isStopped() bool { return l.evidence != nil || l.awaitsView
 
 // MakeLossRecords implements replication.LossRecorder.
 func (t *ownedTile) MakeLossRecords(loss replication.Loss) (records []byte, _ error) {
-	if t.host.Installed.Local.ClusterVersion.Supports(version.AcceptedLoss) {
-		record := stored.Record{Type: stored.RecordLossAccepted, Time: restoredTimestamp}
-		if loss == replication.LossAccepted {
-			record.Time = max(t.host.Clock.Wall, verifiedTimestamp)
-		}
+	record := stored.Record{Type: stored.RecordLossAccepted, Time: restoredTimestamp}
+	if loss == replication.LossAccepted {
+		record.Time = max(t.host.Clock.Wall, verifiedTimestamp)
+	}
+	if t.mayLogAcceptance(record.Time) {
 		records = codec.AppendBytes(records, record.Append(nil))
+	} else if t.host.Installed.Local.ClusterVersion.Supports(version.AcceptedLoss) {
+		t.host.acceptedLosses[t.section.ID] = record.Time
 	}
 	if record := t.makeLostClaimsRecord(); record != nil {
 		records = codec.AppendBytes(records, record.Append(nil))
 	}
 	return records, nil
+}
+
+// mayLogAcceptance reports that the cluster version supports a RecordLossAccepted whose Time is timestamp.
+func (t *ownedTile) mayLogAcceptance(timestamp uint64) bool {
+	if timestamp <= verifiedTimestamp {
+		return t.host.Installed.Local.ClusterVersion.Supports(version.RestoredLogs)
+	}
+	return t.host.Installed.Local.ClusterVersion.Supports(version.AcceptedLoss)
 }
 
 func (t *ownedTile) startLostWrites() {
@@ -88,6 +99,9 @@ func (t *ownedTile) startLostWrites() {
 		t.verifyRestore()
 		t.logAcceptedLoss()
 	})
+	if h.acceptedLosses[t.section.ID] == restoredTimestamp {
+		t.lost.acceptedTimestamp = restoredTimestamp
+	}
 	if t.lost.awaitsViews() {
 		t.lost.timer.SetAfter(0)
 	}
@@ -224,7 +238,7 @@ func (t *ownedTile) acceptLossUntil(timestamp uint64) {
 // logAcceptedLoss does nothing before the finalization, when an acceptance holds for one process only.
 func (t *ownedTile) logAcceptedLoss() {
 	lost := &t.lost
-	if lost.acceptedTimestamp <= lost.loggedTimestamp || !t.host.Installed.Local.ClusterVersion.Supports(version.AcceptedLoss) {
+	if lost.acceptedTimestamp <= lost.loggedTimestamp || !t.mayLogAcceptance(lost.acceptedTimestamp) {
 		return
 	}
 	lost.timer.SetAfter(acceptanceRetryDelay)

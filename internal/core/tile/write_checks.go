@@ -69,7 +69,7 @@ func estimateRecordBytes(request *WriteRequest) (byteCount uint64) {
 // checkSupported refuses the parts of a write that need a later cluster version.
 func (t *ownedTile) checkSupported(request *WriteRequest) *Error {
 	clusterVersion := t.host.Installed.Local.ClusterVersion
-	for index := 0; clusterVersion < version.Highest && index < len(request.Writes); index++ {
+	for index := 0; !clusterVersion.Supports(version.Checks) && index < len(request.Writes); index++ {
 		var err error
 		if write := &request.Writes[index]; write.IsCheck {
 			err = clusterVersion.Require(version.Checks)

@@ -1,7 +1,8 @@
 package stored
 
 // RecordLossAccepted states that an operator has accepted that the log may lack writes of its tile with a timestamp up to Time.
-// It needs version.AcceptedLoss. A Time of 1 gives up no write, and marks a restored log until the next such record.
+// It needs version.AcceptedLoss. A Time of 1 or 2 gives up no write and needs version.RestoredLogs: 1 marks a restored log
+// until the next such record.
 //
 //	| RecordLossAccepted: 1 | Time: v |
 const RecordLossAccepted RecordType = 20

@@ -83,4 +83,8 @@ var (
 
 	// FormerStoredIDs is topology.FormerMember.StoredID.
 	FormerStoredIDs = Feature{"the stored IDs of former members", 7}
+	// ClaimRoutes is the receipts of producer.RoutePrefix, by which a called tile refuses a retry that another tile would count.
+	ClaimRoutes = Feature{"the routes of claims", 7}
+	// RestoredLogs is stored.RecordLossAccepted with a Time of 1 or 2, which makes each owner of a restored tile wait for its views.
+	RestoredLogs = Feature{"the marks of restored logs", 7}
 )

@@ -1,7 +1,12 @@
 // Package version defines the cluster version, which says what a node may store and send.
 //
-// During a rolling upgrade a cluster mixes two releases, and may go back to the earlier one. Its version stays that of
-// the earlier release until 'sheaf cluster finalize-upgrade' commits a revision of the cluster state with the next one.
+// During a rolling upgrade a cluster mixes releases, and may go back to any that supports its version. That version stays
+// until 'sheaf cluster finalize-upgrade' commits a revision of the cluster state with Highest.
+//
+//	version   first release   peer protocol   stored format
+//	5         6f7d712         4               5
+//	6         0971154d        5               6
+//	7         this one        6               7
 //
 // Invariants:
 //
@@ -16,10 +21,10 @@ import "fmt"
 type Cluster uint8
 
 const (
-	// Lowest is the version of the previous release, which has peer protocol 4 and stored format 5.
+	// Lowest is the version of the earliest release with which a cluster can be mixed.
 	Lowest Cluster = 5
 	// Highest is the version of this release, at which a new cluster starts.
-	Highest Cluster = 6
+	Highest Cluster = 7
 )
 
 // Supports reports whether a cluster at version c may use feature.

@@ -42,9 +42,9 @@ func (s *Store) Damage() error {
 // deleted, replaced, truncated or overwritten by an older copy. It reads only headers. Any goroutine may call it before Close.
 func (s *Store) CheckFiles() error {
 	return s.runCheck(func(r *reader, lastRecordSize uint64) error {
-		stored, expected, isMarked := s.newReader(&content{}), r.manifest, s.isMarked.Load()
+		stored, expected, minVersion := s.newReader(&content{}), r.manifest, s.manifestVersion.Load()
 		err := stored.readManifest()
-		if err == nil && isMarked && !stored.isMarked {
+		if err == nil && minVersion > formatVersion && stored.manifestVersion < minVersion {
 			return newDamage(manifestName, "the file was replaced by one from before the finalization")
 		}
 		// Another goroutine may have installed a later manifest.

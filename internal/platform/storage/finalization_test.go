@@ -3,6 +3,7 @@ package storage_test
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -32,8 +33,28 @@ func TestDirectoryKeepsFormat5WhileTheLatchIsNotSet(t *testing.T) {
 	}
 }
 
+// runForEachFinalization passes test a closed store of each format below version.Highest, with its blocks, and each higher version.
+func runForEachFinalization(t *testing.T, test func(t *testing.T, disk *memdisk.Disk, earlier blocks, target version.Cluster)) {
+	for _, versions := range [][2]version.Cluster{{5, 6}, {5, 7}, {6, 7}} {
+		t.Run(fmt.Sprint(versions), func(t *testing.T) {
+			disk, _ := makeClosedStore(t)
+			store, latch, earlier := openWithLatch(t, disk)
+			latch.Raise(versions[0])
+			earlier = append(earlier, []byte("earlier"))
+			requireNoError(t, errors.Join(store.Append(earlier[len(earlier)-1]), store.Close()))
+			if actual := readManifestVersion(t, disk); actual != uint32(versions[0]) {
+				t.Fatalf("the manifest has version %d, expected %d", actual, versions[0])
+			}
+			test(t, disk, earlier, versions[1])
+		})
+	}
+}
+
 func TestDirectoryIsMarkedBeforeItsFirstFinalizedBlockUnderEveryFault(t *testing.T) {
-	original, earlier := makeClosedStore(t)
+	runForEachFinalization(t, checkMarkUnderEveryFault)
+}
+
+func checkMarkUnderEveryFault(t *testing.T, original *memdisk.Disk, earlier blocks, target version.Cluster) {
 	expected := append(slices.Clone(earlier), []byte("finalized"))
 	writes := map[string]func(*storage.Store) error{
 		"Append": func(store *storage.Store) error { return store.Append(expected[len(earlier)]) },
@@ -47,18 +68,18 @@ func TestDirectoryIsMarkedBeforeItsFirstFinalizedBlockUnderEveryFault(t *testing
 			for seed := range uint64(10) {
 				disk := original.Clone()
 				store, latch, _ := openWithLatch(t, disk)
-				latch.Set()
+				latch.Raise(target)
 				disk.CrashAfter(stepCount)
 				isInterrupted = write(store) != nil
 				disk.LosePower(rand.New(rand.NewPCG(seed, 0)))
 
 				store, latch, replayed := openWithLatch(t, disk)
 				requireNoError(t, runAllChecks(store))
-				isMarked := readManifestVersion(t, disk) == 6
+				isMarked := readManifestVersion(t, disk) == uint32(target)
 				isConsistent := replayed.equal(expected) && isMarked || replayed.equal(earlier) && isInterrupted
-				if latch.IsSet() != isMarked || !isConsistent {
-					t.Fatalf("%s, crash after %d steps, seed %d: %d of %d blocks remain, the mark is %t and the latch %t",
-						name, stepCount, seed, len(replayed), len(expected), isMarked, latch.IsSet())
+				if uint32(latch.GetVersion()) != readManifestVersion(t, disk) || !isConsistent {
+					t.Fatalf("%s, crash after %d steps, seed %d: %d of %d blocks remain, the mark is %t and the latch %d",
+						name, stepCount, seed, len(replayed), len(expected), isMarked, latch.GetVersion())
 				}
 			}
 		}
@@ -75,16 +96,19 @@ func TestFullDiskDelaysTheMarkAndTheBlock(t *testing.T) {
 	}
 	disk.SetFull(false)
 	requireNoError(t, store.Append([]byte("finalized")))
-	if actual := readManifestVersion(t, disk); actual != 6 {
-		t.Errorf("the manifest has version %d, expected 6", actual)
+	if actual := readManifestVersion(t, disk); actual != 7 {
+		t.Errorf("the manifest has version %d, expected 7", actual)
 	}
 }
 
 func TestManifestFromBeforeTheMarkIsDamage(t *testing.T) {
-	disk, _ := makeClosedStore(t)
+	runForEachFinalization(t, checkEarlierManifestIsDamage)
+}
+
+func checkEarlierManifestIsDamage(t *testing.T, disk *memdisk.Disk, _ blocks, target version.Cluster) {
 	store, latch, _ := openWithLatch(t, disk)
 	unmarked := readFiles(t, disk)["manifest"]
-	latch.Set()
+	latch.Raise(target)
 	requireNoError(t, store.Append([]byte("f")))
 	disk.SetFile("manifest", unmarked)
 	if err := store.CheckFiles(); !errors.Is(err, storage.ErrDamaged) {

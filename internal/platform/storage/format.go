@@ -36,7 +36,7 @@ import (
 const (
 	magic = "SHEAFLOG"
 	// formatVersion also covers the content of the blocks. The files of all formats have the same layout, and
-	// every block of format 2, 3 or 4 is one of format 5. See also finalizedFormatVersion.
+	// every block of format 2, 3 or 4 is one of format 5. See also maxFormatVersion.
 	formatVersion = 5
 
 	headerPrefixSize = len(magic) + 4 + 4
@@ -84,9 +84,9 @@ func decodeFileHeader(name string, data []byte) (header fileHeader, offset int, 
 		xxh3.Hash(data[:length]) != byteOrder.Uint64(data[length:]) {
 		return header, 0, newDamage(name, "the header checksum is wrong")
 	}
-	if header.version = byteOrder.Uint32(data[len(magic):]); header.version < 1 || header.version > finalizedFormatVersion {
+	if header.version = byteOrder.Uint32(data[len(magic):]); header.version < 1 || header.version > maxFormatVersion {
 		return header, 0, fmt.Errorf("%w: file %s has version %d, expected 1 to %d; a later release has written it",
-			ErrUnsupportedFormat, name, header.version, finalizedFormatVersion)
+			ErrUnsupportedFormat, name, header.version, maxFormatVersion)
 	}
 	fields := data[headerPrefixSize:length]
 	for _, value := range []*uint64{&header.salt, &header.number, &header.size} {

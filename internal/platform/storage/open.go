@@ -21,7 +21,7 @@ type Options struct {
 	MinSegmentBytes uint64
 	// IsSynchronous makes Append allocate the next segment itself, so the store has no goroutine.
 	IsSynchronous bool
-	// Finalization, unless nil, is the node's latch. Open sets it for a directory of stored format 6, and once it is set
+	// Finalization, unless nil, is the node's latch. Open raises it to the directory's stored format, and once it is higher
 	// the store gives the directory that format before it writes a block.
 	Finalization *version.Latch
 }
@@ -108,9 +108,9 @@ func (s *Store) load(replay func([]byte) error) (recovery Recovery, err error) {
 			return recovery, err
 		}
 	}
-	if found.isMarked {
-		s.isMarked.Store(true)
-		s.options.Finalization.Set()
+	if found.manifestVersion > formatVersion {
+		s.manifestVersion.Store(found.manifestVersion)
+		s.options.Finalization.Raise(version.Cluster(found.manifestVersion))
 	}
 	if previousVersion := found.version; previousVersion != formatVersion {
 		if found, err = s.convertFormat(found); err != nil {

@@ -4,9 +4,9 @@ import "fmt"
 
 // content describes a data directory that was verified in full.
 type content struct {
-	// version is that of the checkpoint and the segments. isMarked reports a manifest of finalizedFormatVersion.
-	version  uint32
-	isMarked bool
+	// version is that of the checkpoint and the segments. manifestVersion is higher after a finalization.
+	version, manifestVersion uint32
+
 	salt     uint64
 	manifest manifest
 	segments []segmentContent
@@ -93,7 +93,7 @@ func (r *reader) readNumberedFile(prefix string, number uint64, read func(*fileR
 func (r *reader) readManifest() error {
 	return r.readFile(manifestName, func(f *fileReader) error {
 		record, err := f.readRecord(f.firstOffset, 1)
-		r.version, r.isMarked, r.salt = min(f.header.version, formatVersion), f.header.version == finalizedFormatVersion, f.header.salt
+		r.version, r.manifestVersion, r.salt = min(f.header.version, formatVersion), f.header.version, f.header.salt
 		if err == nil {
 			r.manifest, err = decodeManifest(record, r.salt)
 		}

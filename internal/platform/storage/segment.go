@@ -202,7 +202,7 @@ func (s *Store) replaceManifest(next manifest) error {
 		return s.recordFailure(err)
 	}
 	s.manifest = next
-	s.isMarked.Store(header.version == finalizedFormatVersion)
+	s.manifestVersion.Store(header.version)
 	s.durable.setManifest(next)
 	return nil
 }

@@ -47,8 +47,8 @@ type Store struct {
 	durable       durableState
 	// isGrowthSuspended lasts from SuspendGrowth to the next checkpoint.
 	isGrowthSuspended atomic.Bool
-	// isMarked reports that the durable manifest has finalizedFormatVersion.
-	isMarked atomic.Bool
+	// manifestVersion is that of the durable manifest. It may be 0 while that is at most formatVersion.
+	manifestVersion atomic.Uint32
 
 	// These fields belong to the appending goroutine.
 	current segment

@@ -43,10 +43,10 @@ type endpoint struct {
 	topology *topology.Local
 	identity *credentials.PeerIdentity
 	logger   *slog.Logger
-	// protocolVersion is the constant of that name, and supportsFinalization is true, except in tests.
-	protocolVersion      uint32
-	supportsFinalization bool
-	finalization         *version.Latch
+	// protocolVersion is the constant of that name, and maxClusterVersion is version.Highest, except in tests.
+	protocolVersion   uint32
+	maxClusterVersion version.Cluster
+	finalization      *version.Latch
 	// startLookup resolves a peer's host name in the background; completeLookup takes the result.
 	startLookup func(peer topology.NodeID, hostPort string)
 	// getBufferUsage returns the fraction of the socket's send buffer that is in use.
@@ -128,8 +128,8 @@ func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logg
 		refusalLimiter:   rate.NewLimiter(responsesPerSecond, responseBurst),
 		warningLimiter:   rate.Sometimes{Interval: 10 * time.Second},
 
-		supportsFinalization: true,
-		finalization:         version.NewLatch(),
+		maxClusterVersion: version.Highest,
+		finalization:      version.NewLatch(),
 	}
 }
 
@@ -267,7 +267,7 @@ func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topolog
 		e.receiveWhileReplaced(h, packet, source)
 	case h.kind == kindReplacement:
 		e.receiveNotice(packet)
-	case p != nil && (h.kind == kindData || h.kind == kindFinalizedData):
+	case p != nil && h.kind.isData():
 		payload = e.receiveData(p, h, packet, source)
 		if e.isolation != NotIsolated {
 			p.isAdmitted = p.isAdmitted || len(payload) > 0 && p.introduction != nil && p.introduction.Origin == e.topology.Origin

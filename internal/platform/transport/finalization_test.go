@@ -1,25 +1,27 @@
 package transport
 
 import (
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// newClusterNetwork returns two endpoints of one cluster. Endpoint 1 introduces itself as the previous release if isOutdated.
-func newClusterNetwork(t *testing.T, isOutdated bool) *testNetwork {
+// newClusterNetwork returns two endpoints of one cluster. Endpoint 1 is of a release that supports up to maxVersion.
+func newClusterNetwork(t *testing.T, maxVersion version.Cluster) *testNetwork {
 	n := newTestNetwork(t)
 	for _, e := range n.endpoints {
 		e.topology.Origin = 7
 	}
-	n.endpoints[1].supportsFinalization = !isOutdated
+	n.endpoints[1].maxClusterVersion = maxVersion
 	return n
 }
 
 func TestLatchSpreadsAheadOfTheFirstDatagramWithoutAHandshake(t *testing.T) {
-	n := newClusterNetwork(t, false)
+	n := newClusterNetwork(t, version.Highest)
 	n.send(0, "before")
 	n.expectReceived(1, "before")
 	if n.endpoints[1].finalization.IsSet() {
@@ -36,7 +38,7 @@ func TestLatchSpreadsAheadOfTheFirstDatagramWithoutAHandshake(t *testing.T) {
 
 func TestNodeThatMissedTheFinalizationConnectsAndIsLatched(t *testing.T) {
 	for initiator := range 2 {
-		n := newClusterNetwork(t, false)
+		n := newClusterNetwork(t, version.Highest)
 		n.endpoints[0].finalization.Set()
 		n.send(initiator, "first")
 		n.expectReceived(1-initiator, "first")
@@ -47,7 +49,7 @@ func TestNodeThatMissedTheFinalizationConnectsAndIsLatched(t *testing.T) {
 }
 
 func TestChangedPacketKindDoesNotLatch(t *testing.T) {
-	n := newClusterNetwork(t, false)
+	n := newClusterNetwork(t, version.Highest)
 	n.send(0, "first")
 	n.expectReceived(1, "first")
 	n.send(0, "changed")
@@ -67,18 +69,46 @@ func TestNodeWithoutAStateIsNotLatched(t *testing.T) {
 	}
 }
 
+func TestLatchSpreadsWithItsVersion(t *testing.T) {
+	for _, maxVersion := range []version.Cluster{6, 7} {
+		n := newClusterNetwork(t, maxVersion)
+		for target := version.Lowest; target <= maxVersion; target++ {
+			n.endpoints[0].finalization.Raise(target)
+			n.send(0, "marked")
+			if n.expectReceived(1, "marked"); n.endpoints[1].finalization.GetVersion() != target {
+				t.Errorf("the receiver's latch is at %d, expected %d", n.endpoints[1].finalization.GetVersion(), target)
+			}
+			n.expectConnected()
+		}
+	}
+}
+
+// 0971154d has these numbers.
+func TestLatchAtVersion6HasTheReleasedEncodings(t *testing.T) {
+	e := newClusterNetwork(t, version.Highest).endpoints[0]
+	if e.finalization.Raise(6); e.getInitiationProtocol() != 5 || e.getDataKind() != 5 {
+		t.Errorf("the protocol is %d and the kind %d, expected 5 and 5", e.getInitiationProtocol(), e.getDataKind())
+	}
+}
+
 func TestLatchedNodeExchangesNothingWithThePreviousRelease(t *testing.T) {
+	for _, versions := range [][2]version.Cluster{{5, 6}, {5, 7}, {6, 7}} {
+		t.Run(fmt.Sprint(versions), func(t *testing.T) { checkOutdatedPeerIsCutOff(t, versions[0], versions[1]) })
+	}
+}
+
+func checkOutdatedPeerIsCutOff(t *testing.T, maxVersion, target version.Cluster) {
 	// The latch is set with a session, or after each hop of a handshake in either direction.
 	for initiator := range 2 {
 		for hopCount := range 4 {
-			n := newClusterNetwork(t, true)
+			n := newClusterNetwork(t, maxVersion)
 			var log strings.Builder
 			n.endpoints[0].logger = slog.New(slog.NewTextHandler(&log, nil))
 			n.send(initiator, "before")
 			for range hopCount {
 				n.deliverOneHop()
 			}
-			n.endpoints[0].finalization.Set()
+			n.endpoints[0].finalization.Raise(target)
 			n.received[0] = nil
 			n.deliverAll()
 			n.received[1] = nil

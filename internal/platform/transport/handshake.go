@@ -34,7 +34,7 @@ import (
 // node of version 0 logs such an initiation as a rejected handshake, and does not answer it.
 
 const (
-	// protocolVersion covers the transport and every message above it, until the finalization; see finalizedProtocolVersion.
+	// protocolVersion covers the transport and every message above it, at version.Lowest; see getProtocol.
 	protocolVersion = 4
 	// versionErrorInterval is the least time between two log records about one peer's protocol version or cluster.
 	versionErrorInterval = time.Minute
@@ -204,7 +204,7 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 		e.rejectHandshake(p, source, err)
 		return
 	}
-	if h.counter != e.protocolVersion && h.counter != finalizedProtocolVersion {
+	if !e.supportsProtocol(h.counter) {
 		e.rejectVersion(p, h.counter, source)
 		return
 	}

@@ -33,10 +33,12 @@ const (
 	kindData
 	// kindRefusal answers an initiation from another cluster, and creates no session.
 	kindRefusal
-	// kindFinalizedData is kindData from a node whose version.Latch is set.
+	// kindFinalizedData is kindData from a node whose version.Latch is at 6.
 	kindFinalizedData
 	// kindReplacement is a replacement notice.
 	kindReplacement
+	// kindVersion7Data is kindData from a node whose version.Latch is at 7.
+	kindVersion7Data
 )
 
 const (

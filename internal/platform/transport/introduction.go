@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -14,7 +15,7 @@ import (
 // introduction is the payload of a handshake message.
 //
 //	| Origin: 8 | Generation: v | name: bytes |
-//	| isConfirmed, hasController, supportsFinalization, isReplacement, isReceiverFenced, isRolledBack, isDiskTrusted: 1 |
+//	| isConfirmed, hasController, supportsVersion6, isReplacement, isReceiverFenced, isRolledBack, isDiskTrusted, supportsVersion7: 1 |
 //	| Revision: v | clusterstate.AppendGaps | certificate ...
 //
 // Invariant: no session connects two nodes with different origins. A handshake between them is refused, and a node
@@ -24,8 +25,8 @@ type introduction struct {
 	name string
 	// isConfirmed and hasController are the sender's ConflictHandler.HasCurrentState and HasController.
 	isConfirmed, hasController bool
-	// supportsFinalization is false for the previous release.
-	supportsFinalization bool
+	// maxClusterVersion is the highest version that the sender supports.
+	maxClusterVersion version.Cluster
 	// isReplacement reports that the sender has started without a cluster state, at the address that its file gives it.
 	isReplacement bool
 	// isReceiverFenced is clusterstate.Losses.IsFenced of a removed node that the sender refuses.
@@ -48,8 +49,8 @@ func (e *endpoint) introduceSelfTo(isReceiverFenced bool) []byte {
 		isConfirmed, hasController, state = e.conflicts.HasCurrentState(), e.conflicts.HasController(), cmp.Or(e.conflicts.ClusterState(), state)
 	}
 	payload = codec.AppendBytes(payload, e.topology.Self.Name)
-	payload = codec.AppendFlags(payload, isConfirmed, hasController, e.supportsFinalization, e.hasStartedEmpty && e.isAtOwnAddress,
-		isReceiverFenced, e.isRolledBack(), e.isDiskTrusted)
+	payload = codec.AppendFlags(payload, isConfirmed, hasController, e.maxClusterVersion >= 6, e.hasStartedEmpty && e.isAtOwnAddress,
+		isReceiverFenced, e.isRolledBack(), e.isDiskTrusted, e.maxClusterVersion >= 7)
 	payload = clusterstate.AppendGaps(codec.AppendVarints(payload, state.Revision), state.ListRecentGaps())
 	return append(payload, e.identity.Certificate...)
 }
@@ -58,8 +59,17 @@ func (e *endpoint) introduceSelfTo(isReceiverFenced bool) []byte {
 func decodeIntroduction(payload []byte) introduction {
 	d := codec.Decoder{Input: payload}
 	decoded := introduction{OriginGeneration: topology.OriginGeneration{Origin: d.ReadFixed(), Generation: d.ReadVarint()}, name: string(d.ReadBytes())}
-	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController, &decoded.supportsFinalization, &decoded.isReplacement,
-		&decoded.isReceiverFenced, &decoded.isRolledBack, &decoded.isDiskTrusted)
+	var supportsVersion6, supportsVersion7 bool
+	d.ReadFlags(&decoded.isConfirmed, &decoded.hasController, &supportsVersion6, &decoded.isReplacement,
+		&decoded.isReceiverFenced, &decoded.isRolledBack, &decoded.isDiskTrusted, &supportsVersion7)
+	switch {
+	case supportsVersion7:
+		decoded.maxClusterVersion = 7
+	case supportsVersion6:
+		decoded.maxClusterVersion = 6
+	default:
+		decoded.maxClusterVersion = version.Lowest
+	}
 	decoded.history.Revision, decoded.history.Gaps, decoded.certificate = d.ReadVarint(), clusterstate.ReadGaps(&d), d.ReadRest()
 	if d.Err != nil {
 		return introduction{}

@@ -148,7 +148,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	call := request.Context().Value(callKey{}).(*Call)
 	request = request.Clone(request.Context())
 	request.Header.Set(sheafv1.ForwardHeader, cmp.Or(call.ForwardMode, sheafv1.ForwardNever))
-	setCluster(request.Header, GetCluster(c.getTopology()), c.Finalization != nil && c.Finalization.IsSet())
+	setCluster(request.Header, GetCluster(c.getTopology()), c.Finalization)
 	if call.IsForJSON {
 		request.Header.Set(JSONHeader, "true")
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,13 +13,15 @@ import (
 )
 
 const (
-	// clusterHeader holds the calling node's Cluster, and then finalizedSuffix if its version.Latch is set. The previous release
-	// reads no origin from that, and so refuses a call for a tile, but still answers a survey.
-	clusterHeader   = "Sheaf-Cluster"
-	finalizedSuffix = "/finalized"
-	// maxVersionHeader holds the highest cluster version that the caller supports. The previous release omits it.
+	// clusterHeader holds the calling node's Cluster, and then an element of latchSuffixes. A release that lacks the version of
+	// that suffix reads no origin, and so refuses a call for a tile, but still answers a survey.
+	clusterHeader = "Sheaf-Cluster"
+	// maxVersionHeader holds the highest cluster version that the caller supports. That of version.Lowest omits it.
 	maxVersionHeader = "Sheaf-Max-Cluster-Version"
 )
+
+// latchSuffixes is indexed by the version of the caller's version.Latch.
+var latchSuffixes = [version.Highest + 1]string{6: "/finalized", 7: "/finalized-7"}
 
 // Cluster identifies the cluster of a node. Origin is 0 until the node has a cluster state.
 type Cluster struct {
@@ -31,18 +34,23 @@ func GetCluster(local *topology.Local) Cluster { return Cluster{local.ClusterID,
 
 func (c Cluster) String() string { return fmt.Sprintf("%s/%016x", url.PathEscape(c.Name), c.Origin) }
 
-func setCluster(header http.Header, own Cluster, isLatched bool) {
+func setCluster(header http.Header, own Cluster, latch *version.Latch) {
 	value := own.String()
-	if isLatched {
-		value += finalizedSuffix
+	if latch != nil {
+		value += latchSuffixes[latch.GetVersion()]
 	}
 	header.Set(clusterHeader, value)
 	header.Set(maxVersionHeader, strconv.Itoa(int(version.Highest)))
 }
 
-// IsOutdatedCaller reports that the caller is a node of the previous release.
-func IsOutdatedCaller(header http.Header) bool {
-	return header.Get(clusterHeader) != "" && header.Get(maxVersionHeader) == ""
+// ReadOutdatedVersion returns the highest cluster version that the caller supports, if that is a node of an earlier release.
+func ReadOutdatedVersion(header http.Header) (maxVersion version.Cluster, isOutdated bool) {
+	if header.Get(clusterHeader) == "" {
+		return 0, false
+	}
+	number, _ := strconv.ParseUint(header.Get(maxVersionHeader), 10, 8)
+	maxVersion = max(version.Cluster(number), version.Lowest)
+	return maxVersion, maxVersion < version.Highest
 }
 
 // ReadCluster returns the cluster of the caller, if that is a node. A malformed part is read as its zero value.
@@ -50,7 +58,10 @@ func ReadCluster(header http.Header) (caller Cluster, isNode bool) {
 	name, origin, isNode := strings.Cut(header.Get(clusterHeader), "/")
 	if isNode {
 		caller.Name, _ = url.PathUnescape(name)
-		caller.Origin, _ = strconv.ParseUint(strings.TrimSuffix(origin, finalizedSuffix), 16, 64)
+		if index := strings.IndexByte(origin, '/'); index >= 0 && slices.Contains(latchSuffixes[:], origin[index:]) {
+			origin = origin[:index]
+		}
+		caller.Origin, _ = strconv.ParseUint(origin, 16, 64)
 	}
 	return caller, isNode
 }

@@ -1,7 +1,6 @@
 package survey
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -11,8 +10,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// The previous release drops a new field of a SubtreeReport when it sums those of its children, but passes their statuses
-// on whole. Until the finalization a wave therefore lists every node. Afterwards an outdated one is cut off, and so needs attention.
+// An earlier release drops a new field of a SubtreeReport when it sums those of its children, but passes their statuses
+// on whole. Below version.Highest a wave therefore lists every node. Afterwards an outdated one is cut off, and so needs attention.
 
 // extendOptions returns the options of a wave for those of a caller.
 func extendOptions(options *sheafv1.GetClusterStatusRequest, local *topology.Local) *sheafv1.GetClusterStatusRequest {
@@ -39,9 +38,11 @@ func summarizeVersions(status *sheafv1.GetClusterStatusResponse, local *topology
 func SetVersions(status *sheafv1.GetClusterStatusResponse) {
 	for _, node := range status.Nodes {
 		clusterVersion := node.ClusterVersion
-		if cmp.Or(node.MaxClusterVersion, uint32(version.Lowest)) < uint32(version.Highest) {
-			status.OutdatedNodes = append(status.OutdatedNodes, node.Node)
+		if node.MaxClusterVersion == 0 {
 			clusterVersion = uint32(version.Lowest)
+		}
+		if node.MaxClusterVersion < uint32(version.Highest) {
+			status.OutdatedNodes = append(status.OutdatedNodes, node.Node)
 		}
 		status.ClusterVersion = max(status.ClusterVersion, clusterVersion)
 	}

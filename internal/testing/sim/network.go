@@ -87,7 +87,7 @@ func (n *Network) IsBlocked(from, to *Node) bool { return n.blocked[[2]*Node{fro
 func (n *Network) send(from *Node, datagram wire.Datagram) {
 	c := n.cluster
 	packet := &Packet{From: from, To: c.nodesByID[datagram.Peer], Class: datagram.Class, Payload: slices.Clone(datagram.Payload), OriginGeneration: from.Local.GetOriginGeneration()}
-	packet.IsFinalized, packet.IsOfPreviousRelease = from.IsLatched(), from.runsPreviousRelease()
+	packet.LatchVersion, packet.MaxClusterVersion = from.GetLatchVersion(), from.Config.MaxClusterVersion
 	if packet.To == nil || len(packet.Payload) > packet.getSizeLimit() {
 		c.Failf("%s sent %d bytes to node %d, expected a known node and at most %d bytes", from, len(packet.Payload), datagram.Peer, packet.getSizeLimit())
 		return

@@ -58,6 +58,8 @@ type Node struct {
 	IsRemoved bool
 	// HasPreviousRelease makes the next process report, refuse and be refused as that release does. Its code is the present one.
 	HasPreviousRelease bool
+	// PreviousMaxVersion is the highest version that this release supports. 0 stands for version.Lowest.
+	PreviousMaxVersion version.Cluster
 	// RefusesConnections makes its client port refuse other nodes until the next start, even while it runs.
 	RefusesConnections bool
 	// MemoryLimitBytes, unless 0, replaces that of the configuration.
@@ -192,7 +194,7 @@ func (n *Node) Start() {
 			return p.machine.Replay(block)
 		}
 		p.store, n.Recovery, err = storage.OpenDirectory(n.Disk, identity, options, replay)
-		if err == nil && n.HasPreviousRelease && config.Finalization.IsSet() {
+		if err == nil && config.Finalization.GetVersion() > config.MaxClusterVersion {
 			err = storage.ErrUnsupportedFormat
 		}
 		if err != nil {
@@ -231,7 +233,8 @@ func (n *Node) makeConfig() (config node.Config, err error) {
 	n.latch = version.NewLatch()
 	config.Finalization, config.InitialClusterVersion = n.latch, cmp.Or(c.Options.ClusterVersion, version.Highest)
 	if n.HasPreviousRelease {
-		config.InitialClusterVersion, config.MaxClusterVersion = version.Lowest, version.Lowest
+		config.MaxClusterVersion = cmp.Or(n.PreviousMaxVersion, version.Lowest)
+		config.InitialClusterVersion = min(config.InitialClusterVersion, config.MaxClusterVersion)
 	}
 	config.LoadTopology = func() (*topology.Topology, error) { return file, nil }
 	if c.digests[file] == 0 {

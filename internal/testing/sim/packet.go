@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -16,8 +17,8 @@ type Packet struct {
 	Payload  []byte
 	// OriginGeneration is what the sender has shown in the handshake.
 	OriginGeneration topology.OriginGeneration
-	// IsFinalized is the transport's mark of a latched sender, and IsOfPreviousRelease is from the handshake too.
-	IsFinalized, IsOfPreviousRelease bool
+	// LatchVersion is the transport's mark, and the sender's MaxClusterVersion is from the handshake too.
+	LatchVersion, MaxClusterVersion version.Cluster
 }
 
 // Split returns one packet for each message of p.

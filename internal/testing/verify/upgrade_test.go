@@ -8,9 +8,17 @@ import (
 )
 
 func TestMixedReleasesKeepPromisesUnderFaults(t *testing.T) {
+	checkMixedReleases(t, clustertest.Format5Commit)
+}
+
+func TestMixedReleasesAtVersion6KeepPromisesUnderFaults(t *testing.T) {
+	checkMixedReleases(t, clustertest.Format6Commit)
+}
+
+func checkMixedReleases(t *testing.T, commit string) {
 	options := newTestOptions(t)
 	options.BinaryPath, options.Duration = clustertest.BuildBinary(t), 8*time.Second
-	options.PreviousBinaryPath = clustertest.BuildRelease(t, clustertest.PreviousReleaseCommit)
+	options.PreviousBinaryPath = clustertest.BuildRelease(t, commit)
 	options.Faults = []string{"kill", "wipe", "topology-change", "move-tile", "partition"}
 	report := runWithoutViolation(t, options)
 	if report.Faults[faultChangeRelease] != 2 || report.Faults[faultFinalization] != 1 {

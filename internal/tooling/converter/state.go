@@ -10,6 +10,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -35,7 +36,8 @@ func (c *converter) chooseState() (err error) {
 		return errors.New("none of the directories holds a node's data")
 	case !c.hasStoredState:
 		c.compiled = c.Topology
-		c.state, err = clusterstate.Create(c.Topology, clusterstate.CreationOptions{Origin: rand.Uint64() | 1, HasOldData: true})
+		options := clusterstate.CreationOptions{Origin: rand.Uint64() | 1, HasOldData: true, ClusterVersion: version.Snapshots.Since}
+		c.state, err = clusterstate.Create(c.Topology, options)
 	default:
 		err = c.loadStoredState()
 	}

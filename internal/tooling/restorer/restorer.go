@@ -125,6 +125,10 @@ func (r *run) examineCluster(ctx context.Context) (err error) {
 	if err := r.state.ClusterVersion.Require(version.SnapshotRestore); err != nil {
 		return err
 	}
+	// The records and the lineage of a snapshot may have any meaning of its version.
+	if err := r.state.ClusterVersion.Require(version.Feature{Name: "this snapshot", Since: r.source.State.ClusterVersion}); err != nil {
+		return err
+	}
 	if r.state.Origin == r.source.State.Origin {
 		return fmt.Errorf("the snapshot is of this very cluster, %016x; %w", r.state.Origin, ErrHasWrites)
 	}

@@ -14,9 +14,10 @@ const (
 	Format2Commit = "c8d0076"
 	Format3Commit = "94a9312"
 	Format5Commit = "6f7d712"
+	Format6Commit = "0971154d"
 )
 
-// PreviousReleaseCommit is the release with which a cluster can be mixed.
+// PreviousReleaseCommit is the earliest release with which a cluster can be mixed.
 const PreviousReleaseCommit = Format5Commit
 
 // BuildRelease returns the path of a sheaf executable built from commit, which it keeps in the module's ignored

@@ -103,7 +103,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 
 func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	options := sim.NewOptions(seed)
-	options.Trace, options.ClusterVersion = trace, pick(r.random, version.Lowest, version.Highest, version.Highest)
+	options.Trace, options.ClusterVersion = trace, pick(r.random, version.Lowest, 6, version.Highest)
 	options.Network.Latency.Max = pick(r.random, 500*time.Microsecond, 5*time.Millisecond)
 	options.DiskLatency.Max = pick(r.random, time.Millisecond, 10*time.Millisecond)
 	options.TaskLatency.Max = pick(r.random, 2*time.Millisecond, 50*time.Millisecond)

@@ -1,6 +1,8 @@
 package promise
 
 import (
+	"cmp"
+
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
@@ -11,12 +13,17 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/compatibility"
 )
 
-// P13 has two parts. No node of a cluster that was created at version.Lowest is latched before the operator finalizes
-// the upgrade. And a process that is not latched sends, stores and replays only what the previous release can read.
+// P13 has two parts. No node's latch exceeds the version at which its cluster was created before the operator finalizes
+// the upgrade. And a process sends, stores and replays only what the first release with the version of its latch can read.
 
-// requireCompatible fails the run if n is not latched and check returns an error.
+// requireCompatible fails the run if the latch of n is at version.Lowest and check returns an error.
 func (c *Checker) requireCompatible(n *sim.Node, action string, check func() error) {
-	if n.IsLatched() {
+	c.requireCompatibleAt(version.Lowest, n, action, check)
+}
+
+// requireCompatibleAt fails the run if the latch of n is at most at limit and check returns an error.
+func (c *Checker) requireCompatibleAt(limit version.Cluster, n *sim.Node, action string, check func() error) {
+	if n.GetLatchVersion() > limit {
 		return
 	}
 	if err := check(); err != nil {
@@ -26,7 +33,8 @@ func (c *Checker) requireCompatible(n *sim.Node, action string, check func() err
 
 func (c *Checker) checkDatagram(n *sim.Node, datagram wire.Datagram) {
 	c.checkBudget(n, datagram)
-	if n.IsLatched() && c.cluster.Options.ClusterVersion == version.Lowest && !c.cluster.HasBegunFinalization && n.Local.Origin != 0 && !n.IsForeign() {
+	isRaised := n.GetLatchVersion() > cmp.Or(c.cluster.Options.ClusterVersion, version.Highest)
+	if isRaised && !c.cluster.HasBegunFinalization && n.Local.Origin != 0 && !n.IsForeign() {
 		c.cluster.Failf("P13: %s refuses the previous release, although the upgrade has not been finalized", n)
 	}
 	c.requireCompatible(n, "sends", func() error { return c.getRecord(n).messages.CheckDatagram(datagram) })
@@ -40,10 +48,18 @@ func (c *Checker) checkStateCompatibility(n *sim.Node, state *clusterstate.State
 		c.checkedDocument = state.Document
 		return compatibility.CheckDocument(state.Document)
 	})
+	c.requireCompatibleAt(6, n, "installs", func() error {
+		if state.Document == c.checkedDocument {
+			return nil
+		}
+		c.checkedDocument = state.Document
+		return compatibility.CheckDocumentAtVersion6(state.Document)
+	})
 }
 
 func (c *Checker) checkRecordCompatibility(n *sim.Node, record *stored.Record) {
 	c.requireCompatible(n, "holds", func() error { return compatibility.CheckRecord(record) })
+	c.requireCompatibleAt(6, n, "holds", func() error { return compatibility.CheckRecordAtVersion6(record) })
 }
 
 // checkEntryCompatibility also follows the cluster state's log, whose records are deltas.

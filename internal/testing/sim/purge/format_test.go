@@ -58,33 +58,37 @@ func (l line) writeAsProducer() (timestamp uint64) {
 }
 
 func TestFormat2DataDirectoriesOpen(t *testing.T) {
-	checkFixture(t, filepath.Join(testdataDirectory, "format-2"), 2).checkFinalization()
+	checkFixture(t, filepath.Join(testdataDirectory, "format-2"), 2).checkFinalization(5)
 }
 
 func TestFormat3DataDirectoriesOpen(t *testing.T) {
-	checkFixture(t, filepath.Join(testdataDirectory, "format-3"), 4).checkFinalization()
+	checkFixture(t, filepath.Join(testdataDirectory, "format-3"), 4).checkFinalization(5)
 }
 
 func TestFormat5DataDirectoriesOpen(t *testing.T) {
-	checkFixture(t, filepath.Join(testdataDirectory, "format-5"), 4).checkFinalization()
+	checkFixture(t, filepath.Join(testdataDirectory, "format-5"), 4).checkFinalization(5)
 }
 
-// checkFinalization requires stored format 5 until the finalization, and format 6 with the same cells after it and a restart.
-func (l line) checkFinalization() {
+func TestFormat6DataDirectoriesOpen(t *testing.T) {
+	checkFixture(t, filepath.Join(testdataDirectory, "format-6"), 4).checkFinalization(6)
+}
+
+// checkFinalization requires initialFormat until the finalization, and format 7 with the same cells after it and a restart.
+func (l line) checkFinalization(initialFormat byte) {
 	requireFormat := func(expected byte) {
 		for _, n := range l.Nodes {
 			manifest, err := n.Disk.ReadFile("manifest")
 			l.require(err == nil && manifest[len("SHEAFLOG")] == expected, "stored format %d on %s, but the manifest is %q", expected, n, manifest)
 		}
 	}
-	requireFormat(5)
+	requireFormat(initialFormat)
 	l.RunFor(3 * time.Second)
 	expected := l.describeLiveCells()
 	finalization := l.FinalizeUpgrade()
 	l.RunUntil(10*time.Second, func() bool { return finalization.IsDone })
 	l.require(finalization.IsDone && finalization.Err == nil, "the finalization to complete, but it is %+v", finalization)
 	l.RunFor(100 * time.Millisecond)
-	requireFormat(6)
+	requireFormat(7)
 	l.restartAll()
 	l.RunFor(3 * time.Second)
 	actual := l.describeLiveCells()

@@ -9,7 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-// upgrade is the part of a run that begins at version.Lowest. A feature that such a cluster refuses must first
+// upgrade is the part of a run that begins below version.Highest. A feature that such a cluster refuses must first
 // consult Cluster.State.ClusterVersion.
 type upgrade struct {
 	// upgradeRandom is apart from the run's source, so that the draws here change no other.
@@ -18,13 +18,13 @@ type upgrade struct {
 	finalization *sim.Operation
 }
 
-// drawClusterVersion returns version.Lowest for a quarter of the seeds.
+// drawClusterVersion returns version 5 for a quarter of the seeds, and version 6 for another.
 func (r *run) drawClusterVersion(seed uint64) version.Cluster {
 	r.upgradeRandom = rand.New(rand.NewPCG(seed, 13))
-	return pick(r.upgradeRandom, version.Lowest, version.Highest, version.Highest, version.Highest)
+	return pick(r.upgradeRandom, version.Lowest, 6, version.Highest, version.Highest)
 }
 
-// scheduleFinalization finalizes three quarters of those runs while the faults last. The others recover at version.Lowest.
+// scheduleFinalization finalizes three quarters of those runs while the faults last. The others recover at their first version.
 func (r *run) scheduleFinalization() {
 	if r.cluster.Options.ClusterVersion == version.Highest || r.upgradeRandom.IntN(4) == 0 {
 		return

@@ -59,7 +59,8 @@ func (s *scenario) restartWithRelease(n *sim.Node, isPrevious bool) {
 
 func (s *scenario) requireNoLatch() {
 	s.t.Helper()
-	s.require(!slices.ContainsFunc(s.Nodes, (*sim.Node).IsLatched), "no node to be latched")
+	isRaised := func(n *sim.Node) bool { return n.GetLatchVersion() > s.Options.ClusterVersion }
+	s.require(!slices.ContainsFunc(s.Nodes, isRaised), "no latch above the first version")
 }
 
 func TestNewClusterStartsAtTheHighestVersionOfAllFounders(t *testing.T) {

@@ -89,7 +89,7 @@ func (c *contact) awaitAnswer() {
 		c.reachTimer.Set(max(c.getAnsweredAt()+reachTimeout, c.host.Clock.Now+minReachWait, c.getProbingStartTime()+c.getReachWait()))
 	}
 	if c.state == contactSuspected {
-		c.probeTimer.SetNoLaterThan(c.host.Clock.Now + c.getProbeInterval())
+		c.probeTimer.SetNoLaterThan(c.host.Clock.Now + c.getMissInterval())
 	}
 }
 
@@ -124,7 +124,7 @@ func (c *contact) handleProbeTimeout() {
 		if !c.isLagging() || c.missCount%laggingProbeDivisor == 0 {
 			c.sendProbe()
 		}
-		c.probeTimer.SetAfter(c.getProbeInterval())
+		c.probeTimer.SetAfter(c.getMissInterval())
 		if c.missCount == c.getOverdueMissCount() && c.followedCount > 0 {
 			c.shareSuspicion()
 		}

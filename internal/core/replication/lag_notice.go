@@ -101,3 +101,15 @@ func (c *contact) isLagging() bool {
 	isHeardLate := h.Link.GetLag() > 0 && h.Clock.Now-c.peer.LastHeardAt < h.FailureTimeout+h.Link.GetLag() && c.refusedNonce != c.peer.Nonce()
 	return (isHeardLate || c.receivedLag.isInEffect(h)) && c.missCount < maxLagTimeouts*silenceProbeCount
 }
+
+// getMissInterval returns the time after which the next probe counts as missed. The round trip to a node that lags is mostly its
+// queue, which explains a late answer but not a silence. If it stops meanwhile, the verdict comes after maxLagTimeouts all the same.
+func (c *contact) getMissInterval() time.Duration {
+	h, interval := c.host, c.getProbeInterval()
+	maxSilence := maxLagTimeouts * h.FailureTimeout
+	if c.receivedLag.timeoutCount == 0 || c.peer.LastHeardAt-c.receivedLag.noticedAt > maxSilence {
+		return interval
+	}
+	untilLastTimeout := c.peer.LastHeardAt + maxSilence - h.FailureTimeout - h.Clock.Now
+	return min(interval, max(untilLastTimeout, h.FailureTimeout/silenceProbeCount, c.roundTrip.Minimum()/2))
+}

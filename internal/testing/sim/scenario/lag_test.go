@@ -69,3 +69,18 @@ func TestLagIsNotAnnouncedBeforeTheFinalization(t *testing.T) {
 	_, hasFailedOver := s.runUntilFailover(300 * time.Millisecond)
 	s.require(hasFailedOver, "a failover after the failure timeout")
 }
+
+// K238: the backups' probe interval had grown with the owner's queue.
+func TestOwnerThatFreezesAfterALongLagLosesItsTilesInSixTimeouts(t *testing.T) {
+	for _, lag := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
+		s := startLaggingOwner(t, lag, nil)
+		// The backups' estimates of the round trip follow the answers.
+		s.c.InputLag = 60 * time.Millisecond
+		_, hasFailedOver := s.runUntilFailover(20 * time.Second)
+		s.require(!hasFailedOver, fmt.Sprintf("no failover under a lag of %v", lag))
+		s.c.InputLag = 0
+		s.a.Pause()
+		duration, _ := s.runUntilFailover(5 * time.Second)
+		s.require(duration <= time.Second, fmt.Sprintf("a failover within 1 s after a lag of %v, but it took %v", lag, duration))
+	}
+}

@@ -5,6 +5,7 @@ import { type Client, Code, ConnectError, createClient } from "@connectrpc/conne
 import { readClockMs } from "./clock.js";
 import { CertificateFailures, isOverloadRefusal, isTransient, isWireError, normalizeError } from "./errors.js";
 import { ChangeService } from "./gen/sheaf/v1/changes_pb.js";
+import { ProbeQueue } from "./probe_queue.js";
 import { type Outcome, Reachability } from "./selector.js";
 import { Suspicion } from "./suspicion.js";
 import { TileRoute } from "./tile_route.js";
@@ -48,12 +49,12 @@ interface RetryOptions<Response> extends CallOptions {
 
 /** Two nodes are asked for a tile's owner, since one may share the silent node's machine. */
 const locateNodeCount = 2;
-/** A LocateTile call waits this long for an election, which covers the nodes' default failure timeout. */
-const locateTimeoutMs = 250;
 const maxLocateRoundTripMs = 1_000;
 /** A probe outlasts a node's wait for an owner, and lets a distant owner confirm itself. */
 const probeTimeoutMs = 3_000;
 const probeReadTimeoutMs = 1_000;
+/** A node that has sent a byte within this time is in reach. That is the time from a doubt to its first probe. */
+const maxInputAgeMs = 500;
 
 export class Router {
   readonly retryTimeoutMs: number;
@@ -66,6 +67,8 @@ export class Router {
   /** When a tile last changed its owner while a call to the URL was overdue. The node's other tiles fail over with it. */
   readonly #failoverTimesByUrl = new Map<string, number>();
   readonly #suspicionsByUrl = new Map<string, Suspicion>();
+  readonly #inputTimesByUrl = new Map<string, number>();
+  readonly #probeQueues = new Map<string, ProbeQueue>();
   readonly #clockReadingsByUrl = new Map<string, Promise<ClockReading | undefined>>();
   readonly #retryPacer = new RetryPacer();
   #locateCount = 0;
@@ -96,7 +99,17 @@ export class Router {
       firstUrl: this.#seeds[0],
       listCandidates: () => this.#listCandidates(tile),
       probe: (url) => this.#probe(tile, url),
+      getProbeQueue: (calledUrl, probedUrl) => this.#getProbeQueue(this.#ownersByTile.get(tile)?.url ?? calledUrl, probedUrl),
+      isPathFaulty: (calledUrl, durationMs) => durationMs < maxInputAgeMs || performance.now() - (this.#inputTimesByUrl.get(calledUrl) ?? -Infinity) > maxInputAgeMs,
     });
+  }
+
+  /** The probes that would end a detour have their own queue, since they fail for as long as the owner is out of reach. */
+  #getProbeQueue(ownerUrl: string, probedUrl: string): ProbeQueue {
+    const key = `${ownerUrl} ${probedUrl === ownerUrl}`;
+    const queue = this.#probeQueues.get(key) ?? new ProbeQueue();
+    this.#probeQueues.set(key, queue);
+    return queue;
   }
 
   #listCandidates(tile: string): string[] {
@@ -127,12 +140,13 @@ export class Router {
 
   /** Returns the service for one attempt at url. It fails a call whose node is silent, and records the owner that a response names. */
   createAttempt(tile: string, url: string, { serverTimeoutMs, intervalMs = 0, onRedirect }: AttemptOptions): Service {
-    const suspicion = this.#suspicionsByUrl.get(url) ?? new Suspicion((overdueTile) => this.#locateOwner(overdueTile, url));
+    const suspicion = this.#suspicionsByUrl.get(url) ?? new Suspicion((overdueTile, timeoutMs) => this.#locateOwner(overdueTile, url, timeoutMs));
     this.#suspicionsByUrl.set(url, suspicion);
     return createService(url, this.#options, {
       onHeaders: (headers) => this.#setOwner(tile, url, headers.get("Sheaf-Owner"), BigInt(headers.get("Sheaf-Epoch") ?? 0)),
       waitForNode: (pending, uploadMs, signal) => {
         const result = this.#waitForBytes(pending, intervalMs + uploadMs + serverTimeoutMs, signal);
+        result.then(() => this.#inputTimesByUrl.set(url, performance.now()), () => {});
         const isRedirected = this.#trackRoute(tile, url);
         const checkRoute = () => {
           this.getRoute(tile).recordCall(url, "overdue");
@@ -186,7 +200,7 @@ export class Router {
   }
 
   /** Asks nodes other than silentUrl to check the tile's owner. It returns once one names a newer owner, or after locateTimeoutMs. */
-  #locateOwner(tile: string, silentUrl: string): Promise<unknown> {
+  #locateOwner(tile: string, silentUrl: string, locateTimeoutMs: number): Promise<unknown> {
     const owners = this.#options.followsOwner === false ? [] : Array.from(this.#ownersByTile.values(), ({ url }) => url);
     const otherUrls = [...new Set([...this.#seeds, ...owners])].filter((url) => url !== silentUrl);
     // A single URL may be that of a load balancer, which passes the call to another node.

@@ -138,6 +138,11 @@ export class Selector {
     return candidates.includes(this.#owner) ? this.#owner : "";
   }
 
+  /** Reports that no probe could move the calls. */
+  isIdle(): boolean {
+    return !this.#doubt && (this.address === this.#owner || !this.#owner);
+  }
+
   /** Returns the address that has served the tile and is about to get its calls, if there is one. */
   getAlternative(): string | undefined {
     return this.#doubt?.alternative?.address;

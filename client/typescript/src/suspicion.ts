@@ -15,6 +15,12 @@ const maxDelayMs = 2_000;
 /** Each false suspicion multiplies the delay by this, and each decayIntervalMs divides it, so a slow node is reported about once in that interval. */
 const delayFactor = 1.5;
 const decayIntervalMs = 5_000;
+/**
+ * A LocateTile call waits for half of the age of its series, within these limits. The lower covers the nodes' default failure timeout.
+ * A longer call delays no failover, since it is answered as soon as there is a successor.
+ */
+const minLocateTimeoutMs = 250;
+const maxLocateTimeoutMs = 2_000;
 
 /** A wait for the next bytes of one attempt. */
 export interface Wait {
@@ -30,7 +36,7 @@ export class Suspicion {
   #raisedDelayMs = minDelayMs;
   #raiseTime = -Infinity;
 
-  constructor(private readonly locateOwner: (tile: string) => Promise<unknown>) {}
+  constructor(private readonly locateOwner: (tile: string, timeoutMs: number) => Promise<unknown>) {}
 
   /** Returns the result of pending, and locates the tile's owner for as long as that takes much more than expectedDelayMs. */
   async monitorWait<Result>(pending: Promise<Result>, expectedDelayMs: number, wait: Wait): Promise<Result> {
@@ -62,9 +68,10 @@ export class Suspicion {
       return;
     }
     this.#isLocating = true;
+    const startTime = performance.now();
     // An iterator visits an element again after it is added again, so this is a round robin that ends when the set is empty.
     for (const wait of this.#overdueWaits) {
-      await this.locateOwner(wait.tile);
+      await this.locateOwner(wait.tile, Math.round(Math.min(Math.max((performance.now() - startTime) / 2, minLocateTimeoutMs), maxLocateTimeoutMs)));
       this.#overdueWaits.forEach((overdueWait) => overdueWait.checkRoute());
       if (this.#overdueWaits.delete(wait)) {
         this.#overdueWaits.add(wait);

@@ -1,7 +1,8 @@
 // Drives the Selector of one tile with a clock, and sends its probes.
 
+import type { ProbeQueue } from "./probe_queue.js";
 import { type Outcome, type Reachability, Selector } from "./selector.js";
-import { startTimer } from "./wait.js";
+import { startBackgroundTimer } from "./wait.js";
 
 export interface TileRouteOptions {
   reachability: Reachability;
@@ -10,6 +11,10 @@ export interface TileRouteOptions {
   listCandidates(): string[];
   /** Reads nothing of the tile at url. It never fails. */
   probe(url: string): Promise<Outcome>;
+  /** Returns the queue for a probe at probedUrl while the calls go to calledUrl. */
+  getProbeQueue(calledUrl: string, probedUrl: string): ProbeQueue;
+  /** Reports whether a probe that was served after durationMs shows a fault of the path to calledUrl, and not a late owner. */
+  isPathFaulty(calledUrl: string, durationMs: number): boolean;
 }
 
 export class TileRoute {
@@ -67,21 +72,29 @@ export class TileRoute {
     if (selector.address === servedUrl || selector.address === alternative) {
       this.#provenUrl = selector.address;
     }
-    if (probedUrl) {
-      void this.options.probe(probedUrl).then((outcome) => this.#recordProbe(probedUrl, outcome));
+    const calledUrl = selector.address;
+    if (probedUrl === calledUrl) {
+      void this.#runProbe(probedUrl);
+    } else if (probedUrl) {
+      this.options.getProbeQueue(calledUrl, probedUrl).add(this, {
+        url: probedUrl,
+        isNeeded: () => selector.address === calledUrl && !selector.isIdle(),
+        run: (url) => this.#runProbe(url),
+        hasFoundPath: (durationMs) => this.options.isPathFaulty(calledUrl, durationMs),
+      });
     }
     clearTimeout(this.#timer);
     if (selector.getDeadline() < Infinity) {
-      this.#timer = startTimer(() => this.#advance(), selector.getDeadline() - now);
-      // In Node.js the timer must not keep the program running.
-      (this.#timer as { unref?(): void }).unref?.();
+      this.#timer = startBackgroundTimer(() => this.#advance(), selector.getDeadline() - now);
     }
     this.#listeners.forEach((listener) => listener());
   }
 
-  #recordProbe(url: string, outcome: Outcome): void {
+  async #runProbe(url: string): Promise<Outcome> {
+    const outcome = await this.options.probe(url);
     const servedUrl = outcome === "served" ? url : this.#selector.getAlternative();
     this.#selector.recordProbe(performance.now(), url, outcome);
     this.#advance(servedUrl);
+    return outcome;
   }
 }

@@ -34,6 +34,13 @@ export function startTimer(callback: () => void, delayMs: number): ReturnType<ty
   return setTimeout(callback, Math.min(delayMs, 2 ** 31 - 1));
 }
 
+/** Like startTimer, but in Node.js the timer does not keep the program running. */
+export function startBackgroundTimer(callback: () => void, delayMs: number): ReturnType<typeof setTimeout> {
+  const timer = startTimer(callback, delayMs);
+  (timer as { unref?(): void }).unref?.();
+  return timer;
+}
+
 /** Returns the result of promise, or undefined once timeoutMs has passed. It throws as soon as signal is aborted. */
 export async function waitWithTimeout<Result>(promise: Promise<Result>, timeoutMs: number, signal?: AbortSignal): Promise<Result | undefined> {
   let endWait = () => {};

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { fromBinary } from "@bufbuild/protobuf";
 import * as sheaf from "@sarnhold-transit/sheafstore";
 import { Client, OverlapStatus, UnsettledReason } from "@sarnhold-transit/sheafstore";
@@ -110,4 +111,44 @@ test("the retries of reads that a node refuses for its load are at most 200 a se
   await Promise.all(Array.from({ length: callCount }, () => assert.rejects(client.readOverlap(overlap), /overloaded/)));
   const maxCount = callCount + 1 + (performance.now() - startTime) / 5;
   assert(readCount <= maxCount, `the node received ${readCount} reads, expected at most ${maxCount}`);
+});
+
+/** Reads each of tileCount tiles again and again until the returned function is called. */
+function startReadingTiles(client: Client, tileCount: number): () => Promise<unknown> {
+  let isReading = true;
+  const readers = Array.from({ length: tileCount }, async (_, index) => {
+    while (isReading) {
+      await client.readOverlap({ tile: `t${index}`, overlap: "o", allowStale: true });
+      await setTimeout(100);
+    }
+  });
+  return () => ((isReading = false), Promise.all(readers));
+}
+
+// K226
+test("the tiles of a node that serves none take turns at probing", async (t) => {
+  const probeTimes: number[] = [];
+  const seeds = await Promise.all([
+    startReadNode(t, "ReadOverlap", unconfirmedOverlap, false),
+    startNode(t, (response, method) => (method === "ReadTile" && probeTimes.push(performance.now()), refuseAsUnavailable(response))),
+  ]);
+  const startTime = performance.now();
+  const stopReading = startReadingTiles(new Client({ seeds, ...timeouts }), 40);
+  await waitUntil(async () => probeTimes.length >= 3);
+  await stopReading();
+  const maxCount = 1 + (performance.now() - startTime) / 450;
+  assert(probeTimes.length <= maxCount, `the second seed received ${probeTimes.length} probes, expected at most ${maxCount}`);
+});
+
+test("all tiles follow the probe that has found a node that serves", async (t) => {
+  const tileCount = 40;
+  const bodies = [unconfirmedOverlap, encodeMessage(sheaf.ReadOverlapResponseSchema, { status: OverlapStatus.AGREED })];
+  const seeds = await Promise.all(bodies.map((body, index) => startReadNode(t, "ReadOverlap", body, index > 0)));
+  const client = new Client({ seeds, ...timeouts });
+  const startTime = performance.now();
+  const stopReading = startReadingTiles(client, tileCount);
+  await waitUntil(async () => Array.from({ length: tileCount }, (_, index) => client.getUrl(`t${index}`)).every((url) => url === seeds[1]));
+  const durationMs = performance.now() - startTime;
+  await stopReading();
+  assert(durationMs < (tileCount - 1) * 450, `the tiles moved within ${durationMs} ms, expected less than one turn for each`);
 });

@@ -22,6 +22,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"late_broadcast":              withControl(simulateLateBroadcast),
 	"purge_on_long_strip":         withControl(simulatePurgeOnLongStrip),
 	"revert_with_memory":          withControl(simulateRevertWithMemory),
+	"freeze_after_lag":            withControl(simulateFreezeAfterLag),
 	"loss_during_upgrade":         withControl(simulateLossDuringUpgrade),
 	"large_write_to_silent_node":  simulateLargeWriteToSilentNode,
 }

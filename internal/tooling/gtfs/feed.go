@@ -91,7 +91,8 @@ func readFeed(files fs.FS, routeTypes []int) (*feed, error) {
 		stops: map[string]*stop{}, routes: map[string]*route{}, trips: map[string]*trip{}, shapes: map[string]shape{},
 	}
 	readRoutes := func() error { return f.readRoutes(routeTypes) }
-	for _, read := range []func() error{f.readStops, readRoutes, f.readTrips, f.readStopTimes, f.readShapes} {
+	readTrips := func() error { return f.readTrips(routeTypes) }
+	for _, read := range []func() error{f.readStops, readRoutes, readTrips, f.readStopTimes, f.readShapes} {
 		if err := read(); err != nil {
 			return nil, err
 		}
@@ -169,19 +170,30 @@ func (f *feed) addNote(count int, subject string) {
 	}
 }
 
-func (f *feed) readTrips() error {
-	return f.readTable("trips.txt", []string{"route_id", "trip_id"}, func(r *row) error {
+// isRailReplacement reports whether the extension column trip_route_type puts a trip of a rail route off the tracks.
+func isRailReplacement(r *row, tripRoute *route) bool {
+	return isRail(tripRoute.routeType) && r.get("trip_route_type") != "" && !isRail(r.getInteger("trip_route_type"))
+}
+
+// readTrips leaves out the replacement services of rail routes, unless routeTypes lists their type.
+func (f *feed) readTrips(routeTypes []int) error {
+	replacementCount := 0
+	err := f.readTable("trips.txt", []string{"route_id", "trip_id"}, func(r *row) error {
 		tripRoute, exists := f.routes[r.get("route_id")]
 		if !exists {
 			return fmt.Errorf("route_id %.80q is not in routes.txt", r.get("route_id"))
 		}
 		var entry *trip
-		if tripRoute != nil {
+		if tripRoute != nil && isRailReplacement(r, tripRoute) && !slices.Contains(routeTypes, r.getInteger("trip_route_type")) {
+			replacementCount++
+		} else if tripRoute != nil {
 			entry = &trip{route: tripRoute, shapeID: r.get("shape_id")}
 			f.shapes[entry.shapeID] = nil
 		}
 		return addEntry(f.trips, r, "trip_id", entry, func(a, b *trip) bool { return a.route == b.route && a.shapeID == b.shapeID })
 	})
+	f.addNote(replacementCount, "trips of rail routes left out because of their trip_route_type")
+	return err
 }
 
 func (f *feed) readStopTimes() error {

@@ -2,12 +2,9 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,7 +35,7 @@ func newIngestRealtimeCommand() *cobra.Command {
 		Use:   "gtfs-realtime (FILE | URL)...",
 		Short: "Write the vehicle positions of GTFS Realtime feeds to an imported network",
 		Long: "Write each vehicle's position to its line strip, at the nearest tile of a network from 'sheaf topology import-gtfs'.\n" +
-			"A vehicle without coordinates gets position 0 at its stop. Print how many vehicles were skipped, and why.\n" +
+			"A vehicle without coordinates gets the position of its stop. Print how many vehicles were skipped, and why.\n" +
 			"Files that are read once count as recordings: their ages are measured from the time in their headers.",
 		Example: "  sheaf ingest gtfs-realtime vehicles.pb\n  sheaf ingest gtfs-realtime https://transit.example/vehicles --interval 10s",
 		Args:    cobra.MinimumNArgs(1),
@@ -48,8 +45,8 @@ func newIngestRealtimeCommand() *cobra.Command {
 	command.Flags().Lookup("json").Usage = "print one JSON object for each round"
 	command.Flags().DurationVar(&flags.interval, "interval", 0, "read the feeds at this interval until interrupted (default once)")
 	command.Flags().DurationVar(&flags.maxAge, "max-age", 2*time.Minute, "skip older observations, and delete a vehicle that is unlisted for this long")
-	command.Flags().StringArrayVar(&flags.headers, "header", nil, "send the HTTP header `'NAME: VALUE'`, such as an API key")
-	command.Flags().StringVar(&flags.schedulePath, "schedule", "", "static GTFS feed, for vehicles that have a trip_id but no route_id")
+	command.Flags().StringArrayVar(&flags.headers, "header", nil, "send the HTTP header `'[ORIGIN ]NAME: VALUE'`, such as an API key; URLs of several origins need the ORIGIN")
+	command.Flags().StringVar(&flags.schedulePath, "schedule", "", "static GTFS feed, for the route, the stop or the branch of vehicles that have a trip_id")
 	return command
 }
 
@@ -57,20 +54,13 @@ func (f *ingestFlags) buildOptions(arguments []string) (options ingest.Options, 
 	if f.interval < 0 || f.maxAge <= 0 {
 		return options, fmt.Errorf("--interval is %v and --max-age is %v, expected positive durations", f.interval, f.maxAge)
 	}
-	options = ingest.Options{Header: http.Header{}, MaxAge: f.maxAge}
+	options = ingest.Options{Interval: f.interval, MaxAge: f.maxAge}
 	for _, argument := range arguments {
 		options.Sources = append(options.Sources, ingest.Source(argument))
 	}
 	options.IsRecording = f.interval == 0 && !slices.ContainsFunc(options.Sources, ingest.Source.IsURL)
-	for _, header := range f.headers {
-		name, value, hasValue := strings.Cut(header, ":")
-		if !hasValue {
-			return options, errors.New("--header has no colon, expected 'NAME: VALUE'")
-		}
-		options.Header.Add(name, strings.TrimSpace(value))
-	}
-	if f.schedulePath != "" {
-		options.RouteIDsByTripID, err = gtfs.ReadTripRoutes(f.schedulePath)
+	if options.Headers, err = ingest.AssignHeaders(f.headers, options.Sources); err == nil && f.schedulePath != "" {
+		options.Schedule, err = gtfs.ReadSchedule(f.schedulePath)
 	}
 	return options, err
 }
@@ -96,7 +86,6 @@ func (f *ingestFlags) runIngest(command *cobra.Command, arguments []string) erro
 		return err
 	}
 	for {
-		nextRound := time.After(f.interval)
 		report, err := ingester.RunRound(ctx)
 		if ctx.Err() != nil && f.interval > 0 {
 			return nil
@@ -114,11 +103,6 @@ func (f *ingestFlags) runIngest(command *cobra.Command, arguments []string) erro
 		}
 		if err != nil {
 			fmt.Fprintln(command.ErrOrStderr(), time.Now().Format(time.TimeOnly), err)
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-nextRound:
 		}
 	}
 }

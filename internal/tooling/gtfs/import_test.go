@@ -204,7 +204,7 @@ func TestImportNamesAndLabelsEntries(t *testing.T) {
 	}{
 		{0, nil, "placa-nord_N map[name:Plaça Nord stop_ids:N,N1,N2]"},
 		{0, nil, "market-old_M map[name:Market, Old stop_ids:M,M2]"},
-		{2, nil, "hill_H1 map[name:Hill stop_ids:H1,H2]"},
+		{2, nil, "hill_H1 map[name:Hill / Hill stop_ids:H1,H2]"},
 		{0, []string{"South,", `Park "South",`}, `park-south_S map[name:Park "South" stop_ids:S]`},
 		{0, []string{"South,", "S\xfcd,"}, "s-d_S map[name:S\uFFFDd stop_ids:S]"},
 		{0, []string{"route_type", "route_type,route_long_name", "funicular,,7", "funicular,,7,Hill Railway"}, "line-hill-railway_funicular["},

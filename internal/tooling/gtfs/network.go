@@ -3,7 +3,7 @@ package gtfs
 import (
 	"cmp"
 	"errors"
-	"io/fs"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -12,26 +12,13 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
-const (
-	// minCorridorMetres is how far a vehicle may be from the straight segment between two tiles. A track curves, so a long
-	// segment allows half of its length.
-	minCorridorMetres = 300
-	// maxOffsetRatio is the ratio of a line's offset to the track's length above which the overlap closes a loop.
-	maxOffsetRatio = 1.5
-)
+// maxOffsetRatio is the ratio of a line's offset to the track's length above which the overlap closes a loop.
+const maxOffsetRatio = 1.5
 
-// The reasons for which Locate places no vehicle.
-var (
-	ErrUnknownRoute = errors.New("route_id has no line strip")
-	ErrNoLocation   = errors.New("neither coordinates nor stop_id")
-	ErrUnknownStop  = errors.New("unknown stop_id")
-	ErrStopOffLine  = errors.New("stop_id is not on the route's line")
-	ErrFarFromLine  = errors.New("coordinates are far from the route's line")
-)
-
-// Network places vehicles on the line strips of an imported topology.
+// Network places vehicles on the line strips of an imported topology. It is not safe for concurrent use.
 type Network struct {
 	tilesByStopID map[string]string
+	tiles         map[string]*topology.TileSpec
 	// The line strips without a route_id, from earlier imports, are indexed by the key in their names.
 	routesByID, routesByKey map[string]*deployedRoute
 }
@@ -40,6 +27,10 @@ type Network struct {
 type deployedRoute struct {
 	stripsByTile map[string]string
 	segments     []lineSegment
+	// segmentsByTile holds indexes in segments. sectionsByTile holds the sections of those segments.
+	segmentsByTile, sectionsByTile map[string][]int
+	// pathsByEnds caches findPath.
+	pathsByEnds map[[2]string][]int
 }
 
 // lineSegment is an overlap of a line strip.
@@ -49,59 +40,112 @@ type lineSegment struct {
 	ends  shape
 	// extents holds the position of the other tile in the coordinates of each.
 	extents [2]int64
+	// trackLength is in metres along the track, and at least the distance between ends.
+	trackLength float64
+	// section is equal for the segments between two neighbouring stations.
+	section int
+	// hasMergedTile is set if either tile stands for several stations.
+	hasMergedTile bool
 }
 
 // Placement is a position in the coordinates of Tile.
 type Placement struct {
 	Tile, Strip string
 	Position    int64
-	// IsAtStop is set if only the vehicle's stop is known. Position is then 0.
+	// IsAtStop is set if only the vehicle's stop is known.
 	IsAtStop bool
 }
 
 // NewNetwork indexes a valid file.
 func NewNetwork(file *topology.File) (*Network, error) {
-	n := &Network{tilesByStopID: map[string]string{}, routesByID: map[string]*deployedRoute{}, routesByKey: map[string]*deployedRoute{}}
-	tiles, routeIDsByStrip := map[string]topology.TileSpec{}, map[string]string{}
+	n := &Network{
+		tilesByStopID: map[string]string{}, tiles: map[string]*topology.TileSpec{},
+		routesByID: map[string]*deployedRoute{}, routesByKey: map[string]*deployedRoute{},
+	}
 	for _, spec := range file.Tiles {
-		tiles[spec.Name] = spec
+		n.tiles[spec.Name] = &spec
 		for id := range strings.SplitSeq(spec.Labels[stopIDLabel], stopIDSeparator) {
 			n.tilesByStopID[id] = spec.Name
 		}
 	}
-	for _, overlap := range file.Overlaps {
-		for _, strip := range overlap.Strips {
-			routeIDsByStrip[strip.Name] = cmp.Or(routeIDsByStrip[strip.Name], strip.RouteID)
-		}
-	}
 	delete(n.tilesByStopID, "")
+	routeIDsByStrip := listRouteIDs(file)
 	for _, overlap := range file.Overlaps {
 		for _, strip := range overlap.Strips {
 			if served := n.getRoute(strip.Name, routeIDsByStrip[strip.Name]); served != nil {
-				served.addOverlap(&overlap, &strip, tiles[overlap.Tiles[0]], tiles[overlap.Tiles[1]])
+				served.addOverlap(&overlap, &strip, n.tiles[overlap.Tiles[0]], n.tiles[overlap.Tiles[1]])
 			}
 		}
 	}
 	if len(n.routesByID)+len(n.routesByKey) == 0 {
 		return nil, errors.New("the topology has no line strip, expected one from 'sheaf topology import-gtfs'")
 	}
+	for _, served := range n.listRoutes() {
+		served.assignSections(n.tiles)
+	}
 	return n, nil
+}
+
+// listRouteIDs returns the route_id of each strip. A line without one, from an earlier import, takes that of a part of its
+// route that an extension has added.
+func listRouteIDs(file *topology.File) map[string]string {
+	routeIDsByStrip, routeIDsByBaseName, routeIDsByKey := map[string]string{}, map[string]string{}, map[string]string{}
+	hasNamesWithoutIDs := slices.ContainsFunc(file.Tiles, isNamedWithoutID)
+	for _, overlap := range file.Overlaps {
+		for _, strip := range overlap.Strips {
+			routeIDsByStrip[strip.Name] = cmp.Or(routeIDsByStrip[strip.Name], strip.RouteID)
+			if baseName, isLine := parseLineName(strip.Name); isLine && strip.RouteID != "" {
+				routeIDsByBaseName[baseName], routeIDsByKey[makeKey(strip.RouteID)] = strip.RouteID, strip.RouteID
+			}
+		}
+	}
+	for strip, routeID := range routeIDsByStrip {
+		if baseName, isLine := parseLineName(strip); isLine && routeID == "" {
+			routeIDsByStrip[strip] = routeIDsByBaseName[baseName]
+			// The route may have been renamed since. A name without an ID is no evidence of the route.
+			if _, key := splitName(baseName); key != baseName || !hasNamesWithoutIDs {
+				routeIDsByStrip[strip] = cmp.Or(routeIDsByBaseName[baseName], routeIDsByKey[key])
+			}
+		}
+	}
+	return routeIDsByStrip
+}
+
+// parseLineName returns the name of strip without routeStripPrefix and the suffix of a part.
+func parseLineName(strip string) (baseName string, isLine bool) {
+	name, isLine := strings.CutPrefix(strip, routeStripPrefix)
+	baseName, _, _ = strings.Cut(name, ".")
+	return baseName, isLine
+}
+
+func (n *Network) listRoutes() []*deployedRoute {
+	return slices.AppendSeq(slices.Collect(maps.Values(n.routesByID)), maps.Values(n.routesByKey))
+}
+
+// ListLines returns one tile of each line strip, by the strip's name.
+func (n *Network) ListLines() map[string]string {
+	tilesByStrip := map[string]string{}
+	for _, served := range n.listRoutes() {
+		for tile, strip := range served.stripsByTile {
+			tilesByStrip[strip] = tile
+		}
+	}
+	return tilesByStrip
 }
 
 // getRoute returns nil unless strip is a line.
 func (n *Network) getRoute(strip, routeID string) *deployedRoute {
 	routes := n.routesByID
 	if routeID == "" {
-		name, isLine := strings.CutPrefix(strip, routeStripPrefix)
+		baseName, isLine := parseLineName(strip)
 		if !isLine {
 			return nil
 		}
-		baseName, _, _ := strings.Cut(name, ".")
 		_, routeID = splitName(baseName)
 		routes = n.routesByKey
 	}
 	if routes[routeID] == nil {
-		routes[routeID] = &deployedRoute{stripsByTile: map[string]string{}}
+		routes[routeID] = &deployedRoute{stripsByTile: map[string]string{}, segmentsByTile: map[string][]int{}, sectionsByTile: map[string][]int{}}
 	}
 	return routes[routeID]
 }
@@ -112,15 +156,18 @@ func computeExtents(strip *topology.StripSpec) [2]int64 {
 	return [2]int64{maps[0].Invert(0).Apply(maps[1].Offset, 0), maps[1].Invert(0).Apply(maps[0].Offset, 0)}
 }
 
-func (r *deployedRoute) addOverlap(overlap *topology.OverlapSpec, strip *topology.StripSpec, first, second topology.TileSpec) {
+func (r *deployedRoute) addOverlap(overlap *topology.OverlapSpec, strip *topology.StripSpec, first, second *topology.TileSpec) {
 	r.stripsByTile[first.Name], r.stripsByTile[second.Name] = strip.Name, strip.Name
 	if len(first.Location) == 0 || len(second.Location) == 0 {
 		return
 	}
 	segment := lineSegment{strip: strip.Name, tiles: [2]string{first.Name, second.Name}, extents: computeExtents(strip)}
 	segment.ends = shape{{point: point(first.Location)}, {point: point(second.Location)}}
+	segment.trackLength = segment.ends[0].computeDistance(segment.ends[1].point)
+	segment.hasMergedTile = hasMergedStations(first) || hasMergedStations(second)
 	if index := slices.IndexFunc(overlap.Strips, func(other topology.StripSpec) bool { return other.Name == borderStripPrefix+overlap.Name }); index >= 0 {
 		length := math.Abs(float64(computeExtents(&overlap.Strips[index])[0]))
+		segment.trackLength = max(segment.trackLength, length/centimetresPerMetre)
 		for side, extent := range segment.extents {
 			// The chainage jumps back on the overlap that closes a loop, while a vehicle continues in its direction.
 			if math.Abs(float64(extent)) > maxOffsetRatio*length {
@@ -128,72 +175,38 @@ func (r *deployedRoute) addOverlap(overlap *topology.OverlapSpec, strip *topolog
 			}
 		}
 	}
+	for _, tile := range segment.tiles {
+		r.segmentsByTile[tile] = append(r.segmentsByTile[tile], len(r.segments))
+	}
 	r.segments = append(r.segments, segment)
 }
 
-// Locate places a vehicle by its coordinates, or else at its stop. The coordinates 0,0 and an empty stopID count as absent.
-func (n *Network) Locate(routeID, stopID string, longitude, latitude float64) (Placement, error) {
-	served := n.routesByID[routeID]
-	if served == nil {
-		served = n.routesByKey[makeKey(routeID)]
-	}
-	if served == nil {
-		return Placement{}, ErrUnknownRoute
-	}
-	// The comparisons are false for NaN.
-	if location := (point{longitude, latitude}); location != unknownLocation && math.Abs(longitude) <= 180 && math.Abs(latitude) <= 90 {
-		if placement, isNear := served.projectLocation(location); isNear {
-			return placement, nil
-		}
-		if len(served.segments) > 0 {
-			return Placement{}, ErrFarFromLine
-		}
-	}
-	switch tile := n.tilesByStopID[stopID]; {
-	case stopID == "":
-		return Placement{}, ErrNoLocation
-	case tile == "":
-		return Placement{}, ErrUnknownStop
-	case served.stripsByTile[tile] == "":
-		return Placement{}, ErrStopOffLine
-	default:
-		return Placement{Tile: tile, Strip: served.stripsByTile[tile], IsAtStop: true}, nil
-	}
+// hasMergedStations reports whether the name label lists several stations. The name of a single one may contain the separator.
+func hasMergedStations(tile *topology.TileSpec) bool {
+	firstName, _, hasSeparator := strings.Cut(tile.Labels[nameLabel], nameSeparator)
+	slug, _ := splitName(tile.Name)
+	return hasSeparator && (slug == makeSlug(firstName) || slug != makeSlug(tile.Labels[nameLabel]))
 }
 
-// projectLocation returns the position on the nearest segment, at the nearer of its tiles.
-func (r *deployedRoute) projectLocation(location point) (placement Placement, isNear bool) {
-	nearestOffset := math.Inf(1)
-	for _, segment := range r.segments {
-		projected := segment.ends.project(location, 0, 0)
-		if projected.offset >= nearestOffset {
-			continue
+// assignSections numbers the sections from 1.
+func (r *deployedRoute) assignSections(tiles map[string]*topology.TileSpec) {
+	r.pathsByEnds = map[[2]string][]int{}
+	for first := range r.segments {
+		for pending := []int{first}; len(pending) > 0; pending = pending[1:] {
+			segment := &r.segments[pending[0]]
+			if segment.section != 0 {
+				continue
+			}
+			segment.section = first + 1
+			for _, tile := range segment.tiles {
+				if !slices.Contains(r.sectionsByTile[tile], segment.section) {
+					r.sectionsByTile[tile] = append(r.sectionsByTile[tile], segment.section)
+				}
+				// The name of a tile that subdivides a track has a dot.
+				if tiles[tile].Labels[stopIDLabel] == "" && strings.Contains(tile, ".") && len(r.segmentsByTile[tile]) < minJunctionDegree {
+					pending = append(pending, r.segmentsByTile[tile]...)
+				}
+			}
 		}
-		length := segment.ends[0].computeDistance(segment.ends[1].point)
-		if projected.offset > max(minCorridorMetres, length/2) {
-			continue
-		}
-		side, fraction := 0, projected.chainage/max(length, math.SmallestNonzeroFloat64)
-		if fraction > 0.5 {
-			side, fraction = 1, 1-fraction
-		}
-		nearestOffset = projected.offset
-		placement = Placement{Tile: segment.tiles[side], Strip: segment.strip, Position: int64(math.Round(fraction * float64(segment.extents[side])))}
 	}
-	return placement, placement.Tile != ""
-}
-
-// ReadTripRoutes returns the route_id of each trip_id of the feed in the directory or zip archive at path.
-func ReadTripRoutes(path string) (routeIDsByTripID map[string]string, err error) {
-	routeIDsByTripID = map[string]string{}
-	return routeIDsByTripID, readPath(path, func(files fs.FS) error {
-		tables, err := findTables(files)
-		if err != nil {
-			return err
-		}
-		return (&feed{files: files, tables: tables}).readTable("trips.txt", []string{"route_id", "trip_id"}, func(r *row) error {
-			routeIDsByTripID[r.get("trip_id")] = r.get("route_id")
-			return nil
-		})
-	})
 }

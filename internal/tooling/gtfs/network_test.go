@@ -38,7 +38,7 @@ func TestLocatePlacesVehiclesOnTheirLines(t *testing.T) {
 			t.Fatalf("NewNetwork returned %v and error %v, expected three routes with an ID: %v", network, err, hasRouteIDs)
 		}
 		for _, test := range tests {
-			actual, err := network.Locate(test.routeID, test.stopID, test.longitude, test.latitude)
+			actual, err := network.Locate(Vehicle{RouteID: test.routeID, StopID: test.stopID, Longitude: test.longitude, Latitude: test.latitude}, Schedule{})
 			if difference := actual.Position - test.expected.Position; max(difference, -difference) <= 1 {
 				actual.Position = test.expected.Position
 			}

@@ -37,6 +37,9 @@ func (t *tile) buildLabels() map[string]string {
 		}
 		stopIDs = append(stopIDs, station.memberIDs...)
 	}
+	if len(names) == 1 && len(t.stations) > 1 {
+		names = append(names, names[0]) // Only the separator shows that the tile has several stations.
+	}
 	return map[string]string{
 		nameLabel:   strings.ToValidUTF8(strings.Join(names, nameSeparator), "\uFFFD"),
 		stopIDLabel: strings.ToValidUTF8(strings.Join(stopIDs, stopIDSeparator), "\uFFFD"),

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -23,6 +25,12 @@ const (
 	maxFeedBytes = 64 << 20
 	fetchTimeout = 30 * time.Second
 )
+
+// tripDeleted is the schedule_relationship DELETED, which is newer than the bindings.
+const tripDeleted realtime.TripDescriptor_ScheduleRelationship = 7
+
+// deletedNamePattern matches the name of tripDeleted in JSON, which the decoder would discard.
+var deletedNamePattern = regexp.MustCompile(`("schedule(?:_r|R)elationship"\s*:\s*)"DELETED"`)
 
 // Source is the path or the URL of a feed.
 type Source string
@@ -82,7 +90,11 @@ func (s Source) open(ctx context.Context, header http.Header) (io.ReadCloser, er
 	if err != nil {
 		return nil, err
 	}
-	request.Header = header
+	maps.Copy(request.Header, header)
+	// The transport asks for gzip, and decodes it, only if the request has no Accept-Encoding.
+	if !strings.EqualFold(header.Get("Accept-Encoding"), "identity") {
+		request.Header.Del("Accept-Encoding")
+	}
 	response, err := (&http.Client{CheckRedirect: createRedirectCheck(header)}).Do(request)
 	if err != nil {
 		return nil, err
@@ -121,6 +133,7 @@ func decodeFeed(data []byte) (*realtime.FeedMessage, error) {
 			return nil, fmt.Errorf("the %d bytes look like %s, expected a GTFS Realtime FeedMessage in binary or JSON: %w",
 				len(data), http.DetectContentType(data), err)
 		}
+		text = deletedNamePattern.ReplaceAll(text, fmt.Appendf(nil, "${1}%d", tripDeleted))
 		err = protojson.UnmarshalOptions{AllowPartial: true, DiscardUnknown: true}.Unmarshal(text, feed)
 	}
 	switch {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"compress/gzip"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -55,5 +56,23 @@ func TestFetchSendsTheAPIKeyOnlyToItsOrigin(t *testing.T) {
 	defer origin.Close()
 	if _, err := Source(origin.URL+"?key=secret").Fetch(t.Context(), http.Header{"X-Key": {"secret"}}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestFetchDecodesGzipDespiteAcceptEncoding(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if encodings := request.Header.Get("Accept-Encoding"); encodings != "gzip" {
+			t.Errorf("Accept-Encoding is %q, expected only gzip", encodings)
+		}
+		response.Header().Set("Content-Encoding", "gzip")
+		compressor := gzip.NewWriter(response)
+		_, _ = io.WriteString(compressor, `{"header": {}}`)
+		_ = compressor.Close()
+	}))
+	defer server.Close()
+	for _, encodings := range []string{"gzip", "gzip, deflate, br"} {
+		if _, err := Source(server.URL).Fetch(t.Context(), http.Header{"Accept-Encoding": {encodings}}); err != nil {
+			t.Errorf("with Accept-Encoding %q: %v", encodings, err)
+		}
 	}
 }

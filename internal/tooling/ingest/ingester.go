@@ -1,7 +1,8 @@
 // Package ingest writes the vehicles of GTFS Realtime feeds to the line strips of an imported network.
 //
 // A vehicle has one reading of its position, at the nearest tile. An observation is written once, so the reading of a
-// vehicle that stops reporting expires. Only a feed that omits a vehicle removes it, and a failed fetch does not.
+// vehicle that stops reporting expires. Only a feed that omits a vehicle removes it, and a failed fetch or an outdated
+// response does not.
 package ingest
 
 import (
@@ -9,13 +10,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
-	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
 	"golang.org/x/sync/errgroup"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -33,13 +34,16 @@ const (
 // Options configures an Ingester.
 type Options struct {
 	Sources []Source
-	Header  http.Header
+	// Headers holds the HTTP headers for each source.
+	Headers map[Source]http.Header
+	// Interval is the time between two fetches of a source. With 0 there is one fetch of each, and one round.
+	Interval time.Duration
 	// MaxAge bounds the age of an observation, and the time for which a vehicle may be absent from the feeds.
 	MaxAge time.Duration
 	// IsRecording measures ages from the time in each feed's header.
 	IsRecording bool
-	// RouteIDsByTripID serves the vehicles without a route_id.
-	RouteIDsByTripID map[string]string
+	// Schedule serves the vehicles without a route_id or a stop_id, and those near several branches.
+	Schedule gtfs.Schedule
 }
 
 // Ingester remembers between rounds where each vehicle has a reading.
@@ -52,6 +56,10 @@ type Ingester struct {
 	// hasOwnReadings is false if a write of a position replaces those of other tiles.
 	hasOwnReadings bool
 
+	// feeds is parallel to options.Sources. results is nil until the first round.
+	feeds   []feedState
+	results chan fetchResult
+
 	vehicles map[string]*vehicle
 	// loadedStrips holds those whose readings from before the first round are in vehicles.
 	loadedStrips map[string]bool
@@ -61,8 +69,13 @@ type Ingester struct {
 type holder struct{ tile, strip string }
 
 type vehicle struct {
-	// listedTime is that of the last round whose feeds had the vehicle, or zero if none had.
-	listedTime time.Time
+	// isListed is set once a feed has had the vehicle. Until then the key may belong to another writer.
+	isListed bool
+	// unlistedDurations holds, by index in Ingester.feeds, for how long a feed has omitted the vehicle since any feed had it.
+	unlistedDurations map[int]time.Duration
+	// isRetired is set if the key stands for no vehicle any more. successor, unless nil, is the vehicle under its new key.
+	isRetired bool
+	successor *vehicle
 	// latest is the last stored observation. holders may have a reading, and include that of latest.
 	latest  observation
 	holders map[holder]bool
@@ -72,12 +85,15 @@ type vehicle struct {
 
 // New returns an Ingester that has made no call yet.
 func New(store *client.Client, options Options) *Ingester {
-	return &Ingester{store: store, options: options, vehicles: map[string]*vehicle{}, loadedStrips: map[string]bool{}}
+	return &Ingester{
+		store: store, options: options, feeds: make([]feedState, len(options.Sources)),
+		vehicles: map[string]*vehicle{}, loadedStrips: map[string]bool{},
+	}
 }
 
 func (i *Ingester) getVehicle(key string) *vehicle {
 	if i.vehicles[key] == nil {
-		i.vehicles[key] = &vehicle{holders: map[holder]bool{}}
+		i.vehicles[key] = &vehicle{holders: map[holder]bool{}, unlistedDurations: map[int]time.Duration{}}
 	}
 	return i.vehicles[key]
 }
@@ -107,51 +123,44 @@ func (i *Ingester) UpdateNetwork(ctx context.Context) error {
 	return err
 }
 
-// RunRound fetches the feeds and writes their changes. After an error the report covers what succeeded, and the next round
-// repeats the rest. UpdateNetwork must have succeeded once.
+// RunRound waits for the next responses of the feeds and writes their changes. After an error the report covers what succeeded,
+// and the next round repeats the rest. UpdateNetwork must have succeeded once. The fetches end with the ctx of the first round.
 func (i *Ingester) RunRound(ctx context.Context) (*Report, error) {
-	feeds, fetchErrors := make([]*realtime.FeedMessage, len(i.options.Sources)), make([]error, len(i.options.Sources))
-	var group sync.WaitGroup
-	for index, source := range i.options.Sources {
-		group.Go(func() { feeds[index], fetchErrors[index] = source.Fetch(ctx, i.options.Header) })
+	results, report := i.receiveResults(ctx), new(Report)
+	if len(results) == 0 {
+		return report, ctx.Err()
 	}
-	group.Wait()
-	fetchError, networkError := errors.Join(fetchErrors...), i.UpdateNetwork(ctx)
-
-	now, report, observations := time.Now(), new(Report), map[string]observation{}
-	for _, feed := range feeds {
-		if feed != nil {
-			i.collectObservations(feed, now, observations, report)
-		}
-	}
-	loadError := i.loadReadings(ctx, observations)
+	networkError := i.UpdateNetwork(ctx)
+	loadError := i.loadReadings(ctx)
+	observations := i.collectObservations(results, time.Now(), report)
 	// The new reading precedes the delete of the old one, so that a watcher never loses the vehicle.
 	writeError := i.writeObservations(ctx, observations, report)
-	deleteError := i.deleteReadings(ctx, report, func(v *vehicle) bool { return fetchError == nil && now.Sub(v.listedTime) > i.options.MaxAge })
-	return report, errors.Join(fetchError, cmp.Or(writeError, deleteError, loadError, networkError))
+	deleteError := i.deleteReadings(ctx, report)
+	var errs []error
+	for _, result := range results {
+		errs = append(errs, result.err)
+	}
+	return report, errors.Join(append(errs, cmp.Or(writeError, deleteError, loadError, networkError))...)
 }
 
-// loadReadings finds what earlier runs have left on the strips of observations.
-func (i *Ingester) loadReadings(ctx context.Context, observations map[string]observation) error {
-	tilesByStrip := map[string]string{}
-	for _, observed := range observations {
-		if !i.loadedStrips[observed.Strip] {
-			tilesByStrip[observed.Strip] = observed.Tile
-		}
-	}
+// loadReadings finds what earlier runs have left on the lines. A vehicle may come from a line that no feed mentions any more.
+func (i *Ingester) loadReadings(ctx context.Context) error {
+	tilesByStrip := i.network.ListLines()
+	maps.DeleteFunc(tilesByStrip, func(strip, _ string) bool { return i.loadedStrips[strip] })
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCallCount)
 	for strip, tile := range tilesByStrip {
 		group.Go(func() error {
 			response, err := i.store.ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: tile, Strips: []string{strip}, Local: true})
-			if err != nil {
+			// A limited token has written nothing to a line that it cannot read.
+			if err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {
 				return fmt.Errorf("read strip %q at tile %q: %w", strip, tile, err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			i.loadedStrips[strip] = true
-			for _, stored := range response.Cells {
+			for _, stored := range response.GetCells() {
 				i.addStoredReading(stored, stored.Deleted, stored.Version, stored.ObservedAtMs)
 				for _, other := range stored.Conflicts {
 					i.addStoredReading(stored, other.Deleted, other.Version, other.ObservedAtMs)
@@ -181,7 +190,8 @@ func (i *Ingester) writeObservations(ctx context.Context, observations map[strin
 		switch v := i.vehicles[key]; {
 		case observed.timeMs != 0 && observed.timeMs < v.latest.timeMs:
 			report.addSkipped(errOutOfOrder, fmt.Sprintf("vehicle %.80q", key))
-		case observed == v.latest || observed.timeMs != 0 && observed.timeMs == v.latest.timeMs:
+		// A vehicle that changes its route at a terminus may keep its timestamp.
+		case observed == v.latest || observed.timeMs != 0 && observed.timeMs == v.latest.timeMs && observed.Strip == v.latest.Strip:
 			report.UnchangedCount++
 		default:
 			writes[observed.Tile] = append(writes[observed.Tile], &sheafv1.Write{
@@ -212,14 +222,28 @@ func (i *Ingester) writeObservations(ctx context.Context, observations map[strin
 	return firstError
 }
 
-// deleteReadings deletes each listed vehicle's readings except the latest, and that too if hasLeft.
-func (i *Ingester) deleteReadings(ctx context.Context, report *Report, hasLeft func(*vehicle) bool) (firstError error) {
+// hasLeft reports whether the vehicle has a reading under a new key, or every feed is current and has omitted it for MaxAge.
+func (i *Ingester) hasLeft(v *vehicle) bool {
+	if v.isRetired && (v.successor == nil || v.successor.latest.Tile != "") {
+		return true
+	}
+	for index, feed := range i.feeds {
+		if !feed.isCurrent || v.unlistedDurations[index] <= i.options.MaxAge {
+			return false
+		}
+	}
+	return true
+}
+
+// deleteReadings deletes each listed vehicle's readings except the latest, and that too if it has left.
+func (i *Ingester) deleteReadings(ctx context.Context, report *Report) (firstError error) {
 	writes := map[string][]*sheafv1.Write{}
 	for key, v := range i.vehicles {
-		if v.listedTime.IsZero() {
-			continue // The key may belong to another writer.
+		if !v.isListed {
+			continue
 		}
-		if hasLeft(v) {
+		hasLeft := i.hasLeft(v)
+		if hasLeft {
 			v.latest = observation{}
 		} else if v.isInDoubt {
 			continue
@@ -233,7 +257,7 @@ func (i *Ingester) deleteReadings(ctx context.Context, report *Report, hasLeft f
 				writes[held.tile] = append(writes[held.tile], &sheafv1.Write{Strip: held.strip, Field: generate.FieldPosition, Key: key, Delete: true})
 			}
 		}
-		if len(v.holders) == 0 && hasLeft(v) {
+		if len(v.holders) == 0 && hasLeft {
 			delete(i.vehicles, key)
 		}
 	}

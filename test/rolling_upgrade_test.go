@@ -85,12 +85,17 @@ func (f rollingFixture) changeTopologyAndPlacement(round int) {
 	checkNoError(f.t, moves.Wait())
 }
 
+func readStoredFormat(t testing.TB, node *localcluster.Node) uint32 {
+	t.Helper()
+	manifest := must(os.ReadFile(filepath.Join(node.DataDirectory(), "manifest")))(t)
+	return binary.LittleEndian.Uint32(manifest[len("SHEAFLOG"):])
+}
+
 func (f rollingFixture) checkStoredFormat(expected uint32, nodes localcluster.Group) {
 	f.t.Helper()
 	for _, node := range nodes {
 		waitUntil(f.t, func() error {
-			manifest := must(os.ReadFile(filepath.Join(node.DataDirectory(), "manifest")))(f.t)
-			if actual := binary.LittleEndian.Uint32(manifest[len("SHEAFLOG"):]); actual != expected {
+			if actual := readStoredFormat(f.t, node); actual != expected {
 				return fmt.Errorf("node %s has stored format %d, expected %d", node.Name(), actual, expected)
 			}
 			return nil

@@ -17,14 +17,12 @@ then committed a second time, over a later claim. With the field merely removed,
 **Fix** (`core/tile/claim_routes.go`). The called tile answers from its own receipts first. It commits the route before it forwards a claim,
 and refuses with `out_of_range` an attempt whose route differs. A takeover passes for an ID with a timestamp, which the successor refuses itself.
 
-It needs no cluster version. To 0971154d a route is the receipt of a producer without a timestamp, which it loads, rewrites and forgets like any other.
-A cluster of 0971154d was upgraded, taken back and upgraded again, one node at a time and with forwarded claims in each phase. Every retry got
-its first result, and 0971154d's nodes served a snapshot of the logs with routes.
+Routes need [cluster version 7](../../decisions/cluster-version-7.md), since 0971154d would count them among its producers without a timestamp.
 
 **Costs.** A forwarded claim with a sequence waits for one more commit, so its called tile needs a backup. A tile holds the routes of 65,536
 producers, and refuses further ones until some have been idle for 10 minutes.
 
 **Not covered.** Routes are forgotten like IDs without a timestamp, so the guarantee lasts 10 idle minutes, and 24 hours below 1,024 of them.
-An attempt that an earlier release has forwarded has no route.
+An attempt that was forwarded before version 7 has no route.
 
 **Test.** `TestRetryDoesNotCommitAgainAfterItsRouteHasChanged`.

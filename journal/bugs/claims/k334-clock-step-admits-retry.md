@@ -14,6 +14,6 @@ A monotonic window at the successor was rejected. It would begin again with ever
 
 **Cost.** Such a retry gets `out_of_range` without `Sheaf-Min-Producer-Stamp`. A new sequence gets the former answer.
 
-**Not covered.** A first attempt that 0971154d has forwarded has no route, and still depends on the successor's clock.
+**Not covered.** A first attempt that was forwarded before cluster version 7 has no route, and still depends on the successor's clock.
 
 **Test.** `TestClockStepAfterATakeoverAdmitsNoRetry`.

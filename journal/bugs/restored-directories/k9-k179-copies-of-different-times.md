@@ -10,10 +10,10 @@
 
 - K9: copies in two failure domains beside an original wait for the operator, also if the original has excluded one. A copy counts as rolled back, so a later topology does not reach it.
 - K179: the epoch of a restore begins with a record that keeps the tile from serving until it holds a view of every member of its strips. A write that its log lacks then stops it first.
-  The record is an acceptance up to the timestamp 1, which 0971154d reads as one that gives up nothing.
+  The record is an acceptance up to the timestamp 1, and needs [cluster version 7](../../decisions/cluster-version-7.md).
 
 **No fix.** Block-level images, and copies from a release without the marker, on hosts whose records were lost or rolled back too. The earlier arguments hold for them, and the scripts show both with `--image`.
-A cluster that is not finalized from 6f7d712 has no such record, and keeps K179.
+A cluster at version 5 has no such record, and keeps K179. At version 6 only the process that first owns the tile waits.
 
 **Cost.** After a restore, one absent tile keeps the others of its strips waiting until it returns or `accept-data-loss` runs.
 

@@ -24,6 +24,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"revert_with_memory":          withControl(simulateRevertWithMemory),
 	"freeze_after_lag":            withControl(simulateFreezeAfterLag),
 	"loss_during_upgrade":         withControl(simulateLossDuringUpgrade),
+	"crossing_branch":             withControl(simulateCrossingBranch),
 	"large_write_to_silent_node":  simulateLargeWriteToSilentNode,
 }
 

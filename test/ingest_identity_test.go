@@ -10,7 +10,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/gtfs"
 )
 
 // ingestRecordings runs the command once on JSON feeds. It takes the properties of each feed's vehicles.
@@ -111,5 +114,21 @@ func TestIngestWritesAFeedWhileAnotherHangs(t *testing.T) {
 	f.waitForSpurReadings("a@terminus_T")
 	if hasTimedOut.Load() {
 		t.Error("the train has moved only after the other fetch timed out")
+	}
+}
+
+func TestIngestFindsEarlierReadingsWithALimitedToken(t *testing.T) {
+	file, _, err := gtfs.ImportPath(ringFeedPath, gtfs.Options{Deployment: generate.Deployment{NodeCount: 3, MachineCount: 3}})
+	checkNoError(t, err)
+	f := startFixture(t, localcluster.Options{TopologyPath: writeTopologyFile(t, file), CredentialsDirectory: filepath.Join(t.TempDir(), "credentials")})
+	token := f.runSecuredCommand("token", "create", "gateway", "--role", "write", "--tiles", "west_W").checkSuccess()
+	directory, authority := t.TempDir(), must(os.ReadFile(filepath.Join(f.options.CredentialsDirectory, "ca.crt")))(t)
+	checkNoError(t, os.WriteFile(filepath.Join(directory, "ca.crt"), authority, 0o600))
+	checkNoError(t, os.WriteFile(filepath.Join(directory, "write.token"), []byte(token), 0o600))
+	flags := []string{"--credentials", directory}
+	f.ingestRecordings(0, flags, []string{ringVehicle}).checkSuccess("written 1")
+	// Each run first asks a random tile of the line.
+	for range 5 {
+		f.ingestRecordings(0, flags, []string{ringVehicle}).checkSuccess("unchanged 1")
 	}
 }

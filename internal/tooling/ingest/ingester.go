@@ -63,6 +63,8 @@ type Ingester struct {
 	vehicles map[string]*vehicle
 	// loadedStrips holds those whose readings from before the first round are in vehicles.
 	loadedStrips map[string]bool
+	// deniedStrips holds those with a tile outside a limited token's scope. They are read only at the tile of an observation.
+	deniedStrips map[string]bool
 }
 
 // holder is a tile's part of a strip.
@@ -87,7 +89,7 @@ type vehicle struct {
 func New(store *client.Client, options Options) *Ingester {
 	return &Ingester{
 		store: store, options: options, feeds: make([]feedState, len(options.Sources)),
-		vehicles: map[string]*vehicle{}, loadedStrips: map[string]bool{},
+		vehicles: map[string]*vehicle{}, loadedStrips: map[string]bool{}, deniedStrips: map[string]bool{},
 	}
 }
 
@@ -131,8 +133,18 @@ func (i *Ingester) RunRound(ctx context.Context) (*Report, error) {
 		return report, ctx.Err()
 	}
 	networkError := i.UpdateNetwork(ctx)
-	loadError := i.loadReadings(ctx)
+	// A vehicle may come from a line that no feed mentions any more.
+	tilesByStrip := i.network.ListLines()
+	maps.DeleteFunc(tilesByStrip, func(strip, _ string) bool { return i.deniedStrips[strip] })
+	loadError := i.loadReadings(ctx, tilesByStrip)
 	observations := i.collectObservations(results, time.Now(), report)
+	clear(tilesByStrip)
+	for _, observed := range observations {
+		if i.deniedStrips[observed.Strip] {
+			tilesByStrip[observed.Strip] = observed.Tile
+		}
+	}
+	loadError = cmp.Or(i.loadReadings(ctx, tilesByStrip), loadError)
 	// The new reading precedes the delete of the old one, so that a watcher never loses the vehicle.
 	writeError := i.writeObservations(ctx, observations, report)
 	deleteError := i.deleteReadings(ctx, report)
@@ -143,9 +155,8 @@ func (i *Ingester) RunRound(ctx context.Context) (*Report, error) {
 	return report, errors.Join(append(errs, cmp.Or(writeError, deleteError, loadError, networkError))...)
 }
 
-// loadReadings finds what earlier runs have left on the lines. A vehicle may come from a line that no feed mentions any more.
-func (i *Ingester) loadReadings(ctx context.Context) error {
-	tilesByStrip := i.network.ListLines()
+// loadReadings finds what earlier runs have left on the strips that are not loaded yet.
+func (i *Ingester) loadReadings(ctx context.Context, tilesByStrip map[string]string) error {
 	maps.DeleteFunc(tilesByStrip, func(strip, _ string) bool { return i.loadedStrips[strip] })
 	var mutex sync.Mutex
 	var group errgroup.Group
@@ -153,12 +164,15 @@ func (i *Ingester) loadReadings(ctx context.Context) error {
 	for strip, tile := range tilesByStrip {
 		group.Go(func() error {
 			response, err := i.store.ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: tile, Strips: []string{strip}, Local: true})
-			// A limited token has written nothing to a line that it cannot read.
-			if err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {
-				return fmt.Errorf("read strip %q at tile %q: %w", strip, tile, err)
-			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if connect.CodeOf(err) == connect.CodePermissionDenied {
+				i.deniedStrips[strip] = true
+				return nil
+			}
+			if err != nil {
+				return fmt.Errorf("read strip %q at tile %q: %w", strip, tile, err)
+			}
 			i.loadedStrips[strip] = true
 			for _, stored := range response.GetCells() {
 				i.addStoredReading(stored, stored.Deleted, stored.Version, stored.ObservedAtMs)

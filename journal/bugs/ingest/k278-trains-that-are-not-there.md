@@ -11,4 +11,6 @@ The bindings lack `DELETED`, and their JSON decoder discards unknown names, so t
 
 **Cost.** One read for each line at the start. Two commands whose feeds share a vehicle id now delete each other's reading when they start, even on different lines; one command with both feeds does not.
 
-**Test.** `TestIngestRemovesATrainFromItsPreviousLine` and `TestIngestShowsNoCancelledTrip`.
+**A gap in the fix.** The first version gave up on a line if a limited token excluded the tile that it asked. It now asks again at the tile of an observation.
+
+**Test.** `TestIngestRemovesATrainFromItsPreviousLine`, `TestIngestFindsEarlierReadingsWithALimitedToken` and `TestIngestShowsNoCancelledTrip`.

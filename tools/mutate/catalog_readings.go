@@ -164,7 +164,7 @@ var readingMutations = []mutation{
 	},
 	{
 		"late-value-travels-as-new", "A value that a tile got late counts as new at the next", "internal/core/agreement/send.go",
-		" || e.hasLateCells(cells[:backlogCellCount])", "",
+		"e.listLateValues(cells)", "nil",
 		"TestValueThatArrivesAfterACutIsNotAgreedBeyondItsTTL",
 	},
 	{

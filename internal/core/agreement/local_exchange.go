@@ -96,9 +96,6 @@ func (e *Endpoint) copyBacklog() bool {
 	local, other := &e.engine.local, e.opposite
 	defer local.releaseCells()
 	local.cells = e.backlog.AppendCells(local.cells)
-	if e.hasLateCells(local.cells) {
-		return false
-	}
 	for index := range local.cells {
 		c := section.GetPrefetched(local.cells, index)
 		if order.IsWide(c.Strip) && !c.Register().IsEmpty() {
@@ -117,8 +114,12 @@ func (e *Endpoint) copyBacklog() bool {
 	if len(local.updates) > 0 && !other.tile.owner.LearnAtOnce(other, local.updates) {
 		return false
 	}
+	lateValues := e.listLateValues(local.cells)
 	for _, update := range local.updates {
 		isChanged := other.tile.join(update, nil, other, DeliveryByOverlap)
+		if isChanged {
+			other.markLateValues(update, lateValues, false)
+		}
 		other.holdsWholeView = other.holdsWholeView && !isChanged
 	}
 	if other.hasUnsentCells {

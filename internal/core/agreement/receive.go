@@ -72,16 +72,16 @@ func (m *incomingMessage) apply() {
 	if m.resetCount != e.resetCount {
 		source = nil
 	}
-	hasWideChange, isLate := false, e.isCatchingUp() || m.IsPartial || e.received.IsPartial || e.stages != nil
+	hasWideChange, isLate := false, e.isCatchingUp()
 	for update := range section.PrefetchUpdates(m.updates) {
 		isChanged := e.tile.join(update, m.groups, source, DeliveryByOverlap)
 		e.holdsWholeView = e.holdsWholeView && !isChanged
 		hasWideChange = hasWideChange || isChanged && order.IsWide(update.Cell.Strip)
-		if onLateChange := e.tile.section.OnLateChange; isLate && isChanged && onLateChange != nil && update.Cell.Field.TTL != 0 {
-			update.Resolve()
-			onLateChange(update.Cell)
+		if isChanged {
+			e.markLateValues(update, m.LateValues, isLate)
 		}
 	}
+	m.LateValues = nil
 	e.applyMarks(m.groups, hasWideChange)
 	e.dropJoinedCells()
 	e.markDirty()

@@ -1,13 +1,11 @@
 package agreement
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
-	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
@@ -47,22 +45,6 @@ func (e *Endpoint) resume() {
 		r.isActive, r.beganAt, r.unsentBytes, r.flow.HandleGrant = true, e.engine.Clock.Now, 0, e.markDirty
 	}
 	e.markDirty()
-}
-
-// isCatchingUp reports that the neighbour's next message may have cells that it has held for long.
-func (e *Endpoint) isCatchingUp() bool {
-	return e.digests != digestsMatched || e.joinCount > 0 || e.repair.isActive || e.HasFailedFor(minOutageDuration)
-}
-
-// hasLateCells reports that cells may have expiring values that are older than the neighbour would assume. Their message is
-// then sent as partial, so the neighbour takes them for part of a backlog, and passes them on in the same way.
-func (e *Endpoint) hasLateCells(cells []*section.Cell) bool {
-	hasUnprovedAge := e.tile.section.HasUnprovedAge
-	if hasUnprovedAge == nil {
-		return false
-	}
-	isLate := e.isCatchingUp()
-	return slices.ContainsFunc(cells, func(c *section.Cell) bool { return c.Field.TTL != 0 && (isLate || hasUnprovedAge(c)) })
 }
 
 func (e *Endpoint) needsGrant() bool {

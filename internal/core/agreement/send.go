@@ -6,6 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
@@ -120,7 +121,9 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		IsLeased: isLeased, IsDelayed: e.isReplyDelayed, ConfirmID: e.getConfirmID(), ConfirmedID: e.confirmedID,
 		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(floorBatches), Cells: g.cells, HasShortTimeout: e.hasOwnShortTimeout(),
 	}
-	message.IsPartial = message.IsPartial || e.hasLateCells(cells[:backlogCellCount])
+	if g.Store.Local.ClusterVersion.Supports(version.LateValues) {
+		message.LateValues = e.listLateValues(cells)
+	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
 	e.addStagedCells(&message, &view)
 	markBatches := e.addMarks(&message, cells, backlogCellCount, isByEnergy, s.markBatches[:0])

@@ -2,6 +2,7 @@ package expiry
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
@@ -9,7 +10,8 @@ import (
 )
 
 // Tile time is only a lower bound of a value's age. It omits an outage, the time in a snapshot, and the time before the tile
-// received the value. The age of a value is therefore unproved if an earlier owner has logged it, or a neighbour has sent it late.
+// received the value. The age of a value is therefore unproved if an earlier owner has logged it, or a neighbour has sent it late:
+// while catching up, or listed in wire.Exchange.LateValues. That mark stays with the value on its way through the strip.
 //
 // The write's timestamp and this node's wall clock estimate that age. They cannot expire the value, since either may be wrong.
 // They make it overdue instead, and its strip is not agreed until tile time has expired it, or a write or another tile's flag
@@ -55,7 +57,8 @@ func (s *unprovedStrip) Pop() any {
 }
 
 func (t *Tracker) markUnproved(v *heldValue) {
-	t.setOverdueTime(v, v.timestamp+uint64((v.cell.Field.TTL+maxDelay).Microseconds()))
+	field := v.cell.Field
+	t.setOverdueTime(v, max(v.timestamp, t.owner.GetTTLStart(field))+uint64((field.TTL+maxDelay).Microseconds()))
 }
 
 // markDelayedExpiries covers the values that have been due for a whole step.
@@ -88,11 +91,37 @@ func (t *Tracker) setOverdueTime(v *heldValue, overdueAt uint64) {
 	heap.Fix(s, len(s.values)-1)
 }
 
-// handleLateChange follows the handleChange of a cell that a neighbour may have held for long.
-func (t *Tracker) handleLateChange(c *section.Cell) {
+// AppendLateValues implements section.Ages.
+func (t *Tracker) AppendLateValues(hashes []uint64, c *section.Cell, neighbour cell.TileID) []uint64 {
+	if t.owner == nil {
+		return hashes
+	}
 	for entry := range c.Register().Entries() {
-		if v := t.values[valueKey{c, entry.Origin}]; v != nil && !v.isStamped {
-			t.markUnproved(v)
+		if entry.Origin == neighbour || t.clock.Wall < entry.Timestamp+uint64(maxTransitDuration.Microseconds()) {
+			continue
+		}
+		if v := t.values[valueKey{c, entry.Origin}]; v != nil && (v.overdueAt != 0 || t.measureHeldTime(v) > maxTransitDuration) {
+			hashes = append(hashes, computeHash(v.valueKey, v.timestamp))
+		}
+	}
+	return hashes
+}
+
+// measureHeldTime returns about the time for which the tile has held v.
+func (t *Tracker) measureHeldTime(v *heldValue) time.Duration {
+	if !v.isStamped {
+		return t.clock.Now - t.firstArrivalAt
+	}
+	return t.tileTime.elapsed - v.stamp + t.clock.Now - t.tileTime.now
+}
+
+// HandleLateValues implements section.Ages.
+func (t *Tracker) HandleLateValues(c *section.Cell, sortedHashes []uint64, areAllLate bool) {
+	for entry := range c.Register().Entries() {
+		if v := t.values[valueKey{c, entry.Origin}]; v != nil && !v.isStamped && t.owner != nil {
+			if _, isListed := slices.BinarySearch(sortedHashes, computeHash(v.valueKey, v.timestamp)); isListed || areAllLate {
+				t.markUnproved(v)
+			}
 		}
 	}
 }
@@ -108,19 +137,6 @@ func findLatestTimestamp(register cell.Register) (timestamp uint64) {
 		timestamp = max(timestamp, entry.Timestamp)
 	}
 	return timestamp
-}
-
-// hasUnprovedValue reports that a neighbour which lacks c would get it late.
-func (t *Tracker) hasUnprovedValue(c *section.Cell) bool {
-	if !t.HasUnprovedValues() {
-		return false
-	}
-	for entry := range c.Register().Entries() {
-		if v := t.values[valueKey{c, entry.Origin}]; v != nil && v.overdueAt != 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // replaceUnproved gives an unproved value timestamp, and keeps the first element of its strip's heap valid.

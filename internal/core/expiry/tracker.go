@@ -7,6 +7,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 const (
@@ -33,6 +34,8 @@ type Owner interface {
 	AppendRecord(record []byte, done func(error))
 	// PublishExpiry joins a committed expiry, and sends it over the overlaps.
 	PublishExpiry(section.Update)
+	// GetTTLStart returns the wall clock's time at which an apply gave the field its TTL, or 0.
+	GetTTLStart(*topology.Field) uint64
 	// ReportOverdueValue names the first cell for which a strip is not agreed.
 	ReportOverdueValue(*section.Cell)
 }
@@ -99,8 +102,7 @@ func (t *Tracker) CountBytes() int {
 // NewTracker returns the tracker of a tile whose log is about to be loaded.
 func NewTracker(tile *section.Tile) *Tracker {
 	t := &Tracker{recordBytes: minRecordBytes, unproved: map[*section.Strip]*unprovedStrip{}}
-	tile.OnExpiringChange, tile.OnLateChange = t.handleChange, t.handleLateChange
-	tile.HasUnprovedAge = t.hasUnprovedValue
+	tile.OnExpiringChange, tile.Ages = t.handleChange, t
 	return t
 }
 

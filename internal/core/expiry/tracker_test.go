@@ -10,6 +10,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/section/sectiontest"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 const (
@@ -45,6 +46,8 @@ func (o *testOwner) PublishExpiry(update section.Update) {
 }
 
 func (o *testOwner) ReportOverdueValue(*section.Cell) {}
+
+func (o *testOwner) GetTTLStart(*topology.Field) uint64 { return 0 }
 
 func (o *testOwner) runFor(duration time.Duration) {
 	for end := o.Clock.Now + duration; o.Clock.Now < end; {

@@ -29,6 +29,14 @@ type Update struct {
 	Register cell.Register
 }
 
+// Ages tells the values that travel between two tiles at once from those that have been held for long.
+type Ages interface {
+	// AppendLateValues appends the hashes of the values of c that are not new, except that of the tile neighbour.
+	AppendLateValues(hashes []uint64, c *Cell, neighbour cell.TileID) []uint64
+	// HandleLateValues follows the OnExpiringChange of a cell from a neighbour. Its new values are late if sortedHashes lists them, or areAllLate is set.
+	HandleLateValues(c *Cell, sortedHashes []uint64, areAllLate bool)
+}
+
 // Tile is the section over one tile.
 type Tile struct {
 	*topology.LocalTile
@@ -48,10 +56,8 @@ type Tile struct {
 	OnReadingChange func(c *Cell, previous cell.Register)
 	// OnExpiringChange, unless nil, runs after each change of a cell whose field has a TTL.
 	OnExpiringChange func(c *Cell, previous cell.Register)
-	// OnLateChange, unless nil, follows OnExpiringChange if the change is from a neighbour that may have held it for long.
-	OnLateChange func(c *Cell)
-	// HasUnprovedAge, which is set with OnLateChange, reports that c has a value that may be older than the tile can prove.
-	HasUnprovedAge func(c *Cell) bool
+	// Ages, unless nil, follows the values that can expire.
+	Ages Ages
 	// HasDroppedCells reports that DecodeStoredCells has left out something that the topology no longer defines.
 	HasDroppedCells bool
 

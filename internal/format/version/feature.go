@@ -87,4 +87,6 @@ var (
 	ClaimRoutes = Feature{"the routes of claims", 7}
 	// RestoredLogs is stored.RecordLossAccepted with a Time of 1 or 2, which makes each owner of a restored tile wait for its views.
 	RestoredLogs = Feature{"the marks of restored logs", 7}
+	// LateValues is wire.Exchange.LateValues.
+	LateValues = Feature{"the list of late values", 7}
 )

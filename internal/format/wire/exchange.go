@@ -35,14 +35,19 @@ func (e Envelope) Reverse() Envelope {
 	return Envelope{e.Receiver.Opposite(), e.ReceiverEpoch, e.SenderEpoch}
 }
 
-func (e Envelope) append(buffer []byte) []byte {
-	buffer = codec.AppendFlags(codec.AppendFixed(buffer, e.Receiver.Overlap), e.Receiver.IsCoordinator)
+func (e Envelope) append(buffer []byte) []byte { return e.appendWithFlag(buffer, false) }
+
+// appendWithFlag puts a flag of the message beside that of the envelope.
+func (e Envelope) appendWithFlag(buffer []byte, flag bool) []byte {
+	buffer = codec.AppendFlags(codec.AppendFixed(buffer, e.Receiver.Overlap), e.Receiver.IsCoordinator, flag)
 	return codec.AppendVarints(buffer, e.SenderEpoch, e.ReceiverEpoch)
 }
 
-func readEnvelope(d *codec.Decoder) (envelope Envelope) {
+func readEnvelope(d *codec.Decoder) Envelope { return readEnvelopeWithFlag(d, new(bool)) }
+
+func readEnvelopeWithFlag(d *codec.Decoder, flag *bool) (envelope Envelope) {
 	envelope.Receiver.Overlap = d.ReadFixed()
-	d.ReadFlags(&envelope.Receiver.IsCoordinator)
+	d.ReadFlags(&envelope.Receiver.IsCoordinator, flag)
 	envelope.SenderEpoch, envelope.ReceiverEpoch = d.ReadVarint(), d.ReadVarint()
 	return envelope
 }
@@ -60,7 +65,7 @@ func readTime(d *codec.Decoder) time.Duration {
 //
 //	| type: 1 | Envelope | flags: 2 | ID: v | Echo: v | Version: v | Digest: 16 | ConfirmID: v |
 //	| ConfirmedID: v | Credit: v | Energy: v | SenderTime: v | TakenAfter: v | Ranges, if flagged |
-//	| (count: v | Bounds), if flagged | Marks: bytes, if flagged | Cells ...
+//	| (count: v | Bounds), if flagged | Marks: bytes, if flagged | (count: v | LateValues: 8 ...), if flagged in the Envelope | Cells ...
 type Exchange struct {
 	Envelope
 	// RequestsReply asks for a message that echoes this one.
@@ -110,13 +115,16 @@ type Exchange struct {
 	Bounds                 []Bound
 	// Marks is a sequence of order.Group encodings.
 	Marks []byte
+	// LateValues holds, in increasing order, the hashes of the expiring values in Cells that are not new; see package expiry. It needs
+	// version.LateValues.
+	LateValues []uint64
 	// Cells is a sequence of AppendCell encodings.
 	Cells []byte
 }
 
 // Append appends the encoding of m.
 func (m *Exchange) Append(buffer []byte) []byte {
-	buffer = m.append(append(buffer, byte(TypeExchange)))
+	buffer = m.appendWithFlag(append(buffer, byte(TypeExchange)), len(m.LateValues) > 0)
 	buffer = codec.AppendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.IsLeased, m.IsDelayed, m.Ranges != nil, m.Bounds != nil)
 	buffer = codec.AppendFlags(buffer, m.AllowsLateReply, m.IsSuspended, m.IsEnergyAmbiguous, m.HasShortTimeout,
 		m.HasGap, m.LacksPrefix, len(m.Marks) > 0, m.HasStagedCells)
@@ -135,13 +143,19 @@ func (m *Exchange) Append(buffer []byte) []byte {
 	if len(m.Marks) > 0 {
 		buffer = codec.AppendBytes(buffer, m.Marks)
 	}
+	if len(m.LateValues) > 0 {
+		buffer = codec.AppendVarints(buffer, uint64(len(m.LateValues)))
+		for _, hash := range m.LateValues {
+			buffer = codec.AppendFixed(buffer, hash)
+		}
+	}
 	return append(buffer, m.Cells...)
 }
 
 // Decode reads a message without its type byte.
 func (m *Exchange) Decode(body []byte) error {
-	d, hasRanges, hasBounds, hasMarks := codec.Decoder{Input: body}, false, false, false
-	*m = Exchange{Envelope: readEnvelope(&d)}
+	d, hasRanges, hasBounds, hasMarks, hasLateValues := codec.Decoder{Input: body}, false, false, false, false
+	*m = Exchange{Envelope: readEnvelopeWithFlag(&d, &hasLateValues)}
 	d.ReadFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &m.IsLeased, &m.IsDelayed, &hasRanges, &hasBounds)
 	d.ReadFlags(&m.AllowsLateReply, &m.IsSuspended, &m.IsEnergyAmbiguous, &m.HasShortTimeout, &m.HasGap, &m.LacksPrefix, &hasMarks,
 		&m.HasStagedCells)
@@ -165,6 +179,12 @@ func (m *Exchange) Decode(body []byte) error {
 	}
 	if hasMarks {
 		m.Marks = d.ReadBytes()
+	}
+	if hasLateValues {
+		m.LateValues = make([]uint64, d.ReadCount(8))
+	}
+	for index := range m.LateValues {
+		m.LateValues[index] = d.ReadFixed()
 	}
 	m.Cells = d.ReadRest()
 	return d.Err

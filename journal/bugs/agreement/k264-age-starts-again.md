@@ -21,18 +21,18 @@ its TTL, reads and watches of its strip are unsettled until it is flagged or rep
 **What failed on the way.** The first version marked only what a tile loaded, or got from a neighbour whose digests had not matched. A new rule of the
 simulator's checker then failed 6 of 2,000 seeds, and the later attempts 6 and 3 of 6,000. They showed:
 
-- B got the value late, and passed it at once to C, whose link to B was healthy. B now sends such cells as a partial message, which any release accepts.
+- B got the value late, and passed it at once to C, whose link to B was healthy. B first sent such cells as a partial message, which caused [K342](k342-late-mark-circulates.md). It now lists them.
 - A tile at its memory limit, or with a stalled disk, confirmed reads but could not commit its expiries.
 - A process was paused between a value's arrival and its stamp.
 - Another tile's write or delete of the same key carried the old value along.
 - The mark went to a cell that a purge had just replaced.
 
 **What is left.** A tile takes a value for new if it arrives on a healthy path. If the datagram itself was delayed for seconds, the receiver cannot tell that from a
-writer whose clock is behind. On a wide strip the value is then fresh for that much longer, unless the writer's flag arrives. 1 of 10,000 seeds shows it (91002265 at this commit),
+writer whose clock is behind. On a wide strip the value is then fresh for that much longer, unless the writer's flag arrives. 1 of 10,000 seeds shows it,
 and `late_broadcast` in `test/knownbugs` scripts it. Comparing each writer's clock offset with its earlier ones would cover all but a writer's first value, and has not been tried.
 A wall clock that is behind also hides an overdue value.
 
-**Cost.** After an outage or a restore, or when an apply gives old values a TTL, a border with a silent value is unsettled for at most the lost time or the TTL.
+**Cost.** After an outage or a restore, a border with a silent value is unsettled for at most the lost time or the TTL.
 After a failover, a wall clock that is ahead of the writer's has the same effect. A value with a TTL takes 16 bytes more, and 24 more while it is unproved.
 The simulator's timed faults demanded agreement within 250 ms of a failover that followed a power cut of all machines, which contradicts the new rule. They now wait
 after such a cut until its values have expired.

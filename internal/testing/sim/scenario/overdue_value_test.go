@@ -105,6 +105,39 @@ func TestWrongWallClocksAloneUnsettleNothing(t *testing.T) {
 	}
 }
 
+func TestWrongWallClockUnsettlesNoRefreshedValueAfterARestart(t *testing.T) {
+	file := makeFieldLineFile(sensorField)
+	file.Overlaps = file.Overlaps[:1]
+	s := newScenario(t, file, 1, nil)
+	s.startAll()
+	s.Nodes[0].Machine.SetWallClock(-time.Hour, false)
+	for step := range 100 {
+		if step == 10 {
+			s.cutPower(0)
+		}
+		request := makeTileRequest("a/line/sensor/block")
+		request.Writes = append(request.Writes, makeTileRequest("a/line/sensor/other").Writes...)
+		s.commitRequests(makeTileRequest("b/line/sensor/block"))
+		s.commitRequests(request)
+		s.require(step < 30 || s.isOverlapAgreed("b", "a-b"), "an agreed overlap")
+	}
+}
+
+func TestAddedTTLCountsFromItsApply(t *testing.T) {
+	field := sensorField
+	field.TTLMs = nil
+	s := startUnchecked(t, makeFieldLineFile(field), 1)
+	s.writeValue("a/line/sensor/block", cell.NewInteger(1))
+	s.RunFor(2 * sensorTTL)
+	next := makeFieldLineFile(sensorField)
+	next.Generation++
+	s.applyFile(next)
+	s.require(s.readKey("b/line/sensor/block").Cells[0].IsSettled, "a settled value after the apply")
+	s.GetOwner("b").Crash()
+	s.RunFor(settleTime)
+	s.require(s.readKey("b/line/sensor/block").Cells[0].IsSettled, "a settled value after a failover")
+}
+
 func TestHandoverKeepsTheAgesOfManyRecentValues(t *testing.T) {
 	const valueCount, requestSize, ttl = 30_000, 1000, 10 * time.Minute
 	field := sensorField

@@ -22,7 +22,9 @@ const (
 	simulatorFile = "simulator_test.go"
 )
 
-var commitsByPlaceholder = map[string]string{"FORMAT_2_BINARY": clustertest.Format2Commit, "FORMAT_3_BINARY": clustertest.Format3Commit}
+var commitsByPlaceholder = map[string]string{
+	"FORMAT_2_BINARY": clustertest.Format2Commit, "FORMAT_3_BINARY": clustertest.Format3Commit, "FORMAT_5_BINARY": clustertest.Format5Commit,
+}
 
 func TestMain(m *testing.M) { isolation.RunPackage(m) }
 

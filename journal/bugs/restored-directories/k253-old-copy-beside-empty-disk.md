@@ -10,6 +10,9 @@
 
 **No fix.** An image that neither its marker nor its host's record shows is the disk of a replica that has merely been down.
 
+**Not fixed.** During an upgrade, a candidate on 6f7d712 has no such wait, and two empty nodes grant its fence. Neither knows then that the other is empty.
+Withholding that fence would also delay the repair of one wiped disk, and was not tried. `previous_release_elects_beside_two_wipes.py` shows it.
+
 **Cost.** Two of a tile's directories that are moved between file systems together, with their markers, need the acceptance.
 
 **Tests.** `TestCopyBesideAnEmptyDiskWaitsForTheOperator` and `TestCopiesOfOneTileInACurrentClusterWaitForTheOperator`.

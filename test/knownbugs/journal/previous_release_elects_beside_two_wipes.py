@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""During an upgrade from 6f7d712, a replica on that release is elected beside two empty disks, without the acknowledged writes.
+
+n2 is down while n0 and n1 acknowledge a write. Both return empty on the new release, and n2 on the previous one.
+
+--control: n2 returns on the new release too.
+Usage: previous_release_elects_beside_two_wipes.py SHEAF_BINARY FORMAT_5_BINARY [--control]"""
+import sys
+import time
+
+from cluster import BINARY, IS_CONTROL, Cluster, call_method, create_topology, create_triples, get_values, is_acknowledged, run_main, wait_until, write_values
+
+def main() -> tuple[bool, str]:
+    previous_binary = sys.argv[2]
+    tiles = [{"name": "east", "node": "n0", "private_strips": ["yard"]}]
+    cluster = Cluster(create_topology(create_triples(6), tiles), "--disable-balancing", binary=previous_binary).bootstrap_nodes()
+    assert is_acknowledged(write_values(0, "east", "yard", train=0))
+    cluster.wait_until_settled()
+    time.sleep(1)
+    cluster.kill_nodes(2)
+    assert wait_until(lambda: is_acknowledged(write_values(0, "east", "yard", train=1)), 20)
+    for index in (0, 1): cluster.wipe_node(index)
+    for index in range(3):
+        cluster.binary = previous_binary if index == 2 and not IS_CONTROL else BINARY
+        cluster.start_node(index)
+    response = wait_until(lambda: "code" not in (read := call_method(0, "ReadTile", tile="east")) and [read], 20)
+    if not response:
+        detail = call_method(0, "ReadTile", tile="east").get("message", "")
+        assert "accept-data-loss" in detail, detail
+        return False, "the tile waits"
+    return get_values(response[0]) != {"train": 1}, f"the tile serves {get_values(response[0])}"
+
+run_main(main)

@@ -75,7 +75,8 @@ func (b *balancer) evenReplicas(p *plan, usable []*machineModel) {
 			added, owner := chooseNode(target, nil), p.nodesByID[tile.Replicas[0]]
 			partners := b.getPartners(p, added)
 			isFull := len(partners) >= added.getPartnerLimit()/backupPartnerDivisor
-			if isFull && !partners[owner] || !b.isMovable(p, tile) || p.findReplica(tile, target) != 0 || !b.mayPair(p, added, owner) {
+			if isFull && !partners[owner] || !b.isMovable(p, tile) || p.findReplica(tile, target) != 0 || !b.mayPair(p, added, owner) ||
+				added.hasDeficit() || !added.hasCapacity(tile.getReplicaSize()) {
 				continue
 			}
 			getExcess := func(id topology.NodeID) float64 {

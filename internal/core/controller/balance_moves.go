@@ -333,6 +333,9 @@ func (b *balancer) move(p *plan, tile tileModel, donor, target *machineModel) {
 	target.load, target.ownedCount, goal.load, goal.replicaCount = target.load+addedLoad, target.ownedCount+1, goal.load+addedLoad, goal.replicaCount+1
 	p.edit(tile.Tile).Goal = goal.ID
 	goal.spareBytes -= tile.getMoveBytes(goal)
+	if !slices.Contains(tile.Replicas, goal.ID) {
+		goal.disk.reservedBytes += tile.getReplicaSize().diskBytes
+	}
 	p.moveCount++
 	b.movedAt[tile.Tile], b.leftAt[residence{tile.Tile, donor.name}] = p.Clock.Now, p.Clock.Now
 	delete(b.movable, donor)

@@ -14,8 +14,9 @@ type replicaRequest struct {
 	// avoided, unless 0, is a node whose machine must not get it. Its site may.
 	avoided topology.NodeID
 	near    topology.NodeID
-	// byteCount is the memory that it needs.
-	byteCount int64
+	size    replicaSize
+	// isOptional passes over the nodes that have recently yielded such replicas.
+	isOptional bool
 	// limitsPartners applies limitPartners to near.
 	limitsPartners bool
 	// hasCopySlot, unless nil, then leaves the request unmet while the nodes that suit it are busy.
@@ -24,7 +25,7 @@ type replicaRequest struct {
 
 // requestInsteadOf returns the request for a replica of t on another machine than removed, which may be 0.
 func (t tileModel) requestInsteadOf(removed topology.NodeID) replicaRequest {
-	return replicaRequest{kept: t.listOthers(removed), avoided: removed, near: t.report.owner, byteCount: t.getReplicaBytes()}
+	return replicaRequest{kept: t.listOthers(removed), avoided: removed, near: t.report.owner, size: t.getReplicaSize()}
 }
 
 // listOthers returns the replicas of t except excluded.
@@ -51,13 +52,17 @@ func (p *plan) chooseReplicaOrDrained(request replicaRequest) *nodeModel {
 
 func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, request replicaRequest) *nodeModel {
 	kept, avoided := p.listNodes(request.kept), p.nodesByID[request.avoided]
-	if !p.hasUsableSiteBesides(kept) {
+	if p.isCapacityLacking = false; !p.hasUsableSiteBesides(kept) {
 		return nil
 	}
 	p.countVisits(len(p.nodeList))
 	candidates := placement.Select(p.nodeList, 0, func(node *nodeModel) bool {
-		return isCandidate(node) && node.hasSpareBytes(request.byteCount) && (avoided == nil || node.machine != avoided.machine) &&
-			placement.CanPlace(node, kept)
+		if !isCandidate(node) || avoided != nil && node.machine == avoided.machine || !placement.CanPlace(node, kept) {
+			return false
+		}
+		hasCapacity := node.hasCapacity(request.size) && (!request.isOptional || !p.hasYieldedRecently(node))
+		p.isCapacityLacking = p.isCapacityLacking || !hasCapacity
+		return hasCapacity
 	})
 	if request.limitsPartners {
 		candidates = placement.Select(p.limitPartners(slices.Collect(candidates), p.nodesByID[request.near]), 0, func(node *nodeModel) bool {

@@ -109,6 +109,9 @@ type Controller struct {
 	// sitesSilentAt holds the time of the latest plan in which no node of each site was alive.
 	sitesSilentAt map[string]time.Duration
 
+	// copiesSeenAt holds the time of the latest plan in which each replica was being built, until its node has reported since.
+	copiesSeenAt map[replicaKey]time.Duration
+
 	finalizationProbe finalizationProbe
 	// recreationRequests wait for the next plan.
 	recreationRequests map[cell.TileID]wire.RecreationRequest
@@ -133,7 +136,9 @@ type nodeRecord struct {
 	unhealthySince time.Duration
 	// declaredLostAt is when the operator last declared its machine lost to this controller.
 	declaredLostAt time.Duration
-	distances      wire.Distances
+	// yieldedAt is when it last lost a temporary replica for lack of capacity.
+	yieldedAt time.Duration
+	distances wire.Distances
 }
 
 // tileRecord is the latest report of a tile's latest owner.
@@ -150,6 +155,7 @@ func New(options Options) *Controller {
 	c := &Controller{Options: options, nodes: map[topology.NodeID]*nodeRecord{}, tiles: map[cell.TileID]*tileRecord{}}
 	c.creationsBeganAt, c.sitesSilentAt = map[cell.TileID]time.Duration{}, map[string]time.Duration{}
 	c.recreationRequests = map[cell.TileID]wire.RecreationRequest{}
+	c.copiesSeenAt = map[replicaKey]time.Duration{}
 	c.livenessChecks = map[livenessKey]livenessCheck{}
 	c.balancer = balancer{histories: map[string]*machineHistory{}, movedAt: map[cell.TileID]time.Duration{}, leftAt: map[residence]time.Duration{}}
 	c.Clock.Init(&c.planTimer, c.plan)

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -30,7 +31,8 @@ func (c *Controller) describeDrain(name string, placements iter.Seq[*clusterstat
 	}
 	// Each running node reports when it learns of a drain.
 	knowsOfDrain := func(id topology.NodeID) bool { return c.nodes[id].revision >= drainRevision }
-	var exhaustedNode *topology.Peer
+	var exhaustedNode, requiredRelay *topology.Peer
+	isDrained := c.Host.Topology().IsDrained
 	for placement := range placements {
 		report := c.getCurrentReport(placement.Tile)
 		// An owner that did not know of the drain may have handed the tile to the machine after its report.
@@ -47,8 +49,13 @@ func (c *Controller) describeDrain(name string, placements iter.Seq[*clusterstat
 				voters = append(voters, nodes[voter.Node])
 			}
 		}
+		view := c.makeVoterView(placement, report, voters)
+		for _, relay := range view.Relays {
+			mayVoteThere = mayVoteThere || relay.IsIn(name)
+		}
+		requiredRelay = cmp.Or(requiredRelay, view.FindRequiredRelay(func(node *topology.Peer) bool { return node.IsIn(name) }))
 		switch isOwned := report != nil && isThere(report.owner); {
-		case !isOwned && (!mayVoteThere || c.canServeWithoutDrained(placement, report, voters)):
+		case !isOwned && (!mayVoteThere || view.CanServeWithout(isDrained)):
 		case placement.Tile == topology.StateTile:
 			detail = fmt.Sprintf("the cluster state still needs %s", subject)
 		case isOwned:
@@ -69,7 +76,26 @@ func (c *Controller) describeDrain(name string, placements iter.Seq[*clusterstat
 	if exhaustedNode != nil {
 		detail += fmt.Sprintf("; node %q cannot take them within its memory limit", exhaustedNode.Name)
 	}
+	if requiredRelay != nil {
+		detail += fmt.Sprintf("; their replicas reach each other only through node %q, so restore the link between the other sites", requiredRelay.Name)
+	}
 	return ownedCount + neededCount, detail
+}
+
+// makeVoterView takes the usable voters of report, which may be nil.
+func (c *Controller) makeVoterView(placed *clusterstate.Placement, report *tileRecord, voters []*topology.Peer) quorum.VoterView {
+	if report == nil {
+		return quorum.VoterView{}
+	}
+	view := quorum.VoterView{Usable: voters, VoterCount: len(report.Voters), Groups: report.Groups}
+	// An owner of the previous release reports no groups.
+	view.MayHaveGroups = len(placed.TemporaryReplicas) > 0 || len(report.Voters) > topology.BackupCount+1
+	for _, path := range c.nodes[report.owner].RelayedPaths {
+		if slices.ContainsFunc(voters, func(voter *topology.Peer) bool { return voter.ID == path.Node }) {
+			view.AddRelay(path.Node, c.Host.Topology().NodesByID[path.Relay])
+		}
+	}
+	return view
 }
 
 // listPendingDrains returns Progress.PendingDrains.
@@ -89,7 +115,7 @@ func (c *Controller) listPendingDrains() map[string]int {
 }
 
 // listDrainPlacements returns the placements that build a replica, which may concern any machine, and the others by each machine
-// that has their owner, a replica or a voter. A drained site would otherwise cost one pass over all tiles for each machine.
+// that has their owner, a replica, a voter or a relay. A drained site would otherwise cost one pass over all tiles for each machine.
 func (c *Controller) listDrainPlacements() (byMachine map[string][]*clusterstate.Placement, building []*clusterstate.Placement) {
 	drainedMachines := map[topology.NodeID]string{}
 	for _, node := range c.Host.Topology().Nodes {
@@ -116,6 +142,9 @@ func (c *Controller) listDrainPlacements() (byMachine map[string][]*clusterstate
 			add(report.owner, placement)
 			for _, voter := range report.Voters {
 				add(voter.Node, placement)
+			}
+			for _, path := range c.nodes[report.owner].RelayedPaths {
+				add(path.Relay, placement)
 			}
 		}
 	}

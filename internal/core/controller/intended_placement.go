@@ -36,8 +36,9 @@ func (p *plan) returnToIntended(tile tileModel) bool {
 		return false
 	}
 	missing := p.listMissingIntended(tile.IntendedReplicas, tile.Replicas)
+	pinned := p.local.GetRoute(tile.Tile).PinnedNode
 	switch {
-	case tile.Goal != 0:
+	case tile.Goal != 0 || pinned != 0 && !slices.Contains(tile.IntendedReplicas, pinned):
 		p.edit(tile.Tile).IntendedReplicas = nil
 		return false
 	case len(missing) == 0:
@@ -48,7 +49,7 @@ func (p *plan) returnToIntended(tile tileModel) bool {
 	}
 	for _, node := range missing {
 		substitutes := slices.DeleteFunc(slices.Clone(tile.Replicas), func(id topology.NodeID) bool {
-			return !node.acceptsTiles() || !node.hasSpareBytes(tile.getReplicaBytes()) ||
+			return !node.acceptsTiles() || !node.hasSpareBytes(tile.getReplicaBytes()) || !node.hasDiskSpace(tile.getReplicaSize()) ||
 				slices.Contains(tile.IntendedReplicas, id) || !p.canPlace(node, tile.listOthers(id))
 		})
 		if len(substitutes) > 0 {
@@ -83,11 +84,14 @@ func (p *plan) returnReplica(tile tileModel, substitute topology.NodeID, node *n
 	p.restoreIntendedOrder(tile)
 }
 
-// restoreIntendedOrder ends the return, and with it restores the preferred node and the first backup.
+// restoreIntendedOrder ends the return, and with it restores the preferred node, unless another is pinned, and the first backup.
 func (p *plan) restoreIntendedOrder(tile tileModel) {
 	placement := p.edit(tile.Tile)
 	placement.IntendedReplicas = nil
 	getRank := func(id topology.NodeID) int {
+		if id == p.local.GetRoute(tile.Tile).PinnedNode {
+			return -1
+		}
 		if index := slices.Index(tile.IntendedReplicas, id); index >= 0 {
 			return index
 		}

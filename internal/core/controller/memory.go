@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -36,7 +37,7 @@ func hasMemoryChanged(previous, current *wire.Report) bool {
 // getSpareBytes treats a node that does not count its memory as having enough.
 func (r *nodeRecord) getSpareBytes() int64 {
 	if r.Memory.CapacityBytes == 0 {
-		return math.MaxInt64 / 2
+		return unlimitedBytes
 	}
 	return int64(r.Memory.SpareBytes)
 }
@@ -60,9 +61,13 @@ func (t tileModel) getMoveBytes(node *nodeModel) int64 {
 	return t.getContentBytes() + t.getReplicaBytes()
 }
 
-// fitsOn reports that a new move of the tile to node has memory.
+// fitsOn reports that a new move of the tile to node has memory and disk space.
 func (t tileModel) fitsOn(node *nodeModel) bool {
-	return node.acceptsTiles() && node.hasSpareBytes(t.getMoveBytes(node))
+	return node.acceptsTiles() && node.hasSpareBytes(t.getMoveBytes(node)) && !t.lacksDiskSpaceOn(node)
+}
+
+func (t tileModel) lacksDiskSpaceOn(node *nodeModel) bool {
+	return node.ID != t.report.owner && !slices.Contains(t.Replicas, node.ID) && !node.hasDiskSpace(t.getReplicaSize())
 }
 
 // fitsOnMachine is fitsOn for the node of a usable machine that the balancer would choose.
@@ -75,20 +80,12 @@ func (t tileModel) isRefusedByPreferred() bool {
 	return slices.Contains(t.report.Memory.Lacking, t.Replicas[0])
 }
 
-// reserveRunningMoves subtracts the copies and loads that earlier plans have begun. A node's report may include them already.
-func (p *plan) reserveRunningMoves() {
-	for tile := range p.visitReported() {
-		if tile.Added != 0 && !tile.isReady(tile.Added) {
-			p.nodesByID[tile.Added].spareBytes -= tile.getReplicaBytes()
-		}
-		if goal := p.nodesByID[tile.Goal]; goal != nil && goal.ID != tile.report.owner {
-			goal.spareBytes -= tile.getContentBytes()
-		}
+// lacksCapacityForMove reports that the tile's running move to goal cannot take its next step, and then notes that.
+func (p *plan) lacksCapacityForMove(tile tileModel, goal *nodeModel) bool {
+	if tile.lacksDiskSpaceOn(goal) {
+		p.note(tile.Tile, kindBlocked, fmt.Sprintf("moving tiles to node %q, which lacks the disk space for them; free some", goal.Name), 0)
+		return true
 	}
-}
-
-// lacksMemoryForMove reports that the tile's running move to goal cannot take its next step, and then notes that.
-func (p *plan) lacksMemoryForMove(tile tileModel, goal *nodeModel) bool {
 	requiredBytes := tile.getMoveBytes(goal)
 	if tile.Goal == goal.ID {
 		requiredBytes -= tile.getContentBytes()
@@ -121,14 +118,14 @@ func (p *plan) addSuccessor(tile tileModel) bool {
 	}
 	for _, removed := range backups {
 		request := tile.requestInsteadOf(removed)
-		request.byteCount += tile.getContentBytes()
+		request.size.memoryBytes += tile.getContentBytes()
 		if target := p.chooseReplicaAmong((*nodeModel).acceptsTiles, request); target != nil {
 			p.replace(tile, removed, target)
 			p.note(tile.Tile, kindCopy, "building replicas", 0)
 			return true
 		}
 	}
-	p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q must give up its tiles, but no other node has the memory for them; "+
+	p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q must give up its tiles, but no other node has the memory for them, or the disk space; "+
 		"raise a memory limit or add a machine", p.nodesByID[tile.report.owner].Name), 0)
 	return true
 }
@@ -139,10 +136,62 @@ type shortfall struct {
 	byteCount int64
 }
 
+const shortfallAdvice = "; raise the memory limits or add machines"
+
+func (s shortfall) describe(kind, name string) string {
+	return fmt.Sprintf("if %s %q fails, the survivors lack the memory for %d MiB of its tiles", kind, name, (s.byteCount+1<<20-1)>>20)
+}
+
+var domainKinds = []struct {
+	name      string
+	getDomain func(*nodeModel) string
+}{{"site", func(node *nodeModel) string { return node.Site }}, {"machine", func(node *nodeModel) string { return node.Machine }}}
+
+// AddRequiredMachines gives a reason to each machine and site that has none in reasons, and whose tiles the survivors could not hold.
+// hasMemoryLimit describes the controller's own node, which may not have reported yet.
+func (c *Controller) AddRequiredMachines(reasons map[string]string, hasMemoryLimit bool) {
+	if c.owner == nil {
+		return
+	}
+	p := c.newNodePlan()
+	if !hasMemoryLimit && !slices.ContainsFunc(p.nodeList, func(node *nodeModel) bool { return p.nodes[node.ID].Memory.CapacityBytes != 0 }) {
+		return
+	}
+	if unknown := p.describeUnknownMemory(); unknown != "" {
+		for _, node := range p.nodeList {
+			for _, name := range []string{node.Machine, cmp.Or(node.Site, node.Machine)} {
+				reasons[name] = cmp.Or(reasons[name], unknown)
+			}
+		}
+		return
+	}
+	p.reserveGrowth()
+	for _, kind := range domainKinds {
+		for name, actual := range p.simulateFailures(kind.getDomain) {
+			reasons[name] = cmp.Or(reasons[name], actual.describe(kind.name, name)+shortfallAdvice)
+		}
+	}
+}
+
+// describeUnknownMemory returns "" once the controller has the reports on which simulateFailures depends.
+func (p *plan) describeUnknownMemory() string {
+	for placement := range p.visitPlacements() {
+		for _, id := range placement.ListAllReplicas() {
+			if node := p.nodesByID[id]; node == nil {
+				return "the controller has not installed its latest topology yet"
+			} else if record := p.nodes[id]; record.Sequence == 0 && record.reportedSilentAt == 0 {
+				return fmt.Sprintf("node %q has not told the controller its free memory yet", node.Name)
+			}
+		}
+	}
+	return ""
+}
+
 // noteShortfalls adds an activity if the survivors of some site, and one if those of some machine, could not hold its tiles.
 func (p *plan) noteShortfalls() {
-	p.noteShortfall("site", func(node *nodeModel) string { return node.Site })
-	p.noteShortfall("machine", func(node *nodeModel) string { return node.Machine })
+	for _, kind := range domainKinds {
+		p.noteShortfall(kind.name, kind.getDomain)
+	}
 }
 
 // noteShortfall names the worst of the failure domains that getDomain returns.
@@ -156,21 +205,26 @@ func (p *plan) noteShortfall(kind string, getDomain func(*nodeModel) string) {
 	if worst == "" {
 		return
 	}
-	detail := fmt.Sprintf("if %s %q fails, the survivors lack the memory for %d MiB of its tiles", kind, worst, (shortfalls[worst].byteCount+1<<20-1)>>20)
+	detail := shortfalls[worst].describe(kind, worst)
 	if len(shortfalls) > 1 {
 		detail += fmt.Sprintf(", and so for %d more", len(shortfalls)-1)
 	}
-	p.noted = append(p.noted, Activity{kindMemory, detail + "; raise the memory limits or add machines", shortfalls[worst].tileCount})
+	p.noted = append(p.noted, Activity{kindMemory, detail + shortfallAdvice, shortfalls[worst].tileCount})
 }
 
-// simulateFailures gives each tile of each domain to the running backup outside it that has the most spare bytes left.
+// simulateFailures gives each tile of each domain to the running backup outside it that has the most spare bytes left,
+// beside the growth of its logs until their rewrites are due.
 func (p *plan) simulateFailures(getDomain func(*nodeModel) string) map[string]shortfall {
 	type takeover struct {
 		domain   string
 		survivor *nodeModel
 	}
 	takenBytes, shortfalls := map[takeover]int64{}, map[string]shortfall{}
-	for tile := range p.visitReported() {
+	for placement := range p.visitPlacements() {
+		tile, isKnown := p.findLatestTile(placement)
+		if !isKnown {
+			continue
+		}
 		owner := p.nodesByID[tile.report.owner]
 		if owner == nil || getDomain(owner) == "" || tile.getContentBytes() == 0 {
 			continue
@@ -181,7 +235,7 @@ func (p *plan) simulateFailures(getDomain func(*nodeModel) string) map[string]sh
 			if !candidate.survivor.isAlive || getDomain(candidate.survivor) == best.domain {
 				continue
 			}
-			if spareBytes := p.nodes[id].getSpareBytes() - takenBytes[candidate]; spareBytes > bestSpareBytes {
+			if spareBytes := p.nodes[id].getSpareBytes() - candidate.survivor.growthBytes/2 - takenBytes[candidate]; spareBytes > bestSpareBytes {
 				best, bestSpareBytes = candidate, spareBytes
 			}
 		}

@@ -82,6 +82,11 @@ type nodeModel struct {
 	isMemoryExhausted                         bool
 	// spareBytes is the memory that the plan may still give it.
 	spareBytes int64
+	// growthBytes is the part of that which its logs gain before their rewrites, and marginBytes what a new replica leaves besides.
+	growthBytes, marginBytes int64
+	disk                     *diskModel
+	// deficit is what it must free for the writes to its replicas, in each part that is positive.
+	deficit replicaSize
 }
 
 // acceptsTiles reports that the node is eligible, and that its own tiles accept writes.
@@ -120,6 +125,8 @@ type plan struct {
 	distances      map[[2]string]time.Duration
 	reorderedCount int
 	temporaryCopies
+	// isCapacityLacking reports that the latest search for a replica has passed over a node for its memory or disk.
+	isCapacityLacking bool
 	// presentPartners is nil until getPresentPartners has run.
 	presentPartners map[*nodeModel]map[*nodeModel]bool
 
@@ -137,7 +144,11 @@ func (c *Controller) newPlan(countVisits func(int)) *plan {
 	for placement := range p.visitPlacements() {
 		p.addPlacement(placement)
 	}
+	p.reserveGrowth()
 	p.reserveRunningMoves()
+	for _, node := range p.nodeList {
+		p.recordDeficit(node)
+	}
 	// A machine whose replicas have all been rebuilt elsewhere may stay silent for ever.
 	for _, machine := range p.machines {
 		if machine.isSilent && machine.replicaCount > 0 {
@@ -215,6 +226,8 @@ func (p *plan) addNodes() {
 		node.isUsable = node.isAlive && record.Health == wire.Healthy && !node.isRetiring
 		node.isEligible = node.isUsable && !p.local.IsDrained(peer)
 		node.isMemoryExhausted, node.spareBytes = record.IsOwnerMemoryExhausted, record.getSpareBytes()
+		node.marginBytes = int64(record.Memory.CapacityBytes) / replicaMarginDivisor
+		p.addDisk(node)
 		p.nodeList, p.nodesByID[peer.ID], machine.nodes = append(p.nodeList, node), node, append(machine.nodes, node)
 		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))
 		machine.isSilent = machine.isSilent || !node.isAlive || record.Health != wire.Healthy
@@ -303,10 +316,10 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 		return false
 	}
 	if added != nil && !tile.isReady(added.ID) {
-		if !added.hasSpareBytes(tile.getReplicaBytes()) {
+		if !added.hasSpareBytes(tile.getReplicaBytes()) || !added.hasDiskSpace(tile.getReplicaSize()) {
 			return false
 		}
-		added.spareBytes -= tile.getReplicaBytes()
+		p.reserveReplica(tile, added)
 	}
 	if previous := p.nodesByID[tile.Added]; previous != nil {
 		previous.copyCount--

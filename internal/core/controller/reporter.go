@@ -53,6 +53,9 @@ type Source interface {
 	CountBackupMessages() uint64
 	// ListDistances is that of replication.Host.
 	ListDistances() wire.Distances
+	// ListRelayedPaths and DescribeDisk return those fields of wire.Report.
+	ListRelayedPaths() []wire.RelayedPath
+	DescribeDisk() wire.NodeDisk
 	// HasClosedWrites returns that field of wire.Report.
 	HasClosedWrites() bool
 	// HasProvedWrites returns that field of wire.Report.
@@ -259,7 +262,7 @@ func (r *Reporter) makeReport() wire.Report {
 		BusyShare: uint64(r.busyShare.value), StateMinEpoch: r.stateMinEpoch, Health: r.health, Tiles: r.source.ListOwnedTiles(),
 		HasCurrentState: r.HasCurrentState, IsOwnerMemoryExhausted: r.Memory.IsExhausted(), DurableRevision: r.durableRevision, PairedVoters: r.pairedVoters,
 		MaxVersion: r.MaxVersion, Memory: describeMemory(r.Memory), HasClosedWrites: r.source.HasClosedWrites(),
-		HasProvedWrites: r.source.HasProvedWrites(),
+		HasProvedWrites: r.source.HasProvedWrites(), Disk: r.source.DescribeDisk(), RelayedPaths: r.source.ListRelayedPaths(),
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]
@@ -282,10 +285,10 @@ func differsBy(previous, current uint64, fraction float64) bool {
 func hasChanged(previous, current *wire.Report) bool {
 	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) || previous.HasCurrentState != current.HasCurrentState ||
 		hasMemoryChanged(previous, current) || previous.HasClosedWrites != current.HasClosedWrites ||
-		previous.HasProvedWrites != current.HasProvedWrites ||
+		previous.HasProvedWrites != current.HasProvedWrites || hasDiskChanged(previous.Disk, current.Disk) || !slices.Equal(previous.RelayedPaths, current.RelayedPaths) ||
 		previous.StateMinEpoch != current.StateMinEpoch || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
 		return a.Tile == b.Tile && a.OwnerEpoch == b.OwnerEpoch && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
-			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
+			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && slices.Equal(a.Groups, b.Groups) && !hasLogGrown(a.LogBytes, b.LogBytes) && !hasLoadChanged(a.Load, b.Load)
 	})
 }
 

@@ -123,8 +123,8 @@ func (p *plan) repair(tile tileModel) {
 		if len(tile.Replicas) <= topology.BackupCount && len(p.machines) > len(tile.Replicas) && p.hasCopySlot(tile) {
 			if target := p.chooseReplicaOrDrained(tile.requestInsteadOf(0)); target != nil {
 				p.replace(tile, 0, target)
-			} else if len(p.state.Drained) > 0 {
-				p.note(tile.Tile, kindBlocked, "a third replica needs another running, healthy machine", 0)
+			} else if !p.placeInSilentSite(tile) && (len(p.state.Drained) > 0 || p.isCapacityLacking) {
+				p.note(tile.Tile, kindBlocked, p.describeShortage("a third replica", "a third replica needs another running, healthy machine"), 0)
 			}
 		}
 		return
@@ -149,12 +149,13 @@ func (p *plan) repair(tile tileModel) {
 		case target == nil && failed.isRetiring:
 			return
 		case target == nil && failed.Site != "":
-			p.note(tile.Tile, kindBlocked, fmt.Sprintf("replicas in site %q have failed, and no running machine there or in a spare site can take them%s",
-				failed.Site, p.formatUndrainAdvice()), 0)
+			detail := fmt.Sprintf("replicas in site %q have failed, and no running machine there or in a spare site can take them%s", failed.Site, p.formatUndrainAdvice())
+			p.note(tile.Tile, kindBlocked, p.describeShortage("the failed replicas", detail), 0)
 			p.addTemporaryReplicas(tile, failed)
 			return
 		case target == nil:
-			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one%s", failed.Machine, condition, p.formatUndrainAdvice()), 0)
+			detail := fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one%s", failed.Machine, condition, p.formatUndrainAdvice())
+			p.note(tile.Tile, kindBlocked, p.describeShortage("the failed replicas", detail), 0)
 			return
 		case p.replaceFailed(tile, failed, target):
 			p.addPresentPartners(tile, target)
@@ -227,7 +228,7 @@ func (p *plan) retire(tile tileModel) bool {
 	slices.SortStableFunc(retiring, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
 	for _, id := range retiring {
 		others := tile.listOthers(id)
-		target := p.chooseReplica(replicaRequest{kept: others, near: tile.report.owner, byteCount: tile.getReplicaBytes()})
+		target := p.chooseReplica(replicaRequest{kept: others, near: tile.report.owner, size: tile.getReplicaSize()})
 		if goal := p.nodesByID[tile.Goal]; goal != nil && goal.Site != "" && tile.fitsOn(goal) && p.canPlace(goal, others) {
 			target = goal
 		}
@@ -250,7 +251,9 @@ func (p *plan) retire(tile tileModel) bool {
 			return true
 		}
 	}
-	p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q is being removed, but no running node on another machine can take its replicas%s", p.nodesByID[retiring[0]].Name, p.formatUndrainAdvice()), 0)
+	name := p.nodesByID[retiring[0]].Name
+	detail := fmt.Sprintf("node %q is being removed, but no running node on another machine can take its replicas%s", name, p.formatUndrainAdvice())
+	p.note(tile.Tile, kindBlocked, p.describeShortage(fmt.Sprintf("the replicas of node %q, which is being removed,", name), detail), 0)
 	return true
 }
 
@@ -342,7 +345,7 @@ func (p *plan) approachGoal(tile tileModel) {
 		p.endMove(tile)
 		return
 	}
-	if p.lacksMemoryForMove(tile, goal) {
+	if p.lacksCapacityForMove(tile, goal) {
 		if !tile.SkipsReturnDelay {
 			p.endMove(tile)
 		}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -81,6 +80,30 @@ func (p *plan) addTemporaryReplicas(tile tileModel, failed *nodeModel) {
 	}
 }
 
+// placeInSilentSite gives a tile that was created with two replicas a third in the site that is down, and reports whether it has.
+// The tile is then repaired like the older ones. That replica is no Placement.Added, which would hold a slot for the whole outage.
+func (p *plan) placeInSilentSite(tile tileModel) bool {
+	if len(p.sitesSilentAt) == 0 || !tile.isSettled() || tile.Added != 0 {
+		return false
+	}
+	p.countVisits(len(p.nodeList))
+	var target *nodeModel
+	for _, node := range p.nodeList {
+		isSiteSilent := p.sitesSilentAt[node.Site] != 0 && !slices.Contains(p.usableSites, node.Site)
+		if isSiteSilent && !node.isRetiring && p.canPlace(node, tile.Replicas) && (target == nil || node.replicaCount < target.replicaCount) {
+			target = node
+		}
+	}
+	if target == nil {
+		return false
+	}
+	next := p.edit(tile.Tile)
+	next.Replicas = append(slices.Clip(next.Replicas), target.ID)
+	target.replicaCount++
+	target.machine.replicaCount++
+	return true
+}
+
 func (p *plan) listVoters(tile tileModel, mustBeReady bool) (voters []*topology.Peer) {
 	for _, voter := range tile.report.Voters {
 		if node := p.nodesByID[voter.Node]; node != nil && (voter.IsReady || !mustBeReady) {
@@ -111,19 +134,22 @@ func (p *plan) addTemporaryReplica(tile tileModel, kept *nodeModel) bool {
 		return false
 	}
 	isCandidate := func(node *nodeModel) bool { return node.Site == kept.Site && node.acceptsTiles() }
-	request := replicaRequest{avoided: kept.ID, near: tile.report.owner, byteCount: tile.getReplicaBytes(), limitsPartners: !isState}
+	request := replicaRequest{avoided: kept.ID, near: tile.report.owner, size: tile.getReplicaSize(), limitsPartners: !isState, isOptional: !isState}
 	request.hasCopySlot = func(node *nodeModel) bool { return isState || node.copyCount < node.getTemporaryCopyLimit() }
 	target := p.chooseReplicaAmong(isCandidate, request)
 	if target == nil {
+		if p.isCapacityLacking {
+			p.note(tile.Tile, kindBlocked, fmt.Sprintf("site %q lacks the memory or disk space for temporary replicas, so these tiles survive no further failure", kept.Site), 0)
+		}
 		// A smaller tile may still fit.
-		request.byteCount = 0
+		request.size = replicaSize{min(request.size.memoryBytes, 1), min(request.size.diskBytes, 1)}
 		p.isSearchFutile[search] = p.chooseReplicaAmong(isCandidate, request) == nil
 		return false
 	}
 	next := p.edit(tile.Tile)
 	next.TemporaryReplicas = append(slices.Clip(next.TemporaryReplicas), target.ID)
 	p.addPresentPartners(tile, target)
-	target.spareBytes -= tile.getReplicaBytes()
+	p.reserveReplica(tile, target)
 	target.copyCount++
 	target.replicaCount++
 	target.machine.replicaCount++
@@ -141,7 +167,7 @@ func (p *plan) reviewTemporaryReplicas(tile tileModel) bool {
 	}
 	p.countVisits(degradedVisitCount)
 	isNeeded := p.mayHaveTemporaryReplicas(tile) && topology.CountFailureDomains(p.listVoters(tile, true)) < placement.MinSiteCount
-	if !isNeeded && p.dissolvedCount >= maxDissolvedCount {
+	if isNeeded && p.yieldTemporaryReplicas(tile) || !isNeeded && p.dissolvedCount >= maxDissolvedCount {
 		return true
 	}
 	if !isNeeded {
@@ -205,13 +231,4 @@ func (p *plan) countKeptTemporaryReplicas(tile tileModel, removed topology.NodeI
 		}
 	}
 	return count
-}
-
-// canServeWithoutDrained takes the usable voters of report, which may be nil.
-func (c *Controller) canServeWithoutDrained(placed *clusterstate.Placement, report *tileRecord, voters []*topology.Peer) bool {
-	if report == nil {
-		return false
-	}
-	mayHaveGroups := len(placed.TemporaryReplicas) > 0 || len(report.Voters) > topology.BackupCount+1
-	return quorum.CanServeWithout(voters, len(report.Voters), mayHaveGroups, c.Host.Topology().IsDrained)
 }

@@ -31,6 +31,8 @@ type Peer struct {
 	SmallDatagramsUntil time.Duration
 	// RelayOverhead is what package relay adds to each datagram for the peer.
 	RelayOverhead int
+	// Relay is the node that then carries them, or 0.
+	Relay topology.NodeID
 
 	link       *Link
 	nonce      uint64

@@ -20,3 +20,6 @@ func (n *Node) handleDistances(message link.Message) error {
 	}
 	return n.controller.HandleDistances(message)
 }
+
+// ListRelayedPaths implements controller.Source.
+func (n *reportSource) ListRelayedPaths() []wire.RelayedPath { return n.host.ListRelayedPaths() }

@@ -62,6 +62,7 @@ type Node struct {
 	tiles *tile.Host
 	// controller is nil unless the node serves the cluster state.
 	controller *ownedState
+	diskSpace  DiskSpace
 	clusterState
 	judge          *identity.Judge
 	frozenReplicas frozenReplicas

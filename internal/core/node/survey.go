@@ -36,7 +36,7 @@ type Survey struct {
 	Backups []BackupState
 	// Relays is empty in a cluster without sites.
 	Relays relay.Statistics
-	// RequiredMachines is the result of replication.Host.ListRequiredMachines.
+	// RequiredMachines is the result of replication.Host.ListRequiredMachines and of controller.Controller.AddRequiredMachines.
 	RequiredMachines map[string]string
 	// IsRedundant reports that every tile is redundant, that no replica waits for its release or has a fault, and that the
 	// controller has confirmed the node's cluster state since it started.
@@ -96,6 +96,9 @@ func (n *Node) advanceSurveys() {
 		result.ReturnedNodes = n.abandonment.ListReturnedNodes()
 		result.Relays = n.router.Statistics()
 		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
+		if n.controller != nil && s.request.MaxAge == 0 {
+			n.controller.AddRequiredMachines(result.RequiredMachines, n.memory.HasLimit())
+		}
 		for _, status := range n.host.ListStatuses(s.check) {
 			if detail := n.tiles.DescribeLostWrites(status.Tile); detail != "" {
 				status.Detail, status.IsWritable, status.IsRedundant = detail, false, false

@@ -32,7 +32,7 @@ func CountsAcknowledgement(owner, backup *topology.Peer, member stored.Member, n
 }
 
 // CanCommitWithout reports whether a log stays writable once the nodes that isStopped selects have stopped. voters
-// lists those that are verified, current and healthy. Every advice to stop a machine or a site uses this rule.
+// lists those that are verified, current and healthy. It knows no groups and no relays; see VoterView.
 func CanCommitWithout(voters []*topology.Peer, isStopped func(*topology.Peer) bool) bool {
 	remaining := slices.DeleteFunc(slices.Clone(voters), isStopped)
 	return slices.ContainsFunc(remaining, func(voter *topology.Peer) bool { return CanCommitTogether(remaining[0], voter) })

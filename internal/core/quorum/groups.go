@@ -124,12 +124,3 @@ func markTemporary(members []stored.Member, isTemporary func(topology.NodeID) bo
 		members[index].IsTemporary = !members[earlier].IsTemporary
 	}
 }
-
-// CanServeWithout is CanCommitWithout for a log that may have groups, if mayHaveGroups. voterCount includes its unusable voters.
-func CanServeWithout(voters []*topology.Peer, voterCount int, mayHaveGroups bool, isStopped func(*topology.Peer) bool) bool {
-	if !mayHaveGroups {
-		return CanCommitWithout(voters, isStopped)
-	}
-	remaining := slices.DeleteFunc(slices.Clone(voters), isStopped)
-	return 2*len(remaining) > voterCount && topology.CountFailureDomains(remaining) >= 2
-}

@@ -211,7 +211,7 @@ func (r *Router) routeDatagram(p *path, datagram *wire.Datagram) {
 func (r *Router) applyChanges() {
 	for _, change := range r.changes {
 		peer := r.Link.GetPeer(change.Node)
-		peer.RelayOverhead = 0
+		peer.RelayOverhead, peer.Relay = 0, change.Relay
 		if p := r.paths[change.Node]; p != nil {
 			p.activeRelay = change.Relay
 		}

@@ -365,14 +365,14 @@ func (e *election) resolveDeclarations(header *stored.Header) {
 }
 
 // approveChange drops the exclusion of a silent voter unless the remaining one finds it silent too. A voter that
-// reports its own disk needs no witness, nor does one that makes way for a third site.
+// reports its own disk needs no witness, nor does one that makes way for a third site or leaves an outdated group.
 func (e *election) approveChange() quorum.VoterChange {
 	if e.change.Added != 0 && e.log.header.HasGroups() {
 		return e.change
 	}
 	removed := e.log.owner.findBackup(e.change.Removed)
 	if e.phase != phaseQuery || removed == nil || removed.isLeaving() || !removed.isPlaced || removed.hasStalledDisk() ||
-		removed.isOnlyPartnerOfFour() ||
+		removed.isOnlyPartnerOfFour() || e.log.owner.isInPermanentGroup(removed) ||
 		slices.ContainsFunc(e.Votes, func(v quorum.Vote) bool { return v.FindsSuspectSilent && e.log.header.GetMember(v.Node).IsVoter }) {
 		return e.change
 	}

@@ -126,3 +126,15 @@ func (o *Owner) blocksTemporaryReplicas(b *backup) bool {
 		return l.header.GetMember(placed).IsGroupedWith(b.member)
 	})
 }
+
+// isInPermanentGroup reports that b and the other voter of its group are both permanent replicas, as after a change of the sites.
+// The two would never commit together, so b is excluded, and then added without a group.
+func (o *Owner) isInPermanentGroup(b *backup) bool {
+	l := o.log
+	isPermanent := func(node topology.NodeID) bool {
+		return slices.ContainsFunc(l.route.ListPermanentReplicas(), func(replica *topology.Peer) bool { return replica.ID == node })
+	}
+	return b.member.Group != 0 && isPermanent(b.node.ID) && slices.ContainsFunc(l.header.Members, func(other stored.Member) bool {
+		return other.Node != b.node.ID && other.IsGroupedWith(b.member) && isPermanent(other.Node)
+	})
+}

@@ -66,7 +66,7 @@ func (o *Owner) review() {
 // isAsPreferred reports that the preferred node owns the tile, and that the placed nodes are its verified voters.
 func (o *Owner) isAsPreferred() bool {
 	return o.log.route.Node == o.host.Topology.Self && !o.host.isLeaving && !o.host.Topology.IsDrained(o.host.Topology.Self) && !o.needsReload && !o.host.Disk.IsStalled() &&
-		!o.host.Health.HasFault && o.epoch == epochCommitted && !o.needsEpoch() && !o.awaitsMemory() &&
+		!o.host.Health.HasFault && o.epoch == epochCommitted && !o.needsEpoch() && !o.awaitsMemory() && !o.log.header.HasGroups() &&
 		!slices.ContainsFunc(o.backups, func(b *backup) bool { return !b.isPlaced || !b.isVerified() || !b.isCurrent() || b.isLeaving() })
 }
 
@@ -200,7 +200,7 @@ func (o *Owner) shouldExclude(node topology.NodeID) bool {
 		// An earlier release has added its replacement to two voters. Their machine must not hold two of the three.
 		return true
 	}
-	if !b.isPlaced && (o.blocksPlacedReplica(b) || o.blocksTemporaryReplicas(b)) {
+	if !b.isPlaced && (o.blocksPlacedReplica(b) || o.blocksTemporaryReplicas(b)) || o.isInPermanentGroup(b) {
 		return true
 	}
 	// A healthy voter leaves without a replacement only if the placement has none.

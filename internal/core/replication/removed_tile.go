@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -25,7 +26,7 @@ func (h *Host) ForgetRemovedTiles() {
 	})
 }
 
-// recordPairedVoters notes the other voter of each set of two that includes this node. A change of voters has two sets.
+// recordPairedVoters notes the result of listPairedVoters.
 // It records nothing unless an owner has listed this process in the header, since another copy of the disk may have a later one.
 // A replica that is still copying the log has that header only in staged.
 func (l *Log) recordPairedVoters(tileName string) {
@@ -36,24 +37,30 @@ func (l *Log) recordPairedVoters(tileName string) {
 	if !l.hasHadOwner || header.GetMember(self.Node).Process != self {
 		return
 	}
-	var voters, previousVoters, pairedVoters []topology.NodeID
-	for _, member := range header.Members {
-		if member.IsVoter {
-			voters = append(voters, member.Node)
-		}
-		if member.WasVoter {
-			previousVoters = append(previousVoters, member.Node)
-		}
-	}
-	for _, set := range [][]topology.NodeID{voters, previousVoters} {
-		if index := slices.Index(set, l.host.Topology.Self.ID); len(set) == 2 && index >= 0 {
-			pairedVoters = append(pairedVoters, set[1-index])
-		}
-	}
 	if l.host.pairedVoters == nil {
 		l.host.pairedVoters = map[string][]topology.NodeID{}
 	}
-	l.host.pairedVoters[tileName] = pairedVoters
+	l.host.pairedVoters[tileName] = listPairedVoters(header, self.Node)
+}
+
+// listPairedVoters returns the voters with which an old copy of the disk of self would be all voters of a set: its only other voter,
+// or the only other group. The disks of a group may be rolled back together, so it counts as one voter. A change of voters has two sets.
+func listPairedVoters(header *stored.Header, self topology.NodeID) (pairedVoters []topology.NodeID) {
+	member := header.GetMember(self)
+	for _, isInSet := range []func(stored.Member) bool{func(m stored.Member) bool { return m.IsVoter }, func(m stored.Member) bool { return m.WasVoter }} {
+		isOther := func(other stored.Member) bool {
+			return isInSet(other) && other.Node != self && !other.IsGroupedWith(member)
+		}
+		if !isInSet(member) || stored.HasPair(header.Members, isOther) {
+			continue
+		}
+		for _, other := range header.Members {
+			if isOther(other) {
+				pairedVoters = append(pairedVoters, other.Node)
+			}
+		}
+	}
+	return pairedVoters
 }
 
 // RecordAllPairedVoters replaces SetTopology for a node that has been removed, and so installs no further topology.
@@ -65,8 +72,8 @@ func (h *Host) RecordAllPairedVoters() {
 	}
 }
 
-// TakePairedVoters returns, by name of each tile that SetTopology has removed since the last call, the nodes that were
-// its only other voter. A tile whose voters are unknown has no entry.
+// TakePairedVoters returns, by name of each tile that SetTopology has removed since the last call, its paired voters.
+// A tile whose voters are unknown has no entry.
 func (h *Host) TakePairedVoters() (votersByTile map[string][]topology.NodeID) {
 	votersByTile, h.pairedVoters = h.pairedVoters, nil
 	return votersByTile

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -105,7 +106,7 @@ func (l *Log) getStatus(check Check) Status {
 	status.IsRedundant = status.IsWritable && l.isPlaced && placement.IsSpread(l.route.Replicas) && l.route.RemovalRevision == 0 && l.committedEpoch == header.Epoch && l.staged == nil &&
 		header.GetMember(l.host.self.Node).Process == l.host.self && header.CountVoters() == len(placed) &&
 		!slices.ContainsFunc(placed, func(node topology.NodeID) bool { return !header.GetMember(node).IsVoter })
-	status.IsRedundant = status.IsRedundant && !l.lacksRetainedLog()
+	status.IsRedundant = status.IsRedundant && !l.lacksRetainedLog() && !header.HasGroups()
 	for index := 0; o != nil && index < len(o.backups); index++ {
 		b := o.backups[index]
 		state := BackupState{Node: b.node, IsReachable: b.isResponsive(), IsCounted: b.isVerified(), IsCurrent: b.isShownCurrent(check)}
@@ -231,6 +232,7 @@ func (l *Log) DescribeWait() string {
 func (o *Owner) Describe() wire.TileReport {
 	l, now := o.log, o.host.Clock.Now
 	report := wire.TileReport{Tile: l.tile, OwnerEpoch: o.ownerEpoch, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start, MinEpoch: o.proposeMinEpoch()}
+	report.Groups = quorum.ListGroups(&l.header)
 	for _, member := range l.header.Members {
 		b := o.findBackup(member.Node)
 		isReady := member.Node == o.host.self.Node || b != nil && b.isReadyVoter()

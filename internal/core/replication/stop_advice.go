@@ -7,6 +7,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -90,6 +91,13 @@ func (h *Host) ListRequiredMachines(check Check) map[string]string {
 		case l.leader.contact != nil && l.isVoter() && check.ends != nil:
 			voters, replicas = l.listReachableVoters(check)
 		}
+		view := quorum.VoterView{Usable: voters, VoterCount: l.header.CountVoters(), Groups: quorum.ListGroups(&l.header)}
+		for _, voter := range voters {
+			if relay := h.findRelay(voter.ID); relay != nil {
+				view.AddRelay(voter.ID, relay)
+				replicas = append(replicas, relay)
+			}
+		}
 		for _, replica := range replicas {
 			for _, name := range []string{replica.Machine, replica.Site} {
 				// A backup's view says nothing about a stop of its own site.
@@ -97,7 +105,9 @@ func (h *Host) ListRequiredMachines(check Check) map[string]string {
 					continue
 				}
 				isStopped := func(node *topology.Peer) bool { return node.IsIn(name) }
-				if !quorum.CanServeWithout(voters, l.header.CountVoters(), l.header.HasGroups(), isStopped) {
+				if relay := view.FindRequiredRelay(isStopped); relay != nil {
+					reasons[name] = fmt.Sprintf("the other voters of tile %q reach each other only through node %q; restore the link between their sites", l.getName(), relay.Name)
+				} else if !view.CanServeWithout(isStopped) {
 					reasons[name] = fmt.Sprintf("tile %q lacks healthy, current voters on two other machines that reach each other", l.getName())
 				}
 			}
@@ -106,7 +116,25 @@ func (h *Host) ListRequiredMachines(check Check) map[string]string {
 	return reasons
 }
 
-// listUsableVoters returns the argument of quorum.CanCommitWithout as the owner sees it, and all replicas.
+// findRelay returns the relay of the path to node, or nil if that is direct.
+func (h *Host) findRelay(node topology.NodeID) *topology.Peer {
+	if node == h.self.Node {
+		return nil
+	}
+	return h.Topology.NodesByID[h.Link.GetPeer(node).Relay]
+}
+
+// ListRelayedPaths returns that field of wire.Report.
+func (h *Host) ListRelayedPaths() (paths []wire.RelayedPath) {
+	for _, c := range h.contacts {
+		if len(c.backups) > 0 && c.peer.Relay != 0 {
+			paths = append(paths, wire.RelayedPath{Node: c.node.ID, Relay: c.peer.Relay})
+		}
+	}
+	return paths
+}
+
+// listUsableVoters returns quorum.VoterView.Usable as the owner sees it, and all replicas.
 func (o *Owner) listUsableVoters(check Check) (voters, replicas []*topology.Peer) {
 	h := o.host
 	if replicas = append(replicas, h.Topology.Self); !h.Health.IsUnhealthy() && h.isDiskShownWorking(check) {
@@ -120,7 +148,7 @@ func (o *Owner) listUsableVoters(check Check) (voters, replicas []*topology.Peer
 	return voters, replicas
 }
 
-// listReachableVoters returns the argument of quorum.CanCommitWithout as a backup sees it, and the voters on other machines. The
+// listReachableVoters returns quorum.VoterView.Usable as a backup sees it, and the voters on other machines. The
 // backup's links and disk say nothing about a stop of its own machine.
 func (l *Log) listReachableVoters(check Check) (voters, replicas []*topology.Peer) {
 	self := l.host.Topology.Self

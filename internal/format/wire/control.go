@@ -55,7 +55,7 @@ func (m *StateConflict) Decode(body []byte) error {
 //
 //	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateMinEpoch: v | Health: v | count: v | Tiles |
 //	| HasCurrentState, IsOwnerMemoryExhausted, HasClosedWrites, HasProvedWrites: 1 | DurableRevision: v |
-//	| count: v | PairedVoters: 8 ... | MaxVersion: 1, unless version.Lowest | Memory |
+//	| count: v | PairedVoters: 8 ... | MaxVersion: 1, unless version.Lowest | Memory | extension |
 type Report struct {
 	// Sequence rises with each report of a process.
 	Sequence uint64
@@ -83,6 +83,9 @@ type Report struct {
 	// MaxVersion is the highest cluster version that the sender supports.
 	MaxVersion version.Cluster
 	Memory     NodeMemory
+	// Disk and RelayedPaths are in the extension.
+	Disk         NodeDisk
+	RelayedPaths []RelayedPath
 }
 
 // TileReport describes a tile as its owner sees it.
@@ -109,6 +112,8 @@ type TileReport struct {
 	Voters []VoterReport
 	// Memory is encoded with Report.Memory.
 	Memory TileMemory
+	// Groups is in the report's extension.
+	Groups []VoterGroup
 }
 
 // VoterReport describes one voter. IsReady means that it is verified and holds the log.
@@ -158,5 +163,6 @@ func (m *Report) Decode(body []byte) error {
 	}
 	m.MaxVersion = readMaxVersion(&d)
 	m.readMemory(&d)
+	m.readExtension(&d)
 	return d.Err
 }

@@ -96,7 +96,7 @@ type TileMemory struct {
 }
 
 func (m *Report) appendMemory(buffer []byte) []byte {
-	if m.Memory.CapacityBytes == 0 || m.MaxVersion <= version.Lowest {
+	if m.Memory.CapacityBytes == 0 && !m.hasExtension() || m.MaxVersion <= version.Lowest {
 		return buffer
 	}
 	buffer = codec.AppendVarints(buffer, m.Memory.CapacityBytes, m.Memory.SpareBytes)
@@ -108,7 +108,7 @@ func (m *Report) appendMemory(buffer []byte) []byte {
 			buffer = codec.AppendFixed(buffer, node)
 		}
 	}
-	return buffer
+	return m.appendExtension(buffer)
 }
 
 func (m *Report) readMemory(d *codec.Decoder) {

@@ -66,7 +66,7 @@ func listEncodings() []encoding {
 		newEncoding(RecreationRequest{3, 5, 7}, encodeBody),
 		newEncoding(CreationQuery{7, 8, 9, string(data)}, encodeBody),
 		newEncoding(CreationAnswer{7, 9, true, false, 6, 11}, encodeBody),
-		newEncoding(Report{1, 2, 3, 4, 5, 650_000, HealthFullDisk, []TileReport{{7, 3, 2, 900, 5, time.Second, 8, 9, 10, 11, []VoterReport{{6, true}}, TileMemory{14, 15, true, []topology.NodeID{16}}}}, true, true, true, true, 12, []topology.NodeID{13}, 6, NodeMemory{18, 17}}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
+		newEncoding(Report{1, 2, 3, 4, 5, 650_000, HealthFullDisk, []TileReport{{7, 3, 2, 900, 5, time.Second, 8, 9, 10, 11, []VoterReport{{6, true}}, TileMemory{14, 15, true, []topology.NodeID{16}}, []VoterGroup{{19, 20}}}}, true, true, true, true, 12, []topology.NodeID{13}, 6, NodeMemory{18, 17}, NodeDisk{21, 22, 23, 24}, []RelayedPath{{25, 26}}}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
 		newEncoding(HealthQuery{true, false, true, 7, 9}, func(m *HealthQuery) []byte { return m.Append(nil)[1:] }),
 		newEncoding(HealthAnswer{true, false, 7, 9, 30, 4, time.Millisecond}, func(m *HealthAnswer) []byte { return m.Append(nil)[1:] }),
 		newEncoding(MinEpoch{7, 9, 3, true}, func(m *MinEpoch) []byte { return m.Append(nil, TypeMinEpochAnswer)[1:] }),

@@ -43,7 +43,7 @@ func (w *diskWriter) checkStorage(ctx context.Context) error {
 }
 
 func (w *diskWriter) runFileChecks(dataDirectory string) {
-	w.loop.metrics.measureSpace(dataDirectory)
+	w.measureSpace(dataDirectory)
 	ticker := time.NewTicker(fileCheckInterval)
 	defer ticker.Stop()
 	for {
@@ -51,7 +51,7 @@ func (w *diskWriter) runFileChecks(dataDirectory string) {
 		case <-w.closing:
 			return
 		case <-ticker.C:
-			w.loop.metrics.measureSpace(dataDirectory)
+			w.measureSpace(dataDirectory)
 			w.handleCheckResult(w.store.CheckFiles())
 		case result := <-w.checkRequests:
 			err := w.store.CheckFiles()

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 )
 
 type metrics struct {
@@ -40,13 +39,4 @@ func newMetrics() *metrics {
 
 func (m *metrics) getCollectors() []prometheus.Collector {
 	return []prometheus.Collector{m.iterationCount, m.stallSeconds, m.appendSeconds, m.isDiskFull, m.diskCapacityBytes, m.diskFreeBytes}
-}
-
-// measureSpace sets the gauges of the data directory's file system. It keeps their values after a failure, which CheckFiles reports.
-func (m *metrics) measureSpace(dataDirectory string) {
-	var status unix.Statfs_t
-	if unix.Statfs(dataDirectory, &status) == nil {
-		m.diskCapacityBytes.Set(float64(status.Blocks) * float64(status.Frsize))
-		m.diskFreeBytes.Set(float64(status.Bavail) * float64(status.Frsize))
-	}
 }

@@ -26,8 +26,8 @@ func reopenDrains(local *topology.Local, response *sheafv1.GetClusterStatusRespo
 	for _, route := range local.ListAllRoutes() {
 		remaining := slices.DeleteFunc(slices.Clone(route.Replicas), isDrained)
 		// The replica of the site that is down is no voter.
-		canServe := quorum.CanServeWithout(remaining, len(route.Replicas)-1, route.TemporaryCount > 0, isUnreachable)
-		if !slices.ContainsFunc(remaining, isUnreachable) || canServe {
+		view := quorum.VoterView{Usable: remaining, VoterCount: len(route.Replicas) - 1, MayHaveGroups: route.TemporaryCount > 0}
+		if !slices.ContainsFunc(remaining, isUnreachable) || view.CanServeWithout(isUnreachable) {
 			continue
 		}
 		tileCount := uint32(1)

@@ -3,6 +3,7 @@ package operations
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -65,4 +66,20 @@ func TestRemovalEndsTheWaitForAnIntendedMachine(t *testing.T) {
 	r.awaitRepairOf(r.Nodes[4])
 	r.apply(makeRingFile(2, 4, 4), false)
 	r.waitUntil("no placement to have intended replicas", func() bool { return r.hasReplicasOf(r.State) })
+}
+
+func TestPinAfterARepairIsNotUndone(t *testing.T) {
+	for _, replicaIndex := range []int{0, 2} {
+		r := startRingWithoutBalancing(t, makeRingFile(1, 5, 5))
+		r.awaitRepairOf(r.Nodes[0])
+		file, pinned := makeRingFile(2, 5, 5), r.ListReplicas("t0")[replicaIndex]
+		file.Tiles[0].Node, file.Tiles[0].Pinned = pinned.Name, true
+		r.apply(file, false)
+		r.RunFor(repairDelay)
+		r.awaitSettled()
+		epoch := pinned.GetOwnerEpoch("t0")
+		r.Nodes[0].Start()
+		hasLeft := r.PollUntil(40*time.Second, 5*time.Millisecond, func() bool { return r.ListReplicas("t0")[0] != pinned })
+		r.require(!hasLeft && epoch != 0 && pinned.GetOwnerEpoch("t0") == epoch, "t0 to stay on %s, but its replicas are %v", pinned, r.ListReplicas("t0"))
+	}
 }

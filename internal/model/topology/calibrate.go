@@ -113,10 +113,10 @@ func (v *validator) checkFixedLoops(open *fieldSheaf, fixedEdges []int) (allClos
 	}
 	fixed.graph.Graph = sheaf.NewGraph(open.graph.VertexCount, edges)
 	fixed.forest = fixed.graph.BuildForest(0)
-	problemCount := len(v.problems)
+	problemCount := v.problems.count
 	v.checkLoops(fixed, v.reportOpenLoops)
-	for index := problemCount; index < len(v.problems); index++ {
-		v.problems[index].Message += ", and every map on it is fixed"
+	for index := problemCount; index < len(v.problems.listed); index++ {
+		v.problems.listed[index].Message += ", and every map on it is fixed"
 	}
-	return len(v.problems) == problemCount
+	return v.problems.count == problemCount
 }

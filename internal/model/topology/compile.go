@@ -71,7 +71,11 @@ func ParseTopology(data []byte) (*Topology, error) {
 		// An unknown property does not hide the file's other errors.
 		v := newValidator(invalid.knownProperties)
 		v.checkStrips(v.reportOpenLoops)
-		return nil, slices.Concat(invalid.Problems, v.problems).asError()
+		var problems problemList
+		for _, problem := range slices.Concat(invalid.Problems, v.problems.listed) {
+			problems.appendProblem(problem)
+		}
+		return nil, problems.asError()
 	}
 	if err != nil {
 		return nil, err

@@ -81,45 +81,75 @@ func Parse(data []byte) (*File, error) {
 	return file, nil
 }
 
-// listParseErrors reads the document again to list every error, since json.Unmarshal stops at first, which may be nil.
+// listParseErrors reads the document again to list its errors, since json.Unmarshal stops at first, which may be nil.
 func listParseErrors(data []byte, first error) *ValidationError {
-	result := &ValidationError{Problems: checkShape(data, reflect.TypeFor[File](), first)}
-	if file := (&File{}); json.Unmarshal(data, file, acceptWholeNumbers) == nil {
+	result := &ValidationError{Problems: checkShape(NewSource(data), reflect.TypeFor[File](), func() error { return first })}
+	if file := (&File{}); len(result.Problems) <= maxProblemCount && json.Unmarshal(data, file, acceptWholeNumbers) == nil {
 		result.knownProperties = file
 	}
 	return result
 }
 
-// checkShape compares data with target. It returns first, unless that is nil, if it finds no problem itself.
-func checkShape(data []byte, target reflect.Type, first error) []Problem {
-	checker := &shapeChecker{data: data, decoder: jsontext.NewDecoder(bytes.NewReader(data)), line: 1}
-	if err := checker.checkValue(target, ""); err != nil {
-		checker.addSyntaxError(err)
-	} else if len(checker.problems) == 0 && first != nil {
-		checker.addSyntaxError(first)
+// checkShape compares the UTF-8 of source with target, without holding it in memory. If it finds no problem itself, it returns
+// the result of findCause, unless that is nil.
+func checkShape(source Source, target reflect.Type, findCause func() error) []Problem {
+	input, err := source()
+	if err != nil {
+		return []Problem{{Location: "file", Message: err.Error()}}
 	}
-	return checker.problems
+	checker := &shapeChecker{decoder: jsontext.NewDecoder(input)}
+	if err = checker.checkValue(target, ""); err == nil && checker.problems.count == 0 {
+		err = findCause()
+	}
+	if err != nil && !checker.problems.isTruncated() {
+		checker.addSyntaxError(err)
+	}
+	checker.addLineNumbers(source)
+	return checker.problems.listProblems()
 }
 
 // shapeChecker compares a JSON document with a Go type.
 type shapeChecker struct {
-	data     []byte
 	decoder  *jsontext.Decoder
-	problems []Problem
-	// line is the line number at byte offset. Problems come in order, so each byte is counted once.
-	offset, line int
+	problems problemList
+	// offsets holds the byte offset of each problem.
+	offsets []int64
 }
 
+var errTooManyProblems = errors.New("the list of problems is full")
+
 func (c *shapeChecker) add(offset int64, path, format string, arguments ...any) {
-	if end := min(int(offset), len(c.data)); end > c.offset {
-		c.line += bytes.Count(c.data[c.offset:end], []byte("\n"))
-		c.offset = end
-	}
-	location := fmt.Sprintf("line %d", c.line)
 	if path != "" {
-		location += ", " + strings.TrimPrefix(path, ".")
+		path = ", " + strings.TrimPrefix(path, ".")
 	}
-	c.problems = append(c.problems, Problem{Location: location, Message: fmt.Sprintf(format, arguments...)})
+	c.offsets = append(c.offsets, offset)
+	c.problems.appendProblem(Problem{Location: path, Message: fmt.Sprintf(format, arguments...)})
+}
+
+// lineCounter is an io.Writer that counts line feeds.
+type lineCounter int
+
+func (c *lineCounter) Write(data []byte) (int, error) {
+	*c += lineCounter(bytes.Count(data, []byte("\n")))
+	return len(data), nil
+}
+
+// addLineNumbers reads source once, because problems come in order.
+func (c *shapeChecker) addLineNumbers(source Source) {
+	if c.problems.count == 0 {
+		return
+	}
+	input, err := source()
+	line, readBytes := lineCounter(1), int64(0)
+	for index := range c.problems.listed {
+		// An error leaves the last line that was reached.
+		if offset := c.offsets[index]; err == nil && offset > readBytes {
+			_, err = io.CopyN(&line, input, offset-readBytes)
+			readBytes = offset
+		}
+		problem := &c.problems.listed[index]
+		problem.Location = fmt.Sprintf("line %d%s", line, problem.Location)
+	}
 }
 
 func (c *shapeChecker) addSyntaxError(err error) {
@@ -127,7 +157,7 @@ func (c *shapeChecker) addSyntaxError(err error) {
 	if syntaxError, isSyntaxError := errors.AsType[*jsontext.SyntacticError](err); isSyntaxError {
 		offset, err = syntaxError.ByteOffset, syntaxError.Err
 		if errors.Is(err, jsontext.ErrDuplicateName) {
-			err = fmt.Errorf("property %q appears twice", syntaxError.JSONPointer.LastToken())
+			err = fmt.Errorf("property %.*q appears twice", MaxNameBytes, syntaxError.JSONPointer.LastToken())
 		}
 	}
 	if errors.Is(err, io.EOF) {
@@ -152,10 +182,13 @@ func (c *shapeChecker) checkValue(target reflect.Type, path string) error {
 	value, err := c.decoder.ReadValue()
 	if err == nil && (value.Kind() == 'n' || json.Unmarshal(value, reflect.New(target).Interface(), acceptWholeNumbers) != nil) {
 		c.add(c.decoder.InputOffset()-int64(len(value)), path, "value is %.40s, expected %s",
-			bytes.Join(bytes.Fields(value), []byte(" ")), jsonTypeNames[target.Kind()])
+			bytes.Join(bytes.Fields(value[:min(len(value), maxQuotedBytes)]), []byte(" ")), jsonTypeNames[target.Kind()])
 	}
 	return err
 }
+
+// maxQuotedBytes is the part of a value from which a message takes its first characters.
+const maxQuotedBytes = 4 << 10
 
 const integerSyntax = " with no quotes"
 
@@ -169,7 +202,9 @@ var jsonTypeNames = map[reflect.Kind]string{
 func (c *shapeChecker) checkElements(end jsontext.Kind, checkElement func(index int) error) error {
 	_, err := c.decoder.ReadToken()
 	for index := 0; err == nil && c.decoder.PeekKind() != end; index++ {
-		err = checkElement(index)
+		if err = checkElement(index); c.problems.isTruncated() {
+			return errTooManyProblems
+		}
 	}
 	if err == nil {
 		_, err = c.decoder.ReadToken()

@@ -12,7 +12,10 @@ type Problem struct {
 	Message  string `json:"message"`
 }
 
-// ValidationError lists every problem found in a file.
+// maxProblemCount bounds the memory and the text of an error. A generated file may repeat one mistake millions of times.
+const maxProblemCount = 100
+
+// ValidationError lists the problems of a file. If there are more than maxProblemCount, the last entry says so.
 type ValidationError struct {
 	Problems []Problem
 	// knownProperties is the rest of the file if its only parse errors are unknown properties and nulls.
@@ -22,7 +25,9 @@ type ValidationError struct {
 // Error returns one line for each problem.
 func (e *ValidationError) Error() string {
 	var text strings.Builder
-	if len(e.Problems) > 1 {
+	if len(e.Problems) > maxProblemCount {
+		fmt.Fprintf(&text, "more than %d errors:", maxProblemCount)
+	} else if len(e.Problems) > 1 {
 		fmt.Fprintf(&text, "%d errors:", len(e.Problems))
 	}
 	for _, problem := range e.Problems {
@@ -41,22 +46,46 @@ type entry struct {
 	name  string
 }
 
-// problemList collects problems, so that one run reports all of them.
-type problemList []Problem
+// problemList collects problems, so that one run reports many of them.
+type problemList struct {
+	// listed holds the first maxProblemCount of count problems.
+	listed []Problem
+	count  int
+}
+
+func (p *problemList) appendProblem(problem Problem) {
+	if p.count++; p.count <= maxProblemCount {
+		p.listed = append(p.listed, problem)
+	}
+}
+
+// isTruncated reports that a further problem would change nothing in asError.
+func (p *problemList) isTruncated() bool { return p.count > maxProblemCount }
 
 // add records a problem at the path property below subject.
 func (p *problemList) add(subject entry, property, format string, arguments ...any) {
+	if p.isTruncated() {
+		p.count++
+		return
+	}
 	problem := Problem{Location: strings.TrimPrefix(property, "."), Message: fmt.Sprintf(format, arguments...)}
 	if subject.kind != "" {
 		problem.Location = fmt.Sprintf("%ss[%d]%s", subject.kind, subject.index, property)
 		problem.Message = fmt.Sprintf("%s %.*q: %s", subject.kind, MaxNameBytes, subject.name, problem.Message)
 	}
-	*p = append(*p, problem)
+	p.appendProblem(problem)
 }
 
-func (p problemList) asError() error {
-	if len(p) == 0 {
+func (p *problemList) listProblems() []Problem {
+	if p.isTruncated() {
+		return append(p.listed, Problem{Location: "file", Message: fmt.Sprintf("only the first %d errors are listed", maxProblemCount)})
+	}
+	return p.listed
+}
+
+func (p *problemList) asError() error {
+	if p.count == 0 {
 		return nil
 	}
-	return &ValidationError{Problems: p}
+	return &ValidationError{Problems: p.listProblems()}
 }

@@ -156,7 +156,8 @@ func visitElements(decoder *jsontext.Decoder, visit func(jsontext.Value) error) 
 // ParseOverlap decodes one element of a file's overlaps as strictly as Parse. DescribeScanError locates its error.
 func ParseOverlap(text []byte) (overlap OverlapSpec, err error) {
 	err = json.Unmarshal(text, &overlap, json.RejectUnknownMembers(true), acceptWholeNumbers)
-	if err == nil && bytes.Contains(text, []byte("null")) && len(checkShape(text, reflect.TypeFor[OverlapSpec](), nil)) > 0 {
+	if err == nil && bytes.Contains(text, []byte("null")) &&
+		len(checkShape(NewSource(text), reflect.TypeFor[OverlapSpec](), func() error { return nil })) > 0 {
 		err = errUnexpectedJSON
 	}
 	return overlap, err
@@ -171,15 +172,18 @@ func DescribeScanError(source Source, cause error) error {
 	if err != nil {
 		return err
 	}
-	data, err := io.ReadAll(input)
-	if err != nil {
+	if _, err := io.Copy(io.Discard, input); err != nil {
 		return fmt.Errorf("read topology: %w", err)
 	}
-	// Unlike Parse, this decodes no overlap.
-	if err := json.Unmarshal(data, new(struct{})); err != nil {
-		cause = err
-	}
-	return &ValidationError{Problems: checkShape(data, reflect.TypeFor[File](), cause)}
+	text := func() (io.Reader, error) { return openText(source) }
+	return &ValidationError{Problems: checkShape(text, reflect.TypeFor[File](), func() error {
+		input, err := text()
+		if err == nil {
+			// This finds data after the document. Unlike Parse, it decodes no overlap.
+			err = json.UnmarshalRead(input, new(struct{}))
+		}
+		return cmp.Or(err, cause)
+	})}
 }
 
 // CompileSource returns the topology of the properties that scan selects. It has no strip.

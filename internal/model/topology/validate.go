@@ -227,7 +227,7 @@ func (v *validator) checkOverlaps() {
 }
 
 func (v *validator) checkOverlapTiles(subject entry, overlap *OverlapSpec, tileIndexes *[2]int) (isValid bool) {
-	problemCount := len(v.problems)
+	problemCount := v.problems.count
 	switch {
 	case len(overlap.Tiles) != 2:
 		v.problems.add(subject, ".tiles", "tile count is %d, expected 2", len(overlap.Tiles))
@@ -241,7 +241,7 @@ func (v *validator) checkOverlapTiles(subject entry, overlap *OverlapSpec, tileI
 			}
 		}
 	}
-	return len(v.problems) == problemCount
+	return v.problems.count == problemCount
 }
 
 func (v *validator) checkMaps(subject entry, stripIndex int, strip *StripSpec) (isValid bool) {

@@ -1,6 +1,6 @@
 # Cluster version 7
 
-**Problem.** 0971154d is released at cluster version 6, and a cluster must be able to mix it with the next release and go back. Three fixes store
+**Problem.** 0971154d is released at cluster version 6, and a cluster must be able to mix it with the next release and go back. Four fixes store or send
 something to which 0971154d gives no meaning or another one. The [latch](finalization-latch.md) knew only "finalized or not".
 
 | Feature | At version 7 | What remains at version 6 |
@@ -8,6 +8,7 @@ something to which 0971154d gives no meaning or another one. The [latch](finaliz
 | Routes of claims ([K255](../bugs/claims/k255-retry-after-route-change.md), K334) | Logged as receipts of a pseudo-producer | The called tile answers from its own receipts. The retry of a forwarded claim may commit again after its strip or field was added again, or after a clock step at a successor. |
 | Marks of restored logs ([K179](../bugs/restored-directories/k9-k179-copies-of-different-times.md)) | Each owner waits for the views | The process that first owns the restored tile waits. An owner in another process does not. |
 | Stored IDs of former members (K331) | In the lineage | Only a strip's founders keep its name in their changes. |
+| The list of late values (K341) | In an exchange | The list is not sent. |
 
 **Decision.** The latch holds a version. Each place that had two values has three: the peer protocol, the kind of a data packet, the manifest's format, and
 the suffix of the `Sheaf-Cluster` header. The values for 5 and 6 are the released ones. The last spare flag of the handshake says that a node supports 7,
@@ -33,10 +34,11 @@ so version 8 must find room elsewhere.
 
 - the file `copy-marker`, and the audit entries and gap revision of a restore of directories;
 - the change lease of an added tile, and the pieces of a large restored cell;
-- `IsPartial` on a message with late expiring values;
+- the extension of a node's report, which follows the last field that 0971154d reads;
 - the protobuf fields `document_revision`, `field_version` and `unrecorded_tiles`, whose zero value stands for the earlier release.
 
-**Cost.** Until the finalization, `sheaf status` surveys twice, and the three fixes are partial.
+**Cost.** Until the finalization, `sheaf status` surveys twice, and the four fixes are partial.
 
 **Tests.** `test/rolling_upgrade_test.go` and `test/version6_upgrade_test.go` run the real releases. A quarter of the simulator's seeds begin at version 6, where P13
-fails a run that stores one of the three meanings. `sheaf verify --previous-binary` has the same load for both releases, without claims and streams of changes.
+fails a run that stores one of the first three meanings.
+It checks no message at that version. `sheaf verify --previous-binary` has the same load for both releases, without claims and streams of changes.

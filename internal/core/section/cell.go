@@ -38,6 +38,8 @@ type Cell struct {
 	IsUnlogged bool
 	// isGarbage is set while the cell is in garbage.waiting or garbage.purgeable, and isQueuedForRemoval while it is in garbage.removable.
 	isGarbage, isQueuedForRemoval, isRemoved bool
+	// hasChangedInQueue means that the cell's position in garbage.removable is older than its last change.
+	hasChangedInQueue bool
 }
 
 // state is one content of a cell.

@@ -120,6 +120,7 @@ func (c *Cell) QueueIfGarbage() {
 	s := c.Strip
 	switch {
 	case c.register.IsEmpty() && c.isQueuedForRemoval:
+		c.hasChangedInQueue = true
 		return
 	case timestamp > c.getSweepLimit():
 		c.isGarbage, s.waiting = true, append(s.waiting, c)
@@ -171,12 +172,12 @@ func popCell(queue *[]*Cell) *Cell {
 func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)) (advancedCount, blockedCount int) {
 	count := 0
 	for remaining := len(s.removable); count < maxCount && remaining > 0; count, remaining = count+1, remaining-1 {
-		if c := s.removable[0]; c.hasHistory() && c.register.IsEmpty() {
-			// The cells behind it changed later, so the history holds their states too.
+		if c := s.removable[0]; c.hasHistory() && c.register.IsEmpty() && !c.isGarbage && !c.hasChangedInQueue {
+			// The cells behind it were queued after its last change. A key that was purged again moves to the end instead.
 			break
 		}
 		removableCount, c := len(s.removable), popCell(&s.removable)
-		if c.isQueuedForRemoval = false; c.isGarbage {
+		if c.isQueuedForRemoval, c.hasChangedInQueue = false, false; c.isGarbage {
 			continue
 		}
 		if s.sweepCell(c, isInUse, purge); len(s.removable) == removableCount {

@@ -18,5 +18,14 @@ func (n *Node) takeRetentionFreeBytes() uint64 {
 	return (1 + checkpointGrowthFactor) * n.host.CountCapturedBytes()
 }
 
-// NoteLowRetentionSpace reports that the disk lacks the last Output.RetentionFreeBytes.
-func (n *Node) NoteLowRetentionSpace() { n.host.Retained.NoteLowDiskSpace() }
+// NoteLowRetentionSpace reports that the disk has only freeBytes of the last Output.RetentionFreeBytes. The node drops the changes
+// that would keep a checkpoint from fitting.
+func (n *Node) NoteLowRetentionSpace(freeBytes uint64) {
+	retained, capturedBytes := n.host.Retained, int64(n.host.CountCapturedBytes())
+	logBytes := capturedBytes - retained.CountBytes()
+	retained.NoteLowDiskSpace(int64(freeBytes)/(1+checkpointGrowthFactor) - logBytes)
+	// The next checkpoint is due by the size of the last, for which the disk has no space.
+	if 3*int64(n.host.CountCapturedBytes()) <= 2*capturedBytes {
+		n.RequestCheckpoint()
+	}
+}

@@ -165,8 +165,8 @@ func (s *Store) TakeDiskCheck() bool {
 	return s.CountBytes() > 0
 }
 
-// NoteLowDiskSpace halves the segments. The next checkpoint frees their space.
-func (s *Store) NoteLowDiskSpace() {
-	s.diskLimitBytes, s.diskLimitEnd = s.CountBytes()/2, s.Clock.Now+diskLimitDuration
+// NoteLowDiskSpace halves the segments, or reduces them to maxBytes if that is less. The next checkpoint frees their space.
+func (s *Store) NoteLowDiskSpace(maxBytes int64) {
+	s.diskLimitBytes, s.diskLimitEnd = max(min(s.CountBytes()/2, maxBytes), 0), s.Clock.Now+diskLimitDuration
 	s.ApplyLimits()
 }

@@ -72,7 +72,12 @@ func (w *diskWriter) completeCheckpoint(size int64) {
 
 // replaceBlockedWrite replaces a write that waits for a checkpoint with a new capture, which includes later entries too.
 func (w *diskWriter) replaceBlockedWrite(write *diskWrite) {
-	if write.checkpoint == nil && !w.isCheckpointPostponed.Load() {
+	// The node checks the space of its retained changes only with a write, and none follows this one.
+	dropsChanges := w.checkRetentionSpace()
+	if dropsChanges {
+		w.retentionFreeBytes = 0
+	}
+	if write.checkpoint == nil && !w.isCheckpointPostponed.Load() && !dropsChanges {
 		return
 	}
 	w.cancelCheckpoint()

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,8 @@ type diskWriter struct {
 	// checkpointing and checkpointCancellation belong to the goroutine of run.
 	checkpointing          sync.WaitGroup
 	checkpointCancellation chan struct{}
+	// retentionFreeBytes, which also does, is that of the last write with any. A blocked write resets it.
+	retentionFreeBytes uint64
 	// isCheckpointPostponed lasts from a failed attempt in the background until any checkpoint is stored.
 	isCheckpointPostponed atomic.Bool
 	// recaptureCheckpoint returns node.Node.RecaptureCheckpoint, or nil if the node has stopped.
@@ -178,8 +181,9 @@ func (w *diskWriter) run() {
 			w.logger.Warn("the disk has little space for a copied log, so it is stored in one write, which may delay other tiles", "required_bytes", write.requiredFreeBytes)
 			w.loop.submitCompletion(w.loop.skipIfStopped((*node.Node).NoteLowDiskSpace))
 		}
-		if write.retentionFreeBytes > 0 && !w.store.HasFreeSpace(write.retentionFreeBytes) {
-			w.loop.submitCompletion(w.loop.skipIfStopped((*node.Node).NoteLowRetentionSpace))
+		if write.retentionFreeBytes > 0 {
+			w.retentionFreeBytes = write.retentionFreeBytes
+			w.checkRetentionSpace()
 		}
 		if err := w.storeBlock(&write); err != nil {
 			w.stopNode(err)
@@ -201,6 +205,18 @@ func (w *diskWriter) run() {
 			w.startCheckpoint(write.checkpoint)
 		}
 	}
+}
+
+// checkRetentionSpace reports whether the disk lacks w.retentionFreeBytes, and then tells the node how many sixteenths of that it has.
+func (w *diskWriter) checkRetentionSpace() (isLow bool) {
+	const stepCount = 16
+	if w.retentionFreeBytes == 0 || w.store.HasFreeSpace(w.retentionFreeBytes) {
+		return false
+	}
+	stepBytes := w.retentionFreeBytes / stepCount
+	freeBytes := stepBytes * uint64(sort.Search(stepCount, func(step int) bool { return !w.store.HasFreeSpace(stepBytes * uint64(step+1)) }))
+	w.loop.submitCompletion(w.loop.skipIfStopped(func(n *node.Node) { n.NoteLowRetentionSpace(freeBytes) }))
+	return true
 }
 
 // storeBlock makes write.block durable, and retries for as long as the disk is full.

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"iter"
 	"testing"
 	"testing/synctest"
 
@@ -21,4 +22,24 @@ func TestLackOfRequiredSpaceIsReported(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBlockedWriteIsReplacedByACheckpointWithoutRetainedChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, captureCount := memdisk.New(), 0
+		w := startDetachedWriter(t, disk)
+		w.recaptureCheckpoint = func() iter.Seq[[]byte] {
+			captureCount++
+			disk.SetFull(false)
+			return checkpointOutput.Checkpoint
+		}
+		w.startWrite(&node.Output{DiskWrite: []byte("block"), RetentionFreeBytes: 1 << 20})
+		w.waitForCompletion()
+		disk.SetFull(true)
+		// The block exceeds the allocated segments.
+		w.startWrite(&node.Output{DiskWrite: make([]byte, 4<<20)})
+		if isComplete := w.waitForCompletion(); !isComplete || captureCount != 1 {
+			t.Errorf("after %d captures, isComplete is %t, expected one checkpoint in place of the write", captureCount, isComplete)
+		}
+	})
 }

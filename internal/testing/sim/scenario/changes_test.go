@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,7 +175,7 @@ func TestReplicaCopiesWhatItHasEvictedOnceItHasSpace(t *testing.T) {
 	s := startStreamedTile(t, nil)
 	s.overwriteKeys()
 	retainedBytes := getRetainedBytes(s.a)
-	s.a.Submit((*node.Node).NoteLowRetentionSpace)
+	s.a.Submit(func(n *node.Node) { n.NoteLowRetentionSpace(ampleMemoryBytes) })
 	s.require(getRetainedBytes(s.a) <= retainedBytes/2, "a lack of disk space to halve the retained log")
 	s.RunFor(15 * time.Second)
 	s.startAll()
@@ -360,7 +361,7 @@ func TestRetainedLogYieldsToMemoryAndDisk(t *testing.T) {
 	s.require(isOwner(s.a, "a") && getRetainedBytes(s.a) > 0, "a to keep the tile and its latest segments")
 	s.require(s.a.StateMachine().Summarize().Retained.EvictedBytes > freeBytes, "the evictions to be counted")
 	retainedBytes := getRetainedBytes(s.b)
-	s.b.Submit((*node.Node).NoteLowRetentionSpace)
+	s.b.Submit(func(n *node.Node) { n.NoteLowRetentionSpace(ampleMemoryBytes) })
 	s.overwriteKeys()
 	s.require(getRetainedBytes(s.b) <= retainedBytes/2, "a lack of disk space to halve the retained log")
 	s.consumer.MayBeTrimmed = true
@@ -465,4 +466,19 @@ func TestRestoreOfDirectoriesRefusesOnlyTheCursorsAfterItsCopies(t *testing.T) {
 		s.require(err == nil, fmt.Sprint("the earlier cursor to be valid, but the error is ", err))
 		s.writeValue(restoredPath, cell.NewText("rewritten"))
 	}
+}
+
+func TestLackOfDiskSpaceFreesTheRetainedLogAtOnce(t *testing.T) {
+	s := startStreamedTile(t, func(config *node.Config) { config.MinCheckpointBytes = 1 << 30 })
+	for range 4 {
+		s.overwriteKeys()
+	}
+	listCheckpoints := func() []string {
+		names, _ := s.a.Disk.List()
+		return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "checkpoint") })
+	}
+	previous := listCheckpoints()
+	s.a.Submit(func(n *node.Node) { n.NoteLowRetentionSpace(0) })
+	s.RunFor(settleTime)
+	s.require(getRetainedBytes(s.a) == 0 && !slices.Equal(listCheckpoints(), previous), "a checkpoint without the retained log")
 }

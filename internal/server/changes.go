@@ -19,9 +19,10 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
-// changeBufferBytes is the memory of one response of ForwardChanges or StreamChanges and its copies, unless it has a large request.
+// changeBufferBytes is the memory of one response of ForwardChanges or StreamChanges and its copies. A large request has an account.
 const changeBufferBytes = 512 << 10
 
 // addChangeRoutes passes handle the procedures of sheaf.v1.ChangeService.
@@ -48,6 +49,9 @@ func (s *Server) handleStreamChanges(
 	if err := reserve(changeBufferBytes); err != nil {
 		return err
 	}
+	recordMemory, relayMemory := current.newAccount(s.limits.changeRecordBytes), current.newAccount(s.limits.changeRelayBytes)
+	defer recordMemory.Close()
+	defer relayMemory.Close()
 	config := changefeed.Config{Request: request, Owners: s.owners, Reserve: reserve}
 	config.IsInScope = func(route *topology.Route) bool {
 		return requester.token.Scope == nil || requester.token.Scope.Includes(route.Tile, route.Labels)
@@ -77,9 +81,9 @@ func (s *Server) handleStreamChanges(
 		requests <-chan *sheafv1.ForwardChangesRequest, deliver func(*sheafv1.ForwardChangesResponse) error,
 	) error {
 		if s.owners.IsSelfNode(target) {
-			return s.newChangeSource(reserve).Run(ctx, requests, deliver)
+			return s.newChangeSource(reserve, recordMemory).Run(ctx, requests, deliver)
 		}
-		return s.forwarder.RelayChanges(ctx, target, current.authorization, requests, deliver)
+		return s.forwarder.RelayChanges(ctx, target, current.authorization, relayMemory, requests, deliver)
 	}
 	config.SearchOwner = func(tile *owners.Tile) {
 		forward.Call{Forwarder: s.forwarder, Tile: tile, Authorization: current.authorization}.SearchOwner()
@@ -120,7 +124,9 @@ func (s *Server) handleForwardChanges(
 			}
 		}
 	})
-	err := s.newChangeSource(current.reserveBytes).Run(ctx, requests, func(response *sheafv1.ForwardChangesResponse) error {
+	recordMemory := current.newAccount(s.limits.changeRecordBytes)
+	defer recordMemory.Close()
+	err := s.newChangeSource(current.reserveBytes, recordMemory).Run(ctx, requests, func(response *sheafv1.ForwardChangesResponse) error {
 		return current.sendWithDeadline(func() error { return stream.Send(response) })
 	})
 	if errors.Is(err, io.EOF) {
@@ -129,7 +135,7 @@ func (s *Server) handleForwardChanges(
 	return err
 }
 
-func (s *Server) newChangeSource(reserve func(byteCount int) error) *changefeed.Source {
+func (s *Server) newChangeSource(reserve func(byteCount int) error, recordMemory *quota.Account) *changefeed.Source {
 	runInLoop := func(ctx context.Context, function func(*node.Node)) error {
 		_, err := callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) {
 			function(n)
@@ -137,7 +143,7 @@ func (s *Server) newChangeSource(reserve func(byteCount int) error) *changefeed.
 		})
 		return err
 	}
-	return &changefeed.Source{Owners: s.owners, RunInLoop: runInLoop, Reserve: reserve, AddOwner: s.addRouteOwner}
+	return &changefeed.Source{Owners: s.owners, RunInLoop: runInLoop, Reserve: reserve, RecordMemory: recordMemory, AddOwner: s.addRouteOwner}
 }
 
 // newSharedReservation returns call.reserveBytes for goroutines that end before the handler.

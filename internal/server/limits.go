@@ -25,6 +25,9 @@ const (
 	maxResponseBytes = 256 << 20
 	// maxWatchEventBytes is the same for watch events, which wait for it.
 	maxWatchEventBytes = 64 << 20
+	// maxChangeBytes limits the large requests that change streams read from the node's logs, and those that they relay. The streams
+	// wait for both. With one limit, two nodes that relay for each other could each hold what the other waits for.
+	maxChangeBytes = 64 << 20
 	// maxStripCacheBytes holds the encodings of 250,000 cells that were read. It shrinks with the four limits above.
 	maxStripCacheBytes = 24 << 20
 	// fullMemoryLimit is the memory of a node from which the four limits on bytes have these values, and together take a
@@ -99,6 +102,7 @@ type limits struct {
 
 	pendingWriteBytes, callBytes, bufferBytes      *quota.Limit
 	receivingBytes, responseBytes, watchEventBytes *quota.Memory
+	changeRecordBytes, changeRelayBytes            *quota.Memory
 	nodeCalls, unaryCalls, streams                 *quota.Limit
 	forwardedCalls, forwardedTiles                 *quota.Limit
 	// connections counts an eviction as a refusal. streamConnections counts those that carry a watch or a
@@ -140,6 +144,8 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		forwardedCalls:    quota.NewLimit("forwarded_calls", maxForwardedCount),
 		forwardedTiles:    quota.NewLimit("forwarded_tiles", maxForwardedCount),
 		watchEventBytes:   quota.NewMemory("watch_event_bytes", scale(maxWatchEventBytes)),
+		changeRecordBytes: quota.NewMemory("change_record_bytes", scale(maxChangeBytes)),
+		changeRelayBytes:  quota.NewMemory("change_relay_bytes", scale(maxChangeBytes)),
 		callBytes:         quota.NewLimit("call_bytes", cmp.Or(memoryLimit/callBytesDivisor, defaultCallBytes)),
 		stripCache:        codec.NewStripCache(int(scale(maxStripCacheBytes))),
 		bufferBytes:       quota.NewLimit("buffer_bytes", cmp.Or(memoryLimit/bufferBytesDivisor, defaultBufferBytes)),
@@ -159,6 +165,6 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 func (l *limits) listCallQuotas() []*quota.Limit {
 	return []*quota.Limit{
 		l.pendingWriteBytes, l.callBytes, l.bufferBytes, l.receivingBytes.Limit, l.responseBytes.Limit, l.watchEventBytes.Limit,
-		l.nodeCalls, l.unaryCalls, l.streams, l.streamConnections, l.forwardedCalls, l.forwardedTiles,
+		l.changeRecordBytes.Limit, l.changeRelayBytes.Limit, l.nodeCalls, l.unaryCalls, l.streams, l.streamConnections, l.forwardedCalls, l.forwardedTiles,
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -68,6 +69,24 @@ func (d *Decoder) IsCaughtUp() bool { return d.firstEnd != 0 && d.position.Offse
 
 // LacksBeginning reports that the stream began with the oldest retained change, and that earlier ones may have been trimmed.
 func (d *Decoder) LacksBeginning() bool { return d.lacksBeginning }
+
+// GetIncompleteRecord returns the size of the record in which the last page has ended, and how much of it is missing, or zeros.
+// While the record's length is incomplete, one byte counts as missing.
+func (d *Decoder) GetIncompleteRecord() (totalBytes, missingBytes int) {
+	if len(d.partial) == 0 {
+		return 0, 0
+	}
+	length, prefixBytes := binary.Uvarint(d.partial)
+	if prefixBytes <= 0 {
+		return len(d.partial) + 1, 1
+	}
+	// In another history the length may be any number. Decode then fails at the cursor.
+	if d.position.Offset < d.Cursor.Offset {
+		length = min(length, d.Cursor.Offset-d.position.Offset)
+	}
+	totalBytes = max(prefixBytes+int(min(length, math.MaxInt32)), len(d.partial)+1)
+	return totalBytes, totalBytes - len(d.partial)
+}
 
 func (d *Decoder) begin(page *Page) {
 	d.position, d.firstEnd = Cursor{LogID: page.LogID, ResetOffset: page.Offset, Offset: page.Offset}, page.FirstEnd

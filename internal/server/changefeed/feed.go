@@ -31,6 +31,31 @@ type feed struct {
 type feedEvent struct {
 	feed     *feed
 	response *sheafv1.ForwardChangesResponse
+	// sent, unless nil, is closed once the Stream no longer holds the response.
+	sent chan struct{}
+}
+
+// deliver passes on a response. It returns only after a large one has been sent, so that the feed's reservation covers every copy.
+func (s *Stream) deliver(ctx context.Context, event feedEvent) error {
+	byteCount := 0
+	for _, part := range event.response.GetParts() {
+		byteCount += len(part.Changes)
+	}
+	if byteCount >= responseBytes {
+		event.sent = make(chan struct{})
+	}
+	select {
+	case s.events <- event:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if event.sent != nil {
+		select {
+		case <-event.sent:
+		case <-ctx.Done():
+		}
+	}
+	return nil
 }
 
 // getFeed starts a feed unless target has one.
@@ -49,12 +74,7 @@ func (s *Stream) getFeed(ctx context.Context, target *topology.Peer) (*feed, err
 	started.requests = make(chan *sheafv1.ForwardChangesRequest, requestQueueLength)
 	s.feeds[target.ID] = started
 	deliver := func(response *sheafv1.ForwardChangesResponse) error {
-		select {
-		case s.events <- feedEvent{started, response}:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return s.deliver(ctx, feedEvent{feed: started, response: response})
 	}
 	s.goroutines.Go(func() {
 		// Whatever the reason, the node's tiles are looked for again. A revoked token also ends the Stream at this node.

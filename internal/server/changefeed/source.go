@@ -16,6 +16,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 const (
@@ -31,6 +32,12 @@ const (
 	sourceHeartbeatInterval    = 400 * time.Millisecond
 	// subscriptionBytes is the memory of a subscription, most of which is the dictionary of its decompressor.
 	subscriptionBytes = 6 << 10
+	// A record of more than maxPageBytes takes recordCopyCount times its size: as it is stored, decompressed, encoded and sent.
+	recordCopyCount = 6
+	// maxRecordPageBytes is the part of it that one poll copies. Other streams may wait for the memory meanwhile.
+	maxRecordPageBytes = 1 << 20
+	// memoryWaitTimeout interrupts the wait for that memory, so that requests and heartbeats go on.
+	memoryWaitTimeout = 100 * time.Millisecond
 )
 
 // Source reads the tiles of one feed at their owner.
@@ -40,6 +47,8 @@ type Source struct {
 	RunInLoop func(ctx context.Context, function func(*node.Node)) error
 	// Reserve counts memory until the call ends.
 	Reserve func(byteCount int) error
+	// RecordMemory counts the large record that is being read or sent. A Source has one at a time.
+	RecordMemory *quota.Account
 	// AddOwner names the tile's owner in a refusal, if the node knows another.
 	AddOwner func(route *topology.Route, err error) error
 
@@ -48,6 +57,11 @@ type Source struct {
 	nextIndex     int
 	byTile        map[string]*subscription
 	reservedCount int
+	// incomplete holds the subscriptions whose last page has ended within a record. They are completed before others are read.
+	incomplete []*subscription
+	// large, unless nil, is the one of those for whose record RecordMemory has largeBytes.
+	large      *subscription
+	largeBytes int
 	// parts is the next response.
 	parts []*sheafv1.ForwardedChanges
 }
@@ -71,6 +85,8 @@ func (s *Source) Run(
 	ctx context.Context, requests <-chan *sheafv1.ForwardChangesRequest, send func(*sheafv1.ForwardChangesResponse) error,
 ) error {
 	s.byTile = map[string]*subscription{}
+	// After an error the event loop may still read s.large.
+	defer func() { s.RecordMemory.Add(-s.largeBytes) }()
 	pollTimer := time.NewTimer(sourceHeartbeatInterval)
 	defer pollTimer.Stop()
 	var interval time.Duration
@@ -96,6 +112,9 @@ func (s *Source) Run(
 				return err
 			}
 			s.parts, sentAt = nil, time.Now()
+		}
+		if !slices.Contains(s.incomplete, s.large) {
+			s.releaseLargeRecord()
 		}
 		interval = min(s.chooseInterval(interval, byteCount, hasMore), startInterval)
 		startInterval = min(2*startInterval, maxPollInterval)
@@ -157,6 +176,30 @@ func (s *Source) subscribe(tile string, message *sheafv1.ChangeSubscription) (er
 func (s *Source) end(ended *subscription) {
 	ended.hasEnded = true
 	delete(s.byTile, ended.route.Tile)
+	s.incomplete = slices.DeleteFunc(s.incomplete, func(other *subscription) bool { return other == ended })
+}
+
+// reserveLargeRecord reports false if the next record is a large one, and its memory is not free yet.
+func (s *Source) reserveLargeRecord(ctx context.Context) bool {
+	for index := 0; s.large == nil && index < len(s.incomplete); index++ {
+		if totalBytes, _ := s.incomplete[index].decoder.GetIncompleteRecord(); totalBytes > maxPageBytes {
+			ctx, cancel := context.WithTimeout(ctx, memoryWaitTimeout)
+			err := s.RecordMemory.WaitAndAdd(ctx, recordCopyCount*totalBytes)
+			cancel()
+			if err != nil {
+				return false
+			}
+			s.large, s.largeBytes = s.incomplete[index], recordCopyCount*totalBytes
+		}
+	}
+	return true
+}
+
+func (s *Source) releaseLargeRecord() {
+	if s.large != nil {
+		s.RecordMemory.Add(-s.largeBytes)
+		s.large, s.largeBytes = nil, 0
+	}
 }
 
 func (s *Source) addFailure(id uint64, err error) {
@@ -175,6 +218,9 @@ func (s *Source) poll(ctx context.Context) (byteCount int, hasMore bool, _ error
 	s.subscriptions = slices.DeleteFunc(s.subscriptions, func(polled *subscription) bool { return polled.hasEnded })
 	if len(s.subscriptions) == 0 {
 		return 0, false, nil
+	}
+	if !s.reserveLargeRecord(ctx) {
+		return 0, true, nil
 	}
 	// After an error the function may still run, so it must not assign a named result.
 	var results []*subscription
@@ -197,15 +243,28 @@ func (s *Source) poll(ctx context.Context) (byteCount int, hasMore bool, _ error
 // readPages runs in the event loop, and returns the subscriptions that have a page or an error.
 func (s *Source) readPages(n *node.Node) (results []*subscription, hasMore bool) {
 	remainingBytes := maxPollBytes
+	read := func(polled *subscription, maxBytes int) {
+		page, err := n.ReadChanges(polled.route, &polled.reader, maxBytes)
+		if len(page.Data) > 0 || err != nil {
+			polled.page, polled.err, results = page, err, append(results, polled)
+			remainingBytes, hasMore = remainingBytes-len(page.Data), hasMore || page.HasMore
+		}
+	}
+	for _, polled := range s.incomplete {
+		if totalBytes, missingBytes := polled.decoder.GetIncompleteRecord(); totalBytes <= maxPageBytes || polled == s.large {
+			read(polled, min(missingBytes, maxRecordPageBytes))
+		}
+	}
+	// Each further page could end within another large record.
+	if s.large != nil || remainingBytes <= 0 {
+		return results, hasMore || len(results) > 0
+	}
 	for range s.subscriptions {
 		s.nextIndex = (s.nextIndex + 1) % len(s.subscriptions)
 		polled := s.subscriptions[s.nextIndex]
-		page, err := n.ReadChanges(polled.route, &polled.reader, maxPageBytes)
-		if len(page.Data) == 0 && err == nil {
-			continue
+		if totalBytes, _ := polled.decoder.GetIncompleteRecord(); totalBytes == 0 {
+			read(polled, maxPageBytes)
 		}
-		polled.page, polled.err, results = page, err, append(results, polled)
-		remainingBytes, hasMore = remainingBytes-len(page.Data), hasMore || page.HasMore
 		if remainingBytes <= 0 {
 			return results, true
 		}
@@ -232,6 +291,10 @@ func (s *Source) decodePage(polled *subscription) {
 		s.end(polled)
 		s.addFailure(polled.id, s.AddOwner(polled.route, err))
 		return
+	}
+	s.incomplete = slices.DeleteFunc(s.incomplete, func(other *subscription) bool { return other == polled })
+	if totalBytes, _ := polled.decoder.GetIncompleteRecord(); totalBytes > 0 {
+		s.incomplete = append(s.incomplete, polled)
 	}
 	cursor, hasCursor := polled.decoder.GetCursor()
 	isFirst, isCaughtUp := polled.sentCursor == changes.Cursor{}, polled.decoder.IsCaughtUp() && !polled.hasSentCatchUp

@@ -79,7 +79,9 @@ type Stream struct {
 	goroutines        sync.WaitGroup
 	// output holds the parts of the next response.
 	output []byte
-	sentAt time.Time
+	// sentSignals holds the feedEvent.sent of those parts.
+	sentSignals []chan struct{}
+	sentAt      time.Time
 	// start is nil unless the responses wait for the first cursors of from_now.
 	start *pendingStart
 }
@@ -142,6 +144,10 @@ func Run(ctx context.Context, config Config) error {
 		if s.start == nil && ctx.Err() == nil && (len(s.output) > 0 || err == nil && time.Since(s.sentAt) >= heartbeatInterval) {
 			err = cmp.Or(s.sendResponse(), err)
 		}
+		for _, sent := range s.sentSignals {
+			close(sent)
+		}
+		s.sentSignals = nil
 	}
 	return err
 }
@@ -165,6 +171,9 @@ func (s *Stream) handleEvents(event feedEvent) error {
 	for {
 		if event.response == nil {
 			s.handleFeedEnd(event.feed)
+		}
+		if event.sent != nil {
+			s.sentSignals = append(s.sentSignals, event.sent)
 		}
 		s.recordFeedRevision(event.response.GetDocumentRevision())
 		for _, part := range event.response.GetParts() {

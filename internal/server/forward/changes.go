@@ -9,14 +9,19 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 // changesSilenceTimeout is three heartbeats of ForwardChanges.
 const changesSilenceTimeout = 1500 * time.Millisecond
 
+// A response of at least minCountedChangeBytes takes changeCopyCount times its size: as it is received, decoded, merged and sent.
+// The feed has reserved the memory of a smaller one.
+const minCountedChangeBytes, changeCopyCount = 256 << 10, 4
+
 // RelayChanges calls ForwardChanges at target until that fails, is silent, or ctx ends. The time in which deliver waits is no silence.
 func (f *Forwarder) RelayChanges(
-	ctx context.Context, target *topology.Peer, authorization string,
+	ctx context.Context, target *topology.Peer, authorization string, memory *quota.Account,
 	requests <-chan *sheafv1.ForwardChangesRequest, deliver func(*sheafv1.ForwardChangesResponse) error,
 ) (err error) {
 	f.Requests.WithLabelValues("changes").Inc()
@@ -43,13 +48,28 @@ func (f *Forwarder) RelayChanges(
 			}
 		}
 	})
-	for err == nil {
-		var response *sheafv1.ForwardChangesResponse
-		response, err = stream.Receive()
-		silenceTimer.Stop()
-		if err == nil {
-			err = deliver(response)
+	relayResponse := func() error {
+		// As for a watch, flow control keeps a large response at the owner until it has its memory.
+		if stream.ResponseHeader(); ctx.Err() != nil {
+			return ctx.Err()
 		}
+		if size := call.PeekMessageSize(); size >= minCountedChangeBytes {
+			silenceTimer.Stop()
+			if err := memory.WaitAndAdd(ctx, changeCopyCount*size); err != nil {
+				return err
+			}
+			defer memory.Add(-changeCopyCount * size)
+			silenceTimer.Reset(changesSilenceTimeout)
+		}
+		response, err := stream.Receive()
+		silenceTimer.Stop()
+		if err != nil {
+			return err
+		}
+		return deliver(response)
+	}
+	for err == nil {
+		err = relayResponse()
 		silenceTimer.Reset(changesSilenceTimeout)
 	}
 	err = cmp.Or(context.Cause(ctx), err)

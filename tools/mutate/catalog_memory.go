@@ -33,8 +33,8 @@ var memoryMutations = []mutation{
 		"TestPlannedChangeRefusesNoWriteWhileTheNeighbourOutrunsTheLogging",
 	},
 	{
-		"message-exceeds-limit", "A tile learns a message that exceeds its node's whole limit", "internal/core/tile/memory_limit.go",
-		"exceedsLimit := ledger.HasLimit()", "exceedsLimit := false",
+		"message-exceeds-limit", "A tile learns a message that exceeds its node's whole limit", "internal/core/tile/learning_limit.go",
+		"if ledger.HasLimit() && !ledger.CanHold(", "if false && !ledger.CanHold(",
 		"TestTileLearnsNoMessageBeyondItsWholeLimit",
 	},
 	{

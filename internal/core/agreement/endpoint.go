@@ -193,6 +193,11 @@ func (e *Endpoint) CountBacklogCells() int { return e.backlog.CountCells() }
 // IsSynchronized reports that the tile has, in this owner epoch, received all that the neighbour held at some moment.
 func (e *Endpoint) IsSynchronized() bool { return e.digests != digestsNeverMatched }
 
+// HasNewOwner reports that the digests have not matched since either side's owner changed.
+func (e *Endpoint) HasNewOwner() bool {
+	return !e.IsSynchronized() || e.digests != digestsMatched && e.rematchedAt <= e.repair.ownerChangedAt
+}
+
 // SetSuspended keeps both sides from agreeing, or lets them again. The endpoint exchanges cells meanwhile.
 func (e *Endpoint) SetSuspended(isSuspended bool) {
 	if e.isSuspended != isSuspended {

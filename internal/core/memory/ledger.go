@@ -11,6 +11,8 @@
 // Work that can wait or go elsewhere needs free bytes below the first mark: a write that is no delete, a preload, and a read from
 // a replica. Only other tiles' records and cells use the replica share, so a node that its own tiles have filled stops no other tile.
 //
+// Beyond the second mark a tile takes other tiles' cells only to replace deleted ones, or to complete a failover; see package tile.
+//
 // A failover is never refused, and the records of a tile's last backup only if they exceed the whole limit. Both are counted afterwards.
 package memory
 
@@ -112,7 +114,18 @@ func (l *Ledger) CanCopy(byteCount int64) bool {
 // CanHold reports whether a replica that its tile cannot do without may grow by byteCount. It may take the reservations and the rest
 // of the limit, and in any case as much as the replica share.
 func (l *Ledger) CanHold(byteCount int64) bool {
-	return byteCount <= max(l.limitBytes-l.countedBytes+l.rewriteBytes, l.getReplicaShare())
+	return byteCount <= max(l.getUnallocatedBytes(), l.getReplicaShare())
+}
+
+func (l *Ledger) getUnallocatedBytes() int64 { return l.limitBytes - l.countedBytes + l.rewriteBytes }
+
+// CanAllocate reports whether byteCount further bytes fit into the whole limit, if they take the reservations for rewrites too.
+// A failover may already have used all of that, so its completion may exceed the limit by the replica share.
+func (l *Ledger) CanAllocate(byteCount int64, completesFailover bool) bool {
+	if completesFailover {
+		byteCount -= l.getReplicaShare()
+	}
+	return !l.HasLimit() || byteCount <= l.getUnallocatedBytes()
 }
 
 // GetGranularity returns the change of a tile's size that is too small to tell its backups.

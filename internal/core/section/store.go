@@ -50,6 +50,8 @@ type Tile struct {
 	CellCount int
 	// LiveBytes is about the size of the encodings of all cells.
 	LiveBytes int
+	// ValueCellCount and ValueBytes are the parts of CellCount and LiveBytes that no purge will free.
+	ValueCellCount, ValueBytes int
 	// OnGarbage, unless nil, runs when a strip may have cells to purge or remove.
 	OnGarbage func()
 	// OnReadingChange, unless nil, runs when Join has changed a cell whose field has SupersedesOwn.
@@ -127,6 +129,7 @@ func (s *Store) Load(update Update) {
 func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 	strip, difference := c.Strip, c.computeDigest(register).Subtract(c.ComputeDigest())
 	strip.Section.LiveBytes += c.estimateSize(register) - c.estimateSize(c.register)
+	strip.Section.countValueChange(c, register)
 	strip.recordFloor(c, register)
 	if strip.IsConflict(c.Field, c.register) {
 		strip.ConflictCount--

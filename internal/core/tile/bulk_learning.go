@@ -101,7 +101,7 @@ func (t *ownedTile) appendPart(m *bulkMessage) bool {
 	}
 	changes, coveredCount := selectPart(m.updates[m.loggedCount:], t.getMinPartBytes()+int(windowBytes))
 	hasLostWrite := t.detectLostWrites(changes)
-	if len(changes) == 0 || hasLostWrite || t.lacksMemoryToLearn(changes) || slices.ContainsFunc(changes, t.purger.MayBeDead) {
+	if len(changes) == 0 || hasLostWrite || t.lacksMemoryToLearn(m.source, changes) || slices.ContainsFunc(changes, t.purger.MayBeDead) {
 		if len(changes) == 0 {
 			m.loggedCount += coveredCount
 		}

@@ -75,7 +75,7 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 	hasLostWrite := t.detectLostWrites(changed)
 	// A neighbour repeats an update that is dropped here, but a broadcast may have been acknowledged.
 	if (needsCommit || hasWideChange) && (t.CheckWritable() != nil || slices.ContainsFunc(changed, t.purger.MayBeDead)) ||
-		t.lacksMemoryToLearn(changed) || hasLostWrite {
+		t.lacksMemoryToLearn(source, changed) || hasLostWrite {
 		if source == nil {
 			t.suspectLoss(changed)
 		}

@@ -1,8 +1,6 @@
 package tile
 
 import (
-	"slices"
-
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -20,9 +18,12 @@ const (
 
 // countBytes takes constant time, because the section and the producers keep their sums.
 func (c *tileContent) countBytes() uint64 {
-	encodedBytes := c.estimateRewriteBytes()
 	fixedBytes := tileOverheadBytes + stripOverheadBytes*len(c.strips) + overlapOverheadBytes*len(c.section.Overlaps)
-	return encodedBytes + encodedBytes/allocationWasteDivisor + uint64(cellOverheadBytes*c.section.CellCount+c.expiry.CountBytes()+fixedBytes)
+	return estimateContentBytes(c.estimateRewriteBytes(), c.section.CellCount) + uint64(c.expiry.CountBytes()+fixedBytes)
+}
+
+func estimateContentBytes(encodedBytes uint64, cellCount int) uint64 {
+	return encodedBytes + encodedBytes/allocationWasteDivisor + uint64(cellOverheadBytes*cellCount)
 }
 
 func (t *ownedTile) countBytes() uint64 {
@@ -64,9 +65,14 @@ func (h *Host) EstimateMemory() uint64 {
 	return total
 }
 
-// chargeWrite assumes new keys, whose bytes are in the cells, in the log and in its next rewrite.
+// estimateCellMemory counts encodedBytes in the cells, in the log and in its next rewrite.
+func estimateCellMemory(encodedBytes, cellCount int) int64 {
+	return int64(3*encodedBytes + cellOverheadBytes*cellCount)
+}
+
+// chargeWrite assumes new keys.
 func (h *Host) chargeWrite(recordBytes, cellCount int) {
-	h.Memory.Charge(int64(3*recordBytes + cellOverheadBytes*cellCount))
+	h.Memory.Charge(estimateCellMemory(recordBytes, cellCount))
 }
 
 // chargeLearnedCells is chargeWrite for the changes that the tile takes from other tiles.
@@ -87,6 +93,7 @@ func (t *ownedTile) checkMemory(request *WriteRequest) *Error {
 	if t.host.Memory.IsExhausted() {
 		exhaustedNode = t.host.Installed.Local.Self
 	} else if exhaustedNode == nil {
+		t.frozenBytes = 0
 		return nil
 	}
 	for index := range request.Writes {
@@ -96,19 +103,6 @@ func (t *ownedTile) checkMemory(request *WriteRequest) *Error {
 		}
 	}
 	return nil
-}
-
-// lacksMemoryToLearn reports that the node or the tile's last backup is out of memory, and that changes of other tiles would add a
-// value under a new key. The overlap is then unsettled until the tile has moved or memory is free.
-func (t *ownedTile) lacksMemoryToLearn(changes []section.Update) bool {
-	// One message may be larger than the replica share. Its bytes enter both the cells and the log.
-	ledger := t.host.Memory
-	exceedsLimit := ledger.HasLimit() && !ledger.CanHold(2*int64(countChangedBytes(changes)))
-	isOutOfMemory := exceedsLimit || ledger.IsOutOfMemory() || t.FindVoterOutOfMemory() != nil
-	return isOutOfMemory && slices.ContainsFunc(changes, func(change section.Update) bool {
-		summary := change.Register.Summarize()
-		return change.Cell.Register() == "" && summary.LiveCount > summary.DeleteCount
-	})
 }
 
 // needsRewriteForMemory reports that a replica's memory is low, and that a log rewrite would free a third of logLength.

@@ -22,6 +22,8 @@ type ownedTile struct {
 	isActive  bool
 	// exceedsEpochLimit suspends the overlaps that the tile coordinates, until a controller has recorded its owner epoch.
 	exceedsEpochLimit bool
+	// frozenBytes is the memory of the cells when the tile ran out of memory, or 0 while it has some; see learning_limit.go.
+	frozenBytes int64
 
 	learnedLog
 	staleStrips

@@ -1,0 +1,67 @@
+package tile
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+)
+
+// While a tile's node or last backup is out of memory, the tile keeps the size that it had then. It drops each message that would
+// make its values larger than that, and the overlap is unsettled until the tile has moved or memory is free.
+//
+// Purges, and writes after a failover, need matching digests, and so every cell that the tile has dropped. Neither may wait for
+// memory that only a purge frees. The tile therefore counts a deleted key as freed at once, and may grow a little for a new owner.
+// Both take the part of the limit beyond memory.Ledger.IsOutOfMemory, and end with it.
+
+const (
+	// overwriteSlackDivisor gives the growth that overwrites may cause, as a part of the tile's size. Their encodings vary.
+	overwriteSlackDivisor = 64
+	// A change of owner permits a further failoverSlackDivisor-th of the tile's size, and failoverSlackFactor times
+	// Settings.MaxUnloggedBytes, which is the memory of that many bytes of short cells.
+	failoverSlackDivisor, failoverSlackFactor = 4, 8
+)
+
+// growth is what changes would add to the memory of a tile's values.
+type growth struct {
+	// netBytes subtracts what the changes delete or shorten, and addedBytes does not.
+	netBytes, addedBytes int64
+	// createdCount counts the cells that exist only because the message has named them.
+	createdCount int
+}
+
+func measureGrowth(changes []section.Update) (result growth) {
+	for _, change := range changes {
+		c := change.Cell
+		difference := estimateCellMemory(c.MeasureValue(change.GetJoined())) - estimateCellMemory(c.MeasureValue(c.Register()))
+		result.netBytes, result.addedBytes = result.netBytes+difference, result.addedBytes+max(difference, 0)
+		if c.Register() == "" {
+			result.createdCount++
+		}
+	}
+	return result
+}
+
+// lacksMemoryToLearn reports that the tile must drop changes of other tiles. source is nil for a broadcast.
+func (t *ownedTile) lacksMemoryToLearn(source *agreement.Endpoint, changes []section.Update) bool {
+	// One message may be larger than the replica share. Its bytes enter both the cells and the log.
+	ledger := t.host.Memory
+	if ledger.HasLimit() && !ledger.CanHold(2*int64(countChangedBytes(changes))) && measureGrowth(changes).addedBytes > 0 {
+		return true
+	}
+	if !ledger.IsOutOfMemory() && t.FindVoterOutOfMemory() == nil {
+		t.frozenBytes = 0
+		return false
+	}
+	growth := measureGrowth(changes)
+	if t.frozenBytes == 0 {
+		t.frozenBytes = estimateCellMemory(t.section.LiveBytes, max(t.section.CellCount-growth.createdCount, 1))
+	}
+	if growth.addedBytes == 0 {
+		return false
+	}
+	maxBytes, completesFailover := t.frozenBytes+t.frozenBytes/overwriteSlackDivisor, source != nil && source.HasNewOwner()
+	if completesFailover {
+		maxBytes += t.frozenBytes/failoverSlackDivisor + int64(failoverSlackFactor*t.host.MaxUnloggedBytes)
+	}
+	valueBytes := estimateCellMemory(t.section.ValueBytes, t.section.ValueCellCount)
+	return growth.netBytes > 0 && valueBytes+growth.netBytes > maxBytes || !ledger.CanAllocate(growth.addedBytes, completesFailover)
+}

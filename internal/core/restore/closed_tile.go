@@ -7,6 +7,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
@@ -26,6 +27,8 @@ type Host interface {
 	// HandleActivation and HandleDeactivation bracket the owner epoch.
 	HandleActivation(*ClosedTile)
 	HandleDeactivation(*ClosedTile)
+	// EstimateFootprint returns the memory that a tile with size will take once it is open.
+	EstimateFootprint(size Size) wire.Footprint
 }
 
 // ClosedTile is a tile during one owner epoch of an incomplete restore. It implements replication.StateMachine.
@@ -35,6 +38,8 @@ type ClosedTile struct {
 	ID      cell.TileID
 	host    Host
 	summary Summary
+	// size includes the parts that wait for their commit.
+	size Size
 
 	decompressor stored.Decompressor
 	compressor   stored.Compressor
@@ -54,6 +59,7 @@ func (t *ClosedTile) Load(records []byte) error {
 		}
 		if err == nil {
 			t.summary.ApplyRecord(&record)
+			t.size.addRecord(&record, len(t.buffer))
 		}
 		return err
 	})
@@ -76,6 +82,9 @@ func (t *ClosedTile) PrepareHeartbeat() {}
 
 // PrepareHandover implements replication.StateMachine.
 func (t *ClosedTile) PrepareHandover() {}
+
+// Measure implements replication.Measurable. It reserves the cells that the tile loads when it opens, which nothing can refuse then.
+func (t *ClosedTile) Measure() wire.Footprint { return t.host.EstimateFootprint(t.size) }
 
 // HasWrites is that of the Summary.
 func (t *ClosedTile) HasWrites() bool { return t.summary.HasWrites() }
@@ -109,10 +118,13 @@ func (t *ClosedTile) LoadPart(part *Part, done func(Status, error)) {
 		t.buffer = t.compressor.Append(t.buffer[:0], record)
 		t.Append(t.buffer, finishFunc(func(error) {}))
 	}
-	t.buffer = nil
+	size := part.Measure()
+	t.buffer, t.size = nil, Size{t.size.EncodedBytes + size.EncodedBytes, t.size.CellCount + size.CellCount}
 	progress := stored.RestoreProgress{PartCount: part.Index + 1, IsComplete: part.IsLast}
 	t.appendRecord(&stored.Record{Type: stored.RecordRestore, Restore: progress}, func(status Status, err error) {
-		if err == nil && part.IsLast {
+		if err != nil {
+			t.size = Size{t.size.EncodedBytes - size.EncodedBytes, t.size.CellCount - size.CellCount}
+		} else if part.IsLast {
 			// The log is as short as a rewrite would make it, so the next owner epoch need not begin one.
 			t.CompleteRewrite(t.GetRetention().Start)
 		}

@@ -45,6 +45,15 @@ func (h *closedTileHost) HandleDeactivation(t *restore.ClosedTile) {
 	h.Node.HandleDeactivation(t.ID)
 }
 
+func (h *closedTileHost) EstimateFootprint(size restore.Size) wire.Footprint {
+	// After the restore, the tile's load is counted in its place.
+	if !h.Installed.State.IsRestoring() {
+		return wire.Footprint{}
+	}
+	encodedBytes := uint64(size.EncodedBytes)
+	return wire.Footprint{ContentBytes: estimateContentBytes(encodedBytes, size.CellCount), RewriteBytes: encodedBytes}
+}
+
 func (h *Host) listClosedTiles() (tiles []*restore.ClosedTile) {
 	for index := 0; len(h.closedTiles) > 0 && index < len(h.Installed.Local.Tiles); index++ {
 		if t := h.closedTiles[h.Installed.Local.Tiles[index].ID]; t != nil {
@@ -152,6 +161,8 @@ func (h *Host) callClosedTile(t *restore.ClosedTile, request *RestoreRequest) {
 	} else if err := h.checkLoadable(t, request); err != nil {
 		request.Done(restore.Status{}, err)
 	} else {
+		size := request.Part.Measure()
+		h.chargeWrite(size.EncodedBytes, size.CellCount)
 		t.LoadPart(request.Part, done)
 	}
 }
@@ -162,7 +173,8 @@ func (h *Host) checkLoadable(t *restore.ClosedTile, request *RestoreRequest) *Er
 		return NewRefusal(CodeFailedPrecondition, "tile %q was not created by this restore", local.GetRoute(t.ID).Tile)
 	}
 	exhaustedNode := t.FindVoterOutOfMemory()
-	if h.Memory.IsExhausted() {
+	// The saved cluster may have used its replica share, and its snapshot must fit on equal machines.
+	if h.Memory.IsOutOfMemory() {
 		exhaustedNode = local.Self
 	}
 	if exhaustedNode != nil {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/restore"
@@ -21,6 +23,9 @@ const (
 	controllerTimeout = 10 * time.Second
 	// The command waits for a tile for as long as there is a controller, which may repair it. It checks that at this interval.
 	controllerCheckInterval = 2 * time.Second
+	// exhaustionTimeout is how long a node may refuse a part for its resources while no other part commits. It outlasts a handover
+	// to a backup with free memory.
+	exhaustionTimeout = 10 * time.Second
 )
 
 // repeatCall repeats call until it succeeds, fails for good, or mayRepeat returns an error.
@@ -59,6 +64,8 @@ func (r *run) callController(ctx context.Context, call func() error) error {
 type controllerWatch struct {
 	checkMutex sync.Mutex
 	checkedAt  time.Time
+	// successCount counts the calls of tiles that have succeeded.
+	successCount atomic.Uint64
 }
 
 // callTile inspects the tile if part is nil. check may be nil.
@@ -66,12 +73,24 @@ func (r *run) callTile(ctx context.Context, route *topology.Route, part *restore
 	request := &restore.TileRequest{Tile: route.ID, Attempt: r.attempt, Revision: r.revision, Part: part}
 	call := func() error {
 		status, err := r.cluster.CallTile(ctx, request)
+		if err == nil {
+			r.successCount.Add(1)
+		}
 		if err != nil || check == nil {
 			return err
 		}
 		return check(route.Tile, status)
 	}
-	return r.repeatCall(ctx, call, func(TransientError) error { return r.checkControllerIfDue(ctx) })
+	progressAt, successCount := r.cluster.Now(), r.successCount.Load()
+	return r.repeatCall(ctx, call, func(failure TransientError) error {
+		if count := r.successCount.Load(); count != successCount {
+			progressAt, successCount = r.cluster.Now(), count
+		}
+		if connect.CodeOf(failure.Err) == connect.CodeResourceExhausted && r.cluster.Now().Sub(progressAt) > exhaustionTimeout {
+			return failure.Err
+		}
+		return r.checkControllerIfDue(ctx)
+	})
 }
 
 func (r *run) checkControllerIfDue(ctx context.Context) error {

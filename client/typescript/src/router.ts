@@ -9,7 +9,7 @@ import { ProbeQueue } from "./probe_queue.js";
 import { type Outcome, Reachability } from "./selector.js";
 import { Suspicion } from "./suspicion.js";
 import { TileRoute } from "./tile_route.js";
-import { type Service, type TransportOptions, type TransportState, createService, createTransport } from "./transport.js";
+import { type Service, type TransportOptions, type TransportState, createService, createTransport, defaultResponseTimeoutMs } from "./transport.js";
 import { RetryPacer, checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
 import type { ClockReading } from "./watch_clock.js";
 
@@ -78,7 +78,7 @@ export class Router {
       throw new TypeError(`seeds is ${JSON.stringify(options.seeds)}, expected at least one URL, each with http:// or https://`);
     }
     this.retryTimeoutMs = options.retryTimeoutMs ?? 10_000;
-    this.responseTimeoutMs = options.responseTimeoutMs ?? 3_000;
+    this.responseTimeoutMs = options.responseTimeoutMs ?? defaultResponseTimeoutMs;
     if (!(this.retryTimeoutMs > 0 && this.responseTimeoutMs > 0)) {
       throw new RangeError(`retryTimeoutMs is ${this.retryTimeoutMs} and responseTimeoutMs is ${this.responseTimeoutMs}, expected positive numbers`);
     }

@@ -13,6 +13,11 @@ var failoverMutations = []mutation{
 		"scenario/TestOwnerThatLagsBeyondTheCommitTimeoutLosesItsTiles",
 	},
 	{
+		"shedding-ignores-room", "A slow owner hands its tiles to backups that are as slow", replicationDirectory + "shedding.go",
+		"return !c.isShortOfCPUTime() && ", "return ",
+		"operations/TestSlowOwnerKeepsItsTilesUnlessBothBackupsHaveRoom",
+	},
+	{
 		"overload-is-not-recorded", "Probes and elections ignore that a node is overloaded", "internal/core/link/overload.go",
 		"if lag >= MinOverloadDelay {", "if false {",
 		"operations/TestNodeWithManyPeersRecoversFromAnOverload",

@@ -21,6 +21,8 @@ const (
 	HandoverMemory
 	// HandoverReload keeps the tile on its node, with a new definition.
 	HandoverReload
+	// HandoverOverload gives a tile to a backup because its owner lacks CPU time.
+	HandoverOverload
 	ChangeCauseCount
 )
 
@@ -28,7 +30,7 @@ var changeCauseNames = [ChangeCauseCount]string{
 	FailoverSteppedDown: "failover_stepped_down", FailoverSilent: "failover_silent", FailoverRestarted: "failover_restarted",
 	HandoverReturn: "handover_return", HandoverMove: "handover_move", HandoverDrain: "handover_drain",
 	HandoverShutdown: "handover_shutdown", HandoverUnhealthy: "handover_unhealthy", HandoverCutLink: "handover_cut_link",
-	HandoverMemory: "handover_memory", HandoverReload: "handover_reload",
+	HandoverMemory: "handover_memory", HandoverReload: "handover_reload", HandoverOverload: "handover_overload",
 }
 
 func (c ChangeCause) String() string { return changeCauseNames[c] }
@@ -41,6 +43,8 @@ func (o *Owner) classifyHandover() ChangeCause {
 		return HandoverShutdown
 	case o.hasFault() || h.Disk.IsStalled():
 		return HandoverUnhealthy
+	case o.isShedding:
+		return HandoverOverload
 	case o.phase != ownerHandingOver && l.isPlaced:
 		return HandoverCutLink
 	case o.successor == nil && l.isPlaced:

@@ -30,6 +30,7 @@ type contact struct {
 	linkTest
 	probeStream
 	exitTest
+	room
 	// returnBackoff counts its recent failures, each of which doubles the wait before it gets its tiles back.
 	returnBackoff int
 	// pacedUntil is the latest end of a schedule for its catch-ups, if it is in a remote site.

@@ -97,7 +97,7 @@ func (o *Owner) getReturnTime(b *backup) time.Duration {
 	switch {
 	case o.log.route.SkipsReturnDelay:
 	case b.node.ID == o.firstPreferred:
-		return max(max(b.changedAt, o.servingSince)+b.getReturnDelay(), b.pacedUntil)
+		return max(max(b.changedAt, o.servingSince)+b.getReturnDelay(), b.pacedUntil, o.getShedReturnTime(b))
 	case b.hasFailed:
 		return b.changedAt + b.getReturnDelay()
 	}
@@ -137,7 +137,7 @@ func (o *Owner) continueHandover() {
 		o.reviewTimer.Set(deadline)
 	case o.mayAwaitCommits():
 		o.reviewTimer.SetAfter(handoverTimeout)
-	case o.successor != nil && (o.successor.isReliable() || o.hasFault() && o.successor.canSucceed()):
+	case o.successor != nil && (o.successor.isReliable() || (o.hasFault() || o.isShedding) && o.successor.canSucceed()):
 		// An unhealthy owner's timeouts say nothing about its successor.
 		o.resign(o.successor.node)
 	default:
@@ -147,11 +147,11 @@ func (o *Owner) continueHandover() {
 }
 
 // mayAwaitCommits reports that a handover may outlast handoverTimeout, because resigning would leave the pending records with
-// an unknown outcome. A node that is stopping or unhealthy must not wait (journal/decisions/slow-handover.md).
+// an unknown outcome. A node that is stopping, unhealthy or overloaded must not wait (journal/decisions/slow-handover.md).
 func (o *Owner) mayAwaitCommits() bool {
 	h := o.host
 	return o.pending.Len() > 0 && o.canCommit() && !h.isLeaving && !o.hasFault() && !o.hasWorstDisk() &&
-		h.Clock.Now < o.log.handoverBeganAt+commitTimeout
+		(!o.isShedding || h.Link.GetLag() == 0) && h.Clock.Now < o.log.handoverBeganAt+commitTimeout
 }
 
 func (o *Owner) resign(successor *topology.Peer) {

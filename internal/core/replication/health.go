@@ -68,12 +68,17 @@ func (o *Owner) handOverIfUnhealthy() bool {
 		// Nothing would commit within handoverTimeout.
 		o.resign(successor.node)
 	default:
-		o.log.endElection()
-		o.log.handoverBeganAt = o.host.Clock.Now
-		successor.markDue()
-		o.beginHandover(successor)
+		o.handOverAtOnce(successor)
 	}
 	return true
+}
+
+// handOverAtOnce waits neither for a handover slot nor for a preload.
+func (o *Owner) handOverAtOnce(successor *backup) {
+	o.log.endElection()
+	o.log.handoverBeganAt = o.host.Clock.Now
+	successor.markDue()
+	o.beginHandover(successor)
 }
 
 // canReplaceUnhealthyOwner accepts a voter that the owner's own fault has kept from the latest epoch or records. It
@@ -81,7 +86,7 @@ func (o *Owner) handOverIfUnhealthy() bool {
 func (b *backup) canReplaceUnhealthyOwner() bool {
 	l := b.owner.log
 	isWorking := !b.isSilent() && (b.progress != backupSilent || !b.grant.IsDiskSuspected)
-	return b.owner.hasFault() && isWorking && b.received+maxCandidateLag >= l.commitEnd && (b.member.WasVoter || !l.header.IsChanging())
+	return (b.owner.hasFault() || b.owner.isShedding) && isWorking && b.received+maxCandidateLag >= l.commitEnd && (b.member.WasVoter || !l.header.IsChanging())
 }
 
 // hasPathForSuccession rejects a backup behind a path that drops large datagrams, unless the other backup is behind

@@ -143,6 +143,7 @@ type Host struct {
 	// flushedAt is the time of the latest Flush.
 	flushedAt time.Duration
 	handoverSlots
+	shedder
 	electionWindow
 	flushCount uint64
 	startedAt  time.Duration
@@ -174,6 +175,7 @@ func NewHost(options Options) *Host {
 	h.ownerWrites, h.pendingAcks = groupcommit.NewWaiters(h.Disk, ownerWrite.complete), groupcommit.NewWaiters(h.Disk, pendingAck.send)
 	h.Clock.Init(&h.preloadTimer, h.advancePreloads)
 	h.Clock.Init(&h.standbyTimer, h.advanceStandbys)
+	h.Clock.Init(&h.sheddingTimer, h.runSheddingRound)
 	h.Retained = retention.NewStore(retention.Options{
 		Replicas: (*retainedReplicas)(h), Clock: h.Clock, Link: h.Link, Disk: h.Disk, Memory: h.Memory, Logger: h.Logger,
 		Duration: h.ChangeRetention, MaxBytes: h.ChangeRetentionBytes,
@@ -246,6 +248,7 @@ func (h *Host) HandleMessage(message link.Message) error {
 		return sender.handleProbeReply(message.Body)
 	case wire.TypeLagNotice:
 		from.receivedLag.renew(h)
+		from.recordLagNotice()
 		return nil
 	case wire.TypeAppend:
 		return h.handleAppend(sender, message.Body)

@@ -54,7 +54,10 @@ func (n *lagNotice) renew(h *Host) {
 // ReportLag takes the time for which datagrams may have waited unread, and reports whether it has queued notices.
 func (h *Host) ReportLag(lag time.Duration) (isAnnounced bool) {
 	interval := h.FailureTimeout / lagNoticeDivisor
-	if lag < interval || h.Clock.Now < h.nextLagNoticeAt || !h.Topology.ClusterVersion.Supports(version.LagNotices) {
+	if lag < interval || !h.Topology.ClusterVersion.Supports(version.LagNotices) {
+		return false
+	}
+	if h.recordLag(lag); h.Clock.Now < h.nextLagNoticeAt {
 		return false
 	}
 	h.nextLagNoticeAt = h.Clock.Now + interval

@@ -69,6 +69,8 @@ type Owner struct {
 	servingSince  time.Duration
 	// firstPreferred was the preferred node at servingSince.
 	firstPreferred topology.NodeID
+	// isShedding reports that this node hands the tile over for its lag, and wasShed that firstPreferred has lost it like that.
+	isShedding, wasShed bool
 	// isOutranked reports that a replica has a higher fence, so that only a new epoch can use it again.
 	isOutranked bool
 	// unsyncedHolderCount counts the holders whose addition to the header is not durable yet.
@@ -312,6 +314,7 @@ func (o *Owner) commitEpoch() {
 func (o *Owner) beginServing() {
 	l := o.log
 	o.phase, o.servingSince, o.firstPreferred = ownerServing, o.host.Clock.Now, o.log.route.Node.ID
+	o.recordTakeover()
 	if o.takeoverCount == &o.host.FailoverCount {
 		o.host.ChangeCounts[l.failoverCause]++
 	}

@@ -54,7 +54,7 @@ func (r *lateOwnerRing) getKnownOwner(n *sim.Node, tile string) *topology.Peer {
 func TestSuspicionsOfALateOwnerDoNotGrowWithItsTiles(t *testing.T) {
 	t.Parallel()
 	r := startLateOwnerRing(t, 120)
-	r.owner.InputLag = 100 * time.Millisecond
+	r.owner.InputLag = 90 * time.Millisecond
 	for _, gateway := range r.gateways {
 		r.startSuspectingAllTiles(gateway)
 	}

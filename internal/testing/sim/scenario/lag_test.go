@@ -28,6 +28,13 @@ func (s replicaSet) runUntilFailover(maxDuration time.Duration) (duration time.D
 func startLaggingOwner(t *testing.T, lag time.Duration, configure func(*node.Config)) replicaSet {
 	s := newReplicaSet(t, "abc", 1, configure)
 	s.startAll()
+	// The owner would hand its tile to backups that have room.
+	var reportLag func()
+	reportLag = func() {
+		s.c.Submit(func(machine *node.Node) { machine.ReportLag(60 * time.Millisecond) })
+		s.Schedule(100*time.Millisecond, reportLag)
+	}
+	reportLag()
 	s.RunFor(settleTime)
 	s.a.InputLag = lag
 	return s
@@ -75,10 +82,8 @@ func TestOwnerThatFreezesAfterALongLagLosesItsTilesInSixTimeouts(t *testing.T) {
 	for _, lag := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
 		s := startLaggingOwner(t, lag, nil)
 		// The backups' estimates of the round trip follow the answers.
-		s.c.InputLag = 60 * time.Millisecond
 		_, hasFailedOver := s.runUntilFailover(20 * time.Second)
 		s.require(!hasFailedOver, fmt.Sprintf("no failover under a lag of %v", lag))
-		s.c.InputLag = 0
 		s.a.Pause()
 		duration, _ := s.runUntilFailover(5 * time.Second)
 		s.require(duration <= time.Second, fmt.Sprintf("a failover within 1 s after a lag of %v, but it took %v", lag, duration))

@@ -1,0 +1,32 @@
+# K293: An owner that slowed down gradually kept tiles that it could not serve
+
+**Found by** a model-run test of overloads on one host.
+
+**Symptom.** A node's CPU share fell from 0.15 to 0.03 cores within 12 s. It acknowledged nothing for 24 s, beside two healthy backups.
+
+**Cause.** Only an unanswered probe caused a failover. The event loop runs ahead of the clients, so it still answered, and its lag notices postponed the verdict. No health verdict covers a lack of CPU time.
+
+**Fix.** Such an owner sheds its tiles; `replication/shedding.go` has the rules. They use only the lag notices, so nothing is shed before a cluster has those.
+
+**What failed on the way.**
+
+- A health verdict after 2 s of lag moved all tiles at once. On 216 machines with a site down, it made 16,485 handovers and failed 9% of the writes instead of 1.9%. A tile now needs two backups with room, so it stays while one is down.
+- Shedding from a lag of half of the time tripled the failed writes of 24 loaded nodes without spare CPU time. A node still served everything at 39%, and collapsed above 90%. Its backups looked idle until 30% above their own collapse.
+  Shedding now needs over 80%, and a backup that collapses gives the tiles back.
+- Rounds that waited for each other took 15 s on a node whose iterations lasted 1 s. Rounds now grow with the elapsed time, and such a node resigns without a handover.
+- A very slow node sends few notices, so it seemed to have room, and got tiles back that it then kept. An unbroken series now counts too.
+
+**Result.** These are single runs on one busy host, with CPU shares that signals enforce. 18 nodes had 80 tiles and 800 writes a second each, and 3 in 8 of them were slowed down at a time.
+
+| Share of a core | Failed writes without shedding | With it |
+|---|---|---|
+| 0.22, for 60 s | 39,432 of 864,000 | 15,204 |
+| 0.22 with balancing, for 45 s | 2,716 of 643,000 | 1,118 |
+| 0.16, which cannot carry a failover, for 45 s | 8,052 of 645,000 | 11,176 |
+
+**Cost.** Without spare CPU time, the attempts can make an overload somewhat worse. A node's room for tiles shows only when it has them, so a few return to a node that is still slow, ever more rarely, and are late for a second or two.
+The backups of a node that lost 80% of its share served its tiles after about 3 s, or about 5 s if its packets took most of the rest.
+
+**Not covered.** A node that is saturated by requests, while its event loop keeps up, is left to the balancer. Backups of 0971154d return the tiles after 2 s, whatever the node's lag.
+
+**Tests.** `operations/shedding_test.go`.

@@ -21,11 +21,11 @@ func TestForcedRemovalNeedsADeclarationAndKeepsLaterWrites(t *testing.T) {
 		t.Run(fmt.Sprint("removes nodes: ", removesNodes), func(t *testing.T) {
 			f := startControlledFixture(t, 3, localcluster.Options{RelayNetwork: true})
 			lost, owner, survivor := f.selectNodes("n0", "n1", "n2"), f.getService("n2"), f.Node("n3").ClientAddress()
-			f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addSouthLine(file, "n3") })).checkSuccess()
+			f.runControlCommand("topology", "apply", f.editGeneration(addSouthBorder)).checkSuccess()
 			f.readAgreed("south", "east-south")
 			next := *f.topology
 			next.Generation++
-			next.Tiles, next.Overlaps = []topology.TileSpec{{Name: "south", Node: "n3", PrivateStrips: []string{"line-a"}}}, nil
+			next.Tiles, next.Overlaps = []topology.TileSpec{{Name: "south", Node: "n3", PrivateStrips: []string{"border"}}}, nil
 			if removesNodes {
 				next.Nodes = next.Nodes[3:]
 			}
@@ -46,7 +46,7 @@ func TestForcedRemovalNeedsADeclarationAndKeepsLaterWrites(t *testing.T) {
 			f.runCommand(apply...).checkSuccess("generation 3 is applied")
 			lost.Resume()
 
-			write := &sheafv1.WriteRequest{Tile: "east", Writes: []*sheafv1.Write{newPositionWrite("line-a", "train-7", 4711)}}
+			write := &sheafv1.WriteRequest{Tile: "east", Writes: []*sheafv1.Write{newPositionWrite("border", "train-7", 4711)}}
 			waitUntil(t, func() error { return getError(owner.Write(f.ctx, write)) })
 			f.Network().Heal()
 			if status := []string{"status", "--address", survivor}; removesNodes {
@@ -54,7 +54,7 @@ func TestForcedRemovalNeedsADeclarationAndKeepsLaterWrites(t *testing.T) {
 			} else {
 				f.waitForOutput(status, "abandoned logs n0:", ", n1:", ", n2:")
 			}
-			f.checkAbandonedFiles(lost, "line-a position train-7 4711 east")
+			f.checkAbandonedFiles(lost, "border position train-7 4711 east")
 			if _, err := owner.Write(f.ctx, write); err == nil {
 				t.Error("the removed tile has acknowledged a write after its return")
 			}

@@ -68,7 +68,7 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 		return send(&sheafv1.ApplyTopologyResponse{Progress: progress})
 	}
 	command := controller.Command{Change: change, Record: s.newApplyRecord(ctx, request, difference)}
-	if _, err := s.waitForCommand(ctx, command, sendProgress); err != nil {
+	if err := s.waitForChange(ctx, command, sendProgress); err != nil {
 		return s.annotateConflictError(difference.PreviousGeneration, err)
 	}
 	r := &rollout{server: s, generation: change.Document.Generation}

@@ -89,8 +89,12 @@ func pollProgress(ctx context.Context, step func() (*sheafv1.CommandProgress, er
 func (s *Server) waitForCommand(ctx context.Context, command controller.Command, send func(*sheafv1.CommandProgress) error) (*sheafv1.CommandProgress, error) {
 	return pollProgress(ctx, func() (*sheafv1.CommandProgress, error) {
 		progress, err := s.stepCommand(ctx, command)
-		return &sheafv1.CommandProgress{Complete: progress.IsComplete, Detail: progress.Detail, Revision: progress.Revision}, err
+		return convertCommandProgress(progress), err
 	}, send)
+}
+
+func convertCommandProgress(progress controller.Progress) *sheafv1.CommandProgress {
+	return &sheafv1.CommandProgress{Complete: progress.IsComplete, Detail: progress.Detail, Revision: progress.Revision}
 }
 
 // runCommand sends the progress of a command until it is complete.

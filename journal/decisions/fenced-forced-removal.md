@@ -42,8 +42,8 @@ minute after its removal, and the controller pings it: the last acknowledgement 
 
 - After a false declaration, the replicas acknowledge writes until their first contact. That takes about 1 s after the heal, or one interval of its reports, 4 s, for a node that was removed over a minute before. Those writes are in the files, not in the cluster.
 - A tile none of whose writes stays on a strip is still removed while it is cut off, without the flag. P1 ends its writes with their strips, so it keeps no file.
-- [K106](../bugs/purges/k106-abandoned-delete.md) now needs the declaration too, but a delete that only destroyed machines held leaves nothing to detect.
-- K122 and K164 are waits of a join, which this does not touch. The name of K144 is freed by a declaration and the flag, without removing the node.
+- A delete that only destroyed machines held leaves nothing to detect, so their strips stay only if they hold no value ([K106](../bugs/purges/k106-abandoned-delete.md)).
+- K122 is a wait of a join, which this does not touch. The name of K144 is freed by a declaration and the flag, without removing the node.
 
 **Cost.** A forced removal takes 3 s longer, and `declare-lost` 3 s in all. With one replica left that answers, the flag is refused: the other machines must be started, empty if need be.
 

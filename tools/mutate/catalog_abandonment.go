@@ -16,8 +16,13 @@ var abandonmentMutations = []mutation{
 	},
 	{
 		"abandon-running-tile", "A departure is abandoned although no tile of it is lost", controllerDirectory + "departure.go",
-		"isOverdue && lost.excusesDeparture(change.Departure, sealing)", "isOverdue",
+		"case len(sealing) == 0:", "case len(sealing) == 0 || isOverdue:",
 		"TestWritesOfARunningTileAreNotAbandoned",
+	},
+	{
+		"excuse-every-strip", "A lost tile excuses the departure of a strip that it does not share", controllerDirectory + "excused_departure.go",
+		"case len(incomplete) == 0:", "case len(incomplete) >= 0:",
+		"TestLostTileExcusesOnlyTheDepartureOfItsOwnStrips",
 	},
 	{
 		"abandonment-not-recorded", "A forced removal leaves no trace in the cluster state", controllerDirectory + "abandonment.go",

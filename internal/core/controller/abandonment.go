@@ -69,7 +69,7 @@ func (c *Controller) examineAbandonment(change *clusterstate.Change) (lost aband
 	return lost, "", err
 }
 
-// listAffectedTiles returns the tiles that change removes, and those that have yet to complete its departure.
+// listAffectedTiles returns the tiles that change removes or takes a strip from, and those that have yet to complete its departure.
 func (c *Controller) listAffectedTiles(change *clusterstate.Change) (placements []*clusterstate.Placement) {
 	isDeparting := map[cell.TileID]bool{}
 	for _, membership := range slices.Concat(change.Departure.Leaving, change.Departure.Sealing) {
@@ -77,8 +77,12 @@ func (c *Controller) listAffectedTiles(change *clusterstate.Change) (placements 
 	}
 	hasBegun := c.isPreparingDeparture(change)
 	for placement := range c.state.Placements.Values() {
-		isRemoved := placement.Tile != topology.StateTile && !change.TileNames[c.Host.Topology().GetRoute(placement.Tile).Tile]
-		if isRemoved || isDeparting[placement.Tile] && (!hasBegun || c.findDepartureReport(placement.Tile) == nil) {
+		if placement.Tile == topology.StateTile {
+			continue
+		}
+		name := c.Host.Topology().GetRoute(placement.Tile).Tile
+		losesData := !change.TileNames[name] || len(change.RemovedNames[name]) > 0
+		if losesData || isDeparting[placement.Tile] && (!hasBegun || c.findDepartureReport(placement.Tile) == nil) {
 			placements = append(placements, placement)
 		}
 	}
@@ -124,19 +128,6 @@ func (c *Controller) refuseAbandonment(tile string, answering, silent []topology
 // omitNodes returns a copy of nodes without the lost ones.
 func (a abandonment) omitNodes(nodes []topology.NodeID) []topology.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return a.nodes[node] })
-}
-
-// excusesDeparture reports that each tile of incomplete is lost, or shares a strip of departure with a lost one.
-func (a abandonment) excusesDeparture(departure topology.Departure, incomplete []cell.TileID) bool {
-	memberships := slices.Concat(departure.Leaving, departure.Sealing)
-	hasLostMember, isExcused := map[topology.StripID]bool{}, map[cell.TileID]bool{}
-	for _, membership := range memberships {
-		hasLostMember[membership.Strip] = hasLostMember[membership.Strip] || a.tiles[membership.Tile]
-	}
-	for _, membership := range memberships {
-		isExcused[membership.Tile] = isExcused[membership.Tile] || hasLostMember[membership.Strip]
-	}
-	return !slices.ContainsFunc(incomplete, func(tile cell.TileID) bool { return !isExcused[tile] })
 }
 
 // record makes next fence the lost nodes, if its change goes on without a tile or without a holder of one of removedTiles.

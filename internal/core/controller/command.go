@@ -16,8 +16,10 @@ import (
 // Command is an operator's order. At most one kind is set, and the zero value only asks for the progress. A
 // command is idempotent, and must be repeated until it is complete.
 type Command struct {
-	Change  *clusterstate.Change
-	Restore *RestoreStep
+	Change *clusterstate.Change
+	// PassedValueCheck, unless nil, accompanies Change. It is a Progress.ValueCheck that has found no value.
+	PassedValueCheck *ValueCheck
+	Restore          *RestoreStep
 	// MoveTile counts if ToNode is set.
 	MoveTile cell.TileID
 	ToNode   topology.NodeID
@@ -54,6 +56,8 @@ type Progress struct {
 	UnhealthyNodes map[string]string
 	// MoveCount is the number of moves and replacements that this controller has begun.
 	MoveCount uint64
+	// ValueCheck, unless nil, is what a Command.Change waits for.
+	ValueCheck *ValueCheck
 }
 
 // The classes of error of a command.
@@ -113,6 +117,9 @@ func (c *Controller) describe(command Command) (Progress, error) {
 		}
 	}
 	next, detail, err := c.examine(command)
+	if pending, isPending := errors.AsType[pendingValueCheck](err); isPending {
+		progress.ValueCheck, detail, err = pending.check, pending.Error(), nil
+	}
 	if progress.Detail = detail; next != nil {
 		progress.Detail = "waiting for the next revision of the cluster state"
 	}
@@ -142,7 +149,7 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 	case command.Change != nil && c.state.IsRestoring():
 		return nil, "", fmt.Errorf("%w: %s", ErrImpossible, c.state.Restore.Describe())
 	case command.Change != nil:
-		return c.examineChange(command.Change)
+		return c.examineChange(command)
 	case command.FinalizesUpgrade:
 		return c.examineFinalization()
 	case command.Declaration != nil:
@@ -222,7 +229,8 @@ const otherChangeDetail = " for another 'sheaf topology apply'; waiting until th
 
 // examineChange first empties the nodes that the change removes, and then completes its departure. It neither
 // replaces nor prolongs the preparations of another change.
-func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterstate.State, detail string, err error) {
+func (c *Controller) examineChange(command Command) (next *clusterstate.State, detail string, err error) {
+	change := command.Change
 	if change.BaseRevision != c.state.Document.Revision {
 		return nil, "", fmt.Errorf("%w: generation %d has been applied since this one was checked", ErrImpossible, c.state.Document.Generation)
 	}
@@ -262,7 +270,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	}
 	switch departure := change.Departure; {
 	case departure.IsEmpty():
-	case c.isPreparingDeparture(change):
+	case c.isPreparingDeparture(change) || c.isPreparingReducedDeparture(change, lost):
 		c.departureNeededAt = c.Clock.Now
 	case c.state.DepartureRevision != 0:
 		return nil, "tiles are leaving strips" + otherChangeDetail, nil
@@ -270,9 +278,11 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 		next.SetDeparture(departure)
 		return next, "", nil
 	}
-	detail, err = c.examineDeparture(change, lost)
-	if detail = cmp.Or(detail, c.describeUnknownOwnerEpochs(change)); detail != "" || err != nil {
-		return nil, detail, err
+	if reduced, detail, err := c.examineDeparture(command, lost); reduced != nil || detail != "" || err != nil {
+		return reduced, detail, err
+	}
+	if detail := c.describeUnknownOwnerEpochs(change); detail != "" {
+		return nil, detail, nil
 	}
 	next.ApplyChange(change)
 	c.recordRemovedTiles(next, change, lost)

@@ -57,15 +57,20 @@ func (c *Controller) listFirstTileNames(tiles []cell.TileID) (names []string) {
 	return names
 }
 
-// examineDeparture returns nothing once the change may be applied.
-func (c *Controller) examineDeparture(change *clusterstate.Change, lost abandonment) (detail string, err error) {
+// examineDeparture returns nothing once the change of command may be applied.
+func (c *Controller) examineDeparture(command Command, lost abandonment) (next *clusterstate.State, detail string, err error) {
+	change := command.Change
 	sealing, leaving := c.listIncompleteTiles(change.Departure.Sealing), c.listIncompleteTiles(change.Departure.Leaving)
 	isOverdue := change.AbandonsWrites && c.Clock.Now-max(c.departureBeganAt, c.startedAt) >= abandonDelay
 	switch {
-	case len(sealing) == 0 || isOverdue && lost.excusesDeparture(change.Departure, sealing):
-		return "", nil
-	case isOverdue && len(lost.tiles) == 0:
-		return "", fmt.Errorf("%w: the machines of the tiles %q still answer, so nothing was abandoned; 'sheaf status' shows what the "+
+	case c.isPreparingReducedDeparture(change, lost):
+		return c.examineExcusedDeparture(command, lost)
+	case len(sealing) == 0:
+		return nil, "", nil
+	case isOverdue && len(lost.tiles) > 0:
+		return c.examineExcusedDeparture(command, lost)
+	case isOverdue:
+		return nil, "", fmt.Errorf("%w: the machines of the tiles %q still answer, so nothing was abandoned; 'sheaf status' shows what the "+
 			"tiles wait for", ErrImpossible, c.listFirstTileNames(slices.Concat(leaving, sealing)))
 	case len(leaving) > 0:
 		detail = fmt.Sprintf("waiting for the tiles %q to pass their writes to the tiles that keep their strips", c.listFirstTileNames(leaving))
@@ -76,7 +81,7 @@ func (c *Controller) examineDeparture(change *clusterstate.Change, lost abandonm
 	if !change.AbandonsWrites {
 		detail += "; reconnect their machines, or " + abandonmentAdvice
 	}
-	return detail, nil
+	return nil, detail, nil
 }
 
 // cancelUnattendedChange returns next, which may be nil, without the preparations of a command that was interrupted.

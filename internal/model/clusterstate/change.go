@@ -43,6 +43,8 @@ type Change struct {
 	// Departure must be complete before the change is applied, unless AbandonsWrites is set.
 	Departure      topology.Departure
 	AbandonsWrites bool
+	// DepartingStrips describes the strips of Departure if AbandonsWrites is set.
+	DepartingStrips map[topology.StripID]topology.DepartingStrip
 	// RemovedOffsets holds, for each coordinator of overlaps that the change removes, the highest of their owner epoch offsets.
 	RemovedOffsets map[cell.TileID]uint64
 	// ReversePatch is an argument of Document.WriteEarlierFile. It is nil unless Document is indexed and has a new generation.
@@ -169,6 +171,7 @@ func PrepareComparedChange(state *State, comparison *indexed.Comparison, permiss
 	succession := topology.Succession{
 		Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, Time: uint64(max(now.UnixMilli(), 1)),
 		MayLoseClaims: permissions.AbandonsWrites, KeepsStoredIDs: state.ClusterVersion.Supports(version.FormerStoredIDs),
+		FollowsAbandonment: state.Losses.AbandonmentRevision > state.ClaimsReset.Revision,
 	}
 	next, departure, err := previous.DeriveSuccessor(comparison.Next, succession)
 	if err != nil {
@@ -192,6 +195,9 @@ func PrepareComparedChange(state *State, comparison *indexed.Comparison, permiss
 	change.addedNodes = slices.DeleteFunc(listNodeIDs(next.Nodes), func(node topology.NodeID) bool { return previous.NodesByID[node] != nil })
 	change.addsFields, change.Departure, change.AbandonsWrites = difference.AddsFields, departure, permissions.AbandonsWrites
 	change.RemovedOffsets, change.RemovedNames, change.AddedNames = findRemovedOffsets(previous, next), difference.RemovedNames, difference.AddedNames
+	if permissions.AbandonsWrites {
+		change.DepartingStrips = previous.IndexDepartingStrips(next, departure)
+	}
 	return change, difference, nil
 }
 

@@ -14,7 +14,8 @@ type DeciderSuccession struct {
 	TakeoverCount uint64 `json:"takeover_count,omitzero"`
 	// RestoredTile, unless "", decided in the cluster that was restored, and has the receipts. A restore makes all members equally old.
 	RestoredTile string `json:"restored_tile,omitzero"`
-	// AbandonmentGeneration is the latest generation that removed a member, in or after a takeover, with Succession.MayLoseClaims.
+	// AbandonmentGeneration is the latest generation that removed a member, in or after a takeover, with Succession.MayLoseClaims,
+	// or the one that added the strip with that or Succession.FollowsAbandonment.
 	AbandonmentGeneration uint64 `json:"abandonment_generation,omitzero"`
 }
 

@@ -19,6 +19,8 @@ type Succession struct {
 	Time uint64
 	// MayLoseClaims reports that the generation may go on without a complete Departure.
 	MayLoseClaims bool
+	// FollowsAbandonment reports that a generation has gone on without a lost tile since the claims were last reset.
+	FollowsAbandonment bool
 	// KeepsStoredIDs reports that the cluster version supports FormerMember.StoredID.
 	KeepsStoredIDs bool
 }
@@ -80,13 +82,19 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 	for _, overlap := range next.File.Overlaps {
 		inheritEntry(lineage.OwnerEpochOffsets, t.Lineage.OwnerEpochOffsets, NewOverlapID(overlap.Name), overlaps[overlap.Name] != nil, succession.OwnerEpochOffset)
 	}
+	// No lineage is kept of a removed strip, whose claims are still held, and any new strip may be its replacement.
+	mayReplaceAbandonedStrip := (succession.MayLoseClaims || succession.FollowsAbandonment) && HasExclusiveField(t.Fields)
 	var departure Departure
 	for id, record := range next.strips {
 		if step := newStripStep(t, next, record.name); step.hasRemainingMember() {
 			lineage.Strips[id] = step.deriveLineage(succession, next.File.Generation)
 			step.addDeparture(&departure)
 		} else {
-			lineage.Strips[id] = StripLineage{Revision: succession.Revision}
+			added := StripLineage{Revision: succession.Revision}
+			if mayReplaceAbandonedStrip {
+				added.Decider.AbandonmentGeneration = next.File.Generation
+			}
+			lineage.Strips[id] = added
 		}
 	}
 	slices.SortFunc(departure.Leaving, Membership.Compare)

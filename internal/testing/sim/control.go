@@ -64,6 +64,10 @@ func (c *Cluster) attemptCommand(o *Operation, command controller.Command) {
 		if err == nil {
 			o.Progress = progress
 		}
+		if progress.ValueCheck != nil {
+			// The check is the server's. Passing it unread gives the strips that release 0971154d has left after a forced removal.
+			command.PassedValueCheck = progress.ValueCheck
+		}
 		if !progress.IsComplete && (refusal == nil || refusal.Code == node.CodeUnavailable) {
 			repeatAfter(commandInterval)
 			return

@@ -6,6 +6,8 @@
 
 **Cause.** Since [K124](k124-abandonment-ends-joins.md), such a join needs a view of every member, because any of them may have the cells and a cutoff.
 
-**Not fixed.** This is a cost of the fix for K124. Nothing has been tried beyond the attempts in that entry.
+**Fix.** `apply --abandon-writes` refuses to leave a strip of a lost tile without one of its founders, as it refuses to keep its values ([K106](../purges/k106-abandoned-delete.md)). A renamed strip has only founders, so no tile waits.
 
-**Test.** `join_after_abandonment` in `test/knownbugs` is expected to fail, in the simulator.
+**Cost.** It also refuses if the joins have ended, which the cluster state does not show. A strip that 0971154d has left like this waits as before, until it is renamed.
+
+**Test.** `TestLostTilesAreRemovedOnlyIfTheirWritesAreAbandoned`.

@@ -49,7 +49,7 @@ func TestReplaceStopsOnlyTheNamedClusterAtOtherAddresses(t *testing.T) {
 	target.runRestore(path, "--replace", targetIdentity).checkFailure("expected another", sourceIdentity)
 	target.runRestore(path).checkSuccess("restored 1 keys")
 	target.runRestore(path, "--replace", "00000000000000ab").checkSuccess("replaces cluster 00000000000000ab, which is not the snapshot's")
-	time.Sleep(2 * time.Second) // The source's nodes get a notice each second.
+	time.Sleep(2 * time.Second) // The source's nodes get several notices a second.
 	source.write("west", newPositionWrite("west-depot", "later", 1))
 
 	watchContext, cancel := context.WithTimeout(t.Context(), hangTimeout)
@@ -89,6 +89,27 @@ func TestReplacedNodeTellsAPeerThatTheNewClusterCannotReach(t *testing.T) {
 	target.Nodes().Kill()
 	checkNoError(t, rest.Start(t.Context()))
 	source.waitUntilReplaced(rest, targetIdentity)
+}
+
+func TestReplacedNodesAcknowledgeNoWriteAfterTheirStart(t *testing.T) {
+	source := startFixture(t, localcluster.Options{})
+	path, sourceIdentity := source.saveSnapshot(), source.getIdentity()
+	target := source.startRestoreTarget(path, localcluster.Options{})
+	source.Nodes().Kill()
+	target.runRestore(path, "--replace", sourceIdentity).checkSuccess()
+	checkNoError(t, source.Nodes().Start(t.Context()))
+	write := &sheafv1.WriteRequest{Tile: "west", Writes: []*sheafv1.Write{newPositionWrite("west-depot", "late", 1)}}
+	waitUntil(t, func() error {
+		_, err := source.getService("n0").Write(t.Context(), write)
+		if err == nil {
+			t.Fatal("the replaced cluster has acknowledged a write")
+		}
+		if !strings.Contains(err.Error(), "has replaced") {
+			return err
+		}
+		return nil
+	})
+	source.waitUntilReplaced(source.Nodes(), target.getIdentity())
 }
 
 // The new cluster has the file of the earlier one, whose node n2 runs on through the restore.

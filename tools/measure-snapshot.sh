@@ -38,6 +38,6 @@ stop_cluster
 time_command "convert" convert --topology city.json --output converted.snapshot saved/m*
 rm -r saved
 start_cluster city.json restored
-time_command "restore" restore city.snapshot --topology city.json
+time_command "restore" restore city.snapshot --topology city.json --keep-earlier
 "$sheaf" snapshot inspect city.snapshot
 cat report

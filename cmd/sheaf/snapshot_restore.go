@@ -26,13 +26,15 @@ const (
 func newSnapshotRestoreCommand() *cobra.Command {
 	var source *restorer.Source
 	var replacedOrigin uint64
+	var keepsEarlier bool
 	command := newControlCommand(&cobra.Command{
 		Use:   "restore FILE",
 		Short: "Load a snapshot into a newly created cluster, and wait until it is served",
 		Long: "Load a snapshot into a running, newly created cluster that has no writes, and wait until every tile is served.\n" +
 			"The cluster may have any machines, and needs the snapshot's fields, tiles and overlaps; see 'sheaf snapshot topology'.\n" +
-			"It serves nothing until the restore is complete. If the command is interrupted, repeat it.",
-		Example: "  sheaf snapshot restore city.snapshot --topology new.json",
+			"It serves nothing until the restore is complete. If the command is interrupted, repeat it.\n" +
+			"With credentials, it needs --replace or --keep-earlier, since the machines of the snapshot's cluster may return.",
+		Example: "  sheaf snapshot restore city.snapshot --topology new.json --replace 5d1c0b7e9a3f2c48",
 		Args:    checkArgumentCount(1),
 	}, nil, func(run *controlRun) (string, error) { return restoreSnapshot(run, source, replacedOrigin) })
 	command.Flags().Func("replace", "`IDENTITY` of a cluster whose nodes then stop serving; it must have the same credentials",
@@ -40,6 +42,8 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			replacedOrigin, err = topology.ParseIdentity(text)
 			return err
 		})
+	command.Flags().BoolVar(&keepsEarlier, "keep-earlier", false, "leave the snapshot's cluster alone; any of its machines that run go on acknowledging writes")
+	command.MarkFlagsMutuallyExclusive("replace", "keep-earlier")
 	connectAndRestore := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		defer limitGarbage()()
@@ -50,6 +54,12 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		defer file.Close()
 		if source, err = restorer.NewSource(file.Reader, file.state, file.outline); err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
+		}
+		// A cluster without credentials has only loopback addresses, and so no other machine that could return.
+		if credentialsDirectory != "" && replacedOrigin == 0 && !keepsEarlier {
+			return fmt.Errorf("nothing was restored: machines of the snapshot's cluster that run or return would acknowledge writes which "+
+				"this cluster never gets. Pass --replace %s to stop them, which needs that cluster's credentials, or --keep-earlier if they "+
+				"are gone for good or this cluster is only a copy", topology.FormatIdentity(source.State.Origin))
 		}
 		return connectAndRestore(command, arguments)
 	}

@@ -205,6 +205,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	})
 	// Parsing the whole topology and replaying the log take far more memory than the node keeps.
 	debug.FreeOSMemory()
+	d.replacementGuard.waitForNotices()
 
 	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks, surveys)
 	d.loop.stalls.logger = d.logger

@@ -21,7 +21,11 @@ import (
 
 const (
 	// noticeInterval bounds how long a reachable node of the replaced cluster runs on without having dialed the new one.
-	noticeInterval = time.Second
+	noticeInterval = 200 * time.Millisecond
+	// startNoticeDelay is the time for which a starting node collects notices before it serves.
+	startNoticeDelay = 2 * noticeInterval
+	// passiveInterval applies to all other nodes, of which there can be thousands.
+	passiveInterval = time.Second
 	// restorePollInterval delays only the first notices after a restore.
 	restorePollInterval = 100 * time.Millisecond
 	// The replaced cluster's host names may be gone for good, so a result counts for noticeLookupLifetime even if it is a failure.
@@ -33,10 +37,11 @@ const (
 //
 //	new cluster: each replica of its state  -> some addresses of the snapshot's nodes   notice, every noticeInterval
 //	replaced node                                                                       stops its state machine, marks its directory
-//	replaced node                           -> some of its own peers                    notice, every noticeInterval
+//	replaced node                           -> some of its own peers                    notice, every passiveInterval
 //
 // A replaced node keeps running, also after a restart, to refuse its clients with the reason and to tell the peers that return.
 // It never changes its store again. Nobody acknowledges a notice, so a node that is cut off serves until one arrives.
+// A node that starts cannot ask, since it knows no address of the new cluster, and so listens for startNoticeDelay.
 type replacementGuard struct {
 	loop          *eventLoop
 	logger        *slog.Logger
@@ -48,6 +53,8 @@ type replacementGuard struct {
 	// These fields belong to run.
 	isMarked bool
 	lookups  map[string]*noticeLookup
+	// listeningSince is zero unless the node must wait for notices.
+	listeningSince time.Time
 }
 
 type noticeLookup struct {
@@ -70,8 +77,15 @@ func (g *replacementGuard) checkDirectory(local *topology.Local) error {
 		replacement := transport.Replacement{ReplacedOrigin: local.Origin, NewOrigin: newOrigin}
 		g.loop.transport.SetReplaced(replacement)
 		g.stopServing(replacement)
+	} else if local.Revision != 0 {
+		g.listeningSince = time.Now()
 	}
 	return err
+}
+
+// waitForNotices returns once a notice, if the cluster has been replaced, is in the peer socket. The loop must not run yet.
+func (g *replacementGuard) waitForNotices() {
+	time.Sleep(time.Until(g.listeningSince.Add(startNoticeDelay)))
 }
 
 // stopServing runs in the loop. It fails the open requests.
@@ -153,7 +167,7 @@ func (g *replacementGuard) planNotices() (hostPorts []string, delay time.Duratio
 				hostPorts = append(hostPorts, peer.PeerAddress)
 			}
 		}
-		return hostPorts, noticeInterval
+		return hostPorts, passiveInterval
 	case state == nil || state.Restore.Phase == clusterstate.RestoreNone:
 		// The topology changes in each restore.
 		return nil, 0
@@ -162,7 +176,7 @@ func (g *replacementGuard) planNotices() (hostPorts []string, delay time.Duratio
 	case local.IsPlaced(topology.StateTile):
 		return state.Restore.Replaced.PeerAddresses, noticeInterval
 	default:
-		return nil, noticeInterval
+		return nil, passiveInterval
 	}
 }
 

@@ -1,0 +1,18 @@
+# K252: old machines acknowledged writes after a snapshot restore
+
+**Found by** an independent model-run test of the manual's caveats.
+
+**Symptom.** A cluster lost power, and was restored elsewhere with the manual's commands. Its machines returned, and acknowledged 330 writes in 10 s that the new cluster never got. With `--replace` they acknowledged 29, in their first second.
+
+**Cause.** Stopping the earlier cluster was an optional flag that the manual's commands lacked. Its notices left once a second, and a node served until one arrived.
+
+**Fix.** With credentials, `snapshot restore` is refused until it has `--replace` or `--keep-earlier`, and the manual's commands keep the credentials that `--replace` needs. It cannot be the default, since a restore must not affect another cluster.
+A cluster without credentials is confined to loopback, and needs neither flag.
+Notices leave every 200 ms, and a node with a stored state listens for 400 ms before it starts its event loop.
+
+**Cost.** Every restart takes 0.4 s longer. Each replica of a replacing cluster's state sends up to 160 small datagrams a second. A script that restores with credentials needs one of the flags.
+
+**What stays open.** An old machine that no notice reaches cannot tell this from a partition, in which it must serve (P8). That includes one that is cut off, one with another `cluster.key`, and, until it meets a peer that knows, one beyond the 32 machines that are notified.
+`replaced_cluster_serves_while_cut_off.py` is expected to fail.
+
+**Tests.** `TestReplacedNodesAcknowledgeNoWriteAfterTheirStart`, and the refusal in `test/snapshot_restore_test.go`.

@@ -43,6 +43,7 @@ The simulator runs two clusters with one seed, stops one at the snapshot, and la
 
 ## What remains
 
-A snapshot under 20 s old is within the permitted error of the clocks' rates. A hypervisor that advances the guest's monotonic clock on a restore makes
+[A reverted owner and a long cut](../bugs/quorums/k203-reverted-owner-and-long-cut.md) were fixed later.
+A snapshot under 20 s old is within the permitted error of the clocks' rates, unless the third replica has had a request from the process since. A hypervisor that advances the guest's monotonic clock on a restore makes
 it a pause by every observation. `simulateRevertWithMemory` in `test/knownbugs` keeps that case. No real hypervisor was tried.
 A hidden suspend of over 8 to 20 s now costs a restart, so the tile waits if its owner is down at that moment.

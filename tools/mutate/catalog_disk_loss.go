@@ -13,6 +13,26 @@ var diskLossMutations = []mutation{
 		"TestRevertedProcessDoesNotVote",
 	},
 	{
+		"tolerance-grows-with-cut", "A long cut hides the time that a reverted process has lost", replicationDirectory + "lost_time.go",
+		"min(elapsed, maxDriftPeriod)/", "elapsed/",
+		"TestRevertedProcessDoesNotVoteAfterALongCut",
+	},
+	{
+		"outdated-append-is-stored", "A backup stores the append of an owner whose clock has gone back", replicationDirectory + "request_times.go",
+		"return requestTime+maxReordering < c.latestTime", "return false",
+		"TestRevertedOwnerReplacesNoWriteOfAnAbsentBackup",
+	},
+	{
+		"reverted-owner-keeps-tail", "A reverted owner restarts with the records that it wrote after the revert", replicationDirectory + "lost_time.go",
+		"l.discardUncommitted(err)", "",
+		"TestRevertedOwnerReplacesNoWriteOfAnAbsentBackup",
+	},
+	{
+		"forked-append-is-acknowledged", "A backup acknowledges other bytes than it holds", replicationDirectory + "backup.go",
+		"case l.contradictsLog(&request):", "case false:",
+		"TestRevertedOwnerStopsAtABackupThatHasItsLaterWrite",
+	},
+	{
 		"earlier-time-counts", "A process whose clock has gone back takes part in an election", replicationDirectory + "lost_time.go",
 		" && peerTime+lostTimeMargin >= s.baseline.peerTime", "",
 		"TestRevertedProcessDoesNotVoteWithALaterProcess",

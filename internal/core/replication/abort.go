@@ -80,6 +80,9 @@ func (o *Owner) abort() {
 	}
 	h.Logger.Warn("aborting uncommitted records", "tile", o.log.getName(), "record_count", o.pending.Len(), "cause", cause)
 	o.queueTail()
+	if o.log.committedEpoch == header.Epoch {
+		o.log.headerBeforeAbort = new(header)
+	}
 	h.AbortCount++
 	h.pendingBytes -= o.CountPendingBytes()
 	o.truncationCount++

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,10 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 	// Only the newest acknowledgement counts, also if it is lower: the replica may have lost its disk.
 	o, b := l.owner, l.owner.findBackup(from.node.ID)
 	if b == nil || ack.RequestTime <= b.ackedRequestTime {
+		return nil
+	}
+	if ack.IsInstalled && ack.Next > l.log.end && ack.RequestTime <= h.Clock.LastUniqueTime {
+		h.failAsReverted(fmt.Errorf("node %q holds records of this process that it no longer has: %w", from.node.Name, ErrLostTime))
 		return nil
 	}
 	if ack.Next > l.log.end || ack.RequestTime > h.Clock.LastUniqueTime || ack.IsInstalled && ack.Next < l.header.BaseLength {

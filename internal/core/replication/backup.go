@@ -16,11 +16,18 @@ type stagedLog struct {
 	splice
 }
 
-// handleAppend extends or replaces a replica, and acknowledges once that is durable.
 func (h *Host) handleAppend(from sender, body []byte) error {
 	var request wire.Append
-	if err := request.Decode(body); err != nil || h.isUndefined(request.Tile) || h.Disk.IsFull() {
+	if err := request.Decode(body); err != nil || !from.admitAppend(time.Duration(request.RequestTime), body) {
 		return err
+	}
+	return h.storeAppend(from, request)
+}
+
+// storeAppend extends or replaces a replica, and acknowledges once that is durable.
+func (h *Host) storeAppend(from sender, request wire.Append) error {
+	if h.isUndefined(request.Tile) || h.Disk.IsFull() {
+		return nil
 	}
 	l, epoch := h.GetLog(request.Tile), request.Header.Epoch
 	switch l.noteSender(from); {
@@ -39,6 +46,9 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	case l.isReleased() || epoch.Compare(l.header.Epoch) < 0 || l.staged != nil && epoch.Compare(l.staged.header.Epoch) < 0:
 		return nil
 	case l.awaitsConfirmedOwner(&request):
+		return nil
+	case l.contradictsLog(&request):
+		from.getPeerClock().hasForked = true
 		return nil
 	case l.needsHeaderBeforeFence(&request):
 		from.send((&wire.AppendAck{Tile: l.tile, Epoch: epoch, NeedsHeader: true, Grant: from.makeGrant(request.RequestTime)}).Append(nil))

@@ -59,6 +59,8 @@ type Log struct {
 	fetchReply fetchReply
 	// committedEpoch is the latest epoch that its owner has reported as committed.
 	committedEpoch stored.Epoch
+	// headerBeforeAbort, unless nil, is the header of the last committed epoch that this node has aborted as the owner.
+	headerBeforeAbort *stored.Header
 	// ignoredOwner has sent an append that does not fit the installed revision.
 	ignoredOwner sender
 	// mayLeave repeats wire.Append.MayLeave.

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // A hypervisor can revert a process together with its disk. The process keeps its nonce, so it would count as a verified
@@ -23,7 +25,8 @@ import (
 // and B takes a new baseline. One wrong clock therefore stops no other node while a third one answers.
 //
 // B has no baseline for a process of C that began after the snapshot. That process has seen a later time of B than B now
-// shows. It ignores B's part in elections, and returns that time in its replies, which stops B at once.
+// shows. It ignores B's part in elections, and returns that time in its replies, which stops B at once. So does every process that has
+// had a request from B since the snapshot; see request_times.go.
 //
 // A hidden suspend looks the same, and costs a restart (journal/decisions/memory-snapshots.md).
 
@@ -39,6 +42,9 @@ const (
 	lostTimeMargin = 8 * time.Second
 	// rateErrorDivisor allows a quarter of the elapsed time, which covers two clocks with opposite rate errors of 10%.
 	rateErrorDivisor = 4
+	// maxDriftPeriod is the greatest age of a baseline whose renewal is not overdue. Beyond it, only a measured drift is allowed:
+	// a quarter of a long cut would hide the loss of minutes.
+	maxDriftPeriod = baselineInterval * 3 / 2
 	// witnessTimeout allows several probes and a handshake on the slowest supported path.
 	witnessTimeout       = 2 * time.Second
 	witnessProbeInterval = witnessTimeout / 8
@@ -48,6 +54,29 @@ const (
 type baseline struct {
 	nonce                 uint64
 	peerTime, requestTime time.Duration
+	// drift is the share of the elapsed time by which this node's clock has fallen behind since measuredFrom, an earlier baseline's
+	// requestTime. measuredLoss is the time lost since then.
+	drift                      float64
+	measuredFrom, measuredLoss time.Duration
+}
+
+// computeTolerance returns the time that a clock may lose during elapsed, unless its rate is known to be wrong.
+func computeTolerance(elapsed time.Duration) time.Duration {
+	return lostTimeMargin + min(elapsed, maxDriftPeriod)/rateErrorDivisor
+}
+
+// deriveSuccessor returns the baseline that a reply of the process with nonce gives.
+func (b baseline) deriveSuccessor(nonce uint64, peerTime, requestTime time.Duration) baseline {
+	if b.nonce != nonce {
+		return baseline{nonce: nonce, peerTime: peerTime, requestTime: requestTime, measuredFrom: requestTime}
+	}
+	b.measuredLoss += b.computeLostTime(peerTime, requestTime)
+	b.peerTime, b.requestTime = peerTime, requestTime
+	if period := requestTime - b.measuredFrom; period >= baselineInterval/2 {
+		b.drift = min(max(float64(b.measuredLoss)/float64(period), 0), 1.0/rateErrorDivisor)
+		b.measuredFrom, b.measuredLoss = requestTime, 0
+	}
+	return b
 }
 
 // computeLostTime returns the time by which this node's clock has fallen behind the peer's. No delay of a message increases it.
@@ -62,9 +91,13 @@ type clockCheck struct {
 	// accuser, unless nil, has shown at accusedAt that this node lost lostTime.
 	accuser             *contact
 	accusedAt, lostTime time.Duration
+	// revertError, unless nil, stops the node once it has discarded its uncommitted records.
+	revertError error
+	peerClocks  map[topology.NodeID]*peerClock
 }
 
 func (h *Host) initClockCheck() {
+	h.peerClocks = map[topology.NodeID]*peerClock{}
 	h.Clock.Init(&h.baselineTimer, h.renewBaselines)
 	h.Clock.Init(&h.witnessTimer, h.probeWitnesses)
 }
@@ -79,9 +112,14 @@ func (h *Host) getSenderTime() time.Duration {
 
 // addTimes completes the reply to a probe of s.
 func (s sender) addTimes(reply *wire.ProbeReply) {
-	reply.SenderTime = s.host.getSenderTime()
-	if reply.SenderTime != 0 && s.baseline.nonce == s.nonce {
-		reply.ReceiverTime = s.baseline.peerTime
+	if reply.SenderTime = s.host.getSenderTime(); reply.SenderTime == 0 {
+		return
+	}
+	clock := s.getPeerClock()
+	clock.recordTime(time.Duration(reply.RequestTime), s.host.Clock.Now)
+	reply.ReceiverTime = max(clock.getProvenTime(), 0)
+	if s.baseline.nonce == s.nonce {
+		reply.ReceiverTime = max(reply.ReceiverTime, s.baseline.peerTime)
 	}
 }
 
@@ -115,31 +153,40 @@ func (h *Host) renewBaselines() {
 
 // checkClock compares the time in a message with the baseline, and reports whether the message may count in an election.
 func (s sender) checkClock(peerTime time.Duration) bool {
-	h := s.host
-	if peerTime == 0 || s.baseline.nonce != s.nonce {
-		return h.accuser == nil
+	h, clock := s.host, s.getPeerClock()
+	if h.revertError != nil || clock.hasForked {
+		return false
 	}
-	lostTime := s.baseline.computeLostTime(peerTime, h.Clock.Now)
-	tolerance := lostTimeMargin + (h.Clock.Now-s.baseline.requestTime)/rateErrorDivisor
+	if peerTime == 0 || s.baseline.nonce != s.nonce {
+		return h.accuser == nil && (peerTime == 0 || !clock.isOutdated(peerTime))
+	}
+	lostTime, elapsed := s.baseline.computeLostTime(peerTime, h.Clock.Now), h.Clock.Now-s.baseline.requestTime
+	tolerance := computeTolerance(elapsed) + time.Duration(s.baseline.drift*float64(max(elapsed-maxDriftPeriod, 0)))
 	if lostTime > tolerance && h.accuser == nil {
 		h.accuser, h.accusedAt, h.lostTime = s.contact, h.Clock.Now, lostTime
 		h.probeWitnesses()
 	}
-	return h.accuser == nil && peerTime+lostTimeMargin >= s.baseline.peerTime
+	return h.accuser == nil && !clock.isOutdated(peerTime) && peerTime+lostTimeMargin >= s.baseline.peerTime
 }
 
 // observeClock takes the times in the reply to a probe of this process.
 func (s sender) observeClock(reply *wire.ProbeReply) {
 	h, peerTime, requestTime := s.host, reply.SenderTime, time.Duration(reply.RequestTime)
-	if reply.ReceiverTime > h.Clock.Now {
+	switch {
+	case reply.ReceiverTime == forkedTime:
+		h.failAsReverted(fmt.Errorf("node %q holds other records of this process than it has: %w", s.node.Name, ErrLostTime))
+	case reply.ReceiverTime > h.Clock.Now:
 		h.failWithLostTime(reply.ReceiverTime-h.Clock.Now, s.contact)
+	}
+	if h.revertError != nil {
 		return
 	}
+	s.releaseHeldAppends(reply)
 	if h.accuser != nil && s.vouchesForClock(peerTime, requestTime) {
 		h.dismissAccuser()
 	}
 	if s.checkClock(peerTime) && peerTime != 0 && requestTime > s.baseline.requestTime {
-		s.baseline = baseline{nonce: s.nonce, peerTime: peerTime, requestTime: requestTime}
+		s.baseline = s.baseline.deriveSuccessor(s.nonce, peerTime, requestTime)
 	}
 }
 
@@ -164,6 +211,11 @@ func (h *Host) dismissAccuser() {
 }
 
 func (h *Host) probeWitnesses() {
+	if h.revertError != nil {
+		// The disk has stalled in failAsReverted.
+		h.Application.Fail(h.revertError)
+		return
+	}
 	if h.witnessTimer.Lateness() > pauseGrace {
 		// A pause of this node must not use up the witnesses' time.
 		h.accusedAt = h.Clock.Now
@@ -181,6 +233,34 @@ func (h *Host) probeWitnesses() {
 }
 
 func (h *Host) failWithLostTime(lostTime time.Duration, accuser *contact) {
-	h.Application.Fail(fmt.Errorf("node %q shows that the monotonic clock has lost at least %v: %w",
+	h.failAsReverted(fmt.Errorf("node %q shows that the monotonic clock has lost at least %v: %w",
 		accuser.node.Name, lostTime.Round(time.Second), ErrLostTime))
+}
+
+// failAsReverted stops the node with an ordinary old copy on its disk. A record or an abort that it has written since the revert
+// would compete with those that it wrote before, at the same offsets of the same epoch.
+func (h *Host) failAsReverted(err error) {
+	if h.revertError != nil {
+		return
+	}
+	h.revertError = err
+	for _, l := range h.logs {
+		if l.owner != nil {
+			l.discardUncommitted(err)
+		}
+		l.becomeBackup(err)
+	}
+	h.witnessTimer.SetAfter(witnessTimeout)
+	h.Disk.AfterDurable(func() { h.Application.Fail(err) })
+}
+
+// discardUncommitted ends the ownership. If the epoch is an abort that has not committed, it returns to the aborted one.
+func (l *Log) discardUncommitted(cause error) {
+	header, end := l.header, max(l.owner.commitEnd, l.header.BaseLength)
+	if earlier := l.headerBeforeAbort; earlier != nil && earlier.Epoch == l.committedEpoch && earlier.Epoch.Number == header.Epoch.Number {
+		header = *earlier
+	}
+	if l.becomeBackup(cause); end < l.log.end || header.Epoch != l.header.Epoch {
+		l.write(stored.Entry{Type: stored.EntryInstall, Header: header, Retention: l.getRetention(), Offset: end})
+	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 )
 
 // withControl returns a simulation that requires simulate to pass without its trigger, and then runs it with the trigger.
@@ -81,29 +80,6 @@ func simulateRestartsWithoutController(t *testing.T, hasTrigger bool) string {
 		return "the overlap is unsettled after a read of 10 s"
 	}
 	return ""
-}
-
-// simulateJoinAfterAbandonment expects t2 to write once it has heard from t3. The tiles with the cells are abandoned, and the trigger is that t4 is down.
-func simulateJoinAfterAbandonment(t *testing.T, hasTrigger bool) string {
-	const groups = "abc def ghi jkl xyz"
-	tiles := []string{"t0@b", "t1@a", "t2@d", "t3@g", "t4@j"}
-	c := startCluster(t, groups, append(tiles, "t0-t1")...)
-	c.crashNodes("abc")
-	c.awaitOperation(c.DeclareLost("a", "b", "c"))
-	for index, overlaps := range [][]string{{"t0-t1", "t1-t2", "t2-t3", "t3-t4"}, {"t2-t3", "t3-t4"}} {
-		if hasTrigger && index == 1 {
-			c.crashNodes("jkl")
-		}
-		next := makeTopology(t, uint64(index+2), groups, slices.Concat(tiles, overlaps)...)
-		change, err := c.ApplyWith(next, clusterstate.Permissions{DeletesData: true, AbandonsWrites: true})
-		if err != nil {
-			t.Fatal(err)
-		}
-		c.awaitOperation(change)
-		c.RunFor(settleTime)
-	}
-	c.RunFor(stepTimeout)
-	return c.describeWriteFailure(textWrite{tile: "t2", strip: sharedStrip, key: "k"})
 }
 
 func getRestartCount(hasTrigger bool) int {

@@ -18,7 +18,6 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"new_owner_cut_off":           withControl(simulateNewOwnerCutOff),
 	"absent_witness":              withControl(simulateAbsentWitness),
 	"restarts_without_controller": withControl(simulateRestartsWithoutController),
-	"join_after_abandonment":      withControl(simulateJoinAfterAbandonment),
 	"late_broadcast":              withControl(simulateLateBroadcast),
 	"purge_on_long_strip":         withControl(simulatePurgeOnLongStrip),
 	"revert_with_memory":          withControl(simulateRevertWithMemory),

@@ -34,7 +34,7 @@ var diskLossMutations = []mutation{
 	},
 	{
 		"earlier-time-counts", "A process whose clock has gone back takes part in an election", replicationDirectory + "lost_time.go",
-		" && peerTime+lostTimeMargin >= s.baseline.peerTime", "",
+		" && peerTime+maxDelay >= clock.latestTime", "",
 		"TestRevertedProcessDoesNotVoteWithALaterProcess",
 	},
 	{

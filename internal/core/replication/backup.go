@@ -194,7 +194,7 @@ func (h *Host) handleQuery(from sender, body []byte) error {
 	if err := query.Decode(body); err != nil || h.isUndefined(query.Tile) || h.Disk.IsStalled() || query.Number != 0 && h.Disk.IsFull() {
 		return err
 	}
-	if !from.checkClock(query.SenderTime) {
+	if !from.checkClock(query.SenderTime, maxReordering) {
 		return nil
 	}
 	l := h.GetLog(query.Tile)

@@ -228,7 +228,12 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 	if err := answer.Decode(body); err != nil || h.isUndefined(answer.Tile) {
 		return err
 	}
-	if !from.checkClock(answer.SenderTime) {
+	maxDelay := maxReordering
+	if answer.Fence.Candidate == h.self {
+		// The answer may have waited for the disk.
+		maxDelay = lostTimeMargin
+	}
+	if !from.checkClock(answer.SenderTime, maxDelay) {
 		return nil
 	}
 	l := h.GetLog(answer.Tile)

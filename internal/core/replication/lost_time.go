@@ -118,9 +118,6 @@ func (s sender) addTimes(reply *wire.ProbeReply) {
 	clock := s.getPeerClock()
 	clock.recordTime(time.Duration(reply.RequestTime), s.host.Clock.Now)
 	reply.ReceiverTime = max(clock.getProvenTime(), 0)
-	if s.baseline.nonce == s.nonce {
-		reply.ReceiverTime = max(reply.ReceiverTime, s.baseline.peerTime)
-	}
 }
 
 // renewBaselinesSoon follows a start, a new placement or a peer's restart, which may each leave a contact without a baseline.
@@ -152,21 +149,30 @@ func (h *Host) renewBaselines() {
 }
 
 // checkClock compares the time in a message with the baseline, and reports whether the message may count in an election.
-func (s sender) checkClock(peerTime time.Duration) bool {
+// Later messages of its sender may have overtaken it by maxDelay.
+func (s sender) checkClock(peerTime, maxDelay time.Duration) bool {
 	h, clock := s.host, s.getPeerClock()
 	if h.revertError != nil || clock.hasForked {
 		return false
 	}
-	if peerTime == 0 || s.baseline.nonce != s.nonce {
-		return h.accuser == nil && (peerTime == 0 || !clock.isOutdated(peerTime))
+	if peerTime == 0 {
+		return h.accuser == nil
 	}
+	if clock.recordTime(peerTime, h.Clock.Now); s.baseline.nonce == s.nonce {
+		s.compareWithBaseline(peerTime)
+	}
+	return h.accuser == nil && peerTime+maxDelay >= clock.latestTime
+}
+
+// compareWithBaseline makes s the accuser if this node's clock has fallen behind peerTime.
+func (s sender) compareWithBaseline(peerTime time.Duration) {
+	h := s.host
 	lostTime, elapsed := s.baseline.computeLostTime(peerTime, h.Clock.Now), h.Clock.Now-s.baseline.requestTime
 	tolerance := computeTolerance(elapsed) + time.Duration(s.baseline.drift*float64(max(elapsed-maxDriftPeriod, 0)))
 	if lostTime > tolerance && h.accuser == nil {
 		h.accuser, h.accusedAt, h.lostTime = s.contact, h.Clock.Now, lostTime
 		h.probeWitnesses()
 	}
-	return h.accuser == nil && !clock.isOutdated(peerTime) && peerTime+lostTimeMargin >= s.baseline.peerTime
 }
 
 // observeClock takes the times in the reply to a probe of this process.
@@ -185,7 +191,7 @@ func (s sender) observeClock(reply *wire.ProbeReply) {
 	if h.accuser != nil && s.vouchesForClock(peerTime, requestTime) {
 		h.dismissAccuser()
 	}
-	if s.checkClock(peerTime) && peerTime != 0 && requestTime > s.baseline.requestTime {
+	if s.checkClock(peerTime, lostTimeMargin) && peerTime != 0 && requestTime > s.baseline.requestTime {
 		s.baseline = s.baseline.deriveSuccessor(s.nonce, peerTime, requestTime)
 	}
 }

@@ -31,7 +31,7 @@ const (
 	forkedTime time.Duration = math.MaxInt64
 )
 
-// peerClock is what the requests of the process with nonce have shown of its monotonic clock.
+// peerClock is what the messages of the process with nonce have shown of its monotonic clock.
 type peerClock struct {
 	nonce      uint64
 	latestTime time.Duration
@@ -56,7 +56,7 @@ func (s sender) getPeerClock() *peerClock {
 	return clock
 }
 
-// recordTime takes the time of a request that arrives at now.
+// recordTime takes the time of a message that arrives at now.
 func (c *peerClock) recordTime(requestTime, now time.Duration) {
 	if requestTime <= c.latestTime {
 		return

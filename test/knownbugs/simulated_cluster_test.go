@@ -158,15 +158,6 @@ func (c simulatedCluster) commitWrite(write textWrite) {
 	}
 }
 
-// describeWriteFailure returns "" if the write commits.
-func (c simulatedCluster) describeWriteFailure(write textWrite) string {
-	c.t.Helper()
-	if err := c.tryWrite(write); err != nil {
-		return fmt.Sprintf("a write to strip %s of tile %s failed: %v", write.strip, write.tile, err)
-	}
-	return ""
-}
-
 func (c simulatedCluster) readOverlap(tile, overlap string) (result node.OverlapResult) {
 	c.t.Helper()
 	owner, isDone := c.GetOwner(tile), false

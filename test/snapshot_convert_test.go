@@ -61,14 +61,16 @@ func (f *fixture) convertAndRestore(convertFlags ...string) {
 	f.t.Helper()
 	snapshotPath, result := f.runConvertWithFlags(f.TopologyPath(), f.listDataDirectories(), convertFlags...)
 	result.checkSuccess("verified")
+	var restoreFlags []string
 	if match := regexp.MustCompile(`identity +([0-9a-f]{16})`).FindStringSubmatch(result.stdout); match != nil {
 		f.recreateCluster(match[1])
+		restoreFlags = []string{"--keep-earlier"}
 	} else {
 		checkNoError(f.t, f.Nodes().Wipe())
 		checkNoError(f.t, f.Nodes().Start(f.ctx, "--bootstrap"))
 	}
 	f.runControlCommand("status", "--wait").checkSuccess()
-	f.runRestore(snapshotPath).checkSuccess()
+	f.runRestore(snapshotPath, restoreFlags...).checkSuccess()
 	f.store = f.connect(client.Config{CredentialsDirectory: f.options.CredentialsDirectory})
 	f.waitUntilRedundant()
 }

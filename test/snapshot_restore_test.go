@@ -82,21 +82,20 @@ func TestRestoreOnOtherAndFewerMachines(t *testing.T) {
 	for _, name := range []string{"ca.crt", "read.token"} {
 		checkNoError(t, os.Link(filepath.Join(credentials, name), filepath.Join(readerDirectory, name)))
 	}
-	target.runRestore(path).checkFailure("nothing was restored", "--replace "+source.getIdentity(), "--keep-earlier")
-	target.runRestore(path, "--keep-earlier", "--credentials", readerDirectory).checkFailure("has the role read, and the call needs admin")
+	target.runRestore(path, "--credentials", readerDirectory).checkFailure("has the role read, and the call needs admin")
 
 	// The target's client has connected before the restore replaces its tiles.
-	target.runRestore(path, "--keep-earlier").checkSuccess("restored 3004 keys", "into 2 tiles")
+	target.runRestore(path).checkSuccess("restored 3004 keys", "into 2 tiles")
 	checkRestoredTiles(t, source, target, "west", "central")
 	secondAnswer := must(target.getService("a").Write(t.Context(), retry))(t)
 	if fmt.Sprint(secondAnswer.Results) != fmt.Sprint(firstAnswer.Results) {
 		t.Errorf("the retry has the results %v, expected %v", secondAnswer.Results, firstAnswer.Results)
 	}
-	target.runRestore(path, "--keep-earlier").checkSuccess("an earlier command has restored")
+	target.runRestore(path).checkSuccess("an earlier command has restored")
 	if results := target.write("central", newPositionWrite("west-tunnel", "conflict", 3)); len(results[0].Supersedes) != 2 {
 		t.Errorf("the write supersedes %v, expected both sides of the conflict", results[0].Supersedes)
 	}
-	target.runRestore(path, "--keep-earlier").checkFailure("has been written since")
+	target.runRestore(path).checkFailure("has been written since")
 	source.runRestore(path).checkFailure("this very cluster")
 	source.write("west", newPositionWrite("west-tunnel", "unaffected", 1))
 	next := target.editGeneration(func(file *topology.File) { file.Tiles[0].PrivateStrips = append(file.Tiles[0].PrivateStrips, "added") })

@@ -213,6 +213,7 @@ func TestRestoreKeepsTheTokensOfTheNewCluster(t *testing.T) {
 
 	target := source.startRestoreTarget(path, localcluster.Options{CredentialsDirectory: source.options.CredentialsDirectory})
 	targetToken := createToken(target, "before-the-restore")
+	target.runRestore(path).checkFailure("nothing was restored", "--replace "+source.getIdentity(), "--keep-earlier")
 	target.runRestore(path, "--keep-earlier").checkSuccess()
 	connectWith := func(token string) (*client.Client, error) {
 		return client.Connect(t.Context(), client.Config{

@@ -33,10 +33,17 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		Long: "Load a snapshot into a running, newly created cluster that has no writes, and wait until every tile is served.\n" +
 			"The cluster may have any machines, and needs the snapshot's fields, tiles and overlaps; see 'sheaf snapshot topology'.\n" +
 			"It serves nothing until the restore is complete. If the command is interrupted, repeat it.\n" +
-			"With credentials, it needs --replace or --keep-earlier, since the machines of the snapshot's cluster may return.",
+			"With credentials and the snapshot's cluster_id, it needs --replace or --keep-earlier, since old machines may return.",
 		Example: "  sheaf snapshot restore city.snapshot --topology new.json --replace 5d1c0b7e9a3f2c48",
 		Args:    checkArgumentCount(1),
-	}, nil, func(run *controlRun) (string, error) { return restoreSnapshot(run, source, replacedOrigin) })
+	}, nil, func(run *controlRun) (string, error) {
+		if replacedOrigin == 0 && !keepsEarlier {
+			if err := checkEarlierCluster(run, source); err != nil {
+				return "", err
+			}
+		}
+		return restoreSnapshot(run, source, replacedOrigin)
+	})
 	command.Flags().Func("replace", "`IDENTITY` of a cluster whose nodes then stop serving; it must have the same credentials",
 		func(text string) (err error) {
 			replacedOrigin, err = topology.ParseIdentity(text)
@@ -55,15 +62,24 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		if source, err = restorer.NewSource(file.Reader, file.state, file.outline); err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
-		// A cluster without credentials has only loopback addresses, and so no other machine that could return.
-		if credentialsDirectory != "" && replacedOrigin == 0 && !keepsEarlier {
-			return fmt.Errorf("nothing was restored: machines of the snapshot's cluster that run or return would acknowledge writes which "+
-				"this cluster never gets. Pass --replace %s to stop them, which needs that cluster's credentials, or --keep-earlier if they "+
-				"are gone for good or this cluster is only a copy", topology.FormatIdentity(source.State.Origin))
-		}
 		return connectAndRestore(command, arguments)
 	}
 	return command
+}
+
+// checkEarlierCluster refuses a restore that could replace the snapshot's cluster. One without credentials has only loopback
+// addresses, and so no other machine that could return.
+func checkEarlierCluster(run *controlRun, source *restorer.Source) error {
+	if credentialsDirectory == "" || !source.HasIdentity() {
+		return nil
+	}
+	target, err := run.store.GetTopologyOutline(run.ctx)
+	if err != nil || target.ClusterId != source.Topology.File.ClusterID {
+		return err
+	}
+	return fmt.Errorf("nothing was restored: machines of the snapshot's cluster that run or return would acknowledge writes which "+
+		"this cluster never gets. Pass --replace %s to stop them, which needs that cluster's credentials, or --keep-earlier if they "+
+		"are gone for good or this cluster is only a copy", topology.FormatIdentity(source.State.Origin))
 }
 
 func restoreSnapshot(run *controlRun, source *restorer.Source, replacedOrigin uint64) (summary string, err error) {

@@ -22,6 +22,17 @@ type Source struct {
 	memberships *topology.Memberships
 }
 
+// HasIdentity is false for a conversion of stored format 1. Its nodes have no cluster state, so the converter has made
+// a first revision, with a random origin and tiles that exist already.
+func (s *Source) HasIdentity() bool {
+	for placement := range s.State.Placements.Values() {
+		if placement.IsNew && placement.Tile != topology.StateTile {
+			return true
+		}
+	}
+	return s.State.Revision > 1
+}
+
 // NewSource checks every strip, cell and tile of a verified file against the file's topology.
 // state and outline are those of its header.
 func NewSource(reader *snapshot.Reader, state *clusterstate.State, outline *topology.Topology) (*Source, error) {

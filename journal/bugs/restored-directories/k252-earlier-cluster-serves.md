@@ -7,7 +7,7 @@
 **Cause.** Stopping the earlier cluster was an optional flag that the manual's commands lacked. Its notices left once a second, and a node served until one arrived.
 
 **Fix.** With credentials, `snapshot restore` is refused until it has `--replace` or `--keep-earlier`, and the manual's commands keep the credentials that `--replace` needs. It cannot be the default, since a restore must not affect another cluster.
-A cluster without credentials is confined to loopback, and needs neither flag.
+A cluster without credentials is confined to loopback, and needs neither flag. Nor does one that could stop no node: it has another `cluster_id`, or the snapshot is of stored format 1.
 Notices leave every 200 ms, and a node with a stored state listens for 400 ms before it starts its event loop.
 
 **Cost.** Every restart takes 0.4 s longer. Each replica of a replacing cluster's state sends up to 160 small datagrams a second. A script that restores with credentials needs one of the flags.
@@ -15,4 +15,4 @@ Notices leave every 200 ms, and a node with a stored state listens for 400 ms be
 **What stays open.** An old machine that no notice reaches cannot tell this from a partition, in which it must serve (P8). That includes one that is cut off, one with another `cluster.key`, and, until it meets a peer that knows, one beyond the 32 machines that are notified.
 `replaced_cluster_serves_while_cut_off.py` is expected to fail.
 
-**Tests.** `TestReplacedNodesAcknowledgeNoWriteAfterTheirStart`, and the refusal in `test/snapshot_restore_test.go`.
+**Tests.** `TestReplacedNodesAcknowledgeNoWriteAfterTheirStart`, and the refusal in `test/token_rotation_test.go`.

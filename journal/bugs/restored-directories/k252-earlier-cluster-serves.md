@@ -15,4 +15,8 @@ Notices leave every 200 ms, and a node with a stored state listens for 400 ms be
 **What stays open.** An old machine that no notice reaches cannot tell this from a partition, in which it must serve (P8). That includes one that is cut off, one with another `cluster.key`, and, until it meets a peer that knows, one beyond the 32 machines that are notified.
 `replaced_cluster_serves_while_cut_off.py` is expected to fail.
 
+So is `group_runs_on_through_restore.py`: if all replicas of a tile run on behind a partition through a restore of directories, they acknowledge writes after the heal, for all 50 s that were tried. Both sides are confirmed,
+and [K136](k136-discarded-nodes-serve-after-heal.md) shows that a rule which stops one of them also stops correctly restored nodes, so no new rule was tried. The restored neighbours wait, and every copy stays intact.
+One node that ran on beside two restored ones acknowledged nothing.
+
 **Tests.** `TestReplacedNodesAcknowledgeNoWriteAfterTheirStart`, and the refusal in `test/token_rotation_test.go`.

@@ -19,6 +19,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"absent_witness":              withControl(simulateAbsentWitness),
 	"restarts_without_controller": withControl(simulateRestartsWithoutController),
 	"late_broadcast":              withControl(simulateLateBroadcast),
+	"purge_at_full_tile":          withControl(simulatePurgeAtFullTile),
 	"purge_on_long_strip":         withControl(simulatePurgeOnLongStrip),
 	"revert_with_memory":          withControl(simulateRevertWithMemory),
 	"freeze_after_lag":            withControl(simulateFreezeAfterLag),

@@ -7,6 +7,17 @@ type Mark struct {
 	Generation uint64
 	// Gap is the state's latest. Each restart of the whole cluster adds one, and so does each restore.
 	Gap Gap
+	// EarlierGaps precede Gap, the latest first, and end with zero values. A restore's gap is soon followed by others.
+	EarlierGaps [RecentGapCount - 1]Gap
+}
+
+// NewMark describes s, which has generation.
+func NewMark(s *State, generation uint64) Mark {
+	mark, gaps := Mark{Generation: generation, Gap: s.GetLatestGap()}, slices.Clone(s.ListRecentGaps())
+	if slices.Reverse(gaps); len(gaps) > 1 {
+		copy(mark.EarlierGaps[:], gaps[1:])
+	}
+	return mark
 }
 
 // lacksGap is also true if s has dropped the gap from a full list.
@@ -17,5 +28,8 @@ func (m Mark) IsLaterThan(s *State, generation uint64) bool {
 	return generation < m.Generation || m.lacksGap(s) && s.Revision < m.Gap.To
 }
 
-// Discards reports that s has gone on from before the marked gap without it, and so is of a history that a restore has discarded.
-func (m Mark) Discards(s *State) bool { return m.lacksGap(s) && s.Revision > m.Gap.From }
+// Discards reports that s has gone on from before a marked gap without it, and so is of a history that a restore has discarded.
+func (m Mark) Discards(s *State) bool {
+	containsRevision := func(gap Gap) bool { return gap.From < s.Revision && s.Revision < gap.To }
+	return m.lacksGap(s) && (s.Revision > m.Gap.From || slices.ContainsFunc(m.EarlierGaps[:], containsRevision))
+}

@@ -21,6 +21,9 @@ import (
 // namespace. 0971154d writes one more field, and reads a record without it.
 const recordFormat = "%016x %016x %d %q %d %d\n"
 
+// earlierGapFormat holds one of the mark's EarlierGaps. Those lines follow recordFormat, and no earlier release reads them.
+const earlierGapFormat = "gap %d %d\n"
+
 // preparedFormat takes the place of a missing record while the node creates a cluster, whose state may never become durable.
 // readRecord finds no origin in it, so it restricts no empty node.
 const preparedFormat = "prepared %016x\n"
@@ -203,13 +206,28 @@ func readRecord(path string) (record hostRecord) {
 		// The origin is read even if the rest fails.
 		_, _ = fmt.Sscanf(string(content), recordFormat, &record.origin, &record.bootID, &record.mark.Generation,
 			&record.dataDirectory, &record.mark.Gap.From, &record.mark.Gap.To)
+		_, rest, _ := strings.Cut(string(content), "\n")
+		lines := strings.NewReader(rest)
+		for index := range record.mark.EarlierGaps {
+			var gap clusterstate.Gap
+			if _, err := fmt.Fscanf(lines, earlierGapFormat, &gap.From, &gap.To); err != nil {
+				break
+			}
+			record.mark.EarlierGaps[index] = gap
+		}
 	}
 	return record
 }
 
 func writeRecord(path string, record hostRecord) error {
-	return overwriteFile(path, fmt.Sprintf(recordFormat, record.origin, record.bootID, record.mark.Generation,
-		record.dataDirectory, record.mark.Gap.From, record.mark.Gap.To))
+	content := fmt.Appendf(nil, recordFormat, record.origin, record.bootID, record.mark.Generation,
+		record.dataDirectory, record.mark.Gap.From, record.mark.Gap.To)
+	for _, gap := range record.mark.EarlierGaps {
+		if gap != (clusterstate.Gap{}) {
+			content = fmt.Appendf(content, earlierGapFormat, gap.From, gap.To)
+		}
+	}
+	return overwriteFile(path, string(content))
 }
 
 // overwriteFile does not truncate the file first, so that a crash leaves the old or the new identity.

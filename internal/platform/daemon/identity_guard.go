@@ -224,7 +224,7 @@ func (g *identityGuard) updateRecord(ctx context.Context) (isCurrent bool) {
 	if previous := g.getMark(local); !isConfirmed && (previous.IsLaterThan(state, local.Generation) || previous.Discards(state)) {
 		return false
 	}
-	mark := clusterstate.Mark{Generation: local.Generation, Gap: state.GetLatestGap()}
+	mark := clusterstate.NewMark(state, local.Generation)
 	g.logRecordError(g.records.write(local.Self.PeerAddress, g.records.newRecord(local.Origin, mark)))
 	return true
 }

@@ -8,12 +8,12 @@ import (
 )
 
 // If a restore leaves one directory out, its later topology and logs spread to the restored nodes like any that they have missed, and
-// undo the restore. The disks cannot tell the two cases apart, but the hosts can: each records the generation and the latest gap that
+// undo the restore. The disks cannot tell the two cases apart, but the hosts can: each records the generation and the latest gaps that
 // its node has stored (clusterstate.Mark). A backup of a stopped cluster always lacks the gap of the start that followed it. Until a
 // controller confirms it, a node is
 //
 //	rolled back    if its state precedes the mark, or its directory is a copy
-//	discarded      if its state has gone on without the marked gap
+//	discarded      if its state has gone on without a marked gap
 //
 // One rolled-back machine or site is an old copy, and must catch up. Two are more than the fault model has, so they are part of a
 // restore. They then give no session to a peer with a later generation or gap, unless that is confirmed, rolled back too, or trusted

@@ -13,7 +13,7 @@ type Problem struct {
 }
 
 // maxProblemCount bounds the memory and the text of an error. A generated file may repeat one mistake millions of times.
-const maxProblemCount = 100
+const maxProblemCount = 1000
 
 // ValidationError lists the problems of a file. If there are more than maxProblemCount, the last entry says so.
 type ValidationError struct {

@@ -19,8 +19,8 @@ func TestRepeatedMistakeGivesAShortError(t *testing.T) {
 		if err == nil {
 			_, err = Compile(file)
 		}
-		if err == nil || !strings.HasPrefix(err.Error(), "more than 100 errors:") || len(err.Error()) > 32<<10 {
-			t.Errorf("%s: the error is %.200v, expected a short list of the first 100", name, err)
+		if err == nil || !strings.HasPrefix(err.Error(), "more than 1000 errors:") || len(err.Error()) > 256<<10 {
+			t.Errorf("%s: the error is %.200v, expected a short list of the first 1000", name, err)
 		}
 	}
 }

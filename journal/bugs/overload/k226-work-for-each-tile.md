@@ -24,7 +24,7 @@ That made the backups late, whose clients then did the same. The simulator has n
 **Rejected.** A backoff alone delays the news of a failover by its interval, so the replicas push that news. A budget without priorities is always empty towards a distant owner, whose healthy calls outlast 25 ms.
 A reset at every answer gives no backoff, since a late node answers all the time. With two suspicions a second, an owner would never test its client port again, so sparse suspicions now start that test too.
 
-**Cost.** A replica of 0971154d pushes nothing, so during an upgrade a forwarding node learns of a failover up to 50 ms later, or 500 ms after a long silence. A client port that fails during long suspicions is found in about 2 s instead of 0.3.
+**Cost.** A replica of 0971154d pushes nothing, so during an upgrade a forwarding node learns of a failover up to 50 ms later, or 500 ms after a long silence. A client port that fails during long suspicions is found within 3 s instead of 1.
 The limits are for each sender, so the total still grows with the number of nodes that forward to the late one.
 
 **Result.** On one busy host with 99 nodes, the slow node's datagrams went from 326 to 10,113 a second before, and from 296 to 219 after. Its backups acknowledged none of their writes in time before, and all after.

@@ -16,7 +16,7 @@
 - Rounds that waited for each other took 15 s on a node whose iterations lasted 1 s. Rounds now grow with the elapsed time, and such a node resigns without a handover.
 - A very slow node sends few notices, so it seemed to have room, and got tiles back that it then kept. An unbroken series now counts too.
 
-**Result.** These are single runs on one busy host, with CPU shares that signals enforce. 18 nodes had 80 tiles and 800 writes a second each, and 3 in 8 of them were slowed down at a time.
+**Result.** These are single runs on one busy host, with CPU shares that signals enforce. 18 nodes had 80 tiles and 800 writes a second each, and about half of them had 80, 60 or 30% of their share at a time. The first row preceded the last two changes above.
 
 | Share of a core | Failed writes without shedding | With it |
 |---|---|---|

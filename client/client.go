@@ -45,7 +45,7 @@ type Config struct {
 	Seeds []string
 	// Routes maps tiles to the client addresses of their nodes, or to proxies. With it, Connect contacts no node.
 	Routes map[string]string
-	// ClusterID is the expected cluster_id. Without it, the client takes that of the first node that answers.
+	// ClusterID is the expected cluster_id. Without it, the client takes that of the seeds; see Connect.
 	ClusterID string
 	// CredentialsDirectory is the output of 'sheaf credentials create', or a copy of its client files.
 	// The client follows changes of those files. Without it and GetToken, the client uses no TLS and no token.
@@ -103,7 +103,7 @@ type Client struct {
 }
 
 // Connect returns a client. Unless config.Routes is set, it fetches the routes from a seed, and
-// fails if none answers.
+// fails if none answers. Without credentials, it joins the cluster of most seeds, and fails if they differ and have no majority.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Seeds) == 0 && len(config.Routes) == 0 {
 		return nil, errors.New("config has neither Seeds nor Routes")
@@ -134,7 +134,10 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		go c.followCredentials()
 	}
 	if len(config.Routes) == 0 {
-		if err := c.router.refresh(ctx); err != nil {
+		if err = c.chooseCluster(ctx); err == nil {
+			err = c.router.refresh(ctx)
+		}
+		if err != nil {
 			c.Close()
 			return nil, err
 		}

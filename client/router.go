@@ -165,10 +165,13 @@ func (r *router) startRefresh() <-chan singleflight.Result {
 	return r.fetches.DoChan("", func() (any, error) { return r.fetchTopology(r.ctx, r.listCandidates()) })
 }
 
-func sampleAddresses(addresses []string) []string {
+func sampleAddresses(addresses []string) []string { return drawAddresses(addresses, refreshSampleSize) }
+
+// drawAddresses returns up to count distinct addresses, in a random order.
+func drawAddresses(addresses []string, count int) []string {
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return addresses[:min(len(addresses), refreshSampleSize)]
+	return addresses[:min(len(addresses), count)]
 }
 
 // recordFailure makes the refreshes within failurePenalty prefer other addresses.

@@ -1,0 +1,40 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
+)
+
+// The first seed is of another cluster with the same cluster_id, and answers first.
+func TestClientJoinsTheClusterOfMostSeeds(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		nodes, foreign := startFakeCluster(t, 2), startFakeNode(t)
+		nodes[0].clusterOrigin.Store(new("a1"))
+		foreign.clusterOrigin.Store(new("b2"))
+		config := client.Config{Seeds: []string{foreign.address, nodes[0].address, nodes[1].address}}
+		config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address != foreign.address {
+				time.Sleep(20 * time.Millisecond)
+			}
+			return memnet.Dial(ctx, network, address)
+		}
+		if _, err := connectInMemory(t, config).Write(t.Context(), tileName, newWrite("k", 1)); err != nil || len(nodes[0].getHistory("k")) != 1 {
+			t.Errorf("the error is %v, and the other cluster has the values %v; expected neither", err, foreign.getHistory("k"))
+		}
+
+		config.Seeds = config.Seeds[:2]
+		store, err := client.Connect(t.Context(), config)
+		if err == nil {
+			store.Close()
+		}
+		if err == nil || !strings.Contains(err.Error(), foreign.address) || !strings.Contains(err.Error(), nodes[0].address) {
+			t.Errorf("with one seed of each cluster the error is %v, expected one that names both", err)
+		}
+	})
+}

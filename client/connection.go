@@ -176,6 +176,7 @@ func (c *connection) takeFrames(buffer []byte) []byte {
 		case <-c.ctx.Done():
 		}
 		c.collectBatch()
+		c.recallExpiredWrites()
 		c.mutex.Lock()
 		if c.ctx.Err() == nil { // failWrites reports the unsent writes as refused.
 			buffer, c.unsent = c.takeWrites(append(buffer, c.unsent...)), c.unsent[:0]

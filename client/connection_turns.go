@@ -1,7 +1,7 @@
 package client
 
-// A request that waits in a connection has a sequence, so later ones may name it, and it can no longer be dropped when its
-// RetryTimeout ends. A connection therefore takes only what can leave soon. The other requests stay in their tiles' queues, where
+// A request that waits in a connection has a sequence, so later ones may name it, and all are encoded again if it expires there
+// (write_recall.go). A connection therefore takes only what can leave soon. The other requests stay in their tiles' queues, where
 // they expire and merge, and those tiles then fill the connection in turns (journal/bugs/large-requests-and-slow-links/k132-late-batches.md).
 
 import (

@@ -173,7 +173,7 @@ func (c *connection) takeWrites(buffer []byte) []byte {
 		q.batchDelay = 0
 		c.batchTimer.Stop()
 	}
-	for _, attempt := range q.attempts.list()[q.sentCount-q.firstIndex:] {
+	for _, attempt := range q.listUnsentAttempts() {
 		if q.inFlightBytes >= multiplex.WriteWindowBytes {
 			break
 		}

@@ -224,12 +224,17 @@ func (r *route) beginAttempt() {
 	}
 }
 
-// endAttempt takes the outcome of a call to called. session is that of a committed write, or "".
-func (r *route) endAttempt(called *target, session string, isUnconfirmed bool, err error) {
-	r.mutex.Lock()
+// countEndedAttempt needs the mutex.
+func (r *route) countEndedAttempt() {
 	if r.suspicion.attemptCount--; r.suspicion.attemptCount == 0 {
 		r.suspicion.timer.Stop()
 	}
+}
+
+// endAttempt takes the outcome of a call to called. session is that of a committed write, or "".
+func (r *route) endAttempt(called *target, session string, isUnconfirmed bool, err error) {
+	r.mutex.Lock()
+	r.countEndedAttempt()
 	r.session = max(r.session, session)
 	if called == r.target.Load() && (err == nil || connect.IsWireError(err)) {
 		r.recordAnswer(session != "")

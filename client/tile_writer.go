@@ -183,11 +183,16 @@ func (w *tileWriter) sendFences(request *writeRequest) error {
 
 // releaseHeld returns the requests that wait for a strip to the queue, in call order.
 func (w *tileWriter) releaseHeld() {
-	if held := w.refusingStrips.takeHeld(); len(held) > 0 {
-		w.queued = queue[*writeRequest]{items: slices.Concat(held, w.bypass.deferred, w.queued.list())}
-		slices.SortFunc(w.queued.items, compareCallOrder)
-		w.bypass.deferred = nil
+	if len(w.refusingStrips.held) > 0 {
+		w.restoreCallOrder()
 	}
+}
+
+// restoreCallOrder moves all requests that have no sequence to the queue, and sorts it.
+func (w *tileWriter) restoreCallOrder() {
+	w.queued = queue[*writeRequest]{items: slices.Concat(w.refusingStrips.takeHeld(), w.bypass.deferred, w.queued.list())}
+	slices.SortFunc(w.queued.items, compareCallOrder)
+	w.bypass.deferred = nil
 }
 
 func compareCallOrder(a, b *writeRequest) int { return cmp.Compare(a.callIndex, b.callIndex) }
@@ -259,7 +264,11 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 			// A new ID would apply the request twice if an earlier attempt has committed.
 			isFinished = request.mayHaveCommitted
 		}
-		isFinished = isFinished && !request.separateMembers()
+		if isFinished {
+			isFinished = !request.separateMembers()
+		} else if request.mayBeRefusedForOneMember() {
+			request.separateMembers()
+		}
 	}
 	if needsAttempt, isWithdrawn := request.advanceWithdrawal(err); needsAttempt {
 		isFinished = false
@@ -282,17 +291,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 			w.bypass.close(&w.queued)
 		}
 	}
-	switch {
-	case len(w.failed)+w.repeatedCount == 0:
-		w.isRetrying = false
-		w.bypass.close(&w.queued)
-	case w.attemptCount == 0 && !w.isBackingOff:
-		if w.isBackingOff = true; !w.isRoundDue && !w.client.config.DisableRetries && slices.ContainsFunc(w.failed, (*writeRequest).isStripRefused) {
-			w.bypass.open(w.failed)
-			w.limitBackoffAtNewOwner()
-		}
-		go w.runRetryRound(w.backoff, w.target, w.isRoundDue)
-	}
+	w.scheduleRetryRound()
 	if isAccepted && !w.isRetrying {
 		w.backoff = w.client.newBackoff()
 	}
@@ -305,6 +304,21 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		request.done(response.Results, nil)
 	} else if isFinished {
 		request.reportFailure()
+	}
+}
+
+// scheduleRetryRound follows the end of an attempt.
+func (w *tileWriter) scheduleRetryRound() {
+	switch {
+	case len(w.failed)+w.repeatedCount == 0:
+		w.isRetrying = false
+		w.bypass.close(&w.queued)
+	case w.attemptCount == 0 && !w.isBackingOff:
+		if w.isBackingOff = true; !w.isRoundDue && !w.client.config.DisableRetries && slices.ContainsFunc(w.failed, (*writeRequest).isRefusedForItsKeys) {
+			w.bypass.open(w.failed)
+			w.limitBackoffAtNewOwner()
+		}
+		go w.runRetryRound(w.backoff, w.target, w.isRoundDue)
 	}
 }
 

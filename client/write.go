@@ -85,6 +85,7 @@ type writeRequest struct {
 	// inlineKeyHash backs keyHashes for a single write.
 	inlineKeyHash   [1]uint64
 	hasPrecondition bool
+	hasOnlyDeletes  bool
 	// isSharedClaim reports a claim that uses the producers of the tile's ordinary requests; see fieldRoutes.
 	isSharedClaim bool
 	// isCountedElsewhere reports that the latest answer is a deciding tile's, which fences no other request of the tile's ordinary writer.
@@ -190,6 +191,7 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 		}
 		request.hasPrecondition = request.hasPrecondition || write.GetPrecondition() != nil
 	}
+	request.hasOnlyDeletes = len(writes) > 0 && !slices.ContainsFunc(writes, func(write *sheafv1.Write) bool { return !write.GetDelete() })
 	request.mergeClass = request.writer.classifyRequest(request, writes)
 	return request, nil
 }

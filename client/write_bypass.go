@@ -3,12 +3,17 @@ package client
 import (
 	"slices"
 	"strings"
+
+	"connectrpc.com/connect"
 )
 
 // stripRefusalMessage is part of each refusal that concerns one strip and not the whole tile.
 const stripRefusalMessage = "refuses writes to strip"
 
-// writeBypass lets the requests for other keys leave while failed ones wait for a strip: in the backoff
+// overloadMessage is part of each refusal by a tile that needs fewer requests.
+const overloadMessage = "is overloaded"
+
+// writeBypass lets the requests for other keys leave while failed ones wait for a strip or for memory: in the backoff
 // after its refusal, or at a new owner, which holds them until it has heard from a neighbour.
 type writeBypass struct {
 	// blockedKeys holds the key hashes of the failed and the deferred requests. It is nil outside such a wait.
@@ -21,7 +26,12 @@ func (b *writeBypass) isOpen() bool { return b.blockedKeys != nil }
 
 func isStripRefusal(err error) bool { return strings.Contains(err.Error(), stripRefusalMessage) }
 
-func (r *writeRequest) isStripRefused() bool { return isStripRefusal(r.lastError) }
+// isRefusedForItsKeys reports that the tile may accept other keys although r has a transient refusal. At its memory limit, a
+// tile refuses the delete of an absent key.
+func (r *writeRequest) isRefusedForItsKeys() bool {
+	isAtLimit := connect.CodeOf(r.lastError) == connect.CodeResourceExhausted && !strings.Contains(r.lastError.Error(), overloadMessage)
+	return isStripRefusal(r.lastError) || r.hasOnlyDeletes && isAtLimit
+}
 
 func (b *writeBypass) open(failed []*writeRequest) {
 	b.blockedKeys = map[uint64]bool{}

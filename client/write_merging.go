@@ -12,7 +12,7 @@ package client
 //  1. The members of a merged request are consecutive calls, so it is ordered as if the caller had made it in their place.
 //  2. It keeps its members for as long as it has a sequence, so a retry has the same content.
 //  3. No member is refused because of another. Once the request has certainly had no effect, they return to the queue, and after
-//     a permanent refusal each leaves alone. If an earlier attempt may still commit, a fence first ends that possibility, and a
+//     a refusal that may concern only one, each leaves alone. If an earlier attempt may still commit, a fence first ends that possibility, and a
 //     retry or a withdrawal then tells the outcome. A proxy can hide it for good, so nothing is merged for one.
 //
 // The requests of a busy tile stay in its queue until their connection's next batch leaves, which delays none. They wait longer
@@ -62,7 +62,7 @@ func (w *tileWriter) classifyRequest(request *writeRequest, writes []*sheafv1.Wr
 		return mergeNever
 	case len(writes) == 0 || len(request.keyHashes) < len(writes):
 		return mergeNever
-	case slices.ContainsFunc(writes, func(write *sheafv1.Write) bool { return !write.GetDelete() }):
+	case !request.hasOnlyDeletes:
 		return mergePuts
 	}
 	return mergeDeletes
@@ -187,7 +187,8 @@ func newMergedRequest(members []*writeRequest, maxBodyBytes int) *writeRequest {
 	first := members[0]
 	merged := &writeRequest{
 		ctx: first.ctx, callTime: first.callTime, writer: first.writer, callIndex: first.callIndex, mergeClass: first.mergeClass,
-		members: members, body: append(make([]byte, 0, maxBodyBytes), first.body...), keyHashes: make([]uint64, 0, len(members)),
+		hasOnlyDeletes: first.hasOnlyDeletes, members: members,
+		body: append(make([]byte, 0, maxBodyBytes), first.body...), keyHashes: make([]uint64, 0, len(members)),
 	}
 	merged.done = merged.reportToMembers
 	for _, member := range members {
@@ -225,7 +226,13 @@ func (r *writeRequest) reportToMembers(results []*sheafv1.WriteResult, err error
 	}
 }
 
-// separateMembers follows a permanent refusal, and reports whether the request or its members will be retried.
+// mayBeRefusedForOneMember follows a transient failure. One that concerns the whole tile, such as a failover, keeps the members
+// together, since separate requests would multiply the load of a tile that is recovering.
+func (r *writeRequest) mayBeRefusedForOneMember() bool {
+	return r.members != nil && r.isRefusedForItsKeys() && (len(r.strips) > 1 || !isStripRefusal(r.lastError))
+}
+
+// separateMembers follows a refusal that may concern only one member, and reports whether the request or its members will be retried.
 func (r *writeRequest) separateMembers() bool {
 	isUndecidable := r.withdrawal != nil || r.fenceError != nil || r.producer.isExpired || r.producer.isRetired
 	if r.members == nil || r.mayHaveCommitted && isUndecidable {

@@ -318,7 +318,9 @@ func (c *call) clearRefused() {
 func (s *Server) refuseRequest(writer http.ResponseWriter, request *http.Request, err error) {
 	converted := toConnectError(err)
 	s.metrics.countFailure(request.Pattern, converted.Code())
-	markRefused(writer, request)
+	if !strings.HasPrefix(request.URL.Path, sheafv1connect.SheafServiceWriteProcedure) || !mayCommitInLaterAttempt(request, err) {
+		markRefused(writer, request)
+	}
 	discardBody(request)
 	if mayOmitHeaders(request) {
 		writer = headerRecorder{writer}

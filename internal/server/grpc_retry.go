@@ -5,6 +5,7 @@ package server
 import (
 	"errors"
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -31,7 +32,7 @@ func forbidGRPCRetry(writer http.ResponseWriter) {
 	writer.Header().Set(http.TrailerPrefix+"Grpc-Retry-Pushback-Ms", "-1")
 }
 
-// retriedWriteError is the failure of a write that an earlier attempt may have committed, so it is no refusal.
+// retriedWriteError is the failure of a write that another attempt may commit or have committed, so it is no refusal.
 type retriedWriteError struct{ cause error }
 
 func (e retriedWriteError) Error() string { return e.cause.Error() }
@@ -40,4 +41,27 @@ func (e retriedWriteError) Error() string { return e.cause.Error() }
 func (e retriedWriteError) Unwrap() []error {
 	code, _ := codec.ClassifyError(e.cause)
 	return []error{&node.Error{Code: node.Code(code)}, e.cause}
+}
+
+// mayBeHedged reports that the caller's library has hedging policies. A first attempt does not show whether one applies, nor
+// whether a later attempt is in transit. The libraries for Go, Connect and gRPC-Web have none.
+func mayBeHedged(request *http.Request) bool {
+	if !isGRPC(request) || strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc-web") {
+		return false
+	}
+	return strings.Contains(request.UserAgent(), "grpc-") && !strings.Contains(request.UserAgent(), "grpc-go")
+}
+
+// mayCommitInLaterAttempt reports that a hedged attempt of a write with a sequence may commit, although request has failed with err.
+// One without a sequence never does; see checkRepeatable.
+func mayCommitInLaterAttempt(request *http.Request, err error) bool {
+	if !mayBeHedged(request) {
+		return false
+	}
+	failure, isNodeError := errors.AsType[*node.Error](err)
+	code, _ := codec.ClassifyError(err)
+	if coded, isCoded := errors.AsType[*connect.Error](err); isCoded {
+		code = coded.Code()
+	}
+	return isNodeError && failure.IsNotOwner || code == connect.CodeUnavailable || code == connect.CodeResourceExhausted
 }

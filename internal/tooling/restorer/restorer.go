@@ -68,7 +68,7 @@ type Result struct {
 	// Origin is the cluster's own.
 	Origin    uint64
 	TileCount int
-	// WasRestored reports that an earlier command had completed the restore of this file, and that nothing was written since.
+	// WasRestored reports that an earlier command had completed the restore of this file, and that nothing was written or applied since.
 	WasRestored bool
 }
 
@@ -174,6 +174,9 @@ func (r *run) examineTopology() (err error) {
 
 // confirmEarlierRestore completes a command that was interrupted after its last step, or that lacked Options.ReplacedOrigin.
 func (r *run) confirmEarlierRestore(ctx context.Context) error {
+	if err := r.checkTilesUnchanged(); err != nil {
+		return err
+	}
 	err := r.inspectTiles(ctx, StageOpening, func(tile string, status restore.Status) error {
 		if status.HasWrites {
 			return fmt.Errorf("this snapshot has been restored already, and tile %q has been written since; %w", tile, ErrHasWrites)
@@ -185,6 +188,21 @@ func (r *run) confirmEarlierRestore(ctx context.Context) error {
 	}
 	r.options.Attempt = r.state.Restore.Attempt
 	return r.runStep(ctx, clusterstate.RestoreComplete, nil)
+}
+
+// checkTilesUnchanged refuses a restored cluster that may have lost cells without a write. A topology that has removed a tile, strip
+// or field and added it again looks like the snapshot's.
+func (r *run) checkTilesUnchanged() error {
+	for _, route := range r.target.Routes {
+		switch placement := r.state.Find(route.ID); {
+		case route.IdentityRevision != r.state.Restore.TileRevision || placement.CreatedRevision != r.state.Document.Revision:
+			return fmt.Errorf("this snapshot has been restored already, and generation %d, which was applied since, may have deleted its data; %w",
+				r.state.Document.Generation, ErrHasWrites)
+		case placement.Recreation.Token != 0:
+			return fmt.Errorf("this snapshot has been restored already, and the log of tile %q was recreated since; %w", route.Tile, ErrHasWrites)
+		}
+	}
+	return nil
 }
 
 // closeTiles ends all service, unless a tile has a write. It looks for one first, so that a cluster in use is not disturbed.

@@ -65,6 +65,7 @@ func Diff(previous, next *Topology, allowsDataLoss bool) *Difference {
 	d.compareTiles()
 	d.compareStrips()
 	d.compareOverlaps()
+	d.comparePlacementHints()
 	return &d.Difference
 }
 
@@ -283,6 +284,7 @@ func (d *differ) compareOverlaps() {
 		}
 		if previous != nil && next != nil {
 			d.compareRouteIDs(previous, next)
+			d.compareFixedMaps(previous, next)
 		}
 	}
 }

@@ -159,7 +159,7 @@ func (s *authorSearch) matchRows(rows []changeRow) {
 	for index := range rows {
 		row := &rows[index]
 		if id := (WriteID{row.Strip, row.Field, row.Key, row.Tile, row.WriteTimestamp}); row.Kind != kindExpiry && s.missing[id] {
-			s.found[id] = Author{row.Token, row.ProducerID, row.Sequence}
+			s.found[id] = Author{row.Token, row.ProducerID, getValueOrZero(row.Sequence)}
 			delete(s.missing, id)
 		}
 	}

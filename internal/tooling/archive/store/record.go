@@ -102,9 +102,10 @@ func appendChangeRows(rows []changeRow, tile, body string) (_ []changeRow, curso
 		rows = append(rows, row)
 	}
 	for len(d.data) > 0 {
-		row.Position, row.Time, row.Sequence = d.readNumber(), int64(d.readNumber()), d.readNumber()
-		writeCount := d.readNumber()
+		row.Position, row.Time = d.readNumber(), int64(d.readNumber())
+		sequence, writeCount := d.readNumber(), d.readNumber()
 		row.Token, row.ProducerID = d.readString(), d.readString()
+		row.Sequence = makeOptional(sequence, row.ProducerID != "")
 		for row.RowIndex = 0; uint64(row.RowIndex) < writeCount && !d.hasFailed; row.RowIndex++ {
 			row.Kind, row.Strip, row.Field, row.Key = d.readString(), d.readString(), d.readString(), d.readString()
 			row.IntegerValue, row.NumberValue, row.TextValue = d.readValue()
@@ -189,7 +190,9 @@ func appendEventRows(rows []borderRow, overlap string, e *event, visitCell cellV
 		start := d.data
 		row.Strip, row.Field, row.Key = d.readString(), d.readString(), d.readString()
 		keyLength := len(start) - len(d.data)
-		row.Spread, row.WithinTolerance = math.Float64frombits(d.readNumber()), d.readNumber() != 0
+		spread := math.Float64frombits(d.readNumber())
+		row.WithinTolerance = d.readNumber() != 0
+		row.Spread = makeOptional(spread, spread != 0 || row.WithinTolerance)
 		entryCount := d.readNumber()
 		for row.ConflictIndex = 0; uint64(row.ConflictIndex) < entryCount && !d.hasFailed; row.ConflictIndex++ {
 			row.Content, row.Origin = d.readString(), d.readString()

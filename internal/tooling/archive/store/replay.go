@@ -63,6 +63,9 @@ func OpenReader(path string) (*Reader, error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
+		if err == nil && j.hasInvalidEnd {
+			r.warn(fmt.Errorf("%s has an interrupted or damaged part, so the times from there on are unknown", r.directory.getSegmentPath(journalDirectory, number)))
+		}
 		if err == nil && len(j.batches) > 0 {
 			r.journals[number] = j
 		}
@@ -113,6 +116,11 @@ func (r *Reader) Replay(overlap string, at time.Time, run uint64) (*Border, erro
 	}
 	if len(runs) > 1 {
 		result = &Border{State: State{Status: StatusUnknown, Reason: ReasonAmbiguous}}
+	}
+	if result.Reason == ReasonNoRecord {
+		if err := r.explainMissingRecord(overlap, microseconds); err != nil {
+			return nil, err
+		}
 	}
 	result.Runs, result.Authors = runs, r.findAuthors(result.Cells, resultIndex)
 	return result, nil
@@ -223,7 +231,7 @@ func buildBorder(rows []borderRow) *Border {
 func buildCell(rows []borderRow) *sheafv1.Cell {
 	row, shown := &rows[0], rows[0].getEntry()
 	cell := &sheafv1.Cell{
-		Strip: row.Strip, Field: row.Field, Key: row.Key, Spread: row.Spread, WithinTolerance: row.WithinTolerance,
+		Strip: row.Strip, Field: row.Field, Key: row.Key, Spread: getValueOrZero(row.Spread), WithinTolerance: row.WithinTolerance,
 		Value: shown.Value, OverlapValue: shown.OverlapValue, Version: shown.Version,
 		Deleted: shown.Deleted, Expired: shown.Expired, ObservedAtMs: shown.ObservedAtMs,
 	}

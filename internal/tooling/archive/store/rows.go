@@ -19,7 +19,8 @@ type changeRow struct {
 	ArchivedAt int64  `parquet:"archived_at,timestamp(microsecond)"`
 	Token      string `parquet:"token,optional,dict"`
 	ProducerID string `parquet:"producer_id,optional,dict"`
-	Sequence   uint64 `parquet:"sequence,optional,delta"`
+	// Sequence is nil without a ProducerID.
+	Sequence *uint64 `parquet:"sequence,optional,delta"`
 
 	Strip          string   `parquet:"strip,optional,dict"`
 	Field          string   `parquet:"field,optional,dict"`
@@ -76,8 +77,9 @@ type borderRow struct {
 	WriteTimestamp      uint64   `parquet:"write_timestamp,optional,delta"`
 	ObservedAtMs        uint64   `parquet:"observed_at_ms,optional,delta"`
 	Expired             bool     `parquet:"expired"`
-	Spread              float64  `parquet:"spread,optional"`
-	WithinTolerance     bool     `parquet:"within_tolerance"`
+	// Spread is nil unless the cell has several readings.
+	Spread          *float64 `parquet:"spread,optional"`
+	WithinTolerance bool     `parquet:"within_tolerance"`
 }
 
 func (r *borderRow) getEntry() *sheafv1.Conflict {
@@ -96,3 +98,18 @@ func (r *borderRow) getState() State {
 
 // startsSnapshot reports that the overlap's earlier rows do not matter.
 func (r *borderRow) startsSnapshot() bool { return r.RowIndex == 0 && r.Kind != kindUpdate }
+
+// makeOptional returns nil unless the column applies.
+func makeOptional[T any](value T, isApplicable bool) *T {
+	if !isApplicable {
+		return nil
+	}
+	return new(value)
+}
+
+func getValueOrZero[T any](column *T) (value T) {
+	if column != nil {
+		value = *column
+	}
+	return value
+}

@@ -248,7 +248,8 @@ func TestReplayReturnsEveryStateFromJournalsAndTables(t *testing.T) {
 	for _, at := range []int64{0, startTime, stopTime + 1, h.now + 1} {
 		h.checkUnknown("a", at, ReasonNoRecord)
 	}
-	h.checkUnknown("other", h.now, ReasonNoRecord)
+	_, err = h.replay("other", h.now)
+	checkError(t, err, ErrUnknownOverlap.Error())
 	if position := h.checkChangesMatchCursor(); position != h.position {
 		t.Errorf("the archive has %d changes, expected %d", position, h.position)
 	}

@@ -16,8 +16,15 @@ groups:
       # tile. The range, which must exceed the scrape interval, keeps the former owner's count until then.
       # The absent term keeps the alert firing when no node is left to report.
       - alert: SheafTilesUnavailable
+        # The first term tolerates staggered scrapes, but counts a tile that moves at both owners. The second counts it once, and
+        # needs a lasting sign of a fault instead: a replica without a writable owner, or two nodes that are down.
         expr: |
           sum by (job) (max_over_time((sheaf_owned_tiles - sheaf_unwritable_tiles)[75s:5s])) < max by (job) (sheaf_topology_tiles)
+            or quantile_over_time(0.5, sum by (job) (sheaf_owned_tiles - sheaf_unwritable_tiles)[2m:5s]) < max by (job) (sheaf_topology_tiles)
+              and on (job) (
+                min_over_time((sheaf_ownerless_tiles + sheaf_unwritable_tiles)[150s:5s]) > 0
+                  or count by (job) (max_over_time(up[150s]) == 0) > 1
+              )
             or 0 * absent(sheaf_topology_tiles{job="sheaf"})
         for: 15s
         labels: {severity: critical}

@@ -136,6 +136,43 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[7m])', eval_time: 7m, exp_samples: []}
 
+  - name: a tile is unavailable while another changes its owner at every scrape
+    # In job a, n2 has the last replica of the tile. In job b, all its replicas are down.
+    interval: 30s
+    input_series:
+      - {series: 'sheaf_owned_tiles{job="a", instance="n0"}', values: 1 0 1 0 1 0 1 0 1 0 1 0 1}
+      - {series: 'sheaf_owned_tiles{job="a", instance="n1"}', values: 0 1 0 1 0 1 0 1 0 1 0 1 0}
+      - {series: 'sheaf_unwritable_tiles{job="a", instance="n0"}', values: 0x12}
+      - {series: 'sheaf_unwritable_tiles{job="a", instance="n1"}', values: 0x12}
+      - {series: 'sheaf_topology_tiles{job="a", instance="n0"}', values: 2x12}
+      - {series: 'sheaf_owned_tiles{job="b", instance="n0"}', values: 1 0 1 0 1 0 1 0 1 0 1 0 1}
+      - {series: 'sheaf_owned_tiles{job="b", instance="n1"}', values: 0 1 0 1 0 1 0 1 0 1 0 1 0}
+      - {series: 'sheaf_unwritable_tiles{job="b", instance="n0"}', values: 0x12}
+      - {series: 'sheaf_unwritable_tiles{job="b", instance="n1"}', values: 0x12}
+      - {series: 'sheaf_topology_tiles{job="b", instance="n0"}', values: 2x12}
+      - {series: 'sheaf_unwritable_tiles{job="a", instance="n2"}', values: 0x12}
+      - {series: 'sheaf_ownerless_tiles{job="a", instance="n2"}', values: 1x12}
+      - {series: 'up{job="b", instance="n2"}', values: 0x12}
+      - {series: 'up{job="b", instance="n3"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="SheafTilesUnavailable", alertstate="firing", job!="sheaf"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{job="a"}', value: 1}
+          - {labels: '{job="b"}', value: 1}
+
+  - name: no alert fires for a node that is cut off while its tiles have other owners
+    interval: 30s
+    input_series:
+      - {series: 'sheaf_owned_tiles{job="sheaf", instance="n0"}', values: 4x3 0x12}
+      - {series: 'sheaf_ownerless_tiles{job="sheaf", instance="n0"}', values: 0x3 4x12}
+      - {series: 'sheaf_owned_tiles{job="sheaf", instance="n1"}', values: 0x5 4x10}
+      - {series: 'sheaf_unwritable_tiles{job="sheaf", instance="n0"}', values: 0x16}
+      - {series: 'sheaf_unwritable_tiles{job="sheaf", instance="n1"}', values: 0x16}
+      - {series: 'sheaf_topology_tiles{job="sheaf", instance="n0"}', values: 4x16}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="SheafTilesUnavailable", alertstate="firing"}[8m])', eval_time: 8m, exp_samples: []}
+
   - name: a biased tile alerts across a change of owner, and one wrong reading does not
     interval: 1m
     input_series:

@@ -6,7 +6,11 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
 )
+
+// watchStartDuration is how long a new archive may lack an overlap because its watch has yet to start.
+const watchStartDuration = 2 * time.Second
 
 // ErrUnknownOverlap is the error for a name that an intact archive has at no time.
 var ErrUnknownOverlap = errors.New("the archive has no record of that overlap at any time")
@@ -14,7 +18,11 @@ var ErrUnknownOverlap = errors.New("the archive has no record of that overlap at
 // explainMissingRecord warns of the damage that may have held a time, or returns an error if the name of the overlap is the cause.
 func (r *Reader) explainMissingRecord(overlap string, at int64) error {
 	r.warnOfRetiredJournals(at)
-	if len(r.segments) == 0 || len(r.Warnings) > 0 || r.mayHaveOverlap(overlap) {
+	var recordedDuration time.Duration
+	for _, segment := range r.segments {
+		recordedDuration += time.Duration(segment.End-segment.Start) * time.Microsecond
+	}
+	if recordedDuration < watchStartDuration || len(r.Warnings) > 0 || r.mayHaveOverlap(overlap) {
 		return nil
 	}
 	return fmt.Errorf("overlap %q: %w; check its name, and which overlaps 'sheaf archive' records", overlap, ErrUnknownOverlap)

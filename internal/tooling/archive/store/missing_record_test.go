@@ -74,3 +74,15 @@ func TestZeroIsNullOnlyWhereTheColumnDoesNotApply(t *testing.T) {
 		}
 	}
 }
+
+func TestReplayOfAMisspelledOverlapFails(t *testing.T) {
+	h := newHistory(t)
+	h.startRun(1 << 10)
+	h.appendBatches(20, 2)
+	h.now += watchStartDuration.Microseconds()
+	h.appendBatches(1, 1)
+	checkNoError(t, h.writer.Close())
+	_, err := h.replay("quite", h.now)
+	checkError(t, err, ErrUnknownOverlap.Error())
+	h.checkUnknown("quiet", h.now+1, ReasonNoRecord)
+}

@@ -248,8 +248,7 @@ func TestReplayReturnsEveryStateFromJournalsAndTables(t *testing.T) {
 	for _, at := range []int64{0, startTime, stopTime + 1, h.now + 1} {
 		h.checkUnknown("a", at, ReasonNoRecord)
 	}
-	_, err = h.replay("other", h.now)
-	checkError(t, err, ErrUnknownOverlap.Error())
+	h.checkUnknown("other", h.now, ReasonNoRecord)
 	if position := h.checkChangesMatchCursor(); position != h.position {
 		t.Errorf("the archive has %d changes, expected %d", position, h.position)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -92,14 +93,27 @@ func (t *ownedTile) checkObservationTimes(request *WriteRequest) *Error {
 	return nil
 }
 
-// findLatestObservation returns the highest ObservedAtMs among the accepted writes that write would supersede.
+// findLatestObservation returns the highest ObservedAtMs among the accepted writes that write would supersede, except future ones.
 func (t *ownedTile) findLatestObservation(write *Write) (observedAtMs uint64) {
 	superseded := t.getAcceptedRegister(t.findCell(write.Key))
 	if !write.HasPrecondition {
 		superseded = write.Strip.SelectSuperseded(t.findField(write.Key), superseded)
 	}
 	for entry := range superseded.Entries() {
-		observedAtMs = max(observedAtMs, entry.ObservedAtMs)
+		if !t.isFutureObservation(entry, write) {
+			observedAtMs = max(observedAtMs, entry.ObservedAtMs)
+		}
 	}
 	return observedAtMs
+}
+
+// maxObservationSkewMs is the difference up to which a writer's clock agrees with the owner's.
+const maxObservationSkewMs = 30_000
+
+// isFutureObservation reports that the writer of entry had a wrong clock, so that its time must not block the key. The owner's
+// clock may be wrong too, so it counts only if that of write agrees with it, and entry is far ahead of both.
+func (t *ownedTile) isFutureObservation(entry cell.Entry, write *Write) bool {
+	nowMs := t.host.Clock.Wall / 1000
+	isCurrent := write.ObservedAtMs <= nowMs+maxObservationSkewMs && write.ObservedAtMs+maxObservationSkewMs >= nowMs
+	return isCurrent && entry.ObservedAtMs > nowMs+2*maxObservationSkewMs
 }

@@ -6,6 +6,8 @@ package claim
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,5 +34,29 @@ func (r Route) IsRecognizedOn(strip *topology.LocalStrip, producerID string) boo
 // FormatRouteProducer returns the name under which a called tile logs the routes of the claims of producerID that begin with a write of
 // the named field on the named strip.
 func FormatRouteProducer(producerID, strip, field string) string {
-	return fmt.Sprintf("%s%016x of %s", producer.RoutePrefix, xxh3.HashStringSeed(field, xxh3.HashString(strip)), producerID)
+	return fmt.Sprintf("%s%016x of %s", producer.RoutePrefix, hashStripAndField(strip, field), producerID)
+}
+
+func hashStripAndField(strip, field string) uint64 {
+	return xxh3.HashStringSeed(field, xxh3.HashString(strip))
+}
+
+// FormatSharedPrefix returns the beginning of the names of the shared routes of the named field on the named strip.
+func FormatSharedPrefix(strip, field string) string {
+	return fmt.Sprintf("%s%016x by ", producer.SharedRoutePrefix, hashStripAndField(strip, field))
+}
+
+// FormatSharedName takes a result of FormatSharedPrefix. The name holds the route, since it outlasts the receipts.
+func (r Route) FormatSharedName(prefix string) string {
+	return prefix + strconv.FormatUint(uint64(r), 16)
+}
+
+// ParseSharedName is the inverse of FormatSharedName. It reports false for a name with another prefix.
+func ParseSharedName(name, prefix string) (Route, bool) {
+	digits, hasPrefix := strings.CutPrefix(name, prefix)
+	if !hasPrefix {
+		return 0, false
+	}
+	route, err := strconv.ParseUint(digits, 16, 64)
+	return Route(route), err == nil
 }

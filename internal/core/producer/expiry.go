@@ -58,8 +58,9 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration, wallClo
 		return AdmissionGranted, ""
 	}
 	switch issueTime := parseIssueTime(name); {
-	case p == nil && isRouteName(name) && t.routes.Len() >= maxCountFactor*t.limits.MaxCount:
-		return AdmissionFull, fmt.Sprintf("tile %q remembers the claims of %d producers, which is its limit; reuse an ID", tileName, t.routes.Len())
+	case p == nil && isRouteName(name) && t.getList(name, 0).Len() >= maxCountFactor*t.limits.MaxCount:
+		return AdmissionFull, fmt.Sprintf("tile %q remembers the claims of %d producers, which is its limit; reuse an ID, or use IDs of the form @MILLISECONDS:NAME",
+			tileName, t.getList(name, 0).Len())
 	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && t.isInRetryWindow(now)):
 		expiry := t.DescribeExpiry(now, wallClock)
 		// The clients of cluster version 5 parse both numbers of this message.
@@ -185,6 +186,9 @@ func (t *Table) BeginForgetting(now time.Duration, wallClock uint64) *stored.Rec
 			}
 			forget(p)
 		}
+	}
+	for p := getOldest(&t.sharedRoutes); p != nil && now-p.usedAt >= retention+sharedRouteRefreshInterval; p = getOldest(&t.sharedRoutes) {
+		forget(p)
 	}
 	if len(names) == 0 {
 		return nil

@@ -2,13 +2,22 @@ package producer
 
 import (
 	"strings"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // RoutePrefix begins the name of a pseudo-producer whose receipts record where the sequences of a producer's claims are counted; see
 // package claim. The table keeps these like IDs without an issue time, but under limits of their own, so they displace no such ID.
 const RoutePrefix = "claim routes "
+
+// SharedRoutePrefix begins the name of a pseudo-producer that stands for one route of all IDs with an issue time for which the table had
+// no room. Its highest sequence is at least the GetClockTime of each.
+const SharedRoutePrefix = RoutePrefix + "shared "
+
+// sharedRouteRefreshInterval is by how much the last use of a shared route may follow its last receipt.
+const sharedRouteRefreshInterval = time.Second
 
 func isRouteName(name string) bool { return strings.HasPrefix(name, RoutePrefix) }
 
@@ -16,7 +25,69 @@ func isRouteName(name string) bool { return strings.HasPrefix(name, RoutePrefix)
 func HasIssueTime(name string) bool { return parseIssueTime(name) != 0 }
 
 // HasRoutes reports whether the table has a name with RoutePrefix.
-func (t *Table) HasRoutes() bool { return t.routes.Len() > 0 }
+func (t *Table) HasRoutes() bool { return t.routes.Len()+t.sharedRoutes.Len() > 0 }
+
+// MustShareRoute reports that the table has no room for routeName, which would hold the routes of producerID.
+func (t *Table) MustShareRoute(routeName, producerID string) bool {
+	return t.routes.Len() >= t.limits.MaxCount && HasIssueTime(producerID) && t.Find(routeName) == nil
+}
+
+// ChooseSharedSequence returns the sequence that the shared route with name needs for a claim of producerID, or 0 if it needs none.
+func (t *Table) ChooseSharedSequence(name, producerID string, now time.Duration) uint64 {
+	p, clockTime := t.Find(name), max(GetClockTime(producerID), 1)
+	switch {
+	case p == nil || clockTime > p.getLastSequence():
+		return clockTime
+	case p.isForgotten || now-p.usedAt >= sharedRouteRefreshInterval:
+		return p.getLastSequence() + 1
+	}
+	return 0
+}
+
+func (p *Producer) getLastSequence() uint64 {
+	if p.lastPending != nil {
+		return p.lastPending.Sequence
+	}
+	return p.HighestSequence
+}
+
+// FindSharedRouteExpiry returns the zero value unless producerID may have used a shared route whose name isConflict selects.
+func (t *Table) FindSharedRouteExpiry(producerID string, now time.Duration, isConflict func(name string) bool) Expiry {
+	var clockTime uint64
+	var usedAt time.Duration
+	for element := t.sharedRoutes.Front(); element != nil && HasIssueTime(producerID); element = element.Next() {
+		if p := element.Value.(*Producer); GetClockTime(producerID) <= p.getLastSequence() && isConflict(p.name) {
+			clockTime, usedAt = max(clockTime, p.getLastSequence()), max(usedAt, p.usedAt+sharedRouteRefreshInterval)
+		}
+	}
+	return newRouteExpiry(producerID, clockTime, now-usedAt)
+}
+
+// FindRemovedLogExpiry returns the zero value unless producerID may be retrying a request to an earlier log under the tile's name. It
+// compares clock times, because the ID of a forwarded claim is in the deciding tile's range of issue times.
+func (t *Table) FindRemovedLogExpiry(producerID string, now time.Duration, wallClock uint64) Expiry {
+	if !t.isInRetryWindow(now) {
+		return Expiry{}
+	}
+	age := max(now-(t.retryWindowEnd-t.limits.Retention), 0)
+	return newRouteExpiry(producerID, wallClock/1000-min(uint64(age.Milliseconds()), wallClock/1000), age)
+}
+
+// FindForgottenExpiry returns the zero value unless the table may have forgotten the ordinary requests of producerID.
+func (t *Table) FindForgottenExpiry(producerID string, now time.Duration) Expiry {
+	if issueTime := parseIssueTime(producerID); issueTime <= t.floor || issueTime > t.watermark {
+		return Expiry{}
+	}
+	return newRouteExpiry(producerID, topology.ConvertToClockTime(t.watermark), now-t.lastUnknownRequestTime)
+}
+
+// newRouteExpiry returns the zero value if producerID was issued after maxClockTime, or that is 0. Its advice stays in the ID's range.
+func newRouteExpiry(producerID string, maxClockTime uint64, age time.Duration) Expiry {
+	if maxClockTime == 0 || GetClockTime(producerID) > maxClockTime {
+		return Expiry{}
+	}
+	return Expiry{MinIssueTime: topology.ConvertToIssueTimeBound(parseIssueTime(producerID), maxClockTime) + 1, AgeMs: uint64(max(age, 0).Milliseconds())}
+}
 
 // FindNextReceipt returns the committed or pending receipt with the lowest sequence at or above sequence. It is the zero value for
 // StatusNew and StatusDropped.

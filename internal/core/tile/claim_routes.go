@@ -4,6 +4,7 @@ package tile
 // Below version.ClaimRoutes it logs none, and has only its own receipts to go by.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
@@ -15,11 +16,48 @@ import (
 
 // formatRouteProducer returns "" for a request that has no sequence or changes no key, whose repetition needs no route.
 func formatRouteProducer(request *WriteRequest) string {
-	index := slices.IndexFunc(request.Writes, func(write Write) bool { return !write.IsCheck })
-	if request.Producer == "" || index < 0 {
+	write := findRoutedWrite(request)
+	if write == nil {
 		return ""
 	}
-	return claim.FormatRouteProducer(request.Producer, request.Writes[index].Strip.Name, request.Writes[index].Field.Name)
+	return claim.FormatRouteProducer(request.Producer, write.Strip.Name, write.Field.Name)
+}
+
+// findRoutedWrite returns the write whose strip and field name the routes of request, or nil.
+func findRoutedWrite(request *WriteRequest) *Write {
+	index := slices.IndexFunc(request.Writes, func(write Write) bool { return !write.IsCheck })
+	if request.Producer == "" || index < 0 {
+		return nil
+	}
+	return &request.Writes[index]
+}
+
+// findSharedRouteExpiry returns the zero value unless an earlier attempt of request may have taken a shared route that the deciding tile
+// of strip does not recognize. strip is nil if this tile would count the request among its own.
+func (t *ownedTile) findSharedRouteExpiry(request *WriteRequest, strip *topology.LocalStrip) producer.Expiry {
+	write, prefix := findRoutedWrite(request), ""
+	if write == nil {
+		return producer.Expiry{}
+	}
+	return t.producers.FindSharedRouteExpiry(request.Producer, t.host.Clock.Now, func(name string) bool {
+		if prefix == "" {
+			prefix = claim.FormatSharedPrefix(write.Strip.Name, write.Field.Name)
+		}
+		route, isSameField := claim.ParseSharedName(name, prefix)
+		return isSameField && (strip == nil || !route.IsRecognizedOn(strip, request.Producer))
+	})
+}
+
+// refuseExpiredRoute refuses request unless expiry is the zero value, and reports so.
+func (t *ownedTile) refuseExpiredRoute(request *WriteRequest, expiry producer.Expiry) bool {
+	if expiry == (producer.Expiry{}) {
+		return false
+	}
+	refusal := NewRefusal(CodeOutOfRange, "producer %q has expired for this strip and field, because tile %q no longer knows which tile has counted "+
+		"its earlier requests; use a new ID with a stamp above %d", request.Producer, request.Tile.Name, expiry.MinIssueTime-1)
+	refusal.Expiry, refusal.IsForwardedClaim = expiry, true
+	t.refuseWriteIfConfirmed(request, refusal)
+	return true
 }
 
 func newReroutedError(request *WriteRequest) *Error {
@@ -35,14 +73,18 @@ func (t *ownedTile) refuseFormerClaim(request *WriteRequest) bool {
 	if !t.producers.HasRoutes() {
 		return false
 	}
-	if status, _, _ := t.producers.Find(formatRouteProducer(request)).Classify(request.Sequence); status == producer.StatusNew || t.hasOwnReceipt(request) {
+	status, _, _ := t.producers.Find(formatRouteProducer(request)).Classify(request.Sequence)
+	expiry := t.findSharedRouteExpiry(request, nil)
+	switch {
+	case status == producer.StatusNew && expiry == producer.Expiry{} || t.hasOwnReceipt(request):
 		return false
-	}
-	if request.Refusal == nil {
-		t.refuseWriteIfConfirmed(request, newReroutedError(request))
-	} else {
+	case request.Refusal != nil:
 		markErrorsAsForwarded(request)
 		t.refuseWriteIfConfirmed(request, request.Refusal)
+	case status == producer.StatusNew:
+		t.refuseExpiredRoute(request, expiry)
+	default:
+		t.refuseWriteIfConfirmed(request, newReroutedError(request))
 	}
 	return true
 }
@@ -83,14 +125,34 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 		t.refuseWriteIfConfirmed(request, newReroutedError(request))
 		return false
 	}
-	if status != producer.StatusNew || !logsRoutes {
+	if status != producer.StatusNew {
 		return true // A route also stands for the lower sequences that have none.
+	}
+	clock, expiry := t.host.Clock, t.findSharedRouteExpiry(request, strip)
+	if mayBeRerouted && t.producers.Find(name) == nil && t.producers.Find(request.Producer) == nil {
+		expiry = cmp.Or(expiry, t.producers.FindRemovedLogExpiry(request.Producer, clock.Now, clock.Wall))
+		if logsRoutes { // Otherwise a producer that only claims would expire while it is active.
+			expiry = cmp.Or(expiry, t.producers.FindForgottenExpiry(request.Producer, clock.Now))
+		}
+	}
+	if t.refuseExpiredRoute(request, expiry) {
+		return false
+	}
+	route, sequence := claim.ComputeRoute(strip), request.Sequence
+	if write := findRoutedWrite(request); t.producers.MustShareRoute(name, request.Producer) {
+		name = route.FormatSharedName(claim.FormatSharedPrefix(write.Strip.Name, write.Field.Name))
+		if sequence = t.producers.ChooseSharedSequence(name, request.Producer, clock.Now); sequence == 0 {
+			return true
+		}
+	}
+	if !logsRoutes {
+		return true
 	}
 	if refusal := t.checkRouteCapacity(request, name); refusal != nil {
 		request.Done("", refusal)
 		return false
 	}
-	t.appendClaimRoute(name, request.Sequence, claim.ComputeRoute(strip))
+	t.appendClaimRoute(name, sequence, route)
 	return true
 }
 
@@ -98,7 +160,7 @@ func (t *ownedTile) checkRouteCapacity(request *WriteRequest, name string) *Erro
 	if refusal := t.checkCapacity(request); refusal != nil {
 		return refusal
 	}
-	// The retry window of a reused tile name concerns only the sequences that the tile counts itself.
+	// In the retry window of a reused tile name, recordClaimRoute has judged the producer's own ID.
 	switch admission, message := t.producers.CheckAdmission(request.Tile.Name, name, t.host.Clock.Now, t.host.Clock.Wall); admission {
 	case producer.AdmissionExpiring, producer.AdmissionFull:
 		return NewRefusal(admissionCodes[admission], "%s", message)

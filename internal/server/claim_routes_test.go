@@ -1,0 +1,134 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
+)
+
+// routeFixture is a cluster whose tile "yard" calls, and whose tables hold routeFixtureProducerCount producers.
+type routeFixture struct {
+	*testCluster
+	t          *testing.T
+	firstFile  []byte
+	generation uint64
+}
+
+const routeFixtureProducerCount = 4
+
+func startRouteFixture(t *testing.T) *routeFixture {
+	c := startClusterWithOptions(t, clusterOptions{configure: func(config *node.Config) { config.MaxProducerCount = routeFixtureProducerCount }})
+	return &routeFixture{c, t, c.west.getFirstGeneration(t), 1}
+}
+
+// applyBlock defines the field "holder", and the strip "block" between yard and neighbour. A neighbour of "" omits the strip.
+func (f *routeFixture) applyBlock(fieldKind, neighbour string, hasYard bool) {
+	f.t.Helper()
+	_, err := f.west.applyEditsOfFirstGeneration(f.t, f.firstFile, f.generation+1, setBaseGeneration(f.generation), blockDefinition{fieldKind: fieldKind}.edit,
+		func(file *topology.File) {
+			if neighbour != "" {
+				file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: "yard-" + neighbour, Tiles: []string{"yard", neighbour}, Strips: []topology.StripSpec{{Name: "block"}}})
+			}
+			file.Tiles = slices.DeleteFunc(file.Tiles, func(tile topology.TileSpec) bool { return tile.Name == "yard" && !hasYard })
+		})
+	requireNoError(f.t, err)
+	f.generation++
+	time.Sleep(time.Second)
+}
+
+func (f *routeFixture) writeHolder(producerID string) (*sheafv1.WriteResponse, error) {
+	request := newDispatcherRequest("yard", 1, client.Put("block", "holder", "k", client.Text("train")))
+	request.ProducerId = producerID
+	return f.east.client.Write(f.t.Context(), request)
+}
+
+// writeAsNewProducers returns the last ID and its response.
+func (f *routeFixture) writeAsNewProducers(count int) (producerID string, response *sheafv1.WriteResponse) {
+	f.t.Helper()
+	for range count {
+		time.Sleep(2 * time.Millisecond)
+		var err error
+		producerID = fmt.Sprintf("@%d:gateway", time.Now().UnixMilli())
+		response, err = f.writeHolder(producerID)
+		requireNoError(f.t, err)
+	}
+	return producerID, response
+}
+
+// checkExpired requires that the retry is refused, and that the advised stamp is accepted.
+func (f *routeFixture) checkExpired(producerID string) {
+	f.t.Helper()
+	_, err := f.writeHolder(producerID)
+	checkGRPCRefusal(f.t, err, connect.CodeOutOfRange, "has expired")
+	if refusal, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
+		minIssueTime, _ := sheafv1.ParseExpiryHeaders(refusal.Meta())
+		_, err = f.writeHolder(fmt.Sprintf("@%d:renewed", minIssueTime))
+		requireNoError(f.t, err)
+	}
+}
+
+// K346.
+func TestClaimDoesNotCommitAgainAtATileThatWasAddedAgain(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startRouteFixture(t)
+		f.applyBlock("exclusive", "central", true)
+		producerID, _ := f.writeAsNewProducers(1)
+		_, err := f.writeHolder("undated")
+		requireNoError(t, err)
+		f.applyBlock("exclusive", "", false)
+		f.applyBlock("exclusive", "east", true)
+		f.checkExpired(producerID)
+		f.checkExpired("undated")
+		f.writeAsNewProducers(1)
+	})
+}
+
+// K346.
+func TestForgottenProducerDoesNotCommitAgainAsAClaim(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startRouteFixture(t)
+		f.applyBlock("ordinary", "central", true)
+		producerID, _ := f.writeAsNewProducers(1)
+		f.writeAsNewProducers(2 * routeFixtureProducerCount)
+		f.applyBlock("", "central", true)
+		f.applyBlock("exclusive", "central", true)
+		f.checkExpired(producerID)
+	})
+}
+
+// K347.
+func TestTimestampedProducersShareARouteOnceTheTableIsFull(t *testing.T) {
+	for _, last := range []blockDefinition{{"exclusive", "east"}, {"ordinary", "central"}} {
+		t.Run(last.fieldKind, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				f := startRouteFixture(t)
+				f.applyBlock("exclusive", "central", true)
+				f.writeAsNewProducers(10 * routeFixtureProducerCount)
+				time.Sleep(time.Minute)
+				producerID, first := f.writeAsNewProducers(1)
+				retry, err := f.writeHolder(producerID)
+				if requireNoError(t, err); !proto.Equal(retry.Results[0], first.Results[0]) {
+					t.Errorf("the retry has the results %v, expected %v", retry.Results, first.Results)
+				}
+				_, err = f.writeHolder("undated")
+				requireNoError(t, err)
+				f.applyBlock("", "", true)
+				f.applyBlock(last.fieldKind, last.neighbour, true)
+				requireNoError(t, connectStore(t, f.west).MoveTile(t.Context(), "yard", "n1", nil))
+				f.checkExpired(producerID)
+				f.writeAsNewProducers(1)
+			})
+		})
+	}
+}

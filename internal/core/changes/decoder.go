@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"maps"
 	"math"
 	"slices"
 	"unsafe"
@@ -56,7 +55,8 @@ type Decoder struct {
 	record       stored.Record
 	change       Change
 	local        *topology.Local
-	strips       map[topology.StripID]string
+	// strips names the present memberships of the tile, and formerStrips those that have ended.
+	strips, formerStrips map[topology.StripID]string
 }
 
 // GetCursor returns the cursor after the visited changes, and false until the decoder has reached the start of the stream.
@@ -99,7 +99,7 @@ func (d *Decoder) begin(page *Page) {
 		d.skipEnd, d.lacksBeginning = min(d.TrimmedOffset, page.FirstEnd), page.Offset > 0
 	}
 	d.strips = make(map[topology.StripID]string, len(page.Tile.Strips))
-	maps.Copy(d.strips, page.Tile.FormerStripNames)
+	d.formerStrips = page.Tile.FormerStripNames
 	for _, strip := range page.Tile.Strips {
 		d.strips[strip.GetMember().StoredID] = strip.Name
 	}
@@ -217,6 +217,9 @@ func (d *Decoder) decodeRequest() error {
 // resolveCell returns the names of a stored key, and its field or nil.
 func (d *Decoder) resolveCell(strip topology.StripID, key []byte) (Cell, *topology.Field) {
 	resolved := Cell{Strip: d.strips[strip], Key: viewString(key[section.FieldIDSize:])}
+	if resolved.Strip == "" && d.local.FormerStoredIDs[strip] {
+		resolved.Strip = d.formerStrips[strip]
+	}
 	field := d.local.FieldsByID[topology.FieldID(binary.LittleEndian.Uint32(key))]
 	if field != nil {
 		resolved.Field = field.Name

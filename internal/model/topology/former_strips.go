@@ -21,6 +21,23 @@ func (l *Lineage) ListFormerStrips(tiles []string) (strips []StripID) {
 	return strips
 }
 
+// indexFormerStoredIDs returns Local.FormerStoredIDs.
+func (l *Lineage) indexFormerStoredIDs() (storedIDs map[StripID]bool) {
+	for nameID, strip := range l.Strips {
+		for _, former := range strip.FormerMembers {
+			if storedIDs == nil {
+				storedIDs = map[StripID]bool{}
+			}
+			storedIDs[l.getStoredID(nameID, former)] = true
+		}
+	}
+	return storedIDs
+}
+
+func (l *Lineage) getStoredID(nameID StripID, former FormerMember) StripID {
+	return cmp.Or(former.StoredID, l.GetStripID(nameID))
+}
+
 // addFormerStripNames sets LocalTile.FormerStripNames. tiles is parallel to File.Tiles, and may have nil elements.
 func (t *Topology) addFormerStripNames(tiles []*LocalTile) {
 	for nameID, strip := range t.Lineage.Strips {
@@ -32,7 +49,7 @@ func (t *Topology) addFormerStripNames(tiles []*LocalTile) {
 			if tiles[index].FormerStripNames == nil {
 				tiles[index].FormerStripNames = map[StripID]string{}
 			}
-			tiles[index].FormerStripNames[cmp.Or(former.StoredID, t.Lineage.GetStripID(nameID))] = t.strips[nameID].name
+			tiles[index].FormerStripNames[t.Lineage.getStoredID(nameID, former)] = t.strips[nameID].name
 		}
 	}
 }

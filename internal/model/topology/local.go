@@ -41,6 +41,8 @@ type Local struct {
 	DepartureRevision uint64
 	// OriginNames holds the tile of each membership that began after its strip or has ended, on any strip, and of each RemovedOrigin.
 	OriginNames map[cell.TileID]string
+	// FormerStoredIDs holds the Member.StoredID of each membership that has ended, on any strip that still exists.
+	FormerStoredIDs map[StripID]bool
 	// Format3Names is that of the Lineage.
 	Format3Names *NameRevisions
 	// DrainedMachines lists the machines that should own no tile.
@@ -190,6 +192,7 @@ type LocalTile struct {
 	Overlaps       []*LocalOverlap
 	OverlapsByName map[string]*LocalOverlap
 	// FormerStripNames holds, by Member.StoredID, the strips that the tile has left and that existed when it was defined.
+	// Their removal does not change the definition; see Local.FormerStoredIDs.
 	FormerStripNames map[StripID]string
 }
 

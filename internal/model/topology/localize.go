@@ -41,8 +41,8 @@ func (t *Topology) LocalizeOutline(node string) (*Local, error) {
 	local := &Local{
 		ClusterID: t.File.ClusterID, Generation: t.File.Generation, OverlapCount: len(t.File.Overlaps),
 		Self: self, Nodes: t.Nodes, NodesByID: t.NodesByID, NodesByName: t.NodesByName,
-		OriginNames: t.indexOriginNames(),
-		Fields:      t.Fields, FieldsByID: t.FieldsByID, FieldsByName: t.FieldsByName, Format3Names: t.Lineage.Format3Names,
+		OriginNames: t.indexOriginNames(), FormerStoredIDs: t.Lineage.indexFormerStoredIDs(),
+		Fields: t.Fields, FieldsByID: t.FieldsByID, FieldsByName: t.FieldsByName, Format3Names: t.Lineage.Format3Names,
 	}
 	local.SetRoutes(t.Routes, t.PlaceState())
 	return local, nil

@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/changes"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/core/retention"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -227,8 +229,8 @@ func (c *Checker) checkChangeContent(request *Request, change *changes.Change) {
 		write, changed := request.Writes[index], change.Cells[index]
 		isEqual = changed.Key == write.Name && changed.ObservedAtMs == write.ObservedAtMs &&
 			(changed.Value == write.value || request.Source != "" && changed.Value.Kind == write.value.Kind) &&
-			(changed.Strip == trimQualifier(write.Strip) || changed.Strip == "" && c.cluster.Topology.File.Generation > 1) &&
-			(changed.Field == trimQualifier(write.Field) || changed.Field == "" && c.cluster.Topology.File.Generation > 1) &&
+			(changed.Strip == trimQualifier(write.Strip) || changed.Strip == "" && c.mayLackStripName(request, write)) &&
+			(changed.Field == trimQualifier(write.Field) || changed.Field == "" && !c.hasField(write.Field)) &&
 			(write.streamedTimestamp == 0 || write.streamedTimestamp == changed.Timestamp)
 		write.streamedTimestamp = changed.Timestamp
 	}
@@ -236,6 +238,18 @@ func (c *Checker) checkChangeContent(request *Request, change *changes.Change) {
 		c.cluster.Failf("P15: the change of %v is %+v, expected its writes, producer %q and sequence %d",
 			request, *change, request.Producer, request.Sequence)
 	}
+}
+
+// mayLackStripName reports that the strip of write has been removed, or that its tile may have joined and left it before the cluster
+// version kept the stored ID.
+func (c *Checker) mayLackStripName(request *Request, write *Write) bool {
+	strip := c.findStrip(write.Strip)
+	if strip == nil {
+		return true
+	}
+	beganWithStoredIDs := cmp.Or(c.cluster.Options.ClusterVersion, version.Highest).Supports(version.FormerStoredIDs)
+	return !beganWithStoredIDs && slices.ContainsFunc(c.cluster.Topology.Lineage.Strips[topology.NewStripID(strip.Name)].FormerMembers,
+		func(former topology.FormerMember) bool { return former.Name == request.Tile && former.StoredID == 0 })
 }
 
 // checkExpiries requires that each follows its write in the stream, and is repeated only after a change of the owner.

@@ -93,6 +93,12 @@ func (s *Server) admitWrite(routing *owners.Routing, pending *pendingWrite, data
 	} else if pending.tile, pending.request.Tile = s.owners.Get(unhosted.Route), nil; !mayForward {
 		return s.addOwner(pending.tile.Name, err)
 	}
+	// The owner's own refusal would be final even if it had only missed the finalization.
+	if clusterVersion := routing.Local.ClusterVersion; err == nil && clusterVersion != 0 {
+		if refusal := pending.request.CheckSupported(clusterVersion); refusal != nil {
+			return s.confirmNotFound(routing.Local, stateRefusal{refusal})
+		}
+	}
 	size := requestOverheadBytes + len(pending.request.Writes)*writeOverheadBytes + len(data)
 	if err := s.limits.pendingWriteBytes.Reserve(size); err != nil {
 		return err

@@ -66,12 +66,15 @@ func estimateRecordBytes(request *WriteRequest) (byteCount uint64) {
 	return byteCount
 }
 
-// checkSupported refuses the parts of a write that need a later cluster version.
 func (t *ownedTile) checkSupported(request *WriteRequest) *Error {
-	clusterVersion := t.host.Installed.Local.ClusterVersion
-	for index := 0; !clusterVersion.Supports(version.Checks) && index < len(request.Writes); index++ {
+	return request.CheckSupported(t.host.Installed.Local.ClusterVersion)
+}
+
+// CheckSupported refuses the parts of a write that need a later cluster version.
+func (r *WriteRequest) CheckSupported(clusterVersion version.Cluster) *Error {
+	for index := 0; !clusterVersion.Supports(version.Checks) && index < len(r.Writes); index++ {
 		var err error
-		if write := &request.Writes[index]; write.IsCheck {
+		if write := &r.Writes[index]; write.IsCheck {
 			err = clusterVersion.Require(version.Checks)
 		} else if write.ObservedAtMs != 0 {
 			err = clusterVersion.Require(version.ObservationTimes)

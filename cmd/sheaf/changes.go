@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -71,7 +74,7 @@ func newChangesCommand() *cobra.Command {
 			if stopsWhenCaughtUp && ctx.Err() != nil && !errors.Is(err, errCaughtUp) {
 				return errors.Join(errInterruptedCatchUp, cursors.save())
 			}
-			return errors.Join(explainChangesError(ctx, err, &cursors), cursors.save())
+			return errors.Join(explainChangesError(ctx, err, request.Tiles, &cursors), cursors.save())
 		},
 	}
 	flags.register(command)
@@ -83,17 +86,27 @@ func newChangesCommand() *cobra.Command {
 	return command
 }
 
-func explainChangesError(ctx context.Context, err error, cursors *cursorFile) error {
+func explainChangesError(ctx context.Context, err error, namedTiles []string, cursors *cursorFile) error {
 	switch {
 	case ctx.Err() != nil || errors.Is(err, errCaughtUp):
 		return nil
 	case connect.CodeOf(err) == connect.CodeOutOfRange:
 		return fmt.Errorf("%w\nPass --allow-gaps to continue. The nodes' --change-retention and --change-retention-bytes limit a stop", err)
-	case connect.CodeOf(err) == connect.CodeNotFound && len(cursors.content.Cursors) > 0:
-		return fmt.Errorf("%w\nPass --drop-cursor TILE to continue without a removed tile, and still fail at any other gap", err)
-	default:
+	case connect.CodeOf(err) != connect.CodeNotFound:
 		return err
 	}
+	isInError := func(tile string) bool { return strings.Contains(err.Error(), fmt.Sprintf("tile %.80q", tile)) }
+	var steps []string
+	if index := slices.IndexFunc(namedTiles, isInError); index >= 0 {
+		steps = append(steps, fmt.Sprintf("omit %q from the arguments", namedTiles[index]))
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Keys(cursors.content.Cursors)), isInError) {
+		steps = append(steps, "pass --drop-cursor TILE, which still fails at any other gap")
+	}
+	if len(steps) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w\nTo continue without that tile, %s", err, strings.Join(steps, ", and "))
 }
 
 // cursorFile holds a sheaf.v1.StreamChangesRequest in JSON that has only cursors. Without a path, it does nothing.

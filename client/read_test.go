@@ -34,7 +34,7 @@ func TestReadTileMergesPages(t *testing.T) {
 					{Overlap: "changed", Status: agreed, Version: 4},
 					{Overlap: "unsettled", Status: unsettled, Reason: backlog},
 				}},
-				"second": {OwnerUnconfirmed: true, Cells: []*sheafv1.Cell{{Key: "b"}}, Overlaps: []*sheafv1.OverlapState{
+				"second": {Cells: []*sheafv1.Cell{{Key: "b"}}, Overlaps: []*sheafv1.OverlapState{
 					{Overlap: "same", Status: agreed, Version: 4, ConflictCount: 2},
 					{Overlap: "changed", Status: agreed, Version: 5},
 					{Overlap: "unsettled", Status: agreed, Version: 9},
@@ -45,13 +45,32 @@ func TestReadTileMergesPages(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		expected := &sheafv1.ReadTileResponse{OwnerUnconfirmed: true, Cells: []*sheafv1.Cell{{Key: "a"}, {Key: "b"}}, Overlaps: []*sheafv1.OverlapState{
+		expected := &sheafv1.ReadTileResponse{Cells: []*sheafv1.Cell{{Key: "a"}, {Key: "b"}}, Overlaps: []*sheafv1.OverlapState{
 			{Overlap: "same", Status: agreed, Version: 4, ConflictCount: 3},
 			{Overlap: "changed", Status: agreed},
 			{Overlap: "unsettled", Status: unsettled, Reason: backlog},
 		}}
 		if difference := cmp.Diff(expected, actual, protocmp.Transform()); difference != "" {
 			t.Errorf("result differs (-expected +actual):\n%s", difference)
+		}
+	})
+}
+
+// K340.
+func TestReadTileIsUnconfirmedIfAnyPageIs(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeNode(t)
+		store := node.connect(t, client.Config{})
+		for _, isUnconfirmed := range [][2]bool{{false, false}, {true, false}, {false, true}} {
+			node.update(func() {
+				node.pages = map[string]*sheafv1.ReadTileResponse{
+					"": {NextPageToken: "second", OwnerUnconfirmed: isUnconfirmed[0]}, "second": {OwnerUnconfirmed: isUnconfirmed[1]},
+				}
+			})
+			actual, err := store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: tileName})
+			if expected := isUnconfirmed[0] || isUnconfirmed[1]; err != nil || actual.OwnerUnconfirmed != expected {
+				t.Errorf("pages %v give %v and error %v, expected OwnerUnconfirmed %t", isUnconfirmed, actual, err, expected)
+			}
 		}
 	})
 }

@@ -37,10 +37,8 @@ func (c *checker) checkChanges(record *history.Record) {
 			c.addViolation(RuleChanges, record, "the stream has the unknown tile %q", part.GetTile())
 			continue
 		}
-		// A tile whose owner is late begins with its oldest change. That precedes the writers. The previous release reports
-		// GAP_BEFORE_START for it.
-		isStartGap := part.GetGap() == sheafv1.Gap_GAP_TRIMMED || part.GetGap() == sheafv1.Gap_GAP_BEFORE_START
-		isLateStart := isStartGap && c.streamedTiles[streamedTileID{record.Stream, tile}] == nil
+		// A tile whose owner is late begins with its oldest change. That precedes the writers.
+		isLateStart := part.GetGap() == sheafv1.Gap_GAP_BEFORE_START && c.streamedTiles[streamedTileID{record.Stream, tile}] == nil
 		streamed := c.findStreamedTile(record, tile)
 		if part.GetGap() != sheafv1.Gap_GAP_UNSPECIFIED && !isLateStart {
 			// A node that is short of disk space drops its retained logs.

@@ -39,7 +39,8 @@ type Consumers []*consumer
 func (w *Workload) NewConsumers(ctx context.Context) (consumers Consumers, _ error) {
 	for len(consumers) < 2 && !w.header.IsUnfinalized {
 		added := &consumer{workload: w, stream: w.streamCount.Add(1)}
-		added.request = &sheafv1.StreamChangesRequest{Cursors: map[string][]byte{}, FromNow: true, AllowGaps: true}
+		// Without AllowGaps the first call waits for every owner, so no tile begins with GAP_TRIMMED.
+		added.request = &sheafv1.StreamChangesRequest{Cursors: map[string][]byte{}, FromNow: true}
 		for _, tile := range w.tiles {
 			added.request.Tiles = append(added.request.Tiles, tile.Name)
 		}
@@ -50,6 +51,7 @@ func (w *Workload) NewConsumers(ctx context.Context) (consumers Consumers, _ err
 		if err != nil {
 			return nil, err
 		}
+		added.request.AllowGaps = true
 		consumers = append(consumers, added)
 	}
 	return consumers, nil

@@ -94,7 +94,7 @@ func (s *Server) admitWrite(routing *owners.Routing, pending *pendingWrite, data
 		return s.addOwner(pending.tile.Name, err)
 	}
 	// The owner's own refusal would be final even if it had only missed the finalization.
-	if clusterVersion := routing.Local.ClusterVersion; err == nil && clusterVersion != 0 {
+	if clusterVersion := routing.ClusterVersion; err == nil && clusterVersion != 0 {
 		if refusal := pending.request.CheckSupported(clusterVersion); refusal != nil {
 			return s.confirmNotFound(routing.Local, stateRefusal{refusal})
 		}

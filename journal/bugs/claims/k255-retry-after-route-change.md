@@ -20,7 +20,7 @@ and refuses with `out_of_range` an attempt whose route differs. A takeover passe
 Routes need [cluster version 7](../../decisions/cluster-version-7.md), since 0971154d would count them among its producers without a timestamp.
 
 **Costs.** A forwarded claim with a sequence waits for one more commit, so its called tile needs a backup. A tile holds the routes of 65,536
-producers, and refuses further ones until some have been idle for 10 minutes.
+producers without a timestamp, and refuses further ones until some have been idle for 10 minutes. See also [K346](k346-routes-lost-with-their-tile.md) and [K347](k347-routes-fill-their-table.md).
 
 **Not covered.** Routes are forgotten like IDs without a timestamp, so the guarantee lasts 10 idle minutes, and 24 hours below 1,024 of them.
 An attempt that was forwarded before version 7 has no route.

@@ -64,6 +64,9 @@ func TestChanges(t *testing.T) {
 			earlier, later := writeTwice(s)
 			s.streamChanges(1, append(earlier, later...))
 		}},
+		{"the first part is trimmed without a cause", changes, func(s *scenario) {
+			s.streamChanges(0).Gap = sheafv1.Gap_GAP_TRIMMED
+		}},
 		{"a cursor is trimmed without a cause", changes, func(s *scenario) {
 			_, later := writeTwice(s)
 			s.streamChanges(1, later).Gap = sheafv1.Gap_GAP_TRIMMED

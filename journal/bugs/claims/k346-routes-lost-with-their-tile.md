@@ -1,0 +1,16 @@
+# K346: a claim committed twice at a tile that was added again
+
+**Found by** an independent model-run test of the fix of K255, on real processes.
+
+**Symptom.** A tile and a strip were removed and added again, with another deciding tile. The retry of a released claim committed again.
+
+**Cause.** The routes had ended with the tile's log, and the new log admitted every route. Likewise, a producer that the tile had forgotten passed once its field was exclusive.
+
+**Fix.** On a strip or field that may have a reused name, a producer that has neither routes nor receipts expires if it may be older than that loss. For 10 minutes a tile with a reused
+name therefore refuses such claims of IDs without a timestamp, and of those stamped before its definition. The clients renew their IDs.
+
+**Rejected.** The tile's own watermark. It lies above every clock, and the deciding tile accepts no such stamp. The check compares clock times, and advises a stamp in the ID's own range.
+
+**Not covered.** An ID whose stamp is ahead of the owner's clock by more than its age at the tile's definition.
+
+**Tests.** `TestClaimDoesNotCommitAgainAtATileThatWasAddedAgain`, `TestForgottenProducerDoesNotCommitAgainAsAClaim`.

@@ -31,12 +31,7 @@ func (t *Topology) VisitOverlaps(visit func([]topology.OverlapSpec) error) error
 // VisitDifferentOverlaps passes visit, some at a time, at least those of t's overlaps that other lacks or defines otherwise.
 // counterparts holds at least the overlaps of other with their names.
 func (t *Topology) VisitDifferentOverlaps(other *Topology, visit func(overlaps, counterparts []topology.OverlapSpec)) error {
-	isShared := make(map[uint64]bool, len(other.overlaps))
-	for _, block := range other.overlaps {
-		isShared[block.Hash] = true
-	}
-	different := slices.DeleteFunc(slices.Clone(t.overlaps), func(block blocks.Block) bool { return isShared[block.Hash] })
-	return visitBatches(different, func(overlaps []topology.OverlapSpec) error {
+	return visitBatches(subtractBlocks(t.overlaps, other.overlaps), func(overlaps []topology.OverlapSpec) error {
 		var keys blocks.KeySet
 		for _, overlap := range overlaps {
 			keys.Add(makeOverlapKey(topology.NewOverlapID(overlap.Name)))
@@ -47,4 +42,13 @@ func (t *Topology) VisitDifferentOverlaps(other *Topology, visit func(overlaps, 
 		}
 		return err
 	})
+}
+
+// subtractBlocks returns the blocks of list that other lacks.
+func subtractBlocks(list, other blocks.List) blocks.List {
+	isShared := make(map[uint64]bool, len(other))
+	for _, block := range other {
+		isShared[block.Hash] = true
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(block blocks.Block) bool { return isShared[block.Hash] })
 }

@@ -20,6 +20,9 @@ const (
 	checkpointShrinkFactor = 3
 	quietDivisor           = 64
 	quietSlackDivisor      = 8
+	// On a disk with little space, a checkpoint is due once it frees a lowSpaceGainDivisor-th of its size, and fits with a
+	// lowSpaceMarginDivisor-th to spare.
+	lowSpaceGainDivisor, lowSpaceMarginDivisor = 2, 8
 )
 
 // checkpointer bounds the node's disk use. A checkpoint holds every replica.
@@ -54,10 +57,19 @@ func (c *checkpointer) requestIfShrunk() {
 	if isQuiet {
 		storedBytes, slackBytes = max(storedBytes, c.peakBytes), slackBytes/quietSlackDivisor
 	}
-	if nextSize := int64(n.host.CountCapturedBytes()) + max(c.lastSize-c.lastLogBytes, 0); storedBytes > slackBytes+checkpointShrinkFactor*nextSize {
+	nextSize := int64(n.host.CountCapturedBytes()) + max(c.lastSize-c.lastLogBytes, 0)
+	if storedBytes > slackBytes+checkpointShrinkFactor*nextSize || c.isDueForSpace(nextSize) {
 		c.isRequested, c.isShrinkDue = true, isQuiet
 		n.disk.Append(&stored.Entry{Type: stored.EntryEmpty})
 	}
+}
+
+// isDueForSpace reports that a checkpoint of nextSize frees space and fits now, but would not once the writes make it due.
+func (c *checkpointer) isDueForSpace(nextSize int64) bool {
+	freeBytes, minBytes := int64(c.node.diskSpace.FreeBytes), int64(c.node.config.MinCheckpointBytes)
+	remainingBytes := max(minBytes, checkpointGrowthFactor*c.lastSize) - c.writtenBytes
+	return nextSize+nextSize/lowSpaceMarginDivisor < freeBytes && freeBytes < nextSize+remainingBytes+maxUnusedSegmentBytes &&
+		c.lastSize+c.writtenBytes-nextSize > max(nextSize/lowSpaceGainDivisor, minBytes/quietSlackDivisor)
 }
 
 // RequestCheckpoint causes a disk write. The first write that finds no checkpoint running begins one.

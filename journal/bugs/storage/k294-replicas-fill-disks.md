@@ -11,9 +11,10 @@ The balancer filled a 20 MB disk with 25 MB tiles again and again (K322).
 No repair, move, return or temporary replica goes where the peak would not fit, and status names the shortage. A node whose peak no longer fits loses temporary replicas, and gets none for 5 minutes.
 
 **Failed attempt.** Owners reported a log's size only every 10 s. They now do so once it has grown by half.
+And removed replicas stayed on the disk until the next checkpoint, which was due only after more writes than the disk had space for. A node now begins it while it still fits.
 
 **Cost.** A tile stays at two replicas where the third would have fitted only until a later checkpoint. A node of the previous release reports no disk, and counts as having enough.
 
 **Limit.** The removal is a write. If another program fills the disks of both running sites before the controller has acted, space must be freed there.
 
-**Tests.** `TestRepairWaitsForDiskSpace`, `TestTemporaryReplicasYield`, `TestBalancerSkipsASmallDisk` and `TestDiskSpaceCountsTheDirectory`.
+**Tests.** `TestRepairWaitsForDiskSpace`, `TestTemporaryReplicasYield`, `TestYieldedReplicasLeaveALowDisk`, `TestBalancerSkipsASmallDisk` and `TestDiskSpaceCountsTheDirectory`.

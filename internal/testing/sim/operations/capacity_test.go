@@ -161,3 +161,30 @@ func TestBalancerSkipsASmallDisk(t *testing.T) {
 	r.setDiskSize(ampleBytes, added)
 	r.require(r.PollUntil(90*time.Second, 100*time.Millisecond, func() bool { return r.countOwned(added) > 0 }), "a tile on the enlarged disk")
 }
+
+func (r *ring) countStoredBytes(n *sim.Node) (byteCount int) {
+	r.t.Helper()
+	names, err := n.Disk.List()
+	r.require(err == nil, "the files of %s, but got %v", n, err)
+	for _, name := range names {
+		data, err := n.Disk.ReadFile(name)
+		r.require(err == nil, "the file %s, but got %v", name, err)
+		byteCount += len(data)
+	}
+	return byteCount
+}
+
+// The next ordinary checkpoint is due only after twice the last one has been written, which these disks do not hold.
+func TestYieldedReplicasLeaveALowDisk(t *testing.T) {
+	r := startFilledRing(t, 6, 3)
+	r.stopSite("s2")
+	r.awaitVoterCount(4)
+	n := r.Nodes[0]
+	n.Submit((*node.Node).RequestCheckpoint)
+	r.RunFor(5 * time.Second)
+	storedBytes := r.countStoredBytes(n)
+	r.setDiskSize(12*filledTileBytes, r.Nodes[:4]...)
+	r.RunFor(15 * time.Second)
+	actual := r.countStoredBytes(n)
+	r.require(actual < storedBytes-4*filledTileBytes, "n0 to free its six temporary replicas, but it went from %d to %d bytes", storedBytes, actual)
+}

@@ -215,6 +215,8 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 		return nil, fmt.Sprintf("waiting for node %q, which is unhealthy (%v)", node.Name, c.nodes[node.ID].Health), nil
 	case placement.Goal == node.ID && placement.SkipsReturnDelay:
 		return nil, fmt.Sprintf("waiting for node %q to copy the log of tile %q and take it over", node.Name, route.Tile), nil
+	case report != nil && (tileModel{placement, report}).lacksDiskSpaceOn(target):
+		return nil, fmt.Sprintf("waiting for node %q, whose disk lacks the space for tile %q and its checkpoints; free some", node.Name, route.Tile), nil
 	case !target.acceptsTiles() || report != nil && !(tileModel{placement, report}).fitsOn(target):
 		return nil, fmt.Sprintf("waiting for node %q, whose memory limit leaves no room for tile %q", node.Name, route.Tile), nil
 	}

@@ -3,9 +3,11 @@ package operations
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
@@ -187,4 +189,15 @@ func TestYieldedReplicasLeaveALowDisk(t *testing.T) {
 	r.RunFor(15 * time.Second)
 	actual := r.countStoredBytes(n)
 	r.require(actual < storedBytes-4*filledTileBytes, "n0 to free its six temporary replicas, but it went from %d to %d bytes", storedBytes, actual)
+}
+
+func TestMoveWaitsForDiskSpace(t *testing.T) {
+	r := startFilledRing(t, 4, 0)
+	target := r.Nodes[slices.IndexFunc(r.Nodes, func(n *sim.Node) bool { return !slices.Contains(r.ListReplicas("t0"), n) })]
+	r.setDiskSize(filledTileBytes, target)
+	move := r.Control(controller.Command{MoveTile: r.GetTileID("t0"), ToNode: target.ID})
+	r.RunFor(5 * time.Second)
+	r.require(!move.IsDone && strings.Contains(move.Progress.Detail, "disk"), "the move to wait for disk space, but its progress is %+v", move.Progress)
+	r.setDiskSize(ampleBytes, target)
+	r.require(r.await(move) == nil, "the move to complete")
 }

@@ -69,6 +69,8 @@ func (r *run) restoreElsewhere(seed uint64, trace io.Writer) error {
 	target.restoration = restoration{source, r.random.IntN(16) != 0}
 	target.checker.ExpectRestore(source, r.checker)
 	target.startActivePhase()
+	// A generation of the saved cluster may have removed the fields that the workload has drawn.
+	target.followGeneration()
 	target.sequences = maps.Clone(r.sequences)
 	target.runRestore()
 	target.runAfterRestore(r.checker)

@@ -189,9 +189,13 @@ func (p *path) probeRecovery() {
 
 // switchTo takes a path that this node has tested. If only one direction has failed, the other node may not have noticed.
 func (p *path) switchTo(relay topology.NodeID, roundTrip time.Duration) {
+	previous := p.relay
 	p.relayRoundTrip = roundTrip
 	p.setRelay(relay, true)
 	p.sendProbe(relay, wire.ProbeForAdoption, true)
+	if previous != 0 {
+		p.router.suspectRelays(previous, relay == 0)
+	}
 }
 
 // setRelay ends the search for a path.

@@ -147,6 +147,16 @@ func (r *Router) suspectSite(site string) {
 	}
 }
 
+// suspectRelays follows the failure of failedRelay. A path with little traffic would find that out only when a failover needs it.
+// If the direct link works again, the other relays may have failed with their site, and are checked too.
+func (r *Router) suspectRelays(failedRelay topology.NodeID, isLinkWorking bool) {
+	for _, node := range r.local.Nodes {
+		if p := r.paths[node.ID]; p != nil && p.relay != 0 && (p.relay == failedRelay || isLinkWorking) {
+			p.check.begin(true)
+		}
+	}
+}
+
 // Observe passes onChange each path that has a relay now, in any order, and every later change. It must not block or call the node.
 func (r *Router) Observe(onChange func(Change)) {
 	r.onChange = onChange

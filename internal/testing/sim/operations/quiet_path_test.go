@@ -1,0 +1,40 @@
+package operations
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/relay"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// K360: a path with few datagrams kept its failed relay, so the first exchange with a new owner behind it was lost.
+func TestQuietPathLeavesTheRelayOfAFailedSite(t *testing.T) {
+	r := startDistantRing(t, nil)
+	r.cutLink("s1", "s2")
+	relays := map[[2]topology.NodeID]topology.NodeID{}
+	for _, sender := range r.listSiteNodes("s1") {
+		sender.Submit(func(machine *node.Node) {
+			machine.ObservePaths(func(change relay.Change) { relays[[2]topology.NodeID{sender.Local.Self.ID, change.Node}] = change.Relay })
+			for _, receiver := range r.listSiteNodes("s2") {
+				machine.SuspectPath(receiver.Local.Self.ID)
+			}
+		})
+	}
+	countRelayedPaths := func() (count int) {
+		for _, relayID := range relays {
+			if relayID != 0 {
+				count++
+			}
+		}
+		return count
+	}
+	r.RunFor(time.Second)
+	r.Network.Heal()
+	r.RunFor(time.Second)
+	r.require(countRelayedPaths() == 9, "all 9 paths from s1 to s2 to have a relay, but %d have", countRelayedPaths())
+	r.Network.Isolate(r.listSiteNodes("s0")...)
+	r.RunFor(300 * time.Millisecond)
+	r.require(countRelayedPaths() == 0, "no path to use a relay 300ms after the failure of s0, but %d do", countRelayedPaths())
+}

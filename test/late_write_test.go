@@ -133,3 +133,21 @@ func TestOwnerOfThePreviousReleaseGetsNoFailedWrite(t *testing.T) {
 	time.Sleep(3 * time.Second) // The next retransmission is due about 3.3 s after the send.
 	checkInteger(t, f.readAgreedCells("west"), "west-tunnel/position/train", 3)
 }
+
+// K344. The end of the request follows long after the pause, as it does behind a closed receive window on a starved node.
+func TestWriteThatIsReadLongAfterAPauseDoesNotStart(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	connection, paused := f.dialPlain("n2"), f.selectNodes("n2")
+	paused.Pause()
+	waitUntil(t, func() error { return checkStopped(f.Node("n2").PID()) })
+	const body = `{"tile": "west", "writes": [{"strip": "west-tunnel", "field": "position", "key": "train", "value": {"integer": 2}}]}`
+	must(fmt.Fprintf(connection, "POST /sheaf.v1.SheafService/Write HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"+
+		"Content-Length: %d\r\n\r\n%s", len(body), body[:10]))(t)
+	time.Sleep(2 * time.Second)
+	paused.Resume()
+	time.Sleep(time.Second)
+	must(io.WriteString(connection, body[10:]))(t)
+	_, response := connection.readResponse()
+	checkContains(t, response, "may have waited beyond its deadline")
+	checkInteger(t, f.readAgreedCells("west"), "west-tunnel/position/train", 1)
+}

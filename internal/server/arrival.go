@@ -1,12 +1,14 @@
 package server
 
-// A write's deadline counts from its arrival at the socket, where it waits while the process is paused or starved. The kernel reports
-// only the age of a socket's newest byte, so the server notes when it has run instead: whatever it reads within two ticks after a
-// stall may have arrived at the stall's beginning (journal/bugs/retries/k247-late-write.md).
+// A write's deadline counts from its arrival at the socket, which package arrival bounds. A stalled process also closes its receive
+// windows, so that requests wait in their client's kernel. Whatever it reads within two ticks after a stall therefore counts from the
+// stall's beginning (journal/bugs/retries/k247-late-write.md).
 
 import (
 	"context"
 	"net"
+	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/arrival"
 	"github.com/sarnhold-transit/sheafstore/internal/server/socket"
 )
 
@@ -31,7 +34,7 @@ const (
 
 var (
 	errStalled = &node.Error{Code: node.CodeUnavailable, IsRefused: true,
-		Message: "the node was paused or starved, so the write may have waited beyond its deadline; retry"}
+		Message: "the node was paused, starved or behind with this connection, so the write may have waited beyond its deadline; retry"}
 	errCallerGone = &node.Error{Code: node.CodeUnavailable, IsRefused: true,
 		Message: "the caller has canceled the write or closed its side of the connection before it could start"}
 )
@@ -61,6 +64,7 @@ func (s *Server) superviseConnections(listener net.Listener) (end func()) {
 		var tasks sync.WaitGroup
 		tasks.Go(func() { d.run(ctx, s.backend.Now, s.yield) })
 		tasks.Go(func() { pool.CloseSilentConnections(ctx) })
+		tasks.Go(func() { pool.SampleSockets(ctx) })
 		d.stop = func() {
 			cancel()
 			tasks.Wait()
@@ -109,6 +113,26 @@ func (d *stallDetector) estimateArrival(readTime time.Duration) time.Duration {
 		return drained
 	}
 	return readTime
+}
+
+// meterArrival returns the Meter that dates the body of request, which it may replace.
+func meterArrival(request *http.Request) *arrival.Meter {
+	plaintext := getConnection(request.Context()).plaintext
+	if request.ProtoMajor == 1 {
+		return &plaintext.Arrivals
+	}
+	// net/http exports no stream ID. TestWriteBehindAFullPipelineDoesNotStartLate fails if a release of Go moves it.
+	streamID := reflect.ValueOf(request.Body).Elem().FieldByName("stream").Elem().FieldByName("id").Uint()
+	reader := &arrival.Reader{ReadCloser: request.Body, Log: plaintext.GetStreamLog(uint32(streamID))}
+	request.Body = reader
+	return &reader.Meter
+}
+
+// endRequestIfIdle is the server's http.Server.ConnState.
+func endRequestIfIdle(connection net.Conn, state http.ConnState) {
+	if served, isServed := connection.(*servedConnection); isServed && state == http.StateIdle {
+		served.Arrivals.EndMessage()
+	}
 }
 
 // isCallerGone reports that nobody waits for the unary call of ctx. Its caller may already have written the same keys again.

@@ -17,6 +17,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
+	"github.com/sarnhold-transit/sheafstore/internal/server/arrival"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
@@ -55,8 +56,10 @@ type call struct {
 	responseMemory *quota.Account
 	// unreservedBytes is the part of the response that responseMemory does not count.
 	unreservedBytes int
-	// arrivalTime is the node time at which a large unary request had arrived, and otherwise 0.
-	arrivalTime time.Duration
+	// arrivals dates the messages of body. Only the goroutine of the handler may use it.
+	arrivals *arrival.Meter
+	// arrivalTime is that of a unary call's request, and otherwise zero. The goroutines that relay a write read it too.
+	arrivalTime time.Time
 	// reservedBytes is what the call holds of callBytes, which is limits.callBytes.
 	callBytes     *quota.Limit
 	reservedBytes int
@@ -153,6 +156,7 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 		current := &call{writer: &corkedWriter{ResponseWriter: writer, endDecoding: func() {}, mayOmitHeaders: mayOmitHeaders(request)}, callBytes: s.limits.callBytes}
 		current.authorization, current.forwardMode = request.Header.Get("Authorization"), request.Header.Get(sheafv1.ForwardHeader)
 		current.isForJSON = isJSON(request) || request.Header.Get(peer.JSONHeader) != ""
+		current.arrivals = meterArrival(request)
 		current.body = &meteredBody{source: request.Body, maxBytes: getRequestLimit(request), quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
 		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes.Limit); current.gzipBody != nil {
 			current.body.source, current.gzipBody.onMessage = current.gzipBody, current.body.startDeadline
@@ -181,7 +185,6 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			s.refuseRequest(writer, request, err)
 			return
 		} else if kind == unaryCall && size > largeMessageBytes {
-			current.arrivalTime = s.backend.Now()
 			if current.writer.endDecoding, err = s.beginDecoding(); err != nil {
 				s.refuseRequest(writer, request, err)
 				return
@@ -190,6 +193,9 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 		} else if kind == bidiStreamCall {
 			// Connect refuses a bidirectional stream over HTTP/1, which is safe once its requests have all arrived.
 			current.request.ProtoMajor = 2
+		}
+		if kind == unaryCall {
+			current.arrivalTime = current.arrivals.GetArrivalTime()
 		}
 		if requester.stream != nil {
 			defer requester.stream.interruptAtRevocation(current)()

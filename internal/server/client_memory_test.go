@@ -123,7 +123,7 @@ func TestLongListsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 func startPipeServer(t *testing.T, server *Server) net.Conn {
 	clientEnd, serverEnd := net.Pipe()
 	t.Cleanup(func() { _ = clientEnd.Close() })
-	connection := &clientConnection{quota: server.limits.connectionPool.Add(serverEnd)}
+	connection := &clientConnection{quota: server.limits.connectionPool.Add(serverEnd), plaintext: new(quota.BufferMeter)}
 	request := httptest.NewRequestWithContext(context.WithValue(t.Context(), connectionContextKey{}, connection), http.MethodGet, "http://localhost"+multiplex.Path, nil)
 	request.Header.Set("Upgrade", multiplex.Protocol)
 	go server.httpServer.Handler.ServeHTTP(pipeResponseWriter{httptest.NewRecorder(), serverEnd}, request)
@@ -154,7 +154,7 @@ func TestPausedWatchWithUnreadEventsExpires(t *testing.T) {
 		server := New(Config{Backend: new(testNode), Owners: owners.NewTable(local)})
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
-		ctx := context.WithValue(t.Context(), connectionContextKey{}, &clientConnection{quota: server.limits.connectionPool.Add(serverEnd)})
+		ctx := context.WithValue(t.Context(), connectionContextKey{}, &clientConnection{quota: server.limits.connectionPool.Add(serverEnd), plaintext: new(quota.BufferMeter)})
 		m := server.newMultiplexer(newUpgradedConnection(serverEnd, httptest.NewRequestWithContext(ctx, http.MethodGet, multiplex.Path, nil)))
 		requireNoError(t, m.startWatch(ctx, multiplex.Frame{CallID: 1, Payload: []byte("\x0a\x04west")}))
 		watch := m.watches[1]

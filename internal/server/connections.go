@@ -38,7 +38,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	counted := l.pool.Add(accepted)
-	connection := &clientConnection{newBatchingConnection(counted, false), counted, counted}
+	connection := &clientConnection{batchingConnection: newBatchingConnection(counted, false), quota: counted, reader: counted}
 	var plaintext net.Conn = connection
 	if l.tlsConfig == nil {
 		counted.MarkAuthenticated() // A cluster without TLS has no tokens either.
@@ -46,7 +46,8 @@ func (l clientListener) Accept() (net.Conn, error) {
 	} else {
 		plaintext = &securedConnection{Conn: tls.Server(connection, l.tlsConfig), errorLog: l.errorLog}
 	}
-	return &servedConnection{quota.NewBufferMeter(plaintext, l.bufferBytes), connection}, nil
+	connection.plaintext = quota.NewBufferMeter(plaintext, l.bufferBytes, counted.GetArrivalTime)
+	return &servedConnection{connection.plaintext, connection}, nil
 }
 
 // servedConnection is what net/http reads. It is always plaintext, because net/http would otherwise read a *tls.Conn
@@ -91,7 +92,8 @@ func (c *securedConnection) runHandshake() bool {
 
 type clientConnection struct {
 	*batchingConnection
-	quota *quota.Connection
+	quota     *quota.Connection
+	plaintext *quota.BufferMeter
 	// reader has a buffer unless TLS has one. net/http reads each HTTP/2 frame with two system calls, and generated
 	// clients send each message in a frame of its own.
 	reader io.Reader

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/internal/server/arrival"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
@@ -19,7 +20,8 @@ type multiplexedWrites struct {
 	// mutex guards the input of pipeline and backlog.
 	mutex sync.Mutex
 	// backlog holds frames, and as much of limits.receivingBytes.
-	backlog []byte
+	backlog         []byte
+	backlogArrivals arrival.Log
 }
 
 // receiveWrite reads the next frame, which is a write of payloadBytes.
@@ -45,7 +47,7 @@ func (m *multiplexer) receiveWrite(ctx context.Context, frames *multiplex.Reader
 		err = frames.DiscardFrame(payloadBytes)
 	}
 	stop()
-	for err == nil && !m.writes.offer(frame, refusal) {
+	for err == nil && !m.writes.offer(frame, refusal, m.arrivals.GetArrivalTime()) {
 		m.writes.submit()
 		err = m.hasCapacity.Wait(ctx)
 	}
@@ -64,14 +66,16 @@ func (m *multiplexer) reportUploadProgress() {
 }
 
 // offer takes a request or its refusal, and reports so. It does not if the client exceeds its window, or the node its memory.
-func (w *multiplexedWrites) offer(frame multiplex.Frame, refusal error) bool {
+func (w *multiplexedWrites) offer(frame multiplex.Frame, refusal error, arrivalTime time.Time) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
 	case len(w.backlog) == 0 && !w.pipeline.isFull():
+		w.pipeline.setArrivalTime(arrivalTime)
 		w.pipeline.acceptRequest(frame.Payload, refusal)
 	case refusal == nil && len(w.backlog) < multiplex.WriteWindowBytes && w.pipeline.server.limits.receivingBytes.Reserve(multiplex.HeaderBytes+len(frame.Payload)) == nil:
 		w.backlog = multiplex.AppendFrame(w.backlog, frame)
+		w.backlogArrivals.Append(multiplex.HeaderBytes+len(frame.Payload), arrivalTime)
 		w.pipeline.submitReceived()
 	default:
 		return false
@@ -97,6 +101,7 @@ func (w *multiplexedWrites) releaseResults(writes []*pendingWrite) {
 	for len(rest) > 0 && !w.pipeline.isFull() {
 		var frame multiplex.Frame
 		frame, rest = multiplex.CutFrame(rest)
+		w.pipeline.setArrivalTime(w.backlogArrivals.Consume(multiplex.HeaderBytes + len(frame.Payload)))
 		w.pipeline.acceptRequest(frame.Payload, nil)
 	}
 	w.shortenBacklog(rest)

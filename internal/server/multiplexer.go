@@ -14,6 +14,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/permission"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/arrival"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
@@ -48,6 +49,8 @@ type multiplexer struct {
 	// inputMemory is what the frame that is arriving holds of limits.receivingBytes.
 	inputMemory   *quota.Account
 	inputProgress quota.Progress
+	// arrivals dates the frames. Only the receiver uses it.
+	arrivals *arrival.Meter
 	// uploadReportTime is zero unless a large write is arriving. Only the receiver uses it.
 	uploadReportTime time.Time
 	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
@@ -102,7 +105,7 @@ func (m *multiplexer) serve(frames *multiplex.Reader) {
 		cancel()
 	})
 	for m.receiveFrame(ctx, frames) == nil && ctx.Err() == nil {
-		continue
+		m.arrivals.EndMessage()
 	}
 	cancel()
 	m.endWatches(context.Cause(m.server.lifetime))

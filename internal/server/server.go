@@ -201,6 +201,7 @@ func New(config Config) *Server {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s.httpServer = &http.Server{
 		ConnContext:       withConnection,
+		ConnState:         endRequestIfIdle,
 		ErrorLog:          newErrorLog(logger),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       transferTimeout,

@@ -112,6 +112,8 @@ func (s *Server) handleUpgrade(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	m := s.newMultiplexer(connection)
+	m.arrivals = meterArrival(request)
+	m.arrivals.EndMessage()
 	input := progressReader{Reader: reader, progress: &m.inputProgress}
 	if request.Header.Get(multiplex.UploadProgressHeader) != "" {
 		input.onInput = m.reportUploadProgress

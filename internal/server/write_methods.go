@@ -130,8 +130,9 @@ func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStre
 // receiveWrites returns nil at the end of the stream.
 func receiveWrites(ctx context.Context, connection connect.StreamingHandlerConn, pipeline *writePipeline) error {
 	var message codec.WriteRequest
-	isRetry := isGRPCRetry(getCall(ctx).request)
-	for body := getCall(ctx).body; ; message.Data = recycleBuffer(message.Data) {
+	current := getCall(ctx)
+	isRetry := isGRPCRetry(current.request)
+	for body := current.body; ; message.Data = recycleBuffer(message.Data) {
 		for pipeline.isFull() {
 			pipeline.submitReceived()
 			if err := pipeline.hasCapacity.Wait(ctx); err != nil {
@@ -160,7 +161,11 @@ func receiveWrites(ctx context.Context, connection connect.StreamingHandlerConn,
 				return err
 			}
 		}
+		pipeline.setArrivalTime(current.arrivals.GetArrivalTime())
 		pipeline.acceptRequest(message.Data, refusal)
+		if current.request.Body == body { // Otherwise bufferBody has read all requests as one message.
+			current.arrivals.EndMessage()
+		}
 	}
 }
 

@@ -33,6 +33,11 @@ const (
 	// writeTimeout ends all attempts of a write together, within the 2 s in which it must fail. It grows as the
 	// owner timeout exceeds forward.MinOwnerTimeout.
 	writeTimeout = 1900 * time.Millisecond
+	// minCommitTime is what must remain of writeTimeout when a request leaves the buffers of its connection. Behind a lasting backlog,
+	// each would otherwise start just before its deadline, and end with an unknown outcome.
+	minCommitTime = 400 * time.Millisecond
+	// maxBatchSpan limits the difference between the arrival times of the requests that share a deadline.
+	maxBatchSpan = 10 * time.Millisecond
 	// expiryDelay lets the relay report first, because it knows whether an attempt may have reached the owner.
 	expiryDelay = 25 * time.Millisecond
 	// A stream keeps the order of its responses, so a refusal as unavailable would wait for the commit timeout of the requests
@@ -71,8 +76,8 @@ type writePipeline struct {
 	claims writeRelay
 	// requests is the event loop's buffer in startWrites.
 	requests []*node.WriteRequest
-	// arrivalTime, unless 0, is the node time at which the process had read the requests.
-	arrivalTime time.Duration
+	// arrivalTime, unless zero, is the earliest time at which a request of batch may have reached the host.
+	arrivalTime time.Time
 	// startDeadline, unless 0, is the node time from which the forwarding node may have failed the requests, so that none may start.
 	startDeadline time.Duration
 	// confirmsNotFound makes the pipeline confirm each unknown name by a majority, in calls with authorization.
@@ -132,6 +137,16 @@ func (p *writePipeline) isFull() bool {
 	isDelayed := p.isDelayed.Load() || p.server.queue.isLong.Load()
 	return pendingBytes >= maxStreamPendingBytes || isDelayed && p.queuedBytes.Load() >= minStreamPendingBytes ||
 		limits.pendingWriteBytes.Usage.Load() >= limits.sharedPendingBytes || p.memory.CheckExhausted()
+}
+
+// setArrivalTime dates the next request.
+func (p *writePipeline) setArrivalTime(arrivalTime time.Time) {
+	if arrivalTime.Sub(p.arrivalTime).Abs() > maxBatchSpan {
+		p.submitReceived()
+	}
+	if len(p.batch) == 0 || arrivalTime.Before(p.arrivalTime) {
+		p.arrivalTime = arrivalTime
+	}
 }
 
 // acceptRequest adds the request in data to the batch, or its refusal if that is not nil.
@@ -207,12 +222,15 @@ func (s *Server) getWriteTimeout() time.Duration {
 // caller must refuse them.
 func (p *writePipeline) enqueueBatch() (admitted []*pendingWrite, isLate bool) {
 	now, admitted := p.server.backend.Now(), make([]*pendingWrite, 0, len(p.batch))
-	arrivalTime := cmp.Or(p.arrivalTime, now)
+	timeout, age := p.server.getWriteTimeout(), time.Duration(0)
 	if p.startDeadline == 0 {
-		arrivalTime = p.server.stalls.estimateArrival(arrivalTime)
+		if !p.arrivalTime.IsZero() {
+			age = time.Since(p.arrivalTime)
+		}
+		isLate, age = age > timeout-minCommitTime, max(age, now-p.server.stalls.estimateArrival(now))
 	}
-	deadline := arrivalTime + p.server.getWriteTimeout()
-	isLate, deadline = deadline <= now, max(deadline, now)
+	deadline := now + max(timeout-age, 0)
+	isLate = isLate || deadline == now
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	size := 0
@@ -282,7 +300,8 @@ func (p *writePipeline) endInput() time.Duration {
 	if p.reportProgress(); len(p.queue) == 0 {
 		return 0
 	}
-	return max(p.queue[len(p.queue)-1].Deadline+expiryDelay-p.server.backend.Now(), 0)
+	last := slices.MaxFunc(p.queue, func(a, b *pendingWrite) int { return cmp.Compare(a.Deadline, b.Deadline) })
+	return max(last.Deadline+expiryDelay-p.server.backend.Now(), 0)
 }
 
 func (p *writePipeline) reportProgress() {

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sarnhold-transit/sheafstore/internal/server/arrival"
 )
 
 // maxRawTransferBytes is the size above which a transfer is followed by an ordinary system call. Large
@@ -35,7 +37,7 @@ func (l *rawListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
-	accepted := &rawConnection{Conn: connection, raw: raw, listener: l}
+	accepted := &rawConnection{Conn: connection, raw: raw, listener: l, arrivals: arrival.NewSocket(connection, raw)}
 	l.connections.Store(accepted, nil)
 	return accepted, nil
 }
@@ -53,11 +55,15 @@ type rawConnection struct {
 	net.Conn
 	raw      syscall.RawConn
 	listener *rawListener
+	arrivals *arrival.Socket
 	hasInput atomic.Bool
 }
 
 // SyscallConn implements syscall.Conn, through which the server sets socket options.
 func (c *rawConnection) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
+
+// GetArrivals implements arrival.Source.
+func (c *rawConnection) GetArrivals() *arrival.Socket { return c.arrivals }
 
 func (c *rawConnection) Close() error {
 	c.listener.connections.Delete(c)
@@ -68,7 +74,7 @@ func (c *rawConnection) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	count, err := transferBytes(c.raw.Read, "read", syscall.SYS_READ, buffer)
+	count, err := transferBytes(c.raw.Read, "read", syscall.SYS_READ, buffer, c.arrivals)
 	if err == nil && count == 0 {
 		return 0, io.EOF
 	}
@@ -91,7 +97,7 @@ func (c *rawConnection) isClosedByPeer() (isClosed bool) {
 func (c *rawConnection) Write(buffer []byte) (writtenCount int, err error) {
 	for writtenCount < len(buffer) && err == nil {
 		var count int
-		count, err = transferBytes(c.raw.Write, "write", syscall.SYS_WRITE, buffer[writtenCount:])
+		count, err = transferBytes(c.raw.Write, "write", syscall.SYS_WRITE, buffer[writtenCount:], nil)
 		writtenCount += count
 	}
 	return writtenCount, err
@@ -102,6 +108,8 @@ type transfer struct {
 	call, count uintptr
 	buffer      []byte
 	errno       syscall.Errno
+	// arrivals is nil for a write.
+	arrivals *arrival.Socket
 	// attemptFunc is the method value of attempt.
 	attemptFunc func(descriptor uintptr) (isDone bool)
 }
@@ -113,17 +121,25 @@ var transferPool = sync.Pool{New: func() any {
 }}
 
 func (t *transfer) attempt(descriptor uintptr) (isDone bool) {
-	t.count, _, t.errno = syscall.RawSyscall(t.call, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)))
+	runCall := func() int {
+		t.count, _, t.errno = syscall.RawSyscall(t.call, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)))
+		return int(t.count)
+	}
+	if t.arrivals == nil {
+		runCall()
+	} else {
+		t.arrivals.RunRead(len(t.buffer), runCall)
+	}
 	return t.errno != syscall.EAGAIN
 }
 
 // transferBytes makes one successful read or write call. poll repeats it whenever the socket is ready.
-func transferBytes(poll func(func(uintptr) bool) error, operation string, call uintptr, buffer []byte) (int, error) {
+func transferBytes(poll func(func(uintptr) bool) error, operation string, call uintptr, buffer []byte, arrivals *arrival.Socket) (int, error) {
 	result := transferPool.Get().(*transfer)
 	defer transferPool.Put(result)
-	result.call, result.buffer = call, buffer
+	result.call, result.buffer, result.arrivals = call, buffer, arrivals
 	err := poll(result.attemptFunc)
-	result.buffer = nil
+	result.buffer, result.arrivals = nil, nil
 	if err != nil {
 		return 0, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/sarnhold-transit/sheafstore/internal/server/arrival"
 	"github.com/sarnhold-transit/sheafstore/internal/server/socket"
 )
 
@@ -68,6 +69,9 @@ func (p *ConnectionPool) Add(accepted net.Conn) *Connection {
 	socket.SetTCPOption(accepted, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	socket.EnableKeepAlive(accepted, p.getProbeCount())
 	connection := &Connection{Conn: accepted, pool: p}
+	if source, isSource := accepted.(arrival.Source); isSource {
+		connection.arrivals = source.GetArrivals()
+	}
 	connection.recordActivity()
 	p.All.Usage.Add(1)
 	p.Anonymous.Usage.Add(1)
@@ -105,6 +109,8 @@ func (p *ConnectionPool) findLargestUser(limit *Limit) (found *Connection) {
 type Connection struct {
 	net.Conn
 	pool *ConnectionPool
+	// arrivals is nil unless Conn is an arrival.Source.
+	arrivals *arrival.Socket
 	// activeAt is the time of the last transfer, in nanoseconds since pool.startTime.
 	activeAt atomic.Int64
 	// mayHaveUnsentData is false if the peer has acknowledged all that was written.

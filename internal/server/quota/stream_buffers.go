@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/arrival"
 )
 
 // net/http copies each HTTP/2 DATA frame into its stream's buffer, whether or not the handler reads, and shows nobody the size of
@@ -70,6 +71,10 @@ func (s *frameScanner) scan(data []byte, visit func()) {
 type BufferMeter struct {
 	net.Conn
 	limit *Limit
+	// getArrivalTime dates the bytes of the last read of Conn.
+	getArrivalTime func() time.Time
+	// Arrivals dates the messages of every protocol but HTTP/2, whose streams have streamLogs.
+	Arrivals arrival.Meter
 	// prefaceOffset counts the matching bytes of clientPreface, or is -1 after a mismatch. Only Read uses it and input.
 	prefaceOffset int
 	isHTTP2       atomic.Bool
@@ -81,11 +86,13 @@ type BufferMeter struct {
 	mutex         sync.Mutex
 	bufferedBytes int
 	isClosed      bool
+	streamLogs    map[uint32]*arrival.Log
+	lastStreamID  uint32
 }
 
 // NewBufferMeter returns connection with its buffers counted against limit.
-func NewBufferMeter(connection net.Conn, limit *Limit) *BufferMeter {
-	return &BufferMeter{Conn: connection, limit: limit, hasProgress: wait.NewSignal()}
+func NewBufferMeter(connection net.Conn, limit *Limit, getArrivalTime func() time.Time) *BufferMeter {
+	return &BufferMeter{Conn: connection, limit: limit, getArrivalTime: getArrivalTime, hasProgress: wait.NewSignal(), streamLogs: map[uint32]*arrival.Log{}}
 }
 
 func (m *BufferMeter) Read(buffer []byte) (int, error) {
@@ -96,10 +103,13 @@ func (m *BufferMeter) Read(buffer []byte) (int, error) {
 	size, err := m.Conn.Read(buffer)
 	if frames := m.skipPreface(buffer[:size]); len(frames) > 0 {
 		m.input.scan(frames, func() {
-			if m.input.start[3] == frameData {
+			if m.dateReceivedFrame(); m.input.start[3] == frameData {
 				m.addBytes(m.input.getPayloadBytes())
 			}
 		})
+	} else if m.prefaceOffset < 0 && size > 0 && len(buffer) > 1 {
+		// While a handler runs, another goroutine of net/http reads one byte, which belongs to a later request.
+		m.Arrivals.RecordRead(m.getArrivalTime())
 	}
 	return size, err
 }
@@ -130,8 +140,9 @@ func (m *BufferMeter) Write(data []byte) (int, error) {
 }
 
 func (m *BufferMeter) handleSentFrame() {
+	m.removeEndedStream()
 	start := &m.output.start
-	if start[3] != frameWindowUpdate || binary.BigEndian.Uint32(start[5:])&streamIDMask != 0 {
+	if start[3] != frameWindowUpdate || m.output.getStreamID() != 0 {
 		return
 	}
 	if m.hasEnlargedWindow {

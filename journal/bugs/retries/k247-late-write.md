@@ -23,7 +23,8 @@ went back from an acknowledged "occupied" to "free".
 writes for 200 ms, as `unavailable`. A client that half-closes after its request is refused. The client port no longer offers Multipath TCP, whose sockets lack these options.
 
 **No fix.** A request that a proxy or the network holds back, and then delivers on a healthy connection, is byte for byte a fresh one. Only a `sequence`
-or a precondition can tell the two apart. The same holds for a cut below 3 s, and for the backlog of a stream that the node has stopped reading.
+or a precondition can tell the two apart. The same holds for a cut below 3 s, and for what flow control keeps in the client.
+The waits inside the host are [K344](k344-backlog-outruns-stall-estimate.md).
 `test/knownbugs/network/proxy_delays_write_without_sequence.py` shows it.
 
 **Tests.** `TestWriteThatHasWaitedInASocketDoesNotStart`, `TestConnectionEndsBeforeItsRequestIsRetransmittedLate`, `TestRequestsAfterAStallCountFromItsBeginning`.

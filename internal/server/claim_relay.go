@@ -64,7 +64,7 @@ func (r *writeRelay) forwardClaims(decider *owners.Tile, batch []*pendingWrite) 
 	} else {
 		// The deciding tile may be on this node. A multiplexed connection has no call in its context, which the handler needs.
 		ctx := context.WithValue(r.ctx, callContextKey{}, &call{authorization: r.pipeline.authorization})
-		_ = forwarder.Write(ctx, forwarded, s.handleForwardWrites) // Each write has its error.
+		_ = forwarder.Write(ctx, forwarded, s.runRelayedWrites) // Each write has its error.
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, min(maxClaimDeliveryTime, batch[0].Deadline-s.backend.Now()))
 	defer cancel()

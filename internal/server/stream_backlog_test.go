@@ -1,13 +1,17 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
@@ -64,4 +68,21 @@ func TestWriteBehindAFullPipelineDoesNotStartLate(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A relay's own node may have become the owner while the write waited.
+func TestRelayedWriteKeepsItsDeadlineAtItsOwnNode(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		west := startCluster(t).west
+		data, err := proto.Marshal(newWestRequest(newPositionWrite("train", 1)))
+		requireNoError(t, err)
+		ctx := context.WithValue(t.Context(), callContextKey{}, new(call))
+		write := &forward.Write{Data: data, Deadline: west.Now() + 50*time.Millisecond}
+		time.AfterFunc(100*time.Millisecond, west.pauseEventLoop(t))
+		_ = west.server.newForwardCall(ctx, west.getTileOwner("west")).Write(ctx, []*forward.Write{write}, west.server.runRelayedWrites) // write has the error.
+		time.Sleep(time.Second)
+		if cells := west.readLocalCells(t); write.Err == nil || len(cells) > 0 {
+			t.Errorf("the error is %v and the cells are %v, expected a failure and none", write.Err, cells)
+		}
+	})
 }

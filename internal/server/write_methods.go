@@ -74,6 +74,12 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 	return response, cmp.Or(err, failure)
 }
 
+// runRelayedWrites is the forward.WriteHandler for a tile that this node owns. The start deadline of request is on its own clock.
+func (s *Server) runRelayedWrites(ctx context.Context, request *sheafv1.ForwardWritesRequest) (*sheafv1.ForwardWritesResponse, error) {
+	request.StartDeadline.ProcessId = s.processID
+	return s.handleForwardWrites(ctx, request)
+}
+
 func (s *Server) handleForwardWrites(ctx context.Context, request *sheafv1.ForwardWritesRequest) (*sheafv1.ForwardWritesResponse, error) {
 	if len(request.Requests) > forward.MaxBatchCount {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the batch has %d requests; the limit is %d", len(request.Requests), forward.MaxBatchCount))

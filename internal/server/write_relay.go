@@ -96,7 +96,7 @@ func (r *writeRelay) forwardQueue(tile *owners.Tile) {
 		for index, write := range batch {
 			forwarded[index] = &write.Write
 		}
-		err := s.newForwardCall(r.ctx, tile).Write(r.ctx, forwarded, s.handleForwardWrites)
+		err := s.newForwardCall(r.ctx, tile).Write(r.ctx, forwarded, s.runRelayedWrites)
 		isOwner := slices.ContainsFunc(batch, func(write *pendingWrite) bool { return s.owners.IsSelfNode(write.Owner.Node) })
 		for _, write := range batch {
 			write.finish(forward.HideRedirection(tile, write.Err))

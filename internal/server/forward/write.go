@@ -138,7 +138,10 @@ func (c Call) attemptWrites(ctx context.Context, target *topology.Peer, writes [
 	var response *sheafv1.ForwardWritesResponse
 	var err error
 	if c.Owners.IsSelfNode(target) {
-		if response, err = runLocally(ctx, request); err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		request.StartDeadline = &sheafv1.ProcessTime{ClockNs: int64(writes[0].Deadline)}
+		if response, err = runLocally(ctx, request); response.GetIsLate() {
+			err = ErrLate
+		} else if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 			message := fmt.Sprintf("node %q took over tile %q, but the write did not commit in time; the outcome is unknown", target.Name, c.Tile.Name)
 			err = unansweredError{&node.Error{Code: node.CodeUnavailable, Message: message}, true}
 		}

@@ -11,6 +11,7 @@ knew nothing of the buffers of a running process.
 **Fix** (`server/arrival`). A byte has arrived after each moment at which its socket had not received it. Each short read is such a moment, and one `poll`
 of all sockets every 100 ms adds one for idle and for blocked connections. A new connection starts from the end of its handshake. The bound follows
 the bytes through the buffer of an HTTP/2 stream and the backlog of a multiplexed connection, and becomes the deadline that forwarding passes to the owner.
+A relay whose own node had become the owner gave its writes a new deadline there, and now keeps theirs.
 A delay of any goroutine can only make a bound earlier. A message counts the longest wait of its parts, and not the duration of its upload.
 
 | Rejected | Reason |
@@ -26,4 +27,4 @@ A delay of any goroutine can only make a bound earlier. A message counts the lon
 **Not covered.** A whole request that flow control keeps in its client has not reached the host, and falls under the open part of K247. The stall estimate
 stays for those that follow a pause within 200 ms.
 
-**Tests.** `TestWriteThatIsReadLongAfterAPauseDoesNotStart`, `TestWriteBehindAFullPipelineDoesNotStartLate`, and those of package `arrival`.
+**Tests.** `TestWriteThatIsReadLongAfterAPauseDoesNotStart`, `TestWriteBehindAFullPipelineDoesNotStartLate`, `TestRelayedWriteKeepsItsDeadlineAtItsOwnNode`, and those of package `arrival`.

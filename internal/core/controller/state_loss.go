@@ -51,6 +51,19 @@ func (c *Controller) MakeLossRecords(loss replication.Loss) ([]byte, error) {
 
 // IsRestoredAfter reports that state records a restore of directories after revision, or has no audit trail that could.
 func IsRestoredAfter(state *clusterstate.State, revision uint64) bool {
-	isRestore := func(entry *clusterstate.AuditEntry) bool { return entry.Action == directoryRestoreAction }
-	return !state.ClusterVersion.Supports(version.AuditTrail) || slices.ContainsFunc(state.AuditTrail.ListAfter(revision), isRestore)
+	return !state.ClusterVersion.Supports(version.AuditTrail) || RecordsRestoreAfter(state, revision)
+}
+
+// RecordsRestoreAfter reports that the audit trail of state has a restore of directories after revision.
+func RecordsRestoreAfter(state *clusterstate.State, revision uint64) bool {
+	return hasActionAfter(state, revision, directoryRestoreAction)
+}
+
+// RecordsLossAfter reports that the audit trail of state has an entry of MakeLossRecords after revision.
+func RecordsLossAfter(state *clusterstate.State, revision uint64) bool {
+	return RecordsRestoreAfter(state, revision) || hasActionAfter(state, revision, stateLossAction)
+}
+
+func hasActionAfter(state *clusterstate.State, revision uint64, action string) bool {
+	return slices.ContainsFunc(state.AuditTrail.ListAfter(revision), func(entry *clusterstate.AuditEntry) bool { return entry.Action == action })
 }

@@ -23,6 +23,8 @@ var ErrRemoved = clusterstate.ErrRemoved
 type clusterState struct {
 	// startRevision is the first one that the process has installed.
 	startRevision uint64
+	// unknownDirectory is nil unless the directory may still turn out to be a copy.
+	unknownDirectory *unknownDirectory
 	// removalGeneration is the highest that a peer has reported to lack the node.
 	removalGeneration uint64
 	// noticeHistory holds that peer's revision and gaps, or is nil. isNoticeOfOtherHistory keeps the notice in force at any generation.
@@ -96,6 +98,7 @@ func (n *Node) setTiles() {
 // HandleState implements definitions.Node.
 func (n *eventHandler) HandleState(previous *topology.Local) {
 	state, local := n.installed.State, n.installed.Local
+	(*Node)(n).checkForRestore()
 	n.syncer.SetState(state, local, previous)
 	n.reporter.HandleState(state, local.Self.ID)
 	n.abandonment.HandleState()

@@ -33,11 +33,56 @@ func (n *Node) AcceptDataLoss(tiles []string) (accepted, unrecorded []string) {
 	return accepted, unrecorded
 }
 
-// MarkDirectoryAsCopy reports that the stored state may be an old copy, which no controller has confirmed since. It must directly
-// follow Start. needsDiskID is false if an earlier process on this copy has stored a new disk ID.
-func (n *Node) MarkDirectoryAsCopy(needsDiskID bool) {
-	n.host.MarkAsCopy(func() bool { return controller.IsRestoredAfter(n.installed.State, n.startRevision) })
-	if needsDiskID {
-		n.host.RenewDiskID()
+// MarkDirectoryAsCopy reports that the directory is a copy, which was taken at revision. It must directly follow Start.
+// diskID is 0 if an earlier process on this copy has stored the new one.
+func (n *Node) MarkDirectoryAsCopy(revision, diskID uint64) {
+	n.host.MarkAsCopy(func() bool { return controller.IsRestoredAfter(n.installed.State, revision) })
+	if diskID != 0 {
+		n.host.SetDiskID(diskID)
 	}
+}
+
+// unknownDirectory holds the arguments of MarkDirectoryAsUnknown.
+type unknownDirectory struct{ revision, diskID uint64 }
+
+// MarkDirectoryAsUnknown reports that nothing on this host shows whether the directory is a copy, as for an earlier release's backup
+// on a new host. It must directly follow Start. The arguments are those of MarkDirectoryAsCopy, in case the peers show a restore.
+func (n *Node) MarkDirectoryAsUnknown(revision, diskID uint64) {
+	n.unknownDirectory = &unknownDirectory{revision, diskID}
+	n.checkForRestore()
+}
+
+// HandleRolledBackPeers reports that peers in two other failure domains run on old copies, which is more than one disk fault.
+func (n *Node) HandleRolledBackPeers() {
+	if !n.HasCurrentState() {
+		n.joinRestore()
+	}
+}
+
+// checkForRestore runs for each installed state.
+func (n *Node) checkForRestore() {
+	if n.unknownDirectory != nil && controller.RecordsRestoreAfter(n.installed.State, n.unknownDirectory.revision) {
+		n.joinRestore()
+	}
+}
+
+// joinRestore takes an unknown directory for a copy, unless a header may list this process with its present disk ID.
+func (n *Node) joinRestore() {
+	directory := n.unknownDirectory
+	if directory == nil || n.host.HasRaisedFence() {
+		return
+	}
+	if n.unknownDirectory = nil; n.host.HasCopiedLog() {
+		directory.diskID = 0
+	}
+	n.config.Logger.Warn("the cluster is being restored, so the data directory, which has no marker, counts as a copy too")
+	n.MarkDirectoryAsCopy(directory.revision, directory.diskID)
+}
+
+// HasCopiedLog reports that the header of some replica lists this node with an earlier disk ID.
+func (n *Node) HasCopiedLog() bool { return n.host.HasCopiedLog() }
+
+// hasLostState reports that the cluster state has been restored, or has lost its log, since the process started.
+func (n *Node) hasLostState() bool {
+	return controller.RecordsLossAfter(n.installed.State, n.startRevision)
 }

@@ -104,6 +104,7 @@ func New(config Config) *Node {
 		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups, CoreCount: config.CoreCount,
 		Memory: &n.memory.Ledger, TestRefusal: n.testRefusal,
 		ChangeRetention: config.ChangeRetention, ChangeRetentionBytes: config.ChangeRetentionBytes,
+		HasLostState: n.hasLostState,
 	})
 	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))
 	n.engine = agreement.NewEngine(agreement.Options{

@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -19,6 +20,22 @@ import (
 // MarkAsCopy reports that the process runs on a copy of its directory. isStateRestored reports whether the cluster state has been
 // restored since the copy was taken.
 func (h *Host) MarkAsCopy(isStateRestored func() bool) { h.isStateRestored = isStateRestored }
+
+// HasRaisedFence reports that this process has voted in an election, or has followed a new owner.
+func (h *Host) HasRaisedFence() bool { return h.hasRaisedFence }
+
+// HasCopiedLog reports that quorum.Vote.IsCopy holds for some replica.
+func (h *Host) HasCopiedLog() bool {
+	return slices.ContainsFunc(h.logs, func(l *Log) bool { return quorum.ListsOtherDisk(&l.header, h.self.Node, h.diskID) })
+}
+
+// mayBeRestore reports that the election repairs one copy, but that the cluster state has gone back too. What passes for an original
+// may then be an image, which nothing shows, so the epoch begins with the records of LossRestore.
+func (e *election) mayBeRestore() bool {
+	h := e.log.host
+	return e.log.tile != topology.StateTile && e.HaveAllRestarted(&e.parent) &&
+		slices.ContainsFunc(e.Votes, func(v quorum.Vote) bool { return v.IsCopy() }) && h.HasLostState != nil && h.HasLostState()
+}
 
 // detectRestore returns quorum.Ballot.IsRestore. The candidate must know its own directory to be a copy, because a node that the
 // cluster has fenced or removed has renewed its disk ID too.

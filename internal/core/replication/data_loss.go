@@ -45,7 +45,7 @@ func (e *election) appendLossRecords() error {
 	switch {
 	case !isRecorder:
 		return nil
-	case e.IsRestore:
+	case e.IsRestore || !l.dataLoss.isAccepted && e.mayBeRestore():
 		loss = LossRestore
 	case !l.dataLoss.isAccepted && !isRecreatedState:
 		return nil

@@ -91,6 +91,8 @@ type Options struct {
 	MinPreloadBytes, MinStandbyBytes                    uint64
 	FailureTimeout, HeartbeatInterval                   time.Duration
 	RecreateLostLogs, TrustLocalDisk, SendToBothBackups bool
+	// HasLostState, unless nil, reports that the cluster state has been restored, or has lost its log, since the process started.
+	HasLostState func() bool
 }
 
 // Counters counts events since the node started.
@@ -117,6 +119,7 @@ type Host struct {
 	isDiskUnconfirmed bool
 	// isStateRestored is nil unless MarkAsCopy has run.
 	isStateRestored func() bool
+	hasRaisedFence  bool
 	// pairedVoters is the next result of TakePairedVoters.
 	pairedVoters map[string][]topology.NodeID
 	// isFrozen holds the tiles between Freeze and Thaw.
@@ -309,8 +312,11 @@ func (h *Host) Stop(cause error) {
 }
 
 // RenewDiskID makes the node's voters count as wiped after a restart. An election that needs one then needs the controller.
-func (h *Host) RenewDiskID() {
-	h.diskID = h.Random.Uint64() | 1
+func (h *Host) RenewDiskID() { h.SetDiskID(h.Random.Uint64() | 1) }
+
+// SetDiskID is RenewDiskID with a given ID.
+func (h *Host) SetDiskID(diskID uint64) {
+	h.diskID = diskID
 	h.Disk.Append(&stored.Entry{Type: stored.EntryDisk, DiskID: h.diskID})
 }
 

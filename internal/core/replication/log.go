@@ -160,6 +160,7 @@ func (l *Log) raiseFence(fence stored.Fence) {
 		}
 	}
 	l.mayHaveGranted = l.mayHaveGranted && l.fence.Candidate.Node == fence.Candidate.Node
+	l.host.hasRaisedFence = true
 	l.write(stored.Entry{Type: stored.EntryFence, Fence: fence})
 }
 

@@ -33,3 +33,8 @@ func (m Mark) Discards(s *State) bool {
 	containsRevision := func(gap Gap) bool { return gap.From < s.Revision && s.Revision < gap.To }
 	return m.lacksGap(s) && (s.Revision > m.Gap.From || slices.ContainsFunc(m.EarlierGaps[:], containsRevision))
 }
+
+// Contradicts reports that s is an old copy or a discarded one.
+func (m Mark) Contradicts(s *State) bool {
+	return m.IsLaterThan(s, s.Document.Generation) || m.Discards(s)
+}

@@ -160,8 +160,8 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer directory.Close()
-	d.copyGuard = copyGuard{loop: d.loop, logger: d.logger, directory: directory}
-	if err := d.copyGuard.checkDirectory(d.identityGuard.getMark(local)); err != nil {
+	d.copyGuard = copyGuard{loop: d.loop, logger: d.logger, directory: directory, getMark: d.identityGuard.getMark}
+	if err := d.copyGuard.checkDirectory(); err != nil {
 		return err
 	}
 	identity, reloader, err := loadCredentials(d.config.CredentialsDirectory, local)
@@ -209,6 +209,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 
 	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks, surveys)
 	d.loop.stalls.logger = d.logger
+	d.copyGuard.writeMarker()
 	go d.loop.run()
 	disk.startChecks(d.config.DataDirectory)
 	defer d.loop.close()

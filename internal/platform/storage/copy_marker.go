@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,19 +17,33 @@ import (
 // know the file ignores it.
 const CopyMarkerName = "copy-marker"
 
-// copyMarkerFormat holds a CopyState and a fileIdentity.
-const copyMarkerFormat = "%s %d %d %d\n"
+// copyMarkerFormat holds a CopyMarker's State, a fileIdentity, and the marker's other fields.
+const copyMarkerFormat = "%s %d %d %d %d %d\n"
+
+// unreadAccessTime precedes every modification time, so that the first read changes it also under relatime.
+var unreadAccessTime = time.Unix(1e9, 0)
+
+// CopyMarker is the content of the marker.
+type CopyMarker struct {
+	State CopyState
+	// Revision is that of the cluster state in the copy, and DiskID the one that the copy gets. Both are 0 until a process has set them.
+	Revision, DiskID uint64
+}
 
 // CopyState is what a directory's marker shows.
 type CopyState string
 
 const (
-	// CopyNone stands for a directory that is not known to be a copy, or that a controller has confirmed since.
+	// CopyNone stands for a directory that is not a copy, or that the cluster has repaired or restored since.
 	CopyNone CopyState = "original"
-	// CopyDetected stands for a copy that still has the disk ID of its original.
+	// CopyUnknown stands for a directory that has had no marker.
+	CopyUnknown CopyState = "unknown"
+	// CopyDetected stands for a copy that may still have the disk ID of its original.
 	CopyDetected CopyState = "detected"
 	// CopyUnconfirmed stands for a copy that has its own disk ID.
 	CopyUnconfirmed CopyState = "unconfirmed"
+	// CopyConfirmed stands for a copy whose cluster state a controller has confirmed, and which has a log from before the new disk ID.
+	CopyConfirmed CopyState = "confirmed"
 )
 
 // fileIdentity holds what no program can give to a copy of a file. A field is 0 if the file system lacks it.
@@ -72,32 +89,43 @@ func readInodeGeneration(descriptor int) uint32 {
 	return uint32(generation)
 }
 
-// ReadCopyState returns the state of directory. One without a marker is no copy, and one with a damaged marker is.
-func ReadCopyState(directory *os.Root) (CopyState, error) {
+// ReadCopyMarker returns the marker of directory. One with a damaged marker is a copy.
+func ReadCopyMarker(directory *os.Root) (marker CopyMarker, _ error) {
 	file, err := directory.Open(CopyMarkerName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return CopyNone, nil
+		return CopyMarker{State: CopyUnknown}, nil
 	}
 	if err != nil {
-		return "", err
+		return marker, err
 	}
 	defer file.Close()
 	actual, err := readFileIdentity(file)
 	if err != nil {
-		return "", fmt.Errorf("read the status of %s: %w", file.Name(), err)
+		return marker, fmt.Errorf("read the status of %s: %w", file.Name(), err)
 	}
-	var state CopyState
 	var recorded fileIdentity
-	_, err = fmt.Fscanf(file, copyMarkerFormat, &state, &recorded.birthTimeNanoseconds, &recorded.inode, &recorded.generation)
-	if err != nil || !recorded.isOfSameFile(actual) || state != CopyNone && state != CopyUnconfirmed {
-		return CopyDetected, nil
+	_, err = fmt.Fscanf(file, copyMarkerFormat, &marker.State, &recorded.birthTimeNanoseconds, &recorded.inode, &recorded.generation,
+		&marker.Revision, &marker.DiskID)
+	isValid := slices.Contains([]CopyState{CopyNone, CopyUnknown, CopyDetected, CopyUnconfirmed, CopyConfirmed}, marker.State)
+	if err != nil || !isValid || !recorded.isOfSameFile(actual) {
+		return CopyMarker{State: CopyDetected}, nil
 	}
-	return state, nil
+	return marker, nil
 }
 
-// WriteCopyState replaces the marker of directory, atomically and durably. The marker gets a new inode, so that a restore which
+// IsCopyMarkerAccessed reports that a program has read the marker since WriteCopyMarker. It is false on a mount with noatime.
+func IsCopyMarkerAccessed(directory *os.Root) bool {
+	info, err := directory.Stat(CopyMarkerName)
+	return err == nil && !getAccessTime(info).Equal(unreadAccessTime)
+}
+
+func getAccessTime(info fs.FileInfo) time.Time {
+	return time.Unix(info.Sys().(*syscall.Stat_t).Atim.Unix())
+}
+
+// WriteCopyMarker replaces the marker of directory, atomically and durably. The marker gets a new inode, so that a restore which
 // overwrites files in place, or skips unchanged ones, leaves no valid one.
-func WriteCopyState(directory *os.Root, state CopyState) error {
+func WriteCopyMarker(directory *os.Root, marker CopyMarker) error {
 	const temporaryName = CopyMarkerName + ".tmp"
 	_ = directory.Remove(temporaryName) // OpenFile fails if it remains.
 	file, err := directory.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -106,8 +134,10 @@ func WriteCopyState(directory *os.Root, state CopyState) error {
 	}
 	identity, err := readFileIdentity(file)
 	if err == nil {
-		_, err = fmt.Fprintf(file, copyMarkerFormat, state, identity.birthTimeNanoseconds, identity.inode, identity.generation)
+		_, err = fmt.Fprintf(file, copyMarkerFormat, marker.State, identity.birthTimeNanoseconds, identity.inode, identity.generation,
+			marker.Revision, marker.DiskID)
 	}
+	_ = directory.Chtimes(temporaryName, unreadAccessTime, time.Time{}) // If this fails, the marker counts as accessed.
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, directory.Remove(temporaryName))
 	}

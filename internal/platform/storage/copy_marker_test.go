@@ -44,7 +44,7 @@ func TestCopyMarkerTellsACopyFromItsOriginal(t *testing.T) {
 			content, err := os.ReadFile(markerPath)
 			failOnError(t, err)
 			for range 2 {
-				failOnError(t, WriteCopyState(openTestRoot(t, path), CopyNone))
+				failOnError(t, WriteCopyMarker(openTestRoot(t, path), CopyMarker{State: CopyNone}))
 			}
 			failOnError(t, os.WriteFile(markerPath, content, 0o600))
 			return path
@@ -56,16 +56,20 @@ func TestCopyMarkerTellsACopyFromItsOriginal(t *testing.T) {
 		"deleted": {func(t *testing.T, path, markerPath string) string {
 			failOnError(t, os.Remove(markerPath))
 			return path
-		}, CopyNone},
+		}, CopyUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
-			path := t.TempDir()
-			failOnError(t, WriteCopyState(openTestRoot(t, path), CopyUnconfirmed))
+			path, written := t.TempDir(), CopyMarker{CopyUnconfirmed, 7, 1<<63 | 9}
+			failOnError(t, WriteCopyMarker(openTestRoot(t, path), written))
 			time.Sleep(birthTimeStep)
-			actual, err := ReadCopyState(openTestRoot(t, test.change(t, path, filepath.Join(path, CopyMarkerName))))
+			actual, err := ReadCopyMarker(openTestRoot(t, test.change(t, path, filepath.Join(path, CopyMarkerName))))
 			failOnError(t, err)
-			if actual != test.expected {
-				t.Errorf("the state is %q, expected %q", actual, test.expected)
+			expected := CopyMarker{State: test.expected}
+			if test.expected == written.State {
+				expected = written
+			}
+			if actual != expected {
+				t.Errorf("the marker is %v, expected %v", actual, expected)
 			}
 		})
 	}

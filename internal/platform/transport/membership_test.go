@@ -153,6 +153,8 @@ func (r *conflictRecorder) ClusterState() *clusterstate.State { return r.state }
 
 func (r *conflictRecorder) HasCurrentState() bool { return r.hasCurrentState }
 
+func (r *conflictRecorder) HandleRolledBackPeers() {}
+
 func (r *conflictRecorder) HandleForeignPeer(_ string, isPeerConfirmed bool) {
 	r.refusals = append(r.refusals, isPeerConfirmed)
 }

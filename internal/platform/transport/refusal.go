@@ -21,6 +21,7 @@ type ConflictHandler interface {
 	HandleRemovalNotice(generation uint64, history *clusterstate.State)
 	NoteRemovedPeer(peer topology.NodeID) (isFenced bool)
 	HandleFence(revision uint64)
+	HandleRolledBackPeers()
 }
 
 // sendRefusal answers the initiation of another cluster's node, if that is at its address in this node's topology. The

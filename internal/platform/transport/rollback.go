@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 )
 
 // If a restore leaves one directory out, its later topology and logs spread to the restored nodes like any that they have missed, and
@@ -35,8 +36,9 @@ type rollback struct {
 	isCopy, isDiskTrusted bool
 	// surveyDeadline is zero until the first handshake.
 	surveyDeadline time.Time
-	// rolledBackPeerName is that of a node in another failure domain, or "".
+	// rolledBackPeerName is that of a node in another failure domain, which is rolledBackDomain, or "".
 	rolledBackPeerName string
+	rolledBackDomain   placement.Domain
 }
 
 func (e *endpoint) isRolledBack() bool {
@@ -49,9 +51,13 @@ func (e *endpoint) isMarkInForce() bool {
 
 // noteRolledBackPeer runs for each new session.
 func (e *endpoint) noteRolledBackPeer(p *peer) {
-	if p.introduction.isRolledBack && !p.Domain().FailsWith(e.topology.Self.Domain()) {
-		e.rolledBackPeerName = p.Name
+	if !p.introduction.isRolledBack || p.Domain().FailsWith(e.topology.Self.Domain()) {
+		return
 	}
+	if e.conflicts != nil && e.rolledBackPeerName != "" && !p.Domain().FailsWith(e.rolledBackDomain) {
+		e.conflicts.HandleRolledBackPeers()
+	}
+	e.rolledBackPeerName, e.rolledBackDomain = p.Name, p.Domain()
 }
 
 // refuseOtherHistory reports whether the handshake with sender must fail.

@@ -72,7 +72,7 @@ type Node struct {
 	Sent, Received [wire.ClassCount]Traffic
 	// StartCount and DiskLossCount count processes and calls of ReplaceDisk.
 	StartCount, DiskLossCount int
-	copyState                 storage.CopyState
+	copyMarker                storage.CopyMarker
 	// copyUser is the latest process that has started on a copy.
 	copyUser *node.Node
 	// Nonce is that of the latest process that has sent a datagram.
@@ -354,7 +354,7 @@ func (n *Node) endProcess() {
 // ReplaceDisk crashes the process and gives the node another data directory.
 func (n *Node) ReplaceDisk(disk *memdisk.Disk) {
 	n.Crash()
-	n.Disk, n.copyState, n.copyUser = disk, storage.CopyNone, nil
+	n.Disk, n.copyMarker, n.copyUser = disk, storage.CopyMarker{}, nil
 	n.DiskLossCount++
 }
 

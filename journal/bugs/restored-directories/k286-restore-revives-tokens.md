@@ -6,7 +6,7 @@
 
 **Cause.** The tokens are part of the cluster state, and no node could tell a restore from a power cut.
 
-**Fix.** The file `copy-marker` holds its own birth time, and is replaced at each start. A copy has that content in another inode.
+**Fix.** The file `copy-marker` holds its own birth time, and is replaced at each start and [while the node runs](k348-running-copy-in-place.md). A copy has that content in another inode.
 Without birth times it compares the inode's number and generation. The host's record gives the same verdict for an image that lacks a recorded restart or topology.
 
 - A node on a copy draws a new disk ID, so one copy is repaired like a wipe. It refuses named tokens with `unavailable` until a controller has confirmed it, also after a restart.

@@ -63,6 +63,7 @@ func TestRestoreOfCopiesRevokesTokensAndBlocksClaims(t *testing.T) {
 	}
 }
 
+// K351: a tile whose restore the power cut had interrupted waited for an acceptance.
 func TestInterruptedRestoreOfCopiesStillRevokesTokens(t *testing.T) {
 	for delay := time.Duration(0); delay < 40*time.Millisecond; delay += 2 * time.Millisecond {
 		s, images := startWithBackup(t)
@@ -72,10 +73,44 @@ func TestInterruptedRestoreOfCopiesStillRevokesTokens(t *testing.T) {
 		s.cutAllPower()
 		s.startAndSettle("abcxyz")
 		s.RunFor(settleTime)
-		s.acceptDataLoss()
 		s.requireRedundancy()
 		s.requireTokenCount(0)
 		s.requireRefusedClaim(firstClaim, node.CodeFailedPrecondition, "sheaf cluster reset-claims")
+	}
+}
+
+// K350: directories without any evidence passed for originals, so their tile waited, or granted the claim again.
+func TestUnmarkedCopiesJoinARestore(t *testing.T) {
+	for _, unmarked := range []string{"a", "bc"} {
+		t.Run(unmarked, func(t *testing.T) {
+			s, images := startWithBackup(t)
+			s.restoreCopies(images, "abcxyz")
+			for _, n := range s.listNodes(unmarked) {
+				n.Machine.RestoreUnmarkedCopy(images[n])
+			}
+			s.startAndSettle("abcxyz")
+			s.requireRedundancy()
+			s.requireShownValue(lossPath, "old")
+			s.requireGrantOnlyAfterReset(firstClaim)
+		})
+	}
+}
+
+// K350: nothing shows that b and c run on images, so the tile repaired a, and granted the claim again.
+func TestOneCopyBesideImagesBlocksClaimsAfterALossOfTheClusterState(t *testing.T) {
+	for _, copied := range []string{"axyz", "axy"} {
+		t.Run(copied, func(t *testing.T) {
+			s, images := startWithBackup(t)
+			for _, n := range s.Nodes {
+				n.Machine.RollBack(images[n])
+			}
+			s.restoreCopies(images, copied)
+			s.startAndSettle("abcxyz")
+			s.RunFor(settleTime)
+			s.acceptDataLoss()
+			s.requireRedundancy()
+			s.requireGrantOnlyAfterReset(firstClaim)
+		})
 	}
 }
 

@@ -1,0 +1,23 @@
+# K348: a running node's copy kept a valid marker
+
+**Found by** an independent model-run test of [the marker](k286-restore-revives-tokens.md).
+
+**Symptom.** A running node was copied, and later overwritten with `cp -a BACKUP/. DIRECTORY`, beside one empty disk. 20 acknowledged writes vanished, as in [K253](k253-old-copy-beside-empty-disk.md).
+
+**Cause.** The marker got a new inode only at a start. The copy therefore had the present one, and an overwrite keeps the inode.
+
+**Fix.** The node replaces the marker within 50 ms of a read, which the access time shows, and also every 10 s and when it stops.
+
+| Option | Why not |
+|---|---|
+| A new marker with each commit | Two more fsyncs for each |
+| Compare the change time | `chown` changes it too, and `rsync` skips an unchanged file |
+| A symbolic link, which `cp` replaces | `rsync` skips that too, and some backup programs follow it |
+| inotify | A user has 128 instances by default |
+
+**No fix.** A node that crashes before the next replacement. That is 50 ms after the copy, or 10 s if this leaves no access time: `noatime`, `O_NOATIME`, or a file system's snapshot.
+A restore in place then lacks the writes of that time unnoticed. A restore into an empty directory is always noticed.
+
+**Cost.** Two fsyncs every 10 s and at a stop, and 20 calls of `stat` a second.
+
+**Test.** `TestCopyOfARunningNodeIsNoticedAfterAnOverwriteInPlace`.

@@ -95,3 +95,13 @@ func (r *reassembly) addFragment(fragment *wire.Fragment, offset int) {
 	}
 	copy(r.buffer[offset:], fragment.Data)
 }
+
+// IsSending reports that the first fragment of an uncompressed message of messageType has arrived, and that the message is incomplete.
+func (p *Peer) IsSending(messageType wire.MessageType) bool {
+	for _, r := range p.incoming {
+		if len(r.buffer) > 0 && wire.MessageType(r.buffer[0]) == messageType {
+			return true
+		}
+	}
+	return false
+}

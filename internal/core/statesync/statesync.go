@@ -32,6 +32,8 @@ const (
 	minTaskBytes = 512 << 10
 	// attemptsPerPeer lets a large delta finish before another peer is asked for it.
 	attemptsPerPeer = 5
+	// unansweredTimeout is how long a source that is heard may take to begin its delta. It may not hear this node.
+	unansweredTimeout = 100 * time.Millisecond
 	// searchCount is the number of nodes that one call of Search pings.
 	searchCount = 2
 	// withheldStateLifetime exceeds the interval of an empty node's searches, whose answers show a withheld state again.
@@ -76,6 +78,10 @@ type Syncer struct {
 	searchOffset        int
 	retryTimer          timer.Timer
 	transfers           []transfer
+	// sourceChosenAt is when HandleRevision chose a source. hasBypassedSource limits bypassSource to one further request for each
+	// offer, since a source may merely be slow to send a large delta.
+	sourceChosenAt    time.Duration
+	hasBypassedSource bool
 	// shownRevision is the highest that a peer has shown since the last offer.
 	shownRevision uint64
 	// Until withheldUntil, a peer has a state that the handler refuses.
@@ -157,16 +163,29 @@ func (s *Syncer) HandleRevision(peer *link.Peer) {
 	}
 	// The backoff for a source that has failed must not delay the request to a peer that runs.
 	replacesSource := s.retryTimer.IsArmed() && s.attemptCount > 1 && s.source.LastHeardAt <= s.previousRequestAt
-	if (!s.retryTimer.IsArmed() || replacesSource) && peer.Revision > s.offered.GetRevision() {
-		s.source, s.attemptCount = peer, 0
+	if peer.Revision <= s.offered.GetRevision() {
+		return
+	}
+	if !s.retryTimer.IsArmed() || replacesSource || s.bypassSource(peer) {
+		s.source, s.attemptCount, s.sourceChosenAt = peer, 0, s.clock.Now
 		s.request()
 	}
+}
+
+// bypassSource reports whether to ask peer, which may be nil, because a repeated request has not even begun a delta. A node without a state delays no tile.
+func (s *Syncer) bypassSource(peer *link.Peer) bool {
+	if s.state == nil || s.hasBypassedSource || peer == nil || peer == s.source || peer.Revision <= s.offered.GetRevision() {
+		return false
+	}
+	s.hasBypassedSource = s.attemptCount > 1 && s.clock.Now-s.sourceChosenAt >= unansweredTimeout && !s.source.IsSending(wire.TypeStateDelta)
+	return s.hasBypassedSource
 }
 
 // request ends after a few attempts without an alternative. The next datagram with a higher revision starts again.
 func (s *Syncer) request() {
 	isSilent := s.alternative != nil && s.source.LastHeardAt <= s.requestedAt
-	if s.attemptCount > 0 && (isSilent || s.attemptCount%attemptsPerPeer == 0) || s.source.Revision <= s.offered.GetRevision() {
+	if s.attemptCount > 0 && (isSilent || s.attemptCount%attemptsPerPeer == 0 || s.bypassSource(s.alternative)) ||
+		s.source.Revision <= s.offered.GetRevision() {
 		s.source, s.alternative = s.alternative, nil
 	}
 	if s.source == nil || s.source.Revision <= s.offered.GetRevision() {
@@ -271,7 +290,7 @@ func (s *Syncer) HandleDelta(message link.Message) error {
 // Offer passes on a committed state, unless one as new has been offered.
 func (s *Syncer) Offer(state *clusterstate.State) {
 	if state.GetRevision() > s.offered.GetRevision() {
-		s.offered = state
+		s.offered, s.hasBypassedSource = state, false
 		s.retryTimer.Stop()
 		s.handler.OfferState(state)
 		// A peer may have shown a later revision since it was asked.

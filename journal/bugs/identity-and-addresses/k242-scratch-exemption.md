@@ -9,6 +9,9 @@ A creator that crashed beside the record of an earlier temporary cluster isolate
 
 **Fix.** The exemption is deleted, and each cluster of the tests has its own `XDG_STATE_HOME`. A node with data and no record waits for a running cluster or `--identity`.
 
+K321's trigger can no longer occur: beside such a record no node begins a creation by itself, so none can crash in one.
+`TestBootstrapCreatesNothingBesideTheRecordOfATemporaryCluster` tests that refusal. A creator with `--abandon` is K244.
+
 **Rejected.** Counting only a cluster with a controller as running. After a power cut, three machines of which one has lost its record would wait for an operator, since the election needs the third.
 All nodes together therefore still suffice if one of them has the record or the flag, which its datagrams show.
 

@@ -126,7 +126,14 @@ func (c *converter) checkNodes() error {
 	}
 	list := strings.Join(names[:min(len(names), maxListedNodeCount)], ", ")
 	if quorum.CanCommitWithout(c.missingNodes, func(*topology.Peer) bool { return false }) {
-		return fmt.Errorf("the data of %d nodes is missing, including %s; only that of one machine may be, since each write is on two", len(names), list)
+		stateCopies := c.copies[topology.StateTile]
+		if topology.CountFailureDomains(c.missingNodes) > 1 || len(stateCopies) == 0 {
+			return fmt.Errorf("the data of %d nodes is missing, including %s; only that of one machine or site may be, since each write is on two", len(names), list)
+		}
+		// A log may have two voters in one site just after the cluster has been given sites. readLog checks those of the tiles.
+		if _, err := c.chooseCopy(topology.StateTile, stateCopies); err != nil {
+			return fmt.Errorf("the cluster state: %w", err)
+		}
 	}
 	if len(names) > 0 {
 		c.OnProgress("converting without the data of these nodes: " + list)

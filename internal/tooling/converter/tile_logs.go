@@ -9,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/tile"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -47,7 +48,9 @@ func (c *converter) chooseCopy(id cell.TileID, copies []tileCopy) (greatestIndex
 			lostVoters = append(lostVoters, node)
 		}
 	}
-	if quorum.CanCommitWithout(lostVoters, func(*topology.Peer) bool { return false }) {
+	isLost := func(member stored.Member) bool { return slices.Contains(lostVoters, c.compiled.NodesByID[member.Node]) }
+	// The two voters of a group never commit together.
+	if stored.HasPair(header.Members, isLost) && quorum.CanCommitWithout(lostVoters, func(*topology.Peer) bool { return false }) {
 		return 0, fmt.Errorf("the directories of nodes %q and %q are missing or have been emptied, and may have had the only copies of its latest writes",
 			lostVoters[0].Name, lostVoters[len(lostVoters)-1].Name)
 	}

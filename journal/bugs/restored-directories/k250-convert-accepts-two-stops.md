@@ -19,4 +19,13 @@ In about 1,000 conversions after random kills, on clusters of four releases, it 
 **What stays open.** If the earlier machines share no log with the later ones, and no controller has recorded a restart in between, nothing shows that they have run again: their directories
 could as well be those of machines that stayed stopped. Formats 2 and 3 record no restart at all, and a run of about 0.1 s may end before the record; the first version of the test met that in 5 of 60 runs. To refuse every such group would refuse most ordinary stops, during which the controller changes.
 
-**Tests.** `test/snapshot_convert_times_test.go` and `TestCopyWithCommitsBeyondAnUnknownBranchHasForked`. `convert_accepts_earlier_group.py` is expected to fail.
+A later independent test reached that window with two stops of the whole cluster. Each remaining remedy has a cost, and none was built:
+
+| Option | Why not |
+|---|---|
+| Serve only after the restart is recorded | After a power cut, tiles would wait for the controller |
+| Refuse a tile's restart that follows the latest gap | A tile that is elected just after an ordinary restart's gap has the same header |
+| Compare the times of stops and starts | Needs a new stored time and synchronized clocks, and a crash records none |
+
+**Tests.** `test/snapshot_convert_times_test.go` and `TestCopyWithCommitsBeyondAnUnknownBranchHasForked`. `convert_accepts_earlier_group.py` is expected to fail,
+and so is `convert_accepts_unrecorded_restart.py`, which holds open the window that the Go test waits out.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
@@ -185,6 +186,8 @@ func TestRestoreSurvivesAPowerCutBeforeTheHostsHaveRecordedIt(t *testing.T) {
 		f.store = f.connect(client.Config{})
 		f.waitUntilRedundant()
 		f.checkKeys("west", "west-depot", 10)
+		// Each node has then had the time to advance its marker.
+		time.Sleep(500 * time.Millisecond)
 		f.Nodes().Kill()
 	}
 }

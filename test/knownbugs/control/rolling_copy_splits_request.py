@@ -11,6 +11,9 @@ from backup_steps import NODES, STATE_NODES, TILE_NODES
 from backup_steps import copy_directories, create_split_topology, kill_nodes, remove_copy_markers, restore_directories, start_nodes
 from sheaf_cluster import CallError, Cluster, run_script
 
+# The machines of the cluster state are down while t0's run.
+COPY_WAIT_REASON = "a replica has lost its disk, so the controller must confirm"
+
 
 def check_restore(binary, is_control):
     with Cluster(binary, create_split_topology(3), ["--disable-balancing"]) as cluster:
@@ -30,7 +33,7 @@ def check_restore(binary, is_control):
         try:
             private_cells = cluster.call_method("n0", "ReadTile", tile="t0", strips=["depot0"]).get("cells", [])
         except CallError as error:
-            assert "unavailable" in str(error), error
+            assert "unavailable" in str(error) and COPY_WAIT_REASON in str(error), error
             return False, f"t0 waits: {error}"
         kill_nodes(cluster, TILE_NODES)
         start_nodes(cluster, STATE_NODES)

@@ -132,6 +132,13 @@ func (o *Owner) FindVoterOutOfMemory() (node *topology.Peer) {
 	return node
 }
 
+// AwaitsVoterWithMemory reports that FindVoterOutOfMemory names a node only until another voter has caught up.
+func (o *Owner) AwaitsVoterWithMemory() bool {
+	return o.FindVoterOutOfMemory() != nil && slices.ContainsFunc(o.backups, func(b *backup) bool {
+		return !b.memory.LacksLogMemory && b.progress == backupCatchingUp && b.isVerified() && b.isResponsive()
+	})
+}
+
 // IsMemoryLow reports that a replica needs the memory that a log rewrite would free.
 func (o *Owner) IsMemoryLow() bool {
 	return o.host.Memory.IsLow() || slices.ContainsFunc(o.backups, func(b *backup) bool {

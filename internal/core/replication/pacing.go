@@ -115,7 +115,9 @@ func (c *contact) isInRemoteSite() bool {
 // isNeeded reports that commits, a change of voters, a handover or another replica's exit wait for this one.
 func (b *backup) isNeeded() bool {
 	return b.host.isLeaving || b.member.WasVoter && !b.member.IsHolder || !slices.ContainsFunc(b.owner.backups, func(other *backup) bool {
-		return other != b && other.canCommit() && !other.isSilent() && !other.isLeaving()
+		// While only a full backup can commit, the tile accepts only deletes.
+		limitsWrites := other.memory.LacksLogMemory && !b.memory.LacksLogMemory
+		return other != b && other.canCommit() && !other.isSilent() && !other.isLeaving() && !limitsWrites
 	})
 }
 

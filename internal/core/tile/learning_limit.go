@@ -58,7 +58,9 @@ func (t *ownedTile) lacksMemoryToLearn(source *agreement.Endpoint, changes []sec
 	if growth.addedBytes == 0 {
 		return false
 	}
-	maxBytes, completesFailover := t.frozenBytes+t.frozenBytes/overwriteSlackDivisor, source != nil && source.HasNewOwner()
+	// A full backup would have to take those cells, and they would keep the other from catching up.
+	completesFailover := source != nil && source.HasNewOwner() && !t.AwaitsVoterWithMemory()
+	maxBytes := t.frozenBytes + t.frozenBytes/overwriteSlackDivisor
 	if completesFailover {
 		maxBytes += t.frozenBytes/failoverSlackDivisor + int64(failoverSlackFactor*t.host.MaxUnloggedBytes)
 	}

@@ -111,6 +111,8 @@ type Broadcaster struct {
 type unsentWrites struct {
 	updates   []section.Update
 	sequences *order.Strip
+	// addedAt is the time of the first update. The process may be paused before the Flush.
+	addedAt time.Duration
 }
 
 type stripAddress struct {
@@ -127,6 +129,8 @@ type delivery struct {
 	beganAt      time.Duration
 	firstSentAt  time.Duration
 	retryTimer   timer.Timer
+	// heldSince is when this node got the cells. A bypass does not change it.
+	heldSince time.Duration
 	// peer is the receiver of the last attempt, or nil.
 	peer *link.Peer
 	// inFlightBytes is its share of largeBroadcasts.inFlightBytes.
@@ -169,10 +173,11 @@ func (b *Broadcaster) SetTiles(tiles []*topology.LocalTile) {
 // Add queues a committed write of a wide strip for the next Flush. sequences are those of its strip.
 func (b *Broadcaster) Add(update section.Update, sequences *order.Strip) {
 	strip := update.Cell.Strip
-	if b.unsent[strip].updates == nil {
-		b.unsentStrips = append(b.unsentStrips, strip)
+	unsent := b.unsent[strip]
+	if unsent.updates == nil {
+		b.unsentStrips, unsent.addedAt = append(b.unsentStrips, strip), b.clock.Now
 	}
-	b.unsent[strip] = unsentWrites{append(b.unsent[strip].updates, update), sequences}
+	b.unsent[strip] = unsentWrites{append(unsent.updates, update), sequences, unsent.addedAt}
 }
 
 // Flush starts the broadcasts of the queued writes.
@@ -252,7 +257,7 @@ func (b *Broadcaster) broadcastUpdates(strip *section.Strip, writes unsentWrites
 		if len(parts) > 1 && ownMark != nil {
 			message.PartIndex, message.PartCount = uint32(index), uint32(len(parts))
 		}
-		b.beginBroadcast(strip, message, part.updates)
+		b.beginBroadcast(strip, message, part.updates, writes.addedAt)
 	}
 	if len(omitted) > 0 {
 		b.relay.FallBack(omitted)
@@ -272,25 +277,25 @@ func (b *Broadcaster) computeFlushLimit(strip *section.Strip) int {
 	return maxNodeFlushBytes / maxTileCount
 }
 
-func (b *Broadcaster) beginBroadcast(strip *section.Strip, message wire.Broadcast, updates []section.Update) {
+func (b *Broadcaster) beginBroadcast(strip *section.Strip, message wire.Broadcast, updates []section.Update, heldSince time.Duration) {
 	b.serial++
 	root := uint32(strip.MemberIndex)
 	message.BroadcastID = wire.BroadcastID{Strip: strip.Definition, Serial: b.serial, Root: root, Member: root}
-	b.forward(strip, message, updates)
+	b.forward(strip, message, updates, heldSince)
 }
 
 // forward sends a broadcast to the children of message.Member.
-func (b *Broadcaster) forward(strip *section.Strip, message wire.Broadcast, updates []section.Update) {
+func (b *Broadcaster) forward(strip *section.Strip, message wire.Broadcast, updates []section.Update, heldSince time.Duration) {
 	for _, child := range sheaf.AppendBroadcastChildren(nil, len(strip.Members), int(message.Root), int(message.Member)) {
 		next := message
 		next.Member, next.HopCount = uint32(child), message.HopCount+1
-		b.beginDelivery(strip, next, updates)
+		b.beginDelivery(strip, next, updates, heldSince)
 	}
 }
 
-func (b *Broadcaster) beginDelivery(strip *section.Strip, message wire.Broadcast, updates []section.Update) {
+func (b *Broadcaster) beginDelivery(strip *section.Strip, message wire.Broadcast, updates []section.Update, heldSince time.Duration) {
 	if b.deliveries[message.BroadcastID] == nil {
-		d := &delivery{strip: strip, message: message, updates: updates, beganAt: b.clock.Now}
+		d := &delivery{strip: strip, message: message, updates: updates, beganAt: b.clock.Now, heldSince: heldSince}
 		b.clock.Init(&d.retryTimer, func() { b.retry(d) })
 		b.send(d)
 	}
@@ -306,6 +311,9 @@ func (b *Broadcaster) send(d *delivery) {
 	}
 	peer := b.link.GetPeer(entry.Node.ID)
 	switch {
+	case b.clock.Now-d.heldSince > maxDeliveryWait && slices.ContainsFunc(d.updates, hasTTL):
+		// The receiver would count the TTL from now. Only an exchange can tell it that a value is late; see package expiry.
+		b.fallBack(d.strip, d.updates)
 	case b.waitsForBudget(d) && len(b.deliveries) < b.maxDeliveryCount && !b.link.Budgets[wire.ClassGossip].IsAvailable():
 		b.deliveries[d.message.BroadcastID] = d
 		d.retryTimer.SetAfter(reportDelay)
@@ -321,7 +329,7 @@ func (b *Broadcaster) send(d *delivery) {
 		b.fallBack(d.strip, d.updates)
 		bypassed := d.message
 		bypassed.HopCount -= min(bypassed.HopCount, 1)
-		b.forward(d.strip, bypassed, d.updates)
+		b.forward(d.strip, bypassed, d.updates, d.heldSince)
 	default:
 		b.scratch = d.message.Append(b.scratch[:0], wire.TypeBroadcast)
 		var startsRound, delaysAck bool
@@ -342,6 +350,8 @@ func (b *Broadcaster) send(d *delivery) {
 		d.peer, d.attemptCount = peer, d.attemptCount+1
 	}
 }
+
+func hasTTL(update section.Update) bool { return update.Cell.Field.TTL != 0 }
 
 // fallBack leaves updates to the overlaps: those of this tile, and those of the tiles that the broadcast has reached.
 func (b *Broadcaster) fallBack(strip *section.Strip, updates []section.Update) {
@@ -444,7 +454,7 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 	b.recordSeen(id)
 	b.MaxHopCount = max(b.MaxHopCount, message.HopCount)
 	message.Cells, message.Marks = bytes.Clone(message.Cells), bytes.Clone(message.Marks)
-	b.forward(strip, message, updates)
+	b.forward(strip, message, updates, b.clock.Now)
 	return nil
 }
 

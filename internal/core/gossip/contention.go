@@ -140,13 +140,13 @@ func (b *Broadcaster) sendMerge(key mergeKey) {
 	}
 	id := wire.BroadcastID{Strip: c.Strip.Definition, Serial: b.serial, Root: member, Member: member}
 	message := wire.Broadcast{BroadcastID: id, Kind: kind, Marks: encodeMarks(c.Strip, marks), Cells: section.AppendCell(nil, c, register)}
-	b.beginDelivery(c.Strip, message, []section.Update{{Cell: c, Register: register}})
+	b.beginDelivery(c.Strip, message, []section.Update{{Cell: c, Register: register}}, b.clock.Now)
 }
 
 // bypassCollector passes a report to the next member.
 func (b *Broadcaster) bypassCollector(d *delivery) {
 	if next := d.message; next.HopCount < maxCollectorCount-1 {
 		next.Member, next.HopCount = (next.Member+1)%uint32(len(d.strip.Members)), next.HopCount+1
-		b.beginDelivery(d.strip, next, d.updates)
+		b.beginDelivery(d.strip, next, d.updates, d.heldSince)
 	}
 }

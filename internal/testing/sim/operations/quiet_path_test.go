@@ -16,7 +16,9 @@ func TestQuietPathLeavesTheRelayOfAFailedSite(t *testing.T) {
 	relays := map[[2]topology.NodeID]topology.NodeID{}
 	for _, sender := range r.listSiteNodes("s1") {
 		sender.Submit(func(machine *node.Node) {
-			machine.ObservePaths(func(change relay.Change) { relays[[2]topology.NodeID{sender.Local.Self.ID, change.Node}] = change.Relay })
+			machine.ObservePaths(func(change relay.Change) {
+				relays[[2]topology.NodeID{sender.Local.Self.ID, change.Node}] = change.Relay
+			})
 			for _, receiver := range r.listSiteNodes("s2") {
 				machine.SuspectPath(receiver.Local.Self.ID)
 			}

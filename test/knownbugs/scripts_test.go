@@ -24,6 +24,7 @@ const (
 
 var commitsByPlaceholder = map[string]string{
 	"FORMAT_2_BINARY": clustertest.Format2Commit, "FORMAT_3_BINARY": clustertest.Format3Commit, "FORMAT_5_BINARY": clustertest.Format5Commit,
+	"FORMAT_6_BINARY": clustertest.Format6Commit,
 }
 
 func TestMain(m *testing.M) { isolation.RunPackage(m) }

@@ -73,11 +73,22 @@ func startCluster(t *testing.T, groups string, entries ...string) simulatedClust
 	return startClusterWith(t, sim.NewOptions(1), groups, entries...)
 }
 
-// startClusterWith is startCluster with options, whose Configure it replaces.
+// startClusterWith is startCluster with options.
 func startClusterWith(t *testing.T, options sim.Options, groups string, entries ...string) simulatedCluster {
 	t.Helper()
-	options.Configure = func(config *node.Config) { config.DisableBalancing = true }
-	c := simulatedCluster{sim.NewCluster(makeTopology(t, 1, groups, entries...), options), t}
+	return startClusterFrom(t, options, makeFile(1, groups, entries...))
+}
+
+// startClusterFrom is startClusterWith for any file.
+func startClusterFrom(t *testing.T, options sim.Options, file *topology.File) simulatedCluster {
+	t.Helper()
+	configure := options.Configure
+	options.Configure = func(config *node.Config) {
+		if config.DisableBalancing = true; configure != nil {
+			configure(config)
+		}
+	}
+	c := simulatedCluster{sim.NewCluster(compileFile(t, file), options), t}
 	t.Cleanup(func() {
 		if c.Err() != nil {
 			t.Error(c.Err())
@@ -92,6 +103,13 @@ func (c simulatedCluster) waitUntil(expectation string, isDone func() bool) {
 	c.t.Helper()
 	if !c.RunUntil(stepTimeout, isDone) {
 		c.t.Fatalf("at %v: expected %s", c.Now(), expectation)
+	}
+}
+
+func (c simulatedCluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatalf("at %v: %v", c.Now(), err)
 	}
 }
 
@@ -128,6 +146,12 @@ func (c simulatedCluster) awaitOperation(operation *sim.Operation) {
 	}
 }
 
+func (c simulatedCluster) applyFile(file *topology.File) {
+	c.t.Helper()
+	c.awaitOperation(c.beginApply(compileFile(c.t, file)))
+	c.RunFor(settleTime)
+}
+
 // textWrite is a write of the field note. With a producer, it has sequence 1.
 type textWrite struct{ tile, strip, key, text, producer string }
 
@@ -136,15 +160,20 @@ func (c simulatedCluster) tryWrite(write textWrite) error {
 	return c.tryWriteAt(c.GetOwner(write.tile), write)
 }
 
-func (c simulatedCluster) tryWriteAt(owner *sim.Node, write textWrite) (err error) {
+func (c simulatedCluster) tryWriteAt(owner *sim.Node, write textWrite) error {
 	c.t.Helper()
-	isDone := false
 	tile := owner.Local.TilesByName[write.tile]
 	key := node.Key{Strip: tile.StripsByName[write.strip], Field: owner.Local.FieldsByName["note"], Name: write.key}
 	request := &node.WriteRequest{Tile: tile, Producer: write.producer, Writes: []node.Write{{Key: key, Value: cell.NewText(write.text)}}}
 	if write.producer != "" {
 		request.Sequence = 1
 	}
+	return c.submitWrite(owner, request)
+}
+
+func (c simulatedCluster) submitWrite(owner *sim.Node, request *node.WriteRequest) (err error) {
+	c.t.Helper()
+	isDone := false
 	request.Done = func(_ node.WriteResults, failure error) { isDone, err = true, failure }
 	owner.Submit(func(stateMachine *node.Node) { stateMachine.Write(request) })
 	c.waitUntil("the write to end", func() bool { return isDone })

@@ -11,7 +11,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/storm"
 )
 
-// simulationsByName holds the cases that use the simulator or a mock node. Each returns a description of its failure, or "" if it passes.
+// simulationsByName holds the cases that are no scripts. Each returns a description of its failure, or "" if it passes.
 var simulationsByName = map[string]func(t *testing.T) string{
 	"heal_on_capped_links":        simulateHealOnCappedLinks,
 	"removal_during_move":         withControl(simulateRemovalDuringMove),
@@ -25,6 +25,19 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"freeze_after_lag":            withControl(simulateFreezeAfterLag),
 	"loss_during_upgrade":         withControl(simulateLossDuringUpgrade),
 	"crossing_branch":             withControl(simulateCrossingBranch),
+	"retry_after_field_change":    withControl(simulateRetryAfterFieldChange),
+	"retry_after_clock_step":      withControl(simulateRetryAfterClockStep),
+	"restart_after_mixed_restore": withControl(simulateRestartAfterMixedRestore),
+	"third_tile_after_failover":   withControl(simulateThirdTileAfterFailover),
+	"move_of_retained_changes":    withControl(simulateMoveOfRetainedChanges),
+	"return_of_site":              withControl(simulateReturnOfSite),
+	"refusals_on_one_key":         simulateRefusalsOnOneKey,
+	"flapping_link":               withControl(simulateFlappingLink),
+	"readings_after_hang":         simulateDashboard("readings_after_hang"),
+	"limited_token":               simulateDashboard("limited_token"),
+	"spread":                      simulateDashboard("spread"),
+	"low_window":                  simulateDashboard("low_window"),
+	"page_after_apply":            simulateDashboard("page_after_apply"),
 	"large_write_to_silent_node":  simulateLargeWriteToSilentNode,
 }
 

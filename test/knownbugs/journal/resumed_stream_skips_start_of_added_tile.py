@@ -3,10 +3,11 @@
 
 Its other tile is idle, so that cursor is still valid. The stream reports only GAP_BEFORE_START, and the command a warning.
 
-Usage: resumed_stream_skips_start_of_added_tile.py SHEAF_BINARY"""
+--control: the retention is 15 minutes.
+Usage: resumed_stream_skips_start_of_added_tile.py SHEAF_BINARY [--control]"""
 import time
 
-from cluster import Cluster, create_topology, create_triples, is_acknowledged, run_main, wait_until, write_values
+from cluster import IS_CONTROL, Cluster, create_topology, create_triples, is_acknowledged, run_main, wait_until, write_values
 
 RETENTION_S = 2
 
@@ -14,7 +15,7 @@ def create_generation(tiles: list[str]) -> dict:
     return create_topology(create_triples(3), [{"name": tile, "node": "n0", "private_strips": [tile]} for tile in tiles], generation=len(tiles))
 
 def main() -> tuple[bool, str]:
-    cluster = Cluster(create_generation(["west"]), "--change-retention", f"{RETENTION_S}s").bootstrap_nodes()
+    cluster = Cluster(create_generation(["west"]), "--change-retention", "15m" if IS_CONTROL else f"{RETENTION_S}s").bootstrap_nodes()
     arguments = ("changes", "--until-now", "--cursor-file", f"{cluster.directory}/cursors.json")
     cluster.run_command(*arguments)
     cluster.apply_topology(create_generation(["west", "yard"]))

@@ -45,9 +45,9 @@ const resumePointOverheadBytes = 40
 // With Tiles or Strips, one node serves the whole district, and each event is about its Overlap or else its Strip.
 // Watch moves to another node if that one fails, is silent, or reaches few of the tiles.
 //
-// An agreed event that has waited for longer than a heartbeat interval, in transit, in a suspend or behind a slow
-// handle, is delivered as unsettled with the reason TIMEOUT. The wait includes the transit of the
-// stream's request, so a round trip above that interval needs a larger TimeoutMs. Watch replaces
+// An agreed event that has waited for longer than both the heartbeat interval and the timeout, in transit, in a suspend
+// or behind a slow handle, is delivered as unsettled with the reason TIMEOUT. The wait includes the transit of the
+// stream's request, so a round trip above both needs a larger TimeoutMs. Watch replaces
 // a stream whose events stay late for 2 s, or whose node's clock falls behind.
 func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handle func(*sheafv1.WatchEvent) error) error {
 	handleEvent := func(event *sheafv1.WatchEvent, _ func() time.Duration) error { return handle(event) }

@@ -94,7 +94,7 @@ func (x *TryAddressesRequest) GetProbeToken() uint64 {
 type TryAddressesResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	HasReceivedProbe bool                   `protobuf:"varint,1,opt,name=has_received_probe,json=hasReceivedProbe,proto3" json:"has_received_probe,omitempty"`
-	// Random for each start of a node, so that a copy at the new addresses does not pass for it. 0 in the previous release.
+	// Random for each start of a node, so that a copy at the new addresses does not pass for it. 0 in 6f7d712.
 	ProcessId     uint64 `protobuf:"fixed64,26,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -148,7 +148,7 @@ type ForwardWritesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded WriteRequests.
 	Requests [][]byte `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	// If set, the called node starts the requests before this time of this process, or never. The previous release ignores it.
+	// If set, the called node starts the requests before this time of this process, or never. 6f7d712 ignores it.
 	StartDeadline *ProcessTime `protobuf:"bytes,185,opt,name=start_deadline,json=startDeadline,proto3" json:"start_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1208,7 +1208,7 @@ type ReadOverlapRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Returns this recently agreed version as HISTORICAL and runs no round.
 	AtVersion uint64 `protobuf:"varint,4,opt,name=at_version,json=atVersion,proto3" json:"at_version,omitempty"`
-	// From a WriteResponse of this tile. An owner that holds that write answers even while it is cut off, unsettled.
+	// From a WriteResponse of this tile. Any replica that holds that write answers even while it is cut off, unsettled.
 	Session string `protobuf:"bytes,5,opt,name=session,proto3" json:"session,omitempty"`
 	// If no confirmed owner answers, takes what any reachable replica has, unsettled.
 	AllowStale bool `protobuf:"varint,6,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
@@ -1463,7 +1463,7 @@ type ReadTileRequest struct {
 	// Asks no neighbour and marks no shared cell settled.
 	Local     bool   `protobuf:"varint,5,opt,name=local,proto3" json:"local,omitempty"`
 	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// From a WriteResponse of this tile. An owner that holds that write answers even while it is cut off, unsettled.
+	// From a WriteResponse of this tile. Any replica that holds that write answers even while it is cut off, unsettled.
 	Session string `protobuf:"bytes,7,opt,name=session,proto3" json:"session,omitempty"`
 	// If no confirmed owner answers, takes what any reachable replica has, unsettled.
 	AllowStale bool `protobuf:"varint,8,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
@@ -3134,7 +3134,7 @@ func (x *AbandonedTile) GetCells() []*Cell {
 type GetTopologyFileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless 0, selects that generation in place of the node's present one. The cluster keeps the last 100 since its finalization, as far
-	// as their differences fit in 4 MiB. The previous release ignores the field.
+	// as their differences fit in 4 MiB. 6f7d712 ignores the field.
 	Generation    uint64 `protobuf:"varint,120,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -93,7 +93,7 @@ func newDisagreementsCommand() *cobra.Command {
 var verdictTexts = map[sheafv1.BiasVerdict]string{
 	sheafv1.BiasVerdict_BIAS_VERDICT_UNBIASED:         "unbiased",
 	sheafv1.BiasVerdict_BIAS_VERDICT_BIASED:           "biased",
-	sheafv1.BiasVerdict_BIAS_VERDICT_TOO_FEW_READINGS: "cannot decide: too few readings",
+	sheafv1.BiasVerdict_BIAS_VERDICT_TOO_FEW_READINGS: "cannot decide: too few readings of the same moment",
 	sheafv1.BiasVerdict_BIAS_VERDICT_NO_MAJORITY:      "cannot decide: no majority agrees, so only differences of biases are known",
 	sheafv1.BiasVerdict_BIAS_VERDICT_SHIFTED_GROUP:    "cannot decide: a whole group is shifted, or a map beside it is wrong",
 	sheafv1.BiasVerdict_BIAS_VERDICT_INCONSISTENT:     "cannot decide: its overlaps contradict each other",

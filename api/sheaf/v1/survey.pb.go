@@ -723,8 +723,10 @@ type PairSummary struct {
 	Mean             float64 `protobuf:"fixed64,9,opt,name=mean,proto3" json:"mean,omitempty"`
 	Variance         float64 `protobuf:"fixed64,10,opt,name=variance,proto3" json:"variance,omitempty"`
 	SkewUs           uint64  `protobuf:"varint,11,opt,name=skew_us,json=skewUs,proto3" json:"skew_us,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How much of mean may come from motion between the two readings of each pair.
+	Drift         float64 `protobuf:"fixed64,12,opt,name=drift,proto3" json:"drift,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PairSummary) Reset() {
@@ -834,6 +836,13 @@ func (x *PairSummary) GetSkewUs() uint64 {
 	return 0
 }
 
+func (x *PairSummary) GetDrift() float64 {
+	if x != nil {
+		return x.Drift
+	}
+	return 0
+}
+
 var File_sheaf_v1_survey_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_survey_proto_rawDesc = "" +
@@ -908,7 +917,7 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\x05tiles\x18\x01 \x03(\v2\x13.sheaf.v1.TilePairsR\x05tiles\"T\n" +
 	"\tTilePairs\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x123\n" +
-	"\tsummaries\x18\x02 \x03(\v2\x15.sheaf.v1.PairSummaryR\tsummaries\"\xc5\x02\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.sheaf.v1.PairSummaryR\tsummaries\"\xdb\x02\n" +
 	"\vPairSummary\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12\x14\n" +
 	"\x05strip\x18\x02 \x01(\tR\x05strip\x12\x14\n" +
@@ -921,7 +930,8 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\x04mean\x18\t \x01(\x01R\x04mean\x12\x1a\n" +
 	"\bvariance\x18\n" +
 	" \x01(\x01R\bvariance\x12\x17\n" +
-	"\askew_us\x18\v \x01(\x04R\x06skewUs2\xb4\x01\n" +
+	"\askew_us\x18\v \x01(\x04R\x06skewUs\x12\x14\n" +
+	"\x05drift\x18\f \x01(\x01R\x05drift2\xb4\x01\n" +
 	"\rSurveyService\x12R\n" +
 	"\rSurveySubtree\x12\x1e.sheaf.v1.SurveySubtreeRequest\x1a\x1f.sheaf.v1.SurveySubtreeResponse0\x01\x12O\n" +
 	"\fCollectPairs\x12\x1d.sheaf.v1.CollectPairsRequest\x1a\x1e.sheaf.v1.CollectPairsResponse0\x01B=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"

@@ -12,8 +12,11 @@
 // reading of a cell's first pair is timed by its timestamp, so that a cell with one reading needs no state. A wrong clock
 // can cost that pair.
 //
-// An expired reading is in no new pair. Neither are two readings whose writers state that they were observed a second
-// or more apart, as those of one moving train are when a feed hands it to the next tile.
+// If both writers state when they observed their readings, those times count instead (dated.go). Two such readings that are
+// a second or more apart, as those of one moving train are when a feed hands it to the next tile, are no pair.
+// An expired reading is in no new pair.
+//
+// Two successive readings of a tile give the cell's velocity. That times the skew of a pair is its drift, which is no bias.
 //
 // Nothing is logged. A new owner starts with one pair for each cell that holds two readings, timed by their timestamps.
 // Both tiles of an overlap sample it, so its history outlasts the failure of either.
@@ -21,6 +24,7 @@ package pairing
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,8 +40,8 @@ const maxDifference = 1e50
 
 const maxObservationSkewMs = 1000
 
-// The memory of an entry of Sampler.cells, of one of Sampler.series, and of a bucket.
-const cellStateBytes, seriesBytes, bucketBytes = 128, 64, 48
+// The memory of an entry of Sampler.cells, of one of Sampler.series, of a bucket, and of a datedReading with its pair.
+const cellStateBytes, seriesBytes, bucketBytes, datedReadingBytes = 192, 64, 88, 128
 
 // IsMeasured reports whether the readings of field are paired.
 func IsMeasured(field *topology.Field) bool {
@@ -51,8 +55,12 @@ type Sampler struct {
 	// cells has an entry for each cell and overlap whose two tiles both have a reading, once scan has ended.
 	cells  map[cellKey]cellState
 	series map[seriesKey]*series
+	// endedPairs has the cells that have lost a reading before their velocity was known.
+	endedPairs map[cellKey]endedPair
 	// bucketCapacity is the sum of the capacities of series.
 	bucketCapacity int
+	// datedBytes is the memory of every cellState.dated.
+	datedBytes int
 	// scan finds the cells that were loaded and have not changed.
 	scan section.Scan
 }
@@ -73,13 +81,20 @@ type cellState struct {
 	// isPaired marks the readings that are in last.
 	isPaired [2]bool
 	last     pair
+	// lead is the time of the neighbour's reading in last minus that of this tile's.
+	lead time.Duration
 	// isSkewUnknown lets any later reading replace last, which has a reading whose timestamp is in the future.
 	isSkewUnknown bool
+	// velocity is what each second of lead adds to a difference, if hasVelocity.
+	velocity    float64
+	hasVelocity bool
+	// dated is set while both readings have a time of observation.
+	dated *datedState
 }
 
 // NewSampler returns a sampler that follows the changes of tile from now on.
 func NewSampler(tile *section.Tile, clock *timer.Clock) *Sampler {
-	s := &Sampler{tile: tile, clock: clock, cells: map[cellKey]cellState{}, series: map[seriesKey]*series{}}
+	s := &Sampler{tile: tile, clock: clock, cells: map[cellKey]cellState{}, series: map[seriesKey]*series{}, endedPairs: map[cellKey]endedPair{}}
 	s.scan = section.NewScan(tile.Strips)
 	tile.OnReadingChange = s.recordChange
 	return s
@@ -102,9 +117,20 @@ func findReadings(register cell.Register, own, neighbour cell.TileID) (found rea
 	return found
 }
 
-func (r readings) isComparable() bool {
-	earlier, later := min(r[0].ObservedAtMs, r[1].ObservedAtMs), max(r[0].ObservedAtMs, r[1].ObservedAtMs)
-	return r[0].Origin != 0 && r[1].Origin != 0 && (earlier == 0 || later-earlier < maxObservationSkewMs)
+func (r readings) isComparable() bool { return r[0].Origin != 0 && r[1].Origin != 0 }
+
+func (r readings) isDated() bool { return r[0].ObservedAtMs != 0 && r[1].ObservedAtMs != 0 }
+
+func (r readings) getValues() [2]cell.Value { return [2]cell.Value{r[0].Value, r[1].Value} }
+
+// computeDelay returns how long before its write reading was observed, or 0 if it does not say.
+func computeDelay(reading cell.Entry) time.Duration {
+	if reading.ObservedAtMs == 0 {
+		return 0
+	}
+	const maxDelayMs = uint64(MaxWindow / time.Millisecond)
+	writtenAtMs := reading.Timestamp / 1000
+	return time.Duration(min(writtenAtMs-min(reading.ObservedAtMs, writtenAtMs), maxDelayMs)) * time.Millisecond
 }
 
 // border is a cell as one overlap carries it.
@@ -114,16 +140,16 @@ type border struct {
 }
 
 // computeDifference returns the second tile's reading minus the first's, in overlap coordinates.
-func (b border) computeDifference(compared readings) float64 {
-	first, second := compared[0].Value, compared[1].Value
+func (b border) computeDifference(compared [2]cell.Value) float64 {
+	first, second := compared[0], compared[1]
 	if !b.overlap.IsCoordinator {
 		first, second = second, first
 	}
 	if b.Field.Type == cell.KindNumber {
 		return min(max(second.Number()-first.Number(), -maxDifference), maxDifference)
 	}
-	maps, modulus := getRestriction(b.overlap, b.Strip.LocalStrip, b.Field), b.Field.Modulus
-	return float64(sheaf.ReduceSigned(maps[1].Apply(second.Integer(), modulus)-maps[0].Apply(first.Integer(), modulus), modulus))
+	restriction, modulus := getRestriction(b.overlap, b.Strip.LocalStrip, b.Field), b.Field.Modulus
+	return float64(sheaf.ReduceSigned(restriction[1].Apply(second.Integer(), modulus)-restriction[0].Apply(first.Integer(), modulus), modulus))
 }
 
 func getRestriction(overlap *topology.LocalOverlap, strip *topology.LocalStrip, field *topology.Field) sheaf.Restriction {
@@ -131,7 +157,7 @@ func getRestriction(overlap *topology.LocalOverlap, strip *topology.LocalStrip, 
 }
 
 func (s *Sampler) recordChange(c *section.Cell, previous cell.Register) {
-	if !IsMeasured(c.Field) || !previous.HasConflict() && !c.Register().HasConflict() {
+	if !IsMeasured(c.Field) || !previous.HasConflict() && !c.Register().HasConflict() && len(s.endedPairs) == 0 {
 		return
 	}
 	for _, overlap := range c.Strip.Overlaps {
@@ -142,21 +168,40 @@ func (s *Sampler) recordChange(c *section.Cell, previous cell.Register) {
 
 func (s *Sampler) updateBorder(current border, before, after readings) {
 	key := cellKey{current.Cell, current.overlap.Index}
+	state, exists := s.cells[key]
+	if !before.isComparable() {
+		s.completeEndedPair(current, key, before, after)
+	}
 	if !before.isComparable() && !after.isComparable() {
+		s.dropDated(&state)
 		delete(s.cells, key)
 		return
 	}
-	state, exists := s.cells[key]
 	if !exists {
 		state.arrivalTimes = [2]time.Duration{s.estimateArrival(before[0]), s.estimateArrival(before[1])}
-		if before.isComparable() {
+		if before.isDated() {
+			s.updateDated(current, &state, before, before)
+		} else if before.isComparable() {
 			s.pairReadings(current, &state, before)
 		}
 	}
 	if !after.isComparable() {
+		s.keepEndedPair(key, &state, before, after)
+		s.dropDated(&state)
 		delete(s.cells, key)
 		return
 	}
+	state.updateVelocity(current, before, after)
+	if state.isPaired[0] || state.isPaired[1] {
+		s.completeDrift(current, &state, &state.last, state.lead)
+	}
+	if after.isDated() {
+		s.updateDated(current, &state, before, after)
+		state.isSkewUnknown = false
+		s.cells[key] = state
+		return
+	}
+	s.dropDated(&state)
 	for side := range after {
 		if after[side].Version != before[side].Version {
 			state.arrivalTimes[side], state.isPaired[side] = s.clock.Now, false
@@ -167,13 +212,11 @@ func (s *Sampler) updateBorder(current border, before, after readings) {
 		s.pairReadings(current, &state, after)
 	case state.isPaired[0] && state.isPaired[1]:
 	case state.isSkewUnknown || (state.arrivalTimes[0]-state.arrivalTimes[1]).Abs() < state.last.skew:
-		if s.clock.Now-state.last.time <= MaxWindow {
-			s.getSeries(current).removePair(state.last)
-		}
+		s.removePair(current, state.last)
 		s.pairReadings(current, &state, after)
 	}
 	if after != before || !exists {
-		state.isSkewUnknown = !exists && max(before[0].Timestamp, before[1].Timestamp) > s.clock.Wall
+		state.isSkewUnknown = !exists && !before.isDated() && max(before[0].Timestamp, before[1].Timestamp) > s.clock.Wall
 	}
 	s.cells[key] = state
 }
@@ -187,18 +230,39 @@ func (s *Sampler) estimateArrival(reading cell.Entry) time.Duration {
 
 func (s *Sampler) pairReadings(current border, state *cellState, compared readings) {
 	times := state.arrivalTimes
-	state.last, state.isPaired = pair{min(times[0], times[1]), (times[0] - times[1]).Abs(), current.computeDifference(compared)}, [2]bool{true, true}
-	if s.clock.Now-state.last.time <= MaxWindow {
+	state.last = pair{time: min(times[0], times[1]), skew: (times[0] - times[1]).Abs(), difference: current.computeDifference(compared.getValues())}
+	state.lead, state.isPaired = times[1]-computeDelay(compared[1])-times[0]+computeDelay(compared[0]), [2]bool{true, true}
+	state.last.drift, state.last.hasDrift = state.computeDrift(state.lead)
+	s.addPair(current, state.last)
+}
+
+func (s *Sampler) addPair(current border, added pair) {
+	if s.clock.Now-added.time <= MaxWindow {
+		added.opposite = computeOpposite(added.difference, float64(current.Field.Modulus))
 		pairs := s.getSeries(current)
 		s.bucketCapacity -= cap(*pairs)
-		pairs.addPair(state.last, s.clock.Now)
+		pairs.addPair(added, s.clock.Now)
 		s.bucketCapacity += cap(*pairs)
+	}
+}
+
+func (s *Sampler) removePair(current border, removed pair) {
+	if s.clock.Now-removed.time <= MaxWindow {
+		removed.opposite = computeOpposite(removed.difference, float64(current.Field.Modulus))
+		s.getSeries(current).removePair(removed)
+	}
+}
+
+func (s *Sampler) dropDated(state *cellState) {
+	if state.dated != nil {
+		s.datedBytes -= state.dated.countBytes()
+		state.dated = nil
 	}
 }
 
 // CountBytes returns about the memory of s, in constant time.
 func (s *Sampler) CountBytes() uint64 {
-	return uint64(cellStateBytes*len(s.cells) + seriesBytes*len(s.series) + bucketBytes*s.bucketCapacity)
+	return uint64(cellStateBytes*(len(s.cells)+len(s.endedPairs)) + seriesBytes*len(s.series) + bucketBytes*s.bucketCapacity + s.datedBytes)
 }
 
 func (s *Sampler) getSeries(current border) *series {
@@ -230,6 +294,7 @@ type Summary struct {
 
 // Summarize describes the pairs whose older reading is within window, in the order of overlap, strip and field ID.
 func (s *Sampler) Summarize(window time.Duration) (summaries []Summary) {
+	maps.DeleteFunc(s.endedPairs, func(_ cellKey, ended endedPair) bool { return s.clock.Now-ended.last.time > MaxWindow })
 	for key, pairs := range s.series {
 		field := s.tile.Local.FieldsByID[key.field]
 		if field == nil || len(*pairs) == 0 || s.clock.Now-(*pairs)[len(*pairs)-1].newest > MaxWindow {
@@ -238,7 +303,7 @@ func (s *Sampler) Summarize(window time.Duration) (summaries []Summary) {
 			continue
 		}
 		summary := Summary{Overlap: s.tile.Overlaps[key.overlapIndex], Strip: s.tile.Strips[key.stripIndex].LocalStrip, Field: field}
-		summary.Statistics = pairs.summarizeSince(s.clock.Now - window)
+		summary.Statistics = pairs.summarizeSince(s.clock.Now-window, float64(field.Modulus))
 		if summary.Count > 0 {
 			restriction := getRestriction(summary.Overlap, summary.Strip, field)
 			summary.IsReversed = [2]bool{restriction[0].Reversed, restriction[1].Reversed}

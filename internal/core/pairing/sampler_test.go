@@ -190,8 +190,108 @@ func TestSeriesIsSmallAndItsWindowNearlyExact(t *testing.T) {
 	}
 	for window := time.Second; window <= MaxWindow; window += window / 3 {
 		lowest, highest := countSince(window), countSince(window+max(window/2, time.Second))
-		if actual := pairs.summarizeSince(2*MaxWindow - window).Count; actual < lowest || actual > highest {
+		if actual := pairs.summarizeSince(2*MaxWindow-window, 0).Count; actual < lowest || actual > highest {
 			t.Errorf("the window of %v has %d pairs, expected %d to %d", window, actual, lowest, highest)
+		}
+	}
+}
+
+// reportAt writes a position that was observed at observedAtMs, counted from the start.
+func (s *sampledSide) reportAt(tile int, key string, position, observedAtMs int64) {
+	s.freshness.ObservedAtMs = uint64(startWall/1000 + observedAtMs)
+	s.report(tile, key, position)
+}
+
+func TestDelayedReadingsArePairedByObservation(t *testing.T) {
+	const stepCount, intervalMs, centimetresPerMs = 24, 250, 2
+	for _, name := range []string{"west", "central"} {
+		for _, delayedTile := range []int{west, central} {
+			for _, delayStepCount := range []int64{0, 2, 3, 12} {
+				for _, bias := range []int64{0, 300} {
+					s := newSampledSide(t, name)
+					for step := range int64(stepCount) {
+						for tile := range 2 {
+							observedAtMs := step * intervalMs
+							if tile == delayedTile {
+								observedAtMs -= delayStepCount * intervalMs
+							}
+							s.reportAt(tile, "train", centimetresPerMs*observedAtMs+int64(tile)*bias, observedAtMs)
+						}
+						s.advanceTime(intervalMs * time.Millisecond)
+					}
+					s.checkPairs(t, time.Minute, uint64(stepCount-delayStepCount), float64(bias))
+					if summary := s.Summarize(time.Minute)[0]; summary.MeanSkew != 0 || summary.Drift != 0 {
+						t.Errorf("the pairs are %+v, expected no skew and no drift", summary.Statistics)
+					}
+					s.writeValue(west, "train", cell.Deleted)
+					if s.datedBytes != 0 {
+						t.Errorf("datedBytes is %d after the deletion, expected 0", s.datedBytes)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestDriftAccountsForMotionBetweenReadings(t *testing.T) {
+	const skewMs, centimetresPerMs = 300, 2
+	for _, name := range []string{"west", "central"} {
+		for _, isDated := range []bool{false, true} {
+			for _, sharedStepCount := range []int64{1, 5} {
+				s := newSampledSide(t, name)
+				reportNow := func(tile int) {
+					nowMs := s.Clock.Now.Milliseconds()
+					if isDated {
+						s.reportAt(tile, "train", centimetresPerMs*nowMs, nowMs)
+					} else {
+						s.report(tile, "train", centimetresPerMs*nowMs)
+					}
+				}
+				for step := range sharedStepCount {
+					reportNow(west)
+					s.advanceTime(skewMs * time.Millisecond)
+					reportNow(central)
+					if step == sharedStepCount-1 {
+						s.writeValue(west, "train", cell.Deleted)
+					}
+					s.advanceTime(time.Second - skewMs*time.Millisecond)
+				}
+				reportNow(central)
+				s.checkPairs(t, time.Minute, uint64(sharedStepCount), skewMs*centimetresPerMs)
+				if drift := s.Summarize(time.Minute)[0].Drift; math.Abs(drift-skewMs*centimetresPerMs) > 1 || len(s.endedPairs) != 0 {
+					t.Errorf("isDated %v, %d steps: the drift is %v with %d ended pairs, expected %d with none",
+						isDated, sharedStepCount, drift, len(s.endedPairs), skewMs*centimetresPerMs)
+				}
+			}
+		}
+	}
+}
+
+func TestValuesThatJumpBetweenReportsHaveNoDrift(t *testing.T) {
+	s, random := newSampledSide(t, "west"), rand.New(rand.NewPCG(1, 1))
+	for range 10 {
+		position := random.Int64N(50_000)
+		s.report(west, "signal", position)
+		s.advanceTime(300 * time.Millisecond)
+		s.report(central, "signal", position+2500)
+		s.advanceTime(700 * time.Millisecond)
+	}
+	if summary := s.Summarize(time.Minute)[0]; summary.Mean != 2500 || summary.Drift > 1 {
+		t.Errorf("the pairs are %+v, expected the mean 2500 and no drift", summary.Statistics)
+	}
+}
+
+func TestDifferencesAreAveragedOnTheCircle(t *testing.T) {
+	const modulus = 90_000
+	for _, bias := range []int64{0, 22_500, 44_950, 45_000, -44_950} {
+		s := newSampledSide(t, "west")
+		s.Field.Modulus = modulus
+		for key, noise := range []int64{-100, 100, -70, 70} {
+			s.report(west, string(rune('a'+key)), 1000)
+			s.report(central, string(rune('a'+key)), 1000+bias+noise)
+		}
+		if summary := s.Summarize(time.Minute)[0]; math.Remainder(summary.Mean-float64(bias), modulus) != 0 || summary.Variance > 100*100 {
+			t.Errorf("the pairs are %+v, expected the mean %d and the variance of the noise", summary.Statistics, bias)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package pairing
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -20,19 +21,58 @@ type pair struct {
 	// time is the node time of the older reading, and skew that between the two.
 	time, skew time.Duration
 	difference float64
+	// opposite is computeOpposite of difference, in a field with a modulus.
+	opposite float64
+	// drift is what the cell's velocity adds to difference during skew, if hasDrift.
+	drift    float64
+	hasDrift bool
+}
+
+// sums holds those of some values and of their squares.
+type sums struct{ sum, squareSum float64 }
+
+func (s *sums) addValue(value, factor float64) {
+	s.addSums(sums{factor * value, factor * value * value})
+}
+
+func (s *sums) addSums(other sums) { *s = sums{s.sum + other.sum, s.squareSum + other.squareSum} }
+
+// computeMeanAndVariance requires a positive count. The variance of one value is 0.
+func (s sums) computeMeanAndVariance(count float64) (mean, variance float64) {
+	if mean = s.sum / count; count > 1 {
+		variance = max(s.squareSum-mean*s.sum, 0) / (count - 1)
+	}
+	return mean, variance
 }
 
 // moments sums pairs.
-type moments struct{ count, sum, squareSum, skewSum float64 }
+type moments struct {
+	count, skewSum, driftCount float64
+	differences, drifts        sums
+	// opposites holds the differences from half the modulus, where differences jumps from positive to negative.
+	opposites sums
+}
+
+// computeOpposite returns the signed distance on the circle of value from half the modulus. It is its own inverse.
+func computeOpposite(value, modulus float64) float64 { return value - math.Copysign(modulus/2, value) }
 
 // addPair takes a factor of 1, or -1 to take the pair out again.
 func (m *moments) addPair(added pair, factor float64) {
-	difference := factor * added.difference
-	m.addMoments(moments{factor, difference, difference * added.difference, factor * float64(added.skew)})
+	m.count += factor
+	m.skewSum += factor * float64(added.skew)
+	m.differences.addValue(added.difference, factor)
+	m.opposites.addValue(added.opposite, factor)
+	if added.hasDrift {
+		m.driftCount += factor
+		m.drifts.addValue(added.drift, factor)
+	}
 }
 
 func (m *moments) addMoments(other moments) {
-	*m = moments{m.count + other.count, m.sum + other.sum, m.squareSum + other.squareSum, m.skewSum + other.skewSum}
+	m.count, m.skewSum, m.driftCount = m.count+other.count, m.skewSum+other.skewSum, m.driftCount+other.driftCount
+	m.differences.addSums(other.differences)
+	m.opposites.addSums(other.opposites)
+	m.drifts.addSums(other.drifts)
 }
 
 type bucket struct {
@@ -94,9 +134,11 @@ type Statistics struct {
 	Count          uint64
 	Mean, Variance float64
 	MeanSkew       time.Duration
+	// Drift estimates how much of Mean comes from the motion during the skews. It is not negative.
+	Drift float64
 }
 
-func (s series) summarizeSince(start time.Duration) Statistics {
+func (s series) summarizeSince(start time.Duration, modulus float64) Statistics {
 	var total moments
 	index, _ := s.findBucket(start)
 	for _, current := range s[index:] {
@@ -105,10 +147,20 @@ func (s series) summarizeSince(start time.Duration) Statistics {
 	if total.count == 0 {
 		return Statistics{}
 	}
-	mean := total.sum / total.count
-	statistics := Statistics{Count: uint64(total.count), Mean: mean, MeanSkew: time.Duration(max(total.skewSum/total.count, 0))}
-	if total.count > 1 {
-		statistics.Variance = max(total.squareSum-mean*total.sum, 0) / (total.count - 1)
+	statistics := Statistics{Count: uint64(total.count), MeanSkew: time.Duration(max(total.skewSum/total.count, 0))}
+	statistics.Mean, statistics.Variance = total.differences.computeMeanAndVariance(total.count)
+	// Without a jump among the differences, both variances are equal but for rounding.
+	if mean, variance := total.opposites.computeMeanAndVariance(total.count); modulus != 0 && variance < statistics.Variance/2 &&
+		math.Abs(mean) < modulus/4 {
+		statistics.Mean, statistics.Variance = computeOpposite(mean, modulus), variance
+	}
+	if total.driftCount > 0 {
+		mean, variance := total.drifts.computeMeanAndVariance(total.driftCount)
+		statistics.Drift = math.Abs(mean)
+		// Drifts that vary widely would make the differences vary as much. If they do not, the values jump between reports.
+		if variance > max(mean*mean, statistics.Variance) {
+			statistics.Drift *= math.Sqrt(statistics.Variance / variance)
+		}
 	}
 	return statistics
 }

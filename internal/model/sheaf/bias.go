@@ -19,6 +19,10 @@ type Measurement struct {
 	// Count is positive. Variance is the sample variance of the differences, or 0 if there is one.
 	Count          uint64
 	Mean, Variance float64
+	// Drift is how much of Mean may come from motion between the two readings of each difference. It is not negative.
+	Drift float64
+	// Strip, unless empty, is shared by the edges on which a vertex compares the same readings.
+	Strip string
 }
 
 // BiasOptions describes the measured quantity.
@@ -27,6 +31,8 @@ type BiasOptions struct {
 	Resolution float64
 	// Tolerance, unless 0, is the largest difference that noise causes. It counts only if the data is too little to tell that.
 	Tolerance float64
+	// Modulus, unless 0, is the period of the quantity.
+	Modulus float64
 }
 
 // Verdict tells what the data shows about a vertex.
@@ -39,7 +45,8 @@ const (
 	// VerdictUnbiased marks a vertex that agrees with most of its component.
 	VerdictUnbiased
 	VerdictBiased
-	// VerdictTooFewReadings means that the noise is unknown, or that the bias rests on one difference.
+	// VerdictTooFewReadings means that the noise is unknown, that the bias rests on one reading, or that
+	// the readings are too far apart in time, or vary too much, to show a bias or to rule it out.
 	VerdictTooFewReadings
 	// VerdictNoMajority means that no bias is shared by most of the component, so only differences of biases are known.
 	VerdictNoMajority
@@ -64,7 +71,7 @@ type VertexBias struct {
 type EdgeFit struct {
 	// Unexplained is the h of the first step.
 	Unexplained float64
-	// Remainder is what the vertices with VerdictBiased leave of the mean. It is 0 if noise or one wrong reading could cause it.
+	// Remainder is what the vertices with VerdictBiased leave of the mean. It is 0 if noise, motion or one wrong reading could cause it.
 	Remainder float64
 }
 
@@ -92,6 +99,7 @@ func FitBiases(vertexCount int, measurements []Measurement, options BiasOptions)
 		headSign, weight := getSign(measured.IsReversed[1]), computeWeight(measured, scatter, options.Resolution)
 		constraints[index] = constraint{measured.Edge, headSign * getSign(measured.IsReversed[0]), headSign * measured.Mean, weight}
 	}
+	unwrapDifferences(vertexCount, constraints, options.Modulus)
 	graph := newSignedGraph(vertexCount, mergeConstraints(constraints))
 	components, unconstrained := graph.findComponents(), graph.fitValues(-1)
 	measuredCount := 0
@@ -115,7 +123,7 @@ func FitBiases(vertexCount int, measurements []Measurement, options BiasOptions)
 	test, canTest := newSignificanceTest(noise, measuredCount+len(measurements), options)
 	named := make([]float64, vertexCount)
 	if canTest {
-		newGrouping(graph, test).judgeVertices(components, measurements, fit.Vertices)
+		selectEvidence(vertexCount, constraints, measurements, test, options.Tolerance).judgeVertices(test, options.Modulus, fit.Vertices)
 		for vertex, judged := range fit.Vertices {
 			if judged.Verdict == VerdictBiased {
 				named[vertex] = judged.Bias
@@ -125,8 +133,8 @@ func FitBiases(vertexCount int, measurements []Measurement, options BiasOptions)
 	for index, current := range constraints {
 		headSign := getSign(measurements[index].IsReversed[1])
 		fit.Edges[index].Unexplained = headSign * current.computeResidual(unconstrained)
-		remainder := headSign * current.computeResidual(named)
-		if canTest && measurements[index].Count >= minDifferenceCount && test.isSignificant(remainder, current.weight) {
+		remainder := reduceBias(headSign*current.computeResidual(named), options.Modulus)
+		if canTest && measurements[index].Count >= minDifferenceCount && test.isEvident(remainder, measurements[index], current.weight) {
 			fit.Edges[index].Remainder = remainder
 		}
 	}
@@ -135,14 +143,19 @@ func FitBiases(vertexCount int, measurements []Measurement, options BiasOptions)
 
 // FitLocalBias returns the bias of one vertex from measurements that all have it as their tail, if its neighbours are unbiased.
 // isExplained reports that at least two neighbours have measured it, and that this bias alone explains what they found.
-func FitLocalBias(measurements []Measurement) (bias float64, isExplained bool) {
-	var predictions weightedMean
+// modulus is as in BiasOptions.
+func FitLocalBias(measurements []Measurement, modulus float64) (bias float64, isExplained bool) {
+	var predictions, margins weightedMean
 	hasTwoNeighbours := false
 	for _, measured := range measurements {
-		predictions.add(-getSign(measured.IsReversed[0])*measured.Mean, 1)
+		prediction := -getSign(measured.IsReversed[0]) * measured.Mean
+		predictions.add(predictions.mean+reduceBias(prediction-predictions.mean, modulus), 1)
+		margins.add(measured.computeMargin(0), 1)
 		hasTwoNeighbours = hasTwoNeighbours || measured.Head != measurements[0].Head
 	}
-	return predictions.mean, hasTwoNeighbours && predictions.isConsistent()
+	bias = reduceBias(predictions.mean, modulus)
+	return bias, hasTwoNeighbours && predictions.isConsistent() && math.Abs(bias) > margins.mean &&
+		countReadings(measurements)[measurements[0].Tail] >= minDifferenceCount
 }
 
 func getSign(isReversed bool) float64 {

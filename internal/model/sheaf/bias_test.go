@@ -218,14 +218,14 @@ func TestToleranceStandsInForUnknownNoise(t *testing.T) {
 
 func TestLocalBiasNeedsTwoNeighboursThatConcur(t *testing.T) {
 	star := survey{edges: []Edge{{0, 1}, {0, 2}, {0, 3}}, biases: map[int]float64{0: 2500}, pairCount: 9, noise: sensorNoise, reversedShare: 0.5}
-	if bias, isExplained := FitLocalBias(star.measure(1)); !isExplained || math.Abs(bias-2500) > 50 {
+	if bias, isExplained := FitLocalBias(star.measure(1), 0); !isExplained || math.Abs(bias-2500) > 50 {
 		t.Errorf("the bias is %v and isExplained %v, expected 2500 and true", bias, isExplained)
 	}
-	if _, isExplained := FitLocalBias(star.measure(1)[:1]); isExplained {
+	if _, isExplained := FitLocalBias(star.measure(1)[:1], 0); isExplained {
 		t.Error("one neighbour suffices, expected two")
 	}
 	star.biases = map[int]float64{1: 2500}
-	if _, isExplained := FitLocalBias(star.measure(1)); isExplained {
+	if _, isExplained := FitLocalBias(star.measure(1), 0); isExplained {
 		t.Error("the bias of a neighbour is attributed to the vertex")
 	}
 }

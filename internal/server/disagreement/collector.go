@@ -164,6 +164,7 @@ func convertTile(tile node.TilePairs, field string) *sheafv1.TilePairs {
 				Overlap: summary.Overlap.Name, Strip: summary.Strip.Name, Field: summary.Field.Name, Neighbour: summary.Overlap.Neighbour,
 				IsFirst: summary.Overlap.IsCoordinator, IsFirstReversed: summary.IsReversed[0], IsSecondReversed: summary.IsReversed[1],
 				Count: summary.Count, Mean: summary.Mean, Variance: summary.Variance, SkewUs: uint64(summary.MeanSkew.Microseconds()),
+				Drift: summary.Drift,
 			})
 		}
 	}

@@ -59,7 +59,10 @@ func (s *FieldSummary) addTiles(tiles []node.TilePairs) {
 			if summary.Field.ID != s.Field.ID {
 				continue
 			}
-			measured := sheaf.Measurement{Edge: sheaf.Edge{Head: int(summary.Overlap.NeighbourID)}, IsReversed: summary.IsReversed, Mean: summary.Mean}
+			measured := sheaf.Measurement{
+				Edge: sheaf.Edge{Tail: -1, Head: int(summary.Overlap.NeighbourID)}, IsReversed: summary.IsReversed,
+				Count: summary.Count, Mean: summary.Mean, Variance: summary.Variance, Drift: summary.Drift, Strip: summary.Strip.Name,
+			}
 			if summary.Overlap.IsCoordinator {
 				s.addBorder(NamedValue{summary.Overlap.Name, summary.Strip.Name, computeRMS(summary.Count, summary.Mean, summary.Variance)})
 			} else {
@@ -67,7 +70,7 @@ func (s *FieldSummary) addTiles(tiles []node.TilePairs) {
 			}
 			measurements = append(measurements, measured)
 		}
-		if bias, isExplained := sheaf.FitLocalBias(measurements); isExplained && math.Abs(bias) > s.Field.Tolerance {
+		if bias, isExplained := sheaf.FitLocalBias(measurements, float64(s.Field.Modulus)); isExplained && math.Abs(bias) > s.Field.Tolerance {
 			s.BiasedTiles = append(s.BiasedTiles, NamedValue{Name: tile.Tile.Name, Value: bias})
 		}
 	}

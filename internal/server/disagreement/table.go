@@ -89,7 +89,7 @@ func (t *borderTable) addSummary(vertex int, summary *sheafv1.PairSummary) (isNe
 	if summary.Count > measured.Count || summary.Count == measured.Count && summary.IsFirst {
 		*measured = sheaf.Measurement{Edge: sheaf.Edge{Tail: vertex, Head: t.getVertex(summary.Neighbour)},
 			IsReversed: [2]bool{summary.IsFirstReversed, summary.IsSecondReversed},
-			Count:      summary.Count, Mean: summary.Mean, Variance: summary.Variance}
+			Count:      summary.Count, Mean: summary.Mean, Variance: summary.Variance, Drift: summary.Drift, Strip: summary.Strip}
 		if !summary.IsFirst {
 			measured.Tail, measured.Head = measured.Head, measured.Tail
 		}
@@ -112,7 +112,7 @@ func addEnergy(energy, value float64, field *topology.Field) float64 {
 // explainField fits the biases of field, and lists up to limit entries of each kind.
 func (t *borderTable) explainField(field *topology.Field, limit int) *sheafv1.FieldDisagreements {
 	borders := t.fields[field.Name]
-	options := sheaf.BiasOptions{Resolution: numberResolution * field.ResidualUnit, Tolerance: field.Tolerance}
+	options := sheaf.BiasOptions{Resolution: numberResolution * field.ResidualUnit, Tolerance: field.Tolerance, Modulus: float64(field.Modulus)}
 	if field.Type == cell.KindInteger {
 		options.Resolution = integerResolution
 	}

@@ -318,3 +318,28 @@ func TestTrainIsHandedOverInEachTilesCoordinates(t *testing.T) {
 		t.Errorf("positions are %v, expected %v", positions, expected)
 	}
 }
+
+// keyRecorder records the keys of all writes.
+type keyRecorder map[string]bool
+
+func (r keyRecorder) Write(_ context.Context, _ string, writes ...*sheafv1.Write) ([]*sheafv1.WriteResult, error) {
+	for _, write := range writes {
+		r[write.Key] = true
+	}
+	return nil, nil
+}
+
+func TestTrainsOfTheDefaultCityShareNoReading(t *testing.T) {
+	file, err := loadOrGenerateCity(filepath.Join(t.TempDir(), "absent.json"), 8000, 0)
+	requireNoError(t, err)
+	compiled, err := topology.Compile(file)
+	requireNoError(t, err)
+	network, keys := newRailNetwork(compiled), keyRecorder{}
+	train := newTrain(network, keys, 1)
+	for step := range stepsPerCrossing {
+		train.reportStep(t.Context(), network.crossings["t0"][0], step)
+	}
+	if !maps.Equal(keys, keyRecorder{train.key: true}) {
+		t.Errorf("the keys are %v, expected only %q", keys, train.key)
+	}
+}

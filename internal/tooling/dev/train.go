@@ -119,10 +119,18 @@ func (t *train) reportStep(ctx context.Context, current crossing, step int) {
 		writes := []*sheafv1.Write{client.Put(current.strip.Name, field.Name, t.key, convertPosition(current.strip, field, side, position))}
 		if field := t.network.occupancyField; field != nil {
 			occupancy := math.Round(100*math.Sin(math.Pi*float64(step+1)/stepsPerCrossing)) / 100
-			writes = append(writes, client.Put(current.strip.Name, field.Name, occupancyKey, client.Number(occupancy)))
+			writes = append(writes, client.Put(current.strip.Name, field.Name, t.getOccupancyKey(), client.Number(occupancy)))
 		}
 		_ = t.writeWithTimeout(ctx, current.overlap.Tiles[side], writes...)
 	}
+}
+
+// getOccupancyKey returns the train's own key if the tiles' readings are compared, since two trains on one border differ.
+func (t *train) getOccupancyKey() string {
+	if t.network.occupancyField.SupersedesOwn {
+		return t.key
+	}
+	return occupancyKey
 }
 
 // convertPosition returns a position in the overlap's coordinates as a value of field in those of one side.
@@ -156,7 +164,7 @@ func (t *train) deleteKeys(ctx context.Context, latest pendingDelete) {
 		next := t.pendingDeletes[0]
 		writes := []*sheafv1.Write{client.Delete(next.strip, t.network.positionField.Name, t.key)}
 		if field := t.network.occupancyField; field != nil && field.SupersedesOwn {
-			writes = append(writes, client.Delete(next.strip, field.Name, occupancyKey))
+			writes = append(writes, client.Delete(next.strip, field.Name, t.getOccupancyKey()))
 		}
 		if t.writeWithTimeout(ctx, next.tile, writes...) != nil {
 			return

@@ -1,0 +1,30 @@
+# K273: `disagreements` names exact tiles, and misses a bias of half the modulus
+
+**Found by** an independent model-run test of the fields.
+
+**Symptom.** A tile whose dated reports arrived 500 ms late had a bias of 10 m, which `calibrate` applied. A tile in antiphase was unbiased.
+One wrong reading on a wide strip named its tile. The default `sheaf dev` named up to three tiles for `occupancy`.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| Pairs were chosen by arrival. | Dated readings are paired by `observedAtMs`. Up to 32 of a cell wait for the delayed tile. |
+| The fit ignored the motion between the two readings of a pair. | The sampler reports velocity times skew as the drift. Only a mean above twice that shows a bias or a remainder. |
+| Differences were averaged and fitted as real numbers. | The mean is taken on the half of the circle without a jump, and the fit unwraps the means from the largest group. |
+| One reading counted once for each overlap of its strip. | A tile's count on one strip is its largest on any overlap. |
+| With most overlaps exact the noise was 0, so any mean was significant. | An overlap that varies far more than the others must exceed four of its own standard errors. |
+| Two trains of the demo wrote one key of `occupancy` from both sides of a border, so the tiles did differ. | Each train has its own key. |
+
+`sheaf_tile_bias` had the same mistakes, and uses the same code now.
+
+**Rejected by reasoning.** Interpolating the readings would invent differences for a value that jumps between reports. Giving an inconclusive overlap a tiny weight
+would let it decide which end of a conclusive one is wrong, so it counts as agreeing or is left out.
+
+**Cost.** A compared cell counts 192 bytes instead of 128, a bucket 88 instead of 48, and a waiting reading 128. A bias below twice the drift is undecided.
+
+**Limit.** Undated readings of trains that all move one way carry no sign of a constant delay in a gateway, so it looks like a bias.
+A key that neither tile reports twice has no velocity.
+
+**Tests.** `bias_evidence_test.go`, `TestDelayedReadingsArePairedByObservation`, `TestDriftAccountsForMotionBetweenReadings`,
+`TestDifferencesAreAveragedOnTheCircle` and `TestTrainsOfTheDefaultCityShareNoReading`.

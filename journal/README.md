@@ -29,6 +29,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [client-writes](decisions/client-writes.md): The Go client's write path
 - [cluster-identity](decisions/cluster-identity.md): The cluster's identity, its creation, and addresses
 - [cluster-status](decisions/cluster-status.md): Cluster status: a tree that lists only the silent nodes
+- [cluster-version-7](decisions/cluster-version-7.md): Cluster version 7
 - [concurrent-applies](decisions/concurrent-applies.md): Two operators who apply the same generation
 - [concurrent-ci](decisions/concurrent-ci.md): CI runs its steps concurrently
 - [congestion](decisions/congestion.md): Congestion control for repair
@@ -191,6 +192,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [gtfs-realtime-inputs](measurements/gtfs-realtime-inputs.md): `sheaf ingest gtfs-realtime` on real data, and the new parsers on untidy files
 - [mixing](measurements/mixing.md): Mixing
 - [national-machines](measurements/national-machines.md): The national load on 252 machines
+- [overload-at-scale](measurements/overload-at-scale.md): Overload on 216 machines
 - [packed-faults](measurements/packed-faults.md): The packed city under faults, at 6f7d712 and 3a5f9e5
 - [performance-cluster](measurements/performance-cluster.md): Performance on many machines
 - [performance-control](measurements/performance-control.md): Performance of the controller
@@ -218,16 +220,35 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k145-concurrent-handovers](bugs/agreement/k145-concurrent-handovers.md): K145: two handovers at once delay their overlap's agreement
 - [k150-move-refuses-writes](bugs/agreement/k150-move-refuses-writes.md): K150: a planned move refuses writes to a border with many unlogged cells
 - [k152-busy-strip-keeps-others-open](bugs/agreement/k152-busy-strip-keeps-others-open.md): K152: one busy strip kept a tile's other strips open
+- [k264-age-starts-again](bugs/agreement/k264-age-starts-again.md): K264: a value's age started again, and it stayed fresh and agreed
+- [k284-future-observation](bugs/agreement/k284-future-observation.md): K284: one reading from the future blocked its key
 - [k34-follower-residuals](bugs/agreement/k34-follower-residuals.md): K34: the energy omitted what only a follower knew
+- [k341-added-ttl-unsettles](bugs/agreement/k341-added-ttl-unsettles.md): K341: adding a TTL unsettled overlaps for that long
+- [k342-late-mark-circulates](bugs/agreement/k342-late-mark-circulates.md): K342: with one slow clock, an overlap stayed unsettled without end
 - [k58-open-strip-of-absent-neighbour](bugs/agreement/k58-open-strip-of-absent-neighbour.md): K58: a third tile unsettled a healthy border after a failover
 - [k92-refusals-after-heal](bugs/agreement/k92-refusals-after-heal.md): K92: writes are still refused just after a heal
 - [relayed-cell-shown-early](bugs/agreement/relayed-cell-shown-early.md): A slow node showed a third tile's write before its commit
 - [restored-digest-lowers-version](bugs/agreement/restored-digest-lowers-version.md): A restored digest could lower an agreed version
 - [wide-strip-residual](bugs/agreement/wide-strip-residual.md): K34: a wide strip's residual counted from the wrong value
 
+### claims
+
+- [k248-claim-counts-as-fence](bugs/claims/k248-claim-counts-as-fence.md): K248: the Go client took a forwarded claim for a fence
+- [k255-retry-after-route-change](bugs/claims/k255-retry-after-route-change.md): K255: a retry committed again after its claim route had changed
+- [k260-dispatcher-proceeds-without-proof](bugs/claims/k260-dispatcher-proceeds-without-proof.md): K260: the example dispatcher printed PROCEED without proof
+- [k261-checks-of-a-lagging-copy](bugs/claims/k261-checks-of-a-lagging-copy.md): K261: a check passed against a lagging copy
+- [k263-refusal-counts-as-commit](bugs/claims/k263-refusal-counts-as-commit.md): K263: a request followed a refused claim
+- [k289-deciding-tile-reveals-producers](bugs/claims/k289-deciding-tile-reveals-producers.md): K289: `decidingTile` revealed another tile's producers
+- [k332-abandoned-strip-grants-again](bugs/claims/k332-abandoned-strip-grants-again.md): K332: a border that was added again after a forced removal granted a held claim
+- [k333-guarded-write-after-restore](bugs/claims/k333-guarded-write-after-restore.md): K333: a former holder's guarded write committed after a restore
+- [k334-clock-step-admits-retry](bugs/claims/k334-clock-step-admits-retry.md): K334: a clock step after a takeover let a claim's retry commit twice
+- [k346-routes-lost-with-their-tile](bugs/claims/k346-routes-lost-with-their-tile.md): K346: a claim committed twice at a tile that was added again
+- [k347-routes-fill-their-table](bugs/claims/k347-routes-fill-their-table.md): K347: the routes of claims filled their table
+
 ### clients-and-watches
 
 - [claim-writer-switch](bugs/clients-and-watches/claim-writer-switch.md): A Go client reordered a key's writes when it learned that the field is exclusive
+- [create-put-stores-undefined](bugs/clients-and-watches/create-put-stores-undefined.md): `createPut` stored `undefined` as text
 - [forwarded-read-at-cut-off-owner](bugs/clients-and-watches/forwarded-read-at-cut-off-owner.md): A forwarded read waited 2.7 s for a cut-off owner
 - [forwarded-watch-lost-parts](bugs/clients-and-watches/forwarded-watch-lost-parts.md): K20: a forwarded Go watch lost the first parts of a large event
 - [frozen-node-over-http1](bugs/clients-and-watches/frozen-node-over-http1.md): A call of a frozen node was repeated over HTTP/1, and hung
@@ -241,6 +262,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k235-repair-drops-retained-log](bugs/clients-and-watches/k235-repair-drops-retained-log.md): K235: a repair dropped the only copy of retained changes
 - [k24-cut-response-through-nginx](bugs/clients-and-watches/k24-cut-response-through-nginx.md): K24: a cut response through nginx counted as complete
 - [k243-replay-agreed-after-slow-read](bugs/clients-and-watches/k243-replay-agreed-after-slow-read.md): K243: an agreed replay lacked writes older than 350 ms after a slow read
+- [k299-merged-calls-share-a-refusal](bugs/clients-and-watches/k299-merged-calls-share-a-refusal.md): K299: a transient refusal of one merged call failed the others
+- [k340-joined-pages-lose-unconfirmed](bugs/clients-and-watches/k340-joined-pages-lose-unconfirmed.md): K340: the Go client's `ReadTile` dropped `OwnerUnconfirmed`
 - [k61-clients-kept-isolated-node](bugs/clients-and-watches/k61-clients-kept-isolated-node.md): K61: clients stayed at a node that was cut off
 - [k67-refusing-strip-blocked-others](bugs/clients-and-watches/k67-refusing-strip-blocked-others.md): K67: a refusing strip held up a Go client's other strips
 - [k86-paused-go-watch](bugs/clients-and-watches/k86-paused-go-watch.md): K86: a Go client that was paused while its watch opened agreed on old events
@@ -287,6 +310,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k169-client-port-after-long-check](bugs/health/k169-client-port-after-long-check.md): K169: a blocked client port is found late after a long health check
 - [k172-client-port-with-node-down](bugs/health/k172-client-port-with-node-down.md): K172: a blocked client port gets no verdict while a machine is down
 - [k175-running-replica-shown-unreachable](bugs/health/k175-running-replica-shown-unreachable.md): K175: the status shows a running replica as unreachable
+- [k282-alert-hidden-by-moving-tile](bugs/health/k282-alert-hidden-by-moving-tile.md): K282: a tile that kept moving hid an unavailable one from the alert
+- [k360-quiet-path-keeps-failed-relay](bugs/health/k360-quiet-path-keeps-failed-relay.md): K360: a path with little traffic kept a relay that had failed
 - [k79-large-datagram-checks](bugs/health/k79-large-datagram-checks.md): K79 remained between two sites, and under concurrent writes
 - [k79-large-datagrams-dropped](bugs/health/k79-large-datagrams-dropped.md): K79: a link that drops large datagrams
 - [k81-burst-loss](bugs/health/k81-burst-loss.md): K81: loss in bursts gave no verdict
@@ -304,6 +329,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k14-client-followed-another-cluster](bugs/identity-and-addresses/k14-client-followed-another-cluster.md): K14: a client moved to another cluster
 - [k17-removed-node-readmitted](bugs/identity-and-addresses/k17-removed-node-readmitted.md): K17: a recovering node admitted a node that was removed long before
 - [k227-founders-join-foreign-cluster](bugs/identity-and-addresses/k227-founders-join-foreign-cluster.md): K227: founders joined the cluster of a foreign directory
+- [k242-scratch-exemption](bugs/identity-and-addresses/k242-scratch-exemption.md): K242 and K321: two ways past the hosts' records
+- [k281-seed-of-another-cluster](bugs/identity-and-addresses/k281-seed-of-another-cluster.md): K281: a command wrote to another cluster of the same ID at a reused address
 - [k43-readded-node-exits](bugs/identity-and-addresses/k43-readded-node-exits.md): K43: a node that was added again exited as removed
 - [k54-unreachable-after-renumbering](bugs/identity-and-addresses/k54-unreachable-after-renumbering.md): K54: nodes were out of reach after a change of addresses
 - [k55-nodes-verified-by-host](bugs/identity-and-addresses/k55-nodes-verified-by-host.md): K55: nodes verified each other by host
@@ -311,14 +338,26 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [readded-node-exits-late](bugs/identity-and-addresses/readded-node-exits-late.md): A node exited as removed after it had been added again
 - [refused-reload](bugs/identity-and-addresses/refused-reload.md): K42: `sheaf machine` restarted nodes from a refused file
 
+### ingest
+
+- [header-sent-to-every-host](bugs/ingest/header-sent-to-every-host.md): `ingest --header` sent one feed's API key to every URL's host
+- [k275-outage-counted-as-absence](bugs/ingest/k275-outage-counted-as-absence.md): K275: one empty response after an outage deleted every train
+- [k276-shared-keys](bugs/ingest/k276-shared-keys.md): K276: distinct trains shared a key
+- [k277-misplaced-trains](bugs/ingest/k277-misplaced-trains.md): K277: trains on another branch, far from their merged station, or on no line
+- [k278-trains-that-are-not-there](bugs/ingest/k278-trains-that-are-not-there.md): K278: a train stayed on its previous line, and cancelled trips became trains
+- [k313-hung-feed](bugs/ingest/k313-hung-feed.md): K313: one hung feed delayed the others
+- [k317-ignored-feed-properties](bugs/ingest/k317-ignored-feed-properties.md): K317: `current_stop_sequence`, `Accept-Encoding` and `trip_route_type`
+
 ### large-requests-and-slow-links
 
 - [k132-late-batches](bugs/large-requests-and-slow-links/k132-late-batches.md): K132: Go writes left the connection's queue after RetryTimeout
 - [k166-large-write-to-silent-node](bugs/large-requests-and-slow-links/k166-large-write-to-silent-node.md): K166: a large Go write outlasts `ResponseTimeout`
+- [k251-large-cell-prevents-restore](bugs/large-requests-and-slow-links/k251-large-cell-prevents-restore.md): A snapshot with a large cell could not be restored (K251)
 - [k47-oversized-internal-records](bugs/large-requests-and-slow-links/k47-oversized-internal-records.md): K47: internal records that never committed
 - [k48-maintenance-loses-to-writes](bugs/large-requests-and-slow-links/k48-maintenance-loses-to-writes.md): K48: maintenance lost to sustained large writes
 - [k62-slow-transfers-aborted](bugs/large-requests-and-slow-links/k62-slow-transfers-aborted.md): K62: the Go client aborted transfers that were progressing
 - [k63-forwarding-deadlines](bugs/large-requests-and-slow-links/k63-forwarding-deadlines.md): K63: forwarded reads and large writes outlasted their deadlines
+- [k66-calls-expire-in-the-connection](bugs/large-requests-and-slow-links/k66-calls-expire-in-the-connection.md): K66, again: Go writes left their connection after their context and RetryTimeout had ended
 - [k66-late-go-writes](bugs/large-requests-and-slow-links/k66-late-go-writes.md): K66: queued Go writes started after their cancellation and after RetryTimeout
 - [k69-oversized-responses](bugs/large-requests-and-slow-links/k69-oversized-responses.md): K69: responses exceeded 4 MiB
 - [k70-large-broadcasts](bugs/large-requests-and-slow-links/k70-large-broadcasts.md): K70: a large request travelled hop by hop
@@ -340,6 +379,12 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k141-removal-exhausts-memory](bugs/memory/k141-removal-exhausts-memory.md): K141: the removal of a machine hands its tile to a backup that cannot hold it
 - [k16-calls-without-token](bugs/memory/k16-calls-without-token.md): K16: calls without a token exhausted memory
 - [k165-unread-stream-buffers](bugs/memory/k165-unread-stream-buffers.md): K165: HTTP/2 buffers exceed the clients' share of memory
+- [k295-repair-exhausts-memory](bugs/memory/k295-repair-exhausts-memory.md): K295: a repair takes the memory that overwrites need
+- [k298-purge-waits-for-memory](bugs/memory/k298-purge-waits-for-memory.md): K298 and K300: a full tile learns too little for a purge, and any larger value
+- [k301-large-changes](bugs/memory/k301-large-changes.md): K301: change streams hold large requests uncounted
+- [k302-restore-beyond-limit](bugs/memory/k302-restore-beyond-limit.md): K302: a restore into nodes that are too small succeeds
+- [k303-unbounded-topology-error](bugs/memory/k303-unbounded-topology-error.md): K303: an invalid topology gives an error of any size
+- [k361-k362-full-last-backup](bugs/memory/k361-k362-full-last-backup.md): K361 and K362: a full backup took further records while the other caught up
 - [k38-repeated-key-broadcast](bugs/memory/k38-repeated-key-broadcast.md): K38: a request that repeated one key allocated 1.4 GB
 - [k51-replica-views](bugs/memory/k51-replica-views.md): K51: reads at a backup kept a copy of the tile each
 - [k51-uncounted-client-memory](bugs/memory/k51-uncounted-client-memory.md): K51: clients held memory outside every limit
@@ -349,6 +394,12 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [stalled-watchers](bugs/memory/stalled-watchers.md): K50: stalled watchers were never dropped
 - [status-hides-memory-limit](bugs/memory/status-hides-memory-limit.md): The status hid a memory limit, and permitted a restart
 - [watch-fan-out](bugs/memory/watch-fan-out.md): K49: a large write with many watchers blocked the event loop
+
+### overload
+
+- [k226-work-for-each-tile](bugs/overload/k226-work-for-each-tile.md): K226: One slow node stopped both of its backups, and the three did not recover
+- [k238-timeout-grew-with-the-queue](bugs/overload/k238-timeout-grew-with-the-queue.md): K238: An overloaded owner that froze kept its tiles for seconds
+- [k293-slow-owner](bugs/overload/k293-slow-owner.md): K293: An owner that slowed down gradually kept tiles that it could not serve
 
 ### purges
 
@@ -360,9 +411,11 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k159-cut-tree-link-stops-purges](bugs/purges/k159-cut-tree-link-stops-purges.md): K159: one cut link of a strip's spanning tree stops its purges
 - [k170-bulk-write-delays-purges](bugs/purges/k170-bulk-write-delays-purges.md): K170: a bulk write delays purges
 - [k171-long-strip-delays-purges](bugs/purges/k171-long-strip-delays-purges.md): K171: purges on a long strip take more than 45 s
+- [k306-recurring-key-blocks-removal](bugs/purges/k306-recurring-key-blocks-removal.md): K306: a recurring key keeps purged cells in memory
 - [k6-departure-loses-watermark](bugs/purges/k6-departure-loses-watermark.md): K6: a purged value returned after tiles left its strip
 - [k73-starved-purges](bugs/purges/k73-starved-purges.md): K73: one unreachable neighbour stopped the purges of other strips
 - [late-purge-of-a-reused-key](bugs/purges/late-purge-of-a-reused-key.md): A key that was deleted again was purged late
+- [recreation-revives-value](bugs/purges/recreation-revives-value.md): A recreated tile gets back a value that it had deleted
 - [removed-floor](bugs/purges/removed-floor.md): A floor that only some tiles had removed converged late
 
 ### quorums
@@ -376,10 +429,13 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k153-trusted-disk-on-three-machines](bugs/quorums/k153-trusted-disk-on-three-machines.md): K153: `--trust-local-disk` did not recover three machines from two lost disks
 - [k161-absent-witness](bugs/quorums/k161-absent-witness.md): K161: the cluster state waits for one absent machine
 - [k163-restarts-without-controller](bugs/quorums/k163-restarts-without-controller.md): K163: agreement waits for a controller after many restarts
+- [k203-reverted-owner-and-long-cut](bugs/quorums/k203-reverted-owner-and-long-cut.md): K203: a reverted owner, and a revert before a long cut, lost a write
 - [k208-site-loss-after-addition](bugs/quorums/k208-site-loss-after-addition.md): K208: the cluster state waits for an added machine after the loss of a site
 - [k240-readded-node-is-confirmed](bugs/quorums/k240-readded-node-is-confirmed.md): K240: a deposed owner was confirmed after its node was removed and added again
 - [k245-temporary-voters-leave-together](bugs/quorums/k245-temporary-voters-leave-together.md): K245: both temporary voters left the placement together
+- [k270-group-outlives-site-change](bugs/quorums/k270-group-outlives-site-change.md): K270: a group of voters outlives a change of the sites
 - [k31-machine-swap](bugs/quorums/k31-machine-swap.md): K31: a swap of machines passed through two replicas
+- [k335-recreation-reverts-generation](bugs/quorums/k335-recreation-reverts-generation.md): K335: `--recreate-lost-logs` recreated an outdated cluster state
 - [k44-failed-disk-not-excluded](bugs/quorums/k44-failed-disk-not-excluded.md): K44: a voter with a failed disk was never excluded
 - [k45-cut-link-and-restart](bugs/quorums/k45-cut-link-and-restart.md): K45: a cut link and a restart stopped a tile
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller
@@ -393,6 +449,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 
 ### restored-directories
 
+- [convert-refuses-lost-site](bugs/restored-directories/convert-refuses-lost-site.md): `snapshot convert` refused directories that lack one site
+- [discarded-copy-after-two-gaps](bugs/restored-directories/discarded-copy-after-two-gaps.md): A discarded copy passed for an old one after two gaps
 - [fork-without-branches](bugs/restored-directories/fork-without-branches.md): Copies from around an upgrade overwrote logs that had no branch
 - [k100-base-of-discarded-history](bugs/restored-directories/k100-base-of-discarded-history.md): K100: a file from before a restore passed as current
 - [k125-restore-remedy](bugs/restored-directories/k125-restore-remedy.md): K125: the manual's remedy for an unrestored directory failed after a topology change
@@ -405,8 +463,19 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k174-discarded-owner-refills-voter](bugs/restored-directories/k174-discarded-owner-refills-voter.md): K174: an owner that ran on through a restore refills an emptied voter
 - [k179-split-request](bugs/restored-directories/k179-split-request.md): K179: directories from different times restored a part of a request
 - [k228-wiped-site-taken-for-restore](bugs/restored-directories/k228-wiped-site-taken-for-restore.md): K228: a wiped site passed for a restored backup
+- [k250-convert-accepts-two-stops](bugs/restored-directories/k250-convert-accepts-two-stops.md): `snapshot convert` accepted directories of two stops, and a clone's (K250)
+- [k252-earlier-cluster-serves](bugs/restored-directories/k252-earlier-cluster-serves.md): K252: old machines acknowledged writes after a snapshot restore
+- [k253-old-copy-beside-empty-disk](bugs/restored-directories/k253-old-copy-beside-empty-disk.md): K253: an old copy beside an empty disk lost writes silently
+- [k262-claims-granted-twice](bugs/restored-directories/k262-claims-granted-twice.md): K262: a lost claim was granted again without `reset-claims`
+- [k286-restore-revives-tokens](bugs/restored-directories/k286-restore-revives-tokens.md): K286: a restore of directories revived revoked tokens
+- [k296-site-on-old-copies](bugs/restored-directories/k296-site-on-old-copies.md): K296: one site on old copies passed for a restore
+- [k348-running-copy-in-place](bugs/restored-directories/k348-running-copy-in-place.md): K348: a running node's copy kept a valid marker
+- [k349-renumbering-on-new-hosts](bugs/restored-directories/k349-renumbering-on-new-hosts.md): K349: a renumbering on new hosts counted as a restore
+- [k350-unmarked-backup-on-new-host](bugs/restored-directories/k350-unmarked-backup-on-new-host.md): K350: an unmarked backup did not start if one host had no record
+- [k351-power-cut-during-restore](bugs/restored-directories/k351-power-cut-during-restore.md): K351: a power cut early in a restore left tiles waiting
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312
+- [k9-k179-copies-of-different-times](bugs/restored-directories/k9-k179-copies-of-different-times.md): K9 and K179: directories of different times passed for a right restore
 - [k9-later-copy-after-restore](bugs/restored-directories/k9-later-copy-after-restore.md): K9: a copy from before a restore overwrote the running cluster
 - [k9-later-directory-at-restore](bugs/restored-directories/k9-later-directory-at-restore.md): K9: the logs of a directory that was not restored undid the restore
 - [k97-interrupted-return](bugs/restored-directories/k97-interrupted-return.md): K97: an interrupted return after 32 missed restarts counted as another history
@@ -428,10 +497,14 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k162-interrupted-removal](bugs/retries/k162-interrupted-removal.md): K162: an interrupted removal refuses new producers
 - [k168-retry-on-recreated-tile](bugs/retries/k168-retry-on-recreated-tile.md): K168: a retry committed again after `--recreate-lost-logs`
 - [k230-late-forwarded-write](bugs/retries/k230-late-forwarded-write.md): K230: a forwarded write applied seconds after its node had failed it
+- [k247-late-write](bugs/retries/k247-late-write.md): K247: a write started seconds after its caller had given up
 - [k25-browser-repeated-write](bugs/retries/k25-browser-repeated-write.md): K25: a committed write was reported as refused in a browser
+- [k254-old-owner-starts-failed-write](bugs/retries/k254-old-owner-starts-failed-write.md): K254: an owner of 6f7d712 started a forwarded write that had failed
 - [k26-retry-after-removed-name](bugs/retries/k26-retry-after-removed-name.md): K26: the retry of a committed request was reported as refused
+- [k267-hedged-write-reported-as-refused](bugs/retries/k267-hedged-write-reported-as-refused.md): K267: a hedged gRPC write was reported as refused, and was applied
 - [k27-dropped-predecessor](bugs/retries/k27-dropped-predecessor.md): K27: a request overtook a refused predecessor
 - [k28-precondition-within-request](bugs/retries/k28-precondition-within-request.md): K28: a precondition ignored the earlier writes of its request
+- [k344-backlog-outruns-stall-estimate](bugs/retries/k344-backlog-outruns-stall-estimate.md): K344, K345: a write that had waited inside the host still started late
 - [k4-abandoned-write-overwrote-batch](bugs/retries/k4-abandoned-write-overwrote-batch.md): K4: an abandoned write overwrote a later batch
 - [k76-grpc-retry-policies](bugs/retries/k76-grpc-retry-policies.md): K76: gRPC retry policies never applied
 - [k83-disable-retries-reordered-writes](bugs/retries/k83-disable-retries-reordered-writes.md): K83: with DisableRetries, an earlier write overwrote a later one
@@ -446,6 +519,10 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 
 - [escaped-apply-summary](bugs/status-and-commands/escaped-apply-summary.md): apply printed its summary in quotes, with an escaped newline
 - [k154-status-hides-lost-cluster-state](bugs/status-and-commands/k154-status-hides-lost-cluster-state.md): K154: status did not say that all replicas of the cluster state were lost
+- [k268-stop-advice-ignores-relays](bugs/status-and-commands/k268-stop-advice-ignores-relays.md): K268: the only relay between two sites may stop
+- [k269-stop-advice-ignores-memory](bugs/status-and-commands/k269-stop-advice-ignores-memory.md): K269: a machine whose tiles fit nowhere may restart
+- [k271-repeated-restore](bugs/status-and-commands/k271-repeated-restore.md): K271: a repeated restore reported keys that an apply had deleted
+- [k273-wrong-bias-verdicts](bugs/status-and-commands/k273-wrong-bias-verdicts.md): K273: `disagreements` names exact tiles, and misses a bias of half the modulus
 - [k30-stop-advice-evidence](bugs/status-and-commands/k30-stop-advice-evidence.md): K30: stop advice lacked evidence about the remaining voters
 - [k30-stop-advice](bugs/status-and-commands/k30-stop-advice.md): K30: advice to stop a machine that a tile needed
 - [k33-readiness](bugs/status-and-commands/k33-readiness.md): K33: ready without an owner
@@ -461,6 +538,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [disk-id-before-start](bugs/storage/disk-id-before-start.md): A checkpoint before the replicas' start stored disk ID 0
 - [empty-node-on-full-disk](bugs/storage/empty-node-on-full-disk.md): An empty node exited on a full disk
 - [files-deleted-during-allocation](bugs/storage/files-deleted-during-allocation.md): A node exited if its files were deleted during an allocation
+- [k294-replicas-fill-disks](bugs/storage/k294-replicas-fill-disks.md): K294 and K322: the controller fills disks
+- [k304-retained-changes-fill-disk](bugs/storage/k304-retained-changes-fill-disk.md): K304: retained changes keep a disk full
 - [late-direct-write](bugs/storage/late-direct-write.md): K1: a killed node's direct write overwrote its successor's records
 - [parent-without-fsync](bugs/storage/parent-without-fsync.md): A parent directory without fsync kept a node from starting
 - [self-filled-disk](bugs/storage/self-filled-disk.md): K46: a node filled its disk for good with its own files
@@ -468,6 +547,23 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [unreadable-sector](bugs/storage/unreadable-sector.md): K41: one unreadable sector stopped every start
 - [unscrubbed-sectors](bugs/storage/unscrubbed-sectors.md): A running node missed bad sectors outside its records
 - [unsynced-copy](bugs/storage/unsynced-copy.md): K3: a node acknowledged writes on a copy that was not durable
+
+### streams
+
+- [k256-stream-omits-first-changes](bugs/streams/k256-stream-omits-first-changes.md): K256: a running stream omitted acknowledged requests
+- [k257-named-tile-added-again](bugs/streams/k257-named-tile-added-again.md): K257: a stream dropped a named tile for good
+- [k258-cursor-durable-before-output](bugs/streams/k258-cursor-durable-before-output.md): K258: `sheaf changes` synced its cursors but not its output
+- [k259-district-keeps-former-fields](bugs/streams/k259-district-keeps-former-fields.md): K259: a district kept values of a former merge rule
+- [k279-final-errors-of-outdated-node](bugs/streams/k279-final-errors-of-outdated-node.md): K279: an outdated node gave final errors for valid calls
+- [k280-removed-tile-ends-label-token](bugs/streams/k280-removed-tile-ends-label-token.md): K280: removing a tile ended a label token's streams
+- [k283-archive-nulls-and-missing-records](bugs/streams/k283-archive-nulls-and-missing-records.md): K283: the archive stored 0 as null, and replay hid the cause of "no record"
+- [k307-streams-stall-at-restore](bugs/streams/k307-streams-stall-at-restore.md): K307: a stream or district watch stalled at a restore
+- [k312-archiver-without-tiles](bugs/streams/k312-archiver-without-tiles.md): K312: the archiver panicked on a cluster without tiles
+- [k330-district-resumes-in-other-coordinates](bugs/streams/k330-district-resumes-in-other-coordinates.md): K330: a resumed district mixed two tiles' coordinates
+- [k331-changes-lose-name-of-left-strip](bugs/streams/k331-changes-lose-name-of-left-strip.md): K331: retained changes lost the name of a strip that their tile had left
+- [k337-until-now-succeeds-when-interrupted](bugs/streams/k337-until-now-succeeds-when-interrupted.md): K337: `changes --until-now` succeeded when it was interrupted
+- [k339-resumption-exceeds-request-limit](bugs/streams/k339-resumption-exceeds-request-limit.md): K339: a large district or stream could not resume
+- [k343-removed-strip-keeps-its-name](bugs/streams/k343-removed-strip-keeps-its-name.md): K343: the changes of a removed strip named its successor
 
 ### tests
 
@@ -484,6 +580,17 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [retransmitted-write-after-convergence](bugs/tests/retransmitted-write-after-convergence.md): `sheaf verify` reported P2 for a write that TCP delivered late
 - [tests-on-a-busy-host](bugs/tests/tests-on-a-busy-host.md): Real-time tests failed now and then
 - [unchecked-timed-reads](bugs/tests/unchecked-timed-reads.md): sheaf bench did not check its timed reads
+
+### tokens-and-credentials
+
+- [k285-revoked-token-completes-calls](bugs/tokens-and-credentials/k285-revoked-token-completes-calls.md): A revoked token completed its open calls (K285)
+- [k287-rotation-with-stopped-machine](bugs/tokens-and-credentials/k287-rotation-with-stopped-machine.md): A rotation split the cluster, and broke Node.js clients (K287)
+- [k288-rotation-prevents-going-back](bugs/tokens-and-credentials/k288-rotation-prevents-going-back.md): A rotation before the finalization prevented going back (K288)
+- [k290-converted-snapshot-holds-tokens](bugs/tokens-and-credentials/k290-converted-snapshot-holds-tokens.md): A converted snapshot held the tokens' hashes (K290)
+- [k291-pods-share-all-keys](bugs/tokens-and-credentials/k291-pods-share-all-keys.md): Every Kubernetes pod could read all nodes' keys (K291)
+- [k292-certificate-of-another-host](bugs/tokens-and-credentials/k292-certificate-of-another-host.md): A machine got the certificate of another host (K292)
+- [k336-go-client-keeps-replaced-token](bugs/tokens-and-credentials/k336-go-client-keeps-replaced-token.md): The Go client kept a token that had been replaced (K336)
+- [k338-stalled-token-function](bugs/tokens-and-credentials/k338-stalled-token-function.md): A stalled token function blocked the TypeScript client (K338)
 
 ### topology-changes
 
@@ -506,6 +613,12 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k164-join-after-abandonment](bugs/topology-changes/k164-join-after-abandonment.md): K164: a join after an abandonment waits for a third tile
 - [k210-late-closing](bugs/topology-changes/k210-late-closing.md): K210: a delayed step closed a cluster that its repeat had refused
 - [k23-renamed-overlap](bugs/topology-changes/k23-renamed-overlap.md): K23: a renamed overlap kept its old definition
+- [k249-lost-tile-excuses-running-one](bugs/topology-changes/k249-lost-tile-excuses-running-one.md): K249: `--abandon-writes` lost the writes of a running tile
+- [k272-dropped-edit](bugs/topology-changes/k272-dropped-edit.md): K272: apply reported success for an edit that it dropped
+- [k297-added-tile-without-temporary-replicas](bugs/topology-changes/k297-added-tile-without-temporary-replicas.md): K297: a tile added while a site is down gets no temporary replicas
+- [k305-backup-compiles-before-installing](bugs/topology-changes/k305-backup-compiles-before-installing.md): K305: a safe apply stops a tile until its backups have compiled theirs
+- [k316-pinned-tile-leaves](bugs/topology-changes/k316-pinned-tile-leaves.md): K316: a pinned tile leaves its node when a failed machine returns
+- [k352-state-source-behind-one-way-cut](bugs/topology-changes/k352-state-source-behind-one-way-cut.md): K352: a backup kept asking a cut-off node for the cluster state
 - [k36-topology-get-printed-old-generation](bugs/topology-changes/k36-topology-get-printed-old-generation.md): K36: topology get printed a cut-off node's old generation
 - [k5-reused-strip-or-field](bugs/topology-changes/k5-reused-strip-or-field.md): K5: a write to a strip or field that was added again vanished
 - [k53-creation-stalls](bugs/topology-changes/k53-creation-stalls.md): K53: an added tile was never created

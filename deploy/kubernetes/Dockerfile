@@ -1,4 +1,4 @@
-# Build it beside a static executable named sheaf: docker build -f deploy/kubernetes/Dockerfile -t sheafstore:0.6.0 .
+# Build it beside a static executable named sheaf: docker build -f deploy/kubernetes/Dockerfile -t sheafstore:0.7.0 .
 # sheaf.yaml needs a shell in the image.
 FROM debian:13-slim
 COPY sheaf /usr/local/bin/sheaf

@@ -65,7 +65,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: sheaf}
       containers:
         - name: sheaf
-          image: sheafstore:0.6.0
+          image: sheafstore:0.7.0
           command:
             - /bin/sh
             - -ec
@@ -122,7 +122,7 @@ spec:
         # The Secret has the keys of all nodes, so only this container mounts it, and passes on those of its pod. It listens on no port.
         # A subPath would not follow the updates of a rotation.
         - name: credentials
-          image: sheafstore:0.6.0
+          image: sheafstore:0.7.0
           command:
             - /bin/sh
             - -ec

@@ -10,7 +10,7 @@ import (
 )
 
 // releaseNumber is also in CHANGELOG.md, the TypeScript client and the Kubernetes manifest, which tests compare.
-const releaseNumber = "0.6.0"
+const releaseNumber = "0.7.0"
 
 // commitPrefixLength is the length of a commit's name in Go's pseudo-versions.
 const commitPrefixLength = 12
@@ -23,7 +23,7 @@ func getSoftwareVersion() string {
 	return formatSoftwareVersion(info.Settings)
 }
 
-// formatSoftwareVersion returns a semantic version, such as v0.6.0+20270109201500.6f7d7123abcd. The go command records
+// formatSoftwareVersion returns a semantic version, such as v0.7.0+20270109201500.6f7d7123abcd. The go command records
 // a commit only inside Git. Its time comes first, so that dpkg orders two packages of one release.
 func formatSoftwareVersion(settings []debug.BuildSetting) string {
 	values := map[string]string{}

@@ -42,6 +42,8 @@ type copyGuard struct {
 	// getMark returns that of the host's record.
 	getMark       func(*topology.Local) clusterstate.Mark
 	isUnconfirmed atomic.Bool
+	// isReplaced reports that the node's cluster has been replaced. Its directory must then stay as it is.
+	isReplaced func() bool
 
 	// mutex guards the remaining fields once the guard has started.
 	mutex  sync.Mutex
@@ -175,6 +177,9 @@ func (g *copyGuard) renewMarker(ctx context.Context) {
 }
 
 func (g *copyGuard) writeMarker() {
+	if g.isReplaced() {
+		return
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	err := storage.WriteCopyMarker(g.directory, g.marker)

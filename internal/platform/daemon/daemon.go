@@ -161,6 +161,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	}
 	defer directory.Close()
 	d.copyGuard = copyGuard{loop: d.loop, logger: d.logger, directory: directory, getMark: d.identityGuard.getMark}
+	d.copyGuard.isReplaced = func() bool { return d.replacementGuard.getRefusalReason() != "" }
 	if err := d.copyGuard.checkDirectory(); err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@
 | A symbolic link, which `cp` replaces | `rsync` skips that too, and some backup programs follow it |
 | inotify | A user has 128 instances by default |
 
+**Failed on the way.** A replaced node must not change its directory, and so replaces no marker.
+
 **No fix.** A node that crashes before the next replacement. That is 50 ms after the copy, or 10 s if this leaves no access time: `noatime`, `O_NOATIME`, or a file system's snapshot.
 A restore in place then lacks the writes of that time unnoticed. A restore into an empty directory is always noticed.
 

@@ -12,11 +12,13 @@ import (
 
 // simulateFreezeAfterLag expects a frozen owner to lose its tile within two failure timeouts. The trigger is a lag just before.
 func simulateFreezeAfterLag(t *testing.T, hasTrigger bool) string {
-	const step, maxDuration = 10 * time.Millisecond, 300 * time.Millisecond
+	const step, backupLag, maxDuration = 10 * time.Millisecond, 60 * time.Millisecond, 300 * time.Millisecond
 	c := startCluster(t, "abc", "depot@a")
 	owner := c.GetNode("a")
 	runStep := func() {
 		c.GetNode("b").Submit(func(machine *node.Node) { machine.SuspectOwner(machine.Topology().GetRouteByName("depot")) })
+		// A backup without room keeps the owner from handing the tile over before the freeze.
+		c.GetNode("c").Submit(func(machine *node.Node) { machine.ReportLag(backupLag) })
 		c.RunFor(step)
 	}
 	if hasTrigger {

@@ -39,14 +39,23 @@ func simulateLateBroadcast(t *testing.T, hasTrigger bool) string {
 	c.cutOffFirstTile()
 	c.RunFor(overdueAt - c.Now())
 
+	if c.isAgreedOnFreshValue() {
+		return fmt.Sprintf("t2-t3 is agreed on a value that is fresh 3 s after its TTL of %v", ttl)
+	}
+	return ""
+}
+
+// isAgreedOnFreshValue reads t2-t3 at t3, which must have one cell.
+func (c simulatedCluster) isAgreedOnFreshValue() bool {
+	c.t.Helper()
 	result := c.readOverlap("t3", "t2-t3")
 	if len(result.Cells) != 1 {
-		t.Fatalf("t3 has %d cells, expected 1", len(result.Cells))
+		c.t.Fatalf("t3 has %d cells, expected 1", len(result.Cells))
 	}
 	for entry := range result.Cells[0].Register.Entries() {
 		if result.Status == node.StatusAgreed && !entry.IsExpired {
-			return fmt.Sprintf("t2-t3 is agreed on a value that is fresh 3 s after its TTL of %v", ttl)
+			return true
 		}
 	}
-	return ""
+	return false
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -83,5 +84,21 @@ func simulateFlappingLink(t *testing.T, hasTrigger bool) string {
 			}
 		}
 	}
+	return ""
+}
+
+// simulateMoveWithoutSite expects a tile to move to another machine of its owner's site. The trigger is that a third site is down.
+func simulateMoveWithoutSite(t *testing.T, hasTrigger bool) string {
+	c := startSites(t, 1, "abc def ghi", "depot@a")
+	if hasTrigger {
+		c.crashNodes("cfi")
+	}
+	// The tile gets temporary replicas on d and e.
+	c.RunFor(90 * time.Second)
+	move := c.Control(controller.Command{MoveTile: c.GetTileID("depot"), ToNode: c.GetNode("g").ID})
+	if !c.RunUntil(5*time.Minute, func() bool { return move.IsDone }) {
+		return "after 5 minutes the move is still " + move.Progress.Detail
+	}
+	c.requireNoError(move.Err)
 	return ""
 }

@@ -5,18 +5,13 @@ package knownbugs
 // The trigger of each simulation in this file is that the cluster has not been finalized beyond version 6.
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
-
-const claimField = "holder"
 
 func makeVersionOptions(isVersion6 bool) sim.Options {
 	options := sim.NewOptions(1)
@@ -24,46 +19,6 @@ func makeVersionOptions(isVersion6 bool) sim.Options {
 		options.ClusterVersion = 6
 	}
 	return options
-}
-
-func addClaimField(file *topology.File, isExclusive bool) *topology.File {
-	file.Fields = append(file.Fields, topology.FieldSpec{Name: claimField, Type: "text", Exclusive: &isExclusive})
-	return file
-}
-
-// tryClaim writes the name of producer at tile, with sequence 1 unless that is empty, and forwards it to the deciding tile as the API server does.
-func (c simulatedCluster) tryClaim(tile, producer string) error {
-	c.t.Helper()
-	for source := ""; ; {
-		owner := c.GetOwner(tile)
-		key := node.Key{Strip: owner.Local.TilesByName[tile].StripsByName[sharedStrip], Field: owner.Local.FieldsByName[claimField], Name: "block"}
-		request := &node.WriteRequest{Tile: key.Strip.Tile, Source: source, Producer: producer, Writes: []node.Write{{Key: key, Value: cell.NewText(producer)}}}
-		if producer != "" {
-			request.Sequence = 1
-		}
-		err := c.submitWrite(owner, request)
-		refusal, _ := errors.AsType[*node.Error](err)
-		if refusal == nil || refusal.Decider == 0 {
-			return err
-		}
-		tile, source = owner.Local.GetRoute(refusal.Decider).Tile, tile
-	}
-}
-
-// describeRetry overwrites the key, and expects the retry of the producer "first" at tile to leave the new value.
-func (c simulatedCluster) describeRetry(tile string) string {
-	c.t.Helper()
-	c.RunFor(settleTime)
-	c.requireNoError(c.tryClaim(tile, ""))
-	c.RunFor(settleTime)
-	err := c.tryClaim(tile, "first")
-	c.RunFor(settleTime)
-	for entry := range c.readOverlap("t3", "t2-t3").Cells[0].Register.Entries() {
-		if entry.Value == cell.NewText("first") {
-			return fmt.Sprintf("the retry returned %v, and has replaced a later claim", err)
-		}
-	}
-	return ""
 }
 
 // simulateRetryAfterFieldChange removes an exclusive field, and adds it again as an ordinary one.
@@ -75,7 +30,7 @@ func simulateRetryAfterFieldChange(t *testing.T, hasTrigger bool) string {
 	c.requireNoError(c.tryClaim("t3", "first"))
 	c.applyFile(makeGeneration(2))
 	c.applyFile(addClaimField(makeGeneration(3), false))
-	return c.describeRetry("t3")
+	return c.describeRetry("first")
 }
 
 // simulateRetryAfterClockStep takes the deciding tile off the strip, and steps every wall clock by an hour.
@@ -86,7 +41,7 @@ func simulateRetryAfterClockStep(t *testing.T, hasTrigger bool) string {
 	for _, machine := range c.Machines {
 		machine.SetWallClock(time.Hour, false)
 	}
-	return c.describeRetry("t3")
+	return c.describeRetry("first")
 }
 
 // simulateRestartAfterMixedRestore restores the machines of t1 from before a write that t2 holds, cuts the two tiles off
@@ -116,6 +71,26 @@ func simulateRestartAfterMixedRestore(t *testing.T, hasTrigger bool) string {
 	c.restartNodes("abc")
 	if c.RunFor(settleTime); isServed() {
 		return fmt.Sprintf("t1 is served with %d cells of its acknowledged write, which t2 holds", c.countSharedCells("t1"))
+	}
+	return ""
+}
+
+// simulateRelayOfOldValue keeps t1 down with an unsent value for twice the TTL. It expects t3, which gets the value from t2, not to read it as fresh and agreed.
+func simulateRelayOfOldValue(t *testing.T, hasTrigger bool) string {
+	const ttl = 6 * time.Second
+	file := makeFile(1, junctionGroups, junctionEntries...)
+	file.Fields[0].TTLMs = new(ttl.Milliseconds())
+	c := startClusterFrom(t, makeVersionOptions(hasTrigger), file)
+	c.cutOffFirstTile()
+	c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: "block", text: "free"})
+	writeTime := c.Now()
+	c.crashNodes("abc")
+	c.RunFor(2 * ttl)
+	c.Network.Heal()
+	c.StartAll()
+	c.waitUntil("t3 to get the value", func() bool { return c.countSharedCells("t3") == 1 })
+	if c.isAgreedOnFreshValue() {
+		return fmt.Sprintf("t2-t3 is agreed on a value that is fresh at the age of %v, with a TTL of %v", c.Now()-writeTime, ttl)
 	}
 	return ""
 }

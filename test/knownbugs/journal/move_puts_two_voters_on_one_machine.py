@@ -34,12 +34,11 @@ def main():
     start, can_write = time.monotonic(), lambda: is_acknowledged(write_values(3, "west", "yard", probe=1))
     is_prompt = wait_until(can_write, 40)
     if not is_prompt: print(cluster.run_command("status", node=3).stdout, describe_response(write_values(3, "west", "yard", probe=1)))
-    is_writable = wait_until(can_write, 55)
     print(*(line for index in (3, 5, 6) for line in cluster.read_log(index).splitlines() if "replacing" in line), sep="\n")
     duration_s = time.monotonic() - start
-    if not is_writable:
+    if not is_prompt:
         cluster.run_command("cluster", "declare-lost", f"m{wiped}", node=3, must_succeed=False)
         print("writable after declare-lost:", wait_until(can_write, 30))
-    return not is_prompt, f"{'writable' if is_writable else 'not writable'} after {duration_s:.1f} s"
+    return not is_prompt, f"{'writable' if is_prompt else 'not writable'} after {duration_s:.1f} s"
 
 run_main(main)

@@ -1,0 +1,75 @@
+//go:build knownbugs
+
+package knownbugs
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+const claimField = "holder"
+
+func addClaimField(file *topology.File, isExclusive bool) *topology.File {
+	file.Fields = append(file.Fields, topology.FieldSpec{Name: claimField, Type: "text", Exclusive: &isExclusive})
+	return file
+}
+
+// tryClaim writes the name of producer at tile, with sequence 1 unless that is empty, and forwards it to the deciding tile as the API server does.
+func (c simulatedCluster) tryClaim(tile, producer string) error {
+	c.t.Helper()
+	for source := ""; ; {
+		owner := c.GetOwner(tile)
+		key := node.Key{Strip: owner.Local.TilesByName[tile].StripsByName[sharedStrip], Field: owner.Local.FieldsByName[claimField], Name: "block"}
+		request := &node.WriteRequest{Tile: key.Strip.Tile, Source: source, Producer: producer, Writes: []node.Write{{Key: key, Value: cell.NewText(producer)}}}
+		if producer != "" {
+			request.Sequence = 1
+		}
+		err := c.submitWrite(owner, request)
+		refusal, _ := errors.AsType[*node.Error](err)
+		if refusal == nil || refusal.Decider == 0 {
+			return err
+		}
+		tile, source = owner.Local.GetRoute(refusal.Decider).Tile, tile
+	}
+}
+
+// describeRetry overwrites the key, and expects the retry of producer at t3 to leave the new value.
+func (c simulatedCluster) describeRetry(producer string) string {
+	c.t.Helper()
+	c.RunFor(settleTime)
+	c.requireNoError(c.tryClaim("t2", ""))
+	c.RunFor(settleTime)
+	err := c.tryClaim("t3", producer)
+	c.RunFor(settleTime)
+	for entry := range c.readOverlap("t3", "t2-t3").Cells[0].Register.Entries() {
+		if entry.Value == cell.NewText(producer) {
+			return fmt.Sprintf("the retry returned %v, and has replaced a later claim", err)
+		}
+	}
+	return ""
+}
+
+// simulateRetryAtAddedTile removes t3 and the strip, and adds both again with another deciding tile.
+// The trigger is that the timestamp of the producer's ID is five minutes ahead.
+func simulateRetryAtAddedTile(t *testing.T, hasTrigger bool) string {
+	makeGeneration := func(generation uint64, entries ...string) *topology.File {
+		return addClaimField(makeFile(generation, junctionGroups, entries...), true)
+	}
+	c := startClusterFrom(t, sim.NewOptions(1), makeGeneration(1, junctionEntries...))
+	issueTime := c.Now() - sim.ConvertTimestamp(0)
+	if hasTrigger {
+		issueTime += 5 * time.Minute
+	}
+	producer := fmt.Sprintf("@%d:gateway", issueTime.Milliseconds())
+	c.requireNoError(c.tryClaim("t3", producer))
+	c.applyFile(makeGeneration(2, "t1@a", "t2@d"))
+	c.applyFile(makeGeneration(3, "t1@a", "t2@d", "t3@g", "t2-t3"))
+	return c.describeRetry(producer)
+}

@@ -17,9 +17,9 @@
 
 **Failed on the way.** A replaced node must not change its directory, and so replaces no marker.
 
-**No fix.** A node that crashes before the next replacement. That is 50 ms after the copy, or 10 s if this leaves no access time: `noatime`, `O_NOATIME`, or a file system's snapshot.
+**Not fixed.** A node that crashes before the next replacement. That is 50 ms after the copy, or 10 s if this leaves no access time: `noatime`, `O_NOATIME`, or a file system's snapshot.
 A restore in place then lacks the writes of that time unnoticed. A restore into an empty directory is always noticed.
 
 **Cost.** Two fsyncs every 10 s and at a stop, and 20 calls of `stat` a second.
 
-**Test.** `TestCopyOfARunningNodeIsNoticedAfterAnOverwriteInPlace`.
+**Tests.** `TestCopyOfARunningNodeIsNoticedAfterAnOverwriteInPlace`. `unnoticed_read_keeps_marker.py` is expected to fail.

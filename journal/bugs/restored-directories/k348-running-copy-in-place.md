@@ -22,4 +22,4 @@ A restore in place then lacks the writes of that time unnoticed. A restore into 
 
 **Cost.** Two fsyncs every 10 s and at a stop, and 20 calls of `stat` a second.
 
-**Tests.** `TestCopyOfARunningNodeIsNoticedAfterAnOverwriteInPlace`. `unnoticed_read_keeps_marker.py` is expected to fail.
+**Tests.** `TestCopyOfARunningNodeIsNoticedAfterAnOverwriteInPlace`. `copy_without_access_time_loses_writes.py` is expected to fail.

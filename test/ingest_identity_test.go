@@ -1,19 +1,27 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/gtfs"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/ingest"
 )
 
 // ingestRecordings runs the command once on JSON feeds. It takes the properties of each feed's vehicles.
@@ -55,6 +63,34 @@ func TestIngestSeparatesAnIDOfTwoFeedsOnlyOnDistinctLines(t *testing.T) {
 	f.waitForSpurReadings("a@east_E")
 	f.ingestRecordings(1, nil, train, []string{ringVehicle}).checkSuccess("written 2", "readings deleted 1")
 	f.waitForSpurReadings("a@feed1@east_E")
+}
+
+func TestIngestKeepsTheTrainOfAFailedFeed(t *testing.T) {
+	f := startImportedRing(t)
+	f.ingestRecordings(0, nil, []string{formatSpurVehicle("a", "E", 0)}).checkSuccess("written 1")
+	f.waitForSpurReadings("a@east_E")
+	f.ingestRecordings(1, []string{filepath.Join(t.TempDir(), "missing.json")}, []string{ringVehicle})
+	if f.readLocalCells("east_E")[spurStrip+"/position/a"].GetValue() == nil {
+		t.Errorf("the train has been deleted from %s, expected it to stay while a feed fails", spurStrip)
+	}
+	f.ingestRecordings(1, nil, []string{ringVehicle}).checkSuccess("unchanged 1")
+}
+
+func TestIngestDeletesATrainWhoseIDABusShares(t *testing.T) {
+	f := startImportedRing(t)
+	var trains atomic.Pointer[[]byte]
+	buses := encodeFeed(t, 0, strings.Replace(ringVehicle, "ring", "bus", 1))
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		_, _ = response.Write(map[string][]byte{"/trains": *trains.Load(), "/buses": buses}[request.URL.Path])
+	}))
+	defer server.Close()
+	trains.Store(new(encodeFeed(t, 0, formatSpurVehicle("a", "E", 0))))
+	_, _, stop := f.startProgram(clustertest.BuildBinary(t), "ingest", "gtfs-realtime", server.URL+"/trains", server.URL+"/buses",
+		"--interval", "50ms", "--max-age", "1s", "--address", f.Node("n0").ClientAddress())
+	defer stop()
+	f.waitForSpurReadings("a@east_E")
+	trains.Store(new(encodeFeed(t, 0)))
+	f.waitForSpurReadings()
 }
 
 func TestIngestRemovesATrainFromItsPreviousLine(t *testing.T) {
@@ -114,6 +150,29 @@ func TestIngestWritesAFeedWhileAnotherHangs(t *testing.T) {
 	f.waitForSpurReadings("a@terminus_T")
 	if hasTimedOut.Load() {
 		t.Error("the train has moved only after the other fetch timed out")
+	}
+}
+
+func TestIngestDoesNotWaitForAnUnlistedLine(t *testing.T) {
+	f := startImportedRing(t)
+	blockSpurReads := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			if read, isRead := request.Any().(*sheafv1.ReadTileRequest); isRead && slices.Contains(read.Strips, spurStrip) {
+				<-ctx.Done()
+				return nil, connect.NewError(connect.CodeUnavailable, ctx.Err())
+			}
+			return next(ctx, request)
+		}
+	})
+	path := filepath.Join(t.TempDir(), "vehicles.pb")
+	checkNoError(t, os.WriteFile(path, encodeFeed(t, 0, ringVehicle), 0o600))
+	store := f.connect(client.Config{CallOptions: []connect.ClientOption{connect.WithInterceptors(blockSpurReads)}})
+	ingester := ingest.New(store, ingest.Options{Sources: []ingest.Source{ingest.Source(path)}, MaxAge: time.Minute})
+	ctx, cancel := context.WithTimeout(f.ctx, hangTimeout)
+	defer cancel()
+	checkNoError(t, ingester.UpdateNetwork(ctx))
+	if report := must(ingester.RunRound(ctx))(t); report.WrittenCount != 1 {
+		t.Errorf("WrittenCount is %d, expected 1", report.WrittenCount)
 	}
 }
 

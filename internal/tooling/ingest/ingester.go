@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -65,6 +64,9 @@ type Ingester struct {
 	loadedStrips map[string]bool
 	// deniedStrips holds those with a tile outside a limited token's scope. They are read only at the tile of an observation.
 	deniedStrips map[string]bool
+	// backgroundReads, unless nil, has the results that loadOtherLines has not taken yet. hasWaitedForReads is set by its first call.
+	backgroundReads   <-chan stripRead
+	hasWaitedForReads bool
 }
 
 // holder is a tile's part of a strip.
@@ -75,6 +77,8 @@ type vehicle struct {
 	isListed bool
 	// unlistedDurations holds, by index in Ingester.feeds, for how long a feed has omitted the vehicle since any feed had it.
 	unlistedDurations map[int]time.Duration
+	// feedIndexes holds, by strip, the feed that last placed the vehicle there. It lacks the strips of earlier runs.
+	feedIndexes map[string]int
 	// isRetired is set if the key stands for no vehicle any more. successor, unless nil, is the vehicle under its new key.
 	isRetired bool
 	successor *vehicle
@@ -95,7 +99,7 @@ func New(store *client.Client, options Options) *Ingester {
 
 func (i *Ingester) getVehicle(key string) *vehicle {
 	if i.vehicles[key] == nil {
-		i.vehicles[key] = &vehicle{holders: map[holder]bool{}, unlistedDurations: map[int]time.Duration{}}
+		i.vehicles[key] = &vehicle{holders: map[holder]bool{}, unlistedDurations: map[int]time.Duration{}, feedIndexes: map[string]int{}}
 	}
 	return i.vehicles[key]
 }
@@ -133,18 +137,10 @@ func (i *Ingester) RunRound(ctx context.Context) (*Report, error) {
 		return report, ctx.Err()
 	}
 	networkError := i.UpdateNetwork(ctx)
-	// A vehicle may come from a line that no feed mentions any more.
-	tilesByStrip := i.network.ListLines()
-	maps.DeleteFunc(tilesByStrip, func(strip, _ string) bool { return i.deniedStrips[strip] })
-	loadError := i.loadReadings(ctx, tilesByStrip)
-	observations := i.collectObservations(results, time.Now(), report)
-	clear(tilesByStrip)
-	for _, observed := range observations {
-		if i.deniedStrips[observed.Strip] {
-			tilesByStrip[observed.Strip] = observed.Tile
-		}
-	}
-	loadError = cmp.Or(i.loadReadings(ctx, tilesByStrip), loadError)
+	listings, cancelled := i.readResults(results, time.Now(), report)
+	loadError := i.loadListedLines(ctx, listings)
+	i.loadOtherLines(ctx)
+	observations := i.collectObservations(listings, cancelled, report)
 	// The new reading precedes the delete of the old one, so that a watcher never loses the vehicle.
 	writeError := i.writeObservations(ctx, observations, report)
 	deleteError := i.deleteReadings(ctx, report)
@@ -153,49 +149,6 @@ func (i *Ingester) RunRound(ctx context.Context) (*Report, error) {
 		errs = append(errs, result.err)
 	}
 	return report, errors.Join(append(errs, cmp.Or(writeError, deleteError, loadError, networkError))...)
-}
-
-// loadReadings finds what earlier runs have left on the strips that are not loaded yet.
-func (i *Ingester) loadReadings(ctx context.Context, tilesByStrip map[string]string) error {
-	maps.DeleteFunc(tilesByStrip, func(strip, _ string) bool { return i.loadedStrips[strip] })
-	var mutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCallCount)
-	for strip, tile := range tilesByStrip {
-		group.Go(func() error {
-			response, err := i.store.ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: tile, Strips: []string{strip}, Local: true})
-			mutex.Lock()
-			defer mutex.Unlock()
-			if connect.CodeOf(err) == connect.CodePermissionDenied {
-				i.deniedStrips[strip] = true
-				return nil
-			}
-			if err != nil {
-				return fmt.Errorf("read strip %q at tile %q: %w", strip, tile, err)
-			}
-			i.loadedStrips[strip] = true
-			for _, stored := range response.GetCells() {
-				i.addStoredReading(stored, stored.Deleted, stored.Version, stored.ObservedAtMs)
-				for _, other := range stored.Conflicts {
-					i.addStoredReading(stored, other.Deleted, other.Version, other.ObservedAtMs)
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-func (i *Ingester) addStoredReading(stored *sheafv1.Cell, isDeleted bool, version *sheafv1.Version, timeMs uint64) {
-	if isDeleted || stored.Field != generate.FieldPosition {
-		return
-	}
-	v := i.getVehicle(stored.Key)
-	v.holders[holder{version.GetOrigin(), stored.Strip}] = true
-	// A timestamp from the future would block the vehicle for good.
-	if timeMs >= v.latest.timeMs && timeMs <= uint64(time.Now().Add(maxClockSkew).UnixMilli()) {
-		v.latest = observation{gtfs.Placement{Tile: version.GetOrigin(), Strip: stored.Strip}, timeMs}
-	}
 }
 
 func (i *Ingester) writeObservations(ctx context.Context, observations map[string]observation, report *Report) (firstError error) {
@@ -249,6 +202,17 @@ func (i *Ingester) hasLeft(v *vehicle) bool {
 	return true
 }
 
+// mayBeOtherVehicle reports that v's reading on strip may be of another vehicle with its key, whose feed has failed or is outdated.
+func (i *Ingester) mayBeOtherVehicle(v *vehicle, strip string) bool {
+	if strip == cmp.Or(v.successor, v).latest.Strip {
+		return false
+	}
+	if feedIndex, isKnown := v.feedIndexes[strip]; isKnown {
+		return !i.feeds[feedIndex].isAuthoritative
+	}
+	return slices.ContainsFunc(i.feeds, func(feed feedState) bool { return !feed.isAuthoritative })
+}
+
 // deleteReadings deletes each listed vehicle's readings except the latest, and that too if it has left.
 func (i *Ingester) deleteReadings(ctx context.Context, report *Report) (firstError error) {
 	writes := map[string][]*sheafv1.Write{}
@@ -264,7 +228,7 @@ func (i *Ingester) deleteReadings(ctx context.Context, report *Report) (firstErr
 		}
 		for held := range v.holders {
 			switch {
-			case held == holder{v.latest.Tile, v.latest.Strip}:
+			case held == holder{v.latest.Tile, v.latest.Strip}, i.mayBeOtherVehicle(v, held.strip):
 			case held.strip == v.latest.Strip && !i.hasOwnReadings:
 				delete(v.holders, held)
 			default:

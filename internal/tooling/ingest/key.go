@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +23,15 @@ func (l *listing) getKey() string {
 		return ""
 	}
 	return l.keys[l.keyIndex]
+}
+
+// isUsingKey is false for a vehicle without a line, such as a bus, unless it is a train of its feed that has left its route.
+func (i *Ingester) isUsingKey(l *listing) bool {
+	if l.hasLine || l.err == nil {
+		return l.getKey() != ""
+	}
+	v := i.vehicles[l.getKey()]
+	return v != nil && (l.hasVehicleID() || l.routeID == "") && slices.Contains(slices.Collect(maps.Values(v.feedIndexes)), l.feedIndex)
 }
 
 // getMostSpecificKey is equal for the listings that nothing tells apart.
@@ -108,7 +118,9 @@ func listSharedKeys(listings []*listing) map[string]bool {
 func (i *Ingester) retireKeys(listings, cancelled []*listing) {
 	usedKeys := map[string]bool{}
 	for _, l := range i.listAllListings() {
-		usedKeys[l.getKey()] = true
+		if i.isUsingKey(l) {
+			usedKeys[l.getKey()] = true
+		}
 	}
 	retireKey := func(key string, successor *vehicle) {
 		if v := i.vehicles[key]; v != nil && !usedKeys[key] {
@@ -116,7 +128,7 @@ func (i *Ingester) retireKeys(listings, cancelled []*listing) {
 		}
 	}
 	for _, l := range listings {
-		if l.getKey() == "" {
+		if !i.isUsingKey(l) {
 			continue
 		}
 		for _, key := range l.keys[:l.keyIndex] {
@@ -128,7 +140,7 @@ func (i *Ingester) retireKeys(listings, cancelled []*listing) {
 	}
 	for _, l := range cancelled {
 		// A vehicle with an id or a label outlasts its trip, and only counts as unlisted.
-		if !l.hasVehicleID() && l.GetVehicle().GetLabel() == "" && (i.feeds[l.feedIndex].isCurrent || i.options.IsRecording) {
+		if !l.hasVehicleID() && l.GetVehicle().GetLabel() == "" && i.feeds[l.feedIndex].isAuthoritative {
 			for _, key := range l.listTripKeys() {
 				retireKey(key, nil)
 			}

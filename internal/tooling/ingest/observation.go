@@ -97,9 +97,8 @@ func (i *Ingester) readListings(result fetchResult, now time.Time, report *Repor
 	return listings, cancelled
 }
 
-// collectObservations returns the vehicles of results by key, and records which vehicles the feeds list and omit.
-func (i *Ingester) collectObservations(results []fetchResult, now time.Time, report *Report) map[string]observation {
-	var listings, cancelled []*listing
+// readResults returns the vehicles and cancelled trips of results, and counts every known vehicle as omitted.
+func (i *Ingester) readResults(results []fetchResult, now time.Time, report *Report) (listings, cancelled []*listing) {
 	for _, result := range results {
 		if result.feed != nil {
 			feedListings, feedCancelled := i.readListings(result, now, report)
@@ -108,6 +107,11 @@ func (i *Ingester) collectObservations(results []fetchResult, now time.Time, rep
 		}
 		i.recordResult(result, now)
 	}
+	return listings, cancelled
+}
+
+// collectObservations returns the vehicles of listings by key, and records that they are listed.
+func (i *Ingester) collectObservations(listings, cancelled []*listing, report *Report) map[string]observation {
 	i.assignKeys(listings)
 
 	observations, listingsByKey := map[string]observation{}, map[string][]*listing{}
@@ -118,9 +122,14 @@ func (i *Ingester) collectObservations(results []fetchResult, now time.Time, rep
 			report.addSkipped(errInvalidKey, fmt.Sprintf("entity %.80q", l.entityID))
 			continue
 		}
-		v := i.getVehicle(key)
-		v.isListed, v.isRetired, v.successor = true, false, nil
-		clear(v.unlistedDurations)
+		if i.isUsingKey(l) {
+			v := i.getVehicle(key)
+			v.isListed, v.isRetired, v.successor = true, false, nil
+			clear(v.unlistedDurations)
+			if l.err == nil {
+				v.feedIndexes[l.observed.Strip] = l.feedIndex
+			}
+		}
 		if l.err != nil {
 			report.addSkipped(l.err, fmt.Sprintf("vehicle %.80q%s", key, l.detail))
 		} else if listingsByKey[key] = append(listingsByKey[key], l); len(listingsByKey[key]) == 1 {

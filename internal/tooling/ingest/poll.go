@@ -26,6 +26,8 @@ type feedState struct {
 	// resultTime is that of the last round with a result. isCurrent is false if that was an error or an outdated response.
 	resultTime time.Time
 	isCurrent  bool
+	// isAuthoritative is isCurrent, except that it holds for any response of a recording.
+	isAuthoritative bool
 	// newestSeconds is the greatest timestamp of any response that was not in the future.
 	newestSeconds uint64
 }
@@ -86,7 +88,7 @@ func (i *Ingester) recordResult(result fetchResult, now time.Time) {
 	if !state.isCurrent {
 		elapsed = min(elapsed, i.options.Interval)
 	}
-	state.resultTime, state.isCurrent = now, false
+	state.resultTime, state.isCurrent, state.isAuthoritative = now, false, i.options.IsRecording && result.feed != nil
 	if result.feed == nil {
 		return
 	}
@@ -95,7 +97,7 @@ func (i *Ingester) recordResult(result fetchResult, now time.Time) {
 	if seconds != 0 && (seconds < state.newestSeconds || now.Sub(convertTimestamp(seconds)) > i.options.MaxAge) {
 		return
 	}
-	state.isCurrent, state.newestSeconds = true, max(state.newestSeconds, seconds)
+	state.isCurrent, state.isAuthoritative, state.newestSeconds = true, true, max(state.newestSeconds, seconds)
 	for _, v := range i.vehicles {
 		if duration, isOmitted := v.unlistedDurations[result.feedIndex]; isOmitted {
 			v.unlistedDurations[result.feedIndex] = duration + elapsed

@@ -1,0 +1,118 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/gtfs"
+)
+
+// stripRead holds what earlier runs have left on a strip, or err.
+type stripRead struct {
+	strip string
+	cells []*sheafv1.Cell
+	err   error
+}
+
+// loadListedLines loads the strips on which this round may write.
+func (i *Ingester) loadListedLines(ctx context.Context, listings []*listing) (firstError error) {
+	tilesByStrip := map[string]string{}
+	for _, l := range listings {
+		if l.err == nil {
+			tilesByStrip[l.observed.Strip] = l.observed.Tile
+		}
+	}
+	for read := range i.startReads(ctx, tilesByStrip) {
+		firstError = cmp.Or(firstError, i.applyRead(read))
+	}
+	return firstError
+}
+
+// loadOtherLines loads the remaining strips, since a vehicle may come from a line that no feed mentions any more. Such a line may be
+// unavailable, so only the first round waits, for at most maxRoundDelay, and a failed read is repeated without an error.
+func (i *Ingester) loadOtherLines(ctx context.Context) {
+	if i.backgroundReads == nil {
+		tilesByStrip := i.network.ListLines()
+		maps.DeleteFunc(tilesByStrip, func(strip, _ string) bool { return i.deniedStrips[strip] })
+		i.backgroundReads = i.startReads(ctx, tilesByStrip)
+	}
+	delay := maxRoundDelay
+	if i.hasWaitedForReads {
+		delay = time.Millisecond
+	}
+	i.hasWaitedForReads = true
+	for timeout := time.After(delay); i.backgroundReads != nil; {
+		select {
+		case read, isOpen := <-i.backgroundReads:
+			if isOpen {
+				_ = i.applyRead(read)
+			} else {
+				i.backgroundReads = nil
+			}
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// startReads reads the strips that are not loaded yet, and closes the channel after the last result.
+func (i *Ingester) startReads(ctx context.Context, tilesByStrip map[string]string) <-chan stripRead {
+	maps.DeleteFunc(tilesByStrip, func(strip, _ string) bool { return i.loadedStrips[strip] })
+	reads := make(chan stripRead, len(tilesByStrip))
+	go func() {
+		defer close(reads)
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentCallCount)
+		for strip, tile := range tilesByStrip {
+			group.Go(func() error {
+				response, err := i.store.ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: tile, Strips: []string{strip}, Local: true})
+				if err != nil {
+					err = fmt.Errorf("read strip %q at tile %q: %w", strip, tile, err)
+				}
+				reads <- stripRead{strip, response.GetCells(), err}
+				return nil
+			})
+		}
+		_ = group.Wait()
+	}()
+	return reads
+}
+
+func (i *Ingester) applyRead(read stripRead) error {
+	if connect.CodeOf(read.err) == connect.CodePermissionDenied {
+		i.deniedStrips[read.strip] = true
+		return nil
+	}
+	// A background read may precede this process's writes to a strip that loadListedLines has loaded since.
+	if read.err != nil || i.loadedStrips[read.strip] {
+		return read.err
+	}
+	i.loadedStrips[read.strip] = true
+	for _, stored := range read.cells {
+		i.addStoredReading(stored, stored.Deleted, stored.Version, stored.ObservedAtMs)
+		for _, other := range stored.Conflicts {
+			i.addStoredReading(stored, other.Deleted, other.Version, other.ObservedAtMs)
+		}
+	}
+	return nil
+}
+
+func (i *Ingester) addStoredReading(stored *sheafv1.Cell, isDeleted bool, version *sheafv1.Version, timeMs uint64) {
+	if isDeleted || stored.Field != generate.FieldPosition {
+		return
+	}
+	v := i.getVehicle(stored.Key)
+	v.holders[holder{version.GetOrigin(), stored.Strip}] = true
+	// A timestamp from the future would block the vehicle for good.
+	if timeMs >= v.latest.timeMs && timeMs <= uint64(time.Now().Add(maxClockSkew).UnixMilli()) {
+		v.latest = observation{gtfs.Placement{Tile: version.GetOrigin(), Strip: stored.Strip}, timeMs}
+	}
+}

@@ -7,19 +7,18 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// MaxReplacedAddressCount limits ReplacedCluster.PeerAddresses, which every delta carries. A node that has been told of its
-// replacement tells the rest of its cluster.
-const MaxReplacedAddressCount = 32
+// MaxReplacedAddressCount limits ReplacedCluster.PeerAddresses, which every delta carries. It admits every machine of a cluster.
+const MaxReplacedAddressCount = topology.MaxNodeCount
 
 // ReplacedCluster is the cluster that 'sheaf snapshot restore --replace' has named. It is the zero value if there is none.
 type ReplacedCluster struct {
 	Origin uint64
-	// PeerAddresses lists where some of its nodes may run.
+	// PeerAddresses lists where one node of each of its machines may run.
 	PeerAddresses []string
 }
 
 // NewReplacedCluster returns the cluster of origin, with the address of one node on each machine of the snapshot's topology.
-// The replicas of the cluster state come first, since no part of a cluster restarts without them.
+// None may be omitted, since the replicas of one tile restart and serve on their own. Those of the cluster state come first.
 func NewReplacedCluster(origin uint64, state *State, source *topology.Topology) ReplacedCluster {
 	var candidates []*topology.Peer
 	if placement := state.Find(topology.StateTile); placement != nil {
@@ -29,7 +28,7 @@ func NewReplacedCluster(origin uint64, state *State, source *topology.Topology) 
 	}
 	replaced, isListed := ReplacedCluster{Origin: origin}, map[string]bool{}
 	for _, node := range slices.Concat(candidates, source.Nodes) {
-		if node != nil && !isListed[node.Machine] && len(replaced.PeerAddresses) < MaxReplacedAddressCount {
+		if node != nil && !isListed[node.Machine] {
 			isListed[node.Machine] = true
 			replaced.PeerAddresses = append(replaced.PeerAddresses, node.PeerAddress)
 		}

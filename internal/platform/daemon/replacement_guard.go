@@ -26,6 +26,8 @@ const (
 	startNoticeDelay = 2 * noticeInterval
 	// passiveInterval applies to all other nodes, of which there can be thousands.
 	passiveInterval = time.Second
+	// maxNoticeCount limits the addresses of one noticeInterval, and maxPassiveNoticeCount those of one passiveInterval.
+	maxNoticeCount, maxPassiveNoticeCount = 128, 32
 	// restorePollInterval delays only the first notices after a restore.
 	restorePollInterval = 100 * time.Millisecond
 	// The replaced cluster's host names may be gone for good, so a result counts for noticeLookupLifetime even if it is a failure.
@@ -35,7 +37,7 @@ const (
 
 // replacementGuard plays both parts of 'sheaf snapshot restore --replace'. Package transport defines the notice.
 //
-//	new cluster: each replica of its state  -> some addresses of the snapshot's nodes   notice, every noticeInterval
+//	new cluster: each replica of its state  -> each machine of the snapshot, in turn    notice, every noticeInterval
 //	replaced node                                                                       stops its state machine, marks its directory
 //	replaced node                           -> some of its own peers                    notice, every passiveInterval
 //
@@ -53,6 +55,8 @@ type replacementGuard struct {
 	// These fields belong to run.
 	isMarked bool
 	lookups  map[string]*noticeLookup
+	// nextAddressIndex belongs to selectNextAddresses.
+	nextAddressIndex int
 	// listeningSince is zero unless the node must wait for notices.
 	listeningSince time.Time
 }
@@ -163,7 +167,7 @@ func (g *replacementGuard) planNotices() (hostPorts []string, delay time.Duratio
 	switch {
 	case g.replacement.Load() != nil:
 		for _, index := range rand.Perm(len(local.Nodes)) {
-			if peer := local.Nodes[index]; peer != local.Self && len(hostPorts) < clusterstate.MaxReplacedAddressCount {
+			if peer := local.Nodes[index]; peer != local.Self && len(hostPorts) < maxPassiveNoticeCount {
 				hostPorts = append(hostPorts, peer.PeerAddress)
 			}
 		}
@@ -174,10 +178,19 @@ func (g *replacementGuard) planNotices() (hostPorts []string, delay time.Duratio
 	case state.IsRestoring():
 		return nil, restorePollInterval
 	case local.IsPlaced(topology.StateTile):
-		return state.Restore.Replaced.PeerAddresses, noticeInterval
+		return g.selectNextAddresses(state.Restore.Replaced.PeerAddresses), noticeInterval
 	default:
 		return nil, passiveInterval
 	}
+}
+
+// selectNextAddresses returns up to maxNoticeCount of hostPorts, beginning after those of the previous call.
+func (g *replacementGuard) selectNextAddresses(hostPorts []string) (selected []string) {
+	for range min(len(hostPorts), maxNoticeCount) {
+		selected = append(selected, hostPorts[g.nextAddressIndex%len(hostPorts)])
+		g.nextAddressIndex++
+	}
+	return selected
 }
 
 // sendNotices waits for the lookups, none of which delays the notice to another address.

@@ -49,10 +49,10 @@ func (t *Transport) OnReplaced(handle func(Replacement)) { t.endpoint.onReplaced
 // SetReplaced has the effect of a notice that has arrived, except that it calls no handler.
 func (t *Transport) SetReplaced(replacement Replacement) { t.endpoint.ownReplacement = replacement }
 
-// SendReplacementNotice queues the notice that this node gives, if any, for the next Send.
+// SendReplacementNotice queues the notice that this node gives, if any, for the next Send. The caller limits its rate.
 func (t *Transport) SendReplacementNotice(destinations []netip.AddrPort) {
 	for _, destination := range destinations {
-		t.endpoint.sendNotice(destination)
+		t.endpoint.pushNotice(destination)
 	}
 }
 
@@ -72,12 +72,19 @@ func (e *endpoint) getReplacedOrigin() uint64 {
 	return e.conflicts.ClusterState().GetReplacedOrigin()
 }
 
+// sendNotice is pushNotice within noticesPerSecond.
 func (e *endpoint) sendNotice(destination netip.AddrPort) {
+	if e.noticeLimiter.AllowN(e.now, 1) {
+		e.pushNotice(destination)
+	}
+}
+
+func (e *endpoint) pushNotice(destination netip.AddrPort) {
 	replacement := e.ownReplacement
 	if !e.isReplaced() {
 		replacement = Replacement{ReplacedOrigin: e.getReplacedOrigin(), NewOrigin: e.topology.Origin}
 	}
-	if replacement.ReplacedOrigin == 0 || !e.noticeLimiter.AllowN(e.now, 1) {
+	if replacement.ReplacedOrigin == 0 {
 		return
 	}
 	packet := header{kind: kindReplacement, sender: e.topology.Self.ID}.append(nil)

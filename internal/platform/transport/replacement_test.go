@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -75,6 +76,14 @@ func TestNoticeNeedsTheClusterKey(t *testing.T) {
 	n.endpoints[0].identity = deriveIdentity(t, "other", "n0")
 	n.send(1, "refused")
 	n.expectNotice(false)
+}
+
+func TestUnrequestedNoticeIsSentBeyondTheLimitOfAnswers(t *testing.T) {
+	n := newReplacementNetwork(t, replacedOrigin)
+	n.endpoints[0].noticeLimiter.SetBurst(0)
+	(&Transport{endpoint: n.endpoints[0]}).SendReplacementNotice([]netip.AddrPort{n.addresses[1]})
+	n.collectPackets(0)
+	n.expectNotice(true)
 }
 
 func TestAlteredNoticeIsDropped(t *testing.T) {

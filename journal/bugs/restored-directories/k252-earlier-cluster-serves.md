@@ -10,9 +10,9 @@
 A cluster without credentials is confined to loopback, and needs neither flag. Nor does one that could stop no node: it has another `cluster_id`, or the snapshot is of stored format 1.
 Notices leave every 200 ms, and a node with a stored state listens for 400 ms before it starts its event loop.
 
-**Cost.** Every restart takes 0.4 s longer. Each replica of a replacing cluster's state sends up to 160 small datagrams a second. A script that restores with credentials needs one of the flags.
+**Cost.** Every restart takes 0.4 s longer. Each replica of a replacing cluster's state sends five small datagrams a second to each old machine ([K358](k358-machines-without-a-notice.md)). A script that restores with credentials needs one of the flags.
 
-**What stays open.** An old machine that no notice reaches cannot tell this from a partition, in which it must serve (P8). That includes one that is cut off, one with another `cluster.key`, and, until it meets a peer that knows, one beyond the 32 machines that are notified.
+**What stays open.** An old machine that no notice reaches cannot tell this from a partition, in which it must serve (P8). That includes one that is cut off, and one with another `cluster.key`.
 `replaced_cluster_serves_while_cut_off.py` is expected to fail.
 
 So is `group_runs_on_through_restore.py`: if all replicas of a tile run on behind a partition through a restore of directories, they acknowledge writes after the heal, for all 50 s that were tried. Both sides are confirmed,

@@ -1,0 +1,21 @@
+package daemon
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestNoticesReachEveryAddressInTurn(t *testing.T) {
+	var hostPorts, selected []string
+	for index := range 2*maxNoticeCount + 1 {
+		hostPorts = append(hostPorts, fmt.Sprint("m", index, ":7000"))
+	}
+	guard := new(replacementGuard)
+	for range 3 {
+		selected = append(selected, guard.selectNextAddresses(hostPorts)...)
+	}
+	if len(selected) != 3*maxNoticeCount || !slices.Equal(selected[:len(hostPorts)], hostPorts) {
+		t.Errorf("three intervals select %q, expected %d addresses that begin with %q", selected, 3*maxNoticeCount, hostPorts)
+	}
+}

@@ -1,0 +1,17 @@
+# K358: `--replace` notified only 32 machines
+
+**Found by** an independent model-run test of the fix of [K252](k252-earlier-cluster-serves.md).
+
+**Symptom.** A cluster of 42 machines was restored elsewhere with `--replace`. The three machines of one tile returned, and acknowledged writes without end.
+
+**Cause.** The cluster state listed 32 machines, which were to tell the others. But one tile's replicas restart and serve without any of them.
+
+**Fix.** The state lists every machine. Each of its replicas notifies 128 of them every 200 ms, in turn.
+These notices no longer share the limit of 200 a second for answers, which would have dropped the same addresses in every round. The encoding is unchanged.
+
+**Cost.** Each delta of a replacing cluster's state has about 20 bytes for each old machine. Each replica sends up to 640 small datagrams a second.
+An earlier release's controller refuses the last step with more than 32 addresses, so the new cluster must run the command's release.
+
+**Limit.** Above 256 machines, a round takes longer than the 400 ms for which a starting node listens: 1.6 s for 1,000. A node may serve for the difference.
+
+**Tests.** `TestReplacedClusterListsEveryMachine`, `TestNoticesReachEveryAddressInTurn` and `TestUnrequestedNoticeIsSentBeyondTheLimitOfAnswers`.

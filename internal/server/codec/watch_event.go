@@ -56,13 +56,15 @@ func (e *WatchEvent) downgrade(reason agreement.Reason) (wasAgreed bool) {
 	return true
 }
 
+// ChangesCopy is false for an event that has only a status.
+func (e *WatchEvent) ChangesCopy() bool { return e.IsSnapshot || len(e.Cells)+len(e.encodedCells) > 0 }
+
 // ListDowngrades returns the agreed events that this node has sent as unsettled.
 func ListDowngrades(events []WatchEvent) (downgrades []*sheafv1.DowngradedEvent) {
 	for index := range events {
 		if event := &events[index]; event.isDowngraded {
 			// Heartbeats expire under overload, which repeating them at once would amplify.
-			isUrgent := event.IsSnapshot || len(event.Cells)+len(event.encodedCells) > 0
-			downgrades = append(downgrades, &sheafv1.DowngradedEvent{Overlap: event.Overlap.Name, Urgent: isUrgent})
+			downgrades = append(downgrades, &sheafv1.DowngradedEvent{Overlap: event.Overlap.Name, Urgent: event.ChangesCopy()})
 		}
 	}
 	return downgrades

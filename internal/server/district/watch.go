@@ -12,7 +12,7 @@
 //
 //  1. Each overlap keeps its own status and expiry. A failure of one feed unsettles only its own events.
 //  2. An overlap is sent as agreed only once the client's copy of each of its wide strips includes that version; see package
-//     coverage. Its event waits briefly for the source, and is then sent as unsettled.
+//     coverage. Its event waits briefly for the source, and is then unsettled or repeated; see coverage_wait.go.
 //  3. If a copy is replaced by one that may lack something, the overlaps that relied on it are unsettled first.
 //  4. Each copy has one sender at a time; see subject.go.
 //
@@ -73,6 +73,8 @@ type watch struct {
 	hasEnded chan struct{}
 	// pending holds the submissions that have been received and not sent, at most one of each feed.
 	pending []*submission
+	// omitted holds the overlaps whose last heartbeat was not sent.
+	omitted map[*watchedOverlap]struct{}
 	strips  map[string]*wideStrip
 	// sendersBySubject is by the name of an overlap, or of a strip with topology.PrivatePrefix.
 	sendersBySubject map[string]*subjectSenders
@@ -113,6 +115,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	w := &watch{Config: config, submissions: make(chan *submission), strips: map[string]*wideStrip{}, stripDigests: map[string]uint64{}}
 	w.unansweredCount, w.unmatchedStrips = len(config.Tiles), slices.Clone(config.Request.Strips)
 	w.sentAt, w.clockID, w.sendersBySubject = -time.Hour, rand.Uint64()|1, map[string]*subjectSenders{}
+	w.omitted = map[*watchedOverlap]struct{}{}
 	if w.timeout, w.heartbeatInterval, err = codec.ResolveWatchDurations(config.Request); err != nil {
 		return err
 	}
@@ -134,8 +137,11 @@ func Run(ctx context.Context, config Config) (err error) {
 		if err := w.sendSubmissions(); err != nil {
 			return err
 		}
-		if len(w.pending) > 0 {
-			timer.Reset(w.pending[0].deadline - w.Now())
+		if err := w.sendDueWithdrawals(); err != nil {
+			return err
+		}
+		if deadline := w.findNextDeadline(); deadline != noDeadline {
+			timer.Reset(deadline - w.Now())
 		}
 	}
 }
@@ -240,7 +246,7 @@ func (w *watch) admitSubmission(ctx context.Context, next *submission) error {
 			}
 		}
 	}
-	next.deadline = w.Now() + w.timeout/2
+	next.deadline = w.computeWaitDeadline(next.events)
 	w.pending = append(w.pending, next)
 	return nil
 }
@@ -256,6 +262,7 @@ func (w *watch) applyManifest(from *feed, manifest *sheafv1.DistrictDetail) erro
 	}
 	for _, overlap := range from.overlaps {
 		overlap.leaveStrips()
+		delete(w.omitted, overlap)
 	}
 	from.tile, from.overlaps = manifest.Tile, make(map[string]*watchedOverlap, len(manifest.Overlaps))
 	for _, name := range manifest.Overlaps {
@@ -331,7 +338,9 @@ func (w *watch) sendResponse(batch []*submission, size int) error {
 			if source := next.feed.source; source != nil {
 				events = append(events, source.applyEvent(event)...)
 			} else if overlap := next.feed.overlaps[event.Overlap.Name]; overlap != nil {
-				overlap.checkCoverage(event)
+				if overlap.checkCoverage(event); w.omitHeartbeat(overlap, event) {
+					continue
+				}
 			}
 			links = append(links, outgoingEvent{len(events), event, next.feed})
 			events = append(events, next.feed.labelEvent(*event))
@@ -381,6 +390,6 @@ func (f *feed) recordSent(event *codec.WatchEvent, now time.Duration) {
 	if f.source != nil {
 		f.source.recordSent(f, event, now)
 	} else if overlap := f.overlaps[event.Overlap.Name]; overlap != nil {
-		overlap.isAgreed, overlap.digest = event.Status == node.StatusAgreed, event.ResumeDigest()
+		overlap.isAgreed, overlap.digest, overlap.sentAt = event.Status == node.StatusAgreed, event.ResumeDigest(), now
 	}
 }

@@ -25,13 +25,22 @@ type scriptedDistrict struct {
 	feeds       map[string]SendFunction
 	hasReported map[string]bool
 	sent        []string
+	// now is Config.Now, and timeout that of the request. isSnapshot is the flag of the next events.
+	now        func() time.Duration
+	timeout    time.Duration
+	isSnapshot bool
 }
 
 func runScript(t *testing.T, script func(*scriptedDistrict)) {
+	runScriptWithTimeout(t, 100*time.Millisecond, script)
+}
+
+func runScriptWithTimeout(t *testing.T, timeout time.Duration, script func(*scriptedDistrict)) {
 	synctest.Test(t, func(t *testing.T) {
 		d, startTime := &scriptedDistrict{T: t, feeds: map[string]SendFunction{}, hasReported: map[string]bool{}}, time.Now().Add(-time.Hour)
 		config := Config{Request: new(sheafv1.WatchRequest), Tiles: []string{"a", "b", "c"}, FollowOwner: d.followOwner, Send: d.recordResponse}
 		config.ReserveFeeds, config.Now = func(int) error { return nil }, func() time.Duration { return time.Since(startTime) }
+		config.Request.TimeoutMs, d.timeout, d.now = uint32(timeout.Milliseconds()), timeout, config.Now
 		go func() { _ = Run(t.Context(), config) }() // It ends with the test.
 		synctest.Wait()
 		d.sendEvent("a", node.StatusAgreed, 1)
@@ -89,6 +98,7 @@ func (d *scriptedDistrict) sendEvent(feed string, status node.Status, sequence u
 	}
 	var event codec.WatchEvent
 	event.Overlap, event.Status = &topology.LocalOverlap{Name: strings.TrimPrefix(feed, "source at ")}, status
+	event.Expiry, event.IsSnapshot = d.now()+d.timeout, d.isSnapshot
 	event.Coverage = []coverage.Report{{Strip: "line", Digest: 100 + sequence, Marks: []coverage.Mark{{Origin: 1, Sequence: sequence}}, IsFirst: isFirst}}
 	go func() { _ = send([]codec.WatchEvent{event}, 0) }() // It fails only at the end of the test.
 	synctest.Wait()
@@ -114,9 +124,43 @@ func TestOverlapWaitsForTheCellsOfItsVersion(t *testing.T) {
 		d.sendEvent("source at a", node.StatusAgreed, 4)
 		d.checkSent("line agreed", "b agreed")
 
+		d.isSnapshot = true
 		d.sendEvent("b", node.StatusAgreed, 5)
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(90 * time.Millisecond)
 		d.checkSent("b unsettled")
+	})
+}
+
+func TestOverlapWaitsForASlowSourceUntilItsEventExpires(t *testing.T) {
+	runScript(t, func(d *scriptedDistrict) {
+		d.sendEvent("b", node.StatusAgreed, 2)
+		time.Sleep(85 * time.Millisecond)
+		d.sendEvent("source at a", node.StatusAgreed, 2)
+		d.checkSent("line agreed", "b agreed")
+	})
+}
+
+func TestLongTimeoutDelaysAFeedByLessThanAHeartbeatInterval(t *testing.T) {
+	runScriptWithTimeout(t, 10*time.Second, func(d *scriptedDistrict) {
+		d.isSnapshot = true
+		d.sendEvent("b", node.StatusAgreed, 2)
+		time.Sleep(150 * time.Millisecond)
+		d.checkSent("b unsettled")
+	})
+}
+
+func TestUncoveredHeartbeatIsReplacedOrWithdrawnWithinTwoIntervals(t *testing.T) {
+	runScript(t, func(d *scriptedDistrict) {
+		time.Sleep(250 * time.Millisecond)
+		d.sendEvent("b", node.StatusAgreed, 2)
+		d.sendEvent("c", node.StatusAgreed, 3)
+		time.Sleep(100 * time.Millisecond)
+		d.checkSent()
+		d.sendEvent("source at a", node.StatusAgreed, 2)
+		d.sendEvent("b", node.StatusAgreed, 2)
+		d.checkSent("line agreed", "b agreed")
+		time.Sleep(100 * time.Millisecond)
+		d.checkSent("c unsettled")
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
-	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/coverage"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
@@ -19,9 +18,10 @@ const minSwitchInterval, maxSwitchInterval = 500 * time.Millisecond, 30 * time.S
 // watchedOverlap is an overlap or a private strip in the feed of a tile.
 type watchedOverlap struct {
 	tile, name string
-	// isAgreed and digest are those of the last event that the client has got.
+	// isAgreed, digest and sentAt are those of the last event that the client has got.
 	isAgreed bool
 	digest   uint64
+	sentAt   time.Duration
 	// requirements has an entry for each wide strip. isWithheld is set if the last agreed event failed one of them.
 	requirements map[*wideStrip]*coverage.State
 	isWithheld   bool
@@ -149,9 +149,7 @@ func (s *wideStrip) applyEvent(event *codec.WatchEvent) (withdrawals []codec.Wat
 	}
 	for overlap := range s.overlaps {
 		if overlap.isAgreed && !s.copy.Includes(overlap.requirements[s]) {
-			withdrawal := codec.NewUnreachableEvent(overlap.name, overlap.digest, false)
-			withdrawal.Reason, withdrawal.District = agreement.ReasonBacklog, &codec.DistrictEvent{Tile: overlap.tile}
-			overlap.isAgreed, withdrawals = false, append(withdrawals, withdrawal)
+			withdrawals = append(withdrawals, overlap.withdrawAgreement())
 		}
 	}
 	return withdrawals

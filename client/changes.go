@@ -34,7 +34,7 @@ func (c *Client) StreamChanges(
 ) error {
 	s := &changeStream{client: c, request: proto.CloneOf(request), handle: handle, moveDelay: minChangesMoveDelay}
 	s.request.Tiles = slices.Compact(slices.Sorted(slices.Values(request.Tiles)))
-	s.isRemoved = map[string]bool{}
+	s.request.WholeChanges, s.isRemoved = true, map[string]bool{}
 	if s.request.Cursors == nil {
 		s.request.Cursors = map[string][]byte{}
 	}

@@ -52,7 +52,7 @@ func (s *Server) handleStreamChanges(
 	recordMemory, relayMemory := current.newAccount(s.limits.changeRecordBytes), current.newAccount(s.limits.changeRelayBytes)
 	defer recordMemory.Close()
 	defer relayMemory.Close()
-	config := changefeed.Config{Request: request, Owners: s.owners, Reserve: reserve}
+	config := changefeed.Config{Request: request, Owners: s.owners, Reserve: reserve, SendsWholeChanges: request.WholeChanges || current.isForJSON}
 	config.IsInScope = func(route *topology.Route) bool {
 		return requester.token.Scope == nil || requester.token.Scope.Includes(route.Tile, route.Labels)
 	}

@@ -2,9 +2,15 @@ package server
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
@@ -21,4 +27,45 @@ func TestChangesAcceptACursorForEachTileOfTheLargestTopology(t *testing.T) {
 		c.west.commitWrites(t, newNoteWrite("key", ""))
 		c.east.readChanges(t, request).checkKeys(t, "west", "key")
 	})
+}
+
+func TestChangesStayBelowTheDefaultMessageLimitOfGRPC(t *testing.T) {
+	// The first request is just below 4 MiB. The others share a compressed page of the log.
+	overheadBytes := proto.Size(&sheafv1.WriteRequest{Writes: []*sheafv1.Write{newNoteWrite("00000", strings.Repeat("t", 300))}}) - 300
+	for _, test := range []struct{ requestCount, writeCount, textBytes, fragmentCount int }{{1, 10_000, 419 - overheadBytes, 3}, {8, 30, 60_000, 1}} {
+		memnet.RunOnFakeClock(t, func(t *testing.T) {
+			c := startCluster(t)
+			request := &sheafv1.StreamChangesRequest{Tiles: []string{"west"}}
+			request.Cursors = c.east.readChanges(t, request).cursors
+			var keys []string
+			for range test.requestCount {
+				writes := make([]*sheafv1.Write, test.writeCount)
+				for index := range writes {
+					keys = append(keys, fmt.Sprintf("%05d", len(keys)))
+					writes[index] = newNoteWrite(keys[len(keys)-1], strings.Repeat("t", test.textBytes))
+				}
+				c.west.commitWrites(t, writes...)
+			}
+			for _, n := range []*testNode{c.west, c.east} {
+				log := newChangeLog()
+				service := sheafv1connect.NewChangeServiceClient(n.grpcClient, n.url, connect.WithGRPC(), connect.WithReadMaxBytes(4<<20))
+				requireNoError(t, log.receiveChanges(t.Context(), service, request, false))
+				log.checkKeys(t, "west", keys...)
+				received := log.changes["west"]
+				if len(received) != test.requestCount*test.fragmentCount {
+					t.Fatalf("the stream has %d changes, expected %d for each request", len(received), test.fragmentCount)
+				}
+				for index, change := range received {
+					if change.Partial != ((index+1)%test.fragmentCount != 0) || index > 0 && change.Position <= received[index-1].Position {
+						t.Errorf("change %d has partial %t and the position %d", index, change.Partial, change.Position)
+					}
+				}
+				n.readChanges(t, &sheafv1.StreamChangesRequest{Tiles: request.Tiles, Cursors: log.cursors}).checkKeys(t, "west")
+			}
+			request.WholeChanges = true
+			if slices.ContainsFunc(c.east.readChanges(t, request).changes["west"], (*sheafv1.Change).GetPartial) {
+				t.Error("a change is partial, although wholeChanges is set")
+			}
+		})
+	}
 }

@@ -95,7 +95,9 @@ type StreamChangesRequest struct {
 	// After any response, call again without from_now.
 	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// Reports an invalid cursor as TileChanges.gap, and continues the tile with its oldest retained change.
-	AllowGaps     bool `protobuf:"varint,4,opt,name=allow_gaps,json=allowGaps,proto3" json:"allow_gaps,omitempty"`
+	AllowGaps bool `protobuf:"varint,4,opt,name=allow_gaps,json=allowGaps,proto3" json:"allow_gaps,omitempty"`
+	// Sends each change whole, for a client that accepts responses above 4 MiB; see Change.partial. The Go client sets it, and JSON implies it.
+	WholeChanges  bool `protobuf:"varint,5,opt,name=whole_changes,json=wholeChanges,proto3" json:"whole_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *StreamChangesRequest) GetFromNow() bool {
 func (x *StreamChangesRequest) GetAllowGaps() bool {
 	if x != nil {
 		return x.AllowGaps
+	}
+	return false
+}
+
+func (x *StreamChangesRequest) GetWholeChanges() bool {
+	if x != nil {
+		return x.WholeChanges
 	}
 	return false
 }
@@ -326,7 +335,10 @@ type Change struct {
 	// In the order of the request, without those that only check.
 	Writes []*ChangedCell `protobuf:"bytes,6,rep,name=writes,proto3" json:"writes,omitempty"`
 	// The values whose ttl_ms has passed, with neither value nor observed_at_ms. Such a change has no writes, token or producer.
-	Expiries      []*ChangedCell `protobuf:"bytes,7,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	Expiries []*ChangedCell `protobuf:"bytes,7,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	// A change that would take a response above 4 MiB comes as consecutive fragments, with rising positions. All but the last have this
+	// flag, and their TileChanges repeats the previous cursor, or has none if there was none. A later call begins with the first again.
+	Partial       bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +420,13 @@ func (x *Change) GetExpiries() []*ChangedCell {
 		return x.Expiries
 	}
 	return nil
+}
+
+func (x *Change) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type ChangedCell struct {
@@ -790,13 +809,14 @@ var File_sheaf_v1_changes_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x16sheaf/v1/changes.proto\x12\bsheaf.v1\x1a\x14sheaf/v1/sheaf.proto\"\xe9\x01\n" +
+	"\x16sheaf/v1/changes.proto\x12\bsheaf.v1\x1a\x14sheaf/v1/sheaf.proto\"\x8e\x02\n" +
 	"\x14StreamChangesRequest\x12\x14\n" +
 	"\x05tiles\x18\x01 \x03(\tR\x05tiles\x12E\n" +
 	"\acursors\x18\x02 \x03(\v2+.sheaf.v1.StreamChangesRequest.CursorsEntryR\acursors\x12\x19\n" +
 	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x12\x1d\n" +
 	"\n" +
-	"allow_gaps\x18\x04 \x01(\bR\tallowGaps\x1a:\n" +
+	"allow_gaps\x18\x04 \x01(\bR\tallowGaps\x12#\n" +
+	"\rwhole_changes\x18\x05 \x01(\bR\fwholeChanges\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc5\x01\n" +
@@ -811,7 +831,7 @@ const file_sheaf_v1_changes_proto_rawDesc = "" +
 	"\achanges\x18\x02 \x03(\v2\x10.sheaf.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\x03gap\x18\x04 \x01(\x0e2\r.sheaf.v1.GapR\x03gap\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\xed\x01\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\x87\x02\n" +
 	"\x06Change\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x14\n" +
@@ -820,7 +840,8 @@ const file_sheaf_v1_changes_proto_rawDesc = "" +
 	"producerId\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12-\n" +
 	"\x06writes\x18\x06 \x03(\v2\x15.sheaf.v1.ChangedCellR\x06writes\x121\n" +
-	"\bexpiries\x18\a \x03(\v2\x15.sheaf.v1.ChangedCellR\bexpiries\"\xd0\x01\n" +
+	"\bexpiries\x18\a \x03(\v2\x15.sheaf.v1.ChangedCellR\bexpiries\x12\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\xd0\x01\n" +
 	"\vChangedCell\x12\x14\n" +
 	"\x05strip\x18\x01 \x01(\tR\x05strip\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x10\n" +

@@ -36,6 +36,8 @@ const (
 	recordCopyCount = 6
 	// maxRecordPageBytes is the part of it that one poll copies. Other streams may wait for the memory meanwhile.
 	maxRecordPageBytes = 1 << 20
+	// maxPartBytes limits a part with several changes. A compressed page may decode to many times its size.
+	maxPartBytes = 1 << 20
 	// memoryWaitTimeout interrupts the wait for that memory, so that requests and heartbeats go on.
 	memoryWaitTimeout = 100 * time.Millisecond
 )
@@ -281,7 +283,12 @@ func (s *Source) decodePage(polled *subscription) {
 			if encoded == nil {
 				encoded = make([]byte, 0, 2*len(page.Data))
 			}
-			encoded = codec.AppendChange(encoded, change)
+			previousBytes := len(encoded)
+			if encoded = codec.AppendChange(encoded, change); previousBytes > 0 && len(encoded) > maxPartBytes {
+				cursor, _ := polled.decoder.GetCursor() // It precedes the change that is being visited.
+				s.addPart(polled, encoded[:previousBytes:previousBytes], cursor, false)
+				encoded = encoded[previousBytes:]
+			}
 		})
 		if err != nil && !errors.Is(err, changes.ErrOtherHistory) {
 			err = newError(connect.CodeInternal, "the log of tile %q cannot be decoded: %v", polled.route.Tile, err)
@@ -302,10 +309,14 @@ func (s *Source) decodePage(polled *subscription) {
 	if !hasCursor || !isFirst && !isCaughtUp && len(encoded) == 0 && cursor.ResetOffset == polled.sentCursor.ResetOffset {
 		return
 	}
+	s.addPart(polled, encoded, cursor, isCaughtUp)
+}
+
+func (s *Source) addPart(polled *subscription, encoded []byte, cursor changes.Cursor, isCaughtUp bool) {
 	part := &sheafv1.ForwardedChanges{SubscriptionId: polled.id, Changes: encoded, Cursor: cursor.Append(nil), CaughtUp: isCaughtUp}
-	if isFirst && polled.decoder.LacksBeginning() {
+	if polled.sentCursor == (changes.Cursor{}) && polled.decoder.LacksBeginning() {
 		part.Gap = sheafv1.Gap_GAP_BEFORE_START
 	}
-	polled.sentCursor, polled.hasSentCatchUp = cursor, polled.decoder.IsCaughtUp()
+	polled.sentCursor, polled.hasSentCatchUp = cursor, polled.hasSentCatchUp || isCaughtUp
 	s.parts = append(s.parts, part)
 }

@@ -55,6 +55,14 @@ func (s *Stream) isPausedByStart(t *streamTile) bool {
 	return s.start != nil && s.start.heldBytes >= maxHeldBytes && !t.isFromNow
 }
 
+// holdResponse turns the output into a response that waits for the end of the start.
+func (s *Stream) holdResponse() error {
+	start := s.start
+	response := codec.AppendTileCounts(s.output, len(s.tiles), s.behindCount, s.unreachableCount)
+	start.responses, start.heldBytes, s.output = append(start.responses, response), start.heldBytes+len(response), nil
+	return s.Reserve(cap(response))
+}
+
 // advanceStart holds the output back, or sends what it has held and ends the start.
 func (s *Stream) advanceStart() error {
 	start := s.start
@@ -62,9 +70,7 @@ func (s *Stream) advanceStart() error {
 		if len(s.output) < responseBytes {
 			return nil
 		}
-		response := codec.AppendTileCounts(s.output, len(s.tiles), s.behindCount, s.unreachableCount)
-		start.responses, start.heldBytes, s.output = append(start.responses, response), start.heldBytes+len(response), nil
-		return s.Reserve(cap(response))
+		return s.holdResponse()
 	}
 	for _, t := range s.tiles {
 		if !t.isFromNow {

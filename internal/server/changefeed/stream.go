@@ -50,6 +50,8 @@ type Config struct {
 	SearchOwner func(*owners.Tile)
 	// Send takes a sheaf.v1.StreamChangesResponse in the wire format, and does not retain it.
 	Send func(response []byte) error
+	// SendsWholeChanges lets a response exceed 4 MiB; see split.go.
+	SendsWholeChanges bool
 }
 
 // Stream is one call of StreamChanges.
@@ -222,13 +224,15 @@ func (s *Stream) handlePart(source *feed, part *sheafv1.ForwardedChanges) error 
 	}
 	// The part counts as sent, because a failed Send ends the call.
 	part.Gap, part.CaughtUp = cmp.Or(t.gap, part.Gap), part.CaughtUp && !t.isCaughtUp
+	if err := s.appendPart(t, part); err != nil {
+		return err
+	}
 	s.endFromNow(t)
 	t.cursor, t.gap, t.retryDelay = part.Cursor, sheafv1.Gap_GAP_UNSPECIFIED, 0
 	s.setUnreachable(t, false)
 	if part.CaughtUp {
 		s.setCaughtUp(t)
 	}
-	s.output = codec.AppendTileChanges(s.output, t.entry.Name, part)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -33,7 +34,7 @@ func TestChangesStayBelowTheDefaultMessageLimitOfGRPC(t *testing.T) {
 	// The first request is just below 4 MiB. The others share a compressed page of the log.
 	overheadBytes := proto.Size(&sheafv1.WriteRequest{Writes: []*sheafv1.Write{newNoteWrite("00000", strings.Repeat("t", 300))}}) - 300
 	for _, test := range []struct{ requestCount, writeCount, textBytes, fragmentCount int }{{1, 10_000, 419 - overheadBytes, 3}, {8, 30, 60_000, 1}} {
-		memnet.RunOnFakeClock(t, func(t *testing.T) {
+		check := func(t *testing.T) {
 			c := startCluster(t)
 			request := &sheafv1.StreamChangesRequest{Tiles: []string{"west"}}
 			request.Cursors = c.east.readChanges(t, request).cursors
@@ -45,6 +46,7 @@ func TestChangesStayBelowTheDefaultMessageLimitOfGRPC(t *testing.T) {
 					writes[index] = newNoteWrite(keys[len(keys)-1], strings.Repeat("t", test.textBytes))
 				}
 				c.west.commitWrites(t, writes...)
+				time.Sleep(time.Second) // The log is rewritten meanwhile.
 			}
 			for _, n := range []*testNode{c.west, c.east} {
 				log := newChangeLog()
@@ -66,6 +68,7 @@ func TestChangesStayBelowTheDefaultMessageLimitOfGRPC(t *testing.T) {
 			if slices.ContainsFunc(c.east.readChanges(t, request).changes["west"], (*sheafv1.Change).GetPartial) {
 				t.Error("a change is partial, although wholeChanges is set")
 			}
-		})
+		}
+		t.Run(fmt.Sprint(test.requestCount), func(t *testing.T) { memnet.RunOnFakeClock(t, check) })
 	}
 }

@@ -14,7 +14,7 @@ one call and one delivery, while each overlap's `AGREED` still means something a
 | Report another overlap as agreed only if its digest equals the copy's | Not built alone. At 400 writes a second several are always in flight, and tiles see them in different orders. |
 | Require that the copy includes the overlap's version, proven by the sequences of package `order` or by equal digests | Chosen. No overlap event was unsettled at 400 writes a second. |
 
-The strip has events of its own, with the exact meaning of its source overlap. An overlap's event waits up to half the timeout for the
+The strip has events of its own, with the exact meaning of its source overlap. An overlap's event waits [briefly](../bugs/streams/k310-district-reports-backlog.md) for the
 source. Its subscription ignores versions that change only the wide strip, so it runs one round for each heartbeat and not for each write.
 
 The sequences describe a tile's present cells, but an agreed view is usually older. That errs on the safe side for the overlap. The source must

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """With default settings, no fault and a round trip of 14 ms, a district watch reports healthy overlaps as BACKLOG.
 
-Twelve tiles share a line whose values have a TTL of 700 ms, and get 300 writes a second. An overlap's event waits only half of
+Twelve tiles share a line whose values have a TTL of 700 ms, and get 300 writes a second. An overlap's event can wait only within
 the watch's timeout for the same cells and expiries at the source overlap (internal/server/district).
 
 --control: the nodes have no delay, no value expires, and timeoutMs is 1,000.

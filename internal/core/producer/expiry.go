@@ -58,7 +58,7 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration, wallClo
 		return AdmissionGranted, ""
 	}
 	switch issueTime := parseIssueTime(name); {
-	case p == nil && isRouteName(name) && t.getList(name, 0).Len() >= maxCountFactor*t.limits.MaxCount:
+	case p == nil && IsRouteName(name) && t.getList(name, 0).Len() >= maxCountFactor*t.limits.MaxCount:
 		return AdmissionFull, fmt.Sprintf("tile %q remembers the claims of %d producers, which is its limit; reuse an ID, or use IDs of the form @MILLISECONDS:NAME",
 			tileName, t.getList(name, 0).Len())
 	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && t.isInRetryWindow(now)):

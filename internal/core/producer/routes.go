@@ -19,7 +19,8 @@ const SharedRoutePrefix = RoutePrefix + "shared "
 // sharedRouteRefreshInterval is by how much the last use of a shared route may follow its last receipt.
 const sharedRouteRefreshInterval = time.Second
 
-func isRouteName(name string) bool { return strings.HasPrefix(name, RoutePrefix) }
+// IsRouteName reports whether name has RoutePrefix.
+func IsRouteName(name string) bool { return strings.HasPrefix(name, RoutePrefix) }
 
 // HasIssueTime reports whether name has the form "@MILLISECONDS:NAME".
 func HasIssueTime(name string) bool { return parseIssueTime(name) != 0 }

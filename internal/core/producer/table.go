@@ -65,7 +65,7 @@ func (t *Table) getList(name string, issueTime uint64) *list.List {
 		return &t.dated
 	case strings.HasPrefix(name, SharedRoutePrefix):
 		return &t.sharedRoutes
-	case isRouteName(name):
+	case IsRouteName(name):
 		return &t.routes
 	}
 	return &t.undated

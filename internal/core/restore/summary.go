@@ -1,6 +1,9 @@
 package restore
 
-import "github.com/sarnhold-transit/sheafstore/internal/format/stored"
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+)
 
 // joinWatermark is the watermark that a tile can inherit from a strip which was never written.
 const joinWatermark = 1
@@ -22,7 +25,9 @@ func (s *Summary) ApplyRecord(record *stored.Record) {
 		s.RecordWrite(len(record.Cells) > 0)
 	}
 	hasWatermark := (record.Type == stored.RecordWatermark || record.Type == stored.RecordJoin) && record.Watermark > joinWatermark
-	s.hasData = s.hasData || hasWatermark || len(record.Cells) > 0 || len(record.Receipts) > 0
+	// A claim's route precedes its outcome, which is a receipt of its own at the tile that decides.
+	hasReceipts := len(record.Receipts) > 0 && !producer.IsRouteName(record.Producer)
+	s.hasData = s.hasData || hasWatermark || len(record.Cells) > 0 || hasReceipts
 }
 
 // RecordWrite is ApplyRecord for a stored.RecordWrite that the owner has just committed. One without cells, as for a refused claim,

@@ -2,9 +2,20 @@ package agreement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 )
+
+// catchUpSpreadDuration is how long after a change of owner a neighbour may still pass on what its other overlaps have caught up on.
+const catchUpSpreadDuration = 2 * time.Second
+
+// mayGetUnlistedLateValues reports that the neighbour's next message may have late values that wire.Exchange.LateValues omits.
+func (e *Endpoint) mayGetUnlistedLateValues() bool {
+	g := e.engine
+	return e.isCatchingUp() || !g.Store.Local.ClusterVersion.Supports(version.LateValues) && g.Clock.Now < e.rematchedAt+catchUpSpreadDuration
+}
 
 // isCatchingUp reports that the neighbour's next message may have cells that it has held for long.
 func (e *Endpoint) isCatchingUp() bool {

@@ -72,7 +72,7 @@ func (m *incomingMessage) apply() {
 	if m.resetCount != e.resetCount {
 		source = nil
 	}
-	hasWideChange, isLate := false, e.isCatchingUp()
+	hasWideChange, isLate := false, e.mayGetUnlistedLateValues()
 	for update := range section.PrefetchUpdates(m.updates) {
 		isChanged := e.tile.join(update, m.groups, source, DeliveryByOverlap)
 		e.holdsWholeView = e.holdsWholeView && !isChanged

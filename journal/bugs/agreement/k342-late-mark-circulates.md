@@ -11,6 +11,8 @@ The two readings of one cell passed that mark back and forth. The slow clock mad
 Leaving out the receiver's own reading would have ended the loop on a border, but not on a ring.
 
 **Cost.** The list needs cluster version 7. Until then, a tile that gets a late value from a healthy neighbour takes it for new, as 0971154d does.
+That failed 3 of 40,000 simulator seeds, all just after a restart. Below version 7, an overlap therefore counts as catching up for 2 s after its digests have matched again,
+which ends two of the three. The third has a late value that crosses an overlap whose owners have both kept running. A wrong clock unsettles a strip for those 2 s longer.
 A message has 8 bytes more for each expiring value that is over 400 ms old.
 
-**Test.** `TestWrongWallClockUnsettlesNoRefreshedValueAfterARestart`.
+**Tests.** `TestWrongWallClockUnsettlesNoRefreshedValueAfterARestart` and `TestValueThatIsPassedOnAfterARestartIsLateBeforeTheFinalization`.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -52,7 +51,7 @@ type machine struct {
 }
 
 // RunMachine runs and supervises the nodes of options.Machine until ctx ends, and then stops them. It fails if
-// the topology is invalid or no node can start.
+// the topology is invalid, no node can start, or the cluster has removed the last node.
 //
 // The file may be older or newer than the cluster's topology, so the nodes are those that it lists and those
 // that have a data directory. Each node decides from its cluster state whether it belongs here.
@@ -91,17 +90,29 @@ func RunMachine(ctx context.Context, options MachineOptions) error {
 	}
 
 	// A reload cancels the previous one, which may wait indefinitely for the controller.
-	var reload sync.WaitGroup
+	var reloadDone chan struct{}
 	cancelReload := func() {}
 	for {
+		// A reload in progress may still add a node.
+		if reloadDone == nil && m.supervisor.activeCount.Load() == 0 && ctx.Err() == nil {
+			cancelReload()
+			return m.newNoNodeError()
+		}
 		var caller net.Conn
 		select {
+		case <-m.supervisor.idleEvents:
+			continue
+		case <-reloadDone:
+			reloadDone = nil
+			continue
 		case <-ctx.Done():
 		case <-m.Reloads:
 		case caller = <-requests:
 		}
 		cancelReload()
-		reload.Wait()
+		if reloadDone != nil {
+			<-reloadDone
+		}
 		if ctx.Err() != nil {
 			answerReload(caller, errStopping)
 			m.Logger.Info("stopping nodes")
@@ -109,9 +120,17 @@ func RunMachine(ctx context.Context, options MachineOptions) error {
 			return m.nodes.Nodes().Stop()
 		}
 		reloadCtx, cancel := context.WithCancel(ctx)
-		cancelReload = cancel
-		reload.Go(func() { answerReload(caller, m.runReload(ctx, reloadCtx)) })
+		done := make(chan struct{})
+		cancelReload, reloadDone = cancel, done
+		go func() {
+			defer close(done)
+			answerReload(caller, m.runReload(ctx, reloadCtx))
+		}()
 	}
+}
+
+func (m *machine) newNoNodeError() error {
+	return fmt.Errorf("%w on machine %q: the cluster has removed the nodes %q, or has them on another machine", ErrNoNode, m.Machine, m.nodes.Nodes().Names())
 }
 
 // runReload logs a failure of applyTopology, unless the reload was cancelled.
@@ -184,7 +203,7 @@ func (m *machine) startNodes(ctx context.Context) error {
 		}
 	}
 	if len(remaining) == 0 {
-		return fmt.Errorf("%w on machine %q: the cluster has removed the nodes %q, or has them on another machine", ErrNoNode, m.Machine, nodes.Names())
+		return m.newNoNodeError()
 	}
 	if len(errs) == len(nodes) {
 		return errors.Join(errs...)

@@ -76,6 +76,14 @@ func (m machineProcess) stop(t *testing.T) {
 	clustertest.RequireNoError(t, m.Wait())
 }
 
+func (m machineProcess) waitForExitWithoutNode(t *testing.T) {
+	t.Helper()
+	m.waitUntilLogged(t, supervisor.ErrNoNode.Error())
+	if err := m.Wait(); m.ProcessState.ExitCode() != 78 {
+		t.Errorf("the machine ended with %v, expected status 78", err)
+	}
+}
+
 // newMachineCommand keeps the machine's data beside the topology file.
 func newMachineCommand(t *testing.T, path, name string) *exec.Cmd {
 	binaryPath := clustertest.BuildBinary(t)
@@ -399,7 +407,7 @@ func TestSystemdDoesNotRestartARemovedMachine(t *testing.T) {
 	machines[0].waitUntilLogged(t, "with 2 machines no tile can fail over")
 	machines[0].waitUntilLogged(t, "reload complete")
 	clustertest.WaitUntil(t, "the nodes of m2 exit", func() bool { return len(machines[2].listNodePIDs(t)) == 0 })
-	machines[2].stop(t)
+	machines[2].waitForExitWithoutNode(t)
 	if status := waitUntilRedundant(t, &next); status.MachineCount != 2 {
 		t.Errorf("machine_count is %d, expected 2", status.MachineCount)
 	}
@@ -413,6 +421,23 @@ func TestSystemdDoesNotRestartARemovedMachine(t *testing.T) {
 		}
 		clustertest.RequireNoError(t, os.RemoveAll(filepath.Join(filepath.Dir(path), "m2")))
 	}
+}
+
+func TestMachineExitsAfterItsOwnRemovalAndWithAStaleFile(t *testing.T) {
+	t.Parallel()
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	next := *file
+	next.Generation, next.Nodes = 2, file.Nodes[:4]
+	machines[2].reload(t, path, &next)
+	machines[2].waitUntilLogged(t, "reload complete")
+	machines[2].waitForExitWithoutNode(t)
+	clustertest.RequireNoError(t, os.RemoveAll(filepath.Join(filepath.Dir(path), "m2")))
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
+	command := newMachineCommand(t, path, "m2")
+	command.Args = slices.DeleteFunc(command.Args, func(argument string) bool { return argument == "--bootstrap" })
+	log, err := os.Create(machines[2].logPath)
+	clustertest.RequireNoError(t, err)
+	runMachineCommand(t, command, log).waitForExitWithoutNode(t)
 }
 
 func TestRestartWithAStaleFileRunsTheNodesThatHoldData(t *testing.T) {

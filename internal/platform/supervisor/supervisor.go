@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
@@ -23,6 +24,9 @@ type Supervisor struct {
 	logger *slog.Logger
 	// offerNewFile, unless nil, reports whether a retired node's next start has a file that may add it again.
 	offerNewFile func(nodeName string) bool
+	// activeCount counts the nodes that are neither retired nor released. idleEvents receives a value after it has reached 0.
+	activeCount atomic.Int64
+	idleEvents  chan struct{}
 
 	mutex sync.Mutex
 	// releases holds, for each supervised node, a function that ends its goroutine and waits for it.
@@ -31,7 +35,7 @@ type Supervisor struct {
 
 // New returns a supervisor of no nodes.
 func New(logger *slog.Logger) *Supervisor {
-	return &Supervisor{logger: logger, releases: make(map[*Node]func())}
+	return &Supervisor{logger: logger, idleEvents: make(chan struct{}, 1), releases: make(map[*Node]func())}
 }
 
 // Supervise keeps the nodes running, until ctx ends or they are released.
@@ -44,7 +48,16 @@ func (s *Supervisor) Supervise(ctx context.Context, group Group) {
 		}
 		nodeCtx, cancel := context.WithCancel(ctx)
 		var task sync.WaitGroup
-		task.Go(func() { s.keepRunning(nodeCtx, node) })
+		s.activeCount.Add(1)
+		task.Go(func() {
+			s.keepRunning(nodeCtx, node)
+			if s.activeCount.Add(-1) == 0 {
+				select {
+				case s.idleEvents <- struct{}{}:
+				default:
+				}
+			}
+		})
 		s.releases[node] = func() { cancel(); task.Wait() }
 	}
 }

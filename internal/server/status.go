@@ -117,7 +117,14 @@ func (s *Server) surveyNode(ctx context.Context, request *node.SurveyRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	var unansweringNodes []string
+	for _, id := range result.UnansweringNodes {
+		if member := routing.NodesByID[id]; member != nil {
+			unansweringNodes = append(unansweringNodes, member.Name)
+		}
+	}
 	return &survey.NodeResult{
+		UnansweringNodes:   unansweringNodes,
 		Status:             s.newNodeStatus(routing, &result),
 		Controller:         <-controller,
 		Overlaps:           result.Overlaps,

@@ -6,7 +6,7 @@
 //
 //   1. a probe or survey was requested within maxProbeAgeMs, and a survey within its own maximum age, and
 //   2. the overlap's latest agreement is later than every failure of the overlap, and than every probe
-//      that found one of its two tiles without an owner, and
+//      that found one of its two tiles without an owner or a cut between their owners, and
 //   3. the page does not display cells of the overlap from a read that was not agreed.
 //
 // Without 1 there is no state at all, and everything is unknown. Without 2 or 3 the overlap is unsettled.
@@ -73,6 +73,8 @@ export class Evidence {
   private foreignResponseMs = -Infinity;
   private readonly overlaps: (Observation & { agreedMs: number; failedMs: number })[] = [];
   private readonly tileFailedMs: Float64Array;
+  /** By the result of getPairKey, when a probe last found a cut between the owners of two tiles. */
+  private readonly cutMs = new Map<number, number>();
   private displayedFailure?: { overlap: number; observation: Observation };
   private state?: ClusterState;
   private isStateCurrent = false;
@@ -109,9 +111,27 @@ export class Evidence {
       return;
     }
     if (requestMs > this.probeRequestMs) [this.probe, this.probeRequestMs] = [probe, requestMs];
-    this.describeTiles(probe).forEach(({ owner }, tile) => {
+    const owners = this.describeTiles(probe).map(({ owner }) => (owner === undefined ? undefined : this.graph.nodes[owner].name));
+    owners.forEach((owner, tile) => {
       if (owner === undefined) this.tileFailedMs[tile] = responseMs;
     });
+    if (probe.cutLinks.size === 0) return;
+    const { endpoints } = this.graph.overview ?? this.graph;
+    for (let index = 0; 2 * index < endpoints.length; index++) {
+      const [first = "", second = ""] = [owners[endpoints[2 * index]], owners[endpoints[2 * index + 1]]];
+      if (probe.cutLinks.get(first)?.has(second) || probe.cutLinks.get(second)?.has(first)) this.cutMs.set(this.getPairKey(endpoints, index), responseMs);
+    }
+  }
+
+  private getPairKey(endpoints: Uint32Array, index: number): number {
+    const [first, second] = [endpoints[2 * index], endpoints[2 * index + 1]];
+    return Math.min(first, second) * this.tileFailedMs.length + Math.max(first, second);
+  }
+
+  /** Returns why a probe refutes an agreement of an overlap or link that was requested at agreedMs, or undefined. */
+  private findRefutation(endpoints: Uint32Array, index: number, agreedMs: number): UnsettledReason | undefined {
+    if (agreedMs <= Math.max(this.tileFailedMs[endpoints[2 * index]], this.tileFailedMs[endpoints[2 * index + 1]])) return UnsettledReason.NODE_UNREACHABLE;
+    return agreedMs <= (this.cutMs.get(this.getPairKey(endpoints, index)) ?? -Infinity) ? UnsettledReason.NEIGHBOUR_UNREACHABLE : undefined;
   }
 
   /** Reports whether another topology has answered since the last survey was requested. */
@@ -168,17 +188,17 @@ export class Evidence {
   }
 
   private computeState(): ClusterState {
-    const { graph, probe, survey, tileFailedMs, displayedFailure } = this;
+    const { graph, probe, survey, displayedFailure } = this;
     const size = survey.conditions.length;
     const [conditions, reasons, residuals] = [new Uint8Array(size), new Uint8Array(size), new Float32Array(size).fill(NaN)];
     let agreedCount = 0;
     this.overlaps.forEach((record, overlap) => {
       if (!isSurveyed(survey, graph.endpoints, overlap)) return;
       const { isAgreed, reason, residual } = record.isAgreed && overlap === displayedFailure?.overlap ? displayedFailure.observation : record;
-      const haveTilesFailed = record.agreedMs <= Math.max(tileFailedMs[graph.endpoints[2 * overlap]], tileFailedMs[graph.endpoints[2 * overlap + 1]]);
-      const isRefuted = isAgreed && haveTilesFailed;
+      const refutation = isAgreed ? this.findRefutation(graph.endpoints, overlap, record.agreedMs) : undefined;
+      const isRefuted = refutation !== undefined;
       conditions[overlap] = isAgreed && !isRefuted ? OverlapCondition.Agreed : OverlapCondition.Unsettled;
-      reasons[overlap] = isRefuted ? UnsettledReason.NODE_UNREACHABLE : reason;
+      reasons[overlap] = refutation ?? reason;
       residuals[overlap] = isRefuted ? NaN : residual;
       if (conditions[overlap] === OverlapCondition.Agreed) agreedCount++;
     });
@@ -190,7 +210,7 @@ export class Evidence {
 
   /** conditions are those of the overlaps. */
   private describeLinks({ endpoints, overlapCounts, overlapLinks }: Overview, conditions: Uint8Array) {
-    const { survey, totals, tileFailedMs } = this;
+    const { survey, totals } = this;
     const [knownCounts, agreedCounts, failedCounts] = [0, 1, 2].map(() => new Uint32Array(overlapCounts.length));
     overlapLinks.forEach((link, overlap) => {
       knownCounts[link]++;
@@ -206,7 +226,7 @@ export class Evidence {
         linkConditions[link] = knownCounts[link] < count ? OverlapCondition.Unsettled : replacedLink;
         agreedCount += agreedCounts[link];
       } else if (totals !== undefined) {
-        const haveTilesFailed = totals.requestMs <= Math.max(tileFailedMs[endpoints[2 * link]], tileFailedMs[endpoints[2 * link + 1]]);
+        const haveTilesFailed = this.findRefutation(endpoints, link, totals.requestMs) !== undefined;
         const linkAgreedCount = haveTilesFailed ? 0 : Math.min(totals.agreedCounts[link], count - failedCounts[link]);
         linkConditions[link] = linkAgreedCount === count ? OverlapCondition.Agreed : OverlapCondition.Unsettled;
         agreedCount += linkAgreedCount;

@@ -135,9 +135,11 @@ export interface Probe {
   failingTiles: Map<string, { node: string; isReadOnly: boolean; detail: string }[]>;
   /** By tile, the owners that are not the preferred node; "" is no owner. */
   owners: Map<string, string>;
+  /** By node, the owners of its neighbours that do not answer it. */
+  cutLinks: Map<string, Set<string>>;
   failoverCount: number;
   handoverCount: number;
-  /** Differs between two probes if the revision, an owner, a drain, or a node's condition or redundancy, does. */
+  /** Differs between two probes if the revision, an owner, a cut, a drain, or a node's condition or redundancy, does. */
   signature: string;
 }
 

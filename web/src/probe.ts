@@ -19,6 +19,8 @@ export function createProbe(status: GetClusterStatusResponse): Probe {
       failingTiles.set(tile, [...(failingTiles.get(tile) ?? []), { node, isReadOnly: owned && !writable, detail }]);
     }
   }
+  const cutLinks: Probe["cutLinks"] = new Map();
+  for (const { node, peer } of status.cutLinks) cutLinks.set(node, (cutLinks.get(node) ?? new Set<string>()).add(peer));
   const [failoverCount, handoverCount] = [Number(status.failoverCount), Number(status.handoverCount)];
   const isRebuilding = controller?.activities.some(({ kind }) => kind === "repair" || kind === "copy");
   // On two machines, no tile can fail over.
@@ -31,6 +33,7 @@ export function createProbe(status: GetClusterStatusResponse): Probe {
     [...failingNodes].map(([name, { condition }]) => [name, condition]),
     status.nodes.filter((node) => !node.redundancyRestored).map(({ node }) => node),
     [...owners].sort(),
+    status.cutLinks.map(({ node, peer }) => [node, peer]).sort(),
     failoverCount,
     redundancy,
     [...drainStates],
@@ -42,5 +45,5 @@ export function createProbe(status: GetClusterStatusResponse): Probe {
     unreachableNodeCount,
     ownedTileCount,
   }));
-  return { ...control, sites, topologyDigest, overlapCount, nodeCount, redundancy, failingNodes, failingTiles, owners, failoverCount, handoverCount, signature };
+  return { ...control, sites, topologyDigest, overlapCount, nodeCount, redundancy, failingNodes, failingTiles, owners, cutLinks, failoverCount, handoverCount, signature };
 }

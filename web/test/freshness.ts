@@ -57,6 +57,20 @@ test("city: another frozen node shows at the next probe, without a survey or a r
   await waitForText("#summary", "4,875unsettled16/16nodes ready");
 });
 
+test("city: a cut between two nodes shows at the next probe, and until a later survey", async (context) => {
+  const cluster = createCity();
+  const { page, waitForText } = await openAgreedDashboard(context, cluster);
+  [cluster.heldKinds, cluster.status] = [["survey", "read"], { cutLinks: [{ node: "n1", peer: "n0" }] }];
+  await page.clock.runFor(1000);
+  // Each of the 125 tiles of n0 has overlaps with the tiles at +1, +17 and -15, which are on n1.
+  await waitForText("#summary", "375unsettled16/16nodes ready");
+  await assertSelectionNotAgreed(page);
+
+  cluster.status = {};
+  await page.clock.runFor(1000);
+  await waitForText("#summary", "375unsettled16/16nodes ready");
+});
+
 test("city: a read that finds a cut overrides the last survey everywhere", async (context) => {
   const cluster = createCity();
   const { page, waitForText } = await openAgreedDashboard(context, cluster);

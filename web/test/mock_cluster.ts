@@ -21,7 +21,7 @@ export class MockCluster {
   /** By tile, the preferred nodes that differ from the default. */
   placements: Record<string, string> = {};
   /** Further fields of every cluster status. */
-  status: Pick<MessageInitShape<typeof api.GetClusterStatusResponseSchema>, "controller" | "lowestRevision" | "lowestGeneration" | "vacantNodes" | "redundancyRestored" | "nodes" | "machineCount" | "energy" | "sites"> = {};
+  status: Pick<MessageInitShape<typeof api.GetClusterStatusResponseSchema>, "controller" | "lowestRevision" | "lowestGeneration" | "vacantNodes" | "redundancyRestored" | "nodes" | "machineCount" | "energy" | "sites" | "cutLinks"> = {};
   token = "";
   /** The response to every fault, or undefined for a page without fault controls. */
   faultMessage?: string;

@@ -5679,7 +5679,9 @@ type GetClusterStatusResponse struct {
 	// Set if the caller's token is limited to some tiles. overlaps and worst_overlaps then list only the overlaps of those.
 	TokenScope *TokenScope `protobuf:"bytes,120,opt,name=token_scope,json=tokenScope,proto3" json:"token_scope,omitempty"`
 	// With include_links: each link that has an agreed overlap, with the number of those.
-	AgreedLinks   *TileLinks `protobuf:"bytes,150,opt,name=agreed_links,json=agreedLinks,proto3" json:"agreed_links,omitempty"`
+	AgreedLinks *TileLinks `protobuf:"bytes,150,opt,name=agreed_links,json=agreedLinks,proto3" json:"agreed_links,omitempty"`
+	// The nodes whose overlaps get no answer from another, also with nodes_only. An idle overlap is tried every probe interval.
+	CutLinks      []*CutLink `protobuf:"bytes,274,rep,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5966,6 +5968,66 @@ func (x *GetClusterStatusResponse) GetAgreedLinks() *TileLinks {
 	return nil
 }
 
+func (x *GetClusterStatusResponse) GetCutLinks() []*CutLink {
+	if x != nil {
+		return x.CutLinks
+	}
+	return nil
+}
+
+// CutLink means that peer owns a neighbour of a tile of node, and has not answered node for 500 ms.
+type CutLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Peer          string                 `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutLink) Reset() {
+	*x = CutLink{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutLink) ProtoMessage() {}
+
+func (x *CutLink) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutLink.ProtoReflect.Descriptor instead.
+func (*CutLink) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *CutLink) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *CutLink) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
 // A pair is two readings of one key, one from each tile of an overlap. Each reading is in at most one pair, with the other
 // tile's reading that is nearest in time. A pair's difference is the second tile's reading minus the first's, in overlap coordinates.
 type GetDisagreementsRequest struct {
@@ -5987,7 +6049,7 @@ type GetDisagreementsRequest struct {
 
 func (x *GetDisagreementsRequest) Reset() {
 	*x = GetDisagreementsRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[72]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5999,7 +6061,7 @@ func (x *GetDisagreementsRequest) String() string {
 func (*GetDisagreementsRequest) ProtoMessage() {}
 
 func (x *GetDisagreementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[72]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6012,7 +6074,7 @@ func (x *GetDisagreementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisagreementsRequest.ProtoReflect.Descriptor instead.
 func (*GetDisagreementsRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{72}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetDisagreementsRequest) GetWindowMs() uint32 {
@@ -6066,7 +6128,7 @@ type GetDisagreementsResponse struct {
 
 func (x *GetDisagreementsResponse) Reset() {
 	*x = GetDisagreementsResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[73]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6078,7 +6140,7 @@ func (x *GetDisagreementsResponse) String() string {
 func (*GetDisagreementsResponse) ProtoMessage() {}
 
 func (x *GetDisagreementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[73]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6091,7 +6153,7 @@ func (x *GetDisagreementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisagreementsResponse.ProtoReflect.Descriptor instead.
 func (*GetDisagreementsResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{73}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetDisagreementsResponse) GetFields() []*FieldDisagreements {
@@ -6164,7 +6226,7 @@ type FieldDisagreements struct {
 
 func (x *FieldDisagreements) Reset() {
 	*x = FieldDisagreements{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[74]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6176,7 +6238,7 @@ func (x *FieldDisagreements) String() string {
 func (*FieldDisagreements) ProtoMessage() {}
 
 func (x *FieldDisagreements) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[74]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6189,7 +6251,7 @@ func (x *FieldDisagreements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldDisagreements.ProtoReflect.Descriptor instead.
 func (*FieldDisagreements) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{74}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *FieldDisagreements) GetField() string {
@@ -6333,7 +6395,7 @@ type OverlapDisagreement struct {
 
 func (x *OverlapDisagreement) Reset() {
 	*x = OverlapDisagreement{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[75]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6345,7 +6407,7 @@ func (x *OverlapDisagreement) String() string {
 func (*OverlapDisagreement) ProtoMessage() {}
 
 func (x *OverlapDisagreement) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[75]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6358,7 +6420,7 @@ func (x *OverlapDisagreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapDisagreement.ProtoReflect.Descriptor instead.
 func (*OverlapDisagreement) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{75}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *OverlapDisagreement) GetOverlap() string {
@@ -6441,7 +6503,7 @@ type TileBias struct {
 
 func (x *TileBias) Reset() {
 	*x = TileBias{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[76]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6453,7 +6515,7 @@ func (x *TileBias) String() string {
 func (*TileBias) ProtoMessage() {}
 
 func (x *TileBias) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[76]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6466,7 +6528,7 @@ func (x *TileBias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileBias.ProtoReflect.Descriptor instead.
 func (*TileBias) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{76}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *TileBias) GetTile() string {
@@ -6514,7 +6576,7 @@ type TokenScope struct {
 
 func (x *TokenScope) Reset() {
 	*x = TokenScope{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[77]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6526,7 +6588,7 @@ func (x *TokenScope) String() string {
 func (*TokenScope) ProtoMessage() {}
 
 func (x *TokenScope) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[77]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6539,7 +6601,7 @@ func (x *TokenScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenScope.ProtoReflect.Descriptor instead.
 func (*TokenScope) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{77}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *TokenScope) GetTiles() []string {
@@ -7017,7 +7079,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\x02 \x01(\rR\tnodeCount\x124\n" +
 	"\x16unreachable_node_count\x18\x03 \x01(\rR\x14unreachableNodeCount\x12(\n" +
-	"\x10owned_tile_count\x18\x04 \x01(\rR\x0eownedTileCount\"\xd6\f\n" +
+	"\x10owned_tile_count\x18\x04 \x01(\rR\x0eownedTileCount\"\x87\r\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
@@ -7062,7 +7124,11 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodes\x125\n" +
 	"\vtoken_scope\x18x \x01(\v2\x14.sheaf.v1.TokenScopeR\n" +
 	"tokenScope\x127\n" +
-	"\fagreed_links\x18\x96\x01 \x01(\v2\x13.sheaf.v1.TileLinksR\vagreedLinks\"\xa2\x01\n" +
+	"\fagreed_links\x18\x96\x01 \x01(\v2\x13.sheaf.v1.TileLinksR\vagreedLinks\x12/\n" +
+	"\tcut_links\x18\x92\x02 \x03(\v2\x11.sheaf.v1.CutLinkR\bcutLinks\"1\n" +
+	"\aCutLink\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\"\xa2\x01\n" +
 	"\x17GetDisagreementsRequest\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
@@ -7195,7 +7261,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                  // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),                 // 1: sheaf.v1.OverlapStatus
@@ -7274,18 +7340,19 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(*GetClusterStatusRequest)(nil),    // 74: sheaf.v1.GetClusterStatusRequest
 	(*SiteStatus)(nil),                 // 75: sheaf.v1.SiteStatus
 	(*GetClusterStatusResponse)(nil),   // 76: sheaf.v1.GetClusterStatusResponse
-	(*GetDisagreementsRequest)(nil),    // 77: sheaf.v1.GetDisagreementsRequest
-	(*GetDisagreementsResponse)(nil),   // 78: sheaf.v1.GetDisagreementsResponse
-	(*FieldDisagreements)(nil),         // 79: sheaf.v1.FieldDisagreements
-	(*OverlapDisagreement)(nil),        // 80: sheaf.v1.OverlapDisagreement
-	(*TileBias)(nil),                   // 81: sheaf.v1.TileBias
-	(*TokenScope)(nil),                 // 82: sheaf.v1.TokenScope
-	nil,                                // 83: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                                // 84: sheaf.v1.TileRoute.LabelsEntry
-	nil,                                // 85: sheaf.v1.ControllerStatus.PendingDrainsEntry
-	nil,                                // 86: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
-	nil,                                // 87: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
-	nil,                                // 88: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	(*CutLink)(nil),                    // 77: sheaf.v1.CutLink
+	(*GetDisagreementsRequest)(nil),    // 78: sheaf.v1.GetDisagreementsRequest
+	(*GetDisagreementsResponse)(nil),   // 79: sheaf.v1.GetDisagreementsResponse
+	(*FieldDisagreements)(nil),         // 80: sheaf.v1.FieldDisagreements
+	(*OverlapDisagreement)(nil),        // 81: sheaf.v1.OverlapDisagreement
+	(*TileBias)(nil),                   // 82: sheaf.v1.TileBias
+	(*TokenScope)(nil),                 // 83: sheaf.v1.TokenScope
+	nil,                                // 84: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                                // 85: sheaf.v1.TileRoute.LabelsEntry
+	nil,                                // 86: sheaf.v1.ControllerStatus.PendingDrainsEntry
+	nil,                                // 87: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	nil,                                // 88: sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	nil,                                // 89: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	6,   // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -7312,13 +7379,13 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	2,   // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
 	14,  // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
 	19,  // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	83,  // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	84,  // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
 	22,  // 25: sheaf.v1.WatchRequest.resume_points:type_name -> sheaf.v1.ResumePoint
 	1,   // 26: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
 	2,   // 27: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
 	14,  // 28: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
 	23,  // 29: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	84,  // 30: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	85,  // 30: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
 	30,  // 31: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
 	29,  // 32: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
 	30,  // 33: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
@@ -7334,8 +7401,8 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	49,  // 43: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
 	49,  // 44: sheaf.v1.FinalizeUpgradeResponse.progress:type_name -> sheaf.v1.CommandProgress
 	61,  // 45: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
-	85,  // 46: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
-	86,  // 47: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	86,  // 46: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
+	87,  // 47: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
 	65,  // 48: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
 	66,  // 49: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
 	28,  // 50: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
@@ -7347,8 +7414,8 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	69,  // 56: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
 	71,  // 57: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
 	70,  // 58: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	87,  // 59: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
-	88,  // 60: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	88,  // 59: sheaf.v1.GetNodeStatusResponse.owner_change_counts:type_name -> sheaf.v1.GetNodeStatusResponse.OwnerChangeCountsEntry
+	89,  // 60: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 	19,  // 61: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
 	73,  // 62: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
 	19,  // 63: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
@@ -7358,64 +7425,65 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	30,  // 67: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
 	62,  // 68: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
 	75,  // 69: sheaf.v1.GetClusterStatusResponse.sites:type_name -> sheaf.v1.SiteStatus
-	82,  // 70: sheaf.v1.GetClusterStatusResponse.token_scope:type_name -> sheaf.v1.TokenScope
+	83,  // 70: sheaf.v1.GetClusterStatusResponse.token_scope:type_name -> sheaf.v1.TokenScope
 	44,  // 71: sheaf.v1.GetClusterStatusResponse.agreed_links:type_name -> sheaf.v1.TileLinks
-	79,  // 72: sheaf.v1.GetDisagreementsResponse.fields:type_name -> sheaf.v1.FieldDisagreements
-	80,  // 73: sheaf.v1.FieldDisagreements.overlaps:type_name -> sheaf.v1.OverlapDisagreement
-	80,  // 74: sheaf.v1.FieldDisagreements.unexplained_overlaps:type_name -> sheaf.v1.OverlapDisagreement
-	81,  // 75: sheaf.v1.FieldDisagreements.tiles:type_name -> sheaf.v1.TileBias
-	4,   // 76: sheaf.v1.TileBias.verdict:type_name -> sheaf.v1.BiasVerdict
-	9,   // 77: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	9,   // 78: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	15,  // 79: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	18,  // 80: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	21,  // 81: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	25,  // 82: sheaf.v1.SheafService.ReadClock:input_type -> sheaf.v1.ReadClockRequest
-	27,  // 83: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	68,  // 84: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	74,  // 85: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	77,  // 86: sheaf.v1.SheafService.GetDisagreements:input_type -> sheaf.v1.GetDisagreementsRequest
-	31,  // 87: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	33,  // 88: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	37,  // 89: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	35,  // 90: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	42,  // 91: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	45,  // 92: sheaf.v1.SheafService.GetTileLinks:input_type -> sheaf.v1.GetTileLinksRequest
-	47,  // 93: sheaf.v1.SheafService.FindOverlaps:input_type -> sheaf.v1.FindOverlapsRequest
-	50,  // 94: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	53,  // 95: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	55,  // 96: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	57,  // 97: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	59,  // 98: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
-	39,  // 99: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
-	12,  // 100: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	12,  // 101: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	16,  // 102: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	20,  // 103: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	24,  // 104: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	26,  // 105: sheaf.v1.SheafService.ReadClock:output_type -> sheaf.v1.ReadClockResponse
-	67,  // 106: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	73,  // 107: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	76,  // 108: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	78,  // 109: sheaf.v1.SheafService.GetDisagreements:output_type -> sheaf.v1.GetDisagreementsResponse
-	32,  // 110: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	34,  // 111: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	38,  // 112: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	36,  // 113: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	43,  // 114: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	46,  // 115: sheaf.v1.SheafService.GetTileLinks:output_type -> sheaf.v1.GetTileLinksResponse
-	48,  // 116: sheaf.v1.SheafService.FindOverlaps:output_type -> sheaf.v1.FindOverlapsResponse
-	52,  // 117: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	54,  // 118: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	56,  // 119: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	58,  // 120: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	60,  // 121: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
-	40,  // 122: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
-	100, // [100:123] is the sub-list for method output_type
-	77,  // [77:100] is the sub-list for method input_type
-	77,  // [77:77] is the sub-list for extension type_name
-	77,  // [77:77] is the sub-list for extension extendee
-	0,   // [0:77] is the sub-list for field type_name
+	77,  // 72: sheaf.v1.GetClusterStatusResponse.cut_links:type_name -> sheaf.v1.CutLink
+	80,  // 73: sheaf.v1.GetDisagreementsResponse.fields:type_name -> sheaf.v1.FieldDisagreements
+	81,  // 74: sheaf.v1.FieldDisagreements.overlaps:type_name -> sheaf.v1.OverlapDisagreement
+	81,  // 75: sheaf.v1.FieldDisagreements.unexplained_overlaps:type_name -> sheaf.v1.OverlapDisagreement
+	82,  // 76: sheaf.v1.FieldDisagreements.tiles:type_name -> sheaf.v1.TileBias
+	4,   // 77: sheaf.v1.TileBias.verdict:type_name -> sheaf.v1.BiasVerdict
+	9,   // 78: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	9,   // 79: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	15,  // 80: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	18,  // 81: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	21,  // 82: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	25,  // 83: sheaf.v1.SheafService.ReadClock:input_type -> sheaf.v1.ReadClockRequest
+	27,  // 84: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	68,  // 85: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	74,  // 86: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	78,  // 87: sheaf.v1.SheafService.GetDisagreements:input_type -> sheaf.v1.GetDisagreementsRequest
+	31,  // 88: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	33,  // 89: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	37,  // 90: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	35,  // 91: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	42,  // 92: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	45,  // 93: sheaf.v1.SheafService.GetTileLinks:input_type -> sheaf.v1.GetTileLinksRequest
+	47,  // 94: sheaf.v1.SheafService.FindOverlaps:input_type -> sheaf.v1.FindOverlapsRequest
+	50,  // 95: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	53,  // 96: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	55,  // 97: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	57,  // 98: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	59,  // 99: sheaf.v1.SheafService.FinalizeUpgrade:input_type -> sheaf.v1.FinalizeUpgradeRequest
+	39,  // 100: sheaf.v1.SheafService.RecordLostMachines:input_type -> sheaf.v1.RecordLostMachinesRequest
+	12,  // 101: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	12,  // 102: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	16,  // 103: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	20,  // 104: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	24,  // 105: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	26,  // 106: sheaf.v1.SheafService.ReadClock:output_type -> sheaf.v1.ReadClockResponse
+	67,  // 107: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	73,  // 108: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	76,  // 109: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	79,  // 110: sheaf.v1.SheafService.GetDisagreements:output_type -> sheaf.v1.GetDisagreementsResponse
+	32,  // 111: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	34,  // 112: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	38,  // 113: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	36,  // 114: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	43,  // 115: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	46,  // 116: sheaf.v1.SheafService.GetTileLinks:output_type -> sheaf.v1.GetTileLinksResponse
+	48,  // 117: sheaf.v1.SheafService.FindOverlaps:output_type -> sheaf.v1.FindOverlapsResponse
+	52,  // 118: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	54,  // 119: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	56,  // 120: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	58,  // 121: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	60,  // 122: sheaf.v1.SheafService.FinalizeUpgrade:output_type -> sheaf.v1.FinalizeUpgradeResponse
+	40,  // 123: sheaf.v1.SheafService.RecordLostMachines:output_type -> sheaf.v1.RecordLostMachinesResponse
+	101, // [101:124] is the sub-list for method output_type
+	78,  // [78:101] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -7432,14 +7500,14 @@ func file_sheaf_v1_sheaf_proto_init() {
 	file_sheaf_v1_sheaf_proto_msgTypes[11].OneofWrappers = []any{}
 	file_sheaf_v1_sheaf_proto_msgTypes[14].OneofWrappers = []any{}
 	file_sheaf_v1_sheaf_proto_msgTypes[18].OneofWrappers = []any{}
-	file_sheaf_v1_sheaf_proto_msgTypes[74].OneofWrappers = []any{}
+	file_sheaf_v1_sheaf_proto_msgTypes[75].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   84,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

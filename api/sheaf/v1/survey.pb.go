@@ -187,6 +187,7 @@ type SubtreeReport struct {
 	RefusingNodes []string `protobuf:"bytes,80,rep,name=refusing_nodes,json=refusingNodes,proto3" json:"refusing_nodes,omitempty"`
 	// With accepts_owned_tiles: the tiles whose TileReport would have only a node and an epoch.
 	OwnedTiles    []*OwnedTiles `protobuf:"bytes,190,rep,name=owned_tiles,json=ownedTiles,proto3" json:"owned_tiles,omitempty"`
+	CutLinks      []*CutLink    `protobuf:"bytes,274,rep,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +365,13 @@ func (x *SubtreeReport) GetRefusingNodes() []string {
 func (x *SubtreeReport) GetOwnedTiles() []*OwnedTiles {
 	if x != nil {
 		return x.OwnedTiles
+	}
+	return nil
+}
+
+func (x *SubtreeReport) GetCutLinks() []*CutLink {
+	if x != nil {
+		return x.CutLinks
 	}
 	return nil
 }
@@ -859,7 +867,7 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\aoptions\x18\x05 \x01(\v2!.sheaf.v1.GetClusterStatusRequestR\aoptions\x12/\n" +
 	"\x13accepts_owned_tiles\x18\xbe\x01 \x01(\bR\x11acceptsOwnedTiles\"H\n" +
 	"\x15SurveySubtreeResponse\x12/\n" +
-	"\x06report\x18\x01 \x01(\v2\x17.sheaf.v1.SubtreeReportR\x06report\"\xcb\b\n" +
+	"\x06report\x18\x01 \x01(\v2\x17.sheaf.v1.SubtreeReportR\x06report\"\xfc\b\n" +
 	"\rSubtreeReport\x120\n" +
 	"\x14recovered_node_count\x18\x01 \x01(\rR\x12recoveredNodeCount\x120\n" +
 	"\x14redundant_node_count\x18\x02 \x01(\rR\x12redundantNodeCount\x12+\n" +
@@ -886,7 +894,8 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\x11lowest_generation\x18\x18 \x01(\x04H\x01R\x10lowestGeneration\x88\x01\x01\x12%\n" +
 	"\x0erefusing_nodes\x18P \x03(\tR\rrefusingNodes\x126\n" +
 	"\vowned_tiles\x18\xbe\x01 \x03(\v2\x14.sheaf.v1.OwnedTilesR\n" +
-	"ownedTilesB\x12\n" +
+	"ownedTiles\x12/\n" +
+	"\tcut_links\x18\x92\x02 \x03(\v2\x11.sheaf.v1.CutLinkR\bcutLinksB\x12\n" +
 	"\x10_lowest_revisionB\x14\n" +
 	"\x12_lowest_generationJ\x04\b\x05\x10\n" +
 	"\"N\n" +
@@ -964,6 +973,7 @@ var file_sheaf_v1_survey_proto_goTypes = []any{
 	(*GetNodeStatusResponse)(nil),   // 11: sheaf.v1.GetNodeStatusResponse
 	(*TrafficStatus)(nil),           // 12: sheaf.v1.TrafficStatus
 	(*ControllerStatus)(nil),        // 13: sheaf.v1.ControllerStatus
+	(*CutLink)(nil),                 // 14: sheaf.v1.CutLink
 }
 var file_sheaf_v1_survey_proto_depIdxs = []int32{
 	9,  // 0: sheaf.v1.SurveySubtreeRequest.options:type_name -> sheaf.v1.GetClusterStatusRequest
@@ -976,17 +986,18 @@ var file_sheaf_v1_survey_proto_depIdxs = []int32{
 	12, // 7: sheaf.v1.SubtreeReport.traffic:type_name -> sheaf.v1.TrafficStatus
 	13, // 8: sheaf.v1.SubtreeReport.controller:type_name -> sheaf.v1.ControllerStatus
 	3,  // 9: sheaf.v1.SubtreeReport.owned_tiles:type_name -> sheaf.v1.OwnedTiles
-	7,  // 10: sheaf.v1.CollectPairsResponse.tiles:type_name -> sheaf.v1.TilePairs
-	8,  // 11: sheaf.v1.TilePairs.summaries:type_name -> sheaf.v1.PairSummary
-	0,  // 12: sheaf.v1.SurveyService.SurveySubtree:input_type -> sheaf.v1.SurveySubtreeRequest
-	5,  // 13: sheaf.v1.SurveyService.CollectPairs:input_type -> sheaf.v1.CollectPairsRequest
-	1,  // 14: sheaf.v1.SurveyService.SurveySubtree:output_type -> sheaf.v1.SurveySubtreeResponse
-	6,  // 15: sheaf.v1.SurveyService.CollectPairs:output_type -> sheaf.v1.CollectPairsResponse
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 10: sheaf.v1.SubtreeReport.cut_links:type_name -> sheaf.v1.CutLink
+	7,  // 11: sheaf.v1.CollectPairsResponse.tiles:type_name -> sheaf.v1.TilePairs
+	8,  // 12: sheaf.v1.TilePairs.summaries:type_name -> sheaf.v1.PairSummary
+	0,  // 13: sheaf.v1.SurveyService.SurveySubtree:input_type -> sheaf.v1.SurveySubtreeRequest
+	5,  // 14: sheaf.v1.SurveyService.CollectPairs:input_type -> sheaf.v1.CollectPairsRequest
+	1,  // 15: sheaf.v1.SurveyService.SurveySubtree:output_type -> sheaf.v1.SurveySubtreeResponse
+	6,  // 16: sheaf.v1.SurveyService.CollectPairs:output_type -> sheaf.v1.CollectPairsResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_survey_proto_init() }

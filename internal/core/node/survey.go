@@ -45,6 +45,8 @@ type Survey struct {
 	Overlaps []OverlapState
 	// ReturnedNodes is the result of abandonment.Guard.ListReturnedNodes.
 	ReturnedNodes []string
+	// UnansweringNodes is the result of agreement.Engine.ListUnansweringNodes.
+	UnansweringNodes []topology.NodeID
 }
 
 // TileState describes one tile as one of its replicas sees it; replication.Status documents the fields.
@@ -94,6 +96,7 @@ func (n *Node) advanceSurveys() {
 		result.IsRedundant = result.IsRedundant && (n.installed.State == nil || n.installed.State.QuorumMinEpoch == n.installed.Local.StateRoute.MinEpoch)
 		result.IsRedundant = result.IsRedundant && !n.installed.State.IsRestoring()
 		result.ReturnedNodes = n.abandonment.ListReturnedNodes()
+		result.UnansweringNodes = n.engine.ListUnansweringNodes()
 		result.Relays = n.router.Statistics()
 		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
 		if n.controller != nil && s.request.MaxAge == 0 {

@@ -26,6 +26,8 @@ type NodeResult struct {
 	Controller *sheafv1.ControllerStatus
 	// Overlaps holds every side that the node owns.
 	Overlaps []node.OverlapState
+	// UnansweringNodes names the owners of neighbours that do not answer the node.
+	UnansweringNodes []string
 	// The counts are those of a sheaf.v1.LatencyHistogram.
 	WriteLatencyCounts, ReadLatencyCounts []uint64
 }
@@ -50,6 +52,9 @@ func newReport(result *NodeResult, generation uint64, options *sheafv1.GetCluste
 		if status.RedundancyRestored {
 			report.RedundantNodeCount = 1
 		}
+	}
+	for _, peer := range result.UnansweringNodes {
+		report.CutLinks = append(report.CutLinks, &sheafv1.CutLink{Node: status.Node, Peer: peer})
 	}
 	ownedTiles := make(map[string]*sheafv1.TileReport)
 	for _, tile := range status.Tiles {
@@ -185,6 +190,7 @@ func mergeReports(reports []*sheafv1.SubtreeReport, options *sheafv1.GetClusterS
 		sum.OwnedTiles = append(sum.OwnedTiles, report.OwnedTiles...)
 		sum.UnreachableNodes = append(sum.UnreachableNodes, report.UnreachableNodes...)
 		sum.RefusingNodes = append(sum.RefusingNodes, report.RefusingNodes...)
+		sum.CutLinks = append(sum.CutLinks, report.CutLinks...)
 		sum.WorstOverlaps = append(sum.WorstOverlaps, report.WorstOverlaps...)
 		sum.Overlaps = append(sum.Overlaps, report.Overlaps...)
 		sum.FollowerOverlaps = append(sum.FollowerOverlaps, report.FollowerOverlaps...)

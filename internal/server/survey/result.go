@@ -87,6 +87,7 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		MachineCount:          uint32(topology.CountMachines(local.Nodes)),
 		UnreachableNodes:      report.UnreachableNodes,
 		RefusingNodes:         report.RefusingNodes,
+		CutLinks:              report.CutLinks,
 		Sites:                 r.listSites(),
 		UnspreadLogCount:      countUnspreadLogs(local),
 		VacantNodes:           r.vacantNodes,

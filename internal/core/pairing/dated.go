@@ -100,7 +100,7 @@ func (s *Sampler) pairDated(current border, state *cellState, compared [2]*dated
 		s.removePair(current, reading.match.pair)
 	}
 	match := &datedPair{lead: lead, pair: pair{
-		time: min(compared[0].arrivalTime, compared[1].arrivalTime), skew: lead.Abs(),
+		time: min(compared[0].arrivalTime, compared[1].arrivalTime), skew: lead.Abs(), isDated: true,
 		difference: current.computeDifference([2]cell.Value{compared[0].value, compared[1].value}),
 	}}
 	match.drift, match.hasDrift = state.computeDrift(lead)

@@ -41,7 +41,7 @@ const maxDifference = 1e50
 const maxObservationSkewMs = 1000
 
 // The memory of an entry of Sampler.cells, of one of Sampler.series, of a bucket, and of a datedReading with its pair.
-const cellStateBytes, seriesBytes, bucketBytes, datedReadingBytes = 192, 64, 88, 128
+const cellStateBytes, seriesBytes, bucketBytes, datedReadingBytes = 192, 64, 96, 128
 
 // IsMeasured reports whether the readings of field are paired.
 func IsMeasured(field *topology.Field) bool {

@@ -267,6 +267,23 @@ func TestDriftAccountsForMotionBetweenReadings(t *testing.T) {
 	}
 }
 
+func TestDatedReadingsWithoutAVelocityMayDifferByMotionAlone(t *testing.T) {
+	for skewMs, expectedDrift := range map[int64]float64{0: 0, 10: 0, 500: 1000} {
+		s := newSampledSide(t, "west")
+		for _, key := range []string{"train-1", "train-2"} {
+			s.reportAt(west, key, 0, 0)
+			s.reportAt(central, key, 1000, skewMs)
+		}
+		// The second sampler is that of a new owner.
+		for _, s.Sampler = range []*Sampler{s.Sampler, NewSampler(s.Tile, &s.Clock)} {
+			s.checkPairs(t, time.Minute, 2, 1000)
+			if drift := s.Summarize(time.Minute)[0].Drift; drift != expectedDrift {
+				t.Errorf("the drift is %v at a skew of %d ms, expected %v", drift, skewMs, expectedDrift)
+			}
+		}
+	}
+}
+
 func TestValuesThatJumpBetweenReportsHaveNoDrift(t *testing.T) {
 	s, random := newSampledSide(t, "west"), rand.New(rand.NewPCG(1, 1))
 	for range 10 {

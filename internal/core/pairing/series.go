@@ -14,6 +14,8 @@ const (
 	// and a window includes pairs that are older than it by at most that span.
 	minBucketSpan     = time.Second
 	bucketSpanDivisor = 2
+	// Readings that were observed minDistinctSkew apart may differ by motion alone, unless the velocity is known.
+	minDistinctSkew = 50 * time.Millisecond
 )
 
 // pair is the comparison of two readings.
@@ -26,6 +28,8 @@ type pair struct {
 	// drift is what the cell's velocity adds to difference during skew, if hasDrift.
 	drift    float64
 	hasDrift bool
+	// isDated reports that skew is between stated times of observation.
+	isDated bool
 }
 
 // sums holds those of some values and of their squares.
@@ -49,6 +53,8 @@ func (s sums) computeMeanAndVariance(count float64) (mean, variance float64) {
 type moments struct {
 	count, skewSum, driftCount float64
 	differences, drifts        sums
+	// distinctCount counts the dated pairs that have minDistinctSkew and no drift.
+	distinctCount float64
 	// opposites holds the differences from half the modulus, where differences jumps from positive to negative.
 	opposites sums
 }
@@ -65,11 +71,14 @@ func (m *moments) addPair(added pair, factor float64) {
 	if added.hasDrift {
 		m.driftCount += factor
 		m.drifts.addValue(added.drift, factor)
+	} else if added.isDated && added.skew >= minDistinctSkew {
+		m.distinctCount += factor
 	}
 }
 
 func (m *moments) addMoments(other moments) {
 	m.count, m.skewSum, m.driftCount = m.count+other.count, m.skewSum+other.skewSum, m.driftCount+other.driftCount
+	m.distinctCount += other.distinctCount
 	m.differences.addSums(other.differences)
 	m.opposites.addSums(other.opposites)
 	m.drifts.addSums(other.drifts)
@@ -161,6 +170,9 @@ func (s series) summarizeSince(start time.Duration, modulus float64) Statistics 
 		if variance > max(mean*mean, statistics.Variance) {
 			statistics.Drift *= math.Sqrt(statistics.Variance / variance)
 		}
+	}
+	if total.distinctCount > total.driftCount {
+		statistics.Drift = max(statistics.Drift, math.Abs(statistics.Mean)*total.distinctCount/total.count)
 	}
 	return statistics
 }

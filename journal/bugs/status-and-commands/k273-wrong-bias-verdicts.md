@@ -21,10 +21,10 @@ One wrong reading on a wide strip named its tile. The default `sheaf dev` named 
 **Rejected by reasoning.** Interpolating the readings would invent differences for a value that jumps between reports. Giving an inconclusive overlap a tiny weight
 would let it decide which end of a conclusive one is wrong, so it counts as agreeing or is left out.
 
-**Cost.** A compared cell counts 192 bytes instead of 128, a bucket 88 instead of 48, and a waiting reading 128. A bias below twice the drift is undecided.
+**Cost.** A compared cell counts 192 bytes instead of 128, a bucket 96 instead of 48, and a waiting reading 128. A bias below twice the drift is undecided.
 
 **Limit.** Undated readings of trains that all move one way carry no sign of a constant delay in a gateway, so it looks like a bias.
-A key that neither tile reports twice has no velocity.
+An undated key that neither tile reports twice counts as static. A dated one with a skew of 50 ms or more is undecided.
 
 **Tests.** `bias_evidence_test.go`, `TestDelayedReadingsArePairedByObservation`, `TestDriftAccountsForMotionBetweenReadings`,
 `TestDifferencesAreAveragedOnTheCircle` and `TestTrainsOfTheDefaultCityShareNoReading`.

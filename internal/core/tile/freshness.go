@@ -1,7 +1,6 @@
 package tile
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -24,32 +23,7 @@ func (t expiryOwner) PublishExpiry(update section.Update) {
 	t.host.counters.ExpiredCellCount++
 }
 
-// withoutTTL is the entry of Host.ttlStarts for a field that has no TTL.
-const withoutTTL = math.MaxUint64
-
-// recordTTLStarts runs at backups too. The earlier values of a field that gains a TTL count it from then on, whatever their timestamps.
-func (h *Host) recordTTLStarts() {
-	starts := map[topology.FieldID]uint64{}
-	for _, field := range h.Installed.Local.Fields {
-		switch previous := h.ttlStarts[field.ID]; {
-		case h.Installed.State == nil || h.Installed.State.IsRestoring():
-		case field.TTL == 0:
-			starts[field.ID] = withoutTTL
-		case previous == withoutTTL:
-			starts[field.ID] = h.Clock.Wall
-		default:
-			starts[field.ID] = previous
-		}
-	}
-	h.ttlStarts = starts
-}
-
-func (t expiryOwner) GetTTLStart(field *topology.Field) uint64 {
-	if start := t.host.ttlStarts[field.ID]; start != withoutTTL {
-		return start
-	}
-	return 0
-}
+func (t expiryOwner) GetTTLStart(field *topology.Field) uint64 { return field.TTLStartMs * 1000 }
 
 func (t expiryOwner) ReportOverdueValue(c *section.Cell) {
 	t.host.Logs.Logger.Warn("a strip is unsettled, because the wall clock shows a value beyond its TTL, and the tile cannot prove its age; "+

@@ -76,8 +76,6 @@ type Host struct {
 	replicaViews []*replicaView
 	// definitionTimes holds the node time since which the node has had a definition of each tile with a reused name.
 	definitionTimes map[cell.TileID]time.Duration
-	// ttlStarts holds the time of the wall clock at which this process has seen each field gain a TTL.
-	ttlStarts map[topology.FieldID]uint64
 	// acceptedLosses holds lostWrites.acceptedTimestamp for the later owner epochs of this process.
 	acceptedLosses map[cell.TileID]uint64
 	// isLatched follows the version.Latch.

@@ -137,7 +137,6 @@ func (h *Host) RecordDefinitionTimes() {
 		}
 	}
 	h.definitionTimes = times
-	h.recordTTLStarts()
 }
 
 func (h *Host) getDefinitionTime(tile cell.TileID) time.Duration {

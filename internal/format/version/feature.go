@@ -89,4 +89,6 @@ var (
 	RestoredLogs = Feature{"the marks of restored logs", 7}
 	// LateValues is wire.Exchange.LateValues.
 	LateValues = Feature{"the list of late values", 7}
+	// TTLStarts is topology.Lineage.TTLStarts.
+	TTLStarts = Feature{"the starts of TTLs", 7}
 )

@@ -121,6 +121,7 @@ func (r *editRun) applyRandomFile() {
 	}
 	requireNoError(r.t, err)
 	succession := topology.Succession{Revision: state.Document.Revision + 1, OwnerEpochOffset: state.Document.OwnerEpochOffset + 1, Time: 1}
+	succession.KeepsTTLStarts = state.ClusterVersion.Supports(version.TTLStarts)
 	succession.KeepsStoredIDs = state.ClusterVersion.Supports(version.FormerStoredIDs)
 	next, departure, err := r.whole.DeriveSuccessor(next, succession)
 	requireNoError(r.t, err)

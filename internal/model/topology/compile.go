@@ -131,6 +131,7 @@ func (t *Topology) buildFields() {
 		field := &Field{ID: deriveID(nameID, t.Lineage.Fields[nameID]), Name: spec.Name, Type: fieldTypes[spec.Type], Merge: mergeRules[spec.Merge], ResidualUnit: 1}
 		field.SupersedesOwn, field.Tolerance, field.TTL = spec.Supersedes == SupersedesOwn, spec.Tolerance, spec.getTTL()
 		field.IsExclusive, field.Revision = spec.isExclusive(), t.Lineage.Fields[nameID]
+		field.TTLStartMs = t.Lineage.TTLStarts[nameID]
 		if spec.Modulus != nil {
 			field.Modulus = *spec.Modulus
 		}

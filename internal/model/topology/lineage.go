@@ -22,6 +22,8 @@ type Lineage struct {
 	Tiles  map[cell.TileID]uint64   `json:"tiles,omitempty"`
 	Fields map[FieldID]uint64       `json:"fields,omitempty"`
 	Strips map[StripID]StripLineage `json:"strips,omitempty"`
+	// TTLStarts holds the Succession.Time at which each field that had no TTL got one. It needs version.TTLStarts.
+	TTLStarts map[FieldID]uint64 `json:"ttl_starts,omitempty"`
 	// OwnerEpochOffsets holds each LocalOverlap.OwnerEpochOffset, which tells an overlap from its predecessors.
 	OwnerEpochOffsets map[OverlapID]uint64 `json:"tenure_offsets,omitempty"`
 	// MinOwnerEpochOffset is that of an overlap without an entry, and RevisionOffset is added to each Succession.Revision.

@@ -140,6 +140,8 @@ type Field struct {
 	Tolerance     float64
 	// TTL is the age at which a value is flagged as expired, or 0.
 	TTL time.Duration
+	// TTLStartMs is the entry in Lineage.TTLStarts. Earlier values count their TTL from then.
+	TTLStartMs uint64
 	// IsExclusive lets only the Strip.Decider write.
 	IsExclusive bool
 	// Revision is the field's entry in Lineage.Fields.

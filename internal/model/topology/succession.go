@@ -23,6 +23,8 @@ type Succession struct {
 	FollowsAbandonment bool
 	// KeepsStoredIDs reports that the cluster version supports FormerMember.StoredID.
 	KeepsStoredIDs bool
+	// KeepsTTLStarts reports that it supports Lineage.TTLStarts.
+	KeepsTTLStarts bool
 }
 
 // WholeTile is the strip of a Membership with which a controller of cluster version 5 asks a tile that it removes for the
@@ -78,6 +80,7 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 	for name := range next.FieldsByName {
 		inheritEntry(lineage.Fields, t.Lineage.Fields, NewFieldID(name), t.FieldsByName[name] != nil, succession.Revision)
 	}
+	lineage.TTLStarts = t.deriveTTLStarts(next, succession)
 	overlaps := t.indexOverlaps()
 	for _, overlap := range next.File.Overlaps {
 		inheritEntry(lineage.OwnerEpochOffsets, t.Lineage.OwnerEpochOffsets, NewOverlapID(overlap.Name), overlaps[overlap.Name] != nil, succession.OwnerEpochOffset)

@@ -6,7 +6,8 @@
 
 **Cause.** Such a value counts its TTL from the apply, but became overdue by its write's timestamp.
 
-**Fix.** Every node notes when it sees a field gain a TTL, and no value is overdue before one TTL from then. The time is not stored. A node that restarts within that TTL
-goes by the timestamps again, which errs towards unsettled.
+**Fix.** The topology's lineage stores when a field gained its TTL, and no value is overdue before one TTL from then. That needs cluster version 7.
+
+**What failed on the way.** The first fix kept that time in each node's memory. A second independent test restarted one node within the TTL, and 111 of 137 reads were unsettled.
 
 **Test.** `TestAddedTTLCountsFromItsApply`.

@@ -136,6 +136,8 @@ func TestAddedTTLCountsFromItsApply(t *testing.T) {
 	s.GetOwner("b").Crash()
 	s.RunFor(settleTime)
 	s.require(s.readKey("b/line/sensor/block").Cells[0].IsSettled, "a settled value after a failover")
+	s.cutPower(0)
+	s.require(s.readKey("b/line/sensor/block").Cells[0].IsSettled, "a settled value after a restart")
 }
 
 func TestHandoverKeepsTheAgesOfManyRecentValues(t *testing.T) {

@@ -49,6 +49,8 @@ func (t tileModel) getReplicaSize() replicaSize {
 type diskModel struct {
 	// spareBytes is negative if the present logs do not fit at their peak. reservedBytes is for replicas that no report includes.
 	spareBytes, reservedBytes, marginBytes int64
+	// sizeBytes is the free space and the nodes' directories, or 0 if it is unknown. placedBytes sums the placed replicas' diskBytes.
+	sizeBytes, placedBytes int64
 }
 
 func getDiskSpareBytes(disk wire.NodeDisk) int64 {
@@ -75,19 +77,48 @@ func (p *plan) addDisk(node *nodeModel) {
 		if otherDisk := p.nodes[other.ID].Disk; otherDisk != (wire.NodeDisk{}) && otherDisk.DeviceID == disk.DeviceID {
 			node.disk = other.disk
 			node.disk.spareBytes += int64(disk.UsedBytes) - int64(disk.RequiredBytes)
+			node.disk.sizeBytes += int64(disk.UsedBytes)
 			return
 		}
 	}
-	node.disk = &diskModel{spareBytes: getDiskSpareBytes(disk), marginBytes: int64(disk.FreeBytes+disk.UsedBytes) / replicaMarginDivisor}
+	sizeBytes := int64(disk.FreeBytes + disk.UsedBytes)
+	node.disk = &diskModel{spareBytes: getDiskSpareBytes(disk), marginBytes: sizeBytes / replicaMarginDivisor, sizeBytes: sizeBytes}
 }
 
 func (n *nodeModel) hasDiskSpace(size replicaSize) bool {
 	return size.diskBytes == 0 || size.diskBytes+n.disk.marginBytes <= n.disk.spareBytes-n.disk.reservedBytes
 }
 
+func (n *nodeModel) hasMemory(size replicaSize) bool {
+	return size.memoryBytes == 0 || size.memoryBytes+n.growthBytes+n.marginBytes <= n.spareBytes
+}
+
 // hasCapacity reports that a further replica of size leaves the node's other replicas what their writes need.
 func (n *nodeModel) hasCapacity(size replicaSize) bool {
-	return n.hasDiskSpace(size) && (size.memoryBytes == 0 || size.memoryBytes+n.growthBytes+n.marginBytes <= n.spareBytes)
+	return n.hasDiskSpace(size) && n.hasMemory(size)
+}
+
+// A repair does without a reserve that a surviving replica lacks too, if the target then holds no more than that survivor, and is no
+// smaller. The loads are sums of the same tile reports, so they are compared exactly, and no series of repairs raises the highest.
+
+func (n *nodeModel) hasDiskSpaceForRepair(size replicaSize, survivors []*nodeModel) bool {
+	return n.hasDiskSpace(size) || slices.ContainsFunc(survivors, func(survivor *nodeModel) bool {
+		return survivor.isUsable && survivor.disk.sizeBytes != 0 && survivor.disk.sizeBytes <= n.disk.sizeBytes+n.disk.marginBytes &&
+			n.disk.placedBytes+size.diskBytes <= survivor.disk.placedBytes
+	})
+}
+
+func (n *nodeModel) hasMemoryForRepair(size replicaSize, survivors []*nodeModel) bool {
+	return n.hasMemory(size) || slices.ContainsFunc(survivors, func(survivor *nodeModel) bool {
+		return survivor.isUsable && survivor.capacityBytes != 0 && survivor.capacityBytes <= n.capacityBytes+n.marginBytes &&
+			n.placedBytes+size.memoryBytes <= survivor.placedBytes
+	})
+}
+
+// addPlacedSize counts a replica in placedBytes.
+func (n *nodeModel) addPlacedSize(size replicaSize) {
+	n.placedBytes += size.memoryBytes
+	n.disk.placedBytes += size.diskBytes
 }
 
 // replicaKey names one replica of a tile.
@@ -100,6 +131,7 @@ type replicaKey struct {
 func (p *plan) reserveReplica(tile tileModel, node *nodeModel) {
 	node.spareBytes -= tile.getReplicaBytes()
 	node.growthBytes += tile.getGrowthBytes()
+	node.addPlacedSize(tile.getReplicaSize())
 	node.disk.reservedBytes += tile.getReplicaSize().diskBytes
 	p.copiesSeenAt[replicaKey{tile.Tile, node.ID}] = p.Clock.Now
 }
@@ -110,12 +142,16 @@ func (c *Controller) findLatestTile(placement *clusterstate.Placement) (tile til
 	return tile, tile.report != nil && placement.Tile != topology.StateTile
 }
 
-// reserveGrowth sets nodeModel.growthBytes.
+// reserveGrowth sets nodeModel.growthBytes, and placedBytes.
 func (p *plan) reserveGrowth() {
 	for placement := range p.visitPlacements() {
-		if tile, isKnown := p.findLatestTile(placement); isKnown && tile.getGrowthBytes() > 0 {
+		if tile, isKnown := p.findLatestTile(placement); isKnown {
 			for _, id := range placement.ListAllReplicas() {
 				p.nodesByID[id].growthBytes += tile.getGrowthBytes()
+				p.nodesByID[id].addPlacedSize(tile.getReplicaSize())
+			}
+			if owner := p.nodesByID[tile.report.owner]; owner != nil {
+				owner.placedBytes += tile.getContentBytes()
 			}
 		}
 	}

@@ -17,6 +17,10 @@ type replicaRequest struct {
 	size    replicaSize
 	// isOptional passes over the nodes that have recently yielded such replicas.
 	isOptional bool
+	// isRepair permits a node without the reserve of hasCapacity, if no node has that. waivesReserve is set for that second search.
+	isRepair, waivesReserve bool
+	// minMemoryBytes is what a repair needs even then.
+	minMemoryBytes int64
 	// limitsPartners applies limitPartners to near.
 	limitsPartners bool
 	// hasCopySlot, unless nil, then leaves the request unmet while the nodes that suit it are busy.
@@ -28,6 +32,13 @@ func (t tileModel) requestInsteadOf(removed topology.NodeID) replicaRequest {
 	return replicaRequest{kept: t.listOthers(removed), avoided: removed, near: t.report.owner, size: t.getReplicaSize()}
 }
 
+// requestRepair is requestInsteadOf for a replica that has failed or is missing.
+func (t tileModel) requestRepair(failed topology.NodeID) replicaRequest {
+	request := t.requestInsteadOf(failed)
+	request.isRepair, request.minMemoryBytes = true, t.getReplicaBytes()
+	return request
+}
+
 // listOthers returns the replicas of t except excluded.
 func (t tileModel) listOthers(excluded topology.NodeID) []topology.NodeID {
 	return slices.DeleteFunc(slices.Clone(t.Replicas), func(id topology.NodeID) bool { return id == excluded })
@@ -37,6 +48,10 @@ func (t tileModel) listOthers(excluded topology.NodeID) []topology.NodeID {
 // already shares tiles with request.near, which is usually close to it.
 func (p *plan) chooseReplica(request replicaRequest) *nodeModel {
 	if target := p.chooseReplicaAmong(func(node *nodeModel) bool { return node.acceptsTiles() }, request); target != nil {
+		return target
+	}
+	target := p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isEligible }, request)
+	if request.waivesReserve = request.isRepair && p.isCapacityLacking; target != nil || !request.waivesReserve {
 		return target
 	}
 	return p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isEligible }, request)
@@ -61,6 +76,10 @@ func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, request rep
 			return false
 		}
 		hasCapacity := node.hasCapacity(request.size) && (!request.isOptional || !p.hasYieldedRecently(node))
+		if request.waivesReserve {
+			hasCapacity = node.hasSpareBytes(request.minMemoryBytes) &&
+				node.hasDiskSpaceForRepair(request.size, kept) && node.hasMemoryForRepair(request.size, kept)
+		}
 		p.isCapacityLacking = p.isCapacityLacking || !hasCapacity
 		return hasCapacity
 	})

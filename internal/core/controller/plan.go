@@ -84,7 +84,9 @@ type nodeModel struct {
 	spareBytes int64
 	// growthBytes is the part of that which its logs gain before their rewrites, and marginBytes what a new replica leaves besides.
 	growthBytes, marginBytes int64
-	disk                     *diskModel
+	// capacityBytes is 0 without a memory limit. placedBytes sums the placed replicas' memoryBytes and the owned tiles' content.
+	capacityBytes, placedBytes int64
+	disk                       *diskModel
 	// deficit is what it must free for the writes to its replicas, in each part that is positive.
 	deficit replicaSize
 }
@@ -226,7 +228,8 @@ func (p *plan) addNodes() {
 		node.isUsable = node.isAlive && record.Health == wire.Healthy && !node.isRetiring
 		node.isEligible = node.isUsable && !p.local.IsDrained(peer)
 		node.isMemoryExhausted, node.spareBytes = record.IsOwnerMemoryExhausted, record.getSpareBytes()
-		node.marginBytes = int64(record.Memory.CapacityBytes) / replicaMarginDivisor
+		node.capacityBytes = int64(record.Memory.CapacityBytes)
+		node.marginBytes = node.capacityBytes / replicaMarginDivisor
 		p.addDisk(node)
 		p.nodeList, p.nodesByID[peer.ID], machine.nodes = append(p.nodeList, node), node, append(machine.nodes, node)
 		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))
@@ -316,7 +319,11 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 		return false
 	}
 	if added != nil && !tile.isReady(added.ID) {
-		if !added.hasSpareBytes(tile.getReplicaBytes()) || !added.hasDiskSpace(tile.getReplicaSize()) {
+		var survivors []*nodeModel
+		if removed == 0 || !p.nodesByID[removed].isUsable {
+			survivors = p.listNodes(tile.listOthers(removed))
+		}
+		if !added.hasSpareBytes(tile.getReplicaBytes()) || !added.hasDiskSpaceForRepair(tile.getReplicaSize(), survivors) {
 			return false
 		}
 		p.reserveReplica(tile, added)

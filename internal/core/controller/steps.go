@@ -121,7 +121,7 @@ func (p *plan) repair(tile tileModel) {
 	failed, since, condition := p.findFailedReplica(tile)
 	if failed == nil {
 		if len(tile.Replicas) <= topology.BackupCount && len(p.machines) > len(tile.Replicas) && p.hasCopySlot(tile) {
-			if target := p.chooseReplicaOrDrained(tile.requestInsteadOf(0)); target != nil {
+			if target := p.chooseReplicaOrDrained(tile.requestRepair(0)); target != nil {
 				p.replace(tile, 0, target)
 			} else if !p.placeInSilentSite(tile) && (len(p.state.Drained) > 0 || p.isCapacityLacking) {
 				p.note(tile.Tile, kindBlocked, p.describeShortage("a third replica", "a third replica needs another running, healthy machine"), 0)
@@ -143,7 +143,7 @@ func (p *plan) repair(tile tileModel) {
 		if !tile.isReady(failed.ID) {
 			chooseTarget = p.chooseReplicaOrDrained
 		}
-		request := tile.requestInsteadOf(failed.ID)
+		request := tile.requestRepair(failed.ID)
 		request.limitsPartners = true
 		switch target := cmp.Or(p.findOutgoingVoter(tile, failed.ID), chooseTarget(request)); {
 		case target == nil && failed.isRetiring:

@@ -13,7 +13,7 @@ No repair, move, return or temporary replica goes where the peak would not fit, 
 **Failed attempt.** Owners reported a log's size only every 10 s. They now do so once it has grown by half.
 And removed replicas stayed on the disk until the next checkpoint, which was due only after more writes than the disk had space for. A node now begins it while it still fits.
 
-**Cost.** A tile stays at two replicas where the third would have fitted only until a later checkpoint. A node of the previous release reports no disk, and counts as having enough.
+**Cost.** A tile stays at two replicas where the third would have fitted only until a later checkpoint, except as in [K353](k353-repair-blocked-although-it-fits.md). A node of the previous release reports no disk, and counts as having enough.
 
 **Limit.** The removal is a write. If another program fills the disks of both running sites before the controller has acted, space must be freed there.
 

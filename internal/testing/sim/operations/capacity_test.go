@@ -9,6 +9,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -145,6 +146,37 @@ func TestRepairWaitsForDiskSpace(t *testing.T) {
 			r.require(isUnchanged(), "no new replica of a tile")
 			r.setDiskSize(ampleBytes, survivors...)
 			r.waitUntil("new replicas", func() bool { return !isUnchanged() })
+		})
+	}
+}
+
+// The survivors lack the reserve too, so a repair onto an equal, empty machine puts no tile at a further risk.
+func TestRepairUsesAnEqualSpareWithoutTheReserve(t *testing.T) {
+	for name, limitCapacity := range map[string]func(*ring){
+		"disk": func(r *ring) { r.setDiskSize(12*filledTileBytes, r.Nodes...) },
+		"memory": func(r *ring) {
+			r.Nodes[0].SetFreeMemory(filledTileBytes)
+			for _, n := range r.Nodes {
+				n.SetMemoryLimit(r.Nodes[0].MemoryLimitBytes)
+			}
+			r.RunFor(3 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startFilledRing(t, 3, 0)
+			file := makeRingFile(2, 3, 6)
+			addNode(file, 3)
+			r.apply(file, false)
+			spare := r.Nodes[3]
+			r.waitUntil("the spare to run", spare.IsRunning)
+			limitCapacity(r)
+			r.Nodes[2].Machine.LosePower()
+			isRepaired := func() bool {
+				return !slices.ContainsFunc(r.Topology.Routes, func(route topology.Route) bool {
+					return !slices.Contains(r.State.Find(route.ID).Replicas, spare.ID)
+				})
+			}
+			r.require(r.PollUntil(repairDelay+30*time.Second, time.Second, isRepaired), "a replica of every tile on the spare")
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
@@ -39,4 +40,32 @@ func TestLargeChangeWaitsForItsMemory(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Slow consumers of other tiles hold all of the memory.
+func TestWaitingChangeDelaysNoOtherTileAndNoSmallerChange(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := startClusterWithOptions(t, clusterOptions{addedTiles: []topology.TileSpec{{Name: "yard", Node: "n0", PrivateStrips: []string{"yard"}}}})
+		c.west.waitUntilOwner(t, "yard")
+		memory := c.west.server.limits.changeRecordBytes
+		memory.Usage.Add(memory.Capacity + 1)
+		defer memory.Release(int(memory.Capacity + 1))
+		var writes []*sheafv1.Write
+		for index := range 20 {
+			writes = append(writes, newNoteWrite(fmt.Sprint(index), strings.Repeat("x", 60_000)))
+		}
+		c.west.commitWrites(t, writes...)
+		log, _ := c.west.followChanges(t, &sheafv1.StreamChangesRequest{Tiles: []string{"west", "yard"}})
+		time.Sleep(time.Second)
+		for _, write := range writes {
+			write.Strip = "yard"
+		}
+		for _, request := range [][]*sheafv1.Write{writes[:1], writes[1:4]} {
+			_, err := c.west.client.Write(t.Context(), &sheafv1.WriteRequest{Tile: "yard", Writes: request})
+			requireNoError(t, err)
+		}
+		time.Sleep(time.Second)
+		log.checkKeys(t, "yard", "0", "1", "2", "3")
+		log.checkKeys(t, "west")
+	})
 }

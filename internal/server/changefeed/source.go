@@ -38,8 +38,10 @@ const (
 	maxRecordPageBytes = 1 << 20
 	// maxPartBytes limits a part with several changes. A compressed page may decode to many times its size.
 	maxPartBytes = 1 << 20
-	// memoryWaitTimeout interrupts the wait for that memory, so that requests and heartbeats go on.
+	// memoryWaitTimeout interrupts the wait for that memory, so that requests, heartbeats and the other tiles go on.
 	memoryWaitTimeout = 100 * time.Millisecond
+	// The other tiles are not read while maxWaitingRecordCount records wait for it, each of which holds a page.
+	maxWaitingRecordCount = 4
 )
 
 // Source reads the tiles of one feed at their owner.
@@ -61,9 +63,9 @@ type Source struct {
 	reservedCount int
 	// incomplete holds the subscriptions whose last page has ended within a record. They are completed before others are read.
 	incomplete []*subscription
-	// large, unless nil, is the one of those for whose record RecordMemory has largeBytes.
-	large      *subscription
-	largeBytes int
+	// large, unless nil, is the one of those whose record RecordMemory counts until releaseMemory.
+	large         *subscription
+	releaseMemory func()
 	// parts is the next response.
 	parts []*sheafv1.ForwardedChanges
 }
@@ -88,7 +90,11 @@ func (s *Source) Run(
 ) error {
 	s.byTile = map[string]*subscription{}
 	// After an error the event loop may still read s.large.
-	defer func() { s.RecordMemory.Add(-s.largeBytes) }()
+	defer func() {
+		if s.large != nil {
+			s.releaseMemory()
+		}
+	}()
 	pollTimer := time.NewTimer(sourceHeartbeatInterval)
 	defer pollTimer.Stop()
 	var interval time.Duration
@@ -181,26 +187,30 @@ func (s *Source) end(ended *subscription) {
 	s.incomplete = slices.DeleteFunc(s.incomplete, func(other *subscription) bool { return other == ended })
 }
 
-// reserveLargeRecord reports false if the next record is a large one, and its memory is not free yet.
-func (s *Source) reserveLargeRecord(ctx context.Context) bool {
-	for index := 0; s.large == nil && index < len(s.incomplete); index++ {
-		if totalBytes, _ := s.incomplete[index].decoder.GetIncompleteRecord(); totalBytes > maxPageBytes {
-			ctx, cancel := context.WithTimeout(ctx, memoryWaitTimeout)
-			err := s.RecordMemory.WaitAndAdd(ctx, recordCopyCount*totalBytes)
-			cancel()
-			if err != nil {
-				return false
+// reserveLargeRecord sets s.large to the first large record whose memory is free, and otherwise returns the number that wait.
+func (s *Source) reserveLargeRecord(ctx context.Context) (waitingCount int) {
+	if s.large != nil || len(s.incomplete) == 0 {
+		return 0
+	}
+	// Each record gets one attempt even after the timeout.
+	ctx, cancel := context.WithTimeout(ctx, memoryWaitTimeout)
+	defer cancel()
+	for _, polled := range s.incomplete {
+		if totalBytes, _ := polled.decoder.GetIncompleteRecord(); totalBytes > maxPageBytes {
+			if release, err := s.RecordMemory.WaitAndHold(ctx, recordCopyCount*totalBytes); err == nil {
+				s.large, s.releaseMemory = polled, release
+				return 0
 			}
-			s.large, s.largeBytes = s.incomplete[index], recordCopyCount*totalBytes
+			waitingCount++
 		}
 	}
-	return true
+	return waitingCount
 }
 
 func (s *Source) releaseLargeRecord() {
 	if s.large != nil {
-		s.RecordMemory.Add(-s.largeBytes)
-		s.large, s.largeBytes = nil, 0
+		s.releaseMemory()
+		s.large, s.releaseMemory = nil, nil
 	}
 }
 
@@ -221,7 +231,8 @@ func (s *Source) poll(ctx context.Context) (byteCount int, hasMore bool, _ error
 	if len(s.subscriptions) == 0 {
 		return 0, false, nil
 	}
-	if !s.reserveLargeRecord(ctx) {
+	waitingCount := s.reserveLargeRecord(ctx)
+	if waitingCount >= maxWaitingRecordCount {
 		return 0, true, nil
 	}
 	// After an error the function may still run, so it must not assign a named result.
@@ -239,7 +250,7 @@ func (s *Source) poll(ctx context.Context) (byteCount int, hasMore bool, _ error
 	if hasMorePages {
 		err = wait.Sleep(ctx, time.Since(startTime))
 	}
-	return byteCount, hasMorePages, err
+	return byteCount, hasMorePages || waitingCount > 0, err
 }
 
 // readPages runs in the event loop, and returns the subscriptions that have a page or an error.

@@ -55,10 +55,11 @@ func (f *Forwarder) RelayChanges(
 		}
 		if size := call.PeekMessageSize(); size >= minCountedChangeBytes {
 			silenceTimer.Stop()
-			if err := memory.WaitAndAdd(ctx, changeCopyCount*size); err != nil {
+			release, err := memory.WaitAndHold(ctx, changeCopyCount*size)
+			if err != nil {
 				return err
 			}
-			defer memory.Add(-changeCopyCount * size)
+			defer release()
 			silenceTimer.Reset(changesSilenceTimeout)
 		}
 		response, err := stream.Receive()

@@ -21,6 +21,8 @@ const (
 	MinEvictedBytes = 8 << 10
 	// An account of up to maxSmallBytes may exceed the capacity by 1/headroomDivisor, so that large messages do not refuse small ones.
 	maxSmallBytes, headroomDivisor = 64 << 10, 4
+	// WaitAndHold admits up to maxHeadroomHoldBytes to such a headroom, which larger holds cannot take.
+	maxHeadroomHoldBytes = 2 << 20
 	// progressBytes is the part of a response whose transfer counts as progress.
 	progressBytes = 64 << 10
 	// pollInterval is the delay between two attempts of an account that waits for memory.
@@ -32,6 +34,8 @@ type Memory struct {
 	*Limit
 	// encoded is the part of the usage that BeginEncoding has admitted.
 	encoded *Limit
+	// headroom is the part that WaitAndHold has admitted beyond the capacity.
+	headroom *Limit
 	// remainingScanCount is above 0 while the goroutine of evictStalledAccounts runs.
 	remainingScanCount atomic.Int32
 
@@ -42,7 +46,10 @@ type Memory struct {
 
 // NewMemory returns an unused Memory.
 func NewMemory(name string, capacity int64) *Memory {
-	return &Memory{Limit: NewLimit(name, capacity), encoded: NewLimit(name, capacity), accounts: map[*Account]struct{}{}, turns: newTurns()}
+	return &Memory{
+		Limit: NewLimit(name, capacity), encoded: NewLimit(name, capacity), headroom: NewLimit(name, capacity/headroomDivisor),
+		accounts: map[*Account]struct{}{}, turns: newTurns(),
+	}
 }
 
 // Account is the share of a Memory that one call, watch or connection holds.
@@ -107,15 +114,40 @@ func (a *Account) RecordProgress() { a.ownProgress.Add(1) }
 
 // WaitAndAdd is Add, once MustWait no longer holds.
 func (a *Account) WaitAndAdd(ctx context.Context, size int) error {
-	return a.waitUntil(ctx, func() bool {
-		a.memory.mutex.Lock()
-		defer a.memory.mutex.Unlock()
-		if a.MustWait() {
+	return a.waitUntil(ctx, func() bool { return a.tryAdd(size) })
+}
+
+// WaitAndHold is WaitAndAdd until release, except that a small size need not wait for the slow readers of large ones.
+func (a *Account) WaitAndHold(ctx context.Context, size int) (release func(), err error) {
+	headroomBytes := 0
+	err = a.waitUntil(ctx, func() bool {
+		if a.tryAdd(size) {
+			return true
+		}
+		if size > maxHeadroomHoldBytes || a.memory.shared.checkExceeded() || a.memory.headroom.Reserve(size) != nil {
 			return false
 		}
+		headroomBytes = size
 		a.Add(size)
 		return true
 	})
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		a.Add(-size)
+		a.memory.headroom.Release(headroomBytes)
+	}, nil
+}
+
+func (a *Account) tryAdd(size int) bool {
+	a.memory.mutex.Lock()
+	defer a.memory.mutex.Unlock()
+	if a.MustWait() {
+		return false
+	}
+	a.Add(size)
+	return true
 }
 
 // BeginEncoding waits until size of the held bytes may be encoded. Add can exceed the capacity many times over, since many

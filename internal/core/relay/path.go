@@ -54,6 +54,8 @@ type path struct {
 	answeredSince, answeredUntil, lostAt time.Duration
 	holdTime, recoveredAt                time.Duration
 	recoveryTimer                        timer.Timer
+	// drainProbeCount selects the next candidate of probeUndrainedRelay.
+	drainProbeCount int
 }
 
 func newPath(r *Router, node topology.NodeID) *path {
@@ -157,7 +159,11 @@ func (p *path) handleReply(relay topology.NodeID, probe wire.PathProbe) {
 	case wire.ProbeForLoss:
 		p.lossComparison.handleReply(relay, sentAt)
 	case wire.ProbeForRecovery:
-		p.recordRecoveryReply(sentAt)
+		if relay == 0 {
+			p.recordRecoveryReply(sentAt)
+		} else {
+			p.leaveDrainedRelay(relay, sentAt)
+		}
 	case wire.ProbeForAdoption:
 	}
 }
@@ -184,6 +190,7 @@ func (p *path) isRecovering() bool {
 
 func (p *path) probeRecovery() {
 	p.sendProbe(0, wire.ProbeForRecovery, false)
+	p.probeUndrainedRelay()
 	p.recoveryTimer.SetAfter(recoveryProbeInterval)
 }
 

@@ -106,7 +106,7 @@ func (h *Host) ListRequiredMachines(check Check) map[string]string {
 				}
 				isStopped := func(node *topology.Peer) bool { return node.IsIn(name) }
 				if relay := view.FindRequiredRelay(isStopped); relay != nil {
-					reasons[name] = fmt.Sprintf("the other voters of tile %q reach each other only through node %q; restore the link between their sites", l.getName(), relay.Name)
+					reasons[name] = fmt.Sprintf("the other voters of tile %q reach each other only through node %q; drain its machine, or restore the link between their sites", l.getName(), relay.Name)
 				} else if !view.CanServeWithout(isStopped) {
 					reasons[name] = fmt.Sprintf("tile %q lacks healthy, current voters on two other machines that reach each other", l.getName())
 				}

@@ -28,6 +28,22 @@ func TestOnlyRelayIsRequired(t *testing.T) {
 	r.requireWritable()
 }
 
+func TestDrainedRelayIsReplacedWithinItsSite(t *testing.T) {
+	r := &distantRing{ring: startRing(t, addSites(makeRingFile(1, 6, 6), 3), nil)}
+	r.cutLink("s0", "s1")
+	r.RunFor(5 * time.Second)
+	for _, n := range r.Nodes[4:] {
+		machine := r.Topology.NodesByID[n.ID].Machine
+		r.require(r.await(r.Control(controller.Command{Drain: machine})) == nil, "the drain of %s to complete", machine)
+		n.Machine.LosePower()
+		r.RunFor(time.Second)
+		r.requireWritable()
+		r.StartAll()
+		r.require(r.await(r.Control(controller.Command{Undrain: machine})) == nil, "the undrain of %s to complete", machine)
+		r.RunFor(10 * time.Second)
+	}
+}
+
 // The controller places the temporary replica as a permanent one before the owner has excluded it.
 func TestGroupEndsWithItsSite(t *testing.T) {
 	for _, owner := range []string{"n0", "n2"} {

@@ -126,6 +126,20 @@ func (t *Tracker) HandleLateValues(c *section.Cell, sortedHashes []uint64, areAl
 	}
 }
 
+// HandleOwnWrite follows the join of the tile's own write to c, and returns how long that has waited for its commit.
+func (t *Tracker) HandleOwnWrite(c *section.Cell) time.Duration {
+	v := t.values[valueKey{c, c.Strip.Origin}]
+	if v == nil || v.isStamped || t.owner == nil {
+		return 0
+	}
+	// This node's wall clock has given the timestamp, so an offset of it does not matter.
+	delay := time.Duration(t.clock.Wall-min(v.timestamp, t.clock.Wall)) * time.Microsecond
+	if delay > maxTransitDuration {
+		t.markUnproved(v)
+	}
+	return delay
+}
+
 // isCarried reports that a value has arrived with a much later write, whose message holds the whole cell.
 func (t *Tracker) isCarried(version cell.Version, register, previous cell.Register) bool {
 	latestArrival := version.Timestamp + uint64(maxTransitDuration.Microseconds())

@@ -180,6 +180,15 @@ func (b *Broadcaster) Add(update section.Update, sequences *order.Strip) {
 	b.unsent[strip] = unsentWrites{append(unsent.updates, update), sequences, unsent.addedAt}
 }
 
+// RecordCommitDelay counts the queued writes of strip as held for at least delay. It must follow an Add.
+func (b *Broadcaster) RecordCommitDelay(strip *section.Strip, delay time.Duration) {
+	if delay > 0 {
+		unsent := b.unsent[strip]
+		unsent.addedAt = min(unsent.addedAt, b.clock.Now-delay)
+		b.unsent[strip] = unsent
+	}
+}
+
 // Flush starts the broadcasts of the queued writes.
 func (b *Broadcaster) Flush() {
 	flushBytes := 0

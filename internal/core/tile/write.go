@@ -245,7 +245,12 @@ func (t *ownedTile) publish(update section.Update) {
 		delivery = agreement.DeliveryByOverlap
 	}
 	t.endpoints.Join(update, delivery)
+	var commitDelay time.Duration
+	if update.Cell.Field.TTL != 0 && t.expiry != nil {
+		commitDelay = t.expiry.HandleOwnWrite(update.Cell)
+	}
 	if isWide(update.Cell.Strip) {
 		t.host.Broadcaster.Add(update, t.sequences.Find(update.Cell.Strip))
+		t.host.Broadcaster.RecordCommitDelay(update.Cell.Strip, commitDelay)
 	}
 }

@@ -26,6 +26,7 @@ simulator's checker then failed 6 of 2,000 seeds, and the later attempts 6 and 3
 - A process was paused between a value's arrival and its stamp.
 - Another tile's write or delete of the same key carried the old value along.
 - The mark went to a cell that a purge had just replaced.
+- A pause delayed a write's commit, and so its stamp. The writer compares the timestamp with its own wall clock, which gave it.
 - A paused or lagging node sent or repeated a broadcast seconds after it had got the cells. After 1.5 s it now leaves expiring cells to the overlaps. A limit of 400 ms would also end the bypass of a relay on a slow network, and the wait of a large request for its budget.
 
 **What is left.** A tile takes a value for new if it arrives on a healthy path. If the datagram itself was delayed for seconds, the receiver cannot tell that from a
@@ -38,4 +39,4 @@ After a failover, a wall clock that is ahead of the writer's has the same effect
 The simulator's timed faults demanded agreement within 250 ms of a failover that followed a power cut of all machines, which contradicts the new rule. They now wait
 after such a cut until its values have expired.
 
-**Tests.** `scenario/overdue_value_test.go`, `scenario/late_broadcast_test.go`, and `checkNotOverdue` in every simulated run with right clocks.
+**Tests.** `scenario/overdue_value_test.go`, `scenario/late_broadcast_test.go`, `scenario/late_commit_test.go`, and `checkNotOverdue` in every simulated run with right clocks.

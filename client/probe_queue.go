@@ -33,9 +33,9 @@ type probeQueue struct {
 	hasChanged wait.Signal
 	// backoffLevel rises by probeBackoffCount for each doubling.
 	backoffLevel int
-	// The last turn probed lastDestination. It also stands for the requests for that destination before coversUntil.
-	lastTurnTime, coversUntil time.Time
-	lastDestination           endpoint
+	lastTurnTime time.Time
+	// endTimes holds when the last probe of each destination ended or times out. It also stands for the requests before then.
+	endTimes map[endpoint]time.Time
 }
 
 type queuedProbe struct {
@@ -81,12 +81,16 @@ func (q *probeQueue) runTurns(ctx context.Context, hasChanged wait.Signal) {
 		case probe.route == nil:
 			return
 		case probe.isNeeded():
-			q.mutex.Lock()
-			q.lastTurnTime, q.coversUntil, q.lastDestination = time.Now(), time.Now().Add(tileProbeTimeout), probe.destination
-			q.mutex.Unlock()
+			q.startTurn(probe.destination)
 			go q.runProbe(probe)
 		}
 	}
+}
+
+func (q *probeQueue) startTurn(destination endpoint) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.lastTurnTime, q.endTimes[destination] = time.Now(), time.Now().Add(tileProbeTimeout)
 }
 
 // takeNextProbe returns a probe, or the delay until its next call, or neither if the queue is empty.
@@ -99,13 +103,13 @@ func (q *probeQueue) takeNextProbe() (probe queuedProbe, delay time.Duration) {
 	}
 	elapsed := time.Since(q.lastTurnTime)
 	if elapsed > probeSeriesTimeout {
-		q.backoffLevel, q.lastDestination = 0, endpoint{}
+		q.backoffLevel, q.endTimes = 0, map[endpoint]time.Time{}
 	}
 	if interval := min(minProbeInterval<<min(q.backoffLevel/probeBackoffCount, 8), maxProbeInterval); elapsed < interval {
 		return queuedProbe{}, interval - elapsed
 	}
 	index := slices.IndexFunc(q.routes, func(r *route) bool {
-		return q.probes[r].destination != q.lastDestination || q.probes[r].requestTime.After(q.coversUntil)
+		return q.probes[r].requestTime.After(q.endTimes[q.probes[r].destination])
 	})
 	if index < 0 {
 		return queuedProbe{}, maxProbeInterval
@@ -148,9 +152,7 @@ func (q *probeQueue) runProbe(probe queuedProbe) {
 	hasFoundPath := outcome == routing.Served && probe.hasFoundPath(time.Since(startTime))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.lastDestination == probe.destination {
-		q.coversUntil = time.Now()
-	}
+	q.endTimes[probe.destination] = time.Now()
 	switch {
 	case hasFoundPath:
 		for _, waiting := range q.probes {

@@ -27,8 +27,9 @@ export class ProbeQueue {
   /** The latest request of each tile, in the order of their first. */
   readonly #waiting = new Map<object, QueuedProbe & { requestTime: number }>();
   #backoffLevel = 0;
-  /** The last turn also stands for the requests for its URL before coversUntil. */
-  #lastTurn = { time: -Infinity, url: "", coversUntil: 0 };
+  #lastTurnTime = -Infinity;
+  /** When the last probe of each URL ended, or Infinity while it runs. It also stands for the requests for that URL before then. */
+  readonly #endTimesByUrl = new Map<string, number>();
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   add(tile: object, probe: QueuedProbe): void {
@@ -38,13 +39,14 @@ export class ProbeQueue {
 
   #advance(): void {
     clearTimeout(this.#timer);
-    const elapsedMs = performance.now() - this.#lastTurn.time;
+    const elapsedMs = performance.now() - this.#lastTurnTime;
     if (elapsedMs > seriesTimeoutMs) {
-      [this.#backoffLevel, this.#lastTurn.url] = [0, ""];
+      this.#backoffLevel = 0;
+      this.#endTimesByUrl.clear();
     }
     let delayMs = Math.min(minIntervalMs * 2 ** Math.floor(this.#backoffLevel / backoffCount), maxIntervalMs) - elapsedMs;
     for (const [tile, probe] of delayMs > 0 ? [] : this.#waiting) {
-      if (probe.url === this.#lastTurn.url && probe.requestTime <= this.#lastTurn.coversUntil) {
+      if (probe.requestTime <= (this.#endTimesByUrl.get(probe.url) ?? -Infinity)) {
         continue;
       }
       this.#waiting.delete(tile);
@@ -60,13 +62,14 @@ export class ProbeQueue {
   }
 
   async #runTurn(probe: QueuedProbe): Promise<void> {
-    const turn = (this.#lastTurn = { time: performance.now(), url: probe.url, coversUntil: Infinity });
+    const startTime = (this.#lastTurnTime = performance.now());
+    this.#endTimesByUrl.set(probe.url, Infinity);
     const outcome = await probe.run(probe.url);
-    turn.coversUntil = performance.now();
-    if (outcome === "served" && probe.hasFoundPath(performance.now() - turn.time)) {
+    this.#endTimesByUrl.set(probe.url, performance.now());
+    if (outcome === "served" && probe.hasFoundPath(performance.now() - startTime)) {
       const followers = [...this.#waiting.values()].filter((follower) => follower.isNeeded());
       this.#waiting.clear();
-      this.#lastTurn = { ...turn, time: -Infinity };
+      this.#lastTurnTime = -Infinity;
       followers.forEach((follower) => void follower.run(probe.url));
     } else {
       this.#backoffLevel += outcome === "unreachable" ? 1 : backoffCount;

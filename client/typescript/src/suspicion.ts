@@ -7,7 +7,7 @@
 //
 // A false suspicion changes nothing, because the replicas check the owner themselves.
 
-import { startTimer } from "./wait.js";
+import { startTimer, waitWithTimeout } from "./wait.js";
 
 /** A sixth of the nodes' default failure timeout, to which this delay adds. */
 const minDelayMs = 25;
@@ -21,6 +21,8 @@ const decayIntervalMs = 5_000;
  */
 const minLocateTimeoutMs = 250;
 const maxLocateTimeoutMs = 2_000;
+/** A probe may move a tile during a LocateTile call, so the overdue waits also check their routes at this interval. */
+const routeCheckIntervalMs = 250;
 
 /** A wait for the next bytes of one attempt. */
 export interface Wait {
@@ -71,8 +73,13 @@ export class Suspicion {
     const startTime = performance.now();
     // An iterator visits an element again after it is added again, so this is a round robin that ends when the set is empty.
     for (const wait of this.#overdueWaits) {
-      await this.locateOwner(wait.tile, Math.round(Math.min(Math.max((performance.now() - startTime) / 2, minLocateTimeoutMs), maxLocateTimeoutMs)));
-      this.#overdueWaits.forEach((overdueWait) => overdueWait.checkRoute());
+      const timeoutMs = Math.round(Math.min(Math.max((performance.now() - startTime) / 2, minLocateTimeoutMs), maxLocateTimeoutMs));
+      const completion = this.locateOwner(wait.tile, timeoutMs).then(() => true);
+      let isComplete: boolean | undefined;
+      do {
+        isComplete = await waitWithTimeout(completion, routeCheckIntervalMs);
+        this.#overdueWaits.forEach((overdueWait) => overdueWait.checkRoute());
+      } while (!isComplete);
       if (this.#overdueWaits.delete(wait)) {
         this.#overdueWaits.add(wait);
       }

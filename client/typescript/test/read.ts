@@ -6,6 +6,8 @@ import { setTimeout } from "node:timers/promises";
 import { fromBinary } from "@bufbuild/protobuf";
 import * as sheaf from "@sarnhold-transit/sheafstore";
 import { Client, OverlapStatus, UnsettledReason } from "@sarnhold-transit/sheafstore";
+import { ProbeQueue } from "../dist/probe_queue.js";
+import { Suspicion } from "../dist/suspicion.js";
 import { encodeMessage, refuseAsUnavailable, startNode } from "./scripted_node.js";
 import { hangTimeoutMs, waitUntil } from "./wait.js";
 
@@ -151,4 +153,25 @@ test("all tiles follow the probe that has found a node that serves", async (t) =
   const durationMs = performance.now() - startTime;
   await stopReading();
   assert(durationMs < (tileCount - 1) * 450, `the tiles moved within ${durationMs} ms, expected less than one turn for each`);
+});
+
+// K359
+test("no turn goes to a URL whose probe is still unanswered", async (t) => {
+  const probedUrls: string[] = [];
+  const queue = new ProbeQueue();
+  const run = (url: string) => (probedUrls.push(url), new Promise<never>(() => {}));
+  let isNeeded = true;
+  t.after(() => (isNeeded = false));
+  for (const url of ["a", "b", "a", "b", "c"]) {
+    queue.add({}, { url, run, isNeeded: () => isNeeded, hasFoundPath: () => true });
+  }
+  await waitUntil(async () => probedUrls.length >= 3);
+  assert.deepEqual(probedUrls, ["a", "b", "c"]);
+});
+
+// K359
+test("an overdue call checks its route while a LocateTile call is pending", async (t) => {
+  let checkCount = 0;
+  const suspicion = new Suspicion(() => new Promise((resolve) => t.after(resolve)));
+  await suspicion.monitorWait(waitUntil(async () => checkCount >= 3), 0, { tile: "west", checkRoute: () => checkCount++ });
 });

@@ -15,6 +15,7 @@ import (
 // and the whole file in compressed form. A stored topology is not checked against them.
 const (
 	MaxNodeCount    = 4_096
+	MaxFieldCount   = 65_536
 	MaxTileCount    = 40_000
 	MaxOverlapCount = 800_000
 	// MaxFileBytes allows for 330 bytes of each overlap.
@@ -42,7 +43,23 @@ func CheckCounts(nodeCount, tileCount, overlapCount int) error {
 	)
 }
 
-func (f *File) checkLimits() error { return CheckCounts(len(f.Nodes), len(f.Tiles), len(f.Overlaps)) }
+func (f *File) checkLimits() error {
+	return cmp.Or(CheckCounts(len(f.Nodes), len(f.Tiles), len(f.Overlaps)), checkCount("field", len(f.Fields), MaxFieldCount))
+}
+
+var limitsByList = map[string]int{"nodes": MaxNodeCount, "fields": MaxFieldCount, "tiles": MaxTileCount, "overlaps": MaxOverlapCount}
+
+// visitLimitedElements is visitElements for the list name of limitsByList. It fails at the first element beyond the limit.
+func visitLimitedElements(decoder *jsontext.Decoder, name string, visit func(jsontext.Value) error) error {
+	count, kind, limit := 0, strings.TrimSuffix(name, "s"), limitsByList[name]
+	return visitElements(decoder, func(element jsontext.Value) error {
+		count++
+		if err := checkCount(kind, count, limit); err != nil {
+			return err
+		}
+		return visit(element)
+	})
+}
 
 // minCountedBytes is the text below which parsing is about as quick as a refusal must be.
 const minCountedBytes = 1 << 20
@@ -53,7 +70,6 @@ func checkTextLimits(data []byte) error {
 	if len(data) < minCountedBytes {
 		return nil
 	}
-	limits := map[string]int{"nodes": MaxNodeCount, "tiles": MaxTileCount, "overlaps": MaxOverlapCount}
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	_, err := decoder.ReadToken()
 	for err == nil && decoder.PeekKind() == '"' {
@@ -62,15 +78,12 @@ func checkTextLimits(data []byte) error {
 		if err != nil {
 			break
 		}
-		name, count := token.String(), 0
-		if limits[name] == 0 || decoder.PeekKind() != '[' {
+		name := token.String()
+		if limitsByList[name] == 0 || decoder.PeekKind() != '[' {
 			err = decoder.SkipValue()
 			continue
 		}
-		err = visitElements(decoder, func(jsontext.Value) error {
-			count++
-			return checkCount(strings.TrimSuffix(name, "s"), count, limits[name])
-		})
+		err = visitLimitedElements(decoder, name, func(jsontext.Value) error { return nil })
 	}
 	if limitErr, isLimit := errors.AsType[*LimitError](err); isLimit {
 		return limitErr

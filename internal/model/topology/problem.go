@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -14,6 +15,18 @@ type Problem struct {
 
 // maxProblemCount bounds the memory and the text of an error. A generated file may repeat one mistake millions of times.
 const maxProblemCount = 1000
+
+// maxProblemTextBytes bounds a problem's location and message, which may quote a string of any length.
+const maxProblemTextBytes = 2 << 10
+
+// truncateText omits the middle of a text that exceeds maxProblemTextBytes. The end of a message says what is expected.
+func truncateText(text string) string {
+	if len(text) <= maxProblemTextBytes {
+		return text
+	}
+	const keptBytes = maxProblemTextBytes/2 - 2
+	return strings.ToValidUTF8(text[:keptBytes]+"..."+text[len(text)-keptBytes:], "")
+}
 
 // ValidationError lists the problems of a file. If there are more than maxProblemCount, the last entry says so.
 type ValidationError struct {
@@ -55,7 +68,7 @@ type problemList struct {
 
 func (p *problemList) appendProblem(problem Problem) {
 	if p.count++; p.count <= maxProblemCount {
-		p.listed = append(p.listed, problem)
+		p.listed = append(p.listed, Problem{Location: truncateText(problem.Location), Message: truncateText(problem.Message)})
 	}
 }
 
@@ -67,6 +80,13 @@ func (p *problemList) add(subject entry, property, format string, arguments ...a
 	if p.isTruncated() {
 		p.count++
 		return
+	}
+	// Many problems may quote one long string, so it is truncated before it is formatted.
+	arguments = slices.Clone(arguments)
+	for index, argument := range arguments {
+		if text, isText := argument.(string); isText {
+			arguments[index] = truncateText(text)
+		}
 	}
 	problem := Problem{Location: strings.TrimPrefix(property, "."), Message: fmt.Sprintf(format, arguments...)}
 	if subject.kind != "" {

@@ -87,9 +87,6 @@ func scanProperties(source Source, names []string, visitOverlap func(jsontext.Va
 	// Whatever is used is decoded again, without these options.
 	decoder := jsontext.NewDecoder(input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	outline, err := copyProperties(decoder, names, visitOverlap)
-	if err == nil && names == nil {
-		err = checkTextLimits(outline)
-	}
 	if err != nil {
 		return nil, DescribeScanError(source, err)
 	}
@@ -120,6 +117,8 @@ func copyProperties(decoder *jsontext.Decoder, names []string, visitOverlap func
 			continue
 		case name == "overlaps" && decoder.PeekKind() == '[':
 			err = visitElements(decoder, visitOverlap)
+		case names == nil && limitsByList[name] > 0 && decoder.PeekKind() == '[':
+			value, err = copyLimitedList(decoder, name)
 		default:
 			value, err = decoder.ReadValue()
 		}
@@ -136,6 +135,16 @@ func copyProperties(decoder *jsontext.Decoder, names []string, visitOverlap func
 		}
 	}
 	return slices.Concat([]byte("{"), bytes.Join(members, []byte(",")), []byte("}")), nil
+}
+
+// copyLimitedList is ReadValue for the list name of limitsByList. It reads no further than to the limit.
+func copyLimitedList(decoder *jsontext.Decoder, name string) (jsontext.Value, error) {
+	list := jsontext.Value("[")
+	err := visitLimitedElements(decoder, name, func(element jsontext.Value) error {
+		list = append(append(list, element...), ',')
+		return nil
+	})
+	return append(bytes.TrimSuffix(list, []byte(",")), ']'), err
 }
 
 func visitElements(decoder *jsontext.Decoder, visit func(jsontext.Value) error) error {

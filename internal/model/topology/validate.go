@@ -190,7 +190,7 @@ func (v *validator) declareStrip(name string, privateTile int) (*stripRecord, er
 	case record.name != name:
 		return nil, fmt.Errorf("strip %q has the same ID as %q; rename the newer of the two", name, record.name)
 	case record.privateTile >= 0:
-		return nil, fmt.Errorf("strip %q is already a private strip of tile %q", name, v.File.Tiles[record.privateTile].Name)
+		return nil, fmt.Errorf("strip %q is already a private strip of tile %.*q", name, MaxNameBytes, v.File.Tiles[record.privateTile].Name)
 	}
 	return record, nil
 }

@@ -1,4 +1,4 @@
-"""A dry run of a well-typed topology with a million fields is parsed whole, beyond GOMEMLIMIT.
+"""A node refuses a topology with a million fields unparsed, but its copies of the request of 35 MiB exceed GOMEMLIMIT.
 
 With --control the file has one more field.
 """
@@ -21,7 +21,7 @@ def check_memory(binary: str, is_control: bool) -> tuple[bool, str]:
         result = subprocess.run(command, capture_output=True, text=True, timeout=80, check=is_control)
         peak_mib = max(cluster.read_memory_mib(node, "VmHWM") for node in cluster.addresses)
     print(result.stderr[-300:])
-    return peak_mib > 1.5 * LIMIT_MIB, f"the dry run exited with status {result.returncode}, and a node reached {peak_mib} MiB with GOMEMLIMIT={LIMIT_MIB}MiB"
+    return peak_mib > LIMIT_MIB, f"the dry run exited with status {result.returncode}, and a node reached {peak_mib} MiB with GOMEMLIMIT={LIMIT_MIB}MiB"
 
 
 run_script(check_memory)

@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,30 +17,33 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
+type writeTransport struct {
+	send    func(*sheafv1.Write)
+	receive func() *sheafv1.WriteResponse
+}
+
+var writeTransportsByName = map[string]func(*testing.T, *testNode) writeTransport{
+	"stream": func(t *testing.T, n *testNode) writeTransport {
+		stream, err := n.client.WriteStream(t.Context())
+		requireNoError(t, err)
+		return writeTransport{func(write *sheafv1.Write) { requireNoError(t, stream.Send(newWestRequest(write))) }, func() *sheafv1.WriteResponse {
+			response, err := stream.Receive()
+			requireNoError(t, err)
+			return response
+		}}
+	},
+	"multiplexed": func(t *testing.T, n *testNode) writeTransport {
+		connection := n.upgradeConnection(t)
+		return writeTransport{
+			func(write *sheafv1.Write) { connection.sendBytes(t, encodeRequest(t, write)) },
+			func() *sheafv1.WriteResponse { return connection.receiveResponse(t) },
+		}
+	},
+}
+
 // K345. The event loop stands still, so the last request waits in the connection's buffers behind a full pipeline.
 func TestWriteBehindAFullPipelineDoesNotStartLate(t *testing.T) {
-	type transport struct {
-		send    func(*sheafv1.Write)
-		receive func() *sheafv1.WriteResponse
-	}
-	for name, open := range map[string]func(*testing.T, *testNode) transport{
-		"stream": func(t *testing.T, n *testNode) transport {
-			stream, err := n.client.WriteStream(t.Context())
-			requireNoError(t, err)
-			return transport{func(write *sheafv1.Write) { requireNoError(t, stream.Send(newWestRequest(write))) }, func() *sheafv1.WriteResponse {
-				response, err := stream.Receive()
-				requireNoError(t, err)
-				return response
-			}}
-		},
-		"multiplexed": func(t *testing.T, n *testNode) transport {
-			connection := n.upgradeConnection(t)
-			return transport{
-				func(write *sheafv1.Write) { connection.sendBytes(t, encodeRequest(t, write)) },
-				func() *sheafv1.WriteResponse { return connection.receiveResponse(t) },
-			}
-		},
-	} {
+	for name, open := range writeTransportsByName {
 		for delay, expectsCommit := range map[time.Duration]bool{-600 * time.Millisecond: true, 400 * time.Millisecond: false} {
 			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
 				memnet.RunOnFakeClock(t, func(t *testing.T) {
@@ -67,6 +72,50 @@ func TestWriteBehindAFullPipelineDoesNotStartLate(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The event loop runs only every 380 ms, so the node keeps reading, but needs more than the write timeout for what it has admitted.
+func TestFlowControlRefusesNoWrite(t *testing.T) {
+	for name, open := range writeTransportsByName {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				west := startCluster(t).west
+				stream, startTime := open(t, west), time.Now()
+				var isDone atomic.Bool
+				var tasks sync.WaitGroup
+				defer tasks.Wait()
+				defer isDone.Store(true)
+				west.server.limits.pendingWriteBytes.Usage.Add(sharedPendingBytes) // as by other streams
+				defer west.server.limits.pendingWriteBytes.Usage.Add(-sharedPendingBytes)
+				tasks.Go(func() {
+					for !isDone.Load() {
+						resume := west.pauseEventLoop(t)
+						time.Sleep(380 * time.Millisecond)
+						resume()
+						time.Sleep(time.Microsecond)
+					}
+				})
+				const writeCount = 9000
+				tasks.Go(func() {
+					for index := range writeCount {
+						stream.send(newPositionWrite("train", int64(index)))
+					}
+				})
+				var failures []error
+				for range writeCount {
+					if response := stream.receive(); response.Error != nil {
+						failures = append(failures, errors.New(response.Error.String()))
+					}
+				}
+				if len(failures) > 0 {
+					t.Errorf("%d writes have failed, the first with %v; expected none", len(failures), failures[0])
+				}
+				if duration := time.Since(startTime); duration < west.server.getWriteTimeout() {
+					t.Errorf("the backlog took %v, expected more than %v", duration, west.server.getWriteTimeout())
+				}
+			})
+		})
 	}
 }
 

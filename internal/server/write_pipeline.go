@@ -23,6 +23,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/arrival"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
@@ -78,6 +79,8 @@ type writePipeline struct {
 	requests []*node.WriteRequest
 	// arrivalTime, unless zero, is the earliest time at which a request of batch may have reached the host.
 	arrivalTime time.Time
+	// readPauses excludes a stream's flow control from arrivalTime.
+	readPauses arrival.ReadPauses
 	// startDeadline, unless 0, is the node time from which the forwarding node may have failed the requests, so that none may start.
 	startDeadline time.Duration
 	// confirmsNotFound makes the pipeline confirm each unknown name by a majority, in calls with authorization.
@@ -139,8 +142,9 @@ func (p *writePipeline) isFull() bool {
 		limits.pendingWriteBytes.Usage.Load() >= limits.sharedPendingBytes || p.memory.CheckExhausted()
 }
 
-// setArrivalTime dates the next request.
+// setArrivalTime dates the next request of a stream.
 func (p *writePipeline) setArrivalTime(arrivalTime time.Time) {
+	arrivalTime = p.readPauses.RecordRead(arrivalTime, time.Now())
 	if arrivalTime.Sub(p.arrivalTime).Abs() > maxBatchSpan {
 		p.submitReceived()
 	}

@@ -21,7 +21,9 @@ A delay of any goroutine can only make a bound earlier. A message counts the lon
 | Starting a write until its deadline | Behind a lasting backlog, each would start too late to commit in time. One that has waited 1.5 s is refused. |
 | Reading the descriptor in the server | It would bypass the daemon's gate. The daemon's connection reports its reads instead. |
 
-**Costs.** A stream whose requests wait for 1.5 s in the node's buffers gets `unavailable` for those, where flow control alone had slowed it. A deadline may be up to
+On a stream, only the longest pause in its reading counts; see [the refused bulk load](k345-bulk-load-is-refused.md).
+
+**Costs.** A stream that the node does not read for 1.5 s gets `unavailable` for the requests that have waited meanwhile. A deadline may be up to
 150 ms early. The node polls its sockets ten times a second. net/http exports no stream ID, so the server reads it by reflection, which a test pins.
 
 **Not covered.** A whole request that flow control keeps in its client has not reached the host, and falls under the open part of K247. The stall estimate

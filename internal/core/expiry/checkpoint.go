@@ -107,7 +107,7 @@ func (t *Tracker) logCheckpoint(now time.Duration) {
 	}
 	c.unlogged, c.isPending = append(dropFirst(c.unlogged, count), waiting...), true
 	continues := count == maxAgeCount && len(waiting) < count
-	t.owner.AppendRecord(encodeAges(logged, now), func(err error) {
+	t.appendRecord(encodeAges(logged, now), func(err error) {
 		c.isPending = false
 		switch {
 		case err != nil:

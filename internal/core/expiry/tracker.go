@@ -21,9 +21,8 @@ const (
 	// If more are due, the next step follows after stepPause.
 	maxStampCount = 8192
 	stepPause     = time.Millisecond
-	// A record of expiries grows from minRecordBytes while each commits within stepInterval. On a slow link,
-	// a large one would make the clients' writes miss the commit timeout.
-	minRecordBytes, maxRecordBytes = 16 << 10, 256 << 10
+	// maxRecordBytes ends a record of expiries. Several may be pending; see window.go.
+	maxRecordBytes = 256 << 10
 )
 
 // Owner is a tile during one owner epoch, as its Tracker sees it.
@@ -82,10 +81,9 @@ type Tracker struct {
 	owner Owner
 	clock *timer.Clock
 	timer timer.Timer
-	// expiring lists the values of the record of expiries that is pending.
+	// expiring lists the values of the pending records of expiries, which finish in the order of the log.
 	expiring []*heldValue
-	// recordBytes limits the next record of expiries.
-	recordBytes int
+	window   commitWindow
 }
 
 // valueBytes is the memory of a heldValue, with its entries in the map and the heap.
@@ -101,7 +99,7 @@ func (t *Tracker) CountBytes() int {
 
 // NewTracker returns the tracker of a tile whose log is about to be loaded.
 func NewTracker(tile *section.Tile) *Tracker {
-	t := &Tracker{recordBytes: minRecordBytes, unproved: map[*section.Strip]*unprovedStrip{}}
+	t := &Tracker{unproved: map[*section.Strip]*unprovedStrip{}}
 	tile.OnExpiringChange, tile.Ages = t.handleChange, t
 	return t
 }
@@ -174,13 +172,14 @@ func (t *Tracker) replaceValue(c *section.Cell, version cell.Version) {
 func (t *Tracker) advance() {
 	now := t.tileTime.advance(t.clock)
 	t.stampArrivals(now)
+	hasAppended := false
 	if t.owner.CheckWritable() == nil {
-		t.expireDueValues(now)
+		hasAppended = t.expireDueValues(now)
 		t.logCheckpointIfDue(now)
 	}
 	t.markDelayedExpiries(now)
 	switch {
-	case len(t.arriving) > 0:
+	case len(t.arriving) > 0 || hasAppended && t.window.countFreeBytes() > 0 && t.hasDueValue(now):
 		t.timer.SetAfter(stepPause)
 	case len(t.values) == 0:
 		t.releaseMemory()
@@ -229,11 +228,11 @@ func dropFirst(values []*heldValue, count int) []*heldValue {
 }
 
 // expireDueValues logs each cell whole. A tile that lacks the write thus also learns what it has superseded.
-func (t *Tracker) expireDueValues(now time.Duration) {
+func (t *Tracker) expireDueValues(now time.Duration) (hasAppended bool) {
 	var updates []section.Update
 	var due []*heldValue
 	record := []byte{byte(stored.RecordCells)}
-	for t.expiring == nil && t.hasDueValue(now) && len(record) < t.recordBytes {
+	for maxBytes := min(t.window.countFreeBytes(), maxRecordBytes); t.hasDueValue(now) && len(record) < maxBytes; {
 		first := t.deadlines[0]
 		if first.isArriving {
 			// Its deadline is that of the write before.
@@ -253,16 +252,29 @@ func (t *Tracker) expireDueValues(now time.Duration) {
 		updates, record = append(updates, section.Update{Cell: c, Register: expired}), section.AppendStoredCell(record, c, expired)
 	}
 	if len(updates) == 0 {
-		return
+		return false
 	}
-	t.expiring = due
-	beganAt, byteCount := t.clock.Now, len(record)
-	t.owner.AppendRecord(record, func(err error) {
-		t.recordBytes = minRecordBytes
-		if err == nil && t.clock.Now-beganAt < stepInterval {
-			t.recordBytes = min(max(2*byteCount, minRecordBytes), maxRecordBytes)
+	t.expiring, t.window.pendingBytes = append(t.expiring, due...), t.window.pendingBytes+len(record)
+	beganAt, byteCount, queuedBytes := t.clock.Now, len(record), t.window.pendingBytes
+	t.appendRecord(record, func(err error) {
+		if t.window.pendingBytes -= byteCount; err == nil {
+			t.window.adjustLimit(queuedBytes, t.clock.Now-beganAt)
+		} else {
+			t.window.limitBytes = minWindowBytes
 		}
 		t.finishExpiry(updates, due, err)
+	})
+	return true
+}
+
+// appendRecord is Owner.AppendRecord, and measures the commit's latency.
+func (t *Tracker) appendRecord(record []byte, done func(error)) {
+	beganAt, byteCount := t.clock.Now, len(record)
+	t.owner.AppendRecord(record, func(err error) {
+		if err == nil {
+			t.window.recordLatency(byteCount, t.clock.Now-beganAt)
+		}
+		done(err)
 	})
 }
 
@@ -271,7 +283,7 @@ func (t *Tracker) hasDueValue(now time.Duration) bool {
 }
 
 func (t *Tracker) finishExpiry(updates []section.Update, due []*heldValue, err error) {
-	t.expiring = nil
+	t.expiring = dropFirst(t.expiring, len(due))
 	if t.owner == nil {
 		return
 	}

@@ -164,12 +164,15 @@ func (s *Store) beginFetch(l *retainedLog) bool {
 	return l.fetch != nil
 }
 
-func (s *Store) askNextNode(l *retainedLog) {
-	f := l.fetch
+func (s *Store) skipSilentNodes(f *fetch) {
 	for len(f.nodes) > 0 && s.Clock.Now < s.silentUntil[f.nodes[0]] {
 		f.nodes, f.hasSilentNode = f.nodes[1:], true
 	}
-	if len(f.nodes) == 0 {
+}
+
+func (s *Store) askNextNode(l *retainedLog) {
+	f := l.fetch
+	if s.skipSilentNodes(f); len(f.nodes) == 0 {
 		s.failFetch(l)
 		return
 	}
@@ -193,11 +196,15 @@ func (s *Store) handleTimeout(l *retainedLog) {
 		s.sendRequest(f)
 		return
 	}
+	s.markSilent(f.nodes[0])
+	s.askNextNode(l)
+}
+
+func (s *Store) markSilent(node topology.NodeID) {
 	if s.silentUntil == nil {
 		s.silentUntil = map[topology.NodeID]time.Duration{}
 	}
-	s.silentUntil[f.nodes[0]] = s.Clock.Now + retryDelay
-	s.askNextNode(l)
+	s.silentUntil[node] = s.Clock.Now + retryDelay
 }
 
 // failFetch follows the last node that lacks the offset (invariant 3).
@@ -227,6 +234,9 @@ func (s *Store) HandleReply(message link.Message) error {
 		return err
 	}
 	delete(s.silentUntil, message.Peer.ID)
+	if index := slices.IndexFunc(s.remoteReads, func(r *remoteRead) bool { return r.awaits(message.Peer.ID, reply.Round) }); index >= 0 {
+		return s.handleRemoteReply(s.remoteReads[index], &reply)
+	}
 	l := s.logsByTile[reply.Tile]
 	if l == nil || l.fetch == nil || l.fetch.request.Round != reply.Round || l.fetch.nodes[0] != message.Peer.ID {
 		return nil

@@ -78,6 +78,7 @@ type Store struct {
 	checkTimer timer.Timer
 	limits
 	copier
+	remoteReads []*remoteRead
 }
 
 // NewStore returns an empty store, which waits for Replay and Start.
@@ -192,8 +193,11 @@ func (s *Store) raiseFloor(l *retainedLog, floor uint64) {
 // Read returns up to maxBytes from offset on, which precedes the log of an active replica. After ErrCopying, call it again soon.
 func (s *Store) Read(tile cell.TileID, offset uint64, maxBytes int) ([]byte, error) {
 	l := s.logsByTile[tile]
-	if l == nil || offset < l.floor {
+	if l == nil {
 		return nil, ErrTrimmed
+	}
+	if offset < l.floor {
+		return s.readRemotely(l, offset, maxBytes)
 	}
 	if found := l.findSegment(offset); found != nil {
 		return found.read(nil, offset, found.End, maxBytes), nil
@@ -218,6 +222,7 @@ func (s *Store) FindOldest(tile cell.TileID, logStart uint64) (uint64, error) {
 
 func (s *Store) check() {
 	s.dropExpiredSegments()
+	s.dropAbandonedReads()
 	s.ApplyLimits()
 	s.recoverEvictedSegments()
 	s.logs = slices.DeleteFunc(s.logs, func(l *retainedLog) bool {

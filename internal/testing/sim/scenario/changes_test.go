@@ -364,9 +364,27 @@ func TestRetainedLogYieldsToMemoryAndDisk(t *testing.T) {
 	s.b.Submit(func(n *node.Node) { n.NoteLowRetentionSpace(ampleMemoryBytes) })
 	s.overwriteKeys()
 	s.require(getRetainedBytes(s.b) <= retainedBytes/2, "a lack of disk space to halve the retained log")
+	s.c.Submit(func(n *node.Node) { n.NoteLowRetentionSpace(ampleMemoryBytes) })
 	s.consumer.MayBeTrimmed = true
 	s.requireStream(s.consumer)
 	s.require(s.consumer.TrimmedCount == 1, "a reported gap")
+}
+
+func TestStreamReadsFromABackupWhatTheOwnerHasEvicted(t *testing.T) {
+	const freeBytes = 400_000
+	for _, isFirstBackupDown := range []bool{false, true} {
+		s := startStreamedTile(t, func(config *node.Config) { config.ChangeRetentionBytes = 1 << 30 })
+		s.a.SetFreeMemory(freeBytes)
+		for range 8 {
+			s.overwriteKeys()
+		}
+		s.require(isOwner(s.a, "a") && s.a.StateMachine().Summarize().Retained.EvictedBytes > freeBytes, "the owner to evict segments")
+		if isFirstBackupDown {
+			s.b.Crash()
+		}
+		s.requireStream(s.consumer)
+		s.require(getRetainedBytes(s.a) <= freeBytes, "the owner to stay within its limit")
+	}
 }
 
 func TestDeposedOwnerNeitherJudgesACursorNorKeepsAReader(t *testing.T) {

@@ -75,7 +75,7 @@ Each log's segments are copied as soon as that log is installed, so they overlap
 The two fetches of a node carried about 10 MB a second each, at round trips of 7 and 15 ms. At that rate a single log of more than about 300 MB, which the busiest overlap's tile may have, could miss the minute. That was not run, and the simulator charges no CPU time.
 
 A replica that misses more than 12 epochs still drops its segments, and copies them from the others. If they have none, the cursor fails
-with `out_of_range`. So does one at an owner that has evicted its segments, even if a backup has them, until the owner has space again.
+with `out_of_range`. An owner that has evicted its segments [reads them from a backup](../bugs/streams/k315-cursor-fails-although-backup-retains.md).
 
 ## Measurements
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -31,9 +30,11 @@ func TestChangesAcceptACursorForEachTileOfTheLargestTopology(t *testing.T) {
 }
 
 func TestChangesStayBelowTheDefaultMessageLimitOfGRPC(t *testing.T) {
-	// The first request is just below 4 MiB. The others share a compressed page of the log.
+	// The first request is just below 4 MiB. The others repeat a long key, so that one page of the log decodes to several parts.
 	overheadBytes := proto.Size(&sheafv1.WriteRequest{Writes: []*sheafv1.Write{newNoteWrite("00000", strings.Repeat("t", 300))}}) - 300
-	for _, test := range []struct{ requestCount, writeCount, textBytes, fragmentCount int }{{1, 10_000, 419 - overheadBytes, 3}, {8, 30, 60_000, 1}} {
+	for _, test := range []struct{ requestCount, writeCount, keyCount, keyBytes, textBytes, fragmentCount int }{
+		{1, 10_000, 10_000, 5, 419 - overheadBytes, 3}, {20, 1000, 1, 250, 0, 1},
+	} {
 		check := func(t *testing.T) {
 			c := startCluster(t)
 			request := &sheafv1.StreamChangesRequest{Tiles: []string{"west"}}
@@ -42,11 +43,10 @@ func TestChangesStayBelowTheDefaultMessageLimitOfGRPC(t *testing.T) {
 			for range test.requestCount {
 				writes := make([]*sheafv1.Write, test.writeCount)
 				for index := range writes {
-					keys = append(keys, fmt.Sprintf("%05d", len(keys)))
+					keys = append(keys, fmt.Sprintf("%0*d", test.keyBytes, index%test.keyCount))
 					writes[index] = newNoteWrite(keys[len(keys)-1], strings.Repeat("t", test.textBytes))
 				}
 				c.west.commitWrites(t, writes...)
-				time.Sleep(time.Second) // The log is rewritten meanwhile.
 			}
 			for _, n := range []*testNode{c.west, c.east} {
 				log := newChangeLog()

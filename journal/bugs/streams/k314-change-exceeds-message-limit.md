@@ -4,7 +4,7 @@
 
 **Symptom.** A request of 4,180,004 bytes gave a response of 4,270,052. A stock gRPC consumer failed there after each reconnection.
 
-**Cause.** A change adds a timestamp to each write, and nothing bounded a response. Smaller changes could exceed it too: a compressed page decodes to any size, and parts were merged first and measured afterwards.
+**Cause.** A change adds a timestamp to each write, and nothing bounded a response. Smaller changes could exceed it too: a page with repeated keys and names decodes to many times its size, and parts were merged first and measured afterwards.
 
 **Fix.** The owner ends a part at 1 MiB, between two changes and with an exact cursor. The called node ends a response before it would exceed 4 MiB, and sends a single larger change as `partial` fragments.
 Each has its own position, so a consumer that drops duplicates loses none. The Go client sets `whole_changes`, and JSON implies it.

@@ -164,14 +164,40 @@ func (o *Owner) handleConfirmTimeout() {
 // GetCheckedWallClock returns the lower of this node's wall clock and the latest that a backup has shown, so that
 // one machine's wrong clock cannot raise it. It asks for new readings if they are older than maxAge.
 func (o *Owner) GetCheckedWallClock(maxAge time.Duration) (wallClock uint64) {
+	o.refreshWallClocks(maxAge)
+	for _, b := range o.backups {
+		wallClock = max(wallClock, b.wallClock)
+	}
+	return min(wallClock, o.host.Clock.Wall)
+}
+
+// IsAheadOfAllClocks reports that timestamp, in microseconds, is after this node's wall clock and that of each backup that has shown one.
+// It is false if none has, so one machine's wrong clock cannot make it true.
+func (o *Owner) IsAheadOfAllClocks(timestamp uint64) (isAhead bool) {
+	if timestamp <= o.host.Clock.Wall {
+		return false
+	}
+	o.refreshWallClocks(time.Second)
+	for _, b := range o.backups {
+		if b.wallClock == 0 {
+			continue
+		}
+		if timestamp <= b.wallClock+uint64((o.host.Clock.Now-b.wallClockAt).Microseconds()) {
+			return false
+		}
+		isAhead = true
+	}
+	return isAhead
+}
+
+// refreshWallClocks asks the backups for new readings if theirs are older than maxAge.
+func (o *Owner) refreshWallClocks(maxAge time.Duration) {
 	now := o.host.Clock.Now
 	for _, b := range o.backups {
 		if now-b.wallClockAt > maxAge && now-time.Duration(b.lastProbeTime) > maxAge/2 && !b.isSilent() {
 			b.sendProbe()
 		}
-		wallClock = max(wallClock, b.wallClock)
 	}
-	return min(wallClock, o.host.Clock.Wall)
 }
 
 func (c *contact) markDirty() {

@@ -7,7 +7,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -44,13 +43,21 @@ func (c *tileContent) loadAges(record *stored.Record) {
 	}
 }
 
-// checkObservationTimes refuses a write that was observed before one that it would supersede, which may be of the same request.
+// maxObservationLead is how far ObservedAtMs may be ahead of the replicas' clocks. It blocks the later readings of its key for as long.
+const maxObservationLead = 10 * time.Minute
+
+// checkObservationTimes refuses a write that was observed in the future, or before one that it would supersede, which may be of the
+// same request.
 func (t *ownedTile) checkObservationTimes(request *WriteRequest) *Error {
 	var earlierTimes map[Key]uint64
 	for index := range request.Writes {
 		write := &request.Writes[index]
 		if write.ObservedAtMs == 0 {
 			continue
+		}
+		if leadMs := uint64(maxObservationLead.Milliseconds()); write.ObservedAtMs > leadMs && t.IsAheadOfAllClocks((write.ObservedAtMs-leadMs)*1000) {
+			return NewRefusal(CodeFailedPrecondition, "writes[%d]: observedAtMs is %d, which is over %v ahead of the clocks of the tile's replicas "+
+				"(the owner's is at %d); correct the writer's clock", index, write.ObservedAtMs, maxObservationLead, t.host.Clock.Wall/1000)
 		}
 		if latest := max(earlierTimes[write.Key], t.findLatestObservation(write)); write.ObservedAtMs < latest {
 			return NewRefusal(CodeFailedPrecondition, "writes[%d]: observedAtMs is %d, but key %q has a write that was observed later, at %d; "+
@@ -67,27 +74,14 @@ func (t *ownedTile) checkObservationTimes(request *WriteRequest) *Error {
 	return nil
 }
 
-// findLatestObservation returns the highest ObservedAtMs among the accepted writes that write would supersede, except future ones.
+// findLatestObservation returns the highest ObservedAtMs among the accepted writes that write would supersede.
 func (t *ownedTile) findLatestObservation(write *Write) (observedAtMs uint64) {
 	superseded := t.getAcceptedRegister(t.findCell(write.Key))
 	if !write.HasPrecondition {
 		superseded = write.Strip.SelectSuperseded(t.findField(write.Key), superseded)
 	}
 	for entry := range superseded.Entries() {
-		if !t.isFutureObservation(entry, write) {
-			observedAtMs = max(observedAtMs, entry.ObservedAtMs)
-		}
+		observedAtMs = max(observedAtMs, entry.ObservedAtMs)
 	}
 	return observedAtMs
-}
-
-// maxObservationSkewMs is the difference up to which a writer's clock agrees with the owner's.
-const maxObservationSkewMs = 30_000
-
-// isFutureObservation reports that the writer of entry had a wrong clock, so that its time must not block the key. The owner's
-// clock may be wrong too, so it counts only if that of write agrees with it, and entry is far ahead of both.
-func (t *ownedTile) isFutureObservation(entry cell.Entry, write *Write) bool {
-	nowMs := t.host.Clock.Wall / 1000
-	isCurrent := write.ObservedAtMs <= nowMs+maxObservationSkewMs && write.ObservedAtMs+maxObservationSkewMs >= nowMs
-	return isCurrent && entry.ObservedAtMs > nowMs+2*maxObservationSkewMs
 }

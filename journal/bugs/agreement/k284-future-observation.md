@@ -6,10 +6,14 @@
 
 **Cause.** The tile compared observation times only with each other.
 
-**Fix.** A stored time that is over 60 s ahead of the owner's clock does not bind a write whose own time is within 30 s of that clock. Two clocks then agree against one. This also frees the keys that are blocked already.
+**Fix.** The owner refuses a write whose time is over 10 minutes ahead of its own clock and of each backup's, as its latest probe reply has shown it. No clock takes part in the order of two readings.
 
-**Rejected.** Refusing the future write would refuse every dated write at an owner whose clock is behind. Ending the bound at the expiry would not help a field without `ttl_ms`.
+**Failed.** The first fix ignored a stored time that was 60 s ahead of the owner's clock if the new one agreed with that clock. An independent model-run test showed that a delayed reading agrees with a slow clock, and then replaced a later one. A feed that was 35 s late stayed blocked.
 
-**Cost.** A wrong time blocks its key for up to 60 s. If the owner's clock is over 60 s behind, a reading that is delayed by that same amount, within 30 s, can supersede a later one.
+**Rejected.** The owner's clock alone would refuse every dated write at an owner whose clock is behind. Ending the bound at the expiry would not help a field without `ttl_ms`.
 
-**Test.** `TestFutureObservationBlocksNoCurrentOne`.
+**Cost.** A writer whose clock is over 10 minutes ahead has all its dated writes refused.
+
+**Not covered.** A time up to 10 minutes ahead blocks its key until then. A tile without a backup has only one clock, and refuses nothing. A key that is already blocked needs one write without `observedAtMs`, as the refusal says.
+
+**Tests.** `TestFutureObservationIsRefusedAndBlocksNothing`, `TestOneSlowClockNeitherRefusesNorReordersObservations`.

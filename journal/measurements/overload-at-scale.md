@@ -30,3 +30,15 @@ No check found a lost or wrong value. Two of the 36 generators missed the start 
 3. Shedding stayed rare, and did no visible harm. A build without it was prepared and not run, since nothing failed that it could have explained. Its own gain at this size is therefore unknown.
 
 The latency has not improved: the healthy p99 is 2.6 times the floor's. The rush hour was not run. The cluster used 86 core-hours.
+
+## What the fixes of 0.7.0 cost on one host
+
+These are three alternating runs of the packed city (`sheaf bench --tiles 2000 --overlaps 40000 --nodes 12 --machines 4 --duration 8s --warmup 3s --rate RATE`) on an otherwise idle
+32-core AMD EPYC virtual machine. No write failed and no check did. This load has no claims and no TTL, so it shows nothing of their costs.
+
+| Writes/s | | 0971154d | 2f68144b |
+|---|---|---|---|
+| 60,000 | p99, ms | 13.4, 11.0, 10.8 | 10.0, 10.7, 10.0 |
+| | CPU for a write, µs | 232, 236, 243 | 238, 240, 247 |
+| 240,000 | p99, ms | 88, 92, 95 | 93, 81, 77 |
+| | CPU for a write, µs | 57.0, 57.6, 57.9 | 57.9, 57.8, 58.5 |

@@ -5,5 +5,5 @@
 // omits the trigger. After a fix, move its line to fixed_cases.txt, where it must pass, or replace it with a test that is as strict.
 //
 // A simulated case has simulator_test.go as its script, and a key of simulationsByName as its argument. So do the cases
-// that use the Go client, and those of the dashboard in web/test/known_bugs.ts.
+// that use the Go client.
 package knownbugs

@@ -37,11 +37,6 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"retry_at_added_tile":         withControl(simulateRetryAtAddedTile),
 	"gap_before_finalization":     withControl(simulateGapBeforeFinalization),
 	"flapping_link":               withControl(simulateFlappingLink),
-	"readings_after_hang":         simulateDashboard("readings_after_hang"),
-	"limited_token":               simulateDashboard("limited_token"),
-	"spread":                      simulateDashboard("spread"),
-	"low_window":                  simulateDashboard("low_window"),
-	"page_after_apply":            simulateDashboard("page_after_apply"),
 	"large_write_to_silent_node":  simulateLargeWriteToSilentNode,
 }
 

@@ -159,9 +159,16 @@ function renderRow({ identity, cells, differs }: Row, results: SideResult[]): HT
     createElement("th", "", renderText(identity.key), createElement("small", "", identity.field), createElement("small", "", identity.strip)),
     ...cells.map((cell, side) => {
       if (cell === undefined) return createElement("td", "note", isFromOwner(results[side]) ? "absent" : "unknown");
-      return createElement("td", "", renderSibling(cell, ""), ...cell.conflicts.map((conflict) => renderSibling(conflict, cell.withinTolerance ? "" : "conflict")));
+      const conflicts = cell.conflicts.map((conflict) => renderSibling(conflict, cell.withinTolerance ? "" : "conflict"));
+      return createElement("td", "", renderSibling(cell, ""), ...conflicts, ...renderSpread(cell));
     }),
   );
+}
+
+function renderSpread({ spread, withinTolerance, value }: Cell): Child[] {
+  // The rounding hides the error of a subtraction, as in 0.3 - 0.1.
+  const text = `spread ${Number.isInteger(spread) ? spread : Number(spread.toPrecision(6))}${withinTolerance ? " · within tolerance" : ""}`;
+  return spread > 0 && value?.kind.case !== "text" ? [createElement("small", "", text)] : [];
 }
 
 /** Text is quoted, which shows an empty one and tells "deleted" from a deletion. */

@@ -11,7 +11,7 @@ import { findFailure, hasExpired, inspectOverlap, renderComparison, type Inspect
 import { listenToPagers, resetPage } from "./list";
 import { MapView } from "./map";
 import type { ClusterState, Graph, SurveyResult } from "./model";
-import { describeMissingName, selectFocusTiles } from "./overview";
+import { describeMissingName, describeScopeLimit, selectFocusTiles } from "./overview";
 import { OwnerLog } from "./owner_log";
 import { Panels, renderSummary } from "./panels";
 import { Poller } from "./poller";
@@ -173,7 +173,7 @@ function renderSelection(): void {
   const node = selection?.kind === "node" ? selection.index : tile === undefined ? undefined : (state?.tiles[tile].owner ?? graph.tiles[tile].nodeIndex);
   faultControls.setTarget({ tile: tile === undefined ? undefined : graph.tiles[tile].name, node: node === undefined ? undefined : graph.nodes[node].name });
   const panels = createPanels();
-  const missingNameText = describeMissingName(graph, splitFragment(location.hash)?.name ?? "");
+  const missingNameText = describeMissingName(graph, splitFragment(location.hash)?.name ?? "") ?? describeScopeLimit(graph);
   let body: Child[] = [createElement("p", "note", missingNameText ?? "This cluster has nothing with the name in the URL.")];
   if (selection?.kind === "overlap") body = renderComparison(graph, state, selection.index, reading, keyFilter.value);
   else if (selection !== undefined) body = panels.renderMembers(selection);
@@ -201,10 +201,12 @@ function applyFragment(revealsSelection: boolean): void {
   const target = parseFragment(graph, location.hash);
   [selection, reading] = [target, undefined];
   // A new generation selects the same fragment again.
-  if (location.hash !== scrolledFragment) keyFilter.value = "";
+  if (location.hash !== scrolledFragment) {
+    keyFilter.value = "";
+    resetPage("selection");
+  }
   inspection.abort();
   evidence?.setDisplayedFailure(undefined);
-  resetPage("selection");
   map.setSelection(target, revealsSelection);
   renderSelection();
   scrollToSelection();

@@ -76,3 +76,8 @@ export function describeMissingName({ hasAllNames, overview }: Graph, name: stri
   if (overview !== undefined) return name === "" || overview.resolvedNames.includes(name) ? undefined : "Looking for this name…";
   return hasAllNames ? undefined : "No node has reported this name, and the topology's names have not arrived yet.";
 }
+
+/** Returns what the page says instead of denying a name that may belong to a tile outside the token's scope, or undefined without a scope. */
+export function describeScopeLimit({ permittedTiles }: Graph): string | undefined {
+  return permittedTiles && "Nothing of the token's tiles was found under this name. The token does not apply to the other tiles.";
+}

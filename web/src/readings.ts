@@ -17,6 +17,8 @@ const minPollIntervalMs = 2000;
 /** The pause after a call is at least this many times its duration, which bounds the load on a large cluster. */
 const pollIntervalFactor = 5;
 const callTimeoutMs = 30_000;
+/** The longest pause after a failed call, whose duration may be that of an outage. */
+const maxRetryIntervalMs = 10_000;
 
 const undecidedReasons: Partial<Record<BiasVerdict, string>> = {
   [BiasVerdict.TOO_FEW_READINGS]: "too few readings",
@@ -81,11 +83,19 @@ export class ReadingsLayer {
         if (signal.aborted) return;
         [this.response, this.failureMessage] = "fields" in result ? [result, ""] : [undefined, result.message];
         this.requestMs = requestMs;
-        updateChildren(this.fieldSelect, (this.response?.fields ?? []).map(({ field }) => new Option(escapeText(field), field)));
+        if (this.response !== undefined) this.setFields(this.response.fields);
         this.onChange();
       }
-      await new Promise((resolve) => setTimeout(resolve, Math.max(minPollIntervalMs, pollIntervalFactor * (readClockMs() - requestMs))));
+      const intervalMs = Math.max(minPollIntervalMs, pollIntervalFactor * (readClockMs() - requestMs));
+      await new Promise((resolve) => setTimeout(resolve, this.response === undefined ? Math.min(intervalMs, maxRetryIntervalMs) : intervalMs));
     }
+  }
+
+  /** Keeps the selected field if fields still has it. */
+  private setFields(fields: FieldDisagreements[]): void {
+    const selectedField = this.fieldSelect.value;
+    updateChildren(this.fieldSelect, fields.map(({ field }) => new Option(escapeText(field), field)));
+    if (fields.some(({ field }) => field === selectedField)) this.fieldSelect.value = selectedField;
   }
 
   private get field(): FieldDisagreements | undefined {

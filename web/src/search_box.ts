@@ -3,7 +3,7 @@
 import { createElement, findElement, updateChildren, type Child } from "./dom";
 import { renderList, resetPage } from "./list";
 import type { Graph } from "./model";
-import { describeMissingName } from "./overview";
+import { describeMissingName, describeScopeLimit } from "./overview";
 import { SearchIndex } from "./search";
 import { getName, type Selection } from "./selection";
 
@@ -54,7 +54,7 @@ export class SearchBox {
     if (this.list.hidden) return;
     if (this.index?.graph !== this.getGraph()) this.updateMatches();
     const graph = this.index?.graph;
-    const denial = `Nothing has this name or label.${graph?.overview ? " In a cluster of this size, enter the whole name of an overlap or a strip." : ""}`;
+    const denial = `${(graph && describeScopeLimit(graph)) ?? "Nothing has this name or label."}${graph?.overview ? " In a cluster of this size, enter the whole name of an overlap or a strip." : ""}`;
     const emptyText = (graph && describeMissingName(graph, this.query)) ?? denial;
     const children = this.index === undefined ? [createElement("p", "note", "Loading the names…")] : renderList("matches", this.matches, emptyText, this.renderMatch);
     updateChildren(this.list, children);

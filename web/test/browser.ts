@@ -205,7 +205,7 @@ test("a limited token shows only the values of its tiles, and its revocation ask
   await waitForText(".sides thead", /weston n0agreed.*centralon n1hidden/);
   await waitForText("#summary", /^1of 1 overlaps agreed/);
   await page.evaluate(() => (location.hash = "overlap=central-east"));
-  await waitForText("#selection-kind", "Not found");
+  await waitForText("#selection-body", "The token does not apply to the other tiles");
   assert.doesNotMatch(await page.innerText("body"), /secret-/);
   runSheaf("token", "revoke", "west");
   await page.locator("#token-error").waitFor();

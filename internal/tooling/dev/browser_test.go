@@ -35,7 +35,7 @@ func TestDistrictsInBrowser(t *testing.T) {
 func TestScriptedClustersInBrowser(t *testing.T) {
 	t.Parallel()
 	chromiumPath := findChromium(t)
-	for _, fileName := range []string{"unit.ts", "freshness.ts", "interaction.ts", "control.ts", "large_cluster.ts"} {
+	for _, fileName := range []string{"unit.ts", "freshness.ts", "interaction.ts", "selection.ts", "control.ts", "large_cluster.ts"} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
 			isolation.RunTest(t, func(t *testing.T) { runBrowserFile(t, fileName, ".", "CHROMIUM_PATH="+chromiumPath) })

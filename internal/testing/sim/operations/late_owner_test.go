@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -53,18 +54,42 @@ func (r *lateOwnerRing) getKnownOwner(n *sim.Node, tile string) *topology.Peer {
 // K226
 func TestSuspicionsOfALateOwnerDoNotGrowWithItsTiles(t *testing.T) {
 	t.Parallel()
-	r := startLateOwnerRing(t, 120)
-	r.owner.InputLag = 90 * time.Millisecond
-	for _, gateway := range r.gateways {
-		r.startSuspectingAllTiles(gateway)
+	for _, test := range []struct {
+		lag                   time.Duration
+		hasBusyBackup, isShed bool
+	}{
+		{lag: 90 * time.Millisecond},
+		{lag: 100 * time.Millisecond, isShed: true},
+		{lag: 100 * time.Millisecond, hasBusyBackup: true},
+		{lag: slowOwnerLag, isShed: true},
+		{lag: slowOwnerLag, hasBusyBackup: true},
+	} {
+		t.Run(fmt.Sprintf("lag=%v,hasBusyBackup=%t", test.lag, test.hasBusyBackup), func(t *testing.T) {
+			t.Parallel()
+			r := startLateOwnerRing(t, 120)
+			if test.hasBusyBackup {
+				r.startLagging(r.Nodes[5], func() time.Duration { return 60 * time.Millisecond })
+				r.RunFor(500 * time.Millisecond)
+			}
+			r.owner.InputLag = test.lag
+			for _, gateway := range r.gateways {
+				r.startSuspectingAllTiles(gateway)
+			}
+			r.RunFor(time.Second)
+			rate := r.countPackets(2*time.Second, func(packet *sim.Packet) bool {
+				return slices.Contains(r.gateways, packet.From) && packet.MessageType() == wire.TypeLocate
+			})
+			limit := 2 * len(r.gateways) * (1 + topology.BackupCount)
+			r.require(0 < rate && rate <= limit, "1 to %d datagrams with suspicions a second, but the gateways have sent %d", limit, rate)
+			if !test.isShed {
+				r.require(r.countOwned(r.owner) == len(r.tiles), "the owner to keep its tiles")
+				return
+			}
+			r.RunFor(2 * time.Second)
+			r.require(r.countOwned(r.owner) == 0 && r.countSheddings() == uint64(len(r.tiles)),
+				"each tile to leave by one shedding within 5 s, but %d remain after %d sheddings", r.countOwned(r.owner), r.countSheddings())
+		})
 	}
-	r.RunFor(time.Second)
-	rate := r.countPackets(2*time.Second, func(packet *sim.Packet) bool {
-		return slices.Contains(r.gateways, packet.From) && packet.MessageType() == wire.TypeLocate
-	})
-	r.require(r.countOwned(r.owner) == len(r.tiles), "the owner to keep its tiles")
-	limit := 2 * len(r.gateways) * (1 + topology.BackupCount)
-	r.require(0 < rate && rate <= limit, "1 to %d datagrams with suspicions a second, but the gateways have sent %d", limit, rate)
 }
 
 // The gateway has used its budget, and has more tiles than fit in a round.

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/relay"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -183,9 +185,36 @@ func requireBypassedLink(t *testing.T, faultyLossShare float64, maxTrafficPercen
 	r.requireNoFailover()
 }
 
-// The first link fails often enough for its hold time to outlast the failure of the second.
 func TestLossyRelayIsLeft(t *testing.T) {
+	t.Run("with checks", func(t *testing.T) { checkLossyRelayIsLeft(t, false) })
+	// A check may leave a relay by chance, and its node then checks the others.
+	t.Run("only by a comparison", func(t *testing.T) { checkLossyRelayIsLeft(t, true) })
+}
+
+// classifyProbe reports whether packet is a probe of a check or its reply, and whether it goes through a relay.
+func classifyProbe(packet *sim.Packet) (isOfCheck, isRelayed bool) {
+	var relayed wire.Relayed
+	messageType, body := wire.PeekMessage(packet.Payload)
+	if isRelayed = (messageType == wire.TypeRelayRequest || messageType == wire.TypeRelayDelivery) && relayed.Decode(body) == nil; isRelayed {
+		messageType, body = wire.PeekMessage(relayed.Payload)
+	}
+	var probe wire.PathProbe
+	isProbe := messageType == wire.TypePathProbe || messageType == wire.TypePathProbeReply
+	return isProbe && probe.Decode(body) == nil && probe.Purpose == wire.ProbeForCheck, isRelayed
+}
+
+// The first link fails often enough for its hold time to outlast the failure of the second. If checksKeepRelays, the check
+// of a relayed path loses no probe through a relay, and every direct one.
+func checkLossyRelayIsLeft(t *testing.T, checksKeepRelays bool) {
 	r := startDistantRing(t, nil)
+	hasRelay := map[[2]topology.NodeID]bool{}
+	if checksKeepRelays {
+		for _, n := range r.Nodes {
+			n.Submit(func(machine *node.Node) {
+				machine.ObservePaths(func(change relay.Change) { hasRelay[[2]topology.NodeID{n.ID, change.Node}] = change.Relay != 0 })
+			})
+		}
+	}
 	for _, healthyTime := range []time.Duration{4 * time.Second, 7 * time.Second, time.Second} {
 		r.cutLink("s0", "s1")
 		r.RunFor(time.Second)
@@ -197,6 +226,9 @@ func TestLossyRelayIsLeft(t *testing.T) {
 		from, to := packet.From.Local.Self.Site, packet.To.Local.Self.Site
 		if packet.MessageType() == wire.TypeRelayRequest && to == "s2" && packet.Class == wire.ClassAgreement {
 			lastRelayedAt = r.Now()
+		}
+		if isOfCheck, isRelayed := classifyProbe(packet); checksKeepRelays && isOfCheck {
+			return !isRelayed && packet.MessageType() == wire.TypePathProbe && hasRelay[[2]topology.NodeID{packet.From.ID, packet.To.ID}]
 		}
 		return from != to && from != "s0" && to != "s0" && r.Random.Float64() < 0.15
 	}

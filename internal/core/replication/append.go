@@ -283,7 +283,7 @@ func (b *backup) sendRecords() {
 		size := log.end - b.next - min(withheldBytes, log.end-b.next)
 		isUnbudgeted := b.hasUnbudgetedBytes()
 		if isUnbudgeted {
-			size = min(b.lagLimit.unbudgetedEnd-b.next, b.lagLimit.unbudgetedAppendBytes)
+			size = b.getUnbudgetedAppendSize()
 		}
 		isProbing := b.progress == backupProbing || b.progress == backupSilent || b.timeoutCount >= silenceMissCount
 		// An empty append has a higher class than a paced one, so it could overtake that and report a gap.
@@ -305,6 +305,9 @@ func (b *backup) sendRecords() {
 			size = min(size, uint64(b.host.Link.GetCatchUpSize()))
 		} else if !b.beginBatch(b) {
 			return
+		}
+		if isUnbudgeted && size > 0 {
+			b.lagLimit.unbudgetedSentAt = b.host.Clock.Now
 		}
 		b.sendAppend(min(size, maxAppendSize), isCatchUp)
 	}

@@ -11,6 +11,9 @@ import "time"
 // the budgeted bytes. Writes below three quarters of the catch-up's rate thus add nothing to a congested link.
 const lagSlackDivisor = 4
 
+// maxUnbudgetedInterval bounds lagLimit.unbudgetedInterval, because the budgeted appends wait behind the excess.
+const maxUnbudgetedInterval = 50 * time.Millisecond
+
 // lagLimit divides the bytes of a catch-up into budgeted and unbudgeted ones.
 type lagLimit struct {
 	maxBytes uint64
@@ -20,6 +23,8 @@ type lagLimit struct {
 	budgetedEnd, unbudgetedEnd uint64
 	// unbudgetedAppendBytes bounds an append of the latter. One is in flight at a time, unless this exceeds maxAppendSize.
 	unbudgetedAppendBytes uint64
+	// unbudgetedInterval is the least time from one of them, at unbudgetedSentAt, to the next, while the catch-up is paced.
+	unbudgetedInterval, unbudgetedSentAt time.Duration
 	// withinLimitAt is the last time at which the lag had no excess, apart from the unbudgeted bytes.
 	withinLimitAt time.Duration
 }
@@ -60,8 +65,14 @@ func (b *backup) enforceLagLimit() {
 		l.unbudgetedEnd, l.isReached = end-l.maxBytes, true
 		// The excess leaves at twice the rate at which it has grown. After a stall on a congested link,
 		// one append with all of it would queue in front of the commits of every tile.
-		share := min(2*b.roundTrip.GetExpected().Seconds()/max(now-l.withinLimitAt, 1).Seconds(), 1)
-		l.unbudgetedAppendBytes = max(uint64(share*float64(l.unbudgetedEnd-b.next)), maxLazyBytes)
+		excessBytes, growthDuration := float64(l.unbudgetedEnd-b.next), max(now-l.withinLimitAt, 1)
+		share := min(2*b.roundTrip.GetExpected().Seconds()/growthDuration.Seconds(), 1)
+		l.unbudgetedAppendBytes, l.unbudgetedInterval = uint64(share*excessBytes), 0
+		if l.unbudgetedAppendBytes < maxLazyBytes {
+			// An append of maxLazyBytes in each round trip would exceed that rate, and fill a slow link.
+			l.unbudgetedAppendBytes = maxLazyBytes
+			l.unbudgetedInterval = min(time.Duration(maxLazyBytes/excessBytes*float64(growthDuration/2)), maxUnbudgetedInterval)
+		}
 	}
 	if end-max(b.next, l.unbudgetedEnd) <= l.maxBytes {
 		l.withinLimitAt = now
@@ -71,6 +82,16 @@ func (b *backup) enforceLagLimit() {
 // hasUnbudgetedBytes reports that the next append of a catch-up is exempt from the budget.
 func (b *backup) hasUnbudgetedBytes() bool {
 	return b.progress == backupCatchingUp && b.next < b.lagLimit.unbudgetedEnd
+}
+
+// getUnbudgetedAppendSize returns 0, and sets the pacing timer, if the next unbudgeted append is not due yet.
+func (b *backup) getUnbudgetedAppendSize() uint64 {
+	l := &b.lagLimit
+	if dueAt := l.unbudgetedSentAt + l.unbudgetedInterval; b.pacing.isActive && b.host.Clock.Now < dueAt {
+		b.pacing.timer.SetNoLaterThan(dueAt)
+		return 0
+	}
+	return min(l.unbudgetedEnd-b.next, l.unbudgetedAppendBytes)
 }
 
 // gainsFromTrim reports that a new copy from start would need less of the budget than the rest of the present one.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/citysim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
@@ -62,4 +63,39 @@ func TestPacingEndsWhenCommitsNeedTheBackup(t *testing.T) {
 	if s.RunFor(1100 * time.Millisecond); s.Err() != nil || !s.hub.Node.IsReady() {
 		t.Errorf("the hub's state is %d, expected it to commit and stay ready; simulator error: %v", s.hub.Node.State(), s.Err())
 	}
+}
+
+// While the gossip class is queued, writes push the lag beyond its limit. That excess leaves in the commit class.
+func TestExcessOverTheLagLimitLeavesInNoBurst(t *testing.T) {
+	t.Parallel()
+	const gossipDelay, interval, maxIntervalBytes = 400 * time.Millisecond, 50 * time.Millisecond, 5000
+	s, backup := startOutage(t, 4*time.Second)
+	// With few keys, a log rewrite would trim the excess.
+	s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 5000, s.drawPosition)
+	s.RunFor(time.Second)
+	s.repeatAction(interval, func() { s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 50, s.drawPosition) })
+	var intervalBytes, peakBytes, totalBytes int
+	s.Network.Intercept = func(packet *sim.Packet) (isTaken bool) {
+		if packet.From != s.hub.Node || packet.To != backup {
+			return false
+		}
+		if packet.Class == wire.ClassCommit {
+			intervalBytes += len(packet.Payload)
+		}
+		if isTaken = packet.Class == wire.ClassGossip; isTaken {
+			s.Schedule(gossipDelay, func() { s.Network.Deliver(packet) })
+		}
+		return isTaken
+	}
+	backup.Start()
+	for range 6 * time.Second / interval {
+		intervalBytes = 0
+		s.RunFor(interval)
+		peakBytes, totalBytes = max(peakBytes, intervalBytes), totalBytes+intervalBytes
+	}
+	if minTotalBytes := 4 * maxIntervalBytes; peakBytes > maxIntervalBytes || totalBytes < minTotalBytes {
+		t.Errorf("the commit class carried %d bytes, and up to %d in %v; expected at least %d, and up to %d", totalBytes, peakBytes, interval, minTotalBytes, maxIntervalBytes)
+	}
+	s.Network.Intercept = nil
+	s.requireRedundancyBetween(0, 10*time.Second)
 }

@@ -30,10 +30,10 @@ func TestChangesAcceptACursorForEachTileOfTheLargestTopology(t *testing.T) {
 }
 
 func TestChangesStayBelowTheDefaultMessageLimitOfGRPC(t *testing.T) {
-	// The first request is just below 4 MiB. The others repeat a long key, so that one page of the log decodes to several parts.
+	// The first request is just below 4 MiB. The others repeat a long key, so that a page of the log decodes to many times its size.
 	overheadBytes := proto.Size(&sheafv1.WriteRequest{Writes: []*sheafv1.Write{newNoteWrite("00000", strings.Repeat("t", 300))}}) - 300
 	for _, test := range []struct{ requestCount, writeCount, keyCount, keyBytes, textBytes, fragmentCount int }{
-		{1, 10_000, 10_000, 5, 419 - overheadBytes, 3}, {20, 1000, 1, 250, 0, 1},
+		{1, 10_000, 10_000, 5, 419 - overheadBytes, 3}, {60, 1000, 1, 64, 0, 1},
 	} {
 		check := func(t *testing.T) {
 			c := startCluster(t)

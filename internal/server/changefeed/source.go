@@ -37,7 +37,7 @@ const (
 	// maxRecordPageBytes is the part of it that one poll copies. Other streams may wait for the memory meanwhile.
 	maxRecordPageBytes = 1 << 20
 	// maxPartBytes limits a part with several changes. A compressed page may decode to many times its size.
-	maxPartBytes = 1 << 20
+	maxPartBytes = 256 << 10
 	// memoryWaitTimeout interrupts the wait for that memory, so that requests, heartbeats and the other tiles go on.
 	memoryWaitTimeout = 100 * time.Millisecond
 	// The other tiles are not read while maxWaitingRecordCount records wait for it, each of which holds a page.

@@ -6,7 +6,7 @@
 
 **Cause.** A change adds a timestamp to each write, and nothing bounded a response. Smaller changes could exceed it too: a page with repeated keys and names decodes to many times its size, and parts were merged first and measured afterwards.
 
-**Fix.** The owner ends a part at 1 MiB, between two changes and with an exact cursor. The called node ends a response before it would exceed 4 MiB, and sends a single larger change as `partial` fragments.
+**Fix.** The owner ends a part at 256 KiB, between two changes and with an exact cursor. The called node ends a response before it would exceed 4 MiB, and sends a single larger change as `partial` fragments.
 Each has its own position, so a consumer that drops duplicates loses none. The Go client sets `whole_changes`, and JSON implies it.
 
 **Rejected.** Refusing such requests would break writers that follow the documented limit, and leave retained changes unreadable.

@@ -72,3 +72,25 @@ func TestChangesStayBelowTheDefaultMessageLimitOfGRPC(t *testing.T) {
 		t.Run(fmt.Sprint(test.requestCount), func(t *testing.T) { memnet.RunOnFakeClock(t, check) })
 	}
 }
+
+// The Go and TypeScript clients, also those of 0971154d, promise each request once and whole.
+func TestConnectLibraryGetsWholeChanges(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := startCluster(t)
+		request := &sheafv1.StreamChangesRequest{Tiles: []string{"west"}}
+		request.Cursors = c.east.readChanges(t, request).cursors
+		overheadBytes := proto.Size(&sheafv1.WriteRequest{Writes: []*sheafv1.Write{newNoteWrite("00000", strings.Repeat("t", 300))}}) - 300
+		writes := make([]*sheafv1.Write, 10_000)
+		for index := range writes {
+			writes[index] = newNoteWrite(fmt.Sprintf("%05d", index), strings.Repeat("t", 419-overheadBytes))
+		}
+		c.west.commitWrites(t, writes...)
+		for _, n := range []*testNode{c.west, c.east} {
+			log := newChangeLog()
+			requireNoError(t, log.receiveChanges(t.Context(), sheafv1connect.NewChangeServiceClient(n.grpcClient, n.url), request, false))
+			if received := log.changes["west"]; len(received) != 1 || len(received[0].Writes) != len(writes) {
+				t.Errorf("the stream has %d changes, expected 1 with %d writes", len(received), len(writes))
+			}
+		}
+	})
+}

@@ -96,7 +96,7 @@ type StreamChangesRequest struct {
 	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// Reports an invalid cursor as TileChanges.gap, and continues the tile with its oldest retained change.
 	AllowGaps bool `protobuf:"varint,4,opt,name=allow_gaps,json=allowGaps,proto3" json:"allow_gaps,omitempty"`
-	// Sends each change whole, for a client that accepts responses above 4 MiB; see Change.partial. The Go client sets it, and JSON implies it.
+	// Sends each change whole, for a client that accepts responses above 4 MiB; see Change.partial. JSON and Connect-Protocol-Version imply it.
 	WholeChanges  bool `protobuf:"varint,5,opt,name=whole_changes,json=wholeChanges,proto3" json:"whole_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -244,6 +244,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k334-clock-step-admits-retry](bugs/claims/k334-clock-step-admits-retry.md): K334: a clock step after a takeover let a claim's retry commit twice
 - [k346-routes-lost-with-their-tile](bugs/claims/k346-routes-lost-with-their-tile.md): K346: a claim committed twice at a tile that was added again
 - [k347-routes-fill-their-table](bugs/claims/k347-routes-fill-their-table.md): K347: the routes of claims filled their table
+- [k363-route-prevents-restore](bugs/claims/k363-route-prevents-restore.md): K363: the route of an undecided claim prevented a restore
 
 ### clients-and-watches
 
@@ -264,6 +265,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k243-replay-agreed-after-slow-read](bugs/clients-and-watches/k243-replay-agreed-after-slow-read.md): K243: an agreed replay lacked writes older than 350 ms after a slow read
 - [k299-merged-calls-share-a-refusal](bugs/clients-and-watches/k299-merged-calls-share-a-refusal.md): K299: a transient refusal of one merged call failed the others
 - [k340-joined-pages-lose-unconfirmed](bugs/clients-and-watches/k340-joined-pages-lose-unconfirmed.md): K340: the Go client's `ReadTile` dropped `OwnerUnconfirmed`
+- [k359-probes-of-blocked-seeds](bugs/clients-and-watches/k359-probes-of-blocked-seeds.md): K359: the TypeScript client's detour around blocked ports took 6 s instead of 2
 - [k61-clients-kept-isolated-node](bugs/clients-and-watches/k61-clients-kept-isolated-node.md): K61: clients stayed at a node that was cut off
 - [k67-refusing-strip-blocked-others](bugs/clients-and-watches/k67-refusing-strip-blocked-others.md): K67: a refusing strip held up a Go client's other strips
 - [k86-paused-go-watch](bugs/clients-and-watches/k86-paused-go-watch.md): K86: a Go client that was paused while its watch opened agreed on old events
@@ -347,12 +349,16 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k278-trains-that-are-not-there](bugs/ingest/k278-trains-that-are-not-there.md): K278: a train stayed on its previous line, and cancelled trips became trains
 - [k313-hung-feed](bugs/ingest/k313-hung-feed.md): K313: one hung feed delayed the others
 - [k317-ignored-feed-properties](bugs/ingest/k317-ignored-feed-properties.md): K317: `current_stop_sequence`, `Accept-Encoding` and `trip_route_type`
+- [k356-unavailable-line-delays-others](bugs/ingest/k356-unavailable-line-delays-others.md): K356: an unavailable line delayed `ingest` of all others
+- [k357-failed-feed-loses-train](bugs/ingest/k357-failed-feed-loses-train.md): K357: `ingest` deleted the train of a feed that had failed
 
 ### large-requests-and-slow-links
 
+- [catch-up-excess-fills-slow-link](bugs/large-requests-and-slow-links/catch-up-excess-fills-slow-link.md): A catch-up's excess over its lag limit filled a slow link
 - [k132-late-batches](bugs/large-requests-and-slow-links/k132-late-batches.md): K132: Go writes left the connection's queue after RetryTimeout
 - [k166-large-write-to-silent-node](bugs/large-requests-and-slow-links/k166-large-write-to-silent-node.md): K166: a large Go write outlasts `ResponseTimeout`
 - [k251-large-cell-prevents-restore](bugs/large-requests-and-slow-links/k251-large-cell-prevents-restore.md): A snapshot with a large cell could not be restored (K251)
+- [k265-expiry-late-on-slow-commits](bugs/large-requests-and-slow-links/k265-expiry-late-on-slow-commits.md): K265: expiry was late on slow commits
 - [k47-oversized-internal-records](bugs/large-requests-and-slow-links/k47-oversized-internal-records.md): K47: internal records that never committed
 - [k48-maintenance-loses-to-writes](bugs/large-requests-and-slow-links/k48-maintenance-loses-to-writes.md): K48: maintenance lost to sustained large writes
 - [k62-slow-transfers-aborted](bugs/large-requests-and-slow-links/k62-slow-transfers-aborted.md): K62: the Go client aborted transfers that were progressing
@@ -384,6 +390,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k301-large-changes](bugs/memory/k301-large-changes.md): K301: change streams hold large requests uncounted
 - [k302-restore-beyond-limit](bugs/memory/k302-restore-beyond-limit.md): K302: a restore into nodes that are too small succeeds
 - [k303-unbounded-topology-error](bugs/memory/k303-unbounded-topology-error.md): K303: an invalid topology gives an error of any size
+- [k354-slow-consumers-block-streams](bugs/memory/k354-slow-consumers-block-streams.md): K354: slow consumers stopped another consumer's stream
 - [k361-k362-full-last-backup](bugs/memory/k361-k362-full-last-backup.md): K361 and K362: a full backup took further records while the other caught up
 - [k38-repeated-key-broadcast](bugs/memory/k38-repeated-key-broadcast.md): K38: a request that repeated one key allocated 1.4 GB
 - [k51-replica-views](bugs/memory/k51-replica-views.md): K51: reads at a backup kept a copy of the tile each
@@ -473,6 +480,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k349-renumbering-on-new-hosts](bugs/restored-directories/k349-renumbering-on-new-hosts.md): K349: a renumbering on new hosts counted as a restore
 - [k350-unmarked-backup-on-new-host](bugs/restored-directories/k350-unmarked-backup-on-new-host.md): K350: an unmarked backup did not start if one host had no record
 - [k351-power-cut-during-restore](bugs/restored-directories/k351-power-cut-during-restore.md): K351: a power cut early in a restore left tiles waiting
+- [k358-machines-without-a-notice](bugs/restored-directories/k358-machines-without-a-notice.md): K358: `--replace` notified only 32 machines
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312
 - [k9-k179-copies-of-different-times](bugs/restored-directories/k9-k179-copies-of-different-times.md): K9 and K179: directories of different times passed for a right restore
@@ -505,6 +513,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k27-dropped-predecessor](bugs/retries/k27-dropped-predecessor.md): K27: a request overtook a refused predecessor
 - [k28-precondition-within-request](bugs/retries/k28-precondition-within-request.md): K28: a precondition ignored the earlier writes of its request
 - [k344-backlog-outruns-stall-estimate](bugs/retries/k344-backlog-outruns-stall-estimate.md): K344, K345: a write that had waited inside the host still started late
+- [k345-bulk-load-is-refused](bugs/retries/k345-bulk-load-is-refused.md): K345's fix: a healthy node refused a bulk load
 - [k4-abandoned-write-overwrote-batch](bugs/retries/k4-abandoned-write-overwrote-batch.md): K4: an abandoned write overwrote a later batch
 - [k76-grpc-retry-policies](bugs/retries/k76-grpc-retry-policies.md): K76: gRPC retry policies never applied
 - [k83-disable-retries-reordered-writes](bugs/retries/k83-disable-retries-reordered-writes.md): K83: with DisableRetries, an earlier write overwrote a later one
@@ -523,9 +532,13 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k269-stop-advice-ignores-memory](bugs/status-and-commands/k269-stop-advice-ignores-memory.md): K269: a machine whose tiles fit nowhere may restart
 - [k271-repeated-restore](bugs/status-and-commands/k271-repeated-restore.md): K271: a repeated restore reported keys that an apply had deleted
 - [k273-wrong-bias-verdicts](bugs/status-and-commands/k273-wrong-bias-verdicts.md): K273: `disagreements` names exact tiles, and misses a bias of half the modulus
+- [k274-dashboard-misses-cut](bugs/status-and-commands/k274-dashboard-misses-cut.md): K274: the dashboard shows every overlap as agreed for 12 s after a cut
 - [k30-stop-advice-evidence](bugs/status-and-commands/k30-stop-advice-evidence.md): K30: stop advice lacked evidence about the remaining voters
 - [k30-stop-advice](bugs/status-and-commands/k30-stop-advice.md): K30: advice to stop a machine that a tile needed
+- [k318-removed-machine-keeps-running](bugs/status-and-commands/k318-removed-machine-keeps-running.md): K318: `sheaf machine` keeps running after its removal
+- [k319-dashboard-inspector](bugs/status-and-commands/k319-dashboard-inspector.md): K319: five mistakes of the dashboard's inspector and Readings layer
 - [k33-readiness](bugs/status-and-commands/k33-readiness.md): K33: ready without an owner
+- [k355-drain-waits-for-a-relay](bugs/status-and-commands/k355-drain-waits-for-a-relay.md): K355: a drain waited for a relay that another machine could replace
 - [k37-dashboard-omissions](bugs/status-and-commands/k37-dashboard-omissions.md): K37: the dashboard denied what exists, and showed old agreements without their age
 - [machine-stop-during-failed-start](bugs/status-and-commands/machine-stop-during-failed-start.md): `sheaf machine` exited 1 if it was stopped while a node failed to start
 - [raw-control-characters](bugs/status-and-commands/raw-control-characters.md): K18: topology commands printed control characters raw
@@ -540,6 +553,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [files-deleted-during-allocation](bugs/storage/files-deleted-during-allocation.md): A node exited if its files were deleted during an allocation
 - [k294-replicas-fill-disks](bugs/storage/k294-replicas-fill-disks.md): K294 and K322: the controller fills disks
 - [k304-retained-changes-fill-disk](bugs/storage/k304-retained-changes-fill-disk.md): K304: retained changes keep a disk full
+- [k353-repair-blocked-although-it-fits](bugs/storage/k353-repair-blocked-although-it-fits.md): K353: a repair onto an empty, equal spare was blocked
 - [late-direct-write](bugs/storage/late-direct-write.md): K1: a killed node's direct write overwrote its successor's records
 - [parent-without-fsync](bugs/storage/parent-without-fsync.md): A parent directory without fsync kept a node from starting
 - [self-filled-disk](bugs/storage/self-filled-disk.md): K46: a node filled its disk for good with its own files
@@ -558,16 +572,22 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k280-removed-tile-ends-label-token](bugs/streams/k280-removed-tile-ends-label-token.md): K280: removing a tile ended a label token's streams
 - [k283-archive-nulls-and-missing-records](bugs/streams/k283-archive-nulls-and-missing-records.md): K283: the archive stored 0 as null, and replay hid the cause of "no record"
 - [k307-streams-stall-at-restore](bugs/streams/k307-streams-stall-at-restore.md): K307: a stream or district watch stalled at a restore
+- [k309-district-starves-healthy-overlaps](bugs/streams/k309-district-starves-healthy-overlaps.md): K309: a district starved a tile's healthy overlaps
+- [k310-district-reports-backlog](bugs/streams/k310-district-reports-backlog.md): K310: a district reports healthy overlaps as `BACKLOG` (reduced, still open)
 - [k312-archiver-without-tiles](bugs/streams/k312-archiver-without-tiles.md): K312: the archiver panicked on a cluster without tiles
+- [k314-change-exceeds-message-limit](bugs/streams/k314-change-exceeds-message-limit.md): K314: an accepted request became a change above gRPC's limit
+- [k315-cursor-fails-although-backup-retains](bugs/streams/k315-cursor-fails-although-backup-retains.md): K315: a cursor failed although a backup retained its changes
 - [k330-district-resumes-in-other-coordinates](bugs/streams/k330-district-resumes-in-other-coordinates.md): K330: a resumed district mixed two tiles' coordinates
 - [k331-changes-lose-name-of-left-strip](bugs/streams/k331-changes-lose-name-of-left-strip.md): K331: retained changes lost the name of a strip that their tile had left
 - [k337-until-now-succeeds-when-interrupted](bugs/streams/k337-until-now-succeeds-when-interrupted.md): K337: `changes --until-now` succeeded when it was interrupted
 - [k339-resumption-exceeds-request-limit](bugs/streams/k339-resumption-exceeds-request-limit.md): K339: a large district or stream could not resume
 - [k343-removed-strip-keeps-its-name](bugs/streams/k343-removed-strip-keeps-its-name.md): K343: the changes of a removed strip named its successor
+- [k374-client-repeats-fragments](bugs/streams/k374-client-repeats-fragments.md): K374: the TypeScript client yielded a large request's writes twice
 
 ### tests
 
 - [clock-jump-after-frozen-clock](bugs/tests/clock-jump-after-frozen-clock.md): The verifier's frozen clock jumped after the fault had ended
+- [coverage-after-shedding-and-relay-checks](bugs/tests/coverage-after-shedding-and-relay-checks.md): Shedding and the checks of other relays had narrowed four tests
 - [disk-use-after-replica-lag](bugs/tests/disk-use-after-replica-lag.md): The test of bounded disk use failed on a busy host
 - [dropped-planted-bugs](bugs/tests/dropped-planted-bugs.md): KT4: three planted bugs had left the catalog
 - [kt2-recovery-under-starvation](bugs/tests/kt2-recovery-under-starvation.md): `sheaf verify` seed 52103 does not recover while its CPU is saturated

@@ -129,7 +129,7 @@ func TestIngestFollowsAURLThroughOutages(t *testing.T) {
 
 	// One refused write does not cost the others of its tile.
 	later := client.Put(spurStrip, generate.FieldPosition, "c", client.Integer(5))
-	later.ObservedAtMs = uint64(time.Now().Add(55 * time.Second).UnixMilli())
+	later.ObservedAtMs = uint64(time.Now().Add(9 * time.Minute).UnixMilli())
 	f.write("terminus_T", later)
 	feed.Store(new(encodeFeed(t, 0, formatSpurVehicle("c", "T", time.Now().Unix()+25), formatSpurVehicle("a", "T", 0))))
 	f.waitForSpurReadings("a@terminus_T", "c@terminus_T")

@@ -132,3 +132,21 @@ func TestTimestampedProducersShareARouteOnceTheTableIsFull(t *testing.T) {
 		})
 	}
 }
+
+// K347. A shared route would expire every ID up to the future stamp.
+func TestFutureProducerSharesNoRoute(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startRouteFixture(t)
+		f.applyBlock("exclusive", "central", true)
+		f.writeAsNewProducers(10 * routeFixtureProducerCount)
+		futureID := fmt.Sprintf("@%d:future", time.Now().Add(24*time.Hour).UnixMilli())
+		_, err := f.writeHolder(futureID)
+		requireNoError(t, err)
+		f.applyBlock("", "", true)
+		f.applyBlock("exclusive", "east", true)
+		if _, err := f.writeHolder(futureID); connect.CodeOf(err) != connect.CodeOutOfRange {
+			t.Errorf("the retry of %s returns %v, expected out_of_range", futureID, err)
+		}
+		f.writeAsNewProducers(1)
+	})
+}

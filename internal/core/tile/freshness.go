@@ -43,8 +43,13 @@ func (c *tileContent) loadAges(record *stored.Record) {
 	}
 }
 
-// maxObservationLead is how far ObservedAtMs may be ahead of the replicas' clocks. It blocks the later readings of its key for as long.
-const maxObservationLead = 10 * time.Minute
+// maxClientClockLead is how far a client's clock may be ahead of the replicas'. Its ObservedAtMs blocks the later readings of a key for as long.
+const maxClientClockLead = 10 * time.Minute
+
+func (t *ownedTile) isFarInFuture(unixMs uint64) bool {
+	leadMs := uint64(maxClientClockLead.Milliseconds())
+	return unixMs > leadMs && t.IsAheadOfAllClocks((unixMs-leadMs)*1000)
+}
 
 // checkObservationTimes refuses a write that was observed in the future, or before one that it would supersede, which may be of the
 // same request.
@@ -55,9 +60,9 @@ func (t *ownedTile) checkObservationTimes(request *WriteRequest) *Error {
 		if write.ObservedAtMs == 0 {
 			continue
 		}
-		if leadMs := uint64(maxObservationLead.Milliseconds()); write.ObservedAtMs > leadMs && t.IsAheadOfAllClocks((write.ObservedAtMs-leadMs)*1000) {
+		if t.isFarInFuture(write.ObservedAtMs) {
 			return NewRefusal(CodeFailedPrecondition, "writes[%d]: observedAtMs is %d, which is over %v ahead of the clocks of the tile's replicas "+
-				"(the owner's is at %d); correct the writer's clock", index, write.ObservedAtMs, maxObservationLead, t.host.Clock.Wall/1000)
+				"(the owner's is at %d); correct the writer's clock", index, write.ObservedAtMs, maxClientClockLead, t.host.Clock.Wall/1000)
 		}
 		if latest := max(earlierTimes[write.Key], t.findLatestObservation(write)); write.ObservedAtMs < latest {
 			return NewRefusal(CodeFailedPrecondition, "writes[%d]: observedAtMs is %d, but key %q has a write that was observed later, at %d; "+

@@ -19,6 +19,10 @@ func TestFutureObservationIsRefusedAndBlocksNothing(t *testing.T) {
 			return west.callJSON(t, "Write", fmt.Sprintf(`{"tile": "west", "writes": [
 				{"strip": "line-a", "field": "speed", "key": "train", "value": {"number": 1}, "observedAtMs": %d}]}`, time.Now().Add(offset).UnixMilli()))
 		}
+		// The owner may not have a backup's clock yet.
+		for attempt := 0; attempt < 10 && write(time.Hour).status == http.StatusServiceUnavailable; attempt++ {
+			time.Sleep(time.Second)
+		}
 		for _, offset := range []time.Duration{365 * 24 * time.Hour, 11 * time.Minute} {
 			write(offset).checkRefusal(t, connect.CodeFailedPrecondition, "correct the writer's clock")
 		}

@@ -172,10 +172,10 @@ func (o *Owner) GetCheckedWallClock(maxAge time.Duration) (wallClock uint64) {
 }
 
 // IsAheadOfAllClocks reports that timestamp, in microseconds, is after this node's wall clock and that of each backup that has shown one.
-// It is false if none has, so one machine's wrong clock cannot make it true.
-func (o *Owner) IsAheadOfAllClocks(timestamp uint64) (isAhead bool) {
+// It is false in a log without backups. isConfirmed reports that a backup's clock is among them, so that one wrong clock cannot be the cause.
+func (o *Owner) IsAheadOfAllClocks(timestamp uint64) (isAhead, isConfirmed bool) {
 	if timestamp <= o.host.Clock.Wall {
-		return false
+		return false, false
 	}
 	o.refreshWallClocks(time.Second)
 	for _, b := range o.backups {
@@ -183,11 +183,11 @@ func (o *Owner) IsAheadOfAllClocks(timestamp uint64) (isAhead bool) {
 			continue
 		}
 		if timestamp <= b.wallClock+uint64((o.host.Clock.Now-b.wallClockAt).Microseconds()) {
-			return false
+			return false, false
 		}
-		isAhead = true
+		isConfirmed = true
 	}
-	return isAhead
+	return len(o.backups) > 0, isConfirmed
 }
 
 // refreshWallClocks asks the backups for new readings if theirs are older than maxAge.

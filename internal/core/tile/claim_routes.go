@@ -158,7 +158,8 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 
 // isFutureProducer reports that producerID must not share a route, whose expiry would pass its stamp on to the clients with correct clocks.
 func (t *ownedTile) isFutureProducer(producerID string) bool {
-	return t.isFarInFuture(producer.GetClockTime(producerID))
+	isAhead, _ := t.isFarInFuture(producer.GetClockTime(producerID))
+	return isAhead
 }
 
 func (t *ownedTile) checkRouteCapacity(request *WriteRequest, name string) *Error {

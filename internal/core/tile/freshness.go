@@ -46,9 +46,8 @@ func (c *tileContent) loadAges(record *stored.Record) {
 // maxClientClockLead is how far a client's clock may be ahead of the replicas'. Its ObservedAtMs blocks the later readings of a key for as long.
 const maxClientClockLead = 10 * time.Minute
 
-func (t *ownedTile) isFarInFuture(unixMs uint64) bool {
-	leadMs := uint64(maxClientClockLead.Milliseconds())
-	return unixMs > leadMs && t.IsAheadOfAllClocks((unixMs-leadMs)*1000)
+func (t *ownedTile) isFarInFuture(unixMs uint64) (isAhead, isConfirmed bool) {
+	return t.IsAheadOfAllClocks((unixMs - min(unixMs, uint64(maxClientClockLead.Milliseconds()))) * 1000)
 }
 
 // checkObservationTimes refuses a write that was observed in the future, or before one that it would supersede, which may be of the
@@ -60,7 +59,10 @@ func (t *ownedTile) checkObservationTimes(request *WriteRequest) *Error {
 		if write.ObservedAtMs == 0 {
 			continue
 		}
-		if t.isFarInFuture(write.ObservedAtMs) {
+		if isAhead, isConfirmed := t.isFarInFuture(write.ObservedAtMs); isAhead && !isConfirmed {
+			return NewRefusal(CodeUnavailable, "writes[%d]: observedAtMs is %d, which is over %v ahead of the owner's clock, and no backup has "+
+				"reported its clock yet; retry", index, write.ObservedAtMs, maxClientClockLead)
+		} else if isAhead {
 			return NewRefusal(CodeFailedPrecondition, "writes[%d]: observedAtMs is %d, which is over %v ahead of the clocks of the tile's replicas "+
 				"(the owner's is at %d); correct the writer's clock", index, write.ObservedAtMs, maxClientClockLead, t.host.Clock.Wall/1000)
 		}

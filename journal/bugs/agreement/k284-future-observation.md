@@ -6,7 +6,7 @@
 
 **Cause.** The tile compared observation times only with each other.
 
-**Fix.** The owner refuses a write whose time is over 10 minutes ahead of its own clock and of each backup's, as its latest probe reply has shown it. No clock takes part in the order of two readings.
+**Fix.** The owner refuses a write whose time is over 10 minutes ahead of its own clock and of each backup's, as its latest probe reply has shown it. Until a backup has shown one, such a write gets `unavailable`. No clock takes part in the order of two readings.
 
 **Failed.** The first fix ignored a stored time that was 60 s ahead of the owner's clock if the new one agreed with that clock. An independent model-run test showed that a delayed reading agrees with a slow clock, and then replaced a later one. A feed that was 35 s late stayed blocked.
 

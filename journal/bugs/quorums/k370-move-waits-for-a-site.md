@@ -1,0 +1,12 @@
+# K370: `move-tile` waits while a site is down
+
+**Found by** a model-run simulated test, while expected-failure cases were being written. Only the simulator has shown it.
+
+**Symptom.** Nine machines were in three sites. One site went down, and a tile got a temporary replica in each of the others. A move to the third machine of its owner's site had not ended after 5 minutes.
+The owner had handed the tile to its backup, and the replicas were unchanged. In a second run, the move ended 1.1 s after the site's return.
+
+**Cause**, from the code. `plan.replace` requires two ready voters that stay. `countKeptTemporaryReplicas` counts no temporary replica in the site of the added node, and none in a site whose other replica already counts. That leaves one.
+
+**Not fixed.** No fix has been tried.
+
+**Test.** `move_without_site` in `test/knownbugs` is expected to fail. It passes with all sites running.

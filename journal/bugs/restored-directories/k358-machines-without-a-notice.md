@@ -13,5 +13,6 @@ These notices no longer share the limit of 200 a second for answers, which would
 An earlier release's controller refuses the last step with more than 32 addresses, so the new cluster must run the command's release.
 
 **Limit.** Above 256 machines, a round takes longer than the 400 ms for which a starting node listens: 1.6 s for 1,000. A node may serve for the difference.
+`replaced_machine_serves_before_its_notice.py` shows that with 3,000 machines, of which six have run, and is expected to fail.
 
 **Tests.** `TestReplacedClusterListsEveryMachine`, `TestNoticesReachEveryAddressInTurn` and `TestUnrequestedNoticeIsSentBeyondTheLimitOfAnswers`.

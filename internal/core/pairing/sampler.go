@@ -41,7 +41,7 @@ const maxDifference = 1e50
 const maxObservationSkewMs = 1000
 
 // The memory of an entry of Sampler.cells, of one of Sampler.series, of a bucket, and of a datedReading with its pair.
-const cellStateBytes, seriesBytes, bucketBytes, datedReadingBytes = 192, 64, 96, 128
+const cellStateBytes, seriesBytes, bucketBytes, datedReadingBytes = 192, 64, 104, 128
 
 // IsMeasured reports whether the readings of field are paired.
 func IsMeasured(field *topology.Field) bool {
@@ -182,7 +182,7 @@ func (s *Sampler) updateBorder(current border, before, after readings) {
 		if before.isDated() {
 			s.updateDated(current, &state, before, before)
 		} else if before.isComparable() {
-			s.pairReadings(current, &state, before)
+			s.pairReadings(current, &state, before, true)
 		}
 	}
 	if !after.isComparable() {
@@ -209,11 +209,11 @@ func (s *Sampler) updateBorder(current border, before, after readings) {
 	}
 	switch {
 	case !state.isPaired[0] && !state.isPaired[1]:
-		s.pairReadings(current, &state, after)
+		s.pairReadings(current, &state, after, false)
 	case state.isPaired[0] && state.isPaired[1]:
 	case state.isSkewUnknown || (state.arrivalTimes[0]-state.arrivalTimes[1]).Abs() < state.last.skew:
 		s.removePair(current, state.last)
-		s.pairReadings(current, &state, after)
+		s.pairReadings(current, &state, after, false)
 	}
 	if after != before || !exists {
 		state.isSkewUnknown = !exists && !before.isDated() && max(before[0].Timestamp, before[1].Timestamp) > s.clock.Wall
@@ -228,9 +228,12 @@ func (s *Sampler) estimateArrival(reading cell.Entry) time.Duration {
 	return s.clock.Now - time.Duration(min(age, maxAge))*time.Microsecond
 }
 
-func (s *Sampler) pairReadings(current border, state *cellState, compared readings) {
+func (s *Sampler) pairReadings(current border, state *cellState, compared readings, isLoaded bool) {
 	times := state.arrivalTimes
-	state.last = pair{time: min(times[0], times[1]), skew: (times[0] - times[1]).Abs(), difference: current.computeDifference(compared.getValues())}
+	state.last = pair{
+		time: min(times[0], times[1]), skew: (times[0] - times[1]).Abs(), isLoaded: isLoaded,
+		difference: current.computeDifference(compared.getValues()),
+	}
 	state.lead, state.isPaired = times[1]-computeDelay(compared[1])-times[0]+computeDelay(compared[0]), [2]bool{true, true}
 	state.last.drift, state.last.hasDrift = state.computeDrift(state.lead)
 	s.addPair(current, state.last)

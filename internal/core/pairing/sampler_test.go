@@ -268,7 +268,7 @@ func TestDriftAccountsForMotionBetweenReadings(t *testing.T) {
 }
 
 func TestDatedReadingsWithoutAVelocityMayDifferByMotionAlone(t *testing.T) {
-	for skewMs, expectedDrift := range map[int64]float64{0: 0, 10: 0, 500: 1000} {
+	for skewMs, expectedDrift := range map[int64]float64{0: 0, 10: 0, 11: 1000, 40: 1000, 500: 1000} {
 		s := newSampledSide(t, "west")
 		for _, key := range []string{"train-1", "train-2"} {
 			s.reportAt(west, key, 0, 0)
@@ -279,6 +279,39 @@ func TestDatedReadingsWithoutAVelocityMayDifferByMotionAlone(t *testing.T) {
 			s.checkPairs(t, time.Minute, 2, 1000)
 			if drift := s.Summarize(time.Minute)[0].Drift; drift != expectedDrift {
 				t.Errorf("the drift is %v at a skew of %d ms, expected %v", drift, skewMs, expectedDrift)
+			}
+		}
+	}
+}
+
+func TestSimultaneousPairsDoNotHideTheMotionInOthers(t *testing.T) {
+	s := newSampledSide(t, "west")
+	for key, skewMs := range []int64{0, 0, 0, 500} {
+		s.reportAt(west, string(rune('a'+key)), 0, 0)
+		s.reportAt(central, string(rune('a'+key)), 2*skewMs, skewMs)
+	}
+	if summary := s.Summarize(time.Minute)[0]; summary.Mean != 250 || summary.Drift != 250 {
+		t.Errorf("the pairs are %+v, expected a mean and a drift of 250", summary.Statistics)
+	}
+}
+
+func TestLoadedReadingsMayDifferByMotionUntilTheNextReport(t *testing.T) {
+	for _, name := range []string{"west", "central"} {
+		for skewMs, expectedDrift := range map[time.Duration]float64{0: 0, 40: 1000, 400: 1000} {
+			s := newSampledSide(t, name)
+			s.report(west, "train", 0)
+			s.advanceTime(skewMs * time.Millisecond)
+			s.report(central, "train", 1000)
+			s.advanceTime(2 * time.Second)
+			s.Sampler = NewSampler(s.Tile, &s.Clock)
+			s.checkPairs(t, time.Minute, 1, 1000)
+			if drift := s.Summarize(time.Minute)[0].Drift; drift != expectedDrift {
+				t.Errorf("the drift is %v at a skew of %d ms, expected %v", drift, skewMs, expectedDrift)
+			}
+			s.report(west, "train", 0)
+			s.checkPairs(t, time.Minute, 1, 1000)
+			if drift := s.Summarize(time.Minute)[0].Drift; drift != 0 {
+				t.Errorf("the drift is %v after an unchanged reading, expected 0", drift)
 			}
 		}
 	}

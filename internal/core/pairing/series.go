@@ -14,8 +14,8 @@ const (
 	// and a window includes pairs that are older than it by at most that span.
 	minBucketSpan     = time.Second
 	bucketSpanDivisor = 2
-	// Readings that were observed minDistinctSkew apart may differ by motion alone, unless the velocity is known.
-	minDistinctSkew = 50 * time.Millisecond
+	// Readings that are more than maxSimultaneousSkew apart may differ by motion alone, unless the velocity is known.
+	maxSimultaneousSkew = 10 * time.Millisecond
 )
 
 // pair is the comparison of two readings.
@@ -30,6 +30,8 @@ type pair struct {
 	hasDrift bool
 	// isDated reports that skew is between stated times of observation.
 	isDated bool
+	// isLoaded reports that both readings precede the sampler, which has missed the earlier ones that give the velocity.
+	isLoaded bool
 }
 
 // sums holds those of some values and of their squares.
@@ -53,8 +55,9 @@ func (s sums) computeMeanAndVariance(count float64) (mean, variance float64) {
 type moments struct {
 	count, skewSum, driftCount float64
 	differences, drifts        sums
-	// distinctCount counts the dated pairs that have minDistinctSkew and no drift.
-	distinctCount float64
+	// distinctCount counts the dated or loaded pairs that exceed maxSimultaneousSkew and have no drift.
+	// distinctSum is the sum of their differences.
+	distinctCount, distinctSum float64
 	// opposites holds the differences from half the modulus, where differences jumps from positive to negative.
 	opposites sums
 }
@@ -71,14 +74,15 @@ func (m *moments) addPair(added pair, factor float64) {
 	if added.hasDrift {
 		m.driftCount += factor
 		m.drifts.addValue(added.drift, factor)
-	} else if added.isDated && added.skew >= minDistinctSkew {
+	} else if (added.isDated || added.isLoaded) && added.skew > maxSimultaneousSkew {
 		m.distinctCount += factor
+		m.distinctSum += factor * added.difference
 	}
 }
 
 func (m *moments) addMoments(other moments) {
 	m.count, m.skewSum, m.driftCount = m.count+other.count, m.skewSum+other.skewSum, m.driftCount+other.driftCount
-	m.distinctCount += other.distinctCount
+	m.distinctCount, m.distinctSum = m.distinctCount+other.distinctCount, m.distinctSum+other.distinctSum
 	m.differences.addSums(other.differences)
 	m.opposites.addSums(other.opposites)
 	m.drifts.addSums(other.drifts)
@@ -172,7 +176,9 @@ func (s series) summarizeSince(start time.Duration, modulus float64) Statistics 
 		}
 	}
 	if total.distinctCount > total.driftCount {
-		statistics.Drift = max(statistics.Drift, math.Abs(statistics.Mean)*total.distinctCount/total.count)
+		// Differences near half the modulus cancel in distinctSum, but not in Mean.
+		motionSum := max(math.Abs(total.distinctSum), math.Abs(statistics.Mean)*total.distinctCount)
+		statistics.Drift = max(statistics.Drift, motionSum/total.count)
 	}
 	return statistics
 }

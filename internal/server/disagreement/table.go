@@ -86,7 +86,12 @@ func (t *borderTable) addSummary(vertex int, summary *sheafv1.PairSummary) (isNe
 		field.measurements, field.skewsMicros = append(field.measurements, sheaf.Measurement{}), append(field.skewsMicros, 0)
 	}
 	measured := &field.measurements[index]
-	if summary.Count > measured.Count || summary.Count == measured.Count && summary.IsFirst {
+	isPreferred := summary.IsFirst
+	// A new owner has as many pairs of static readings as its neighbour, but cannot rule out motion.
+	if (summary.Drift == 0) != (measured.Drift == 0) {
+		isPreferred = summary.Drift == 0
+	}
+	if summary.Count > measured.Count || summary.Count == measured.Count && isPreferred {
 		*measured = sheaf.Measurement{Edge: sheaf.Edge{Tail: vertex, Head: t.getVertex(summary.Neighbour)},
 			IsReversed: [2]bool{summary.IsFirstReversed, summary.IsSecondReversed},
 			Count:      summary.Count, Mean: summary.Mean, Variance: summary.Variance, Drift: summary.Drift, Strip: summary.Strip}

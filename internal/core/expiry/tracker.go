@@ -232,6 +232,7 @@ func (t *Tracker) expireDueValues(now time.Duration) (hasAppended bool) {
 	var updates []section.Update
 	var due []*heldValue
 	record := []byte{byte(stored.RecordCells)}
+	t.window.resetStaleLimit(t.clock.Now)
 	for maxBytes := min(t.window.countFreeBytes(), maxRecordBytes); t.hasDueValue(now) && len(record) < maxBytes; {
 		first := t.deadlines[0]
 		if first.isArriving {
@@ -258,7 +259,7 @@ func (t *Tracker) expireDueValues(now time.Duration) (hasAppended bool) {
 	beganAt, byteCount, queuedBytes := t.clock.Now, len(record), t.window.pendingBytes
 	t.appendRecord(record, func(err error) {
 		if t.window.pendingBytes -= byteCount; err == nil {
-			t.window.adjustLimit(queuedBytes, t.clock.Now-beganAt)
+			t.window.adjustLimit(queuedBytes, t.clock.Now-beganAt, t.clock.Now)
 		} else {
 			t.window.limitBytes = minWindowBytes
 		}

@@ -61,3 +61,18 @@ func TestExpiriesDoNotFillALinkOfLowBandwidth(t *testing.T) {
 		t.Errorf("%d cells have expired with a commit latency of up to %v, expected %d and at most %v", o.updateCount, o.maxLatency, keyCount, maxLatency)
 	}
 }
+
+func TestWindowOfAnEarlierBurstDoesNotFillASlowedLink(t *testing.T) {
+	const keyCount, maxLatency = 60_000, 250 * time.Millisecond
+	o := startLinkedOwner(t, time.Millisecond, 100<<20)
+	o.writeKeys(keyCount)
+	o.runLinkFor(testTTL + time.Second)
+	for index := range keyCount {
+		o.Write(fmt.Sprintf("%036d", index), 1)
+	}
+	o.runLinkFor(testTTL - 200*time.Millisecond)
+	o.bytesPerSecond, o.maxLatency = 1_000_000, 0
+	if o.runLinkFor(10 * time.Second); o.updateCount != 2*keyCount || o.maxLatency > maxLatency {
+		t.Errorf("%d cells have expired with a commit latency of up to %v, expected %d and at most %v", o.updateCount, o.maxLatency, 2*keyCount, maxLatency)
+	}
+}

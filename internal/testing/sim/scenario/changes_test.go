@@ -178,6 +178,7 @@ func TestReplicaCopiesWhatItHasEvictedOnceItHasSpace(t *testing.T) {
 	s.a.Submit(func(n *node.Node) { n.NoteLowRetentionSpace(ampleMemoryBytes) })
 	s.require(getRetainedBytes(s.a) <= retainedBytes/2, "a lack of disk space to halve the retained log")
 	s.RunFor(15 * time.Second)
+	s.require(getRetainedBytes(s.a) >= retainedBytes*9/10, "the replica to retain the dropped segments again")
 	s.startAll()
 	s.requireStream(s.consumer)
 }

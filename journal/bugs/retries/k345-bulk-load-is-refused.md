@@ -14,4 +14,4 @@ A paused process and a pipeline without results, which were the triggers of K247
 **Cost.** As in 0971154d, a request on a stream that the node keeps reading can start more than 1.9 s after its arrival. Its sender gets responses meanwhile,
 and cannot tell this wait from one in its own send buffer. A sender that gives up on it must cancel the stream or use a `sequence`; that is the open part of K247.
 
-**Tests.** `TestFlowControlRefusesNoWrite`, `TestRequestCountsTheLongestPauseOfItsWait`.
+**Tests.** `TestFlowControlRefusesNoWrite`, `TestRequestCountsTheLongestPauseOfItsWait`. `test/knownbugs/network/stream_backlog_delays_write.py` shows the open part.

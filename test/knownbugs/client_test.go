@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -17,14 +18,21 @@ import (
 	"github.com/sarnhold-transit/sheafstore/client"
 )
 
-// serveSilentConnection accepts the upgrade to a multiplexed connection as the previous release does, reads every request and answers none.
-func serveSilentConnection(response http.ResponseWriter, request *http.Request) {
+// acceptUpgrade starts a multiplexed connection as the previous release does.
+func acceptUpgrade(response http.ResponseWriter, request *http.Request) (net.Conn, io.Reader, error) {
 	connection, buffer, err := http.NewResponseController(response).Hijack()
 	if err != nil {
-		return
+		return nil, nil, err
 	}
-	defer connection.Close()
-	if _, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", request.Header.Get("Upgrade")); err == nil {
+	// After a failure, the caller's first read fails too.
+	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", request.Header.Get("Upgrade"))
+	return connection, buffer, nil
+}
+
+// serveSilentConnection reads every request of a multiplexed connection and answers none.
+func serveSilentConnection(response http.ResponseWriter, request *http.Request) {
+	if connection, buffer, err := acceptUpgrade(response, request); err == nil {
+		defer connection.Close()
 		_, _ = io.Copy(io.Discard, buffer)
 	}
 }

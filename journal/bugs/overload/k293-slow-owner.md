@@ -29,4 +29,4 @@ The backups of a node that lost 80% of its share served its tiles after about 3 
 
 **Not covered.** A node that is saturated by requests, while its event loop keeps up, is left to the balancer. Backups of 0971154d return the tiles after 2 s, whatever the node's lag.
 
-**Tests.** `operations/shedding_test.go`.
+**Tests.** `operations/shedding_test.go`. `shedding_to_full_backups` in `test/knownbugs` shows the late writes of a backup's own tile, and is expected to fail.

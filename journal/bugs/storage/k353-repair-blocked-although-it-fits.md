@@ -14,6 +14,6 @@ The loads are therefore sums of the same tile reports, and have none.
 
 **Cost.** Under the heaviest overwrites the spare can fill, as the survivor does.
 
-**Limit.** Where every machine lacks the reserve, a tile stays `blocked` if each candidate would become fuller than both of its survivors.
+**Limit.** Where every machine lacks the reserve, a tile stays `blocked` if each candidate would become fuller than both of its survivors. `repair_without_reserve` in `test/knownbugs` is expected to fail.
 
 **Test.** `TestRepairUsesAnEqualSpareWithoutTheReserve`.

@@ -35,3 +35,8 @@ The checker allows for a delete that waits at a paused node, but only if the pro
 Three more runs on a 32-core host with a load average of 50 to 75 each missed the minute: one on two shared cores, and two unpinned. The last had 1,302 commit timeouts, and its nodes
 logged about 10% of stolen CPU time. Its report lists replicas that were still copying, and the same run showed two readings 1 s later than their limit for expiry.
 The seed has still not run on an idle host, so these runs neither confirm nor refute the cause above.
+
+## In the simulator
+
+`return_of_slow_site` in `test/knownbugs` is expected to fail. Six nodes with 600 tiles have the CPU time for 125 datagrams a second each, and are redundant. One site returns with empty disks, and redundancy misses its minute, without any client's load.
+With 200 datagrams a second it took 20 s, and with 143 over 2 minutes. The case does not show the late expiry, nor that the runs above have the same cause.

@@ -245,6 +245,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k346-routes-lost-with-their-tile](bugs/claims/k346-routes-lost-with-their-tile.md): K346: a claim committed twice at a tile that was added again
 - [k347-routes-fill-their-table](bugs/claims/k347-routes-fill-their-table.md): K347: the routes of claims filled their table
 - [k363-route-prevents-restore](bugs/claims/k363-route-prevents-restore.md): K363: the route of an undecided claim prevented a restore
+- [k371-claim-on-unknown-strip](bugs/claims/k371-claim-on-unknown-strip.md): K371: a TypeScript claim on a strip that its tile lacks is `unknown`
 
 ### clients-and-watches
 
@@ -359,6 +360,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k166-large-write-to-silent-node](bugs/large-requests-and-slow-links/k166-large-write-to-silent-node.md): K166: a large Go write outlasts `ResponseTimeout`
 - [k251-large-cell-prevents-restore](bugs/large-requests-and-slow-links/k251-large-cell-prevents-restore.md): A snapshot with a large cell could not be restored (K251)
 - [k265-expiry-late-on-slow-commits](bugs/large-requests-and-slow-links/k265-expiry-late-on-slow-commits.md): K265: expiry was late on slow commits
+- [k377-stale-expiry-window](bugs/large-requests-and-slow-links/k377-stale-expiry-window.md): K377: a burst of expiries failed small writes on a link that had slowed
 - [k47-oversized-internal-records](bugs/large-requests-and-slow-links/k47-oversized-internal-records.md): K47: internal records that never committed
 - [k48-maintenance-loses-to-writes](bugs/large-requests-and-slow-links/k48-maintenance-loses-to-writes.md): K48: maintenance lost to sustained large writes
 - [k62-slow-transfers-aborted](bugs/large-requests-and-slow-links/k62-slow-transfers-aborted.md): K62: the Go client aborted transfers that were progressing
@@ -443,6 +445,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k270-group-outlives-site-change](bugs/quorums/k270-group-outlives-site-change.md): K270: a group of voters outlives a change of the sites
 - [k31-machine-swap](bugs/quorums/k31-machine-swap.md): K31: a swap of machines passed through two replicas
 - [k335-recreation-reverts-generation](bugs/quorums/k335-recreation-reverts-generation.md): K335: `--recreate-lost-logs` recreated an outdated cluster state
+- [k370-move-waits-for-a-site](bugs/quorums/k370-move-waits-for-a-site.md): K370: `move-tile` waits while a site is down
 - [k44-failed-disk-not-excluded](bugs/quorums/k44-failed-disk-not-excluded.md): K44: a voter with a failed disk was never excluded
 - [k45-cut-link-and-restart](bugs/quorums/k45-cut-link-and-restart.md): K45: a cut link and a restart stopped a tile
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller

@@ -2,7 +2,7 @@
 
 **Found by** two randomized runs with fresh seeds, 17995788520597 and 17995797040746. Only the simulator has shown it.
 
-**Symptom.** The runs allow an idle cluster 60 packets a second for each node, as a part of their check of P6. In the fifth second after the last fault, these sent 618 instead of at most 600, and 387 instead of 360.
+**Symptom.** The runs allow an idle cluster 60 packets a second for each node, as a part of their check of P6. About 4 s after the last fault, these sent 618 instead of at most 600, and 387 instead of 360.
 Both had sites, and paths had gone through relays during the faults. About three quarters of the first run's packets, and two thirds of the second's, were path probes and their replies, direct or relayed.
 The first run's probes were declining. Neither run reported an exceeded gossip or agreement budget.
 

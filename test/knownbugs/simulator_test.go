@@ -35,6 +35,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"return_of_site":              withControl(simulateReturnOfSite),
 	"refusals_on_one_key":         simulateRefusalsOnOneKey,
 	"move_without_site":           withControl(simulateMoveWithoutSite),
+	"added_ttl":                   withControl(simulateAddedTTL),
 	"relay_of_old_value":          withControl(simulateRelayOfOldValue),
 	"retry_at_added_tile":         withControl(simulateRetryAtAddedTile),
 	"gap_before_finalization":     withControl(simulateGapBeforeFinalization),

@@ -94,3 +94,19 @@ func simulateRelayOfOldValue(t *testing.T, hasTrigger bool) string {
 	}
 	return ""
 }
+
+// simulateAddedTTL gives a TTL to a field with an older value. It expects the overlap to be agreed within that TTL.
+func simulateAddedTTL(t *testing.T, hasTrigger bool) string {
+	const ttl = time.Minute
+	c := startClusterFrom(t, makeVersionOptions(hasTrigger), makeFile(1, junctionGroups, junctionEntries...))
+	c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: "block", text: "free"})
+	c.RunFor(ttl + settleTime)
+	next := makeFile(2, junctionGroups, junctionEntries...)
+	next.Fields[0].TTLMs = new(ttl.Milliseconds())
+	c.applyFile(next)
+	c.RunFor(settleTime)
+	if !c.isAgreedOnFreshValue() {
+		return fmt.Sprintf("t2-t3 is not agreed on a fresh value within the added TTL of %v", ttl)
+	}
+	return ""
+}

@@ -150,3 +150,18 @@ func TestFutureProducerSharesNoRoute(t *testing.T) {
 		f.writeAsNewProducers(1)
 	})
 }
+
+// K378.
+func TestFutureProducersLeaveRoomForOtherRoutes(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startRouteFixture(t)
+		f.applyBlock("exclusive", "central", true)
+		for range 10 * routeFixtureProducerCount {
+			time.Sleep(2 * time.Millisecond)
+			_, err := f.writeHolder(fmt.Sprintf("@%d:fast", time.Now().Add(time.Hour).UnixMilli()))
+			requireNoError(t, err)
+		}
+		_, err := f.writeHolder("undated")
+		requireNoError(t, err)
+	})
+}

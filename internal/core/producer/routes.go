@@ -29,8 +29,13 @@ func HasIssueTime(name string) bool { return parseIssueTime(name) != 0 }
 func (t *Table) HasRoutes() bool { return t.routes.Len()+t.sharedRoutes.Len() > 0 }
 
 // MustShareRoute reports that the table has no room for routeName, which would hold the routes of producerID.
-func (t *Table) MustShareRoute(routeName, producerID string) bool {
-	return t.routes.Len() >= t.limits.MaxCount && HasIssueTime(producerID) && t.Find(routeName) == nil
+// A producer whose stamp isFuture shares only beyond twice the count, because a shared route's expiry passes that stamp on to others.
+func (t *Table) MustShareRoute(routeName, producerID string, isFuture bool) bool {
+	maxCount := t.limits.MaxCount
+	if isFuture {
+		maxCount *= 2
+	}
+	return t.routes.Len() >= maxCount && HasIssueTime(producerID) && t.Find(routeName) == nil
 }
 
 // ChooseSharedSequence returns the sequence that the shared route with name needs for a claim of producerID, or 0 if it needs none.

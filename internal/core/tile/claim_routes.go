@@ -139,7 +139,7 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 		return false
 	}
 	route, sequence := claim.ComputeRoute(strip), request.Sequence
-	if write := findRoutedWrite(request); t.producers.MustShareRoute(name, request.Producer) && !t.isFutureProducer(request.Producer) {
+	if write := findRoutedWrite(request); t.producers.MustShareRoute(name, request.Producer, t.isFutureProducer(request.Producer)) {
 		name = route.FormatSharedName(claim.FormatSharedPrefix(write.Strip.Name, write.Field.Name))
 		if sequence = t.producers.ChooseSharedSequence(name, request.Producer, clock.Now); sequence == 0 {
 			return true
@@ -156,7 +156,7 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 	return true
 }
 
-// isFutureProducer reports that producerID must not share a route, whose expiry would pass its stamp on to the clients with correct clocks.
+// isFutureProducer reports that the stamp of producerID is over maxClientClockLead ahead of the replicas' clocks.
 func (t *ownedTile) isFutureProducer(producerID string) bool {
 	isAhead, _ := t.isFarInFuture(producer.GetClockTime(producerID))
 	return isAhead

@@ -70,14 +70,10 @@ type replayResult struct {
 	Writers        []struct{ Key, Origin, Token string }
 }
 
-func (a *archiver) replay(overlap string, arguments ...string) replayResult {
+func (a *archiver) replay(overlap string, arguments ...string) (result replayResult) {
 	a.t.Helper()
-	return a.decodeReplay(a.runCommand(append([]string{"replay", a.directory, overlap, "--json"}, arguments...)...))
-}
-
-func (a *archiver) decodeReplay(command commandResult) (result replayResult) {
-	a.t.Helper()
-	checkNoError(a.t, json.Unmarshal([]byte(command.checkSuccess()), &result))
+	output := a.runCommand(append([]string{"replay", a.directory, overlap, "--json"}, arguments...)...).checkSuccess()
+	checkNoError(a.t, json.Unmarshal([]byte(output), &result))
 	return result
 }
 
@@ -94,11 +90,7 @@ func (a *archiver) waitForRecord(overlap string, check func(replayResult) bool) 
 		if _, err := os.Stat(filepath.Join(a.directory, "archive.json")); err != nil {
 			return err
 		}
-		command := a.runCommand("replay", a.directory, overlap, "--json")
-		if strings.Contains(command.stderr, "no record of that overlap") {
-			return fmt.Errorf("the archiver has no event of %s yet", overlap)
-		}
-		result = a.decodeReplay(command)
+		result = a.replay(overlap)
 		if result.Time.Before(start) || !check(result) {
 			return fmt.Errorf("the last record of %s is %+v", overlap, result)
 		}

@@ -6,9 +6,10 @@
 
 **Cause.** The Parquet library stores the zero of an optional column as null. Only the archiver's recovery reported a journal's invalid end, and replay never checked the name.
 
-**Fix.** Both columns are null only without a producer, or without several readings. Replay names a journal with an invalid end, also one that a recovery has moved to `damaged`, and fails for an overlap that no segment has.
-The first version also failed for a right name before its watch had started, so an archive of less than 2 s still answers "no record".
+**Fix.** Both columns are null only without a producer, or without several readings. Replay names a journal with an invalid end, also one that a recovery has moved to `damaged`, and an overlap that no segment has.
+
+**What failed on the way.** At first such an overlap was an error. That also stopped a program that polls a right name before its watch has started: in a new archive, and, as K312's script showed, after an apply that adds the overlap. The archive cannot tell the two apart, so "no record" stays the answer, with its cause.
 
 **Cost.** A misspelled name searches every segment. Files that are already written keep their nulls.
 
-**Test.** `TestZeroIsNullOnlyWhereTheColumnDoesNotApply`, `TestReplayNamesADamagedJournal` and `TestReplayOfAMisspelledOverlapFails`.
+**Test.** `TestZeroIsNullOnlyWhereTheColumnDoesNotApply`, `TestReplayNamesADamagedJournal` and `TestReplayNamesAnOverlapWithoutAnyRecord`.

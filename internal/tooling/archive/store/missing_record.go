@@ -6,26 +6,14 @@ import (
 	"math"
 	"os"
 	"slices"
-	"time"
 )
 
-// watchStartDuration is how long a new archive may lack an overlap because its watch has yet to start.
-const watchStartDuration = 2 * time.Second
-
-// ErrUnknownOverlap is the error for a name that an intact archive has at no time.
-var ErrUnknownOverlap = errors.New("the archive has no record of that overlap at any time")
-
-// explainMissingRecord warns of the damage that may have held a time, or returns an error if the name of the overlap is the cause.
-func (r *Reader) explainMissingRecord(overlap string, at int64) error {
-	r.warnOfRetiredJournals(at)
-	var recordedDuration time.Duration
-	for _, segment := range r.segments {
-		recordedDuration += time.Duration(segment.End-segment.Start) * time.Microsecond
+// explainMissingRecord warns of the damage that may have held a time, or of a name that the archive has at no time. That is no error,
+// because the archiver may have yet to watch an overlap that was just added.
+func (r *Reader) explainMissingRecord(overlap string, at int64) {
+	if r.warnOfRetiredJournals(at); len(r.Warnings) == 0 && !r.mayHaveOverlap(overlap) {
+		r.warn(fmt.Errorf("overlap %q: the archive has no record of that overlap at any time; check its name, and which overlaps 'sheaf archive' records", overlap))
 	}
-	if recordedDuration < watchStartDuration || len(r.Warnings) > 0 || r.mayHaveOverlap(overlap) {
-		return nil
-	}
-	return fmt.Errorf("overlap %q: %w; check its name, and which overlaps 'sheaf archive' records", overlap, ErrUnknownOverlap)
 }
 
 // warnOfRetiredJournals names the files in damagedDirectory that were open between the last segment before at and a later recovery.

@@ -75,14 +75,20 @@ func TestZeroIsNullOnlyWhereTheColumnDoesNotApply(t *testing.T) {
 	}
 }
 
-func TestReplayOfAMisspelledOverlapFails(t *testing.T) {
+func TestReplayNamesAnOverlapWithoutAnyRecord(t *testing.T) {
 	h := newHistory(t)
 	h.startRun(1 << 10)
 	h.appendBatches(20, 2)
-	h.now += watchStartDuration.Microseconds()
+	h.now += time.Minute.Microseconds()
 	h.appendBatches(1, 1)
 	checkNoError(t, h.writer.Close())
-	_, err := h.replay("quite", h.now)
-	checkError(t, err, ErrUnknownOverlap.Error())
-	h.checkUnknown("quiet", h.now+1, ReasonNoRecord)
+	for overlap, expectsWarning := range map[string]bool{"quite": true, "quiet": false} {
+		reader, err := OpenReader(h.path)
+		checkNoError(t, err)
+		border, err := reader.Replay(overlap, time.UnixMicro(h.now+1), 0)
+		checkNoError(t, err)
+		if hasWarning := strings.Contains(fmt.Sprint(reader.Warnings), "at any time; check its name"); hasWarning != expectsWarning || border.Reason != ReasonNoRecord {
+			t.Errorf("%s is %+v with the warnings %v, expected no record, and a warning only for the misspelled name", overlap, border.State, reader.Warnings)
+		}
+	}
 }

@@ -43,7 +43,7 @@ type Reader struct {
 	// segments is in ascending order. journals has those that were not sealed.
 	segments []segmentInfo
 	journals map[uint64]*journal
-	// Warnings lists damaged files whose only effect is that something is unknown.
+	// Warnings explains why something is unknown: a damaged file, or an overlap without any record.
 	Warnings []error
 }
 
@@ -118,9 +118,7 @@ func (r *Reader) Replay(overlap string, at time.Time, run uint64) (*Border, erro
 		result = &Border{State: State{Status: StatusUnknown, Reason: ReasonAmbiguous}}
 	}
 	if result.Reason == ReasonNoRecord {
-		if err := r.explainMissingRecord(overlap, microseconds); err != nil {
-			return nil, err
-		}
+		r.explainMissingRecord(overlap, microseconds)
 	}
 	result.Runs, result.Authors = runs, r.findAuthors(result.Cells, resultIndex)
 	return result, nil

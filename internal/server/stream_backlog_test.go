@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,7 +13,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"connectrpc.com/connect"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
@@ -117,6 +121,38 @@ func TestFlowControlRefusesNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// K345. The client takes 2,500 responses a second, as on a slow link, so the results of a full pipeline need seconds to leave.
+func TestSlowReaderOfResponsesHasNoWriteRefused(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const writeCount = 40_000
+		west := startCluster(t).west
+		transport := west.grpcClient.Transport.(*http.Transport).Clone()
+		defer transport.CloseIdleConnections()
+		transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10} // the default of grpc-go
+		west.client = sheafv1connect.NewSheafServiceClient(&http.Client{Transport: transport}, west.url, connect.WithGRPC())
+		stream := writeTransportsByName["stream"](t, west)
+		var sender sync.WaitGroup
+		defer sender.Wait()
+		sender.Go(func() {
+			for index := range writeCount {
+				stream.send(newPositionWrite("train", int64(index)))
+			}
+		})
+		failureCount := 0
+		for index := range writeCount {
+			if index%250 == 0 {
+				time.Sleep(100 * time.Millisecond)
+			}
+			if stream.receive().Error != nil {
+				failureCount++
+			}
+		}
+		if failureCount > 0 {
+			t.Errorf("%d of %d writes have failed, expected none", failureCount, writeCount)
+		}
+	})
 }
 
 // A relay's own node may have become the owner while the write waited.

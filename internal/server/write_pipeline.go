@@ -350,6 +350,10 @@ func (p *writePipeline) releaseResults(writes []*pendingWrite) {
 	}
 }
 
+// maxDeliveredResultCount bounds a batch of results. On a slow link, a larger one would free no capacity for so long that the pause in
+// the stream's reading made its waiting requests late.
+const maxDeliveredResultCount = 256
+
 // deliverResults calls deliver with each batch of results, until the last one, a failure or the end of ctx.
 func (p *writePipeline) deliverResults(ctx context.Context, deliver func([]*pendingWrite) error) (err error) {
 	var writes []*pendingWrite
@@ -357,9 +361,12 @@ func (p *writePipeline) deliverResults(ctx context.Context, deliver func([]*pend
 		if err := p.hasProgress.Wait(ctx); err != nil {
 			return err
 		}
-		if writes, isLast = p.takeResults(writes[:0]); len(writes) > 0 {
-			err = deliver(writes)
-			p.releaseResults(writes)
+		writes, isLast = p.takeResults(writes[:0])
+		for part := range slices.Chunk(writes, maxDeliveredResultCount) {
+			if err == nil {
+				err = deliver(part)
+			}
+			p.releaseResults(part)
 		}
 	}
 	return err

@@ -246,6 +246,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k347-routes-fill-their-table](bugs/claims/k347-routes-fill-their-table.md): K347: the routes of claims filled their table
 - [k363-route-prevents-restore](bugs/claims/k363-route-prevents-restore.md): K363: the route of an undecided claim prevented a restore
 - [k371-claim-on-unknown-strip](bugs/claims/k371-claim-on-unknown-strip.md): K371: a TypeScript claim on a strip that its tile lacks is `unknown`
+- [k378-future-producers-fill-routes](bugs/claims/k378-future-producers-fill-routes.md): K378: producers with a fast clock filled the table of routes
 
 ### clients-and-watches
 
@@ -352,6 +353,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k317-ignored-feed-properties](bugs/ingest/k317-ignored-feed-properties.md): K317: `current_stop_sequence`, `Accept-Encoding` and `trip_route_type`
 - [k356-unavailable-line-delays-others](bugs/ingest/k356-unavailable-line-delays-others.md): K356: an unavailable line delayed `ingest` of all others
 - [k357-failed-feed-loses-train](bugs/ingest/k357-failed-feed-loses-train.md): K357: `ingest` deleted the train of a feed that had failed
+- [k375-restart-keeps-train](bugs/ingest/k375-restart-keeps-train.md): K375: after a restart, `ingest` keeps a train that has ended on a route without a line
 
 ### large-requests-and-slow-links
 
@@ -409,6 +411,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k226-work-for-each-tile](bugs/overload/k226-work-for-each-tile.md): K226: One slow node stopped both of its backups, and the three did not recover
 - [k238-timeout-grew-with-the-queue](bugs/overload/k238-timeout-grew-with-the-queue.md): K238: An overloaded owner that froze kept its tiles for seconds
 - [k293-slow-owner](bugs/overload/k293-slow-owner.md): K293: An owner that slowed down gradually kept tiles that it could not serve
+- [k376-probes-after-a-heal](bugs/overload/k376-probes-after-a-heal.md): K376: an idle cluster exceeds the simulator's packet limit after network faults
 
 ### purges
 
@@ -446,6 +449,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k31-machine-swap](bugs/quorums/k31-machine-swap.md): K31: a swap of machines passed through two replicas
 - [k335-recreation-reverts-generation](bugs/quorums/k335-recreation-reverts-generation.md): K335: `--recreate-lost-logs` recreated an outdated cluster state
 - [k370-move-waits-for-a-site](bugs/quorums/k370-move-waits-for-a-site.md): K370: `move-tile` waits while a site is down
+- [k379-discarded-abort](bugs/quorums/k379-discarded-abort.md): K379: an aborted write takes effect at the same owner
 - [k44-failed-disk-not-excluded](bugs/quorums/k44-failed-disk-not-excluded.md): K44: a voter with a failed disk was never excluded
 - [k45-cut-link-and-restart](bugs/quorums/k45-cut-link-and-restart.md): K45: a cut link and a restart stopped a tile
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller

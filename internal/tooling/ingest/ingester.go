@@ -79,8 +79,6 @@ type vehicle struct {
 	unlistedDurations map[int]time.Duration
 	// feedIndexes holds, by strip, the feed that last placed the vehicle there. It lacks the strips of earlier runs.
 	feedIndexes map[string]int
-	// lineFeeds holds the indexes of the feeds that have listed the vehicle on a line in this run, also without placing it.
-	lineFeeds map[int]bool
 	// isRetired is set if the key stands for no vehicle any more. successor, unless nil, is the vehicle under its new key.
 	isRetired bool
 	successor *vehicle
@@ -101,9 +99,7 @@ func New(store *client.Client, options Options) *Ingester {
 
 func (i *Ingester) getVehicle(key string) *vehicle {
 	if i.vehicles[key] == nil {
-		i.vehicles[key] = &vehicle{
-			holders: map[holder]bool{}, unlistedDurations: map[int]time.Duration{}, feedIndexes: map[string]int{}, lineFeeds: map[int]bool{},
-		}
+		i.vehicles[key] = &vehicle{holders: map[holder]bool{}, unlistedDurations: map[int]time.Duration{}, feedIndexes: map[string]int{}}
 	}
 	return i.vehicles[key]
 }

@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,13 +26,12 @@ func (l *listing) getKey() string {
 }
 
 // isUsingKey is false for a vehicle without a line, such as a bus, unless it is a train of its feed that has left its route.
-// The feed of a reading from an earlier run is unknown until a feed lists the vehicle on a line, so until then it may be any.
 func (i *Ingester) isUsingKey(l *listing) bool {
 	if l.hasLine || l.err == nil {
 		return l.getKey() != ""
 	}
 	v := i.vehicles[l.getKey()]
-	return v != nil && (l.hasVehicleID() || l.routeID == "") && (len(v.lineFeeds) == 0 || v.lineFeeds[l.feedIndex])
+	return v != nil && (l.hasVehicleID() || l.routeID == "") && slices.Contains(slices.Collect(maps.Values(v.feedIndexes)), l.feedIndex)
 }
 
 // getMostSpecificKey is equal for the listings that nothing tells apart.

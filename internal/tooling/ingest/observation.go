@@ -126,9 +126,6 @@ func (i *Ingester) collectObservations(listings, cancelled []*listing, report *R
 			v := i.getVehicle(key)
 			v.isListed, v.isRetired, v.successor = true, false, nil
 			clear(v.unlistedDurations)
-			if l.hasLine || l.err == nil {
-				v.lineFeeds[l.feedIndex] = true
-			}
 			if l.err == nil {
 				v.feedIndexes[l.observed.Strip] = l.feedIndex
 			}

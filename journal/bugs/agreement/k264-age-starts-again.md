@@ -32,7 +32,7 @@ simulator's checker then failed 6 of 2,000 seeds, and the later attempts 6 and 3
 **What is left.** A tile takes a value for new if it arrives on a healthy path. If the datagram itself was delayed for seconds, the receiver cannot tell that from a
 writer whose clock is behind. On a wide strip the value is then fresh for that much longer, unless the writer's flag arrives. 1 of 10,000 seeds shows it,
 and `late_broadcast` in `test/knownbugs` scripts it. Comparing each writer's clock offset with its earlier ones would cover all but a writer's first value, and has not been tried.
-A wall clock that is behind also hides an overdue value.
+A wall clock that is behind also hides an overdue value. Seed 17995810251046 breaks the same rule, and has not been traced.
 
 **Cost.** After an outage or a restore, a border with a silent value is unsettled for at most the lost time or the TTL.
 After a failover, a wall clock that is ahead of the writer's has the same effect. A value with a TTL takes 16 bytes more, and 24 more while it is unproved.

@@ -14,5 +14,6 @@ A third found that a restore kept the target's starts. It now takes only the sou
 
 **What is left.** Cluster version 6 cannot store the start. One in memory is lost at a restart, and is too late at a node that learns of the apply late,
 which would keep values fresh beyond their TTL. The overlaps therefore stay unsettled there; see `added_ttl` in `test/knownbugs`.
+A field that gains its TTL by a restore has no start either (`restore_adds_ttl_and_unsettles_strip.py`).
 
 **Tests.** `TestAddedTTLCountsFromItsApply` and `TestRestoreTakesTTLStartsOnlyFromTheSource`.

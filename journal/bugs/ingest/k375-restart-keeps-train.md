@@ -1,13 +1,12 @@
-# K375: after a restart, `ingest` kept a train that had ended on a route without a line
+# K375: after a restart, `ingest` keeps a train that has ended on a route without a line
 
-**Found by** an independent model-run test of the fix of [K357](k357-failed-feed-loses-train.md). No release had it.
+**Found by** an independent model-run test of the fix of [K357](k357-failed-feed-loses-train.md), which caused it. It is open.
 
-**Symptom.** A train changed to a depot route, `ingest` restarted, and the train left the feed. It was never deleted.
+**Symptom.** A train changes to a depot route, `ingest` restarts, and the train leaves the feed. It is never deleted, and expires only if its field has a TTL.
 
-**Cause.** A listing without a line counted only if its feed had placed the train in this run.
+**Cause.** A listing without a line counts only if its feed has placed the train in this run.
 
-**Fix.** It counts for a stored reading too, until a feed lists the train on a line. From then on only such a feed's listings count.
+**What failed.** Counting such a listing for any stored reading fixed it. A second independent test then showed that a bus with the same id, in another command's feed, deleted a live train when it left.
+That is worse, and 0971154d has it too, so the fix was undone. A stored reading does not name its feed, so a new process cannot tell the two cases apart.
 
-**Cost.** A train that left between two runs is deleted only after a bus with its id has left too. It expires as before.
-
-**Test.** `TestRestartedIngestDeletesATrainOnceItsFeedOmitsIt`.
+**Tests.** `ingest_keeps_train_after_depot_run.py` is expected to fail, and `ingest_deletes_train_with_bus_id.py` must pass.

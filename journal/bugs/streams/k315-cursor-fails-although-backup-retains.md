@@ -9,6 +9,6 @@
 **Fix.** Below its floor, the owner asks the other replicas with the existing `RetainedFetch`, and passes each reply to the stream without storing it (`retention/remote_read.go`). The previous release answers such requests too.
 
 **Cost.** At most 16 replies of 256 KiB on a node, and one round trip for each. `out_of_range` now takes a round trip to each backup, or 2 s if one is silent.
-A silent backup is not awaited, since a cursor that has simply expired would then hang during every outage. That part is open, and an independent model-run test of the fix showed it (`cursor_fails_while_retaining_backup_is_down.py`). A stream without a cursor still begins with the owner's oldest change.
+A silent backup is not awaited, since a cursor that has simply expired would then hang during every outage. That part is open, and an independent model-run test of the fix showed it (`cursor_fails_while_retaining_backup_is_down.py`). A second test showed two more open parts: 16 reads at once make healthy backups look silent on a link of 2 to 4 Mbit/s, and a stream without a cursor still begins with the owner's oldest change.
 
 **Test.** `TestStreamReadsFromABackupWhatTheOwnerHasEvicted`. `TestRetainedLogYieldsToMemoryAndDisk` had expected a gap while the third replica held everything, and now makes that one evict too.

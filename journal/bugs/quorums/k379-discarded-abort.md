@@ -1,0 +1,11 @@
+# K379: an aborted write takes effect at the same owner
+
+**Found by** seed 17995813761380 of the simulator. It is open, and comes from the fix of [K203](k203-reverted-owner-and-long-cut.md).
+
+**Symptom.** An owner's clock stands still for 10 s. After it resumes, a write fails by commit timeout. It takes effect a second later, although no backup has become the owner, against P5's last sentence. The client was told that the outcome is unknown.
+
+**Cause.** The node cannot tell the suspension from a revert, so it discards its uncommitted abort and restarts. It wins the next election, and adopts the longer log of a backup.
+
+**Why it is not fixed.** A reverted owner's abort would win that election over acknowledged writes, which is the loss of K203. Letting a backup win instead has not been tried.
+
+**Test.** `discarded_abort` in `test/knownbugs` is expected to fail.

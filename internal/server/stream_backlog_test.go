@@ -123,7 +123,7 @@ func TestFlowControlRefusesNoWrite(t *testing.T) {
 	}
 }
 
-// K345. The client takes 2,500 responses a second, as on a slow link, so the results of a full pipeline need seconds to leave.
+// K345. The client reads slowly, as on a slow link, so the results of a full pipeline need more than the write timeout to leave.
 func TestSlowReaderOfResponsesHasNoWriteRefused(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		const writeCount = 40_000
@@ -143,7 +143,7 @@ func TestSlowReaderOfResponsesHasNoWriteRefused(t *testing.T) {
 		failureCount := 0
 		for index := range writeCount {
 			if index%250 == 0 {
-				time.Sleep(100 * time.Millisecond)
+				time.Sleep(west.server.getWriteTimeout() / 36)
 			}
 			if stream.receive().Error != nil {
 				failureCount++

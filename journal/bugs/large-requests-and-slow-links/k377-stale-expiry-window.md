@@ -8,6 +8,6 @@
 
 **Fix.** A window that no commit has confirmed for 1 s returns to 16 KiB.
 
-**Cost.** Each burst takes the round trips of the first to open its window.
+**Cost.** Each burst takes the round trips of the first to open its window. In a later independent test on a busy host, repeated bursts of 25,000 at a round trip of 100 ms were 0.86 to 1.6 s late, against 0.61 to 0.99 s before. That belongs to the open part of K265.
 
 **Test.** `TestWindowOfAnEarlierBurstDoesNotFillASlowedLink`.

@@ -269,10 +269,19 @@ func TestArchiverRecordsTheGapOfTrimmedChanges(t *testing.T) {
 	a := f.startArchiver(f.options.BinaryPath, t.TempDir())
 	a.waitForAgreedRecord("west", "west-central", 0)
 	checkEqual(t, 0, a.stop(syscall.SIGTERM))
+	// Only a stream with a cursor, like the archiver's, also reads what a backup retains longer than the owner.
+	cursorPath := filepath.Join(t.TempDir(), "cursors.json")
+	readChanges := func() string {
+		return f.runClientCommand("changes", "west", "--until-now", "--allow-gaps", "--cursor-file", cursorPath).checkSuccess()
+	}
+	readChanges()
+	cursors, err := os.ReadFile(cursorPath)
+	checkNoError(t, err)
 	f.write("west", newPositionWrite("west-tunnel", "trimmed", 1))
 	waitUntil(t, func() error {
 		f.write("west", client.Put("west-depot", "note", "filler", client.Text(strings.Repeat(rand.Text(), 2000))))
-		if strings.Contains(f.runClientCommand("changes", "west", "--until-now", "--allow-gaps").checkSuccess(), "west-tunnel") {
+		checkNoError(t, os.WriteFile(cursorPath, cursors, 0o600))
+		if strings.Contains(readChanges(), "west-tunnel") {
 			return errors.New("the write is still retained")
 		}
 		return nil

@@ -12,3 +12,4 @@
 A silent backup is not awaited, since a cursor that has simply expired would then hang during every outage. That part is open, and an independent model-run test of the fix showed it (`cursor_fails_while_retaining_backup_is_down.py`). A second test showed two more open parts: 16 reads at once make healthy backups look silent on a link of 2 to 4 Mbit/s, and a stream without a cursor still begins with the owner's oldest change.
 
 **Test.** `TestStreamReadsFromABackupWhatTheOwnerHasEvicted`. `TestRetainedLogYieldsToMemoryAndDisk` had expected a gap while the third replica held everything, and now makes that one evict too.
+`TestArchiverRecordsTheGapOfTrimmedChanges` then failed now and then: it waited only for the owner to drop a write, and the archiver got it from a backup. It now waits until a cursor gets it from no replica.

@@ -13,3 +13,4 @@ A silent backup is not awaited, since a cursor that has simply expired would the
 
 **Test.** `TestStreamReadsFromABackupWhatTheOwnerHasEvicted`. `TestRetainedLogYieldsToMemoryAndDisk` had expected a gap while the third replica held everything, and now makes that one evict too.
 `TestArchiverRecordsTheGapOfTrimmedChanges` then failed now and then: it waited only for the owner to drop a write, and the archiver got it from a backup. It now waits until a cursor gets it from no replica.
+The script for the slow link is not kept: it ends in 20 s as a rule, but in one of five runs it had no verdict after 5 minutes. The cause is unknown, and may be a stream that stalls.

@@ -192,6 +192,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [gtfs-realtime-inputs](measurements/gtfs-realtime-inputs.md): `sheaf ingest gtfs-realtime` on real data, and the new parsers on untidy files
 - [mixing](measurements/mixing.md): Mixing
 - [national-machines](measurements/national-machines.md): The national load on 252 machines
+- [national-speed](measurements/national-speed.md): Where the national load's time goes
 - [overload-at-scale](measurements/overload-at-scale.md): Overload on 216 machines
 - [packed-faults](measurements/packed-faults.md): The packed city under faults, at 6f7d712 and 3a5f9e5
 - [performance-cluster](measurements/performance-cluster.md): Performance on many machines

@@ -122,6 +122,8 @@ func (a *analyzer) countWrite(w *writeRecord, agreedAt time.Duration) {
 	}
 	if len(r.strip.members) > 2 {
 		latencies[AgreedJunctions].Record(latency)
+	} else if r.watched.overlap.isBetweenSites() {
+		latencies[AgreedBetweenSites].Record(latency)
 	}
 	if ends := r.watched.overlap.tiles; a.pauses != nil && a.pauses.areRunning(w.scheduledAt, latency, r.member.tile, ends[0], ends[1]) {
 		latencies[AgreedRunning].Record(latency)

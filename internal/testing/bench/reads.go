@@ -102,6 +102,12 @@ func (r *run) readOverlap(ctx context.Context, read side, scheduledAt time.Durat
 	r.result.Latencies[OverlapRead].Record(latency)
 	r.result.Timeline[second].OverlapReads.record(isAgreed)
 	r.result.Reads.Overlap.record(isAgreed)
+	if !isAgreed {
+		r.result.Reads.Unsettled.record(read, response)
+	}
+	if read.overlap.isBetweenSites() {
+		r.result.Latencies[OverlapReadBetweenSites].Record(latency)
+	}
 	if slices.Contains(r.busiestOverlaps, read.overlap) {
 		r.result.Reads.BusiestOverlap.record(isAgreed)
 	}

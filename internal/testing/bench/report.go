@@ -188,6 +188,7 @@ func (r *Result) writeSummary(table io.Writer) {
 	writeShare("overlap reads", r.Reads.Overlap)
 	writeShare("  busiest overlap", r.Reads.BusiestOverlap)
 	writeShare("  both tiles running", r.Reads.Running)
+	r.Reads.Unsettled.writeRows(table)
 	writeShare("tile reads", r.Reads.Tile)
 	writeShare("watch events", r.Reads.WatchEvents)
 

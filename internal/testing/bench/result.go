@@ -26,6 +26,7 @@ const (
 	Agreed
 	AgreedBusiestTiles
 	AgreedBusiestOverlap
+	AgreedBetweenSites
 	AgreedJunctions
 	AgreedWideStrips
 	AgreedRunning
@@ -34,6 +35,7 @@ const (
 	HealToAgreed
 	FaultEndToIdentical
 	OverlapRead
+	OverlapReadBetweenSites
 	TileRead
 	SendDelay
 	latencyClassCount
@@ -47,6 +49,7 @@ var latencyClassNames = [latencyClassCount]struct{ key, title string }{
 	Agreed:                      {"agreed", "write-to-agreed"},
 	AgreedBusiestTiles:          {"agreed_busiest_tiles", "  busiest tiles"},
 	AgreedBusiestOverlap:        {"agreed_busiest_overlap", "  busiest overlap"},
+	AgreedBetweenSites:          {"agreed_between_sites", "  borders between sites"},
 	AgreedJunctions:             {"agreed_junctions", "  junction strips"},
 	AgreedWideStrips:            {"agreed_wide_strips", "  wide strips (apart)"},
 	AgreedRunning:               {"agreed_running", "  own tiles running"},
@@ -55,6 +58,7 @@ var latencyClassNames = [latencyClassCount]struct{ key, title string }{
 	HealToAgreed:                {"heal_to_agreed", "heal-to-agreed (overlaps)"},
 	FaultEndToIdentical:         {"fault_end_to_identical", "fault-end-to-identical (strips)"},
 	OverlapRead:                 {"overlap_read", "overlap read"},
+	OverlapReadBetweenSites:     {"overlap_read_between_sites", "  between sites"},
 	TileRead:                    {"tile_read", "tile read"},
 	SendDelay:                   {"send_delay", "generator's send delay"},
 }
@@ -100,8 +104,9 @@ func (c *ReadCounts) merge(other ReadCounts) {
 
 // Reads counts the reads and watch events of the measured interval.
 type Reads struct {
-	Overlap        ReadCounts `json:"overlap"`
-	BusiestOverlap ReadCounts `json:"busiest_overlap"`
+	Overlap        ReadCounts     `json:"overlap"`
+	BusiestOverlap ReadCounts     `json:"busiest_overlap"`
+	Unsettled      UnsettledReads `json:"unsettled,omitzero"`
 	// Running counts the overlap reads during which neither tile was paused.
 	Running ReadCounts `json:"running"`
 	// A tile read is agreed if all of the tile's overlaps are.
@@ -112,6 +117,7 @@ type Reads struct {
 func (r *Reads) merge(other Reads) {
 	r.Overlap.merge(other.Overlap)
 	r.BusiestOverlap.merge(other.BusiestOverlap)
+	r.Unsettled.merge(other.Unsettled)
 	r.Running.merge(other.Running)
 	r.Tile.merge(other.Tile)
 	r.WatchEvents.merge(other.WatchEvents)

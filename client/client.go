@@ -93,7 +93,8 @@ type Client struct {
 
 	tileWriters sync.Map // tile name or claimWriterKey to *tileWriter
 	// callPool lets each multiplexedCall reuse the buffers of an earlier one.
-	callPool sync.Pool
+	callPool  sync.Pool
+	readBases readBases
 
 	readsMutex sync.Mutex
 	reads      map[readKey]*readGroup

@@ -38,10 +38,11 @@ type connection struct {
 	// ctx ends with the connection, and its cause is the error of the open calls.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// opened is closed once the node has answered the upgrade request, which sets isDeclined and openedAt.
-	opened     chan struct{}
-	openedAt   time.Time
-	isDeclined atomic.Bool
+	// opened is closed once the node has answered the upgrade request, which sets isDeclined, openedAt and acceptsDeltas.
+	opened        chan struct{}
+	openedAt      time.Time
+	acceptsDeltas bool
+	isDeclined    atomic.Bool
 	// accepted is closed once the TCP connection exists. followsUnanswered reports that the previous one got no further,
 	// and followsFailedDial that it did not get so far.
 	accepted                             chan struct{}
@@ -111,7 +112,7 @@ func (c *connection) run(clientContext context.Context, transport *transport) {
 	c.writes.hasUploadReports.Store(socket.reportsUploads)
 	isRefused := err != nil
 	if c.isDeclined.Store(errors.Is(err, errUpgradeDeclined)); err == nil || c.isDeclined.Load() {
-		c.openedAt = time.Now()
+		c.openedAt, c.acceptsDeltas = time.Now(), socket.acceptsDeltas
 		close(c.opened)
 		go c.monitorSilence()
 	}
@@ -160,8 +161,7 @@ func (c *connection) waitUntilOpen(ctx context.Context) error {
 // queueFrame sends frame soon. The caller holds the mutex.
 func (c *connection) queueFrame(frame multiplex.Frame) {
 	c.unsent = multiplex.AppendFrame(c.unsent, frame)
-	isRead := frame.Kind == multiplex.KindReadOverlap || frame.Kind == multiplex.KindReadTile
-	if !isRead || c.scheduleSend(maxReadFrameDelay) {
+	if !frame.Kind.IsRead() || c.scheduleSend(maxReadFrameDelay) {
 		c.hasUnsent.Notify()
 	}
 }

@@ -3,12 +3,14 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"net/http/httptrace"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -34,6 +36,10 @@ type multiplexedCall struct {
 	id        uint64
 	isWatch   bool
 	hasFrames wait.Signal
+	// codec decodes the responses.
+	codec connect.Codec
+	// base is nil unless the call is a read with multiplex.DeltaFlag.
+	base *readBase
 	// mutex guards the next three fields. It is taken after the connection's, so that a consumer rarely needs that.
 	mutex    sync.Mutex
 	received []byte
@@ -63,10 +69,30 @@ func (c *Client) startCall(ctx context.Context, destination endpoint, kind multi
 		if trace := httptrace.ContextClientTrace(ctx); kind == multiplex.KindWatch && trace != nil && trace.GotConn != nil {
 			trace.GotConn(httptrace.GotConnInfo{})
 		}
-		if call, err := connection.startCall(&c.callPool, kind, payload); !errors.Is(err, errConnectionRetired) {
+		if call, err := c.startCallOn(connection, kind, payload); !errors.Is(err, errConnectionRetired) {
 			return call, err
 		}
 	}
+}
+
+// startCallOn asks for deltas if the node accepts that. Another codec than the client's own could not decode those of a watch.
+func (c *Client) startCallOn(connection *connection, kind multiplex.Kind, payload []byte) (*multiplexedCall, error) {
+	codec := c.transport.codec
+	var base *readBase
+	switch {
+	case !connection.acceptsDeltas:
+	case kind == multiplex.KindWatch && c.config.Codec == nil:
+		kind, codec = kind|multiplex.DeltaFlag, new(heartbeatDecoder)
+	case kind.IsRead() && multiplex.ChecksumBytes+len(payload) <= multiplex.MaxRequestBytes:
+		base = c.readBases.takeBase(xxh3.HashSeed(payload, uint64(kind)))
+		prefix := binary.BigEndian.AppendUint64(make([]byte, 0, multiplex.ChecksumBytes+len(payload)), base.checksum)
+		kind, codec, payload = kind|multiplex.DeltaFlag, deltaDecoder{codec, base}, append(prefix, payload...)
+	}
+	call, err := connection.startCall(&c.callPool, kind, payload)
+	if err == nil {
+		call.codec, call.base = codec, base
+	}
+	return call, err
 }
 
 func (c *connection) startCall(pool *sync.Pool, kind multiplex.Kind, payload []byte) (*multiplexedCall, error) {
@@ -84,7 +110,7 @@ func (c *connection) startCall(pool *sync.Pool, kind multiplex.Kind, payload []b
 	if !isPooled {
 		call = &multiplexedCall{pool: pool, hasFrames: wait.NewSignal()}
 	}
-	call.connection, call.id, call.isWatch = c, c.lastCallID, kind == multiplex.KindWatch || kind == multiplex.KindWatchOwners
+	call.connection, call.id, call.isWatch = c, c.lastCallID, kind&^multiplex.DeltaFlag == multiplex.KindWatch || kind == multiplex.KindWatchOwners
 	c.calls[call.id] = call
 	c.queueFrame(multiplex.Frame{Kind: kind, CallID: call.id, Payload: payload})
 	return call, nil
@@ -235,8 +261,11 @@ func readNode[Request proto.Message, Response any](
 		return ordinaryCall(c.transport.getService(destination), ctx, request)
 	}
 	defer call.close()
+	if call.base != nil {
+		defer c.readBases.returnBase(call.base)
+	}
 	response := new(Response)
-	if err := call.receiveResponse(ctx, c.transport.codec, any(response).(proto.Message)); err != nil {
+	if err := call.receiveResponse(ctx, call.codec, any(response).(proto.Message)); err != nil {
 		return nil, err
 	}
 	return response, nil
@@ -262,7 +291,7 @@ func openStream[Request proto.Message, Response any](
 	if call == nil {
 		return ordinaryCall(c.transport.getService(destination), ctx, request)
 	}
-	return &multiplexedStream[Response]{ctx: ctx, call: call, codec: c.transport.codec}, nil
+	return &multiplexedStream[Response]{ctx: ctx, call: call, codec: call.codec}, nil
 }
 
 // multiplexedStream implements responseStream.

@@ -225,6 +225,8 @@ type upgradedSocket struct {
 	reportsUploads bool
 	// acceptsCompression permits frames of multiplex.KindCompressed.
 	acceptsCompression bool
+	// acceptsDeltas permits multiplex.DeltaFlag.
+	acceptsDeltas bool
 }
 
 // upgrade opens a connection and switches it to multiplex.Protocol. ctx applies only until upgrade returns.
@@ -250,7 +252,10 @@ func (t *transport) upgrade(ctx context.Context, destination endpoint) (socket u
 	if connection, isUpgraded := response.Body.(io.ReadWriteCloser); isUpgraded {
 		token := strings.TrimPrefix(response.Request.Header.Get("Authorization"), "Bearer ")
 		hasHeader := func(name string) bool { return response.Header.Get(name) != "" }
-		return upgradedSocket{connection, token, hasHeader(multiplex.UploadProgressHeader), hasHeader(multiplex.CompressedWritesHeader)}, nil
+		return upgradedSocket{
+			ReadWriteCloser: connection, token: token, reportsUploads: hasHeader(multiplex.UploadProgressHeader),
+			acceptsCompression: hasHeader(multiplex.CompressedWritesHeader), acceptsDeltas: hasHeader(multiplex.DeltasHeader),
+		}, nil
 	}
 	defer response.Body.Close()
 	t.http1Addresses.Store(destination.address, true)

@@ -30,6 +30,8 @@ const (
 	maxChangeBytes = 64 << 20
 	// maxStripCacheBytes holds the encodings of 250,000 cells that were read. It shrinks with the four limits above.
 	maxStripCacheBytes = 24 << 20
+	// maxDeltaBaseBytes indexes about 500,000 cells that clients have read, and shrinks likewise.
+	maxDeltaBaseBytes = 8 << 20
 	// fullMemoryLimit is the memory of a node from which the four limits on bytes have these values, and together take a
 	// third of it. Below, they shrink in proportion. The rest is for the node's state, uncounted copies and garbage.
 	fullMemoryLimit = clientBytesDivisor * (maxPendingWriteBytes + maxReceivingBytes + maxResponseBytes + maxWatchEventBytes)
@@ -111,6 +113,7 @@ type limits struct {
 	connectionPool                                    *quota.ConnectionPool
 
 	stripCache *codec.StripCache
+	deltaBases *deltaBases
 }
 
 // newLimits takes a memoryLimit of 0 for none.
@@ -148,6 +151,7 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		changeRelayBytes:  quota.NewMemory("change_relay_bytes", scale(maxChangeBytes)),
 		callBytes:         quota.NewLimit("call_bytes", cmp.Or(memoryLimit/callBytesDivisor, defaultCallBytes)),
 		stripCache:        codec.NewStripCache(int(scale(maxStripCacheBytes))),
+		deltaBases:        newDeltaBases(int(scale(maxDeltaBaseBytes))),
 		bufferBytes:       quota.NewLimit("buffer_bytes", cmp.Or(memoryLimit/bufferBytesDivisor, defaultBufferBytes)),
 		watchWindowBytes:  peer.DefaultWindowBytes,
 	}

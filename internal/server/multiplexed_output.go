@@ -120,6 +120,9 @@ func (m *multiplexer) appendReply(output *frameBuffer, queued reply) {
 	if queued.appendPayload != nil && output.err == nil {
 		buffer, output.err = queued.appendPayload(buffer)
 	}
+	if queued.isDelta && output.err == nil {
+		buffer = m.server.limits.deltaBases.encodeDelta(buffer, payloadOffset, deltaBaseKey{m.connectionID, queued.baseChecksum})
+	}
 	output.Data = multiplex.EndFrame(buffer, payloadOffset)
 	_ = output.flush(largeMessageBytes) // The last flush reports a failure.
 }
@@ -128,8 +131,12 @@ func (m *multiplexer) appendReply(output *frameBuffer, queued reply) {
 func (m *multiplexer) sendWatchResponses(output *frameBuffer, responses []watchResponse) error {
 	earlierBytes := len(output.Data)
 	m.server.encodeUnexpired(responses, func(now time.Duration) {
+		isRepeated := len(output.Data) > earlierBytes
 		output.Data = output.Data[:earlierBytes]
 		for index := range responses {
+			if encoder := responses[index].heartbeats; isRepeated && encoder != nil {
+				encoder.Reset()
+			}
 			buffer, payloadOffset := multiplex.BeginFrame(output.Data, multiplex.KindResponse, responses[index].sink.callID)
 			output.Data = multiplex.EndFrame(responses[index].appendMessage(buffer, now), payloadOffset)
 		}

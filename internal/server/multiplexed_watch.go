@@ -20,6 +20,8 @@ type multiplexedWatch struct {
 	isPaused, isDeferred bool
 	// pauseTimer is nil unless the client has paused the watch.
 	pauseTimer *time.Timer
+	// heartbeats is nil unless the watch has multiplex.DeltaFlag. Only the goroutine that sends its response uses it.
+	heartbeats *codec.HeartbeatEncoder
 }
 
 func (m *multiplexer) startWatch(ctx context.Context, frame multiplex.Frame) error {
@@ -39,6 +41,9 @@ func (m *multiplexer) startWatch(ctx context.Context, frame multiplex.Frame) err
 	}
 	w := &multiplexedWatch{watchSink: watchSink{backend: s.backend, callID: frame.CallID, includesExpiry: message.IncludeExpiry}}
 	request.Sink, w.startTime, w.hasOutput, w.onEvents = &w.watchSink, s.backend.Now(), m.hasOutput, func() { m.markReady(w) }
+	if frame.Kind&multiplex.DeltaFlag != 0 {
+		w.heartbeats = new(codec.HeartbeatEncoder)
+	}
 	w.onEnd = func(cause error) { m.endWatch(w.callID, s.addOwner(tile, cause)) }
 
 	// The mutex keeps endWatch from submitting the stop before the start.
@@ -187,7 +192,9 @@ func (m *multiplexer) markReady(w *multiplexedWatch) {
 func (m *multiplexer) takeWatchResponses(responses []watchResponse) []watchResponse {
 	for _, w := range m.readyWatches {
 		if w.isDeferred = w.isPaused; !w.isPaused {
-			responses = append(responses, w.prepareResponse())
+			response := w.prepareResponse()
+			response.heartbeats = w.heartbeats
+			responses = append(responses, response)
 		}
 	}
 	clear(m.readyWatches)

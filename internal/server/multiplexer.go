@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +44,8 @@ type multiplexer struct {
 	hasCapacity wait.Signal // wakes the receiver
 	writes      multiplexedWrites
 	schedule    sentSchedule
+	// connectionID is that of each deltaBaseKey.
+	connectionID uint64
 	// authorization is nil until replaceToken succeeds.
 	authorization atomic.Pointer[string]
 	// responseMemory is what the replies and the writes hold of limits.responseBytes.
@@ -72,6 +76,9 @@ type reply struct {
 	callID uint64
 	// appendPayload is nil for a frame without a payload.
 	appendPayload func([]byte) ([]byte, error)
+	// isDelta is set for the response to a read with multiplex.DeltaFlag, which has named baseChecksum.
+	isDelta      bool
+	baseChecksum uint64
 	// callBytes is the result of reserveCall, or 0. responseBytes is what the reply holds of limits.responseBytes.
 	callBytes, responseBytes int
 }
@@ -86,7 +93,7 @@ func (s *Server) newMultiplexer(connection *upgradedConnection) *multiplexer {
 		writes:  multiplexedWrites{pipeline: pipeline, refusal: checkRequirement(permission.WriteTiles, pipeline.token)},
 		watches: map[uint64]*multiplexedWatch{}, ownerWatches: map[uint64]context.CancelFunc{},
 
-		responseMemory: pipeline.memory,
+		responseMemory: pipeline.memory, connectionID: rand.Uint64(),
 	}
 	m.inputMemory = s.limits.receivingBytes.NewAccount(m.inputProgress.Load, connection.interruptInput)
 	return m
@@ -179,11 +186,11 @@ func (m *multiplexer) handleFrame(ctx context.Context, frame multiplex.Frame) er
 	switch frame.Kind {
 	case multiplex.KindPing:
 		m.queueReply(reply{kind: multiplex.KindPing, callID: frame.CallID})
-	case multiplex.KindReadOverlap:
+	case multiplex.KindReadOverlap, multiplex.KindReadOverlap | multiplex.DeltaFlag:
 		return startMultiplexedRead(m, frame, new(sheafv1.ReadOverlapRequest), m.server.prepareOverlapRead)
-	case multiplex.KindReadTile:
+	case multiplex.KindReadTile, multiplex.KindReadTile | multiplex.DeltaFlag:
 		return startMultiplexedRead(m, frame, new(sheafv1.ReadTileRequest), m.server.prepareTileRead)
-	case multiplex.KindWatch:
+	case multiplex.KindWatch, multiplex.KindWatch | multiplex.DeltaFlag:
 		local := m.server.owners.Topology()
 		if err := m.checkWatchScope(frame); err != nil {
 			return m.refuseOutOfScope(frame, local, err)
@@ -231,6 +238,14 @@ func (m *multiplexer) reserveCall(request proto.Message) (callBytes int, err err
 
 // startMultiplexedRead applies the limits of a unary read, and submits it.
 func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame multiplex.Frame, message Message, prepare func(Message, bool, bool) (preparedRead, error)) error {
+	isDelta, baseChecksum := frame.Kind&multiplex.DeltaFlag != 0, uint64(0)
+	if isDelta {
+		if len(frame.Payload) < multiplex.ChecksumBytes {
+			err := fmt.Errorf("a read has a payload of %d bytes, expected a checksum of %d", len(frame.Payload), multiplex.ChecksumBytes)
+			return connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		baseChecksum, frame.Payload = binary.BigEndian.Uint64(frame.Payload), frame.Payload[multiplex.ChecksumBytes:]
+	}
 	if err := decodeRequest(frame, message); err != nil {
 		return err
 	}
@@ -258,7 +273,7 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 	startTime := s.backend.Now()
 	s.queue.submitRead(queuedRead{start: start, arrivalTime: startTime, done: func(result readResult, err error) {
 		s.limits.nodeCalls.Release(1)
-		response := reply{kind: multiplex.KindResponse, callID: callID, appendPayload: result.appendResponse}
+		response := reply{kind: multiplex.KindResponse, callID: callID, appendPayload: result.appendResponse, isDelta: isDelta, baseChecksum: baseChecksum}
 		if size := result.estimateSize(); size >= minCountedBytes {
 			response.responseBytes, err = size, m.responseMemory.Reserve(size)
 		}
@@ -283,7 +298,7 @@ var methodsByKind = map[multiplex.Kind]string{
 // newErrorReply counts the failure of a call that a frame of requestKind started, and returns its reply.
 func (m *multiplexer) newErrorReply(requestKind multiplex.Kind, callID uint64, err error) reply {
 	code, _ := codec.ClassifyError(err)
-	m.server.metrics.countFailure(methodsByKind[requestKind], code)
+	m.server.metrics.countFailure(methodsByKind[requestKind&^multiplex.DeltaFlag], code)
 	return newMessageReply(multiplex.KindError, callID, codec.ConvertError(err))
 }
 

@@ -133,8 +133,8 @@ func upgradeConnection(writer http.ResponseWriter, request *http.Request) (*upgr
 	}
 	// After a failure of either call, the caller's first read fails too.
 	_ = connection.SetDeadline(time.Time{})
-	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: true\r\n%s: true\r\n\r\n",
-		protocol, multiplex.UploadProgressHeader, multiplex.CompressedWritesHeader)
+	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: true\r\n%s: true\r\n%s: true\r\n\r\n",
+		protocol, multiplex.UploadProgressHeader, multiplex.CompressedWritesHeader, multiplex.DeltasHeader)
 	return newUpgradedConnection(connection, request), buffers.Reader, nil
 }
 

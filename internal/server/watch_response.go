@@ -22,6 +22,8 @@ type watchResponse struct {
 	startTime time.Duration
 	// clock is nil unless the response goes to a node that forwards the watch.
 	clock *forward.ClockPairing
+	// heartbeats is nil unless the watch has multiplex.DeltaFlag.
+	heartbeats *codec.HeartbeatEncoder
 }
 
 // measureBatch returns how many items are sent together within maxBytes, and their size. A larger item goes alone.
@@ -76,6 +78,9 @@ func (s *Server) encodeUnexpired(responses []watchResponse, encode func(now time
 // appendMessage appends the sheaf.v1.WatchResponse or ForwardWatchResponse as of the node time now.
 func (r *watchResponse) appendMessage(buffer []byte, now time.Duration) []byte {
 	buffer = slices.Grow(buffer, min(r.size, codec.MaxEventBytes+largeMessageBytes))
+	if r.heartbeats != nil {
+		return codec.AppendWatchElapsed(r.heartbeats.AppendEvents(buffer, r.events, now), now-r.startTime)
+	}
 	for index := range r.events {
 		r.events[index].SetSendTime(now)
 		if buffer = r.events[index].Append(buffer); r.clock != nil {

@@ -37,6 +37,8 @@ const (
 	UploadProgressHeader = "Sheaf-Upload-Progress"
 	// CompressedWritesHeader is in the response of a node that accepts KindCompressed.
 	CompressedWritesHeader = "Sheaf-Compressed-Writes"
+	// DeltasHeader is in the response of a node that accepts DeltaFlag.
+	DeltasHeader = "Sheaf-Deltas"
 	// MaxRequestBytes limits the payload of a client's frame, unless it is a write. A larger request needs an ordinary call.
 	MaxRequestBytes = 64 << 10
 	// WriteWindowBytes is the size of the unanswered frames of KindWrite at which a client sends no further one. An
@@ -87,6 +89,13 @@ const (
 	// KindSchedule comes from the node, and holds a Schedule. Its call ID is 0, so earlier clients drop it.
 	KindSchedule
 )
+
+// DeltaFlag may be added to the kind of a read or of KindWatch. The responses then omit what the client has, as
+// described at ChecksumBytes and at HeartbeatsField.
+const DeltaFlag Kind = 1 << 7
+
+// IsRead reports whether the kind is KindReadOverlap or KindReadTile, with or without DeltaFlag.
+func (k Kind) IsRead() bool { return k&^DeltaFlag == KindReadOverlap || k&^DeltaFlag == KindReadTile }
 
 // Frame is one decoded frame.
 type Frame struct {

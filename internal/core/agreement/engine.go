@@ -52,6 +52,8 @@ type Engine struct {
 	roundTimer    timer.Timer
 	// backlogged lists the endpoints whose neighbour's last message was partial.
 	backlogged []*Endpoint
+	// overdueReads waits for EndOverdueReads.
+	overdueReads []*read
 
 	// renewalBatch is nil unless the next Flush has renewals to send. renewals holds the unfinished ones by ID. The
 	// first ID is random, so that a reply to an earlier process matches none.
@@ -143,7 +145,7 @@ func (g *Engine) HandleMismatch(message link.Message) error {
 }
 
 // HasWork reports that Flush must run again.
-func (g *Engine) HasWork() bool { return len(g.dirty) > 0 }
+func (g *Engine) HasWork() bool { return len(g.dirty)+len(g.overdueReads) > 0 }
 
 // Flush sends what the endpoints have to say, rounds first, as far as the budgets allow.
 func (g *Engine) Flush() {

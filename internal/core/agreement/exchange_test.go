@@ -103,7 +103,7 @@ func (n *testNode) writeKey(name string, delivery Delivery) section.Update {
 }
 
 func (n *testNode) beginRead() {
-	n.endpoint.Read(time.Second, func(outcome *Outcome) { n.Notify(n.endpoint, outcome, nil) })
+	n.endpoint.Read(time.Second, new(Extension), func(outcome *Outcome) { n.Notify(n.endpoint, outcome, nil) })
 }
 
 func finishCallbacks(callbacks *[]func(bool), isSuccessful bool) {

@@ -47,6 +47,9 @@ type read struct {
 	done            func(*Outcome)
 	isAwaitingOwner bool
 	timer           timer.Timer
+	// isOverdue is set from the timeout until EndOverdueReads has seen the read.
+	isOverdue bool
+	extension *Extension
 	// confirmFunc is the method value of handleConfirmation, which is allocated once for all uses.
 	confirmFunc func(isConfirmed bool)
 }
@@ -65,16 +68,16 @@ func (g *Engine) takeRead() (r *read) {
 	return r
 }
 
-// releaseIfUnused lets the engine reuse r once neither its endpoint nor an owner refers to it.
+// releaseIfUnused lets the engine reuse r once neither its endpoint nor an owner nor a list of overdue reads refers to it.
 func (r *read) releaseIfUnused() {
-	if g := r.endpoint.engine; r.done == nil && !r.isAwaitingOwner && len(g.spareReads) < maxSpareReadCount {
-		r.endpoint, g.spareReads = nil, append(g.spareReads, r)
+	if g := r.endpoint.engine; r.done == nil && !r.isAwaitingOwner && !r.isOverdue && len(g.spareReads) < maxSpareReadCount {
+		r.endpoint, r.extension, g.spareReads = nil, nil, append(g.spareReads, r)
 	}
 }
 
-// Read calls done with the outcome of a round that begins after this call, or after timeout.
+// Read calls done with the outcome of a round that begins after this call, or once timeout and extension have both ended.
 // Concurrent reads share rounds. The caller must also confirm the ownership of its own tile.
-func (e *Endpoint) Read(timeout time.Duration, done func(*Outcome)) {
+func (e *Endpoint) Read(timeout time.Duration, extension *Extension, done func(*Outcome)) {
 	beganAt := e.engine.Clock.Now
 	if e.contact == contactMismatched {
 		done(e.describeUnsettled(beganAt))
@@ -82,7 +85,7 @@ func (e *Endpoint) Read(timeout time.Duration, done func(*Outcome)) {
 	}
 	r := e.engine.takeRead()
 	r.endpoint, r.state, r.minID, r.beganAt, r.resetCount, r.done = e, readUnconfirmed, e.nextID, beganAt, e.resetCount, done
-	r.startTime, r.separateUntil = e.engine.Clock.TakeUniqueTime(), 0
+	r.startTime, r.separateUntil, r.extension = e.engine.Clock.TakeUniqueTime(), 0, extension
 	r.timer.SetAfter(timeout)
 	e.recordTimeout(timeout)
 	if e.reads = append(e.reads, r); !e.isWithinNode() {
@@ -106,13 +109,12 @@ func (r *read) handleConfirmation(isConfirmed bool) {
 	r.releaseIfUnused()
 }
 
-func (r *read) handleTimeout() {
+func (r *read) endUnsettled() {
 	e := r.endpoint
 	index := slices.Index(e.reads, r)
 	e.reads = slices.Delete(e.reads, index, index+1)
 	r.done(e.describeUnsettled(r.beganAt))
 	r.done = nil
-	r.releaseIfUnused()
 }
 
 // isWithinNode reports that the owner with which the endpoint exchanges messages is on this node.

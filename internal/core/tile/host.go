@@ -166,6 +166,7 @@ func (h *Host) FollowTopology() {
 // Advance takes one step of the reads that build long results.
 func (h *Host) Advance() {
 	h.followLatch()
+	h.Engine.EndOverdueReads()
 	h.pages.advance(maxFlushPageCells)
 	h.advanceListings()
 }

@@ -17,6 +17,8 @@ type pendingRead struct {
 	isDecided, isConfirmed bool
 	timer                  timer.Timer
 	done                   func()
+	// extension lasts until isDecided.
+	extension agreement.Extension
 	// delayTimer is armed while the rounds, which delayedRounds begins, wait for the commit of deferred broadcasts.
 	delayTimer    timer.Timer
 	delayedRounds []func()
@@ -59,6 +61,7 @@ func (r *pendingRead) decide(isConfirmed bool) {
 	if !r.isDecided {
 		r.isDecided, r.isConfirmed = true, isConfirmed
 		r.timer.Stop()
+		r.tile.host.Engine.EndExtension(&r.extension)
 		r.completeOne()
 	}
 }
@@ -70,7 +73,7 @@ func (r *pendingRead) readEndpoint(endpoint *agreement.Endpoint, timeout time.Du
 		return
 	}
 	r.pendingCount++
-	endpoint.Read(timeout, func(outcome *agreement.Outcome) {
+	endpoint.Read(timeout, &r.extension, func(outcome *agreement.Outcome) {
 		*result = *outcome
 		r.completeOne()
 	})

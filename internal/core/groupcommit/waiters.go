@@ -1,6 +1,11 @@
 package groupcommit
 
-import "github.com/sarnhold-transit/sheafstore/internal/core/fifo"
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/fifo"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+)
 
 // Waiters is Writer.AfterDurable for a frequent action with an argument, without a closure for each call.
 type Waiters[Argument any] struct {
@@ -20,4 +25,10 @@ func NewWaiters[Argument any](writer *Writer, action func(Argument)) *Waiters[Ar
 func (w *Waiters[Argument]) Add(argument Argument) {
 	w.arguments.Push(argument)
 	w.writer.AfterDurable(w.runOldest)
+}
+
+// AppendEntry is Writer.Append and then Add, except that the entry may wait to share a later write. It should be durable within maxDelay.
+func (w *Waiters[Argument]) AppendEntry(entry *stored.Entry, argument Argument, maxDelay time.Duration) {
+	w.arguments.Push(argument)
+	w.writer.appendDeferred(entry, w.runOldest, maxDelay)
 }

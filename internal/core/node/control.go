@@ -115,6 +115,7 @@ const minBusyShare = 0.5
 func (n *Node) SetPressure(busyShare float64) {
 	n.reporter.SetBusyShare(busyShare)
 	n.link.MixesClasses = busyShare > minBusyShare
+	n.host.IsBusy = busyShare > minBusyShare
 }
 
 // HasRemoteBackups is that of replication.Host.

@@ -266,7 +266,7 @@ func (b *backup) getLazyBytes() uint64 {
 	if b.host.Clock.Now-b.sentAt < minLazyInterval || len(b.inFlight) > 0 {
 		return maxBusyLazyBytes
 	}
-	return maxLazyBytes
+	return b.getMaxLazyBytes()
 }
 
 func (b *backup) sendRecords() {

@@ -137,7 +137,7 @@ func (c *contact) addLazy(b *backup) {
 	case 1:
 		c.lazyTimer.SetAfter(lazyDelay)
 	case busyLazyCount:
-		c.lazyTimer.SetNoLaterThan(c.host.Clock.Now + busyLazyDelay)
+		c.lazyTimer.SetNoLaterThan(c.host.Clock.Now + c.getBusyLazyDelay())
 	}
 }
 
@@ -166,7 +166,7 @@ func (c *contact) sendLazyBatch(minAge time.Duration) {
 		return true
 	})
 	if len(c.lazy) >= busyLazyCount {
-		c.lazyTimer.SetAfter(busyLazyDelay)
+		c.lazyTimer.SetAfter(c.getBusyLazyDelay())
 	} else if len(c.lazy) > 0 {
 		c.lazyTimer.SetAfter(minAge)
 	}

@@ -110,6 +110,8 @@ type Host struct {
 	Options
 	Counters
 	Retained *retention.Store
+	// IsBusy reports that the machine is short of CPU time; see busy_node.go.
+	IsBusy bool
 
 	self stored.Process
 	// diskID identifies the data directory. hasReplayed reports that this held an entry of a replica, or its ID.

@@ -256,9 +256,9 @@ func (o *Owner) queueTail() {
 		return
 	}
 	h.data = l.log.read(h.data[:0], o.queuedEnd, end)
-	h.Disk.Append(&stored.Entry{Type: stored.EntryAppend, Tile: l.tile, Offset: o.queuedEnd, CommitEnd: l.commitEnd, Data: h.data})
+	entry := stored.Entry{Type: stored.EntryAppend, Tile: l.tile, Offset: o.queuedEnd, CommitEnd: l.commitEnd, Data: h.data}
 	o.queuedEnd = end
-	h.ownerWrites.Add(ownerWrite{o, end, o.truncationCount})
+	h.ownerWrites.AppendEntry(&entry, ownerWrite{o, end, o.truncationCount}, o.getMaxDiskDelay())
 }
 
 // ownerWrite is a disk write of an owner's log up to end.
@@ -297,6 +297,8 @@ func (o *Owner) advanceCommit() {
 	}
 	if o.pending.Len() == 0 {
 		o.hedgeTimer.Stop()
+	} else if backedEnd > o.durableEnd {
+		o.host.Disk.EndDeferral()
 	}
 	o.log.markDirty()
 }

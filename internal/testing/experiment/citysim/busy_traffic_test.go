@@ -1,0 +1,84 @@
+package citysim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// pacedCost describes one second of a triple whose nodes run in cycles.
+type pacedCost struct {
+	diskWriteCount, packetCount int
+	// lazyBatchCount counts the flushes with appends between the two sites that are not each other's primary.
+	lazyBatchCount                    int
+	medianCommitDelay, p99CommitDelay time.Duration
+}
+
+func measurePacedCost(t *testing.T, m *regionalMeter, busyShare float64) (cost pacedCost) {
+	city := m.city
+	city.Options.CycleInterval = 3 * time.Millisecond
+	for _, n := range city.Nodes {
+		n.Submit(func(machine *node.Node) { machine.SetPressure(busyShare) })
+	}
+	city.RunFor(300 * time.Millisecond)
+	var lastBatchAt time.Duration
+	city.OnDurable = func(*sim.Node, []byte) { cost.diskWriteCount++ }
+	city.Network.Intercept = func(packet *sim.Packet) (isIntercepted bool) {
+		cost.packetCount++
+		// Only a batch of appends fills a datagram on this path.
+		isBatch := packet.From.Local.Self.Site == "s1" && packet.To.Local.Self.Site == "s2" && len(packet.Payload) > wire.MaxPayloadSize*3/4
+		if isBatch && packet.Class == wire.ClassCommit && lastBatchAt != city.Now() {
+			lastBatchAt = city.Now()
+			cost.lazyBatchCount++
+		}
+		return false
+	}
+	m.measure(t, time.Second)
+	city.OnDurable, city.Network.Intercept = nil, nil
+	cost.medianCommitDelay, cost.p99CommitDelay = getPercentile(m.commitDelays, 50), getPercentile(m.commitDelays, 99)
+	return cost
+}
+
+func TestBusyNodesSaveDiskWritesAndBatchesWithoutDelayingCommits(t *testing.T) {
+	t.Parallel()
+	m := startRegionalCity(t, 1, 40, 3, 0)
+	idle, busy := measurePacedCost(t, m, 0), measurePacedCost(t, m, 1)
+	t.Logf("idle: %+v; busy: %+v", idle, busy)
+	if limit := idle.diskWriteCount * 3 / 4; busy.diskWriteCount > limit {
+		t.Errorf("busy nodes made %d disk writes, expected at most %d", busy.diskWriteCount, limit)
+	}
+	if limit := idle.lazyBatchCount * 5 / 6; busy.lazyBatchCount > limit {
+		t.Errorf("a busy node sent its secondary %d batches, expected at most %d", busy.lazyBatchCount, limit)
+	}
+	const tolerance = 500 * time.Microsecond
+	if busy.medianCommitDelay > idle.medianCommitDelay+tolerance || busy.p99CommitDelay > idle.p99CommitDelay+tolerance {
+		t.Errorf("commits on busy nodes took %v and %v beyond the floor at the p50 and p99, expected %v and %v within %v",
+			busy.medianCommitDelay, busy.p99CommitDelay, idle.medianCommitDelay, idle.p99CommitDelay, tolerance)
+	}
+}
+
+func TestLateAcknowledgementsStartNoHealthCheck(t *testing.T) {
+	t.Parallel()
+	city := startRegionalCity(t, 1, 40, 3, 0).city
+	queryCount := 0
+	city.Network.Intercept = func(packet *sim.Packet) (isIntercepted bool) {
+		for _, part := range packet.Split() {
+			if part.MessageType() == wire.TypeHealthQuery {
+				queryCount++
+			}
+		}
+		return false
+	}
+	for _, n := range city.Nodes {
+		n.Pause()
+		city.RunFor(15 * time.Millisecond)
+		n.Resume()
+		city.RunFor(300 * time.Millisecond)
+	}
+	if queryCount > 0 {
+		t.Errorf("pauses of 15 ms caused %d health queries, expected none", queryCount)
+	}
+}

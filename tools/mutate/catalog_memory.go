@@ -44,7 +44,7 @@ var memoryMutations = []mutation{
 	},
 	{
 		"write-misses-hidden-part", "A write does not supersede a part that a replica can show", "internal/core/tile/bulk_learning.go",
-		"t.recordHiddenCells(changes)", "t.recordHiddenCells(nil)",
+		"t.hidden.addPart(m, changes)", "t.hidden.addPart(m, nil)",
 		"TestWriteSupersedesTheCommittedPartOfAMessage",
 	},
 	{

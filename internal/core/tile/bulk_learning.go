@@ -1,15 +1,12 @@
 package tile
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 // A message may hold megabytes. If its cells must commit before they are shown, one record of them would make the clients'
@@ -32,15 +29,19 @@ import (
 // minPartDivisor gives the size of a part that needs no window, as a fraction of Settings.MaxUnloggedBytes.
 const minPartDivisor = 64
 
+// typicalPartCellBytes is what a cell with a short key and one integer adds to a part.
+const typicalPartCellBytes = 64
+
 // bulkMessage is a message that waits for its parts.
 type bulkMessage struct {
 	source  *agreement.Endpoint
 	updates []section.Update
 	groups  order.Groups
 	done    func()
-	// loggedCount counts the updates that earlier parts have covered. minCommitDuration is 0 until one has committed.
-	loggedCount       int
-	minCommitDuration time.Duration
+	// loggedCount counts the updates that earlier parts have covered.
+	loggedCount int
+	// wideUpdates holds those of them that belong to wide strips.
+	wideUpdates []section.Update
 }
 
 // Learn implements agreement.Owner.
@@ -67,8 +68,8 @@ func (t *ownedTile) Learn(source *agreement.Endpoint, updates []section.Update, 
 func (t *ownedTile) getMinPartBytes() int { return t.host.MaxUnloggedBytes / minPartDivisor }
 
 func (t *ownedTile) needsParts(updates []section.Update) bool {
-	addedBytes := estimateAddedUnloggedBytes(updates)
-	return addedBytes > t.getMinPartBytes() && t.unloggedBytes+addedBytes > t.host.MaxUnloggedBytes
+	maxBytes := max(t.getMinPartBytes(), t.getUnloggedRoom())
+	return estimateAddedUnloggedBytes(updates, maxBytes) > maxBytes
 }
 
 // hasUnjoinedParts reports that a log rewrite must not begin (invariant 2).
@@ -93,19 +94,14 @@ func (t *ownedTile) advanceBulkMessages() {
 
 // appendPart reports whether a part of m waits for its commit. If not, m has no further change, or the tile must drop it.
 func (t *ownedTile) appendPart(m *bulkMessage) bool {
-	h, window, beganAt := t.host, &t.host.Link.Maintenance, t.host.Clock.Now
-	var windowBytes uint64
-	// The first part only measures the commit latency.
-	if m.minCommitDuration > 0 {
-		windowBytes = window.AcquireBytes(defaultMaxUnloggedBytes, beganAt)
-	}
-	changes, coveredCount := selectPart(m.updates[m.loggedCount:], t.getMinPartBytes()+int(windowBytes))
+	h, grant := t.host, t.acquireWindow(defaultMaxUnloggedBytes)
+	changes, coveredCount := m.selectPart(t.getMinPartBytes() + grant.byteCount)
 	hasLostWrite := t.detectLostWrites(changes)
 	if len(changes) == 0 || hasLostWrite || t.lacksMemoryToLearn(m.source, changes) || slices.ContainsFunc(changes, t.purger.MayBeDead) {
 		if len(changes) == 0 {
 			m.loggedCount += coveredCount
 		}
-		window.CancelBytes(windowBytes)
+		t.cancelWindow(grant)
 		return false
 	}
 	m.loggedCount += coveredCount
@@ -113,33 +109,31 @@ func (t *ownedTile) appendPart(m *bulkMessage) bool {
 	h.record = append(h.record[:0], byte(stored.RecordCells))
 	for _, change := range changes {
 		h.record = section.AppendStoredCell(h.record, change.Cell, change.Register)
-		t.strips[change.Cell.Strip.Index].learnedAt = beganAt
+		t.strips[change.Cell.Strip.Index].learnedAt = h.Clock.Now
 		t.openStrip(change, m.source)
 	}
 	t.Append(h.record, finishFunc(func(err error) {
-		duration := max(h.Clock.Now-beganAt, 1)
-		if m.minCommitDuration == 0 || duration < m.minCommitDuration {
-			m.minCommitDuration = duration
-		}
-		window.ReleaseBytes(windowBytes, duration-m.minCommitDuration, h.Clock.Now)
-		if err != nil {
+		if t.releaseWindow(grant, err); err != nil {
 			t.bulkMessages = nil
 		} else {
-			t.recordHiddenCells(changes)
+			t.hidden.addPart(m, changes)
 		}
 		t.advanceBulkMessages()
 	}))
 	return true
 }
 
-// selectPart returns the first changes that updates make to two-tile strips, up to the one that exceeds maxBytes.
-func selectPart(updates []section.Update, maxBytes int) (changes []section.Update, coveredCount int) {
-	for byteCount := 0; coveredCount < len(updates) && byteCount <= maxBytes; coveredCount++ {
-		update := updates[coveredCount]
-		if isWide(update.Cell.Strip) {
-			continue
+// selectPart returns the next changes that m makes to two-tile strips, up to the one that exceeds maxBytes.
+func (m *bulkMessage) selectPart(maxBytes int) (changes []section.Update, coveredCount int) {
+	updates, byteCount := m.updates[m.loggedCount:], 0
+	changes = make([]section.Update, 0, min(len(updates), maxBytes/typicalPartCellBytes+1))
+	for update := range section.PrefetchUpdates(updates) {
+		if byteCount > maxBytes {
+			break
 		}
-		if change, isChange := prepareChange(update); isChange {
+		if coveredCount++; isWide(update.Cell.Strip) {
+			m.wideUpdates = append(m.wideUpdates, update)
+		} else if change, isChange := prepareChange(update); isChange {
 			changes = append(changes, change)
 			byteCount += storedCellOverheadBytes + len(change.Cell.Key) + len(change.Register)
 		}
@@ -149,37 +143,10 @@ func selectPart(updates []section.Update, maxBytes int) (changes []section.Updat
 
 // completeBulkMessage joins m, whose parts have committed, once its cells of wide strips may be shown.
 func (t *ownedTile) completeBulkMessage(m *bulkMessage) {
-	var wideUpdates []section.Update
-	for _, update := range m.updates {
-		if isWide(update.Cell.Strip) {
-			wideUpdates = append(wideUpdates, update)
-		}
-	}
 	// Unlike learn, this waits for one record at most, which a log rewrite that begins now also waits for.
-	t.admitUpdates(m.source, wideUpdates, m.groups, func() {
+	t.admitUpdates(m.source, m.wideUpdates, m.groups, func() {
 		m.done()
+		t.hidden.forgetParts(m)
 		t.dropShownCells()
 	})
-}
-
-// recordHiddenCells follows the commit of a part.
-func (t *ownedTile) recordHiddenCells(changes []section.Update) {
-	if t.hiddenCells == nil {
-		t.hiddenCells = map[*section.Cell]cell.Register{}
-	}
-	for _, change := range changes {
-		change.Resolve()
-		t.hiddenCells[change.Cell] = cell.Join(t.hiddenCells[change.Cell], change.Register)
-	}
-}
-
-// dropShownCells keeps the parts of a message that was dropped, until the neighbour has repeated them.
-func (t *ownedTile) dropShownCells() {
-	maps.DeleteFunc(t.hiddenCells, func(c *section.Cell, hidden cell.Register) bool {
-		update := section.Update{Cell: c, Register: hidden}
-		return update.GetJoined() == c.Register()
-	})
-	if len(t.hiddenCells) == 0 {
-		t.hiddenCells = nil
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 // A cell of a two-tile strip is durable in the log of the tile that wrote it, so the other tile shows it at
@@ -25,7 +24,8 @@ import (
 const (
 	// minLogInterval lets a busy key enter the log once for many writes.
 	minLogInterval = 100 * time.Millisecond
-	// maxAddedBytes bounds what learned cells add to a client's commit, and maxLogStepBytes a record of their own.
+	// maxAddedBytes bounds what learned cells add to a client's commit, and maxLogStepBytes a record of their own. That also takes the
+	// cells beyond half of Settings.MaxUnloggedBytes, as far as the node's maintenance window permits.
 	maxAddedBytes   = 4 << 10
 	maxLogStepBytes = 16 << 10
 	// stepPauseFactor is the pause after such a record, in units of its commit time. It leaves the link time for
@@ -55,6 +55,10 @@ type learnedLog struct {
 	// unloggedBytes estimates their records. It drifts if other changes resize them, until the list is empty.
 	unloggedBytes      int
 	loggedAt, sealedAt time.Duration
+	// windowBytes is what the pending records have taken of the maintenance window. It counts against the bound until
+	// their commit, because an abort would return it to unlogged.
+	windowBytes int
+	window      learningWindow
 	// loggedCount counts the cells that have left unlogged.
 	loggedCount uint64
 	// pendingCount counts the uncommitted records of such cells. Outside a handover it is at most 1, since
@@ -65,9 +69,8 @@ type learnedLog struct {
 	isHandingOver bool
 	// bulkMessages is in order of arrival. A part of the first waits for its commit.
 	bulkMessages []*bulkMessage
-	// hiddenCells holds the committed parts of those messages that the section lacks.
-	hiddenCells map[*section.Cell]cell.Register
-	logTimer    timer.Timer
+	hidden       hiddenCells
+	logTimer     timer.Timer
 	// probeTimer is armed while a wide strip is open.
 	probeTimer timer.Timer
 }
@@ -112,9 +115,10 @@ func estimateUnloggedBytes(c *section.Cell) int {
 	return storedCellOverheadBytes + len(c.Key) + len(c.Register())
 }
 
-// estimateAddedUnloggedBytes returns an upper bound of what showing updates at once would add to unloggedBytes.
-func estimateAddedUnloggedBytes(updates []section.Update) (byteCount int) {
-	for index := range updates {
+// estimateAddedUnloggedBytes returns an upper bound of what showing updates at once would add to unloggedBytes. It stops
+// counting above maxBytes.
+func estimateAddedUnloggedBytes(updates []section.Update, maxBytes int) (byteCount int) {
+	for index := 0; index < len(updates) && byteCount <= maxBytes; index++ {
 		c := updates[index].Cell
 		if isWide(c.Strip) {
 			continue
@@ -129,8 +133,13 @@ func estimateAddedUnloggedBytes(updates []section.Update) (byteCount int) {
 
 // hasRoomForUnlogged reports that the tile may show changes before it logs them.
 func (t *ownedTile) hasRoomForUnlogged(changes []section.Update) bool {
-	addedBytes := estimateAddedUnloggedBytes(changes)
-	return addedBytes == 0 || t.unloggedBytes+addedBytes <= t.host.MaxUnloggedBytes
+	room := t.getUnloggedRoom()
+	return estimateAddedUnloggedBytes(changes, room) <= room
+}
+
+// getUnloggedRoom returns the bytes of further cells that the tile may show before it logs them.
+func (t *ownedTile) getUnloggedRoom() int {
+	return max(t.host.MaxUnloggedBytes-t.unloggedBytes-t.windowBytes, 0)
 }
 
 // markLearned queues the cell of update, which the tile is about to show.
@@ -164,6 +173,7 @@ func (t *ownedTile) addLearnedCells() {
 type learnedRecord struct {
 	tile  *ownedTile
 	cells []*section.Cell
+	grant windowGrant
 }
 
 func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
@@ -173,7 +183,11 @@ func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 	if t.isDraining = t.isDraining || continues; t.pendingCount > 0 && maxBytes != maxSealBytes {
 		return
 	}
-	h, count := t.host, 0
+	h, count, grant := t.host, 0, windowGrant{beganAt: t.host.Clock.Now}
+	if maxBytes == maxLogStepBytes {
+		grant = t.acquireWindow(t.unloggedBytes - h.MaxUnloggedBytes/2)
+	}
+	maxBytes, t.windowBytes = maxBytes+grant.byteCount, t.windowBytes+grant.byteCount
 	for h.record = append(h.record[:0], byte(stored.RecordCells)); count < len(t.unlogged) && len(h.record) < maxBytes; count++ {
 		c := section.GetPrefetched(t.unlogged, count)
 		c.IsUnlogged, h.record = false, section.AppendStoredCell(h.record, c, c.Register())
@@ -183,7 +197,7 @@ func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 	if count == len(t.unlogged) || t.unloggedBytes < 0 {
 		t.unloggedBytes = 0
 	}
-	t.Append(h.record, &learnedRecord{t, t.unlogged[:count:count]})
+	t.Append(h.record, &learnedRecord{t, t.unlogged[:count:count], grant})
 	t.unlogged, t.loggedAt, t.isDraining = t.unlogged[count:], h.Clock.Now, t.isDraining && count < len(t.unlogged)
 	t.pendingCount++
 	t.loggedCount += uint64(count)
@@ -202,6 +216,8 @@ func (r *learnedRecord) Finish(err error) {
 	if clear(r.cells); len(t.unlogged) == 0 {
 		t.unlogged = nil
 	}
+	t.windowBytes -= r.grant.byteCount
+	t.releaseWindow(r.grant, err)
 	if t.pendingCount--; err == nil && t.isDraining {
 		t.logTimer.SetNoLaterThan(now + stepPauseFactor*(now-t.loggedAt))
 	}

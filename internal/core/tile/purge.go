@@ -47,7 +47,7 @@ func (t purgeOwner) InspectBacklog(overlapIndex int) (cellCount int, isFailing b
 
 // IsInUse also keeps a cell whose floor may be in a record of learned cells that has not committed.
 func (t purgeOwner) IsInUse(c *section.Cell) bool {
-	return t.endpoints.IsInBacklog(c) || t.hiddenCells[c] != "" ||
+	return t.endpoints.IsInBacklog(c) || t.hidden.getRegister(c) != "" ||
 		(t.pendingCount > 0 || t.shown.hasUncommittedCells()) && t.mayShowUncommittedCells(c.Strip)
 }
 

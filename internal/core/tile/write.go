@@ -113,8 +113,8 @@ func (t *ownedTile) getAcceptedRegister(c *section.Cell) cell.Register {
 	switch {
 	case c == nil:
 		return ""
-	case t.hiddenCells[c] != "":
-		hidden := section.Update{Cell: c, Register: t.hiddenCells[c]}
+	case t.hidden.getRegister(c) != "":
+		hidden := section.Update{Cell: c, Register: t.hidden.getRegister(c)}
 		return cell.Join(c.Pending, hidden.GetJoined())
 	case t.deferred.pendingCount > 0:
 		return cell.Join(cell.Join(c.Pending, t.pendingCells[c].register), c.Register())

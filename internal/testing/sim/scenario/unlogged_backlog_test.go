@@ -245,3 +245,21 @@ func TestRoundThatFollowsALargeMessageNeedsNoRepetition(t *testing.T) {
 	s.waitUntil("the read to end", func() bool { return result != nil })
 	s.require(result.Status == node.StatusAgreed, "an agreed read")
 }
+
+// Steps of a fixed size log about 1.5 MB/s on this link. The unlogged cells would stay at their bound, and each message would commit first.
+func TestSteadyStreamOnAFastLinkIsShownBeforeItsCommit(t *testing.T) {
+	const latency, keysPerRequest, warmupRequestCount = time.Millisecond, 30, 100
+	s := startUnchecked(t, addOverlaps(makeGroupFile(1, "abc def", "west@a", "east@d"), "border", "west-east"), 1)
+	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: latency}
+	s.RunFor(settleTime)
+	receiver, lateCount := s.GetNode("a"), 0
+	for request := range 3 * warmupRequestCount {
+		s.commitTexts(textBatch{"east", "border", request * keysPerRequest, keysPerRequest, 1000})
+		s.RunFor(3 * latency / 2)
+		key := resolveKey(receiver, fmt.Sprint("west/border/note/", request*keysPerRequest))
+		if request >= warmupRequestCount && receiver.StateMachine().InspectTiles().InspectCell(key) == "" {
+			lateCount++
+		}
+	}
+	s.require(lateCount == 0, fmt.Sprint("west to show each request on its arrival, but it showed ", lateCount, " later"))
+}

@@ -4,7 +4,10 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 )
 
@@ -15,10 +18,15 @@ const (
 	readBaseOverheadBytes = 96
 )
 
+var (
+	readOverlapSessionField = new(sheafv1.ReadOverlapRequest).ProtoReflect().Descriptor().Fields().ByName("session").Number()
+	readTileSessionField    = new(sheafv1.ReadTileRequest).ProtoReflect().Descriptor().Fields().ByName("session").Number()
+)
+
 // readBases holds the latest response to each recent read, so that a node sends only what differs. It is safe for concurrent use.
 type readBases struct {
 	mutex sync.Mutex
-	// byRequest has a hash of the request as its key. A collision only makes a delta larger.
+	// byRequest has the result of hashReadRequest as its key. A collision only makes a delta larger.
 	byRequest map[uint64]*readBase
 	byteCount int
 }
@@ -27,6 +35,25 @@ type readBases struct {
 type readBase struct {
 	requestHash, checksum uint64
 	response              []byte
+}
+
+// hashReadRequest omits the session, which changes with each write.
+func hashReadRequest(kind multiplex.Kind, request []byte) uint64 {
+	hash, sessionNumber := uint64(kind), readOverlapSessionField
+	if kind == multiplex.KindReadTile {
+		sessionNumber = readTileSessionField
+	}
+	for len(request) > 0 {
+		number, _, length := protowire.ConsumeField(request)
+		if length < 0 {
+			break
+		}
+		if number != sessionNumber {
+			hash = xxh3.HashSeed(request[:length], hash)
+		}
+		request = request[length:]
+	}
+	return hash
 }
 
 func (b *readBases) takeBase(requestHash uint64) *readBase {

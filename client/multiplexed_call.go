@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -84,7 +83,7 @@ func (c *Client) startCallOn(connection *connection, kind multiplex.Kind, payloa
 	case kind == multiplex.KindWatch && c.config.Codec == nil:
 		kind, codec = kind|multiplex.DeltaFlag, new(heartbeatDecoder)
 	case kind.IsRead() && multiplex.ChecksumBytes+len(payload) <= multiplex.MaxRequestBytes:
-		base = c.readBases.takeBase(xxh3.HashSeed(payload, uint64(kind)))
+		base = c.readBases.takeBase(hashReadRequest(kind, payload))
 		prefix := binary.BigEndian.AppendUint64(make([]byte, 0, multiplex.ChecksumBytes+len(payload)), base.checksum)
 		kind, codec, payload = kind|multiplex.DeltaFlag, deltaDecoder{codec, base}, append(prefix, payload...)
 	}

@@ -67,7 +67,9 @@ func checkRepeatedReads(t *testing.T, cellCount int) {
 		store, byteCount := west.connectCountingClient(t)
 		tileRequest := &sheafv1.ReadTileRequest{Tile: "west", TimeoutMs: testTimeoutMs}
 		for round := range 6 {
-			west.commitWrites(t, newNoteWrite(fmt.Sprint("note-", 17*round), "changed"), newNoteWrite(fmt.Sprint("note-5-", round), "added"))
+			// Each write gives the client's reads another session.
+			_, err := store.Write(t.Context(), "west", newNoteWrite(fmt.Sprint("note-", 17*round), "changed"), newNoteWrite(fmt.Sprint("note-5-", round), "added"))
+			requireNoError(t, err)
 			hasLostBases := round == 3
 			if hasLostBases {
 				clear(west.server.limits.deltaBases.indexes)

@@ -44,6 +44,13 @@ func (r *RoundTrip) AddSample(sample time.Duration) {
 	r.link.queueDelay.addSample(r, sample-r.minimum, now-sample, now)
 }
 
+// RaiseTo takes the round trip of a new path. AddSample would follow it only after several needless timeouts.
+func (r *RoundTrip) RaiseTo(sample time.Duration) {
+	if r.mean != 0 && sample > r.mean {
+		r.mean = min(sample, maxTimeout)
+	}
+}
+
 // SetPathDelay records the round trip of a request that waited for no disk. Any faster sample lowers it.
 func (r *RoundTrip) SetPathDelay(sample time.Duration) {
 	if r.pathDelay = sample; sample < minPathDelay || sample > maxPathDelay {

@@ -5,7 +5,7 @@
 //
 //	A -> B        three datagrams, a timeout apart, with none from B in between: A checks its path
 //	A -> B        PathProbe                  lost, or its reply is; a reply would end the check
-//	A -> C -> B   PathProbe(IsRequest)       each round tries the next node of a third site; B begins its own check
+//	A -> C -> B   PathProbe(IsRequest)       C is in a third site, and mostly shares tiles with A; B begins its own check
 //	B -> C -> A   PathProbeReply             B runs, so the direct probes get one more timeout
 //	A -> C -> B   every datagram for B       C is now A's relay, and a further probe makes it B's
 //	A -> B        PathProbe                  four a second, until they have been answered for the hold time

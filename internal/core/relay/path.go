@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -17,6 +18,8 @@ const (
 	maxTimeout = 200 * time.Millisecond
 	// suspicionSendCount sends without a datagram in return start a check. Two may be the replies to one request.
 	suspicionSendCount = 3
+	// Queries for an owner count once in each queryCountingInterval, so those of one failover start no check.
+	queryCountingInterval = 500 * time.Millisecond
 	// The timeout follows the latest direct probe for sampleLifetime beyond the pause that it causes, so that a slow node gets fewer probes.
 	sampleLifetime = 2 * time.Second
 
@@ -46,6 +49,8 @@ type path struct {
 	// unansweredCount counts the sends since the node's last datagram, at most one in each timeout.
 	unansweredCount int
 	countedAt       time.Duration
+	// usedAt is the time of the last send, whether or not that expects a reply.
+	usedAt time.Duration
 
 	check          check
 	lossComparison lossComparison
@@ -98,12 +103,13 @@ func (p *path) getOverloadDuration() time.Duration {
 	return link.GetOverloadDuration(p.computeQueueDelay(p.latestRoundTrip))
 }
 
-func (p *path) noteSend() {
+func (p *path) noteSend(payload []byte) {
 	now := p.router.Clock.Now
-	if p.peer.TakeLossSuspicion() && !p.peer.IsSilent() {
+	if p.usedAt = now; p.peer.TakeLossSuspicion() && !p.peer.IsSilent() {
 		p.lossComparison.begin()
 	}
-	if p.unansweredCount > 0 && now-p.countedAt < p.getTimeout() {
+	interval, isCounted := p.getCountingInterval(payload)
+	if !isCounted || p.unansweredCount > 0 && now-p.countedAt < interval {
 		return
 	}
 	p.unansweredCount++
@@ -113,19 +119,22 @@ func (p *path) noteSend() {
 	}
 }
 
-// chooseCandidate returns a relay to probe, or 0. The order differs for each pair of nodes, which spreads the traffic
-// of a failed link over the third site.
-func (p *path) chooseCandidate(attempt int) topology.NodeID {
-	r := p.router
-	candidates := r.listCandidates(r.local.NodesByID[p.node].Site)
-	start := uint64(p.node^r.local.Self.ID)>>1 + uint64(attempt)
-	for offset := range uint64(len(candidates)) {
-		candidate := candidates[(start+offset)%uint64(len(candidates))]
-		if other := r.paths[candidate]; other == nil || other.relay == 0 && !other.check.isOverdue() {
-			return candidate
+// getCountingInterval returns the time after the previous unanswered send from which payload counts as another. A healthy
+// node does not answer the news of an owner, and answers a query only if the owner has changed.
+func (p *path) getCountingInterval(payload []byte) (interval time.Duration, isCounted bool) {
+	_, frames, _ := wire.DecodeHeader(payload)
+	for len(frames) > 0 {
+		var frame []byte
+		frame, frames, _ = codec.SplitFrame(frames)
+		switch {
+		case len(frame) == 0 || wire.MessageType(frame[0]) == wire.TypeOwner:
+		case wire.MessageType(frame[0]) == wire.TypeLocate:
+			isCounted = true
+		default:
+			return p.getTimeout(), true
 		}
 	}
-	return 0
+	return queryCountingInterval, isCounted
 }
 
 func (p *path) sendProbe(relay topology.NodeID, purpose wire.ProbePurpose, isRequest bool) {
@@ -198,6 +207,7 @@ func (p *path) probeRecovery() {
 func (p *path) switchTo(relay topology.NodeID, roundTrip time.Duration) {
 	previous := p.relay
 	p.relayRoundTrip = roundTrip
+	p.peer.RoundTrip.RaiseTo(roundTrip)
 	p.setRelay(relay, true)
 	p.sendProbe(relay, wire.ProbeForAdoption, true)
 	if previous != 0 {

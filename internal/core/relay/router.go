@@ -46,6 +46,8 @@ type Router struct {
 	paths map[topology.NodeID]*path
 	// candidates caches the result of listCandidates for each site.
 	candidates map[string][]topology.NodeID
+	// partners caches the result of listPartners.
+	partners []*topology.Peer
 	// budgets is by site.
 	budgets map[string]*probeBudget
 	// changes wait for the end of Route.
@@ -75,7 +77,7 @@ func New(options Options) *Router {
 // SetTopology takes the installed topology. A node without a cluster state may yet join any cluster, and so takes no part.
 func (r *Router) SetTopology(local *topology.Local) {
 	previous := r.local
-	r.local = nil
+	r.local, r.partners = nil, nil
 	if local.Self.Site != "" && local.ClusterVersion.Supports(version.Relays) {
 		r.local = local
 	}
@@ -110,21 +112,6 @@ func (r *Router) getPath(id topology.NodeID) *path {
 	return r.paths[id]
 }
 
-// listCandidates returns the nodes that are neither in site nor in this node's.
-func (r *Router) listCandidates(site string) []topology.NodeID {
-	candidates, isKnown := r.candidates[site]
-	if isKnown {
-		return candidates
-	}
-	for _, node := range r.local.Nodes {
-		if node.Site != site && node.Site != r.local.Self.Site {
-			candidates = append(candidates, node.ID)
-		}
-	}
-	r.candidates[site] = candidates
-	return candidates
-}
-
 // Suspect checks the path to a node that has left a call to its client port unanswered.
 func (r *Router) Suspect(node topology.NodeID) {
 	if p := r.getPath(node); p != nil && r.Clock.Now-p.check.endedAt >= repeatedCheckInterval {
@@ -138,7 +125,7 @@ func (r *Router) suspectSite(site string) {
 	comparisonCount := 0
 	for _, node := range r.local.Nodes {
 		p := r.paths[node.ID]
-		if p != nil && node.Site == site && p.relay == 0 && r.Clock.Now-p.countedAt < checkTimeout {
+		if p != nil && node.Site == site && p.relay == 0 && r.Clock.Now-p.usedAt < checkTimeout {
 			p.check.begin(true)
 			if comparisonCount < comparisonsPerSwitch && p.lossComparison.beginForSite() {
 				comparisonCount++
@@ -207,7 +194,7 @@ func (r *Router) Route(datagrams []wire.Datagram) []wire.Datagram {
 }
 
 func (r *Router) routeDatagram(p *path, datagram *wire.Datagram) {
-	p.noteSend()
+	p.noteSend(datagram.Payload)
 	if p.activeRelay == 0 {
 		return
 	}

@@ -33,6 +33,11 @@ const (
 	// The average of the node's load goes on moving after such a change, and the balancer acts on where it settles. For
 	// reportInterval, a change of settlingChangeFraction therefore suffices.
 	settlingChangeFraction = 0.03
+	// A site's outage and return change some tile of every node all the time. Reports of only such changes have a budget of
+	// routineReportCount, which gains one in routineIntervalPerTile for each tile of the cluster. The controller then receives about
+	// 250 datagrams of them a second, whatever the size of the cluster (journal/decisions/takeover-cost.md).
+	routineReportCount     = 3
+	routineIntervalPerTile = 200 * time.Microsecond
 	// smoothingWeight is the share of one usage sample in the moving averages.
 	smoothingWeight = 0.3
 )
@@ -107,6 +112,12 @@ type Reporter struct {
 	sentAt, busyUntil, settlesUntil time.Duration
 	timer                           timer.Timer
 	sentDistanceCount               int
+	// clusterTileCount is from the installed state.
+	clusterTileCount int
+	routineBudget    timer.TokenBucket
+	// followedRevision is the latest that has changed a reported tile. The controller may wait for that tile until awaitedUntil.
+	followedRevision uint64
+	awaitedUntil     time.Duration
 	// acknowledgedAt is the time of the last answer to the latest report.
 	acknowledgedAt time.Duration
 	// confirmations holds the calls of ConfirmState, oldest first.
@@ -164,6 +175,9 @@ func (r *Reporter) getMinCheckInterval() time.Duration {
 
 // HandleState reacts to a revision that the node has installed.
 func (r *Reporter) HandleState(state *clusterstate.State, self topology.NodeID) {
+	if r.clusterTileCount = state.Placements.Len(); r.handledRevision == 0 {
+		r.followedRevision = state.Revision
+	}
 	r.updatePairedVoters(state, self)
 	r.source.AfterDurable(func() {
 		r.stateMinEpoch, r.durableRevision = state.Find(topology.StateTile).MinEpoch, state.Revision
@@ -283,13 +297,36 @@ func differsBy(previous, current uint64, fraction float64) bool {
 }
 
 func hasChanged(previous, current *wire.Report) bool {
-	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) || previous.HasCurrentState != current.HasCurrentState ||
-		hasMemoryChanged(previous, current) || previous.HasClosedWrites != current.HasClosedWrites ||
-		previous.HasProvedWrites != current.HasProvedWrites || hasDiskChanged(previous.Disk, current.Disk) || !slices.Equal(previous.RelayedPaths, current.RelayedPaths) ||
-		previous.StateMinEpoch != current.StateMinEpoch || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
+	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) || hasMemoryChanged(previous, current) ||
+		hasNodeStateChanged(previous, current) || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
 		return a.Tile == b.Tile && a.OwnerEpoch == b.OwnerEpoch && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
 			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && slices.Equal(a.Groups, b.Groups) && !hasLogGrown(a.LogBytes, b.LogBytes) && !hasLoadChanged(a.Load, b.Load)
 	})
+}
+
+func hasNodeStateChanged(previous, current *wire.Report) bool {
+	return previous.HasCurrentState != current.HasCurrentState || previous.HasClosedWrites != current.HasClosedWrites ||
+		previous.HasProvedWrites != current.HasProvedWrites || hasDiskChanged(previous.Disk, current.Disk) ||
+		!slices.Equal(previous.RelayedPaths, current.RelayedPaths) || previous.StateMinEpoch != current.StateMinEpoch ||
+		previous.Health != current.Health || previous.IsOwnerMemoryExhausted != current.IsOwnerMemoryExhausted
+}
+
+// admitChange reports whether a report that differs from the acknowledged one may leave now.
+func (r *Reporter) admitChange(report *wire.Report) bool {
+	now := r.clock.Now
+	for _, tile := range report.Tiles {
+		if revision := max(tile.Revision, tile.DepartureRevision); revision > r.followedRevision {
+			r.followedRevision, r.awaitedUntil = revision, now+reportInterval
+		}
+	}
+	r.routineBudget.Capacity, r.routineBudget.Interval = routineReportCount, routineIntervalPerTile*time.Duration(r.clusterTileCount)
+	return now < r.awaitedUntil || hasNodeStateChanged(&r.sent, report) || r.routineBudget.TakeToken(now, 0)
+}
+
+// getRetryInterval returns the wait for an answer after missCount unanswered reports. A controller of many tiles answers later.
+func (r *Reporter) getRetryInterval() time.Duration {
+	firstInterval := max(busyCheckInterval, planDelayPerTile*time.Duration(r.clusterTileCount))
+	return min(firstInterval<<min(r.missCount-1, 8), maxReportRetryInterval)
 }
 
 func (r *Reporter) check() {
@@ -309,9 +346,9 @@ func (r *Reporter) check() {
 	}
 	isSettling := now < r.settlesUntil && differsBy(r.sent.Load, report.Load, settlingChangeFraction)
 	switch age := now - r.sentAt; {
-	case r.isAcknowledged && age < reportInterval && !isSettling && !hasChanged(&r.sent, &report):
+	case r.isAcknowledged && age < reportInterval && (!isSettling && !hasChanged(&r.sent, &report) || !r.admitChange(&report)):
 		return
-	case !r.isAcknowledged && r.missCount > 0 && age < min(busyCheckInterval<<min(r.missCount-1, 8), maxReportRetryInterval):
+	case !r.isAcknowledged && r.missCount > 0 && age < r.getRetryInterval():
 		return
 	case r.missCount > 0:
 		r.directory.Locate(controller, wire.ClassCommit, directory.PriorityUrgent, checkInterval)

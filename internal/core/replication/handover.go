@@ -92,7 +92,7 @@ func (o *Owner) beginHandoverIfDue() bool {
 
 // getReturnTime returns when the preferred node may get the tile. A node that the controller has chosen since the
 // owner epoch began has not just lost the tile, so it waits only if it has failed. One in a remote site first catches up on
-// all logs. The traffic of the handovers would otherwise add to that, and neighbours would be apart until the longest log is current.
+// all logs, unless this node is busy. The traffic of the handovers would otherwise add to that, and neighbours would be apart until the longest log is current.
 func (o *Owner) getReturnTime(b *backup) time.Duration {
 	switch {
 	case o.log.route.SkipsReturnDelay:

@@ -148,6 +148,7 @@ type Host struct {
 	// flushedAt is the time of the latest Flush.
 	flushedAt time.Duration
 	handoverSlots
+	returnShare returnShare
 	shedder
 	electionWindow
 	flushCount uint64

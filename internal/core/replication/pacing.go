@@ -101,7 +101,11 @@ func (b *backup) startPacing(isWiped bool) bool {
 		p.bytesPerSecond = max(growthBytesPerSecond, lag/duration.Seconds(), pacedAppendBytes)
 	}
 	p.endAt = now + time.Duration(lag/p.bytesPerSecond*float64(time.Second))
-	if b.isInRemoteSite() {
+	delaysReturns := true
+	if b.host.IsBusy {
+		delaysReturns = b.prioritizeReturns(lag, growthBytesPerSecond)
+	}
+	if b.isInRemoteSite() && delaysReturns {
 		b.pacedUntil = max(b.pacedUntil, p.endAt)
 	}
 	b.beginCatchUp()

@@ -134,6 +134,20 @@ func TestReturnOfASiteIsPaced(t *testing.T) {
 	}
 }
 
+// Paced alike, the logs would all be current after 8 s, and the first tile would return then.
+func TestBusyNodesReturnTilesBeforeTheOtherLogsAreCurrent(t *testing.T) {
+	t.Parallel()
+	m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 80, nodeCount: 3, batchLatency: time.Millisecond, busyShare: 0.8})
+	m.runSeconds(t, 1)
+	end := siteFaults["kill"](m, m.listSiteNodes("s0"))
+	m.runSeconds(t, 8)
+	end()
+	after := m.runSeconds(t, 10)
+	if returnCount := mergeSeconds(after[:9]).ownerChangeCount; returnCount != 80 || !after[9].isRedundant {
+		t.Errorf("%d tiles have returned within 9 s, expected 80, and redundancy within 10 s:\n%v", returnCount, m)
+	}
+}
+
 func TestWipedSiteIsCopiedAtTheRateOfItsWrites(t *testing.T) {
 	t.Parallel()
 	m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 80, nodeCount: 3, batchLatency: 4 * time.Millisecond})

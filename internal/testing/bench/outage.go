@@ -28,8 +28,6 @@ const (
 	// fault's start. That covers the clock skew of an external injector. The window before it is the healthy reference.
 	outageLead   = 200 * time.Millisecond
 	outageWindow = time.Second
-	// evacuationPollInterval is the resolution of FaultResult.Evacuation.
-	evacuationPollInterval = 10 * time.Millisecond
 )
 
 // TileOutage holds the longest latency of one tile's writes, before a fault and during it.
@@ -143,37 +141,6 @@ func (r *run) countOwnedTiles(ctx context.Context, faultIndex int, n *node) {
 		defer r.mutex.Unlock()
 		r.result.Faults[faultIndex].OwnedTileCount += int(status.OwnedTileCount)
 	}
-}
-
-// timeEvacuation asks the other replicas of the node's tiles for their owners, one tile after another.
-func (r *run) timeEvacuation(ctx context.Context, faultIndex int, failed *node, getRouting func() (*sheafv1.GetTopologyResponse, error)) {
-	f, evacuation := r.Faults[faultIndex], never
-	ctx, cancel := context.WithDeadline(ctx, r.startAt.Add(r.Warmup+f.End))
-	defer cancel()
-	routing, err := getRouting()
-	_ = sleepUntil(ctx, r.startAt.Add(r.Warmup+f.Start)) // A cancellation also ends the loop below.
-	for _, route := range routing.GetTiles() {
-		knowsNewOwner := func(name string) bool {
-			replica := r.model.nodesByName[name]
-			return replica != nil && !f.affects(replica) && r.hasOwnerElsewhere(ctx, replica, route.GetName(), f)
-		}
-		for route.GetNode() == failed.name && ctx.Err() == nil && !slices.ContainsFunc(route.GetReplicas(), knowsNewOwner) {
-			time.Sleep(evacuationPollInterval)
-		}
-	}
-	if err == nil && ctx.Err() == nil {
-		evacuation = r.readClock() - r.Warmup - f.Start
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.result.Faults[faultIndex].merge(FaultResult{Evacuation: evacuation})
-}
-
-// hasOwnerElsewhere reports whether replica knows an owner of the tile that f does not affect.
-func (r *run) hasOwnerElsewhere(ctx context.Context, replica *node, tileName string, f Fault) bool {
-	response, _ := r.store.Service(replica.address).LocateTile(ctx, &sheafv1.LocateTileRequest{Tile: tileName}) // A failure names no owner.
-	owner := r.model.nodesByName[response.GetOwner().GetNode()]
-	return owner != nil && !f.affects(owner) && response.GetOwner().GetEpoch() > 0
 }
 
 func (s *writeSender) probeFault(ctx context.Context, faultIndex int, requests *sync.WaitGroup) {

@@ -32,6 +32,9 @@ type recentChanges struct {
 // RecordChanges makes FindChangesSince work for the changes that follow while the tile has at least minCellCount cells.
 func (t *Tile) RecordChanges(minCellCount int) { t.recent = &recentChanges{minCellCount: minCellCount} }
 
+// RecordAllChanges lifts the minCellCount of RecordChanges, and keeps what that has recorded.
+func (t *Tile) RecordAllChanges() { t.recent.minCellCount = 0 }
+
 // ForgetChanges ends RecordChanges.
 func (t *Tile) ForgetChanges() { t.recent = nil }
 

@@ -34,8 +34,8 @@ type Settings struct {
 	// stop, and cost that memory and up to four times as much disk (journal/decisions/change-retention.md).
 	ChangeRetention      time.Duration
 	ChangeRetentionBytes int64
-	// LargeCellCount is the size from which a new owner records a tile's changes for resumed watches, and from which the
-	// snapshots of an overlap are paced. A smaller value saves snapshots, and slows the loading of small tiles.
+	// LargeCellCount is the size from which a new owner also records the changes in a tile's log for resumed watches, and from
+	// which the snapshots of an overlap are paced. A smaller value saves snapshots, and slows the loading of small tiles.
 	LargeCellCount int
 	// MinRewriteBytes is the length of a tile's log below which its owner does not rewrite it. A larger value
 	// saves traffic and costs memory on the owner and both backups.

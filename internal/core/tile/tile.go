@@ -63,6 +63,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	h.Clock.Init(&t.resignTimer, t.Resign)
 	h.Clock.Init(&t.resumptionTimer, t.section.ForgetChanges)
 	t.resumptionTimer.SetAfter(resumptionDuration)
+	t.section.RecordAllChanges()
 	t.sampler = pairing.NewSampler(t.section, h.Clock)
 	t.shown.barriers = make([]uint64, len(tile.Overlaps))
 	t.endpoints = h.Engine.AddTile(t.section, t.sequences, t)

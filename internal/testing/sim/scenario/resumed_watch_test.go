@@ -19,12 +19,19 @@ func (l *receivedEvents) IsFull() bool                  { return false }
 func (l *receivedEvents) End(error)                     {}
 func (l *receivedEvents) Deliver(event node.WatchEvent) { l.events = append(l.events, event) }
 
-// startLargeOverlap returns the tiles a and b, whose strip a-b has largeOverlapCellCount cells.
-func startLargeOverlap(t *testing.T) *scenario {
+// startOverlap returns the tiles a and b, which share the strip a-b.
+func startOverlap(t *testing.T) *scenario {
 	t.Helper()
 	nodes := []topology.NodeSpec{makeNode("a", "a", "c", "d"), makeNode("b", "b", "c", "d"), makeNode("c", "c", "b", "d"), makeNode("d", "d", "b", "c")}
 	s := newScenario(t, makeFile(nodes, topology.OverlapSpec{Name: "a-b", Tiles: []string{"a", "b"}, Strips: []topology.StripSpec{{Name: "a-b"}}}), 1, nil)
 	s.startAll()
+	return s
+}
+
+// startLargeOverlap is startOverlap with largeOverlapCellCount cells.
+func startLargeOverlap(t *testing.T) *scenario {
+	t.Helper()
+	s := startOverlap(t)
 	for index := range largeOverlapCellCount / 500 {
 		s.writeBorder("a", fmt.Sprint("initial", index), 500)
 	}
@@ -71,6 +78,24 @@ func TestWatchResumesAfterAFailoverWithOnlyTheChangesOfBothSides(t *testing.T) {
 	s.require(plain.events[0].IsSnapshot, "a snapshot for the watch that did not ask for changes")
 	if event := resumed.events[0]; event.IsSnapshot || len(event.Cells) != 8 {
 		t.Errorf("the first event has %d cells and IsSnapshot %t, expected the 8 changed cells", len(event.Cells), event.IsSnapshot)
+	}
+}
+
+func TestWatchOfASmallTileResumesWithTheChangesAtItsNewOwner(t *testing.T) {
+	s := startOverlap(t)
+	s.writeBorder("a", "initial", 25)
+	first := s.watchBorder(0, true)
+	s.RunFor(2 * time.Second)
+	digest := first.events[len(first.events)-1].Digest
+	s.GetNode("a").Crash()
+	s.writeBorder("b", "missed", 2)
+	s.waitUntil("a failover", func() bool { return s.GetOwner("a").GetOwnerEpoch("a") != 0 })
+	s.writeBorder("a", "initial", 1)
+
+	resumed := s.watchBorder(digest, true)
+	s.waitUntil("an event", func() bool { return len(resumed.events) > 0 })
+	if event := resumed.events[0]; event.IsSnapshot || len(event.Cells) != 3 {
+		t.Errorf("the first event has %d cells and IsSnapshot %t, expected the 3 changed cells", len(event.Cells), event.IsSnapshot)
 	}
 }
 

@@ -83,6 +83,7 @@ func TestTileAddedWhileASiteIsDownGetsTemporaryReplicas(t *testing.T) {
 	file := addSites(makeRingFile(2, 6, 6), 3)
 	file.Tiles = append(file.Tiles, topology.TileSpec{Name: "added", Node: "n0", PrivateStrips: []string{"added"}})
 	r.apply(file, false)
+	r.waitUntil("a node to install the added tile", func() bool { return r.Topology.File.Generation == file.Generation })
 	r.awaitVoterCount(4)
 	for _, n := range r.Nodes[:4] {
 		n.Machine.LosePower()

@@ -135,3 +135,18 @@ A return in 25 s needs 1.55. So the test allows 32 s, and K236 remains for logs 
 
 K236 also said that the tiles wait if a second replica fails during the copy. They do not: the wiped replica is a voter again at once, and its copy is no longer paced when commits need it.
 With a second site killed 2 s into the copy, the slowest acknowledgement took 370 ms, and that second had 8.4 times the bytes.
+
+## Busy survivors
+
+"Tiles return only once the node has caught up on all logs" came from a simulator that charges no CPU time. On [216 real machines](takeover-cost.md) it kept the survivors saturated for 22 s after the restart,
+with 48% more datagrams than in the outage, while the restarted machines had no tile. The p50 stayed at 117 ms until the tiles returned, and then fell to 54.
+
+A third of a survivor's logs are those of the returning tiles. At the same total rate they are current after a fifth of the time, if the other logs wait. A node whose machine is over half busy now does that,
+and the other logs end when they did before. An idle node keeps the old order, which has the lower peak of bytes.
+
+| Simulated, six nodes, 15 s outage | Before | After |
+|---|---|---|
+| Seconds from the restart until half of the tiles, and all, have returned | 19, 21 | 6, 9 |
+| A survivor's datagrams a second, sent and received, in the worst 2 s | 2,143 | 2,288 |
+| The same from second 7 to 15 | 2,135 | 1,850 |
+| The worst p99 of 2 s, ms, with no CPU time charged | 81 | 88 |

@@ -1,0 +1,56 @@
+# What a survivor spends on the loss and the return of a site
+
+## Problem
+
+On 216 one-core machines at 5b7b50f2, no write failed when a site was killed for 20 s. But the survivors were saturated from the kill until their extra tiles had returned, 45 s later.
+
+| Seconds from the kill | Write-to-agreed p50, p99, ms | Floor's p99 | Peer datagrams/s | A survivor's process, ms of CPU/s |
+|---|---|---|---|---|
+| Before | 47, 213 | 71 | 236,000 | 270 |
+| 0 to 2 | 253, 6,357 | 165 | 181,000 | 328 |
+| 2 to 20, site down | 114, 1,720 | 86 | 166,000 | 300 |
+| 20 to 45, catch-up | 117, 918 | 78 | 246,000 | 308 |
+| 45 to 70 | 54, 360 | 81 | 243,000 | |
+
+The process got no more than a third of the core in any phase, since packets and the host took the rest. Any extra work therefore becomes a queue.
+Half of the verdicts came within 0.22 s of the kill, half of the tiles had an owner after 0.6 s, and half were agreed after 1.3 s. A failover has about ten round trips in series,
+each with two iterations of a saturated loop.
+
+## The takeover's own work
+
+Six pinned processes on a busy host, paced like those machines, give a survivor's CPU time in the first 0.8 s. The simulator with 36 nodes gives its datagrams, sent and received.
+
+| Work | CPU, ms | Datagrams | Least that the promises need |
+|---|---|---|---|
+| The extra tiles' ordinary load | 65 | 300 | all of it |
+| Loading 40 logs, a third of it page faults | 53 | | none with standbys, which would hold every tile twice |
+| Starting 1,600 sides of overlaps, and their first exchanges | 35 | 100 | most of it |
+| The benchmark's polls for the new owners | 21 | about 500 TCP segments | none |
+| Path probes and relay requests | not measured | 420 | about 30 |
+| Elections, with their answers | under 5 | 120 | about 60 |
+| A check of the node's own links | not measured | 130 | none |
+
+## Changes, and the gain of each
+
+| Change | Measured by | Before | After |
+|---|---|---|---|
+| A busy node [returns tiles first](site-return.md#busy-survivors) | Simulator, 15 s outage: the median tile's return | 19 s | 6 s |
+| A check of a path probes through a node that shares tiles, and through another only each eighth round | Relays that one node uses for a dead site of 20; each new one costs two handshakes | 19 | at most 6 |
+| Announcements of owners start no check of a path, and queries count twice a second | Datagrams of path probes a second while 20 tiles return | 103 | 18 |
+| A new relay's round trip applies at once | Longest time without agreement behind a cut link, seeds 1 to 3 | 879 ms | 746 ms |
+| Routine reports have a budget that follows the cluster's size | Reports of one node in 4 s of returns, with 5,000 tiles | 17 | at most 6 |
+| A small tile records its changes from its activation on | Cells in the first events of 1,650 resumed watches, real processes | 2,379 | 572 |
+| The same, for the return of those tiles | | 1,757 | 181 |
+| The benchmark watches the owners instead of polling | Calls at a survivor | about 100 | 1 |
+
+**Reports.** Each node sent all of its 120 tiles, in five datagrams, five times a second while any tile changed. With 17,280 tiles it now sends three reports at once, and then one in 3.5 s.
+That is about 370 datagrams a second at the controller by calculation, where 3,400 were measured. A report is exempt for 10 s after a revision has changed one of the node's tiles, and if the node's
+health or state has changed, so moves, repairs and applies do not wait. Reports of differences would need a new encoding, and would still take 700 datagrams a second.
+
+## No gain, or not built
+
+| Idea | Reason |
+|---|---|
+| Recording the changes of small tiles during their load too | It saved a further 330 cells of 1,650 watches, and slows every load. |
+| Standbys for small tiles | They would remove 53 ms from a failover, and add the cells of 80 tiles to every collection of a healthy node. |
+| A better division of a dead node's tiles between its two backups | A survivor's exchanges grow by 1.65 for 1.5 times the tiles, so there is a tenth of them to gain. |

@@ -57,6 +57,7 @@ func (r *watchResponse) sendWithinLimit(ctx context.Context, send func() error) 
 // encodeUnexpired is the exit of every watch event. It calls encode, whose output the caller then writes at once.
 // Encoding can take longer than a watch's timeout, as JSON above all, so it is repeated if an event has expired meanwhile.
 func (s *Server) encodeUnexpired(responses []watchResponse, encode func(now time.Duration)) {
+	prefetchEvents(responses)
 	for isEncoded := false; ; isEncoded = true {
 		now, expiredCount := s.backend.Now(), 0
 		for _, response := range responses {

@@ -152,6 +152,9 @@ func (g *Engine) Flush() {
 	g.sendRenewals()
 	// Examining an endpoint may mark it dirty again.
 	for index := 0; index < len(g.dirty); index++ {
+		if index%exchangeBatchSize == 0 {
+			g.local.prefetchExchanges(g.dirty[index:min(index+exchangeBatchSize, len(g.dirty))])
+		}
 		if e := g.dirty[index]; e.isDirty && !e.agreeLocally() {
 			e.plan()
 		}

@@ -29,6 +29,7 @@ type localExchange struct {
 	cells   []*section.Cell
 	updates []section.Update
 	outcome Outcome
+	prefetchBuffers
 }
 
 // agreeLocally reports whether it has agreed the overlap, and left neither side anything to send.

@@ -18,6 +18,8 @@ const (
 type Subscriber interface {
 	// IsFull makes the subscription wait, which coalesces the changes meanwhile.
 	IsFull(e *Endpoint) bool
+	// PrefetchOverlap loads what the other methods read for e.
+	PrefetchOverlap(e *Endpoint)
 	// Notify delivers an outcome. previous is the view of the one before, or nil. A subscriber that declines
 	// the outcome must then be full.
 	Notify(e *Endpoint, outcome *Outcome, previous *section.View) (isAccepted bool)

@@ -30,6 +30,8 @@ type Owner interface {
 	Learn(source *Endpoint, updates []section.Update, groups order.Groups, done func())
 	// LearnAtOnce is Learn for updates of two-tile strips. It reports whether they may be joined now, and otherwise drops them.
 	LearnAtOnce(source *Endpoint, updates []section.Update) bool
+	// PrefetchStrip loads what LearnAtOnce reads for a strip.
+	PrefetchStrip(*section.Strip)
 	// PrepareLearning reports that the neighbour on a strip is committing a write to it.
 	PrepareLearning(*section.Strip)
 	// HasUncommittedCells reports that an overlap has a cell which is only in the log of another neighbour.

@@ -2,7 +2,11 @@
 // run empty, which a queue of a few elements does after every batch.
 package fifo
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/prefetch"
+)
 
 // maxIdleCapacity is the most elements for which an empty queue keeps its memory.
 const maxIdleCapacity = 256
@@ -22,6 +26,14 @@ func (q *Queue[T]) Items() []T { return q.items[q.start:] }
 
 // Oldest returns the element that Pop would return.
 func (q *Queue[T]) Oldest() *T { return &q.items[q.start] }
+
+// PrefetchEnds loads the elements that the next Pop and the next Push use.
+func (q *Queue[T]) PrefetchEnds() {
+	if q.Len() > 0 {
+		prefetch.LoadObject(q.Oldest())
+	}
+	prefetch.LoadTail(q.items)
+}
 
 // Push adds an element.
 func (q *Queue[T]) Push(item T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/prefetch"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -77,6 +78,9 @@ func NewTracker(tile *section.Tile) *Tracker {
 
 // Find returns nil if the tile keeps no sequences for strip.
 func (t *Tracker) Find(strip *section.Strip) *Strip { return t.strips[strip.Index] }
+
+// PrefetchStrip loads what Find reads.
+func (t *Tracker) PrefetchStrip(strip *section.Strip) { prefetch.LoadObject(&t.strips[strip.Index]) }
 
 // IsEnabled reports that some strip of the tile has marks.
 func (t *Tracker) IsEnabled() bool { return t.enabledCount > 0 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/prefetch"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -59,6 +60,9 @@ func makeRecord(strip *section.Strip, cutoff, watermark uint64, isJoining bool) 
 func (p *Purger) GetMinTimestamp(strip *section.Strip) uint64 {
 	return p.strips[strip.Index].minTimestamp
 }
+
+// PrefetchStrip loads what GetMinTimestamp reads for the strip with index.
+func (p *Purger) PrefetchStrip(index int) { prefetch.LoadObject(&p.strips[index].minTimestamp) }
 
 // IsJoining reports that the tile was added to an existing strip or recreated, and that its log lacks a cutoff or the strip's cells.
 func (p *Purger) IsJoining(strip *section.Strip) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/prefetch"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -62,7 +63,7 @@ func decodeCells(updates []Update, tile *Tile, strips map[topology.StripID]*Stri
 	var prefetcher Prefetcher
 	updates = slices.Grow(updates, len(input)/typicalCellBytes)
 	for d, index := (codec.Decoder{Input: input}), 0; d.HasMore(); index++ {
-		if index%prefetchCount == 0 && len(d.Input) >= minPrefetchBytes {
+		if index%prefetch.BatchSize == 0 && len(d.Input) >= minPrefetchBytes {
 			prefetchCells(&prefetcher, strips, d)
 		}
 		stripID, key, register := topology.StripID(d.ReadFixed()), d.ReadBytes(), d.ReadBytes()
@@ -129,8 +130,8 @@ func (t *Tile) resolveUpdate(strip *Strip, key, encoded []byte) (Update, error) 
 func (s *Strip) CreateUpdate(source *Cell) (_ Update, isDefined bool) {
 	var c *Cell
 	// Two tiles mostly create the cells of their strip in the same order.
-	if int(source.position) < len(s.Cells) {
-		c = s.Cells[source.position]
+	if element := s.LocateCopy(source); element != nil {
+		c = *element
 	}
 	if c == nil || c.Key != source.Key || c.isRemoved {
 		key := unsafe.Slice(unsafe.StringData(source.Key), len(source.Key)) // Neither callee changes it.
@@ -153,7 +154,7 @@ func (s *Strip) CreateUpdate(source *Cell) (_ Update, isDefined bool) {
 
 // prefetchCells loads the next cells of d, which is a copy, into the processor's cache.
 func prefetchCells(prefetcher *Prefetcher, strips map[topology.StripID]*Strip, d codec.Decoder) {
-	for count := 0; count < prefetchCount && d.HasMore(); count++ {
+	for count := 0; count < prefetch.BatchSize && d.HasMore(); count++ {
 		strip, key, _ := strips[topology.StripID(d.ReadFixed())], d.ReadBytes(), d.ReadBytes()
 		if strip != nil {
 			prefetcher.AddKey(strip, key)

@@ -3,39 +3,47 @@ package section
 import (
 	"iter"
 	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/prefetch"
 )
 
-// Using a cell reads a slot, an element of Strip.Cells, the cell and its register, each through
-// the one before. In a large section each is a cache miss. The functions here take one step
-// for many cells before the next, so that the processor waits for those misses together. They change
-// nothing (journal/decisions/cell-layout.md).
-
-// prefetchCount exceeds the misses that a core can have outstanding, and its cells fit in the L1 cache.
-const prefetchCount = 64
-
-// discard keeps the compiler from removing the loads that produced its argument.
-//
-//go:noinline
-func discard(uint64) {}
+// Using a cell reads a slot, an element of Strip.Cells, the cell and its register, each through the one before. The functions
+// here take those steps as package prefetch describes, and change nothing.
 
 func loadCells(cells []*Cell) {
-	var sum uint64
 	for _, c := range cells {
-		sum += uint64(c.Serial) + uint64(len(c.register))
+		prefetch.LoadObject(c)
 	}
 	for _, c := range cells {
-		if register := c.Register(); register != "" {
-			sum += uint64(register[0]) + uint64(register[len(register)-1])
-		}
+		c.PrefetchContent()
 	}
-	discard(sum)
+}
+
+// PrefetchContent loads the key and the register.
+func (c *Cell) PrefetchContent() {
+	prefetch.LoadString(c.Key)
+	prefetch.LoadString(c.register)
+}
+
+// PrefetchChange loads what a change of c writes in its strip, apart from the Strip itself.
+func (c *Cell) PrefetchChange() { prefetch.LoadObject(&c.Strip.changes.sequences[c.position]) }
+
+// PrefetchChanges loads what View.VisitChanges reads of a small strip, apart from the changed cells.
+func (s *Strip) PrefetchChanges() { prefetch.LoadSlice(s.changes.sequences) }
+
+// LocateCopy returns the element of Cells in which CreateUpdate first looks for source, or nil.
+func (s *Strip) LocateCopy(source *Cell) **Cell {
+	if int(source.position) >= len(s.Cells) {
+		return nil
+	}
+	return &s.Cells[source.position]
 }
 
 // GetPrefetched returns cells[index] for a caller that visits cells in order, and loads the following
 // cells into the processor's cache ahead of their turn.
 func GetPrefetched(cells []*Cell, index int) *Cell {
-	if index%prefetchCount == 0 && len(cells) > 1 {
-		loadCells(cells[index:min(index+prefetchCount, len(cells))])
+	if index%prefetch.BatchSize == 0 && len(cells) > 1 {
+		loadCells(cells[index:min(index+prefetch.BatchSize, len(cells))])
 	}
 	return cells[index]
 }
@@ -44,8 +52,8 @@ func GetPrefetched(cells []*Cell, index int) *Cell {
 func PrefetchUpdates(updates []Update) iter.Seq[Update] {
 	return func(yield func(Update) bool) {
 		for index, update := range updates {
-			if index%prefetchCount == 0 && len(updates) > 1 {
-				loadUpdates(updates[index:min(index+prefetchCount, len(updates))])
+			if index%prefetch.BatchSize == 0 && len(updates) > 1 {
+				loadUpdates(updates[index:min(index+prefetch.BatchSize, len(updates))])
 			}
 			if !yield(update) {
 				return
@@ -55,15 +63,13 @@ func PrefetchUpdates(updates []Update) iter.Seq[Update] {
 }
 
 func loadUpdates(updates []Update) {
-	var cells [prefetchCount]*Cell
-	var sum uint64
-	for index, update := range updates {
-		if cells[index] = update.Cell; update.Register != "" {
-			sum += uint64(update.Register[0])
-		}
+	for _, update := range updates {
+		prefetch.LoadObject(update.Cell)
+		prefetch.LoadString(update.Register)
 	}
-	loadCells(cells[:len(updates)])
-	discard(sum)
+	for _, update := range updates {
+		update.Cell.PrefetchContent()
+	}
 }
 
 // Prefetcher loads the cells of keys that are about to be looked up. The zero value is ready to use.
@@ -79,25 +85,28 @@ type lookup struct {
 // AddKey queues a key made by AppendKey.
 func (p *Prefetcher) AddKey(strip *Strip, key []byte) {
 	if len(strip.index) > 0 {
-		p.lookups = append(p.lookups, lookup{strip, hashKey(key)})
+		hash := hashKey(key)
+		prefetch.LoadObject(&strip.index[hash&uint32(len(strip.index)-1)])
+		p.lookups = append(p.lookups, lookup{strip, hash})
 	}
 }
 
 // LoadCells loads the cells of the queued keys and empties the queue.
 func (p *Prefetcher) LoadCells() {
-	for lookups := range slices.Chunk(p.lookups, prefetchCount) {
-		var sum uint64
-		for _, l := range lookups {
-			sum += uint64(l.strip.index[l.hash&uint32(len(l.strip.index)-1)].hash)
-		}
-		discard(sum)
-		cells := make([]*Cell, 0, prefetchCount)
+	for lookups := range slices.Chunk(p.lookups, prefetch.BatchSize) {
+		elements := make([]**Cell, 0, prefetch.BatchSize)
 		for _, l := range lookups {
 			if slot := l.strip.index[l.strip.index.findSlot(l.hash, l.hash)]; slot.hash != 0 {
-				cells = append(cells, l.strip.Cells[slot.position])
+				prefetch.LoadObject(&l.strip.Cells[slot.position])
+				elements = append(elements, &l.strip.Cells[slot.position])
 			}
 		}
-		loadCells(cells)
+		for _, element := range elements {
+			prefetch.LoadObject(*element)
+		}
+		for _, element := range elements {
+			(*element).PrefetchContent()
+		}
 	}
 	clear(p.lookups)
 	p.lookups = p.lookups[:0]

@@ -3,6 +3,7 @@ package section
 import (
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/prefetch"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
@@ -76,7 +77,7 @@ func (v *View) VisitChanges(earlier *View, visit func(*Cell, cell.Register)) {
 		return
 	}
 	for _, strip := range v.strips {
-		if earlier.Sequence == 0 && len(strip.Cells) <= prefetchCount {
+		if earlier.Sequence == 0 && len(strip.Cells) <= prefetch.BatchSize {
 			loadCells(strip.Cells)
 		}
 		for position := range strip.changes.listChangedSince(earlier.Sequence) {

@@ -83,7 +83,7 @@ type Host struct {
 	isLeaving bool
 
 	pendingWrites admission.Queue
-	prefetcher    section.Prefetcher
+	prefetcher    writePrefetcher
 	auditor       auditor
 	pages         pageQueue
 	listings      []*listing

@@ -15,9 +15,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
-// MaxPrefetchCount is the number of writes whose cells stay in a core's own cache until they are used.
-const MaxPrefetchCount = 256
-
 // maxRefusalDelay is within the 2 s of P5, and precedes the deadline at which the server reports an unknown outcome.
 const maxRefusalDelay = 1800 * time.Millisecond
 
@@ -31,26 +28,14 @@ type pendingWrite struct {
 	// firstUpdate backs updates for a request of one write.
 	firstUpdate [1]section.Update
 	queueEntry  admission.Entry
+	// prefetchEnd is the result of writePrefetcher.addRequest.
+	prefetchEnd uint64
 	// refusal is nil except in commitRefusal.
 	refusal *Error
 }
 
 // pendingWrites holds zeroed requests. Nothing refers to one after its commit.
 var pendingWrites = sync.Pool{New: func() any { return new(pendingWrite) }}
-
-// PrefetchWrites loads the cells of requests into the processor's cache, which makes the calls of
-// Write that follow faster. It has no other effect.
-func (h *Host) PrefetchWrites(requests []*WriteRequest) {
-	for _, request := range requests {
-		t := h.getTile(request.Tile)
-		for index := 0; t != nil && request.Refusal == nil && index < min(len(request.Writes), MaxPrefetchCount); index++ {
-			write := &request.Writes[index]
-			h.key = section.AppendKey(h.key[:0], write.Field, write.Name)
-			h.prefetcher.AddKey(t.section.Strips[write.Strip.Index], h.key)
-		}
-	}
-	h.prefetcher.LoadCells()
-}
 
 // Write submits a write request.
 func (h *Host) Write(request *WriteRequest) {
@@ -186,6 +171,7 @@ func (t *ownedTile) appendRequest(w *pendingWrite) {
 	h.pendingWrites.Push(&w.queueEntry, len(h.record), h.Clock.Now)
 	t.announceWrites(w.updates)
 	t.sequences.AcceptOwnWrite(w.updates)
+	w.prefetchEnd = h.prefetcher.addRequest(t, w.updates)
 	t.Append(h.record, w)
 	h.chargeWrite(len(h.record), len(w.updates))
 	if t.producers.IsOverLimit() {
@@ -196,6 +182,7 @@ func (t *ownedTile) appendRequest(w *pendingWrite) {
 // Finish makes a committed request visible, and answers it and its retries.
 func (w *pendingWrite) Finish(err error) {
 	t, h := w.tile, w.tile.host
+	h.prefetcher.prefetchCommit(w.prefetchEnd)
 	h.pendingWrites.Remove(&w.queueEntry)
 	for _, update := range w.updates {
 		if update.Cell.PendingCount--; update.Cell.PendingCount == 0 {

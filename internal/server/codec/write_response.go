@@ -15,14 +15,13 @@ func AppendWriteResults(buffer []byte, local *topology.Local, request *node.Writ
 	reader := results.NewReader()
 	for index := 0; reader.HasMore(); index++ {
 		version, predecessors := reader.ReadResult(storage[:0])
-		strip := getResultStrip(request, index)
 		var start int
 		buffer, start = beginMessage(buffer, tagResponseResults)
 		if version.Timestamp != 0 {
 			buffer = appendVersion(buffer, tagResultVersion, version.Timestamp, request.Tile.Name)
 		}
 		for _, predecessor := range predecessors {
-			buffer = appendVersion(buffer, tagResultSupersedes, predecessor.Timestamp, findOriginName(local, strip, predecessor.Origin))
+			buffer = appendVersion(buffer, tagResultSupersedes, predecessor.Timestamp, findOriginName(local, request, index, predecessor.Origin))
 		}
 		buffer = endMessage(buffer, start)
 	}
@@ -40,7 +39,7 @@ func CheckOriginNames(local *topology.Local, request *node.WriteRequest, results
 	for index := 0; reader.HasMore(); index++ {
 		_, predecessors := reader.ReadResult(storage[:0])
 		for _, predecessor := range predecessors {
-			if findOriginName(local, getResultStrip(request, index), predecessor.Origin) == "" {
+			if findOriginName(local, request, index, predecessor.Origin) == "" {
 				return &node.Error{Code: node.CodeOutOfRange, IsRefused: true, Message: fmt.Sprintf(
 					"producer %q: sequence %d has committed, but its result is no longer known, because the strip of writes[%d] was removed", request.Producer, request.Sequence, index)}
 			}
@@ -54,11 +53,12 @@ func getResultStrip(request *node.WriteRequest, index int) *topology.LocalStrip 
 	return request.Writes[min(index, len(request.Writes)-1)].Strip
 }
 
-func findOriginName(local *topology.Local, strip *topology.LocalStrip, origin cell.TileID) string {
-	if origin == strip.Tile.ID {
-		return strip.Tile.Name
+// findOriginName names a predecessor of request.Writes[index]. Most are the tile's own, and reading the strip would be a cache miss.
+func findOriginName(local *topology.Local, request *node.WriteRequest, index int, origin cell.TileID) string {
+	if origin == request.Tile.ID {
+		return request.Tile.Name
 	}
-	if member := strip.FindOrigin(origin); member != nil {
+	if member := getResultStrip(request, index).FindOrigin(origin); member != nil {
 		return member.Name
 	}
 	if route := local.GetRoute(origin); route != nil {

@@ -1,0 +1,116 @@
+package agreement
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/prefetch"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+)
+
+// The functions here load what a write and its exchange read, as package prefetch describes.
+
+const (
+	// exchangeBatchSize exchanges read about 200 kB.
+	exchangeBatchSize = 32
+	// maxPrefetchedCellCount limits the cells of one backlog. copyBacklog has enough to do for a longer one.
+	maxPrefetchedCellCount = 4
+)
+
+// prefetchBuffers holds the scratch buffers of prefetchExchanges.
+type prefetchBuffers struct {
+	sides []*Endpoint
+	// copies points to the elements of the neighbours' section.Strip.Cells that the backlogs will change.
+	copies []**section.Cell
+}
+
+// PrefetchEndpoint loads what Join reads of the first endpoint that carries strip.
+func (t *Tile) PrefetchEndpoint(strip *section.Strip) {
+	if len(strip.OverlapIndexes) > 0 {
+		e := t.Endpoints[strip.OverlapIndexes[0]]
+		prefetch.LoadFields(&e.Overlap, &e.backlog)
+		prefetch.LoadObject(&e.hasUnsentCells)
+		prefetch.LoadFields(&e.isDirty, &e.subscriptions)
+	}
+}
+
+// PrefetchBacklog is the step after PrefetchEndpoint.
+func (t *Tile) PrefetchBacklog(strip *section.Strip) {
+	if len(strip.OverlapIndexes) > 0 {
+		t.Endpoints[strip.OverlapIndexes[0]].backlog.PrefetchEntries()
+	}
+}
+
+func (e *Endpoint) prefetchFields() {
+	prefetch.LoadFields(&e.Overlap, &e.nextID)
+	prefetch.LoadFields(&e.hasUnsentCells, &e.renewalBeganAt)
+	prefetch.LoadObject(&e.isOffering)
+}
+
+// prefetchExchanges loads both sides of endpoints, and the first cells that an exchange within the node would copy.
+func (l *localExchange) prefetchExchanges(endpoints []*Endpoint) {
+	for _, e := range endpoints {
+		e.prefetchFields()
+	}
+	for _, e := range endpoints {
+		if !e.isDirty {
+			continue
+		}
+		l.sides = append(l.sides, e)
+		if e.opposite != nil {
+			e.opposite.prefetchFields()
+			l.sides = append(l.sides, e.opposite)
+		}
+	}
+	for _, e := range l.sides {
+		prefetch.LoadObject(&e.Overlap.Index)
+		prefetch.LoadObject(e.neighbour)
+		prefetch.LoadSlice(e.backlog.Strips)
+		prefetch.LoadSlice(e.subscriptions)
+		prefetch.LoadSlice(e.cursors)
+		e.backlog.PrefetchEntries()
+		e.history.earlier.PrefetchEnds()
+	}
+	for _, e := range l.sides {
+		for _, strip := range e.backlog.Strips {
+			prefetch.LoadObject(strip)
+		}
+		if len(e.subscriptions) > 0 {
+			prefetch.LoadObject(e.subscriptions[0])
+		}
+	}
+	for _, e := range l.sides {
+		if len(e.subscriptions) > 0 {
+			e.subscriptions[0].subscriber.PrefetchOverlap(e)
+		}
+		for _, strip := range e.backlog.Strips {
+			e.tile.tracker.PrefetchStrip(strip)
+		}
+		if e.opposite != nil {
+			l.locateCopies(e)
+		}
+	}
+	for _, element := range l.copies {
+		prefetch.LoadObject(*element)
+	}
+	for _, element := range l.copies {
+		(*element).PrefetchContent()
+	}
+	clear(l.sides)
+	clear(l.copies)
+	l.sides, l.copies = l.sides[:0], l.copies[:0]
+}
+
+// locateCopies extends copies for the backlog of e.
+func (l *localExchange) locateCopies(e *Endpoint) {
+	l.cells = e.backlog.AppendFirstCells(l.cells, maxPrefetchedCellCount)
+	for _, c := range l.cells {
+		target := e.opposite.backlog.Strips[slices.Index(e.backlog.Strips, c.Strip)]
+		target.PrefetchChanges()
+		e.opposite.tile.owner.PrefetchStrip(target)
+		if element := target.LocateCopy(c); element != nil {
+			prefetch.LoadObject(element)
+			l.copies = append(l.copies, element)
+		}
+	}
+	l.releaseCells()
+}

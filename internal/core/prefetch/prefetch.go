@@ -1,5 +1,4 @@
-// Package prefetch asks the processor to load memory into its cache, and does not wait for it. No function changes anything, and
-// each accepts nil.
+// Package prefetch asks the processor to load memory into its cache, and does not wait for it. No function changes anything.
 //
 // A node visits each of its thousands of strips and overlaps a few times in a second, so a write reads about a hundred cache lines
 // that are not in the cache, most of them through the one before. A caller with a batch takes one pointer step for all of its
@@ -14,7 +13,7 @@ const BatchSize = 64
 // maxSliceBytes bounds the cost of a long slice or string, whose rest the processor predicts by itself.
 const maxSliceBytes = 256
 
-// LoadObject loads all of *object.
+// LoadObject loads all of *object, unless that is nil.
 func LoadObject[T any](object *T) {
 	if object != nil {
 		loadRange(unsafe.Pointer(object), unsafe.Sizeof(*object))

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -75,24 +76,19 @@ func simulateRestartAfterMixedRestore(t *testing.T, hasTrigger bool) string {
 	return ""
 }
 
-// simulateRelayOfOldValue keeps t1 down with an unsent value for twice the TTL. It expects t3, which gets the value from t2, not to read it as fresh and agreed.
-func simulateRelayOfOldValue(t *testing.T, hasTrigger bool) string {
-	const ttl = 6 * time.Second
-	file := makeFile(1, junctionGroups, junctionEntries...)
-	file.Fields[0].TTLMs = new(ttl.Milliseconds())
-	c := startClusterFrom(t, makeVersionOptions(hasTrigger), file)
-	c.cutOffFirstTile()
-	c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: "block", text: "free"})
-	writeTime := c.Now()
-	c.crashNodes("abc")
-	c.RunFor(2 * ttl)
-	c.Network.Heal()
-	c.StartAll()
-	c.waitUntil("t3 to get the value", func() bool { return c.countSharedCells("t3") == 1 })
-	if c.isAgreedOnFreshValue() {
-		return fmt.Sprintf("t2-t3 is agreed on a value that is fresh at the age of %v, with a TTL of %v", c.Now()-writeTime, ttl)
+// isAgreedOnFreshValue reads t2-t3 at t3, which must have one cell.
+func (c simulatedCluster) isAgreedOnFreshValue() bool {
+	c.t.Helper()
+	result := c.readOverlap("t3", "t2-t3")
+	if len(result.Cells) != 1 {
+		c.t.Fatalf("t3 has %d cells, expected 1", len(result.Cells))
 	}
-	return ""
+	for entry := range result.Cells[0].Register.Entries() {
+		if result.Status == node.StatusAgreed && !entry.IsExpired {
+			return true
+		}
+	}
+	return false
 }
 
 // simulateAddedTTL gives a TTL to a field with an older value. It expects the overlap to be agreed within that TTL.

@@ -12,6 +12,7 @@ import (
 // Tile time is only a lower bound of a value's age. It omits an outage, the time in a snapshot, and the time before the tile
 // received the value. The age of a value is therefore unproved if an earlier owner has logged it, or a neighbour has sent it late:
 // while catching up, or listed in wire.Exchange.LateValues. That mark stays with the value on its way through the strip.
+// Any other value is unproved if it arrives long after its timestamp (late_arrival.go).
 //
 // The write's timestamp and this node's wall clock estimate that age. They cannot expire the value, since either may be wrong.
 // They make it overdue instead, and its strip is not agreed until tile time has expired it, or a write or another tile's flag
@@ -27,12 +28,12 @@ const (
 )
 
 // unprovedBytes is the memory of an unprovedValue.
-const unprovedBytes = 24
+const unprovedBytes = 16
 
-// unprovedValue is obsolete once value has another timestamp. overdueAt is a time of the wall clock.
+// unprovedValue is obsolete once value has another overdueAt, which is a time of the wall clock.
 type unprovedValue struct {
-	value                *heldValue
-	timestamp, overdueAt uint64
+	value     *heldValue
+	overdueAt uint64
 }
 
 // unprovedStrip holds the unproved values of one strip, with the first to be overdue first. It implements heap.Interface.
@@ -56,10 +57,23 @@ func (s *unprovedStrip) Pop() any {
 	return nil
 }
 
-func (t *Tracker) markUnproved(v *heldValue) {
-	field := v.cell.Field
-	t.setOverdueTime(v, max(v.timestamp, t.owner.GetTTLStart(field))+uint64((field.TTL+maxDelay).Microseconds()))
+// dropObsoleteValues keeps the first element of the heap valid.
+func (s *unprovedStrip) dropObsoleteValues() {
+	for len(s.values) > 0 && s.values[0].value.overdueAt != s.values[0].overdueAt {
+		heap.Pop(s)
+	}
+	if len(s.values) == 0 {
+		s.values, s.isReported = nil, false
+	}
 }
+
+// computeOverdueTime takes the lead of this node's wall clock over the one that gave v its timestamp, in microseconds.
+func (t *Tracker) computeOverdueTime(v *heldValue, clockLead uint64) uint64 {
+	field := v.cell.Field
+	return max(v.timestamp+clockLead, t.owner.GetTTLStart(field)) + uint64((field.TTL + maxDelay).Microseconds())
+}
+
+func (t *Tracker) markUnproved(v *heldValue) { t.limitOverdueTime(v, t.computeOverdueTime(v, 0)) }
 
 // markDelayedExpiries covers the values that have been due for a whole step.
 func (t *Tracker) markDelayedExpiries(now time.Duration) {
@@ -69,7 +83,7 @@ func (t *Tracker) markDelayedExpiries(now time.Duration) {
 	t.delaysMarkedAt = now
 	mark := func(v *heldValue) {
 		if v.isStamped && v.deadline <= now-stepInterval {
-			t.setOverdueTime(v, t.clock.Wall+uint64(max(v.stamp+v.cell.Field.TTL+maxDelay-now, time.Microsecond).Microseconds()))
+			t.limitOverdueTime(v, t.clock.Wall+uint64(max(v.stamp+v.cell.Field.TTL+maxDelay-now, time.Microsecond).Microseconds()))
 		}
 	}
 	for _, v := range t.expiring {
@@ -78,17 +92,23 @@ func (t *Tracker) markDelayedExpiries(now time.Duration) {
 	t.deadlines.visitDue(0, now-stepInterval, mark)
 }
 
-func (t *Tracker) setOverdueTime(v *heldValue, overdueAt uint64) {
-	if v.overdueAt != 0 {
-		return
+// limitOverdueTime makes v overdue no later than at overdueAt.
+func (t *Tracker) limitOverdueTime(v *heldValue, overdueAt uint64) {
+	v.isLateArrival = false
+	if v.overdueAt == 0 || overdueAt < v.overdueAt {
+		t.setOverdueTime(v, overdueAt)
 	}
+}
+
+func (t *Tracker) setOverdueTime(v *heldValue, overdueAt uint64) {
 	s := t.unproved[v.cell.Strip]
 	if s == nil {
 		s = new(unprovedStrip)
 		t.unproved[v.cell.Strip] = s
 	}
-	v.overdueAt, s.values = overdueAt, append(s.values, unprovedValue{v, v.timestamp, overdueAt})
+	v.overdueAt, s.values = overdueAt, append(s.values, unprovedValue{v, overdueAt})
 	heap.Fix(s, len(s.values)-1)
+	s.dropObsoleteValues()
 }
 
 // AppendLateValues implements section.Ages.
@@ -100,7 +120,8 @@ func (t *Tracker) AppendLateValues(hashes []uint64, c *section.Cell, neighbour c
 		if entry.Origin == neighbour || t.clock.Wall < entry.Timestamp+uint64(maxTransitDuration.Microseconds()) {
 			continue
 		}
-		if v := t.values[valueKey{c, entry.Origin}]; v != nil && (v.overdueAt != 0 || t.measureHeldTime(v) > maxTransitDuration) {
+		v := t.values[valueKey{c, entry.Origin}]
+		if v != nil && (v.overdueAt != 0 && !v.isLateArrival || t.measureHeldTime(v) > maxTransitDuration) {
 			hashes = append(hashes, computeHash(v.valueKey, v.timestamp))
 		}
 	}
@@ -140,32 +161,14 @@ func (t *Tracker) HandleOwnWrite(c *section.Cell) time.Duration {
 	return delay
 }
 
-// isCarried reports that a value has arrived with a much later write, whose message holds the whole cell.
-func (t *Tracker) isCarried(version cell.Version, register, previous cell.Register) bool {
-	latestArrival := version.Timestamp + uint64(maxTransitDuration.Microseconds())
-	return t.clock.Wall > latestArrival && findLatestTimestamp(register) > max(latestArrival, findLatestTimestamp(previous))
-}
-
-func findLatestTimestamp(register cell.Register) (timestamp uint64) {
-	for entry := range register.Entries() {
-		timestamp = max(timestamp, entry.Timestamp)
-	}
-	return timestamp
-}
-
-// replaceUnproved gives an unproved value timestamp, and keeps the first element of its strip's heap valid.
-func (t *Tracker) replaceUnproved(v *heldValue, timestamp uint64) {
+// endUnproved precedes the expiry or the replacement of an unproved value.
+func (t *Tracker) endUnproved(v *heldValue) {
 	s := t.unproved[v.cell.Strip]
 	if t.clock.Wall >= v.overdueAt {
 		s.replacedAt = t.clock.Now
 	}
-	v.overdueAt, v.timestamp = 0, timestamp
-	for len(s.values) > 0 && s.values[0].value.timestamp != s.values[0].timestamp {
-		heap.Pop(s)
-	}
-	if len(s.values) == 0 {
-		s.values, s.isReported = nil, false
-	}
+	v.overdueAt, v.isLateArrival = 0, false
+	s.dropObsoleteValues()
 }
 
 // HasOverdueValue reports that strip has held an overdue value at some node time from since on.
@@ -191,5 +194,5 @@ func (t *Tracker) countUnprovedBytes() (byteCount int) {
 	for _, s := range t.unproved {
 		byteCount += unprovedBytes * cap(s.values)
 	}
-	return byteCount
+	return byteCount + lateArrivalBytes*cap(t.lateArrivals)
 }

@@ -35,6 +35,10 @@ type Owner interface {
 	PublishExpiry(section.Update)
 	// GetTTLStart returns the wall clock's time at which an apply gave the field its TTL, or 0.
 	GetTTLStart(*topology.Field) uint64
+	// MeasureClockLead is that of replication.Host, for the owner of the tile that writes strip with origin.
+	MeasureClockLead(strip *section.Strip, origin cell.TileID) (lead uint64, measuredAt time.Duration)
+	// LocateWriter checks which node owns that tile.
+	LocateWriter(strip *section.Strip, origin cell.TileID)
 	// ReportOverdueValue names the first cell for which a strip is not agreed.
 	ReportOverdueValue(*section.Cell)
 }
@@ -58,6 +62,8 @@ type heldValue struct {
 	isStamped bool
 	// isArriving is set while the value is in Tracker.arriving, and isUnlogged while it is in checkpoints.unlogged.
 	isArriving, isUnlogged bool
+	// isLateArrival reports that overdueAt rests only on the time of the value's arrival, so that a clock's lead may raise it.
+	isLateArrival bool
 }
 
 // Tracker holds the values of one tile that can expire. It follows the load of the log, and between Start and Stop the owner.
@@ -74,6 +80,9 @@ type Tracker struct {
 	loading  map[uint64]*heldValue
 	tileTime tileClock
 	unproved map[*section.Strip]*unprovedStrip
+	// lateArrivals wait for a measurement of their writers' clocks. They were last corrected at the node time correctedAt.
+	lateArrivals []lateArrival
+	correctedAt  time.Duration
 	// delaysMarkedAt is the tile time of the last markDelayedExpiries.
 	delaysMarkedAt time.Duration
 
@@ -128,8 +137,8 @@ func (t *Tracker) Stop() {
 func (t *Tracker) handleChange(c *section.Cell, previous cell.Register) {
 	c.Register().VisitExpiringChanges(previous, func(version cell.Version) {
 		t.replaceValue(c, version)
-		if t.owner != nil && version.Timestamp != 0 && t.isCarried(version, c.Register(), previous) {
-			t.markUnproved(t.values[valueKey{c, version.Origin}])
+		if t.owner != nil && version.Timestamp != 0 && t.isLate(version.Timestamp) {
+			t.handleLateArrival(t.values[valueKey{c, version.Origin}])
 		}
 	})
 }
@@ -149,7 +158,7 @@ func (t *Tracker) replaceValue(c *section.Cell, version cell.Version) {
 		t.reindexLoadedValue(v, version.Timestamp)
 	}
 	if v.overdueAt != 0 {
-		t.replaceUnproved(v, version.Timestamp)
+		t.endUnproved(v)
 	}
 	v.timestamp, v.isStamped = version.Timestamp, false
 	if v.timestamp == 0 {
@@ -177,13 +186,14 @@ func (t *Tracker) advance() {
 		hasAppended = t.expireDueValues(now)
 		t.logCheckpointIfDue(now)
 	}
+	t.correctLateArrivals()
 	t.markDelayedExpiries(now)
 	switch {
 	case len(t.arriving) > 0 || hasAppended && t.window.countFreeBytes() > 0 && t.hasDueValue(now):
 		t.timer.SetAfter(stepPause)
 	case len(t.values) == 0:
 		t.releaseMemory()
-	case t.expiring != nil:
+	case t.expiring != nil || t.lateArrivals != nil:
 		t.timer.SetAfter(stepInterval)
 	default:
 		next := t.checkpoints.dueAt
@@ -195,7 +205,9 @@ func (t *Tracker) advance() {
 }
 
 // releaseMemory drops what a map and a slice keep after their last element has left.
-func (t *Tracker) releaseMemory() { t.values, t.deadlines, t.checkpoints.unlogged = nil, nil, nil }
+func (t *Tracker) releaseMemory() {
+	t.values, t.deadlines, t.checkpoints.unlogged, t.lateArrivals = nil, nil, nil, nil
+}
 
 func (t *Tracker) stampArrivals(now time.Duration) {
 	count := min(len(t.arriving), maxStampCount)

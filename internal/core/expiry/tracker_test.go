@@ -47,6 +47,12 @@ func (o *testOwner) PublishExpiry(update section.Update) {
 
 func (o *testOwner) ReportOverdueValue(*section.Cell) {}
 
+func (o *testOwner) MeasureClockLead(*section.Strip, cell.TileID) (uint64, time.Duration) {
+	return 0, o.Clock.Now
+}
+
+func (o *testOwner) LocateWriter(*section.Strip, cell.TileID) {}
+
 func (o *testOwner) GetTTLStart(*topology.Field) uint64 { return 0 }
 
 func (o *testOwner) runFor(duration time.Duration) {

@@ -47,6 +47,7 @@ type contact struct {
 	// wallClock is its own, from the answer to a probe that arrived at wallClockAt.
 	wallClock   uint64
 	wallClockAt time.Duration
+	clockLead   clockLead
 	// baselineProbeTime is that of the last probe that was sent only to renew baseline.
 	baseline          baseline
 	baselineProbeTime uint64

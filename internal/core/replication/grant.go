@@ -55,7 +55,8 @@ func (s sender) handleProbeReply(body []byte) error {
 		return codec.ErrMalformed
 	}
 	s.observeClock(&reply)
-	if reply.RequestTime == s.baselineProbeTime {
+	s.recordClockLead(&reply)
+	if reply.RequestTime == s.baselineProbeTime || reply.RequestTime == s.clockLead.probeTime {
 		// Its grant would shift the heartbeat of this node away from those of the others.
 		return nil
 	}

@@ -5,8 +5,11 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -23,6 +26,30 @@ func (t expiryOwner) PublishExpiry(update section.Update) {
 }
 
 func (t expiryOwner) GetTTLStart(field *topology.Field) uint64 { return field.TTLStartMs * 1000 }
+
+// writerLocateInterval limits the searches for the owner of a tile whose values arrive late.
+const writerLocateInterval = 5 * time.Second
+
+// findWriter returns nil if origin is of this tile, or of one that has been removed.
+func (t expiryOwner) findWriter(strip *section.Strip, origin cell.TileID) *directory.Entry {
+	if member := strip.FindOrigin(origin); member != nil && member.Tile != t.section.ID {
+		return t.host.Directory.Get(member.Tile)
+	}
+	return nil
+}
+
+func (t expiryOwner) MeasureClockLead(strip *section.Strip, origin cell.TileID) (uint64, time.Duration) {
+	if entry := t.findWriter(strip, origin); entry != nil {
+		return t.host.Logs.MeasureClockLead(entry.Node.ID)
+	}
+	return 0, t.host.Clock.Now
+}
+
+func (t expiryOwner) LocateWriter(strip *section.Strip, origin cell.TileID) {
+	if entry := t.findWriter(strip, origin); entry != nil {
+		t.host.Directory.Locate(entry, wire.ClassGossip, directory.PriorityRoutine, writerLocateInterval)
+	}
+}
 
 func (t expiryOwner) ReportOverdueValue(c *section.Cell) {
 	t.host.Logs.Logger.Warn("a strip is unsettled, because the wall clock shows a value beyond its TTL, and the tile cannot prove its age; "+

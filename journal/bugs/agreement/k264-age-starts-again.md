@@ -29,13 +29,25 @@ simulator's checker then failed 6 of 2,000 seeds, and the later attempts 6 and 3
 - A pause delayed a write's commit, and so its stamp. The writer compares the timestamp with its own wall clock, which gave it.
 - A paused or lagging node sent or repeated a broadcast seconds after it had got the cells. After 1.5 s it now leaves expiring cells to the overlaps. A limit of 400 ms would also end the bypass of a relay on a slow network, and the wait of a large request for its budget.
 
-**What is left.** A tile takes a value for new if it arrives on a healthy path. If the datagram itself was delayed for seconds, the receiver cannot tell that from a
-writer whose clock is behind. On a wide strip the value is then fresh for that much longer, unless the writer's flag arrives. 1 of 10,000 seeds shows it,
-and `late_broadcast` in `test/knownbugs` scripts it. Comparing each writer's clock offset with its earlier ones would cover all but a writer's first value, and has not been tried.
-A wall clock that is behind also hides an overdue value. Seed 17995810251046 breaks the same rule, and has not been traced.
+**Delayed datagrams.** A tile still took a value for new if it arrived on a healthy path. If the network had held the datagram, the value was fresh for that much longer, in 1 of 10,000 seeds.
+Below cluster version 7 a neighbour that had got it after a cut sufficed. No sender can report such a delay, and the receiver sees the same as from a writer whose clock is behind.
+
+| Option | Result |
+|---|---|
+| Carry the age in each message | Not built. It misses the time in the network, and costs every write. |
+| Compare a writer's lag with its lowest earlier one | Not built. It misses a first value, and one delayed value vouches for the next. |
+| Compare the sender's monotonic time with an earlier reading | Not built. At rates within 10%, a reading of a minute ago hides 12 s, and a broadcast's sender may never have sent one. |
+| Treat every late value as unproved, and ask its writer's node for the time | Chosen; see `expiry/late_arrival.go`. |
+
+A value is unproved if it arrives over 400 ms after its timestamp. From 1 s on, the node probes the writer's owner, and subtracts the lead of its own clock. Every release answers a probe with its wall clock,
+so this needs no cluster version. It replaces the rule for values that another write carries along. The other marks stay, since they hold even if the writer's clock has gone back since the write.
+
+**Limit.** The estimate needs the receiver's wall clock not to be behind the writer's, and the writer's not to have been corrected within the last minute. Otherwise a delayed value is flagged by tile time alone.
 
 **Cost.** After an outage or a restore, a border with a silent value is unsettled for at most the lost time or the TTL.
-After a failover, a wall clock that is ahead of the writer's has the same effect. A value with a TTL takes 16 bytes more, and 24 more while it is unproved.
+After a failover, a wall clock that is ahead of the writer's has the same effect. A value with a TTL takes 16 bytes more, and 16 more while it is unproved.
+A timely value costs nothing more. Late ones cost one probe a second for each pair of nodes, or one in 30 s under overload. If a writer's clock is behind by more than the TTL, its first value in a minute
+unsettles the strip for a round trip and up to 100 ms, and every value does so while the receiver cannot reach that node.
 The simulator's timed faults demanded agreement within 250 ms of a failover that followed a power cut of all machines, which contradicts the new rule. They now wait
 after such a cut until its values have expired.
 

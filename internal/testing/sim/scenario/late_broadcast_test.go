@@ -63,3 +63,76 @@ func TestValueThatIsPassedOnAfterARestartIsLateBeforeTheFinalization(t *testing.
 	s.RunFor(overdueAt + 2*time.Second - s.Now())
 	s.require(!s.isOverlapAgreed("c", "b-c"), "an unsettled overlap")
 }
+
+// deliverLateValue makes the network hold a's datagrams to b and c for half of the TTL. It returns when the value is overdue.
+func (s *scenario) deliverLateValue() (overdueAt time.Duration) {
+	a, receivers := s.Nodes[0], s.Nodes[1:3]
+	var delayed []*sim.Packet
+	s.rules = append(s.rules, &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
+		parts := packet.Split()
+		hasCells := packet.From == a && slices.Contains(receivers, packet.To) && slices.ContainsFunc(parts, func(part *sim.Packet) bool {
+			return part.MessageType() == wire.TypeBroadcast || part.MessageType() == wire.TypeExchange
+		})
+		if hasCells {
+			delayed = append(delayed, packet)
+		}
+		return hasCells
+	}})
+	write, overdueAt := s.commit(a, sensorKey), s.getExpiryDeadline()
+	s.RunFor(sensorTTL / 2)
+	delayRule := s.rules[len(s.rules)-1]
+	s.remove(delayRule)
+	for _, packet := range delayed {
+		s.Network.Deliver(packet)
+	}
+	s.rules = append(s.rules, delayRule)
+	s.RunFor(time.Second)
+	s.requireLive(receivers[1], sensorKey, write)
+	return overdueAt
+}
+
+func TestValueThatTheNetworkDelaysIsNotAgreedBeyondItsTTL(t *testing.T) {
+	for _, writerOffset := range []time.Duration{0, -time.Hour} {
+		s, a, _, _ := startFieldLine(t, sensorField, nil)
+		a.Machine.SetWallClock(writerOffset, false)
+		overdueAt := s.deliverLateValue()
+		s.require(s.isOverlapAgreed("c", "b-c"), "an agreed overlap within the TTL")
+		s.RunFor(overdueAt + 500*time.Millisecond - s.Now())
+		s.require(!s.isOverlapAgreed("c", "b-c"), "an unsettled overlap beyond the TTL")
+		s.RunFor(sensorTTL / 2)
+		s.require(s.isOverlapAgreed("c", "b-c"), "agreement on the expired value")
+	}
+}
+
+func TestSlowWriterClockUnsettlesOnlyItsFirstValue(t *testing.T) {
+	s, a, _, _ := startFieldLine(t, sensorField, nil)
+	s.requireConvergence()
+	a.Machine.SetWallClock(-time.Hour, false)
+	s.commit(a, sensorKey)
+	s.RunFor(200 * time.Millisecond)
+	for range 100 {
+		s.require(s.isOverlapAgreed("c", "b-c"), "an agreed overlap")
+		s.RunFor(2 * time.Second)
+		s.commit(a, sensorKey)
+		s.RunFor(10 * time.Millisecond)
+	}
+}
+
+// Below cluster version 7, no message lists a late value.
+func TestValueThatANeighbourGotAfterACutIsLateBeforeTheFinalization(t *testing.T) {
+	s := newScenario(t, makeFieldLineFile(sensorField), 1, nil)
+	s.Options.ClusterVersion = 6
+	s.startAll()
+	a, b, c := s.Nodes[0], s.Nodes[1], s.Nodes[2]
+	cut := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool { return packet.From == a && (packet.To == b || packet.To == c) }}
+	s.rules = append(s.rules, cut)
+	write, overdueAt := s.commit(a, sensorKey), s.getExpiryDeadline()
+	s.RunFor(sensorTTL / 2)
+	s.remove(cut)
+	s.RunFor(2 * time.Second)
+	s.requireLive(c, sensorKey, write)
+	s.reserveElection("a", a)
+	s.isolate(a)
+	s.RunFor(overdueAt + 500*time.Millisecond - s.Now())
+	s.require(!s.isOverlapAgreed("c", "b-c"), "an unsettled overlap")
+}

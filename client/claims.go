@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
@@ -91,6 +92,25 @@ func (c *Client) routeClaim(request *writeRequest, writes []*sheafv1.Write) erro
 		request.writer = c.getClaimWriter(request.writer.route, strip)
 	}
 	return nil
+}
+
+// mayBeSharedClaim reports a request of the tile's ordinary writer with a field that the client's topology does not show to be ordinary.
+// It decodes the request, so it serves only those that would otherwise rely on a fence.
+func (r *writeRequest) mayBeSharedClaim() bool {
+	if r.isCountedByFences || r.writer.exclusiveStrip != "" {
+		return false
+	}
+	router := r.writer.client.router
+	fields := router.table.Load().topology.GetFields()
+	var message sheafv1.WriteRequest
+	r.isCountedByFences = proto.Unmarshal(r.body, &message) == nil && !slices.ContainsFunc(message.Writes, func(write *sheafv1.Write) bool {
+		isOrdinary := func(field *sheafv1.FieldDefinition) bool { return field.Name == write.Field && !field.Exclusive }
+		return !write.CheckOnly && !slices.ContainsFunc(fields, isOrdinary)
+	})
+	if !r.isCountedByFences {
+		router.requestRefresh()
+	}
+	return !r.isCountedByFences
 }
 
 // isOrdinaryChange reports a write that makes a claim invalid, which the node then says.

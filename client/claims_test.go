@@ -167,3 +167,22 @@ func TestClaimIsRefusedIfItsAbandonedAttemptsHaveDifferentProducers(t *testing.T
 		checkWriteError(t, err, client.ErrRefused, connect.CodeAborted)
 	})
 }
+
+// K248.
+func TestRequestWithAnUnknownFieldReliesOnNoFenceOfTheCalledTile(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeNode(t)
+		node.update(func() { node.topology.Fields, node.forwardedField = nil, "position" })
+		store := node.connect(t, client.Config{})
+		deliver := node.abandonWrites(t, store, listWrites(1))
+		_, err := store.Write(t.Context(), tileName, listWrites(2)...)
+		checkWriteError(t, err, client.ErrRefused, connect.CodeAborted)
+		for _, write := range listWrites(2) {
+			if _, err := store.Write(t.Context(), tileName, write); err != nil {
+				t.Fatal(err)
+			}
+		}
+		deliver()
+		node.checkHistories(t, listWrites(2))
+	})
+}

@@ -116,7 +116,7 @@ func startFakeCluster(t *testing.T, nodeCount int) (nodes []*fakeNode) {
 	t.Helper()
 	tile := &sheafv1.TileRoute{Name: tileName, Node: "n0"}
 	cluster := &fakeCluster{
-		topology: &sheafv1.GetTopologyResponse{Generation: 1, Tiles: []*sheafv1.TileRoute{tile}},
+		topology: &sheafv1.GetTopologyResponse{Generation: 1, Tiles: []*sheafv1.TileRoute{tile}, Fields: []*sheafv1.FieldDefinition{{Name: "position"}}},
 		commits:  map[string][]uint64{}, writeCounts: map[string]int{}, history: map[string][]int64{}, ownerChanged: make(chan struct{}),
 	}
 	for index := range nodeCount {

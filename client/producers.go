@@ -168,8 +168,12 @@ func (p *producer) assignFence(fence *writeRequest) bool {
 // findRequiredProducer returns the producer to which a key of request is pinned, or nil. isConflict reports several.
 func (p *producerPool) findRequiredProducer(request *writeRequest) (required *producer, isConflict bool) {
 	// fencedSequence says nothing of a claim's deciding tile, and the client may not know that the request is a claim.
-	if required, isConflict = p.findPinnedProducer(request, true); isConflict && !request.isSharedClaim {
-		return p.findPinnedProducer(request, false)
+	if required, isConflict = p.findPinnedProducer(request, true); !isConflict || request.isSharedClaim {
+		return required, isConflict
+	}
+	if required, isConflict = p.findPinnedProducer(request, false); !isConflict && request.mayBeSharedClaim() {
+		request.isSharedClaim = true
+		return nil, true
 	}
 	return required, isConflict
 }

@@ -86,8 +86,9 @@ type writeRequest struct {
 	inlineKeyHash   [1]uint64
 	hasPrecondition bool
 	hasOnlyDeletes  bool
-	// isSharedClaim reports a claim that uses the producers of the tile's ordinary requests; see fieldRoutes.
-	isSharedClaim bool
+	// isSharedClaim reports a claim that uses the producers of the tile's ordinary requests; see fieldRoutes and mayBeSharedClaim.
+	// isCountedByFences reports that the tile which counts the request is known to be that of its writer's fences.
+	isSharedClaim, isCountedByFences bool
 	// isCountedElsewhere reports that the latest answer is a deciding tile's, which fences no other request of the tile's ordinary writer.
 	isCountedElsewhere bool
 	// strips names each strip written, and inlineStrip backs it for a single one.

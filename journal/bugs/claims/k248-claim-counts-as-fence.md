@@ -22,7 +22,9 @@ stays with the producer of its abandoned attempt until it commits, and an ID tha
 **Cost.** After an expiry, each such key costs one refused attempt. A shared claim whose keys have abandoned attempts under several producers
 fails with `aborted`; it used to wait without end.
 
-**Not covered.** That refusal needs the field's definition. A client that has never obtained the topology sends such a claim after ordinary fences.
+**Unknown fields.** That refusal first needed the field to be known as exclusive, so a client without the topology, or with an earlier one, sent such a claim after ordinary fences.
+A request now relies on a fence only if the topology shows all of its written fields to be ordinary. The test decodes the request, and runs only where a fence would decide.
+An ordinary request of such a client gets the same `aborted`, and starts a refresh of the topology. The TypeScript client has one request in flight and no fences.
 
 **Tests.** `TestForwardedClaimFencesNoOtherRequest`, `TestOtherRequestFencesNoClaimOfAFieldThatIsNotKnownToBeExclusive`,
-`TestClaimIsRefusedIfItsAbandonedAttemptsHaveDifferentProducers`, and `client/typescript/test/write.ts`.
+`TestClaimIsRefusedIfItsAbandonedAttemptsHaveDifferentProducers`, `TestRequestWithAnUnknownFieldReliesOnNoFenceOfTheCalledTile`, and `client/typescript/test/write.ts`.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -158,6 +159,32 @@ func TestStreamFailsIfAnAddedTileHasDroppedItsFirstChanges(t *testing.T) {
 		checkCode(t, "the stream without allowGaps", <-result, connect.CodeOutOfRange)
 		waitUntil(t, "yard answers", func() bool { return tolerant.hasCursor("yard") })
 		tolerant.checkGaps(t, "yard", sheafv1.Gap_GAP_TRIMMED)
+	})
+}
+
+// K256.
+func TestResumedStreamFailsIfATileThatWasAddedMeanwhileHasDroppedItsFirstChanges(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := startClusterWithOptions(t, clusterOptions{hasSpare: true, configure: func(config *node.Config) { config.ChangeRetentionBytes = 1 }})
+		admin := connectStore(t, c.west)
+		cursors := c.east.readChanges(t, &sheafv1.StreamChangesRequest{}).cursors
+		editTopology(t, admin, addYardTile)
+		for index := range 30 {
+			writeYardNote(t, admin, "key", strings.Repeat(fmt.Sprint(index), 20_000))
+		}
+		time.Sleep(500 * time.Millisecond)
+		// The cursors of a call that has failed must not cover the tile.
+		for range 2 {
+			strict, result := c.spare.followChanges(t, &sheafv1.StreamChangesRequest{Cursors: cursors})
+			waitUntil(t, "the stream fails", func() bool { return len(result) > 0 })
+			checkCode(t, "the stream without allowGaps", <-result, connect.CodeOutOfRange)
+			maps.Copy(cursors, strict.cursors)
+		}
+		tolerant := c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: cursors, AllowGaps: true})
+		tolerant.checkGaps(t, "yard", sheafv1.Gap_GAP_TRIMMED)
+		cursors = c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: tolerant.cursors}).cursors
+		delete(cursors, "yard")
+		c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: cursors}).checkGaps(t, "yard", sheafv1.Gap_GAP_BEFORE_START)
 	})
 }
 

@@ -82,7 +82,7 @@ var changeMutations = []mutation{
 	{
 		"trimmed-cursor-skips", "A trimmed cursor continues at the oldest change", changesDirectory + "reader.go",
 		"r.offset = r.Cursor.ResetOffset",
-		"r.offset, err = owner.FindOldestOffset()\nr.offset = max(r.offset, r.Cursor.ResetOffset)",
+		"r.offset, err = owner.FindOldestOffset(&r.search)\nr.offset = max(r.offset, r.Cursor.ResetOffset)",
 		"TestRetentionEndsWithoutAReader",
 	},
 	{

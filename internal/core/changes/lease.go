@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/retention"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
@@ -21,7 +22,7 @@ type Owner interface {
 	CommitEnd() uint64
 	// GetResetOffset returns a recent reset point that precedes CommitEnd, or the start of the log.
 	GetResetOffset() uint64
-	FindOldestOffset() (uint64, error)
+	FindOldestOffset(*retention.OldestSearch) (uint64, error)
 	ReadRetained(offset uint64, maxBytes int) ([]byte, error)
 	Confirm(done func(isConfirmed bool))
 	IsConfirmedSince(startTime uint64) bool

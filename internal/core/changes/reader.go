@@ -44,6 +44,7 @@ type Reader struct {
 	isConfirming, isConfirmed, hasFailed bool
 	// firstEnd is 0 until offset is set.
 	offset, firstEnd uint64
+	search           retention.OldestSearch
 }
 
 // Read returns the next bytes, or none if it must be called again later. lease is that of the tile's present owner epoch.
@@ -51,6 +52,10 @@ type Reader struct {
 func (r *Reader) Read(lease *Lease, maxBytes int) (page Page, err error) {
 	if r.lease == nil {
 		r.lease = lease
+		if r.TrimmedOffset > 0 {
+			// A start before it would lead into the same gap again.
+			r.search = retention.OldestSearch{Offset: r.TrimmedOffset - 1, IsWithinRecord: true}
+		}
 	}
 	if r.lease != lease || r.hasFailed {
 		return Page{}, ErrOwnerLost
@@ -96,7 +101,7 @@ func (r *Reader) findStart() (err error) {
 	case r.IsFromNow:
 		r.offset = owner.GetResetOffset()
 	default:
-		r.offset, err = owner.FindOldestOffset()
+		r.offset, err = owner.FindOldestOffset(&r.search)
 	}
 	if err == nil {
 		r.firstEnd = owner.CommitEnd()

@@ -69,8 +69,8 @@ func (o *Owner) RetainTrimmedLog(retainsTrimmed bool, floor uint64) {
 func (o *Owner) GetLogStart() uint64 { return o.log.log.start }
 
 // FindOldestOffset is retention.Store.FindOldest.
-func (o *Owner) FindOldestOffset() (uint64, error) {
-	return o.host.Retained.FindOldest(o.log.tile, o.log.log.start)
+func (o *Owner) FindOldestOffset(search *retention.OldestSearch) (uint64, error) {
+	return o.host.Retained.FindOldest(o.log.tile, o.log.log.start, search)
 }
 
 // ReadRetained returns up to maxBytes of the committed bytes from offset on, which is at most CommitEnd. They may have been trimmed.

@@ -55,7 +55,7 @@ func (s *Store) dropExpiredSegments() {
 		}
 		if count > 0 {
 			l.isEvicted = false
-			s.raiseFloor(l, l.segments[count-1].End)
+			s.expireBefore(l, l.segments[count-1].End)
 		}
 	}
 }

@@ -60,6 +60,9 @@ type retainedLog struct {
 	floor    uint64
 	// isEvicted reports that a limit has raised the floor, so that other replicas may have more.
 	isEvicted bool
+	// No replica has to retain the bytes before expiredEnd, which is a reset point or 0. The floor was markedFloor at markedAt.
+	expiredEnd, markedFloor uint64
+	markedAt                time.Duration
 	// segments is in order. segmentBytes is their memory, and segmentLength the sum of their lengths.
 	segments      []*segment
 	segmentBytes  int64

@@ -25,7 +25,9 @@ const checkInterval = 250 * time.Millisecond
 // The reasons for which a Store does not have bytes.
 var (
 	ErrTrimmed = errors.New("the changes are no longer retained")
-	ErrCopying = errors.New("the changes are being copied from another replica")
+	// ErrOutOfReach is an ErrTrimmed that may pass.
+	ErrOutOfReach = fmt.Errorf("%w, except perhaps by a replica that does not answer", ErrTrimmed)
+	ErrCopying    = errors.New("the changes are being copied from another replica")
 )
 
 // Replica describes the node's replica of a tile.
@@ -79,11 +81,13 @@ type Store struct {
 	limits
 	copier
 	remoteReads []*remoteRead
+	// remoteWindowBytes limits what those request together.
+	remoteWindowBytes int
 }
 
 // NewStore returns an empty store, which waits for Replay and Start.
 func NewStore(options Options) *Store {
-	s := &Store{Options: options, logsByTile: map[cell.TileID]*retainedLog{}}
+	s := &Store{Options: options, logsByTile: map[cell.TileID]*retainedLog{}, remoteWindowBytes: minRemoteWindowBytes}
 	s.Clock.Init(&s.checkTimer, s.check)
 	return s
 }
@@ -158,7 +162,7 @@ func (s *Store) HandleTrim(tile cell.TileID, span stored.Span) {
 	case l.isActive:
 		s.write(stored.Entry{Type: stored.EntryRetainTrimmed, Tile: tile, Span: span}, s.Clock.Now)
 	default:
-		s.raiseFloor(l, span.End)
+		s.expireBefore(l, span.End)
 	}
 }
 
@@ -173,15 +177,21 @@ func (s *Store) HandleReplacement(tile cell.TileID, keptEnd uint64) {
 	if l.floor <= keptEnd {
 		kept.Start = l.floor
 	}
-	l.copyState = copyState{}
+	l.copyState, l.expiredEnd, l.markedFloor = copyState{}, min(l.expiredEnd, kept.Start), 0
 	s.write(stored.Entry{Type: stored.EntryRetainOnly, Tile: tile, Span: kept}, 0)
 }
 
 // RaiseFloor gives up the bytes of tile before floor, at which the compression was reset.
 func (s *Store) RaiseFloor(tile cell.TileID, floor uint64) {
 	if l := s.logsByTile[tile]; l != nil {
-		s.raiseFloor(l, floor)
+		s.expireBefore(l, floor)
 	}
+}
+
+// expireBefore gives up bytes that no other replica has to retain either.
+func (s *Store) expireBefore(l *retainedLog, floor uint64) {
+	l.expiredEnd = max(l.expiredEnd, floor)
+	s.raiseFloor(l, floor)
 }
 
 func (s *Store) raiseFloor(l *retainedLog, floor uint64) {
@@ -207,10 +217,17 @@ func (s *Store) Read(tile cell.TileID, offset uint64, maxBytes int) ([]byte, err
 }
 
 // FindOldest returns the offset at which a stream without a cursor begins, or ErrCopying. It does not wait for a silent replica.
-func (s *Store) FindOldest(tile cell.TileID, logStart uint64) (uint64, error) {
+func (s *Store) FindOldest(tile cell.TileID, logStart uint64, search *OldestSearch) (uint64, error) {
 	l := s.logsByTile[tile]
 	if l == nil {
 		return logStart, nil
+	}
+	end := min(l.floor, logStart)
+	if !s.searchRemotely(l, end, search) {
+		return 0, ErrCopying
+	}
+	if search.Offset < end {
+		return search.Offset, nil
 	}
 	oldest := min(max(l.floor, l.blockedEnd), logStart)
 	if oldest < logStart && l.findSegment(oldest) == nil {
@@ -225,6 +242,9 @@ func (s *Store) check() {
 	s.dropAbandonedReads()
 	s.ApplyLimits()
 	s.recoverEvictedSegments()
+	for _, l := range s.logs {
+		s.advanceExpiredEnd(l)
+	}
 	s.logs = slices.DeleteFunc(s.logs, func(l *retainedLog) bool {
 		isUnused := !l.isActive && len(l.segments) == 0
 		if isUnused {

@@ -89,6 +89,8 @@ var (
 	RestoredLogs = Feature{"the marks of restored logs", 7}
 	// LateValues is wire.Exchange.LateValues.
 	LateValues = Feature{"the list of late values", 7}
+	// CursorRevisions is the revision in the cursors that package changefeed sends to clients.
+	CursorRevisions = Feature{"the revisions of cursors", 7}
 	// TTLStarts is topology.Lineage.TTLStarts.
 	TTLStarts = Feature{"the starts of TTLs", 7}
 )

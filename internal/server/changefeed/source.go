@@ -44,6 +44,9 @@ const (
 	maxWaitingRecordCount = 4
 )
 
+// outOfReachCode marks a GAP_TRIMMED that a replica may close when it answers again. Earlier releases take it for any other.
+const outOfReachCode = connect.CodeDeadlineExceeded
+
 // Source reads the tiles of one feed at their owner.
 type Source struct {
 	Owners *owners.Table
@@ -217,6 +220,8 @@ func (s *Source) releaseLargeRecord() {
 func (s *Source) addFailure(id uint64, err error) {
 	part := &sheafv1.ForwardedChanges{SubscriptionId: id, Failure: codec.ConvertError(err)}
 	switch {
+	case errors.Is(err, retention.ErrOutOfReach):
+		part.Gap, part.Failure.Code = sheafv1.Gap_GAP_TRIMMED, outOfReachCode.String()
 	case errors.Is(err, retention.ErrTrimmed):
 		part.Gap = sheafv1.Gap_GAP_TRIMMED
 	case errors.Is(err, changes.ErrOtherHistory):

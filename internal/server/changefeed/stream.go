@@ -65,6 +65,10 @@ type Stream struct {
 	behindCount, unreachableCount int
 	// documentRevision and changeCount are those of Owners at the last review. A restore replaces every tile within one generation.
 	documentRevision, changeCount uint64
+	// coveredRevision is that of the cursors that the client is sent. It follows documentRevision while unbegunTiles is empty.
+	coveredRevision uint64
+	// unbegunTiles holds the added tiles that have had no cursor yet.
+	unbegunTiles map[*streamTile]struct{}
 	// namedTiles is Request.Tiles without repetitions.
 	namedTiles []string
 	// feedRevision is the highest document revision of the feeds' nodes. outdatedAt is when it last rose above documentRevision.
@@ -119,7 +123,7 @@ func newError(code connect.Code, format string, arguments ...any) error {
 func Run(ctx context.Context, config Config) error {
 	s := &Stream{
 		Config: config, tiles: map[string]*streamTile{}, waiting: map[*streamTile]struct{}{}, subscribed: map[uint64]*streamTile{},
-		feeds: map[topology.NodeID]*feed{}, events: make(chan feedEvent),
+		feeds: map[topology.NodeID]*feed{}, events: make(chan feedEvent), unbegunTiles: map[*streamTile]struct{}{},
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.goroutines.Wait()
@@ -217,13 +221,15 @@ func (s *Stream) handlePart(source *feed, part *sheafv1.ForwardedChanges) error 
 	}
 	if part.Gap == sheafv1.Gap_GAP_BEFORE_START && t.needsBeginning {
 		if !s.Request.AllowGaps {
-			return newError(connect.CodeOutOfRange, "tile %q was added during the call, and its first changes are no longer retained; "+
-				"call again to go on without them, or set allowGaps", t.entry.Name)
+			return newError(connect.CodeOutOfRange, "tile %q was added after the stream began, and its first changes are no longer retained; "+
+				"to go on without them, set allowGaps until the tile has a cursor", t.entry.Name)
 		}
 		part.Gap = sheafv1.Gap_GAP_TRIMMED
 	}
 	// The part counts as sent, because a failed Send ends the call.
 	part.Gap, part.CaughtUp = cmp.Or(t.gap, part.Gap), part.CaughtUp && !t.isCaughtUp
+	delete(s.unbegunTiles, t)
+	part.Cursor = s.addCoveredRevision(part.Cursor)
 	if err := s.appendPart(t, part); err != nil {
 		return err
 	}
@@ -250,10 +256,13 @@ func (s *Stream) handleFailure(t *streamTile, part *sheafv1.ForwardedChanges) er
 	case s.Request.AllowGaps:
 		var trimmed changes.Cursor
 		if part.Gap == sheafv1.Gap_GAP_TRIMMED {
-			trimmed, _ = changes.ParseCursor(t.cursor) // The owner has parsed it.
+			ownerCursor, _ := splitCursor(t.cursor)
+			trimmed, _ = changes.ParseCursor(ownerCursor) // The owner has parsed it.
 		}
 		t.cursor, t.trimmedOffset, t.gap = nil, trimmed.Offset, part.Gap
 		s.unsubscribe(t)
+	case failure.Code == outOfReachCode.String():
+		s.retryLater(t)
 	case part.Gap == sheafv1.Gap_GAP_TRIMMED:
 		return newError(connect.CodeOutOfRange, "tile %q: the changes after the cursor are no longer retained; "+
 			"go on without that cursor, or set allowGaps", name)
@@ -351,8 +360,9 @@ func (s *Stream) subscribe(ctx context.Context, t *streamTile, view *owners.View
 	s.subscribed[s.lastID] = t
 	delete(s.waiting, t)
 	target.tileCount++
+	ownerCursor, _ := splitCursor(t.cursor)
 	target.unsent[t.entry.Name] = &sheafv1.ChangeSubscription{
-		Id: s.lastID, TileId: uint64(t.entry.Route.Load().ID), Cursor: t.cursor, FromNow: t.isFromNow, TrimmedOffset: t.trimmedOffset,
+		Id: s.lastID, TileId: uint64(t.entry.Route.Load().ID), Cursor: ownerCursor, FromNow: t.isFromNow, TrimmedOffset: t.trimmedOffset,
 	}
 	return nil
 }

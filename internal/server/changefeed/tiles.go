@@ -27,7 +27,9 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 	}
 	cursorTiles := slices.Sorted(maps.Keys(request.Cursors))
 	for _, name := range cursorTiles {
-		if _, err := changes.ParseCursor(request.Cursors[name]); err != nil {
+		ownerCursor, revision := splitCursor(request.Cursors[name])
+		s.coveredRevision = max(s.coveredRevision, revision)
+		if _, err := changes.ParseCursor(ownerCursor); err != nil {
 			return newError(connect.CodeInvalidArgument, "cursors[%.80q]: %v", name, err)
 		}
 		if len(isNamed) > 0 && !isNamed[name] {
@@ -65,8 +67,12 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 	if err := s.addTiles(routes, request.Cursors, request.FromNow); err != nil {
 		return err
 	}
-	if err := s.addTiles(s.listMissingRoutes(local), nil, request.FromNow); err != nil {
+	routes = s.listMissingRoutes(local)
+	if err := s.addTiles(routes, nil, request.FromNow); err != nil {
 		return err
+	}
+	if s.coveredRevision != 0 && !request.FromNow {
+		s.requireBeginnings(routes, s.coveredRevision)
 	}
 	return s.requireNamedTile()
 }
@@ -90,6 +96,7 @@ func (s *Stream) followTopology() error {
 		s.setUnreachable(t, false)
 		delete(s.tiles, name)
 		delete(s.waiting, t)
+		delete(s.unbegunTiles, t)
 		s.ReleaseTile(name)
 		if err := s.reportRemoval(name); err != nil {
 			return err
@@ -99,11 +106,18 @@ func (s *Stream) followTopology() error {
 	if err := s.addTiles(routes, nil, false); err != nil {
 		return err
 	}
-	for _, route := range routes {
-		// An older tile has only entered the token's scope, and its earlier changes are not the consumer's.
-		s.tiles[route.Tile].needsBeginning = route.CreatedRevision > previousRevision
-	}
+	s.requireBeginnings(routes, previousRevision)
 	return s.requireNamedTile()
+}
+
+// requireBeginnings marks the tiles of routes that were created after revision. An older one has only entered the token's scope, or
+// the consumer has dropped its cursor, so its earlier changes are not the consumer's.
+func (s *Stream) requireBeginnings(routes []*topology.Route, revision uint64) {
+	for _, route := range routes {
+		if t := s.tiles[route.Tile]; route.CreatedRevision > revision {
+			t.needsBeginning, s.unbegunTiles[t] = true, struct{}{}
+		}
+	}
 }
 
 func (s *Stream) recordFeedRevision(revision uint64) {

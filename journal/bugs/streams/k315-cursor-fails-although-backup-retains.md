@@ -9,8 +9,21 @@
 **Fix.** Below its floor, the owner asks the other replicas with the existing `RetainedFetch`, and passes each reply to the stream without storing it (`retention/remote_read.go`). The previous release answers such requests too.
 
 **Cost.** At most 16 replies of 256 KiB on a node, and one round trip for each. `out_of_range` now takes a round trip to each backup, or 2 s if one is silent.
-A silent backup is not awaited, since a cursor that has simply expired would then hang during every outage. That part is open, and an independent model-run test of the fix showed it (`cursor_fails_while_retaining_backup_is_down.py`). A second test showed two more open parts: 16 reads at once make healthy backups look silent on a link of 2 to 4 Mbit/s, and a stream without a cursor still begins with the owner's oldest change.
 
-**Test.** `TestStreamReadsFromABackupWhatTheOwnerHasEvicted`. `TestRetainedLogYieldsToMemoryAndDisk` had expected a gap while the third replica held everything, and now makes that one evict too.
+**The rest.** Independent model-run tests of that fix showed three more forms.
+
+| Form | Fix |
+|---|---|
+| A stream without a cursor began with the owner's oldest change. | The owner follows the floors in the backups' replies to the oldest byte that one of them has. It asks nothing if only age has raised its own floor. |
+| A cursor failed while the only backup with its changes was down. | The tile waits, and counts as unreachable, until that backup returns or is replaced. With `allowGaps` it still reports the gap, since waiting could cost later changes too. |
+| 16 replies of 256 KiB at once made healthy backups look silent at 4 Mbit/s. | The reads share a window that begins at 16 KiB, and halves when a reply takes over 100 ms. The request's span limits the reply, so earlier releases obey it too. |
+
+Waiting had been rejected because an expired cursor would hang during every outage. The owner now remembers which bytes have expired by age, and refuses those at once. After its restart, or for
+evicted bytes, it can wait up to twice `--change-retention`. At 4 Mbit/s, 11 of 11 runs had failed after at most 65 of 3,000 changes, with small writes taking up to 0.4 s. All changes now arrive, and those writes take 0.1 s.
+
+**The stall that was none.** The script for the slow link once had no verdict after 5 minutes, and again in 1 of 12 runs. Its own proxy had read the link's rate twice, and divided by zero when the script lifted the limit in between.
+All peer traffic then ended, and the stream rightly reported every tile as unreachable.
+
+**Tests.** `TestStreamReadsFromABackupWhatTheOwnerHasEvicted`, `TestStreamWithoutACursorBeginsWithTheOldestChangeOfAnyReplica`,
+`TestCursorIsNotTrimmedWhileASilentBackupMayRetainIt`, and four scripts in `test/knownbugs/fixed_cases.txt`. `TestRetainedLogYieldsToMemoryAndDisk` had expected a gap while the third replica held everything, and now makes that one evict too.
 `TestArchiverRecordsTheGapOfTrimmedChanges` then failed now and then: it waited only for the owner to drop a write, and the archiver got it from a backup. It now waits until a cursor gets it from no replica.
-The script for the slow link is not kept: it ends in 20 s as a rule, but in one of five runs it had no verdict after 5 minutes. The cause is unknown, and may be a stream that stalls.

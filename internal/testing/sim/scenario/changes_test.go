@@ -11,6 +11,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/changes"
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/retention"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -386,6 +387,66 @@ func TestStreamReadsFromABackupWhatTheOwnerHasEvicted(t *testing.T) {
 		s.requireStream(s.consumer)
 		s.require(getRetainedBytes(s.a) <= freeBytes, "the owner to stay within its limit")
 	}
+}
+
+// startEvictingTile makes limited evict changes after the consumer's cursor. The others retain them.
+func startEvictingTile(t *testing.T, selectLimited func(streamedTile) []*sim.Node) streamedTile {
+	const freeBytes = 400_000
+	s := startStreamedTile(t, func(config *node.Config) { config.ChangeRetentionBytes, config.ChangeRetention = 1<<30, time.Minute })
+	for _, limited := range selectLimited(s) {
+		limited.SetFreeMemory(freeBytes)
+	}
+	for range 8 {
+		s.overwriteKeys()
+	}
+	s.require(isOwner(s.a, "a") && s.a.StateMachine().Summarize().Retained.EvictedBytes > freeBytes, "the owner to evict segments")
+	return s
+}
+
+// readFirstPage returns the first bytes or the error of a stream of the tile at a.
+func (s streamedTile) readFirstPage(start changes.Start) (page changes.Page, err error) {
+	reader := changes.Reader{Start: start}
+	s.require(s.PollUntil(stepTimeout, 20*time.Millisecond, func() bool {
+		if len(page.Data) > 0 || err != nil {
+			return true
+		}
+		s.a.Submit(func(machine *node.Node) {
+			page, err = machine.ReadChanges(s.a.Local.GetRouteByName("a"), &reader, 64<<10)
+		})
+		return false
+	}), "a page or an error")
+	return page, err
+}
+
+// K315.
+func TestStreamWithoutACursorBeginsWithTheOldestChangeOfAnyReplica(t *testing.T) {
+	s := startEvictingTile(t, func(s streamedTile) []*sim.Node { return []*sim.Node{s.a, s.b} })
+	page, err := s.readFirstPage(changes.Start{})
+	s.require(err == nil && page.Offset == 0, "a stream from the start of the log")
+	s.requireStream(s.checker.NewConsumer())
+
+	s.c.SetFreeMemory(700_000)
+	s.RunFor(2 * time.Second)
+	backupPage, _ := s.readFirstPage(changes.Start{})
+	s.requireStream(s.checker.NewConsumer())
+	s.c.Crash()
+	ownPage, _ := s.readFirstPage(changes.Start{})
+	s.require(0 < backupPage.Offset && backupPage.Offset < ownPage.Offset, "a stream from the floor of the backup that retains the most")
+}
+
+// K315.
+func TestCursorIsNotTrimmedWhileASilentBackupMayRetainIt(t *testing.T) {
+	s := startEvictingTile(t, func(s streamedTile) []*sim.Node { return []*sim.Node{s.a, s.b} })
+	page, _ := s.readFirstPage(changes.Start{})
+	start := changes.Start{Cursor: changes.Cursor{LogID: page.LogID, Offset: 1}}
+	s.c.Crash()
+	_, err := s.readFirstPage(start)
+	s.require(errors.Is(err, retention.ErrOutOfReach), "a passing error within the retention")
+	for range 13 {
+		s.RunFor(10 * time.Second)
+		_, err = s.readFirstPage(start)
+	}
+	s.require(errors.Is(err, retention.ErrTrimmed) && !errors.Is(err, retention.ErrOutOfReach), "a final error after the retention")
 }
 
 func TestDeposedOwnerNeitherJudgesACursorNorKeepsAReader(t *testing.T) {

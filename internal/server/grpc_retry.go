@@ -5,6 +5,7 @@ package server
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -20,11 +21,21 @@ func isGRPCRetry(request *http.Request) bool {
 }
 
 // checkRepeatable returns an error of unknown outcome unless the encoded sheaf.v1.WriteRequest in data is safe to apply in a retry.
-func checkRepeatable(data []byte) error {
-	if codec.HasWriteSequence(data) {
+func checkRepeatable(request *http.Request, data []byte) error {
+	switch {
+	case isRepeatable(request, data):
 		return nil
+	case codec.HasWriteSequence(data):
+		return connect.NewError(connect.CodeUnknown, errors.New("a gRPC retry or hedging policy has repeated a write with a precondition; "+
+			"this attempt was not applied, but an earlier one may have been; send it again in a new call, with the same sequence"))
 	}
 	return connect.NewError(connect.CodeUnknown, errors.New("a gRPC retry policy has repeated a write without producerId and sequence; this attempt was not applied, but an earlier one may have been"))
+}
+
+// isRepeatable reports that a later attempt of the write in data may be applied. A hedged one could otherwise meet a precondition
+// whose failure the first attempt has already reported.
+func isRepeatable(request *http.Request, data []byte) bool {
+	return codec.HasWriteSequence(data) && (!mayBeHedged(request) || !codec.HasWritePrecondition(data))
 }
 
 // forbidGRPCRetry keeps a retry policy from replacing a refusal with the error of checkRepeatable.
@@ -52,8 +63,8 @@ func mayBeHedged(request *http.Request) bool {
 	return strings.Contains(request.UserAgent(), "grpc-") && !strings.Contains(request.UserAgent(), "grpc-go")
 }
 
-// mayCommitInLaterAttempt reports that a hedged attempt of a write with a sequence may commit, although request has failed with err.
-// One without a sequence never does; see checkRepeatable.
+// mayCommitInLaterAttempt reports that a hedged attempt of a write that isRepeatable may commit, although request has failed with err.
+// A name or a token may come to exist, and another node may have it already.
 func mayCommitInLaterAttempt(request *http.Request, err error) bool {
 	if !mayBeHedged(request) {
 		return false
@@ -63,5 +74,17 @@ func mayCommitInLaterAttempt(request *http.Request, err error) bool {
 	if coded, isCoded := errors.AsType[*connect.Error](err); isCoded {
 		code = coded.Code()
 	}
-	return isNodeError && failure.IsNotOwner || code == connect.CodeUnavailable || code == connect.CodeResourceExhausted
+	return isNodeError && failure.IsNotOwner || slices.Contains(changeableRefusalCodes, code)
+}
+
+// changeableRefusalCodes are those of the refusals that another attempt of the same request may not get.
+var changeableRefusalCodes = []connect.Code{
+	connect.CodeUnavailable, connect.CodeResourceExhausted, connect.CodeNotFound, connect.CodeFailedPrecondition,
+	connect.CodeUnauthenticated, connect.CodePermissionDenied,
+}
+
+// isRepeatableIfHedged is isRepeatable for a library that can hedge. It misses the precondition of a request that was not admitted.
+func (w *pendingWrite) isRepeatableIfHedged() bool {
+	return (w.HasSequence || w.request.Producer != "") && !codec.HasWritePrecondition(w.Data) &&
+		!slices.ContainsFunc(w.request.Writes, func(write node.Write) bool { return write.HasPrecondition })
 }

@@ -45,7 +45,7 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 	current, local := getCall(ctx), s.owners.Topology()
 	current.clearRefused()
 	if isGRPCRetry(current.request) {
-		if err := checkRepeatable(message.Data); err != nil {
+		if err := checkRepeatable(current.request, message.Data); err != nil {
 			current.writer.mayOmitHeaders = false
 			return nil, err
 		}
@@ -58,7 +58,7 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 		if failure = write.Err; failure == nil {
 			owners.SetHeaders(current.writer.Header(), write.Owner)
 			response = &codec.Message{Prototype: (*sheafv1.WriteResponse)(nil), Data: s.appendWriteResponse(nil, write, s.backend.Now())}
-		} else if _, isRefused := codec.ClassifyError(failure); isRefused && (!mayCommitInLaterAttempt(current.request, failure) || !codec.HasWriteSequence(message.Data)) {
+		} else if _, isRefused := codec.ClassifyError(failure); isRefused && (!mayCommitInLaterAttempt(current.request, failure) || !isRepeatable(current.request, message.Data)) {
 			markRefused(current.writer, current.request)
 		}
 	})
@@ -68,7 +68,7 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 	// A retry policy could apply a write with an unknown outcome twice, or replace its error with a refusal.
 	if _, isRefused := codec.ClassifyError(failure); err != nil || !isRefused {
 		current.writer.mayOmitHeaders = false
-	} else if current.writer.mayOmitHeaders && !codec.HasWriteSequence(message.Data) {
+	} else if current.writer.mayOmitHeaders && !isRepeatable(current.request, message.Data) {
 		forbidGRPCRetry(current.writer)
 	}
 	return response, cmp.Or(err, failure)
@@ -154,7 +154,7 @@ func receiveWrites(ctx context.Context, connection connect.StreamingHandlerConn,
 		var refusal error
 		switch {
 		case err == nil && isRetry:
-			if err := checkRepeatable(message.Data); err != nil {
+			if err := checkRepeatable(current.request, message.Data); err != nil {
 				return err
 			}
 		case err == nil:
@@ -195,7 +195,7 @@ func (s *Server) sendWriteResponses(current *call, connection connect.StreamingH
 	defer releaseResponse(response)
 	current.writer.cork()
 	for _, write := range writes {
-		if write.Err != nil && (isGRPCRetry(current.request) || write.request.Producer != "" && mayCommitInLaterAttempt(current.request, write.Err)) {
+		if write.Err != nil && (isGRPCRetry(current.request) || mayCommitInLaterAttempt(current.request, write.Err) && write.isRepeatableIfHedged()) {
 			write.Err = retriedWriteError{write.Err}
 		}
 		response.Data = s.appendStreamResponse(response.Data[:0], write, now)

@@ -166,7 +166,7 @@ func (p *writePipeline) acceptRequest(data []byte, refusal error) *pendingWrite 
 		refusal = p.server.admitWrite(p.routing, write, data, p.relay != nil)
 	}
 	if refusal != nil {
-		*write = pendingWrite{done: write.done, size: requestOverheadBytes, Write: forward.Write{Err: refusal}}
+		*write = pendingWrite{done: write.done, size: requestOverheadBytes, Write: forward.Write{Err: refusal, HasSequence: codec.HasWriteSequence(data)}}
 		write.isComplete.Store(!isStateRefusal(refusal) && (!p.confirmsNotFound || !isNotFound(refusal)))
 		if !write.isComplete.Load() {
 			p.unconfirmed, p.unconfirmedTile = append(p.unconfirmed, write), codec.FindWriteTile(data)

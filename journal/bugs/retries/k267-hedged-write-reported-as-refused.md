@@ -11,8 +11,18 @@ The `User-Agent` identifies those libraries. A later attempt without a sequence 
 
 **Rejected.** Refusing every later attempt would end the retry policies, which look the same. Omitting the mark for all of gRPC would change what released Go clients report behind a proxy.
 
-**Open.** A permanent refusal keeps its mark, or no retry could ever learn it. A hedged attempt can still commit if its precondition comes to hold, or its name or token comes to exist, between the two.
+**Permanent refusals.** They first kept their mark, so a hedged attempt could still commit if its precondition came to hold, or its name or token came to exist, between the two.
 
-**Cost.** Those clients need a retry with the same sequence to learn such an outcome, also without a hedging policy.
+| Option | Result |
+|---|---|
+| Drop the mark of a failed precondition | Not built. Callers act on the code `failed_precondition`, whatever the mark. |
+| Commit the refusal, as a deciding tile does | Not built. It would abort the producer's lower sequences in flight, and cost each lost race a commit. |
+| Apply no later attempt of a write with a precondition | Chosen. It is the rule for writes without a sequence, and keeps every refusal of the first attempt true. |
 
-**Test.** `TestWriteThatAHedgedAttemptMayCommitIsNotReportedAsRefused`.
+A write without a precondition stays repeatable, and loses the mark also for `not_found`, `failed_precondition`, `unauthenticated` and `permission_denied`.
+`WriteStream` had kept the mark of every request that was refused before its admission, since that dropped the sequence.
+
+**Cost.** Those clients need a request with the same sequence to learn such an outcome, also without a hedging policy. Their retry policies no longer repeat a write with a precondition.
+
+**Tests.** `TestWriteThatAHedgedAttemptMayCommitIsNotReportedAsRefused`, which had expected the mark for an unknown tile, `TestHedgedAttemptDoesNotMeetAPreconditionThatHasFailed`,
+and `hedged_precondition_commits_after_refusal.py`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -96,6 +97,7 @@ func (s *State) DeriveRestoredLineage(target *topology.Topology, sourceState *St
 	sourceOffset := sourceState.Document.OwnerEpochOffset + sourceState.GetOwnerEpochLimit()
 	succession := topology.Succession{
 		Revision: s.Document.Revision + 1, OwnerEpochOffset: max(ownOffset, sourceOffset+skip), Time: uint64(max(now.UnixMilli(), 1)),
+		KeepsTTLStarts: s.ClusterVersion.Supports(version.TTLStarts),
 	}
 	revisionOffset := max(target.Lineage.RevisionOffset, source.Lineage.RevisionOffset+sourceState.Document.Revision) + skip
 	lineage := target.DeriveRestoredLineage(source, memberships, succession, revisionOffset)

@@ -127,7 +127,8 @@ func (t *Topology) DeriveRestoredLineage(source *Topology, memberships RestoreMe
 	lineage.RemovedOrigins = source.Lineage.RemovedOrigins
 	lineage.ReuseTimes = source.deriveReuseTimes(t, source.Lineage.UnknownRemovals != nil)
 	// A start of the target says nothing about the age of the source's values, and would keep them fresh beyond their TTL.
-	lineage.TTLStarts = source.deriveTTLStarts(t, Succession{KeepsTTLStarts: true})
+	// A TTL that the source lacked counts from the restore, as it would from an apply.
+	lineage.TTLStarts = source.deriveTTLStarts(t, succession)
 	lineage.Format3Names = source.Lineage.deriveFormat3Names()
 	lineage.UnknownRemovals = nil
 	if removals := source.Lineage.UnknownRemovals; removals != nil {

@@ -11,9 +11,9 @@
 **What failed on the way.** The first fix kept that time in each node's memory. A second independent test restarted one node within the TTL, and 111 of 137 reads were unsettled.
 
 A third found that a restore kept the target's starts. It now takes only the source's, since the target's would keep old values fresh.
+A TTL that only the target has starts with the restore, as it would with an apply (`restore_adds_ttl_and_unsettles_strip.py`).
 
 **What is left.** Cluster version 6 cannot store the start. One in memory is lost at a restart, and is too late at a node that learns of the apply late,
 which would keep values fresh beyond their TTL. The overlaps therefore stay unsettled there; see `added_ttl` in `test/knownbugs`.
-A field that gains its TTL by a restore has no start either (`restore_adds_ttl_and_unsettles_strip.py`).
 
 **Tests.** `TestAddedTTLCountsFromItsApply` and `TestRestoreTakesTTLStartsOnlyFromTheSource`.

@@ -3,7 +3,6 @@
 
 A snapshot with a value that is older than TTL_SECONDS is restored into a cluster whose topology gives its field ttl_ms.
 Expected: the overlap is agreed. --control: the target has no ttl_ms either, and gets it by an apply after the restore.
-Cause: DeriveRestoredLineage (internal/model/topology/restore.go) derives the TTL starts with a Succession.Time of 0.
 """
 import json
 import time

@@ -86,11 +86,17 @@ func TestClaimDoesNotCommitAgainAtATileThatWasAddedAgain(t *testing.T) {
 		producerID, _ := f.writeAsNewProducers(1)
 		_, err := f.writeHolder("undated")
 		requireNoError(t, err)
+		fastID := fmt.Sprintf("@%d:fast", time.Now().Add(9*time.Minute).UnixMilli())
+		_, err = f.writeHolder(fastID)
+		requireNoError(t, err)
 		f.applyBlock("exclusive", "", false)
 		f.applyBlock("exclusive", "east", true)
 		f.checkExpired(producerID)
 		f.checkExpired("undated")
-		f.writeAsNewProducers(1)
+		f.checkExpired(fastID)
+		store := connectStore(t, f.east)
+		_, err = store.Write(t.Context(), "yard", client.Put("block", "holder", "k", client.Text("next train")))
+		requireNoError(t, err)
 	})
 }
 

@@ -57,7 +57,7 @@ func (c simulatedCluster) describeRetry(producer string) string {
 }
 
 // simulateRetryAtAddedTile removes t3 and the strip, and adds both again with another deciding tile.
-// The trigger is that the timestamp of the producer's ID is five minutes ahead.
+// The trigger is that the timestamp of the producer's ID is 15 minutes ahead.
 func simulateRetryAtAddedTile(t *testing.T, hasTrigger bool) string {
 	makeGeneration := func(generation uint64, entries ...string) *topology.File {
 		return addClaimField(makeFile(generation, junctionGroups, entries...), true)
@@ -65,7 +65,7 @@ func simulateRetryAtAddedTile(t *testing.T, hasTrigger bool) string {
 	c := startClusterFrom(t, sim.NewOptions(1), makeGeneration(1, junctionEntries...))
 	issueTime := c.Now() - sim.ConvertTimestamp(0)
 	if hasTrigger {
-		issueTime += 5 * time.Minute
+		issueTime += 15 * time.Minute
 	}
 	producer := fmt.Sprintf("@%d:gateway", issueTime.Milliseconds())
 	c.requireNoError(c.tryClaim("t3", producer))

@@ -70,13 +70,14 @@ func (t *Table) FindSharedRouteExpiry(producerID string, now time.Duration, isCo
 }
 
 // FindRemovedLogExpiry returns the zero value unless producerID may be retrying a request to an earlier log under the tile's name. It
-// compares clock times, because the ID of a forwarded claim is in the deciding tile's range of issue times.
-func (t *Table) FindRemovedLogExpiry(producerID string, now time.Duration, wallClock uint64) Expiry {
+// compares clock times, because the ID of a forwarded claim is in the deciding tile's range of issue times. clientClock is the latest
+// that a client's wall clock may show now, in microseconds.
+func (t *Table) FindRemovedLogExpiry(producerID string, now time.Duration, clientClock uint64) Expiry {
 	if !t.isInRetryWindow(now) {
 		return Expiry{}
 	}
 	age := max(now-(t.retryWindowEnd-t.limits.Retention), 0)
-	return newRouteExpiry(producerID, wallClock/1000-min(uint64(age.Milliseconds()), wallClock/1000), age)
+	return newRouteExpiry(producerID, clientClock/1000-min(uint64(age.Milliseconds()), clientClock/1000), age)
 }
 
 // FindForgottenExpiry returns the zero value unless the table may have forgotten the ordinary requests of producerID.

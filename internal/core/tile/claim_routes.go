@@ -130,7 +130,8 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 	}
 	clock, expiry := t.host.Clock, t.findSharedRouteExpiry(request, strip)
 	if mayBeRerouted && t.producers.Find(name) == nil && t.producers.Find(request.Producer) == nil {
-		expiry = cmp.Or(expiry, t.producers.FindRemovedLogExpiry(request.Producer, clock.Now, clock.Wall))
+		clientClock := clock.Wall + uint64(maxClientClockLead.Microseconds())
+		expiry = cmp.Or(expiry, t.producers.FindRemovedLogExpiry(request.Producer, clock.Now, clientClock))
 		if logsRoutes { // Otherwise a producer that only claims would expire while it is active.
 			expiry = cmp.Or(expiry, t.producers.FindForgottenExpiry(request.Producer, clock.Now))
 		}

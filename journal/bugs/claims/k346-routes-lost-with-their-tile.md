@@ -7,10 +7,13 @@
 **Cause.** The routes had ended with the tile's log, and the new log admitted every route. Likewise, a producer that the tile had forgotten passed once its field was exclusive.
 
 **Fix.** On a strip or field that may have a reused name, a producer that has neither routes nor receipts expires if it may be older than that loss. For 10 minutes a tile with a reused
-name therefore refuses such claims of IDs without a timestamp, and of those stamped before its definition. The clients renew their IDs.
+name therefore refuses such claims of IDs without a timestamp, and of those stamped up to 10 minutes after its definition, which is the lead that a client's clock may have. The clients renew their IDs.
 
 **Rejected.** The tile's own watermark. It lies above every clock, and the deciding tile accepts no such stamp. The check compares clock times, and advises a stamp in the ID's own range.
 
-**Not covered.** An ID whose stamp is ahead of the owner's clock by more than its age at the tile's definition.
+**Cost.** In those 10 minutes each new ID is refused once, as it is for the tile's ordinary writes. The bound was at first the definition itself, which accepted correct clocks at once and missed every fast one.
+
+**Not covered.** An ID that is stamped more than 10 minutes ahead. An upper bound on the accepted stamps would lock such a client out, since no client lowers its stamp. The removed tile could report its highest stamp,
+but a forced removal has no report.
 
 **Tests.** `TestClaimDoesNotCommitAgainAtATileThatWasAddedAgain`, `TestForgottenProducerDoesNotCommitAgainAsAClaim`.

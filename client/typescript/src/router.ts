@@ -82,8 +82,8 @@ export class Router {
     if (!(this.retryTimeoutMs > 0 && this.responseTimeoutMs > 0)) {
       throw new RangeError(`retryTimeoutMs is ${this.retryTimeoutMs} and responseTimeoutMs is ${this.responseTimeoutMs}, expected positive numbers`);
     }
-    this.#options = { ...options };
     this.#seeds = options.seeds.map((seed) => new URL(seed).href.replace(/\/$/, ""));
+    this.#options = { ...options, uncomparedSeeds: !options.token && new Set(this.#seeds).size > 1 ? this.#seeds : undefined };
   }
 
   /** The tile "" stands for the calls that any node answers. */

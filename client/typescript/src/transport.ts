@@ -3,7 +3,9 @@
 import { type Client, Code, ConnectError, type Transport, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { SheafService } from "./gen/sheaf/v1/sheaf_pb.js";
+import { type ClusterIdentity, chooseCluster } from "./seed_identity.js";
 import { createTokenInterceptor } from "./token.js";
+import { waitWithTimeout } from "./wait.js";
 
 export type Service = Client<typeof SheafService>;
 
@@ -21,6 +23,9 @@ export interface TransportOptions {
 /** What the services of one client share. */
 export interface TransportState extends TransportOptions {
   responseTimeoutMs?: number;
+  /** The seeds whose clusters are compared before the next request, and that comparison while it runs. */
+  uncomparedSeeds?: string[] | undefined;
+  comparison?: Promise<void> | undefined;
   /** The Sheaf-Cluster-Id of the first response that had one. Nodes of other clusters refuse the later requests. */
   clusterId?: string | undefined;
   /** The same for Sheaf-Cluster-Origin, which tells apart two clusters with one cluster_id. */
@@ -45,10 +50,26 @@ export function createService(url: string, state: TransportState, monitor: Respo
   return createClient(SheafService, createTransport(url, state, monitor));
 }
 
+/** All requests share one comparison. It is repeated until a seed has answered. */
+function compareSeeds(state: TransportState, seeds: string[]): Promise<void> {
+  const adoptIdentity = (identity: ClusterIdentity | undefined) => {
+    if (identity) {
+      Object.assign(state, identity, { uncomparedSeeds: undefined });
+    }
+  };
+  state.comparison ??= chooseCluster(seeds, state.fetch ?? fetch, state.responseTimeoutMs ?? defaultResponseTimeoutMs)
+    .then(adoptIdentity)
+    .finally(() => (state.comparison = undefined));
+  return state.comparison;
+}
+
 export function createTransport(url: string, state: TransportState, monitor: ResponseMonitor): Transport {
   const { token, fetch: send = fetch } = state;
   const fetchResponse: typeof fetch = async (input, init) => {
     const [headers, signal, byteCount] = [new Headers(init!.headers), init!.signal!, (init!.body as Uint8Array).length];
+    if (state.uncomparedSeeds && !state.clusterOrigin) {
+      await waitWithTimeout(compareSeeds(state, state.uncomparedSeeds), Infinity, signal);
+    }
     for (const [property, header] of identityHeaders) {
       if (state[property]) {
         headers.set(header, state[property]);

@@ -264,6 +264,21 @@ for (const header of ["Sheaf-Cluster-Id", "Sheaf-Cluster-Origin"]) {
   });
 }
 
+test("a client joins the cluster of most of its seeds, and refuses seeds without a majority", async (t) => {
+  const appliedOrigins: string[] = [];
+  const startNodeOf = (origin: string) =>
+    startNode(t, (response, method) => {
+      if ((response.setHeader("Sheaf-Cluster-Origin", origin).req.headers["sheaf-cluster-origin"] ?? origin) !== origin) {
+        return response.writeHead(503).end();
+      }
+      return response.end(void (method === "Write" && appliedOrigins.push(origin)));
+    });
+  const seeds = await Promise.all(["other", "own", "own"].map(startNodeOf));
+  await new Client({ seeds, responseTimeoutMs: hangTimeoutMs }).write("west", []);
+  await assert.rejects(new Client({ seeds: seeds.slice(0, 2) }).write("west", []), { outcome: "refused", code: Code.FailedPrecondition });
+  assert.deepEqual(appliedOrigins, ["own"]);
+});
+
 for (const reason of [sheaf.UnsettledReason.NODE_UNREACHABLE, sheaf.UnsettledReason.OWNER_UNCONFIRMED]) {
   test(`a watch leaves a node that keeps reporting ${sheaf.UnsettledReason[reason]}`, { timeout: hangTimeoutMs }, async (t) => {
     const isolatedUrl = await startNode(t, (response, method) => {

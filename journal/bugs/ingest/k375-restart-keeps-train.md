@@ -9,4 +9,15 @@
 **What failed.** Counting such a listing for any stored reading fixed it. A second independent test then showed that a bus with the same id, in another command's feed, deleted a live train when it left.
 That is worse, and 0971154d has it too, so the fix was undone. A stored reading does not name its feed, so a new process cannot tell the two cases apart.
 
+Three more rules were checked against the two scripts, and not built:
+
+| Delete the reading only if | Result |
+|---|---|
+| it is unchanged since the start, by a precondition, and older than `--max-age` | The live train stands at a platform with an unchanged timestamp, and is deleted. |
+| this feed places other trains on that line | The bus's feed does. |
+| the train left its route in this run | That is the present rule; the change can precede the start. |
+
+Apart from a route's name, the new process gets the same stored cells and the same feed in both scripts. A fix therefore has to store the feed with each reading, in a field that imported topologies lack.
+The position of an imported topology has a TTL of 2 minutes, so the remaining reading is flagged as expired.
+
 **Tests.** `ingest_keeps_train_after_depot_run.py` is expected to fail, and `ingest_deletes_train_with_bus_id.py` must pass.

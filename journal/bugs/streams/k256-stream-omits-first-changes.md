@@ -19,8 +19,11 @@ whose request cannot tell a late tile from a first read.
 
 **Cost.** An added tile retains its log for 15 minutes without a consumer, in free memory, and its moves wait for the copies meanwhile (K231). `fromNow` without `allowGaps` cannot start while a tile is down.
 
-**Limit.** A cursor holds no topology revision, so a new call cannot tell a tile that was added since from one whose cursor the consumer has dropped. If the retention has ended too,
-the gap is `GAP_BEFORE_START`. The same holds for an older tile that gains a token's label. A revision in the cursor would need a new cluster version.
+**A stopped consumer.** A new call could not tell a tile that had been added since from one whose cursor the consumer had dropped, so the gap was `GAP_BEFORE_START` if the retention had ended too.
+From cluster version 7, the called node wraps the cursors of a call of all tiles with the revision up to which every added tile has had a cursor (`changefeed/cursor.go`). A later tile must have its beginning.
+That revision stands still while an added tile lacks its first cursor, so neither a failed call nor a lost connection hides the gap. The error therefore repeats until one call has `allowGaps`, also if the call was running.
 
-**Tests.** `TestAddedTileRetainsItsChangesWithoutAReader`, `TestStreamFailsIfAnAddedTileHasDroppedItsFirstChanges`, `TestStreamOfAllTilesEndsAtANodeThatMissesATopology`,
+**Limit.** An older tile that gains a token's label retains nothing before its first read, and nothing marks the label's place in its log. An error would end the consumer whenever such a tile had ever been trimmed.
+
+**Tests.** `TestAddedTileRetainsItsChangesWithoutAReader`, `TestStreamFailsIfAnAddedTileHasDroppedItsFirstChanges`, `TestResumedStreamFailsIfATileThatWasAddedMeanwhileHasDroppedItsFirstChanges`, `TestStreamOfAllTilesEndsAtANodeThatMissesATopology`,
 `TestFirstResponseFromNowWaitsForALateOwner`, `TestLateTileFromNowReportsMissingChangesAsTrimmed`, `TestBacklogPausesWhileTheFirstResponseWaits`.

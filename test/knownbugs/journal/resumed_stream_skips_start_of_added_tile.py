@@ -3,11 +3,12 @@
 
 Its other tile is idle, so that cursor is still valid. The stream reports only GAP_BEFORE_START, and the command a warning.
 
+With FORMAT_6_BINARY the cluster stays at version 6, whose cursors have no revision.
 --control: the retention is 15 minutes.
-Usage: resumed_stream_skips_start_of_added_tile.py SHEAF_BINARY [--control]"""
+Usage: resumed_stream_skips_start_of_added_tile.py SHEAF_BINARY [FORMAT_6_BINARY] [--control]"""
 import time
 
-from cluster import IS_CONTROL, Cluster, create_topology, create_triples, is_acknowledged, run_main, wait_until, write_values
+from cluster import ARGUMENTS, IS_CONTROL, Cluster, create_topology, create_triples, is_acknowledged, run_main, wait_until, write_values
 
 RETENTION_S = 2
 
@@ -15,7 +16,10 @@ def create_generation(tiles: list[str]) -> dict:
     return create_topology(create_triples(3), [{"name": tile, "node": "n0", "private_strips": [tile]} for tile in tiles], generation=len(tiles))
 
 def main() -> tuple[bool, str]:
-    cluster = Cluster(create_generation(["west"]), "--change-retention", "15m" if IS_CONTROL else f"{RETENTION_S}s").bootstrap_nodes()
+    retention = "15m" if IS_CONTROL else f"{RETENTION_S}s"
+    cluster = Cluster(create_generation(["west"]), "--change-retention", retention, binary=ARGUMENTS[-1]).bootstrap_nodes()
+    if len(ARGUMENTS) > 1:
+        cluster.upgrade_nodes(finalizes=False)
     arguments = ("changes", "--until-now", "--cursor-file", f"{cluster.directory}/cursors.json")
     cluster.run_command(*arguments)
     cluster.apply_topology(create_generation(["west", "yard"]))

@@ -32,6 +32,8 @@ type limits struct {
 	diskLimitBytes                                        int64
 	diskLimitEnd, nextDiskCheck, nextWarningAt, evictedAt time.Duration
 	evictedBytes                                          uint64
+	// evictedAge is that of the last segment that was evicted.
+	evictedAge time.Duration
 }
 
 // getLimit returns the memory that the segments may take now, and what sets it.
@@ -133,7 +135,7 @@ func (s *Store) ApplyLimits() {
 		s.raiseFloor(l, floors[l])
 	}
 	age := max(s.Clock.Now-trimmedAt, 0)
-	s.evictedAt = s.Clock.Now
+	s.evictedAt, s.evictedAge = s.Clock.Now, age
 	s.evictedBytes += uint64(totalBytes - s.CountBytes())
 	if s.Clock.Now >= s.nextWarningAt {
 		s.nextWarningAt = s.Clock.Now + warningInterval

@@ -35,6 +35,8 @@ type OldestSearch struct {
 type remoteRead struct {
 	fetch
 	data []byte
+	// age is that of the segment from which data is.
+	age time.Duration
 	// hasBusyNode reports that a replica could not tell yet whether it has the bytes.
 	hasBusyNode bool
 	// nextFloor is the lowest floor above request.Offset of this replica and those that have answered.
@@ -102,6 +104,9 @@ func (s *Store) readRemotely(l *retainedLog, offset uint64, maxBytes int) ([]byt
 
 // searchRemotely moves search to the oldest unexpired reset point that a replica in reach has below end, or else to end or beyond.
 // It reports false if it must be called again.
+//
+// A replica that has dropped changes too counts only if it keeps them twice as long as this node. The stream has a gap either way, and
+// would begin with what that replica drops next, which it may lose before it has read it.
 func (s *Store) searchRemotely(l *retainedLog, end uint64, search *OldestSearch) (hasEnded bool) {
 	if search.Offset < l.expiredEnd {
 		*search = OldestSearch{Offset: l.expiredEnd}
@@ -111,7 +116,8 @@ func (s *Store) searchRemotely(l *retainedLog, end uint64, search *OldestSearch)
 		if r == nil {
 			return false
 		}
-		if len(r.data) > 0 && !search.IsWithinRecord {
+		isMarginal := search.Offset > l.expiredEnd && l.isEvicted && r.age < 2*s.evictedAge
+		if len(r.data) > 0 && !search.IsWithinRecord && !isMarginal {
 			break
 		}
 		s.removeRemoteRead(r)
@@ -158,7 +164,7 @@ func (s *Store) handleRemoteReply(r *remoteRead, reply *wire.RetainedReply) erro
 		s.askNextRemoteNode(r)
 	default:
 		s.adjustRemoteWindow(r, len(reply.Data))
-		r.nodes, r.data = nil, slices.Clone(reply.Data)
+		r.nodes, r.data, r.age = nil, slices.Clone(reply.Data), reply.Age
 	}
 	return nil
 }

@@ -21,6 +21,10 @@
 Waiting had been rejected because an expired cursor would hang during every outage. The owner now remembers which bytes have expired by age, and refuses those at once. After its restart, or for
 evicted bytes, it can wait up to twice `--change-retention`. At 4 Mbit/s, 11 of 11 runs had failed after at most 65 of 3,000 changes, with small writes taking up to 0.4 s. All changes now arrive, and those writes take 0.1 s.
 
+**The edge of the eviction.** The first version began at the lowest floor of all replicas. With every node evicting after about 2 s, 5 of 40 such streams lost their next changes and failed, against 1 of 40 before.
+Requiring twice the owner's bytes of the tile did not help, since a tile had only a few segments. A backup that has dropped changes too now counts only if its oldest is twice as old as the owner's last evicted one.
+In one pair of simultaneous runs on a busy host, 8 of 60 streams then failed, and 13 of 60 before the fix. That race with the owner's own eviction is inherent, and ends in `out_of_range`.
+
 **The stall that was none.** The script for the slow link once had no verdict after 5 minutes, and again in 1 of 12 runs. Its own proxy had read the link's rate twice, and divided by zero when the script lifted the limit in between.
 All peer traffic then ended, and the stream rightly reported every tile as unreachable.
 

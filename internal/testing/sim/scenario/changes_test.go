@@ -425,13 +425,24 @@ func TestStreamWithoutACursorBeginsWithTheOldestChangeOfAnyReplica(t *testing.T)
 	s.require(err == nil && page.Offset == 0, "a stream from the start of the log")
 	s.requireStream(s.checker.NewConsumer())
 
-	s.c.SetFreeMemory(700_000)
-	s.RunFor(2 * time.Second)
-	backupPage, _ := s.readFirstPage(changes.Start{})
-	s.requireStream(s.checker.NewConsumer())
-	s.c.Crash()
-	ownPage, _ := s.readFirstPage(changes.Start{})
-	s.require(0 < backupPage.Offset && backupPage.Offset < ownPage.Offset, "a stream from the floor of the backup that retains the most")
+	countRemoteBytes := func(backupFreeBytes int64) uint64 {
+		s.c.SetFreeMemory(backupFreeBytes)
+		s.overwriteKeys()
+		page, _ := s.readFirstPage(changes.Start{})
+		lostReplies := intercept[wire.RetainedReply](s.scenario, nil, nil)
+		ownPage, _ := s.readFirstPage(changes.Start{})
+		s.remove(lostReplies)
+		s.requireStream(s.checker.NewConsumer())
+		s.require(page.Offset > 0, "every replica to have evicted segments")
+		return ownPage.Offset - page.Offset
+	}
+	s.require(countRemoteBytes(1_000_000) > 0, "a stream from the floor of a backup that retains far more")
+	s.a.SetFreeMemory(1_000_000)
+	s.c.SetFreeMemory(1_200_000)
+	for range 16 {
+		s.overwriteKeys()
+	}
+	s.require(countRemoteBytes(1_200_000) == 0, "a stream from the owner's floor if the backup is about to drop its little more")
 }
 
 // K315.

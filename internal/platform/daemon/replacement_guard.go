@@ -22,8 +22,6 @@ import (
 const (
 	// noticeInterval bounds how long a reachable node of the replaced cluster runs on without having dialed the new one.
 	noticeInterval = 200 * time.Millisecond
-	// startNoticeDelay is the time for which a starting node collects notices before it serves.
-	startNoticeDelay = 2 * noticeInterval
 	// passiveInterval applies to all other nodes, of which there can be thousands.
 	passiveInterval = time.Second
 	// maxNoticeCount limits the addresses of one noticeInterval, and maxPassiveNoticeCount those of one passiveInterval.
@@ -43,7 +41,7 @@ const (
 //
 // A replaced node keeps running, also after a restart, to refuse its clients with the reason and to tell the peers that return.
 // It never changes its store again. Nobody acknowledges a notice, so a node that is cut off serves until one arrives.
-// A node that starts cannot ask, since it knows no address of the new cluster, and so listens for startNoticeDelay.
+// A node that starts cannot ask, since it knows no address of the new cluster, and so listens for a round of notices.
 type replacementGuard struct {
 	loop          *eventLoop
 	logger        *slog.Logger
@@ -57,8 +55,8 @@ type replacementGuard struct {
 	lookups  map[string]*noticeLookup
 	// nextAddressIndex belongs to selectNextAddresses.
 	nextAddressIndex int
-	// listeningSince is zero unless the node must wait for notices.
-	listeningSince time.Time
+	// listeningUntil is zero unless the node must wait for notices.
+	listeningUntil time.Time
 }
 
 type noticeLookup struct {
@@ -82,14 +80,24 @@ func (g *replacementGuard) checkDirectory(local *topology.Local) error {
 		g.loop.transport.SetReplaced(replacement)
 		g.stopServing(replacement)
 	} else if local.Revision != 0 {
-		g.listeningSince = time.Now()
+		g.listeningUntil = time.Now().Add(computeStartNoticeDelay(local.Nodes))
 	}
 	return err
 }
 
+// computeStartNoticeDelay returns the time in which notices reach every machine of nodes, with a margin for late intervals.
+func computeStartNoticeDelay(nodes []*topology.Peer) time.Duration {
+	machines := map[string]bool{}
+	for _, peer := range nodes {
+		machines[peer.Machine] = true
+	}
+	intervalCount := (len(machines) + maxNoticeCount - 1) / maxNoticeCount
+	return time.Duration(intervalCount+intervalCount/8+1) * noticeInterval
+}
+
 // waitForNotices returns once a notice, if the cluster has been replaced, is in the peer socket. The loop must not run yet.
 func (g *replacementGuard) waitForNotices() {
-	time.Sleep(time.Until(g.listeningSince.Add(startNoticeDelay)))
+	time.Sleep(time.Until(g.listeningUntil))
 }
 
 // stopServing runs in the loop. It fails the open requests.

@@ -12,7 +12,8 @@ These notices no longer share the limit of 200 a second for answers, which would
 **Cost.** Each delta of a replacing cluster's state has about 20 bytes for each old machine. Each replica sends up to 640 small datagrams a second.
 An earlier release's controller refuses the last step with more than 32 addresses, so the new cluster must run the command's release.
 
-**Limit.** Above 256 machines, a round takes longer than the 400 ms for which a starting node listens: 1.6 s for 1,000. A node may serve for the difference.
-`replaced_machine_serves_before_its_notice.py` shows that with 3,000 machines, of which six have run, and is expected to fail.
+**Large clusters.** Above 256 machines, a round took longer than the 400 ms for which a starting node listened, and the node could serve for the difference. It now listens for a round among the machines of its
+own topology, and a margin. That delays a start by 0.6 s at 252 machines, 2 s at 1,000 and 7.4 s at 4,096. Faster rounds would instead cost each replica up to 20,000 datagrams a second, without end.
+A lookup of an old host name that times out still pauses the rounds for up to 2 s, and a node whose topology precedes a large growth listens too briefly. Both fall under K252, a machine that gets no notice.
 
-**Tests.** `TestReplacedClusterListsEveryMachine`, `TestNoticesReachEveryAddressInTurn` and `TestUnrequestedNoticeIsSentBeyondTheLimitOfAnswers`.
+**Tests.** `TestReplacedClusterListsEveryMachine`, `TestNoticesReachEveryAddressInTurn`, `TestStartingNodeListensForAWholeRoundOfNotices`, `replaced_machine_serves_before_its_notice.py` and `TestUnrequestedNoticeIsSentBeyondTheLimitOfAnswers`.

@@ -19,6 +19,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [black-box-checker](decisions/black-box-checker.md): The black-box checker
 - [bounded-unlogged-cells](decisions/bounded-unlogged-cells.md): A tile shows at most 256 KiB of cells that it has not logged
 - [busiest-overlap](decisions/busiest-overlap.md): What the busiest overlap costs
+- [cache-misses](decisions/cache-misses.md): Prefetching each step of a write
 - [cell-layout](decisions/cell-layout.md): The memory behind a write
 - [change-retention](decisions/change-retention.md): Retention for the stream of changes
 - [client-api](decisions/client-api.md): The client API: what a write and an event cost outside the node
@@ -159,6 +160,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [storms-after-failover](decisions/storms-after-failover.md): Storms after the move to replication by tile
 - [surges](decisions/surges.md): A load above the capacity
 - [suspend-clock](decisions/suspend-clock.md): A clock that counts suspends
+- [takeover-cost](decisions/takeover-cost.md): What a survivor spends on the loss and the return of a site
 - [temporary-replicas](decisions/temporary-replicas.md): Four voters in two sites while the third is down
 - [topology-analysis](decisions/topology-analysis.md): Checking and calibrating loops, and measuring connectivity
 - [topology-generation](decisions/topology-generation.md): Generated cities, backup placement and GTFS import
@@ -223,6 +225,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k150-move-refuses-writes](bugs/agreement/k150-move-refuses-writes.md): K150: a planned move refuses writes to a border with many unlogged cells
 - [k152-busy-strip-keeps-others-open](bugs/agreement/k152-busy-strip-keeps-others-open.md): K152: one busy strip kept a tile's other strips open
 - [k264-age-starts-again](bugs/agreement/k264-age-starts-again.md): K264: a value's age started again, and it stayed fresh and agreed
+- [k266-unfinalized-read-holds-part](bugs/agreement/k266-unfinalized-read-holds-part.md): K266: before the finalization, an agreed read of a wide strip holds a part of a request
 - [k284-future-observation](bugs/agreement/k284-future-observation.md): K284: one reading from the future blocked its key
 - [k34-follower-residuals](bugs/agreement/k34-follower-residuals.md): K34: the energy omitted what only a follower knew
 - [k341-added-ttl-unsettles](bugs/agreement/k341-added-ttl-unsettles.md): K341: adding a TTL unsettled overlaps for that long

@@ -14,7 +14,7 @@ import (
 // rules keep it from oscillating: it starts after some time above one threshold and stops at a lower one; a move must
 // lower the greater utilization of its two machines; a machine that has gained or lost a tile rests until its
 // reports show the effect; one whose moves had no effect backs off; and a tile that has moved stays for a while
-// (journal/decisions/balancing.md).
+// (journal/decisions/balancing.md). A one-core machine has other thresholds; see balance_paced.go.
 
 const (
 	// warmUpDuration lets a new controller collect reports whose averages have settled.
@@ -46,13 +46,6 @@ const (
 	// since no write waits for so little.
 	minDonorLoad = 0.12
 	minDeviation = 0.04
-	// Below minDonorBusyShare, a request waits for less than its own service time, on average. Such a machine gives
-	// tiles only to one with a large deficit and under three quarters of the mean number of tiles.
-	minDonorBusyShare = 0.5
-	// A machine's busy share cannot show by how much it is overloaded, nor the effect of moves that leave it so. From
-	// saturatedBusyShare on, its deviation therefore counts as large, and it does not back off, while the mean is below maxSpareMean.
-	saturatedBusyShare = 0.95
-	maxSpareMean       = 0.87
 	// machineCooldown outlasts the smoothing of the reported loads.
 	machineCooldown = 6 * time.Second
 	tileCooldown    = time.Minute
@@ -78,8 +71,10 @@ type machineHistory struct {
 	refinesUntil time.Duration
 	// relievedAt is when it last shed load, or 0.
 	relievedAt time.Duration
-	// startDeviation is its deviation when it last started moves. isEvaluated reports that backoff reflects their effect,
-	// or that a saturation hides it.
+	// overloadDuration and shedTiles are for a machine with a measured capacity. The latter has the machine that took each tile.
+	overloadDuration time.Duration
+	shedTiles        []residence
+	// startDeviation is its deviation when it last started moves. isEvaluated reports that backoff reflects their effect.
 	startDeviation        float64
 	isEvaluated           bool
 	backoff, backoffUntil time.Duration
@@ -99,10 +94,7 @@ func (h *machineHistory) evaluateMoves(deviation float64, now time.Duration) {
 }
 
 // isDue reports that a rested machine may start moves for deviation.
-func (h *machineHistory) isDue(deviation float64, isSaturated bool, now time.Duration) bool {
-	if isSaturated {
-		return now-h.normalAt >= largeDeviationDuration
-	}
+func (h *machineHistory) isDue(deviation float64, now time.Duration) bool {
 	minDuration := smallDeviationDuration
 	if math.Abs(deviation) >= largeDeviation || now < h.refinesUntil {
 		minDuration = largeDeviationDuration
@@ -123,6 +115,8 @@ type balancer struct {
 	adjacency adjacency
 	// siteNormalAt holds when each site was last between the thresholds.
 	siteNormalAt map[string]time.Duration
+	// updatedAt is the time of the previous plan.
+	updatedAt time.Duration
 
 	// The rest belongs to one plan. mean is the mean utilization, and ownedShare the part of it that owners cause.
 	mean, ownedShare float64
@@ -131,6 +125,8 @@ type balancer struct {
 	sites      map[string]*siteLoad
 	moveCounts map[*machineModel]int
 	moveCount  int
+	// pacedRoundSize bounds the moves of a machine with a measured capacity.
+	pacedRoundSize int
 	// isRefining makes the machines of the next moves refine their loads afterwards.
 	isRefining bool
 	// movable holds the results of listMovable, until a move changes one.
@@ -167,7 +163,9 @@ func (b *balancer) balance(p *plan) {
 	}
 	b.moveCounts, b.moveCount, b.isRefining, b.movable, b.links = map[*machineModel]int{}, 0, false, map[*machineModel][]tileModel{}, nil
 	b.partners = map[*nodeModel]map[*nodeModel]bool{}
+	b.pacedRoundSize = maxMachineMoveCount
 	b.evenReplicas(p, usable)
+	b.pacedRoundSize = max(p.local.Routes.Len()/len(p.machines)/roundDivisor, minRoundSize)
 	getRemainingCooldown := func(m *machineModel) time.Duration { return b.getHistory(m).changedAt + machineCooldown - now }
 	eligible := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return getRemainingCooldown(m) > 0 })
 	if len(eligible) < 2 {
@@ -183,7 +181,11 @@ func (b *balancer) balance(p *plan) {
 		return
 	}
 	b.evenLoads(p, eligible)
+	for _, machine := range eligible {
+		b.returnShedTiles(p, machine, eligible)
+	}
 	if !slices.ContainsFunc(usable, func(m *machineModel) bool { return m.load >= minDonorLoad }) {
+		b.pacedRoundSize = maxMachineMoveCount
 		b.evenCounts(p, eligible, usable)
 	}
 }
@@ -196,8 +198,9 @@ func (b *balancer) measureLoads(usable []*machineModel) {
 	b.mean, b.ownedShare, b.backupCost = work/capacity, ownedWork/work, min((work-ownedWork)/max(ownedWork, 1e-6), maxBackupCost)
 }
 
-func (b *balancer) isSaturated(machine *machineModel) bool {
-	return machine.hasMeasuredCapacity() && machine.busyShare >= saturatedBusyShare && b.mean < maxSpareMean
+// lacksTiles reports that machine has a large deficit, and under three quarters of the mean number of tiles.
+func (b *balancer) lacksTiles(p *plan, machine *machineModel) bool {
+	return machine.getUtilization() <= (1-largeDeviation)*b.mean && 4*machine.ownedCount*len(p.machines) < 3*p.local.Routes.Len()
 }
 
 func (b *balancer) wasRelievedWithin(p *plan, machine *machineModel, duration time.Duration) bool {
@@ -224,13 +227,19 @@ func (b *balancer) updateHistories(p *plan, usable []*machineModel) {
 			history.changedAt = max(history.changedAt, p.nodes[node.ID].changedAt)
 		}
 	}
+	elapsed := min(now-b.updatedAt, maxRoundDelay)
+	b.updatedAt = now
 	for _, machine := range usable {
+		if machine.hasMeasuredCapacity() {
+			b.updatePacedHistory(p, machine, elapsed)
+			continue
+		}
 		history, share := b.getHistory(machine), b.mean*machine.capacity
 		low, high := min(fillRatio*share, share-minDeviation), max(startRatio*share, share+minDeviation)
 		if now < history.refinesUntil {
 			low, high = refinedFillRatio*share, (1+refinedDeviation)*share
 		}
-		if low <= machine.load && machine.load <= high && !b.isSaturated(machine) {
+		if low <= machine.load && machine.load <= high {
 			history.normalAt = now
 		}
 	}
@@ -241,7 +250,9 @@ func (b *balancer) prepareDonors(p *plan, usable []*machineModel) {
 	if !slices.ContainsFunc(usable, func(m *machineModel) bool { return b.getHistory(m).normalAt < p.Clock.Now }) {
 		return
 	}
-	donors := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return m.load < minDonorLoad || m.isMostlyIdle() })
+	donors := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool {
+		return m.load < minDonorLoad || m.hasMeasuredCapacity() && b.getHistory(m).overloadDuration == 0
+	})
 	slices.SortStableFunc(donors, func(a, b *machineModel) int { return compareUtilization(b, a) })
 	b.adjacency.load(p, donors[:min(len(donors), maxPreparedDonorCount)]...)
 }
@@ -258,22 +269,27 @@ func (b *balancer) evenLoads(p *plan, eligible []*machineModel) {
 		}
 		history, deviation := b.getHistory(machine), machine.getUtilization()/b.mean-1
 		history.evaluateMoves(deviation, p.Clock.Now)
+		isDue := history.isDue(deviation, p.Clock.Now)
+		if machine.hasMeasuredCapacity() {
+			isDue = isDue && b.lacksTiles(p, machine) && b.mayRefill(p, machine) || b.isPacedMachineDue(p, machine)
+		}
 		switch b.isRefining = math.Abs(deviation) >= largeDeviation; {
-		case !history.isDue(deviation, b.isSaturated(machine), p.Clock.Now):
+		case !isDue:
 		case deviation < 0:
 			b.fillLoad(p, machine, eligible)
-		case machine.load >= minDonorLoad && !machine.isMostlyIdle() && b.adjacency.load(p, machine):
+		case machine.load >= minDonorLoad && b.adjacency.load(p, machine):
 			if b.relieveMachine(p, machine, eligible); b.moveCounts[machine] > 0 {
 				history.relievedAt = p.Clock.Now
 			}
 		}
 		if b.moveCounts[machine] > 0 {
-			history.startDeviation, history.isEvaluated = deviation, b.isSaturated(machine)
+			history.startDeviation, history.isEvaluated = deviation, false
 		}
 	}
 }
 
 func (b *balancer) relieveMachine(p *plan, donor *machineModel, targets []*machineModel) {
+	targets = slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool { return !b.hasRoom(p, m) })
 	hasOwnedLoad := donor.sumOwnedLoad() >= minShedLoad
 	if hasOwnedLoad && b.moveBusyTiles(p, donor, targets) {
 		return

@@ -17,10 +17,10 @@ const minCapacityGain = 1.35
 func (m *machineModel) getStrength() float64 { return m.capacity * m.speed }
 
 // moveBusyTiles gives the donor's busiest tile and its busy neighbour to a much stronger machine, and reports whether it has.
-// The target sheds its own tiles if it becomes too busy. The writes wait for the handovers, so the deviation must have lasted.
+// The target sheds its own tiles if it becomes too busy.
 func (b *balancer) moveBusyTiles(p *plan, donor *machineModel, targets []*machineModel) bool {
 	tiles, ownedLoad := b.listMovable(p, donor), donor.sumOwnedLoad()
-	if !donor.hasMeasuredCapacity() || !donor.isShortOfTime() || !b.hasLastingDeviation(p, donor) || len(tiles) == 0 || tiles[0].getLoad() < minPairShare*ownedLoad {
+	if !donor.hasMeasuredCapacity() || donor.getBusiestTileShare() < minPairShare || len(tiles) == 0 || tiles[0].getLoad() < minPairShare*ownedLoad {
 		return false
 	}
 	group := []tileModel{tiles[0]}
@@ -53,13 +53,16 @@ func (b *balancer) moveBusyTiles(p *plan, donor *machineModel, targets []*machin
 
 // sumCommitUtilization adds the utilization of machine and that of its busiest backup in the topology, which its tiles will share.
 func (p *plan) sumCommitUtilization(machine *machineModel) float64 {
-	backupUtilization := 0.0
+	return machine.getUtilization() + p.getBackupUtilization(machine)
+}
+
+func (p *plan) getBackupUtilization(machine *machineModel) (backupUtilization float64) {
 	for _, peer := range machine.nodes[0].Backups {
 		if backup := p.nodesByID[peer.ID]; backup != nil {
 			backupUtilization = max(backupUtilization, backup.machine.getUtilization())
 		}
 	}
-	return machine.getUtilization() + backupUtilization
+	return backupUtilization
 }
 
 // hasPassage reports that tile can reach target without an overloaded owner. Within a site the new replica replaces the owner's, so

@@ -54,7 +54,8 @@ func (b *balancer) hasLeft(tile tileModel, machine *machineModel) bool {
 }
 
 func (b *balancer) canMove(machine *machineModel) bool {
-	return b.moveCounts[machine] < maxMachineMoveCount && b.moveCount < maxRoundMoveCount
+	isRoundFull := machine.hasMeasuredCapacity() && b.moveCounts[machine] >= b.pacedRoundSize
+	return !isRoundFull && b.moveCounts[machine] < maxMachineMoveCount && b.moveCount < maxRoundMoveCount
 }
 
 func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineModel) {
@@ -62,7 +63,7 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 	// gives up at most the share of its tiles' load that its excess is of its whole load.
 	ownedLoad := donor.sumOwnedLoad()
 	allowance := ownedLoad * (1 - b.mean/donor.getUtilization())
-	minLoad := max(donor.getMinTileLoad(), minSingleShare*ownedLoad)
+	minLoad := max(donor.getMinTileLoad(), donor.getMinSingleShare()*ownedLoad)
 	for _, tile := range b.listMovable(p, donor) {
 		load := tile.getLoad()
 		if !b.isAboveGoal(donor) || allowance <= 0 || !b.canMove(donor) || load < minLoad {
@@ -91,7 +92,7 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 		if !lowersPeak(movedLoad-exchangedLoad, donor, best) {
 			continue
 		}
-		if b.move(p, tile, donor, best); exchangedLoad > 0 {
+		if b.shedTile(p, tile, donor, best); exchangedLoad > 0 {
 			b.move(p, exchanged, best, donor)
 		}
 		allowance -= movedLoad - exchangedLoad
@@ -237,7 +238,7 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 	if target.getUtilization() > (1-largeDeviation)*b.mean || p.Clock.Now < b.getHistory(target).refinesUntil {
 		goal = b.mean / stopRatio
 	}
-	lacksTiles := target.getUtilization() <= (1-largeDeviation)*b.mean && 4*target.ownedCount*len(p.machines) < 3*p.local.Routes.Len()
+	lacksTiles := b.lacksTiles(p, target)
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
 		for _, donor := range donors {
@@ -248,14 +249,14 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 			if b.lacksPartnerSlots(p, target) {
 				minUtilization *= refinedFillRatio
 			}
-			if donor == target || donor.getUtilization() <= minUtilization || donor.load < minDonorLoad || donor.isMostlyIdle() && !lacksTiles || !b.canMove(donor) {
+			if donor == target || donor.getUtilization() <= minUtilization || donor.load < minDonorLoad || donor.hasMeasuredCapacity() && !lacksTiles || !b.canMove(donor) {
 				continue
 			}
 			tiles := b.listMovable(p, donor)
 			if !b.mayShedTo(donor, target) || !slices.ContainsFunc(tiles, func(tile tileModel) bool { return b.mayOwn(p, tile, target) }) || !b.adjacency.load(p, donor) {
 				continue
 			}
-			if tile, isFound := b.chooseFillingTile(p, donor, target, lacksTiles); isFound {
+			if tile, isFound := b.chooseFillingTile(p, donor, target); isFound {
 				b.move(p, tile, donor, target)
 				hasMoved = true
 			}
@@ -264,7 +265,7 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 }
 
 // chooseFillingTile returns the busiest tile of donor that moves by itself, or else the next of a region.
-func (b *balancer) chooseFillingTile(p *plan, donor, target *machineModel, lacksTiles bool) (_ tileModel, isFound bool) {
+func (b *balancer) chooseFillingTile(p *plan, donor, target *machineModel) (_ tileModel, isFound bool) {
 	ownedLoad := donor.sumOwnedLoad()
 	p.countVisits(donor.ownedCount)
 	tiles := slices.DeleteFunc(slices.Clone(b.listMovable(p, donor)), func(tile tileModel) bool {
@@ -275,13 +276,11 @@ func (b *balancer) chooseFillingTile(p *plan, donor, target *machineModel, lacks
 	switch {
 	case len(tiles) == 0:
 		return tileModel{}, false
-	case tiles[0].getLoad() >= minSingleShare*ownedLoad:
+	case tiles[0].getLoad() >= donor.getMinSingleShare()*ownedLoad:
 		return tiles[0], true
-	case !lacksTiles && !donor.isShortOfTime():
-		return tileModel{}, false
 	}
-	index, _ := b.chooseRegionMove(p, donor, tiles, []*machineModel{target})
-	return tiles[index], true
+	index, chosen := b.chooseRegionMove(p, donor, tiles, []*machineModel{target})
+	return tiles[index], chosen != nil
 }
 
 func (m *machineModel) sumOwnedLoad() (load float64) {
@@ -321,6 +320,14 @@ func (b *balancer) countMove(p *plan, donor, target *machineModel) {
 		if history.changedAt = p.Clock.Now; b.isRefining {
 			history.refinesUntil = p.Clock.Now + refinementDuration
 		}
+	}
+}
+
+// shedTile is move for a tile that returns once donor has room, if that has a measured capacity.
+func (b *balancer) shedTile(p *plan, tile tileModel, donor, target *machineModel) {
+	b.move(p, tile, donor, target)
+	if history := b.getHistory(donor); donor.hasMeasuredCapacity() {
+		history.shedTiles = append(history.shedTiles, residence{tile.Tile, target.name})
 	}
 }
 

@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
@@ -12,16 +11,20 @@ import (
 // treats a donor's tiles in three ways (journal/decisions/balancing-regions.md):
 //
 //	a tile with minPairShare of its tiles' load, and a neighbour with minSingleShare    stay together, since the load is their overlap's
-//	any other tile with minSingleShare                                                  moves by itself, the busiest first (shedLoad)
+//	any other tile with the result of getMinSingleShare                                 moves by itself, the busiest first (shedLoad)
 //	the remaining small tiles                                                           move as a connected region, from the edge inwards
 const (
 	minPairShare   = 0.2
 	minSingleShare = 0.05
-	// minRegionBusyShare is the busy share from which a one-core machine gains more by losing a region than its new edge costs.
-	minRegionBusyShare = 0.75
-	// minSaturationDuration outlasts the 12 s for which the district of a moving rush hour saturates a machine.
-	minSaturationDuration = 15 * time.Second
 )
+
+// getMinSingleShare is higher on a one-core machine, where the packets of a tile's overlaps cost more than its writes.
+func (m *machineModel) getMinSingleShare() float64 {
+	if m.hasMeasuredCapacity() {
+		return minPairShare
+	}
+	return minSingleShare
+}
 
 func (t tileModel) getLoad() float64 { return float64(t.report.Load) / 1e6 }
 
@@ -42,7 +45,7 @@ func (b *balancer) isInBusyPair(p *plan, tile tileModel, ownedLoad float64) bool
 // shedRegions moves small tiles of donor with up to allowance cores, of the ownedLoad that it had before this plan.
 func (b *balancer) shedRegions(p *plan, donor *machineModel, targets []*machineModel, ownedLoad, allowance float64) {
 	tiles := slices.DeleteFunc(slices.Clone(b.listMovable(p, donor)), func(tile tileModel) bool {
-		return tile.getLoad() >= minSingleShare*ownedLoad
+		return tile.getLoad() >= donor.getMinSingleShare()*ownedLoad || b.isInBusyPair(p, tile, ownedLoad)
 	})
 	if !b.needsRegionMoves(p, donor, tiles, ownedLoad) {
 		return
@@ -57,11 +60,11 @@ func (b *balancer) shedRegions(p *plan, donor *machineModel, targets []*machineM
 		}
 		tile := tiles[index]
 		load := b.getMovedLoad(p, tile, target)
-		if !b.canMove(target) || target.predictUtilization(load, donor) > maxUtilization {
+		if predicted := target.predictUtilization(load, donor); !b.canMove(target) || predicted > maxUtilization || b.isPacedTargetFull(target, predicted) {
 			targets = slices.DeleteFunc(targets, func(m *machineModel) bool { return m == target })
 			continue
 		}
-		b.move(p, tile, donor, target)
+		b.shedTile(p, tile, donor, target)
 		tiles, allowance = slices.Delete(tiles, index, index+1), allowance-load
 	}
 }
@@ -83,19 +86,12 @@ func (b *balancer) listRegionTargets(p *plan, donor *machineModel, machines []*m
 }
 
 // needsRegionMoves lets a load that is mostly in other tiles last longer first, since a bulk write or a restart soon ends by itself.
-// A machine that is measured to have time left waits as long.
 func (b *balancer) needsRegionMoves(p *plan, donor *machineModel, tiles []tileModel, ownedLoad float64) bool {
 	smallLoad := 0.0
 	for _, tile := range tiles {
 		smallLoad += tile.getLoad()
 	}
-	isUrgent := !donor.hasMeasuredCapacity() || b.isSaturated(donor) && p.Clock.Now-b.getHistory(donor).normalAt >= minSaturationDuration
-	isLasting := 2*smallLoad >= ownedLoad && isUrgent || b.hasLastingDeviation(p, donor)
-	return isLasting && donor.isShortOfTime()
-}
-
-func (m *machineModel) isShortOfTime() bool {
-	return !m.hasMeasuredCapacity() || m.busyShare >= minRegionBusyShare
+	return donor.hasMeasuredCapacity() || 2*smallLoad >= ownedLoad || b.hasLastingDeviation(p, donor)
 }
 
 // chooseRegionMove returns the move that leaves the smallest share of a tile's overlaps between machines, and among equal ones that to the
@@ -111,7 +107,7 @@ func (b *balancer) chooseRegionMove(p *plan, donor *machineModel, tiles []tileMo
 		for _, target := range targets {
 			gain := float64(overlapCounts[target]-overlapCounts[donor]) / float64(max(len(neighbours), 1))
 			isBetter := best == nil || gain > bestGain || gain == bestGain && target.getUtilization() < best.getUtilization()
-			if isBetter && !b.hasLeft(tile, target) && b.mayOwn(p, tile, target) {
+			if isBetter && !b.hasLeft(tile, target) && b.mayOwn(p, tile, target) && b.hasPassage(p, tile, target) {
 				bestIndex, best, bestGain = index, target, gain
 			}
 		}

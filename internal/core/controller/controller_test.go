@@ -111,17 +111,23 @@ func TestMachineWhosePacketsCostMoreShedsLoad(t *testing.T) {
 
 func TestMovesThatGainNothingBackOff(t *testing.T) {
 	f := newEvenFleet(t)
-	// A node that batches less as it loses tiles stays as busy.
-	f.getBusyShare = func(node topology.NodeID, _ float64) float64 {
-		if node == topology.NewNodeID("n7") {
-			return 0.79
+	// A node that batches less as it loses tiles keeps its load.
+	runForInterval := func() {
+		for range 15 {
+			ownedCount := f.countOwnedTiles("n7")
+			for route := range f.local.Routes.Values() {
+				if f.loads[route.ID] = 0.0075; route.Node.Name == "n7" {
+					f.loads[route.ID] = 0.42 / float64(ownedCount)
+				}
+			}
+			f.reports = nil
+			f.runFor(time.Second)
 		}
-		return 0.6
 	}
 	roundCount := 0
 	for f.Clock.Now < 6*time.Minute {
 		moveCount := f.moveCount
-		if f.runFor(15 * time.Second); f.moveCount > moveCount {
+		if runForInterval(); f.moveCount > moveCount {
 			roundCount++
 		}
 	}

@@ -51,10 +51,6 @@ func (m *machineModel) getUtilization() float64 { return m.load / m.capacity }
 // hasMeasuredCapacity reports that the capacity derives from a measured busy share.
 func (m *machineModel) hasMeasuredCapacity() bool { return m.capacity < m.coreCount }
 
-func (m *machineModel) isMostlyIdle() bool {
-	return m.hasMeasuredCapacity() && m.getUtilization() < minDonorBusyShare
-}
-
 // setCapacity allows for what the nodes' packets and fsyncs cost outside their processes, which differs more between
 // machines than their own CPU time. A machine with more cores may also run other programs, so only its cores count.
 // The load then rises to match the busy share, or a machine that leaves its nodes little time would seem to have room.

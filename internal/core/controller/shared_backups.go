@@ -27,7 +27,7 @@ func (p *plan) shareBackups(tile tileModel, owner *nodeModel) {
 	for _, peer := range owner.Backups {
 		backup := p.nodesByID[peer.ID]
 		index := slices.IndexFunc(intended, func(id topology.NodeID) bool { return p.nodesByID[id].Site == peer.Site })
-		if index > 0 && backup != nil && p.hasRoomForBackups(backup) && owner.countTilesBackedBy(peer.ID) > owner.countTilesBackedBy(intended[index]) {
+		if index > 0 && backup != nil && p.hasRoomForBackups(backup) && countSharedTiles(owner, backup) > countSharedTiles(owner, p.nodesByID[intended[index]]) {
 			intended[index] = peer.ID
 		}
 	}
@@ -38,7 +38,15 @@ func (p *plan) shareBackups(tile tileModel, owner *nodeModel) {
 
 // hasRoomForBackups is false for a machine that the balancer tries to relieve. Its moves would otherwise seem to have no effect.
 func (p *plan) hasRoomForBackups(node *nodeModel) bool {
+	if node.machine.hasMeasuredCapacity() {
+		return node.acceptsTiles() && !node.machine.isOverloaded()
+	}
 	return node.acceptsTiles() && node.machine.getUtilization() <= startRatio*p.balancer.mean
+}
+
+// countSharedTiles counts both directions, which share their datagrams.
+func countSharedTiles(first, second *nodeModel) int {
+	return first.countTilesBackedBy(second.ID) + second.countTilesBackedBy(first.ID)
 }
 
 // countTilesBackedBy returns the number of tiles that prefer n, and have or will have a replica on backup.

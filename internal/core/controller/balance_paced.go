@@ -1,0 +1,120 @@
+package controller
+
+import (
+	"slices"
+	"time"
+)
+
+// The node of a one-core machine spends spare time on shorter batches, so its busy share says little about its load or its latency
+// until it nears 1. Evening such shares out only separates neighbours, which costs packets. A machine with a measured capacity
+// therefore keeps its tiles unless it stays above its busy limit (journal/decisions/balancing-slow-machines.md):
+//
+//	above its limit for minOverloadDuration    it sheds a quarter of the mean number of tiles in each round, within its site
+//	below the limit by reliefMargin            the rounds end
+//	has room after minReturnDelay              the tiles return in rounds of the same size, so the placement does not fragment
+const (
+	// The busy limit is overloadedBusyShare, less busyTileMargin times the share of the busiest tile in the machine's load.
+	// One stall delays all writes of that tile, which may be more than the slowest 1% of the cluster's.
+	busyTileMargin = 0.2
+	// The limit is at least minLimitRatio times the mean, since a machine near the mean has no better one to give tiles to.
+	minLimitRatio = 1.1
+	// From minOutlierBusyShare, where the node's batches are long, a largeDeviation from the mean exceeds the limit too.
+	minOutlierBusyShare = 0.75
+	// minOverloadDuration outlasts the 12 s for which the district of a moving rush hour saturates a machine. Time below
+	// the limit cancels as much above it.
+	minOverloadDuration = 15 * time.Second
+	// For reliefDuration after a round, the limit is lower by reliefMargin. A machine has room if it is as far below its limit.
+	reliefDuration, reliefMargin = 30 * time.Second, 0.1
+	// A round moves at most 1/roundDivisor of the mean number of tiles, and a target takes half of that. Within a site, a backup owns
+	// the tiles between their two handovers, and more would overload it. minRoundSize permits an exchange.
+	roundDivisor, minRoundSize = 4, 2
+	// Below minReturnMean the cluster is too idle for a busy share to show whether a machine is still slow.
+	minReturnMean = 0.4
+)
+
+// getBusiestTileShare counts the load of the backups too, or any tile of a machine that has shed most would seem busy.
+func (m *machineModel) getBusiestTileShare() float64 {
+	var maxLoad, totalLoad float64
+	for _, node := range m.nodes {
+		totalLoad += node.load
+		for _, tile := range node.owned {
+			maxLoad = max(maxLoad, tile.getLoad())
+		}
+	}
+	return maxLoad / max(totalLoad, minDonorLoad)
+}
+
+func (m *machineModel) getBusyLimit() float64 {
+	return overloadedBusyShare - busyTileMargin*m.getBusiestTileShare()
+}
+
+func (b *balancer) exceedsBusyLimit(p *plan, machine *machineModel) bool {
+	if machine.busyShare < minLimitRatio*b.mean {
+		return false
+	}
+	limit := min(machine.getBusyLimit(), max((1+largeDeviation)*b.mean, minOutlierBusyShare))
+	if b.wasRelievedWithin(p, machine, reliefDuration) {
+		limit = min(limit-reliefMargin, startRatio*b.mean)
+	}
+	return machine.busyShare >= limit
+}
+
+// updatePacedHistory takes the time since the previous plan.
+func (b *balancer) updatePacedHistory(p *plan, machine *machineModel, elapsed time.Duration) {
+	history, now := b.getHistory(machine), p.Clock.Now
+	switch {
+	case b.exceedsBusyLimit(p, machine):
+		history.overloadDuration = min(history.overloadDuration+elapsed, smallDeviationDuration)
+	case now-history.changedAt > machineCooldown:
+		history.overloadDuration = max(history.overloadDuration-elapsed, 0)
+	}
+	if history.overloadDuration == 0 && (!b.lacksTiles(p, machine) || !b.mayRefill(p, machine)) {
+		history.normalAt = now
+	}
+}
+
+// isPacedMachineDue is machineHistory.isDue for a machine with a measured capacity that is above the mean. It has no backoff,
+// since the busy share does not show the effect of a round.
+func (b *balancer) isPacedMachineDue(p *plan, machine *machineModel) bool {
+	return b.getHistory(machine).overloadDuration >= minOverloadDuration && b.exceedsBusyLimit(p, machine)
+}
+
+// hasRoom also requires that the machine's backups are not overloaded, since the tiles that it gets will commit there.
+func (b *balancer) hasRoom(p *plan, machine *machineModel) bool {
+	if !machine.hasMeasuredCapacity() {
+		return true
+	}
+	hasOverloadedBackup := machine.getSite() != "" && p.getBackupUtilization(machine) >= overloadedBusyShare
+	return machine.busyShare <= machine.getBusyLimit()-reliefMargin && !b.wasRelievedWithin(p, machine, minReturnDelay) && !hasOverloadedBackup
+}
+
+// isPacedTargetFull takes the busy share that target would have with a further tile.
+func (b *balancer) isPacedTargetFull(target *machineModel, predicted float64) bool {
+	return target.hasMeasuredCapacity() && (2*b.moveCounts[target] >= b.pacedRoundSize || predicted > target.getBusyLimit()-reliefMargin)
+}
+
+// returnShedTiles moves the latest of them first, so that both regions stay connected. It forgets those that have moved on.
+func (b *balancer) returnShedTiles(p *plan, machine *machineModel, eligible []*machineModel) {
+	history := b.getHistory(machine)
+	if len(history.shedTiles) == 0 || b.mean < minReturnMean || b.moveCounts[machine] > 0 || !b.hasRoom(p, machine) {
+		return
+	}
+	for len(history.shedTiles) > 0 && b.canMove(machine) && machine.getUtilization() < machine.getBusyLimit()-reliefMargin {
+		shed := history.shedTiles[len(history.shedTiles)-1]
+		if holder := p.findFutureMachine(shed.tile); holder != nil && holder.name == shed.machine {
+			if !slices.Contains(eligible, holder) {
+				return
+			}
+			tiles := b.listMovable(p, holder)
+			if index := slices.IndexFunc(tiles, func(tile tileModel) bool { return tile.Tile == shed.tile }); index >= 0 {
+				if !b.hasPassage(p, tiles[index], machine) || !b.mayOwn(p, tiles[index], machine) {
+					return
+				}
+				b.move(p, tiles[index], holder, machine)
+				// The holder is again the best target for it.
+				delete(b.leftAt, shed)
+			}
+		}
+		history.shedTiles = history.shedTiles[:len(history.shedTiles)-1]
+	}
+}

@@ -116,6 +116,9 @@ func (n *Node) SetPressure(busyShare float64) {
 	n.reporter.SetBusyShare(busyShare)
 	n.link.MixesClasses = busyShare > minBusyShare
 	n.host.IsBusy = busyShare > minBusyShare
+	if n.err == nil {
+		n.host.SetBusyShare(busyShare)
+	}
 }
 
 // HasRemoteBackups is that of replication.Host.

@@ -120,14 +120,14 @@ func (p *path) noteSend(payload []byte) {
 }
 
 // getCountingInterval returns the time after the previous unanswered send from which payload counts as another. A healthy
-// node does not answer the news of an owner, and answers a query only if the owner has changed.
+// node does not answer the news of an owner or a busy share, and answers a query only if the owner has changed.
 func (p *path) getCountingInterval(payload []byte) (interval time.Duration, isCounted bool) {
 	_, frames, _ := wire.DecodeHeader(payload)
 	for len(frames) > 0 {
 		var frame []byte
 		frame, frames, _ = codec.SplitFrame(frames)
 		switch {
-		case len(frame) == 0 || wire.MessageType(frame[0]) == wire.TypeOwner:
+		case len(frame) == 0 || wire.MessageType(frame[0]) == wire.TypeOwner || wire.MessageType(frame[0]) == wire.TypeBusyShare:
 		case wire.MessageType(frame[0]) == wire.TypeLocate:
 			isCounted = true
 		default:

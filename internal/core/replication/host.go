@@ -135,8 +135,9 @@ type Host struct {
 	// could match an earlier acknowledgement, and so confirm a deposed owner.
 	firstChangeCount uint64
 
-	// designatedBackups caches the results of getDesignatedBackup for the present topology.
-	designatedBackups map[cell.TileID]topology.NodeID
+	// designatedBackups caches the results of designateBackups for the present topology.
+	designatedBackups map[cell.TileID]designation
+	busyShares        busyShares
 
 	// dirtyLogs and dirtyContacts have something to do in the next Flush.
 	dirtyLogs     []*Log
@@ -176,7 +177,7 @@ func NewHost(options Options) *Host {
 	options.Memory = cmp.Or(options.Memory, new(memory.Ledger))
 	h := &Host{
 		Options: options, self: stored.Process{Node: options.Topology.Self.ID, Nonce: options.Nonce},
-		logsByTile: map[cell.TileID]*Log{}, contactsByNode: map[topology.NodeID]*contact{}, designatedBackups: map[cell.TileID]topology.NodeID{},
+		logsByTile: map[cell.TileID]*Log{}, contactsByNode: map[topology.NodeID]*contact{}, designatedBackups: map[cell.TileID]designation{},
 	}
 	h.ownerWrites, h.pendingAcks = groupcommit.NewWaiters(h.Disk, ownerWrite.complete), groupcommit.NewWaiters(h.Disk, pendingAck.send)
 	h.Clock.Init(&h.preloadTimer, h.advancePreloads)
@@ -256,6 +257,8 @@ func (h *Host) HandleMessage(message link.Message) error {
 		from.receivedLag.renew(h)
 		from.recordLagNotice()
 		return nil
+	case wire.TypeBusyShare:
+		return from.handleBusyShare(message.Body)
 	case wire.TypeAppend:
 		return h.handleAppend(sender, message.Body)
 	case wire.TypeAppendAck:

@@ -17,7 +17,7 @@ import (
 // backup, and then an order that differs for each tile.
 func (l *Log) scoreCandidate(node topology.NodeID, criteria ...bool) uint64 {
 	score := (uint64(node) ^ uint64(l.tile)) % (1 << 60)
-	if node == l.host.getDesignatedBackup(l.route) {
+	if node == l.getDesignatedBackup() {
 		score |= 1 << 60
 	}
 	for bit, isMet := range criteria {
@@ -28,19 +28,40 @@ func (l *Log) scoreCandidate(node topology.NodeID, criteria ...bool) uint64 {
 	return score
 }
 
-// getDesignatedBackup returns the backup that takes a tile if its preferred node fails, or 0.
-func (h *Host) getDesignatedBackup(route *topology.Route) topology.NodeID {
-	if _, isKnown := h.designatedBackups[route.ID]; !isKnown {
-		h.designatedBackups[route.ID] = 0
-		designateBackups(h.Topology.Routes.Values(), route.Node, h.designatedBackups)
+// designation is a tile's index among the tileCount tiles of its preferred node that have the same backups. The first backup
+// takes the first firstShare of those.
+type designation struct {
+	backups          [2]topology.NodeID
+	index, tileCount int
+	firstShare       float64
+}
+
+func (d designation) chooseBackup(shareShift float64) topology.NodeID {
+	if float64(d.index) < math.Round((d.firstShare+shareShift)*float64(d.tileCount)) {
+		return d.backups[0]
 	}
-	return h.designatedBackups[route.ID]
+	return d.backups[1]
+}
+
+// getDesignatedBackup returns the backup that takes the tile if its preferred node fails, or 0.
+func (l *Log) getDesignatedBackup() topology.NodeID {
+	h := l.host
+	if _, isKnown := h.designatedBackups[l.route.ID]; !isKnown {
+		h.designatedBackups[l.route.ID] = designation{}
+		designateBackups(h.Topology.Routes.Values(), l.route.Node, h.designatedBackups)
+	}
+	d := h.designatedBackups[l.route.ID]
+	if l.log.getLength() >= h.MinStandbyBytes/standbyKeepDivisor {
+		// The other backup would have to load the tile whenever the busy shares change.
+		return d.chooseBackup(0)
+	}
+	return d.chooseBackup(h.computeTileShareShift(d.backups))
 }
 
 // designateBackups divides the tiles that prefer node about evenly among their backups. Of the tiles with the same two
 // backups, each takes one run, since consecutive tiles are often neighbours. The one that backs up more takes fewer.
 // With sites each takes half instead, since all nodes of a site fail together, and the two others must then get equal loads.
-func designateBackups(routes iter.Seq[*topology.Route], node *topology.Peer, designated map[cell.TileID]topology.NodeID) {
+func designateBackups(routes iter.Seq[*topology.Route], node *topology.Peer, designated map[cell.TileID]designation) {
 	groups, counts := map[[2]topology.NodeID][]cell.TileID{}, map[topology.NodeID]int{}
 	for route := range routes {
 		if route.Node == node && len(route.Replicas) > topology.BackupCount {
@@ -56,9 +77,7 @@ func designateBackups(routes iter.Seq[*topology.Route], node *topology.Peer, des
 			firstShare = 0.5
 		}
 		for index, tile := range tiles {
-			if designated[tile] = pair[1]; float64(index) < math.Round(firstShare*float64(len(tiles))) {
-				designated[tile] = pair[0]
-			}
+			designated[tile] = designation{pair, index, len(tiles), firstShare}
 		}
 	}
 }

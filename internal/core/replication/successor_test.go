@@ -33,7 +33,7 @@ func makeBallot(header stored.Header, nodes string, nonce uint64) *quorum.Ballot
 func TestCandidatesAgreeOnTheirOrder(t *testing.T) {
 	header := makeTestHeader(5)
 	getScorer := func(tile cell.TileID) func(topology.NodeID, ...bool) uint64 {
-		host := &Host{designatedBackups: map[cell.TileID]topology.NodeID{tile: topology.NodeID("BCD"[tile%3])}}
+		host := &Host{designatedBackups: map[cell.TileID]designation{tile: {backups: [2]topology.NodeID{0, topology.NodeID("BCD"[tile%3])}}}}
 		return (&Log{host: host, tile: tile, route: &topology.Route{ID: tile}}).scoreCandidate
 	}
 	for tile := range cell.TileID(64) {
@@ -56,10 +56,10 @@ func TestTilesOfANodeAreDividedEvenlyAmongItsBackups(t *testing.T) {
 		for index := range routes {
 			routes[index] = &topology.Route{ID: cell.TileID(index), Node: owner, Replicas: []*topology.Peer{owner, {ID: 'B'}, {ID: topology.NodeID(seconds[index%len(seconds)])}}}
 		}
-		designated, counts := map[cell.TileID]topology.NodeID{}, map[topology.NodeID]int{}
+		designated, counts := map[cell.TileID]designation{}, map[topology.NodeID]int{}
 		designateBackups(slices.Values(routes), owner, designated)
-		for _, node := range designated {
-			counts[node]++
+		for _, d := range designated {
+			counts[d.chooseBackup(0)]++
 		}
 		for _, node := range "B" + seconds {
 			if actual, expected := counts[topology.NodeID(node)], len(routes)/(len(seconds)+1); actual != expected {
@@ -75,10 +75,10 @@ func TestTilesOfASiteAreDividedEvenlyBetweenTheOtherTwo(t *testing.T) {
 		replicas := []*topology.Peer{owner, {ID: 'B', Site: "b"}, {ID: topology.NodeID("CDE"[index%3]), Site: "c"}}
 		routes[index] = &topology.Route{ID: cell.TileID(index), Node: owner, Replicas: replicas}
 	}
-	designated, counts := map[cell.TileID]topology.NodeID{}, map[topology.NodeID]int{}
+	designated, counts := map[cell.TileID]designation{}, map[topology.NodeID]int{}
 	designateBackups(slices.Values(routes), owner, designated)
-	for _, node := range designated {
-		counts[node]++
+	for _, d := range designated {
+		counts[d.chooseBackup(0)]++
 	}
 	if counts['B'] != len(routes)/2 {
 		t.Errorf("the only backup in site b takes %d tiles, expected %d", counts['B'], len(routes)/2)

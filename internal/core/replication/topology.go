@@ -151,5 +151,5 @@ func (h *Host) forgetDesignatedBackups(previous *topology.Local) {
 			isAffected[before.Node], isAffected[after.Node] = true, true
 		}
 	}
-	maps.DeleteFunc(h.designatedBackups, func(tile cell.TileID, _ topology.NodeID) bool { return isAffected[h.Topology.GetRoute(tile).Node] })
+	maps.DeleteFunc(h.designatedBackups, func(tile cell.TileID, _ designation) bool { return isAffected[h.Topology.GetRoute(tile).Node] })
 }

@@ -87,6 +87,8 @@ var (
 	ClaimRoutes = Feature{"the routes of claims", 7}
 	// RestoredLogs is stored.RecordLossAccepted with a Time of 1 or 2, which makes each owner of a restored tile wait for its views.
 	RestoredLogs = Feature{"the marks of restored logs", 7}
+	// BusyShares is wire.TypeBusyShare, by which two backups divide the tiles of a failed node.
+	BusyShares = Feature{"the busy shares of backups", 7}
 	// LateValues is wire.Exchange.LateValues.
 	LateValues = Feature{"the list of late values", 7}
 	// CursorRevisions is the revision in the cursors that package changefeed sends to clients.

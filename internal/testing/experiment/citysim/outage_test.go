@@ -25,6 +25,8 @@ type outageScenario struct {
 	// hasSites fails the first site of three instead of the first machine.
 	hasSites bool
 	fault    outageFault
+	// busyShares, unless nil, holds the share that each node measures.
+	busyShares []float64
 }
 
 type outageFault uint8
@@ -125,6 +127,12 @@ func runOutage(t testing.TB, s outageScenario) *outageMeter {
 		moveWatch(n, tile, epoch)
 	}
 	city.StartLoad(Clients{SendWrite: func(gateway *Gateway, write bench.Write) { m.sendWrite(gateway, write, city.Now()) }})
+	for index, share := range s.busyShares {
+		city.repeatAction(1, func() time.Duration {
+			city.Nodes[index].Submit(func(n *node.Node) { n.SetPressure(share) })
+			return 300 * time.Millisecond
+		})
+	}
 	city.RunFor(3 * time.Second)
 	defer startTrace(t, city)()
 	m.failedAt, m.packetCount = city.Now(), 0
@@ -219,6 +227,22 @@ func TestTilesOfALostSiteAreLoadedAndAgreedTogether(t *testing.T) {
 	// A watch that waited for its next heartbeat would take up to 250 ms more.
 	if _, gap, overlap := findWorst(m.watchGaps); gap > worst+170*time.Millisecond {
 		t.Errorf("overlap %s was agreed after %v, expected at most 170 ms after the last election at %v", overlap, gap, worst)
+	}
+}
+
+func TestBusierBackupTakesFewerTiles(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		busyShares    []float64
+		expectedCount int
+	}{{[]float64{0.7, 0.95, 0.6}, 5}, {[]float64{0.7, 0.3, 0.75}, 27}, {[]float64{0.7, 0.72, 0.69}, 20}} {
+		m := runOutage(t, outageScenario{seed: 1, tilesPerNode: 40, nodeCount: 3, hasSites: true, busyShares: c.busyShares})
+		// Backups that disagreed would give some tiles an owner only after a further failure timeout.
+		median, worst, _ := findWorst(m.ownerTimes)
+		if actual := m.ownedCounts[m.city.Nodes[1]]; actual != c.expectedCount || len(m.ownerTimes) != 40 || worst > median+50*time.Millisecond {
+			t.Errorf("with the busy shares %v, n1 took %d of %d tiles, the median after %v and the last after %v; expected %d of 40, within 50 ms",
+				c.busyShares, actual, len(m.ownerTimes), median, worst, c.expectedCount)
+		}
 	}
 }
 

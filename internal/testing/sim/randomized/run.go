@@ -246,6 +246,21 @@ func (r *run) startActivePhase() {
 	r.cluster.StartAll()
 	r.archive, r.replaysAtStart = map[*sim.Node][][]*sim.Packet{}, r.random.IntN(4) == 0
 	r.cluster.Network.Intercept, r.recordings = r.intercept, map[*sim.Node]*startRecording{}
+	if options := r.cluster.Options; options.BusyShare > 0 {
+		r.varyBusyShares(rand.New(rand.NewPCG(options.Seed, busyShareStream)))
+	}
+}
+
+// busyShareStream keeps the draws of varyBusyShares apart from all others of a seed.
+const busyShareStream = 120
+
+// varyBusyShares changes each node's share so often that the backups of a tile disagree on its successor at times.
+func (r *run) varyBusyShares(random *rand.Rand) {
+	for _, n := range r.cluster.Nodes {
+		share := pick(random, 0.51, 1)
+		n.Submit(func(machine *node.Node) { machine.SetPressure(share) })
+	}
+	r.scheduleWhileActive(300*time.Millisecond, func() { r.varyBusyShares(random) })
 }
 
 func (r *run) runMixedFaults() {

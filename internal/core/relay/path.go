@@ -147,8 +147,13 @@ func (p *path) sendProbe(relay topology.NodeID, purpose wire.ProbePurpose, isReq
 func (p *path) handleRequest(relay topology.NodeID, purpose wire.ProbePurpose) {
 	switch {
 	case purpose == wire.ProbeForAdoption:
+		previous := p.relay
 		p.relayRoundTrip = 0
 		p.setRelay(relay, true)
+		if previous != 0 && relay == 0 {
+			// The other node has found the failure first, and this one's own check of the path will not end in a switch.
+			p.router.suspectRelays(previous, true)
+		}
 	case relay != 0 || p.relay != 0:
 		// Otherwise the reply tests the path that this node uses.
 		p.check.begin(false)

@@ -13,3 +13,6 @@ In the same history, the overlap is then agreed after 0.6 s. A node whose relaye
 **Cost.** One round of probes for each such path.
 
 **Test.** `TestQuietPathLeavesTheRelayOfAFailedSite`. Without the fix, 5 of 9 paths keep their relay.
+
+**A second cause.** The test still failed with 8 of 100 seeds, and a change of the timing made seed 1 one of them. Only a node that had left a relay by its own check tested its other paths. One that was told to
+leave it by the other end did not, so a quiet path between two such nodes kept its relay. Such a node now tests them too. No seed of 200 fails, and the test runs 40.

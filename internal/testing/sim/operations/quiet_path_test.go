@@ -1,17 +1,28 @@
 package operations
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/core/relay"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 // K360: a path with few datagrams kept its failed relay, so the first exchange with a new owner behind it was lost.
 func TestQuietPathLeavesTheRelayOfAFailedSite(t *testing.T) {
-	r := startDistantRing(t, nil)
+	// In about one seed of twelve, both ends of a quiet path learn of the failure only from other nodes.
+	for offset := range uint64(40) {
+		t.Run(fmt.Sprint(*seed+offset), func(t *testing.T) {
+			t.Parallel()
+			checkQuietPathLeavesRelay(startDistantRing(t, func(options *sim.Options) { options.Seed += offset }))
+		})
+	}
+}
+
+func checkQuietPathLeavesRelay(r *distantRing) {
 	r.cutLink("s1", "s2")
 	relays := map[[2]topology.NodeID]topology.NodeID{}
 	for _, sender := range r.listSiteNodes("s1") {

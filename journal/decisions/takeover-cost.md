@@ -47,10 +47,36 @@ Six pinned processes on a busy host, paced like those machines, give a survivor'
 That is about 370 datagrams a second at the controller by calculation, where 3,400 were measured. A report is exempt for 10 s after a revision has changed one of the node's tiles, and if the node's
 health or state has changed, so moves, repairs and applies do not wait. Reports of differences would need a new encoding, and would still take 700 datagrams a second.
 
+## The busier backup takes fewer tiles
+
+Each survivor took 33 to 46 tiles, whatever its load. The eighth of the survivors that had been busiest when healthy logged 139 stalls in the 38 s after the takeover, and the least busy eighth 31.
+The worst was 94% busy, and had 22% of the run's slowest writes; the other backup of those tiles was 67% busy. The four next pairs with a node of 88% or more had a partner of 60 to 73%.
+
+| Option | Verdict |
+|---|---|
+| The balancer or shedding moves tiles afterwards | The busy node first pays for the takeover, and then for the handovers. Shedding also needs two backups with room. |
+| The busy share is part of an election's answer | Both backups load their tiles before the election, and would load the wrong ones. |
+| The owner divides its tiles beforehand | It could weigh them by their load too, but needs two new messages. Not built. |
+| **Busy nodes announce their share to the other replicas** | Chosen. It is two bytes in a datagram that leaves anyway, and an idle cluster sends none. |
+
+Three real processes ran on a busy host, and three busy loops shared the core of one backup. The other node was killed for 8 s. These are five pairs of concurrent runs, in ms.
+
+| | Even division | By the busy shares |
+|---|---|---|
+| Tiles that the slow backup took, of 80 | 40 | 10, 16, 23, 10, 21 |
+| Outage of the median tile | 1,348, 1,563, 4,497, 2,557, 1,528 | 935, 689, 3,433, 624, 1,380 |
+| Outage of the worst tile | 1,810, 2,155, 6,557, 6,940, 3,652 | 1,265, 914, 4,674, 909, 2,108 |
+| p99 of the first 2 s | 1,335, 1,688, 5,472, 3,326, 1,933 | 1,065, 668, 3,817, 627, 1,597 |
+| p99 of the rest of the outage | 140, 163, 3,097, 1,475, 647 | **3,097, 397,** 1,442, 659, 254 |
+
+The takeover was faster in every pair. The rest of the outage was slower in two; in the first a collection stalled the slow node, which remains the only backup of all tiles.
+The cost of a tile, 0.5% of a core, is an estimate from the national run. **The national layout has not run this yet.** A tile with a standby keeps its backup, since the other would have to load it.
+
 ## No gain, or not built
 
 | Idea | Reason |
 |---|---|
 | Recording the changes of small tiles during their load too | It saved a further 330 cells of 1,650 watches, and slows every load. |
+| The first bypass of a dead node by a broadcast asks about all of its tiles on that strip | Stale shortcuts cause about 45 bypasses at each survivor. With 18 simulated nodes the datagrams and the p99 did not change. |
 | Standbys for small tiles | They would remove 53 ms from a failover, and add the cells of 80 tiles to every collection of a healthy node. |
 | A better division of a dead node's tiles between its two backups | A survivor's exchanges grow by 1.65 for 1.5 times the tiles, so there is a tenth of them to gain. |

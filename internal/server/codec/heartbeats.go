@@ -19,46 +19,68 @@ const (
 // Invariant: a slot is empty, or equals the client's once that has decoded all output so far.
 type HeartbeatEncoder struct {
 	// slots is indexed by LocalOverlap.Index.
-	slots []eventSlot
+	slots  []eventSlot
+	fields fieldSlots
 }
 
 type eventSlot struct {
 	overlap         *topology.LocalOverlap
 	version, digest uint64
+	// strip and origin are the last of multiplex.ChangesField, or zero.
+	strip  *topology.LocalStrip
+	origin string
 }
 
 // Reset must follow an AppendEvents whose output is not sent.
-func (h *HeartbeatEncoder) Reset() { clear(h.slots) }
+func (h *HeartbeatEncoder) Reset() {
+	clear(h.slots)
+	h.fields = fieldSlots{}
+}
 
 // AppendEvents appends the events of a sheaf.v1.WatchResponse as of the node time now. They must be from this node's event loop.
 func (h *HeartbeatEncoder) AppendEvents(buffer []byte, events []WatchEvent, now time.Duration) []byte {
-	runStart := -1
+	var previous previousCell
+	runField, runStart := tagWatchEvents, 0
 	for index := range events {
 		event := &events[index]
 		event.SetSendTime(now)
-		if h.isRepetition(event) {
-			if runStart < 0 {
-				buffer, runStart = beginMessage(buffer, tagWatchHeartbeats)
+		if field := h.selectField(event); field != runField {
+			buffer = endRun(buffer, runField, runStart)
+			if runField = field; field != tagWatchEvents {
+				buffer, runStart = beginMessage(buffer, field)
 			}
+		}
+		switch runField {
+		case tagWatchHeartbeats:
 			buffer = appendHeartbeat(buffer, event)
-			continue
+		case tagWatchChanges:
+			buffer = h.appendChange(buffer, event, &previous)
+		default:
+			buffer = h.fillSlot(event.Append(buffer), event)
 		}
-		if runStart >= 0 {
-			buffer, runStart = endMessage(buffer, runStart), -1
-		}
-		buffer = h.fillSlot(event.Append(buffer), event)
 	}
-	if runStart >= 0 {
-		buffer = endMessage(buffer, runStart)
-	}
-	return buffer
+	return endRun(buffer, runField, runStart)
 }
 
-// isRepetition reports that Append would encode exactly what multiplex.HeartbeatsField stands for.
-func (h *HeartbeatEncoder) isRepetition(e *WatchEvent) bool {
-	hasOnlyVersion := e.Status == node.StatusAgreed && e.Reason == 0 && !e.ChangesCopy() && !e.IsPartial() && e.expiresInMs == 0 &&
+// endRun ends the consecutive events of one field. Each whole event is a message of its own.
+func endRun(buffer []byte, field tag, start int) []byte {
+	if field == tagWatchEvents {
+		return buffer
+	}
+	return endMessage(buffer, start)
+}
+
+// selectField returns the shortest field of a response that stands for exactly what Append would encode.
+func (h *HeartbeatEncoder) selectField(e *WatchEvent) tag {
+	isPlain := e.Status == node.StatusAgreed && e.Reason == 0 && !e.IsSnapshot && len(e.encodedCells) == 0 && !e.IsPartial() && e.expiresInMs == 0 &&
 		e.HasResidual && e.Residual == 0 && e.ResidualAge < time.Millisecond && e.District == nil && len(e.Coverage) == 0
-	return hasOnlyVersion && e.Overlap.Index < len(h.slots) && h.slots[e.Overlap.Index] == eventSlot{e.Overlap, e.Version, e.Digest}
+	if !isPlain || e.Size >= minSplitBytes || e.Overlap.Index >= len(h.slots) || h.slots[e.Overlap.Index].overlap != e.Overlap {
+		return tagWatchEvents
+	}
+	if slot := &h.slots[e.Overlap.Index]; len(e.Cells) == 0 && slot.version == e.Version && slot.digest == e.Digest {
+		return tagWatchHeartbeats
+	}
+	return tagWatchChanges
 }
 
 func appendHeartbeat(buffer []byte, e *WatchEvent) []byte {
@@ -78,6 +100,6 @@ func (h *HeartbeatEncoder) fillSlot(buffer []byte, e *WatchEvent) []byte {
 	if index >= len(h.slots) {
 		h.slots = append(h.slots, make([]eventSlot, index+1-len(h.slots))...)
 	}
-	h.slots[index] = eventSlot{e.Overlap, e.Version, e.Digest}
+	h.slots[index] = eventSlot{overlap: e.Overlap, version: e.Version, digest: e.Digest}
 	return appendVarint(buffer, tagWatchEventSlot, uint64(index))
 }

@@ -1,7 +1,7 @@
 package multiplex
 
 // A heartbeat repeats the name, the version and the digest of an earlier event. A watch with DeltaFlag gets it as a reference to that
-// event, in one or two bytes, so that all heartbeats of a connection fit in one segment. Its WatchResponse has two more fields, and
+// event, in one or two bytes, so that all heartbeats of a connection fit in one segment. Its WatchResponse has further fields, and
 // their position among the events counts (journal/decisions/delta-responses.md).
 const (
 	// EventSlotField is a varint below MaxEventSlotCount. The overlap, the version and the digest of the preceding event

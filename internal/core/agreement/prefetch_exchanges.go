@@ -85,7 +85,7 @@ func (l *localExchange) prefetchExchanges(endpoints []*Endpoint) {
 		for _, strip := range e.backlog.Strips {
 			e.tile.tracker.PrefetchStrip(strip)
 		}
-		if e.opposite != nil {
+		if e.opposite != nil && len(e.opposite.backlog.Strips) == len(e.backlog.Strips) {
 			l.locateCopies(e)
 		}
 	}
@@ -100,7 +100,7 @@ func (l *localExchange) prefetchExchanges(endpoints []*Endpoint) {
 	l.sides, l.copies = l.sides[:0], l.copies[:0]
 }
 
-// locateCopies extends copies for the backlog of e.
+// locateCopies extends copies for the backlog of e, whose opposite must have as many strips.
 func (l *localExchange) locateCopies(e *Endpoint) {
 	l.cells = e.backlog.AppendFirstCells(l.cells, maxPrefetchedCellCount)
 	for _, c := range l.cells {

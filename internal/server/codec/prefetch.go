@@ -24,9 +24,11 @@ func (e *WatchEvent) Prefetch(step int) {
 			prefetch.LoadSlice(overlap.ToOverlap)
 		}
 	case step == 2 && len(cells) > 0:
-		for index, maps := range overlap.ToOverlap {
+		for _, maps := range overlap.ToOverlap {
 			prefetch.LoadSlice(maps)
-			prefetch.LoadObject(&overlap.Strips[index].Index)
+		}
+		for _, strip := range overlap.Strips {
+			prefetch.LoadObject(&strip.Index)
 		}
 	}
 	for index := range cells {

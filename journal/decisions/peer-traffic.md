@@ -86,3 +86,70 @@ The goal of half the packets and half the bytes is missed. Of the 0.51 packets, 
 A wrong guess was that unsettled overlaps multiply the work after the loss of a site. Four surviving simulated nodes ran in cycles of 10, 60 and 110 ms, at which about 97%, 50% and none of the reads
 were agreed. Rounds replaced the renewals, and at 60 ms there were twice as many requests. But the packets fell from 1,900 to 1,500 and 1,200 a second, and four seconds took 2.4, 2.4 and 2.5 s
 of the simulator's CPU time. So the protocol adds no load there, but longer cycles do not shed any either.
+
+## With request ticks
+
+[Ticks](request-ticks.md) left a national node with 800 to 950 datagrams a second each way, and about 140 disk writes. The goal was again half of the datagrams and bytes, at the same commit latency.
+
+A throwaway build dumped every datagram of six pinned nodes with forced pacing: ticks of 12 ms, three sites, and 1,200 writes/s each. The least is what the promises need
+with such ticks if no message may wait. Each row counts the datagrams that such messages begin or fill.
+
+| For one node and second | Before | The least |
+|---|---|---|
+| A tick's appends to the primary, and their acknowledgements | 225 | 180: 83 each way, and the bytes beyond one datagram |
+| Commits of wide strips' cells, which follow a tick by a round trip, and their acknowledgements | 50 | 50 |
+| The secondary's batches, and their acknowledgements | 135 | 70: its 80 kB, and few batches |
+| Pushes to neighbours, rounds and their replies | 150 | 130 |
+| Renewals and their replies alone | 30 | 30 |
+| Probes, health checks, path checks and other batches | 50 | 10 |
+| **Datagrams** | **640** | **470** |
+| Disk writes | 208 | 125: one for each batch that the node acknowledges |
+
+The division of shared datagrams among the rows is approximate. Half is out of reach: 490 of the 640 were the first of their flush to their node, so even datagrams of unlimited size
+would save only a quarter. Of 370 kB, the logs' own bytes were half, the headers of appends and acknowledgements a fifth, and those of packets a seventh.
+
+### Each change alone
+
+The simulator was given the same ticks, cycles of 3 ms, and stalls of 8 ms on average in each 150. With nine nodes its counts by message were within about a tenth of the processes', except that it has more neighbours.
+Each row includes those above it. Runs that differ in an irrelevant detail differ by up to 8 datagrams.
+
+| | Datagrams | kB | Disk writes | Commit beyond the floor: p50, p99 in ms |
+|---|---|---|---|---|
+| Before | 711 | 376 | 223 | 4.7, 22.5 |
+| A late acknowledgement is no loss | 695 | 374 | 219 | 4.5, 22.7 |
+| The owner's disk write waits | 702 | 375 | 154 | 4.5, 22.5 |
+| The secondary gets a batch each 100 ms | 683 to 691 | 372 | 144 | 4.2, 21 to 23 |
+| Bundles | 647 to 656 | 355 | 144 | 4.2, 21 to 23 |
+
+- **Late acknowledgements.** Each tile's timeout counted as a loss, so one late batch started a [health check](health.md) of 96 datagrams, about once in three seconds. A timeout now counts once
+  the repetition has been answered first, or has timed out too. That delays the symptom of a real loss by one round trip.
+- **The owner's disk write.** A commit across sites waits a round trip anyway. The write now waits for one that a backup's acknowledgement needs, but at most for the shortest
+  round trip, less 1 ms and twice the last write. To the protocol that is a slower disk. A cycle without a write also sends its appends sooner.
+- **The secondary.** No tile lags more than about 200 ms, as before, but one busy tile may lag by 8 kB instead of 2. With a frozen machine, the last of 80 tiles had a new owner
+  after 251 to 269 ms, against 254 to 270, in six simulated cases.
+- **Bundles.** The datagrams of one flush to a node are joined, compressed and cut anew. Cutting alone saved about 10, and Snappy the rest, for 0.6 ms of CPU time a second with a warm cache.
+  [Earlier bundles](log-compression.md) only merged datagrams that fitted in one. They need cluster version 7, and one core: with more, compression had lowered the throughput.
+
+The last three apply only while the machine is more than half busy. Two pairs of real clusters ran side by side on a busy host, with seeds 1 and 2:
+
+| For each write | Before | After |
+|---|---|---|
+| Packets | 0.532, 0.564 | 0.506, 0.519 |
+| Bytes | 309, 313 | 300, 298 |
+| Disk writes | 0.173, 0.176 | 0.107, 0.119 |
+| The nodes' CPU time, µs | 208, 198 | 203, 189 |
+
+### Tried, and not kept
+
+| Option | Datagrams saved of about 690 | Verdict |
+|---|---|---|
+| Bundles in datagrams of 1,452 bytes, after a padded probe and with acknowledgements | 18 beyond small bundles; 43 without compression | Built and removed. The measured machines' tunnel fragments any packet above about 1,330 bytes, which no probe can notice, and it then costs twice. |
+| An append or an acknowledgement omits what the previous one has | 17, computed from the dump | Snappy saves more, because it also finds the cells that several tiles of a wide strip log. |
+| zstd or Huffman codes for bundles | 6 more than Snappy, and 5 fewer | zstd takes four times the CPU time, which is more than those packets cost. |
+| An append fills the first datagram that has room | 11 | Bundles include that. |
+| Large bundles that shrank little are not compressed for a while | 4 to 12 lost | The secondary's batches shrink little, but often by one datagram. A budget of 2 MiB/s bounds the work instead. |
+| A lazy batch that is nearly due leaves with other appends | at most 8 | Within the noise. |
+| A push's acknowledgement waits 40 ms instead of 10 | 0 | The replies that leave alone are those of rounds and of busy overlaps. |
+| After a lossless comparison, a path is first tested with direct probes alone | 10, with stalls of 20 ms | `TestLossyLinkIsBypassed` failed. Stalls still cause up to 35 datagrams of path probes a second. |
+| The secondary's appends fill the acknowledgements that go to it anyway | about 30, on paper | Not built. Only one node in three has such datagrams, and the receiver would have to delay its write and its answer, which time the link. |
+| Learned cells are logged only at a seal | up to 35, on paper | Not built: a failover would fetch them again. |

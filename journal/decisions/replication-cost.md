@@ -51,3 +51,18 @@ The rows add up. These changes were not timed one by one.
 | the second backup every 250 ms, and six batches in flight | 28 | 148 | No gain. With four tiles on a machine the p99 was 27.3 against 27.0. |
 
 Snapshots at eight times the live data would change the documented size of a log, and showed no gain in latency.
+
+## Cache misses
+
+On 216 one-core machines, replication's own code took 8% of a node's CPU time, about 4 µs for each append or acknowledgement. No function had over 0.6%: the samples were on loads
+of the log, the owner and its backups, which leave the cache between two ticks. The node now [prefetches](cache-misses.md) those for all tiles of a datagram.
+
+The simulator with nine paced nodes also finds its cache cold. These are the CPU times of handling and flushing appends and acknowledgements, over that of agreement in the same run, on a busy host:
+
+| | Three runs each |
+|---|---|
+| Before | 0.69, 0.72, 0.68 |
+| After | 0.58, 0.50, 0.54 |
+
+That is about 2% of a node. It includes two small changes that were not timed alone. A page's pointer is compared with nil, because the implicit check read the page's first byte, which was 0.5 to 0.9% of the machines' profiles.
+An append finds its route in the log instead of the cluster's map, which was 0.5%. Prefetching before a flush too gained nothing.

@@ -37,6 +37,9 @@ type Handler interface {
 	HandleRevision(peer *Peer)
 }
 
+// Prefetcher is a Handler that sees the frames of each datagram before its messages, to load their state into the processor's cache.
+type Prefetcher interface{ PrefetchMessages(frames []byte) }
+
 // Link is a node's side of the network.
 type Link struct {
 	Budgets [wire.ClassCount]Budget
@@ -179,6 +182,9 @@ func (l *Link) Receive(from topology.NodeID, payload []byte) error {
 	}
 	peer := l.GetPeer(from)
 	peer.observeHeader(header)
+	if prefetcher, isPrefetcher := l.handler.(Prefetcher); isPrefetcher {
+		prefetcher.PrefetchMessages(frames)
+	}
 	return codec.VisitFrames(frames, func(frame []byte) error { return l.dispatch(peer, frame, header) })
 }
 

@@ -109,6 +109,8 @@ func (n *Node) skipUndefined(message link.Message, err error) error {
 	return nil
 }
 
+func (n *eventHandler) PrefetchMessages(frames []byte) { n.host.PrefetchMessages(frames) }
+
 func (n *eventHandler) HandleRestart(peer *link.Peer) { n.host.HandleRestart(peer.ID) }
 
 func (n *eventHandler) HandleReturn(peer *link.Peer) { n.engine.HandleReturn(peer) }

@@ -21,13 +21,23 @@ func (l *pagedLog) getLength() uint64 { return l.end - l.start }
 
 func (l *pagedLog) getPageIndex(offset uint64) int { return int(offset/pageSize - l.start/pageSize) }
 
+// getTail returns the page that contains offset, from there on.
+func (l *pagedLog) getTail(offset uint64) []byte {
+	page := l.pages[l.getPageIndex(offset)]
+	// The implicit check would load the first byte of the page, which is rarely in the cache.
+	if page == nil {
+		return nil
+	}
+	return page[offset%pageSize:]
+}
+
 func (l *pagedLog) append(data []byte) {
 	for len(data) > 0 {
 		index := l.getPageIndex(l.end)
 		if index == len(l.pages) {
 			l.pages = append(l.pages, new([pageSize]byte))
 		}
-		size := copy(l.pages[index][l.end%pageSize:], data)
+		size := copy(l.getTail(l.end), data)
 		data, l.end = data[size:], l.end+uint64(size)
 	}
 }
@@ -47,7 +57,7 @@ func (l *pagedLog) read(buffer []byte, from, to uint64) []byte {
 	for from < to {
 		offset := from % pageSize
 		size := min(pageSize-offset, to-from)
-		buffer, from = append(buffer, l.pages[l.getPageIndex(from)][offset:offset+size]...), from+size
+		buffer, from = append(buffer, l.getTail(from)[:size]...), from+size
 	}
 	return buffer
 }

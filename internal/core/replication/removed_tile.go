@@ -11,6 +11,10 @@ import (
 // isUndefined reports that the tile has been removed, or that the node has yet to fetch the revision that adds it.
 // The node ignores every message about such a tile, so it needs no fence for one. A frozen replica does the same.
 func (h *Host) isUndefined(tile cell.TileID) bool {
+	if l := h.logsByTile[tile]; l != nil && l.route != nil {
+		// The routes of a large cluster are not in the processor's cache.
+		return h.isFrozen[tile]
+	}
 	return h.Topology.Revision != 0 && h.Topology.GetRoute(tile) == nil || h.isFrozen[tile]
 }
 

@@ -119,7 +119,6 @@ Each row includes those above it. Runs that differ in an irrelevant detail diffe
 | A late acknowledgement is no loss | 695 | 374 | 219 | 4.5, 22.7 |
 | The owner's disk write waits | 702 | 375 | 154 | 4.5, 22.5 |
 | The secondary gets a batch each 100 ms | 683 to 691 | 372 | 144 | 4.2, 21 to 23 |
-| Bundles | 647 to 656 | 355 | 144 | 4.2, 21 to 23 |
 
 - **Late acknowledgements.** Each tile's timeout counted as a loss, so one late batch started a [health check](health.md) of 96 datagrams, about once in three seconds. A timeout now counts once
   the repetition has been answered first, or has timed out too. That delays the symptom of a real loss by one round trip.
@@ -127,10 +126,9 @@ Each row includes those above it. Runs that differ in an irrelevant detail diffe
   round trip, less 1 ms and twice the last write. To the protocol that is a slower disk. A cycle without a write also sends its appends sooner.
 - **The secondary.** No tile lags more than about 200 ms, as before, but one busy tile may lag by 8 kB instead of 2. With a frozen machine, the last of 80 tiles had a new owner
   after 251 to 269 ms, against 254 to 270, in six simulated cases.
-- **Bundles.** The datagrams of one flush to a node are joined, compressed and cut anew. Cutting alone saved about 10, and Snappy the rest, for 0.6 ms of CPU time a second with a warm cache.
-  [Earlier bundles](log-compression.md) only merged datagrams that fitted in one. They need cluster version 7, and one core: with more, compression had lowered the throughput.
 
-The last three apply only while the machine is more than half busy. Two pairs of real clusters ran side by side on a busy host, with seeds 1 and 2:
+The last two apply only while the machine is more than half busy. Two pairs of real clusters ran side by side on a busy host, with seeds 1 and 2. The new build also had the
+bundles of the next section, which account for most of its fewer packets and bytes.
 
 | For each write | Before | After |
 |---|---|---|
@@ -143,13 +141,27 @@ The last three apply only while the machine is more than half busy. Two pairs of
 
 | Option | Datagrams saved of about 690 | Verdict |
 |---|---|---|
+| [Bundles](../prototypes/bundles.diff): the datagrams of one flush to a node are joined, compressed with Snappy and cut anew | 36, and 5% of the bytes | Built and removed. That is 0.4% of a core, of which the compression takes a quarter or more, for a new encoding. One lost part loses all, so they must also pause after a loss. |
 | Bundles in datagrams of 1,452 bytes, after a padded probe and with acknowledgements | 18 beyond small bundles; 43 without compression | Built and removed. The measured machines' tunnel fragments any packet above about 1,330 bytes, which no probe can notice, and it then costs twice. |
-| An append or an acknowledgement omits what the previous one has | 17, computed from the dump | Snappy saves more, because it also finds the cells that several tiles of a wide strip log. |
+| An append or an acknowledgement omits what the previous one has | 17, computed from the dump | Bundles save more, because Snappy also finds the cells that several tiles of a wide strip log. |
 | zstd or Huffman codes for bundles | 6 more than Snappy, and 5 fewer | zstd takes four times the CPU time, which is more than those packets cost. |
-| An append fills the first datagram that has room | 11 | Bundles include that. |
-| Large bundles that shrank little are not compressed for a while | 4 to 12 lost | The secondary's batches shrink little, but often by one datagram. A budget of 2 MiB/s bounds the work instead. |
+| An append fills the first datagram that has room | 11 | Too little for a second order of messages. |
 | A lazy batch that is nearly due leaves with other appends | at most 8 | Within the noise. |
 | A push's acknowledgement waits 40 ms instead of 10 | 0 | The replies that leave alone are those of rounds and of busy overlaps. |
 | After a lossless comparison, a path is first tested with direct probes alone | 10, with stalls of 20 ms | `TestLossyLinkIsBypassed` failed. Stalls still cause up to 35 datagrams of path probes a second. |
 | The secondary's appends fill the acknowledgements that go to it anyway | about 30, on paper | Not built. Only one node in three has such datagrams, and the receiver would have to delay its write and its answer, which time the link. |
 | Learned cells are logged only at a seal | up to 35, on paper | Not built: a failover would fetch them again. |
+
+### With a site down
+
+Ten simulated survivors of fifteen had ticks of 24 ms, cycles of 6 and stalls of 15 ms in each 100. Each sent 732 datagrams a second: 320 to its backup, of which 190 followed another in the same flush,
+393 to about eight neighbours, and 19 to the dead site. It had 2.5 to 3.5 times the exchanges and broadcasts of a healthy node, since half of a failed node's tiles are on each side of the two sites' link.
+
+| A message that waits for another datagram | Datagrams saved |
+|---|---|
+| A push's acknowledgement, 30 ms instead of 10 | 12 |
+| A broadcast's acknowledgement, 20 ms | 8 |
+| A renewal and its reply, 12 ms each | 32 |
+| All three: 40, 30 and 20 ms | 58, or 0.6% of a core |
+
+None was kept. The first two delay the repair of a loss, and the third takes a quarter of a watch's timeout when it is scarcest. The rest of the neighbours' datagrams carry a push, a round or its reply, for which a client waits.

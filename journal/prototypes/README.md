@@ -16,3 +16,5 @@ Each figure is the p99 write-to-agreed of one run on one-core machines.
 | the same with no wait for the previous batch | | 1.13, 1.10 | 1,303 |
 
 The three-hop write was rejected. [watch-cost.md](../decisions/watch-cost.md) and [replication-cost.md](../decisions/replication-cost.md) describe what was built.
+
+[bundles.diff](bundles.diff) is a later and complete one, which applies to commit adbbaebf. [peer-traffic.md](../decisions/peer-traffic.md#tried-and-not-kept) has its gain.

@@ -77,4 +77,6 @@ Over 17 s with a mean of 10,700 writes/s, one node used 0.39 cores, and a reques
 
 The district stays on a node for about 12 s. A move within a site pauses its tile twice, and took 3 to 10 s in the national run. In the controller's model the balancer followed the district with 362 moves in 40 s, each as the load ended.
 A saturation must now last 15 s before a region moves, and there are none. On seeds 1 to 8 of the nine simulated nodes, the highest busy share is then 0.76 to 0.83, and once 0.88.
-What could carry the load is a placement that deals each district's tiles to more nodes beforehand. That splits more overlaps all day, and was not built.
+What could carry the load is a placement that deals each district's tiles to more nodes beforehand. That splits more overlaps all day; [placement](placement.md#closed-groups-of-three-against-two-wider-placements) has its price.
+
+One-core machines have since got [other thresholds](balancing-slow-machines.md).

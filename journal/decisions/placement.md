@@ -30,3 +30,33 @@ One pair of dense runs at commit e8af78c with seed 71, which has the busiest ove
 
 The guess was that halving the cut would halve the exchanges. It removes a quarter, because the remaining overlaps of two nodes still need a datagram.
 The difference in latency is within the noise.
+
+## Closed groups of three against two wider placements
+
+With sites, a node has one region of 80 tiles, and three machines back up only each other. A slow or dead machine's load thus falls on two others, and a district of the rush hour on one.
+
+| Placement | |
+|---|---|
+| Triples | The default. |
+| Spread | A node's tiles share a first backup and have three second ones, so it has four successors. |
+| Interleaved | Triples, but a node has two regions of 40 tiles, half a site apart. |
+
+These are single runs on the 15 simulated machines of [balancing-slow-machines](balancing-slow-machines.md#the-model), with seed 1 and without balancing. `-core-placement` selects the row.
+Each figure is the range over intervals of 5 s.
+
+| | Triples | Spread | Interleaved |
+|---|---|---|---|
+| Healthy: datagrams for each write | **0.75** | 1.05 to 1.06 | 0.91 to 0.92 |
+| p99 write-to-agreed, ms | **78 to 91** | 96 to 108 | 94 to 114 |
+| One machine with 60% steal: p99 | **136 to 178** | 152 to 170 | 165 to 178 |
+| A lost site, from 5 s on: datagrams | **0.55** | 0.71 | 0.64 to 0.66 |
+| p50; p99 | **39; 147 to 155** | 48; 202 to 206 | 45; 186 to 204 |
+| 24,000 further writes/s to a moving district of 80 tiles: p99 | 556 to 2,900 | 825 to 3,685 | **176 to 1,878** |
+| Failed writes, of 840,000 | 11,216 | 4,511 | **0** |
+
+**Triples stay the default.**
+
+- The guess that more successors would help with a lost site was wrong. Every survivor inherits 40 tiles in either placement, and the further pairs cost datagrams when no core has time for them.
+- A slow machine keeps its tiles, so its successors do not matter. The balancer chooses its targets from the whole site.
+- The rush hour saturates the owners, which only interleaving relieves. It costs 22% more datagrams and a fifth of the p99 all day, and still leaves a saturated core. The model omits a further cost: each client would reach more nodes.
+  An operator who expects such a district can interleave the `node` of the tiles in the file.

@@ -16,7 +16,26 @@ func (p *process) getCoreBacklog() time.Duration { return max(p.coreBusyUntil-p.
 
 // chargeCore limits the backlog, since a process that sends more than its core allows still reads between its flushes.
 func (p *process) chargeCore(packetCount int) {
-	p.coreBusyUntil = p.cluster.now + min(p.getCoreBacklog()+time.Duration(packetCount)*p.node.PacketCost, maxCoreBacklog)
+	p.occupyCore(time.Duration(packetCount) * p.node.PacketCost)
+}
+
+func (p *process) occupyCore(duration time.Duration) {
+	p.coreBusyUntil = p.cluster.now + min(p.getCoreBacklog()+duration, maxCoreBacklog)
+}
+
+// OccupyCore queues other work on the core of a running node, such as that for its clients, or the time that its hypervisor withholds.
+func (n *Node) OccupyCore(duration time.Duration) {
+	if n.IsRunning() {
+		n.process.occupyCore(duration)
+	}
+}
+
+// GetCoreBacklog returns the time until the node's core has done its queued work.
+func (n *Node) GetCoreBacklog() time.Duration {
+	if !n.IsRunning() {
+		return 0
+	}
+	return n.process.getCoreBacklog()
 }
 
 // enqueueOnCore returns the time until the process reads a datagram that arrives now.

@@ -34,6 +34,10 @@ func startCity(ctx context.Context, shape generate.Options, settings sim.Options
 	if err != nil {
 		return nil, err
 	}
+	return startCityFromFile(ctx, file, settings, workload)
+}
+
+func startCityFromFile(ctx context.Context, file *topology.File, settings sim.Options, workload bench.Workload) (_ *City, err error) {
 	c := &City{Workload: workload, Gateways: map[string]*Gateway{}}
 	if c.Cluster, err = StartCluster(file, settings); err != nil {
 		return nil, err
@@ -73,6 +77,9 @@ func (c *City) StartLoad(clients Clients) {
 	c.repeatAction(c.Workload.OverlapReadRate, func() time.Duration {
 		side, interval := c.Source.DrawOverlapRead()
 		owner, tile := c.Gateways[side.Tile].GetOwner()
+		if tile == nil {
+			return interval
+		}
 		request := &node.ReadOverlapRequest{Overlap: tile.OverlapsByName[side.Overlap], Timeout: ReadTimeout, Done: func(node.OverlapResult, error) {}}
 		if clients.ReadOverlap != nil {
 			request.Done = clients.ReadOverlap(request.Overlap)
@@ -83,6 +90,9 @@ func (c *City) StartLoad(clients Clients) {
 	c.repeatAction(c.Workload.TileReadRate, func() time.Duration {
 		tileName, interval := c.Source.DrawTileRead()
 		owner, tile := c.Gateways[tileName].GetOwner()
+		if tile == nil {
+			return interval
+		}
 		request := &node.ReadTileRequest{Tile: tile, Timeout: ReadTimeout, Done: func(node.TileResult, error) {}}
 		if clients.ReadTile != nil {
 			request.Done = clients.ReadTile(tile)

@@ -55,9 +55,14 @@ func (g *Gateway) SendWrites(writes []bench.Write, done func(node.WriteResults, 
 func (g *Gateway) sendAttempt(writes []bench.Write, deadline time.Duration, done func(node.WriteResults, error)) {
 	g.sequence++
 	owner, tile := g.GetOwner()
+	retry := func() { g.sendAttempt(writes, deadline, done) }
+	if tile == nil {
+		g.cluster.Schedule(retryInterval, retry)
+		return
+	}
 	request := &node.WriteRequest{Tile: tile, Producer: "gateway", Sequence: g.sequence, Done: func(results node.WriteResults, err error) {
 		if err != nil && isNotOwner(err) && g.cluster.Now() < deadline {
-			g.cluster.Schedule(retryInterval, func() { g.sendAttempt(writes, deadline, done) })
+			g.cluster.Schedule(retryInterval, retry)
 		} else {
 			done(results, err)
 		}

@@ -12,6 +12,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [agreement](decisions/agreement.md): One exchange for gossip and agreement
 - [archive](decisions/archive.md): The archive journals two streams, and seals them into Parquet
 - [balancing-regions](decisions/balancing-regions.md): The balancer keeps neighbours together
+- [balancing-slow-machines](decisions/balancing-slow-machines.md): The balancer relieves only the slow one-core machines
 - [balancing](decisions/balancing.md): Placing nodes by their load
 - [batching-loopback](decisions/batching-loopback.md): The client's hold on loopback
 - [batching](decisions/batching.md): Batching on one-core machines

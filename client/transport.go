@@ -33,8 +33,9 @@ type transport struct {
 	http1Pool      *http.Transport
 	http1Addresses sync.Map
 	// upgrader speaks HTTP/1.1, for connections that then switch to another protocol.
-	upgrader *http.Transport
-	scheme   string
+	upgrader        *http.Transport
+	refusedUpgrades refusedDials
+	scheme          string
 	// credentials is nil for a cluster without them.
 	credentials *credentialSource
 	// clusterID holds the value of ClusterIDHeader. Without Config.ClusterID, it is nil until the first topology.
@@ -234,6 +235,9 @@ func (t *transport) upgrade(ctx context.Context, destination endpoint) (socket u
 	if destination.isGateway {
 		return socket, errUpgradeDeclined // A node forwards nothing from an upgraded connection.
 	}
+	if err := t.refusedUpgrades.findRefusal(destination.address); err != nil {
+		return socket, err
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.formatBaseURL(destination.address)+multiplex.Path, nil)
 	if err != nil {
 		return socket, err
@@ -243,6 +247,7 @@ func (t *transport) upgrade(ctx context.Context, destination endpoint) (socket u
 	request.Header.Set(multiplex.UploadProgressHeader, "true")
 	t.addHeaders(request, destination)
 	response, err := t.checkResponse(t.credentials.send(request, t.upgrader.RoundTrip))
+	t.refusedUpgrades.recordResult(destination.address, err)
 	// A proxy that accepts only HTTP/2 answers with a frame, which net/http reports without a type.
 	if err != nil && strings.Contains(err.Error(), "malformed HTTP") {
 		return socket, errUpgradeDeclined

@@ -47,9 +47,14 @@ The first three were compared in one pair of runs with 24 nodes. Both were overl
 
 With 9 nodes, two pairs of runs showed no gain in the median outage: 1.1 and 1.5 s without, 1.4 and 2.9 s with. HTTP/2 handlers took at most 22 ms in a second in those without, so the feedback had hardly begun. The effect on real machines is not measured here.
 
+## Dials of a killed node
+
+A client dialed a killed node at each retry of each tile. That was left alone at first, since no survivor sees it. But a dial costs the client about 135 µs and two packets, and on the national layout
+each generator has the clients of six such nodes. A client now remembers a refusal for 50 ms. With two killed nodes and 48 clients on one busy host, the dials of the first 0.75 s fell from 2,098 to 400, in one run each.
+A restarted node is reached up to 50 ms later. A dial that times out is not remembered.
+
 ## Not done
 
 - The survivors have 1.5 times the load, and must load their new tiles and collect the garbage of that. A node without that headroom still recovers slowly, and a watch is unsettled for as long as its rounds exceed 100 ms.
 - The tiles of an owner that is alive but silent still probe one by one after the first probe. Dropping those would let a tile without a quorum keep the others from a gateway that works.
-- A client dials a dead node at each retry: 990 times in 1.2 s for 80 tiles, without network delay. Concurrent calls share a dial, so a network limits that to one in each round trip, and no survivor sees it.
 - The TypeScript client is unchanged.

@@ -33,8 +33,22 @@ func (w *watch) deliverEvents(events []*sheafv1.WatchEvent, arrivalTime time.Tim
 		w.callHandler(event, w.getResponseAge)
 		w.expireOverlaps(sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT)
 	}
+	// After the heartbeats, the timer would otherwise fire although no overlap has expired.
+	if 2*len(events) >= len(w.overlaps) {
+		w.nextExpiry = w.findEarliestExpiry()
+	}
 	w.setExpiryTimer()
 	return w.handlerError
+}
+
+// findEarliestExpiry returns zero if no overlap is agreed. The caller holds the mutex.
+func (w *watch) findEarliestExpiry() (earliest time.Time) {
+	for _, overlap := range w.overlaps {
+		if !overlap.expiry.IsZero() {
+			earliest = chooseEarlier(cmp.Or(earliest, overlap.expiry), overlap.expiry)
+		}
+	}
+	return earliest
 }
 
 // expireOverlaps unsettles each overlap whose expiry has passed. The caller holds the mutex.

@@ -125,7 +125,8 @@ func TestDeltaReadWithoutChecksumFails(t *testing.T) {
 
 func TestHeartbeatTakesOneByte(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
-		const heartbeatCount, maxResponseBytes = 8, multiplex.HeaderBytes + 7 // with two tags, a length and elapsed_ms
+		// A response also has two tags, a length and elapsed_ms. The overlap's probe, whose time is random, adds an age of two bytes.
+		const heartbeatCount, maxResponseBytes = 8, multiplex.HeaderBytes + 9
 		west := startCluster(t).west
 		west.commitWrites(t, newPositionWrite("train", 2000))
 		west.readAgreed(t)
@@ -134,7 +135,7 @@ func TestHeartbeatTakesOneByte(t *testing.T) {
 		var sizes []int64
 		errDone := errors.New("the watch has had all its events")
 		err := store.Watch(t.Context(), &sheafv1.WatchRequest{Tile: "west", Overlaps: []string{"west-central"}}, func(event *sheafv1.WatchEvent) error {
-			sizes = append(sizes, byteCount.Swap(0))
+			sizes, event.PreviousAgreedAgeMs = append(sizes, byteCount.Swap(0)), 0
 			if expected == nil {
 				expected = proto.CloneOf(event)
 				expected.Cells, expected.Snapshot = nil, false

@@ -45,6 +45,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [dashboard-focus](decisions/dashboard-focus.md): The dashboard of a large cluster surveys its focus
 - [dashboard](decisions/dashboard.md): Dashboard
 - [delayed-acknowledgements](decisions/delayed-acknowledgements.md): The Go client delays its TCP acknowledgements
+- [delta-responses](decisions/delta-responses.md): A node sends the Go client only what it lacks
 - [dense-edge](decisions/dense-edge.md): The dense layout outside the core
 - [dense-failover](decisions/dense-failover.md): The failover of a machine with 40 tiles
 - [dense-tail](decisions/dense-tail.md): The tail of the dense layout

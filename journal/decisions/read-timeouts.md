@@ -24,3 +24,14 @@ The simulated regional city had 480 tiles on 12 nodes and cycles of 5 ms. Each n
 |---|---|---|
 | Before | 32 | 27 |
 | After | 1 | 27 |
+
+## What remains
+
+A read between two nodes takes four hops in sequence: to the neighbour, to its backup and back, and the reply. In each of 16 sampled failures, stalls of those machines filled most of the timeout.
+In a run on 54 real machines, 370 of 1.17 million reads were unsettled. 358 of them were between two nodes, and 291 at two machines.
+
+| Option | Why it was not built |
+|---|---|
+| The reader asks the neighbour's backup itself, beside the round | It would have saved about half of those 16. It needs a new rule of confirmation, more partners and about 100 more packets a second at each node. |
+| The timeout omits the time for which the reader's own node was stalled | That is a longer timeout. |
+| The neighbour's lease replaces its confirmation | Reads would then depend on clocks, against the fault model. |

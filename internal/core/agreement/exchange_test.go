@@ -75,6 +75,8 @@ func (n *testNode) Confirm(done func(bool))                         { n.confirma
 func (n *testNode) IsConfirmedSince(uint64) bool                    { return true }
 func (n *testNode) IsConfirmationOverdue() bool                     { return false }
 func (n *testNode) IsLeasedAt(time.Duration) bool                   { return true }
+func (*testNode) HasPendingWrites(*topology.LocalOverlap) bool { return false }
+
 func (n *testNode) HasUncommittedCells(*topology.LocalOverlap) bool { return n.hasUncommittedCells }
 func (n *testNode) CommitShownCells(done func(bool))                { n.commits = append(n.commits, done) }
 func (n *testNode) HandleSynchronized(*topology.LocalOverlap)       {}

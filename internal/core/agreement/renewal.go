@@ -167,7 +167,9 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 	for index, entry := range request.Entries {
 		e := unchanged[index]
 		isPaired := e != nil && e.pairing == pairingComplete && e.neighbour.nonce == received.Nonce && entry.Reverse() == e.getEnvelope()
-		if !isPaired || !e.retainVersion(entry.Version) {
+		// A pending write counts as a change. Its push would follow the heartbeat too closely to serve the watch.
+		isChanging := isPaired && !peer.IsSelf() && e.tile.owner.HasPendingWrites(e.Overlap)
+		if !isPaired || isChanging || !e.retainVersion(entry.Version) {
 			unchanged[index] = nil
 		}
 	}

@@ -90,8 +90,14 @@ func (e *Endpoint) hasMessage() bool {
 	case e.outgoing == requestUrgent:
 		return mustAnswer || e.hasUnsentCells && e.maySendBeforeReply()
 	}
-	hasCells := e.backlog.HasEagerCells() && (e.outgoing == requestNone || e.hasUnsentCells)
+	hasCells := e.backlog.HasEagerCells() && (e.outgoing == requestNone || e.hasUnsentCells && !e.expectsAckSoon())
 	return mustAnswer || hasCells || e.isProbeDue || e.search != nil || e.needsRound() || e.outgoing == requestNone && e.hasDueMarks()
+}
+
+// expectsAckSoon reports that the neighbour would have sent the late acknowledgement of the last push when another arrived.
+// A watch could not use that one, whose view precedes the first one's event, and its round would take longer than the wait.
+func (e *Endpoint) expectsAckSoon() bool {
+	return e.received.HasReaders && e.engine.Clock.Now-e.sentMessages[e.awaitedID%sentMessageCount].sentAt >= gossip.MaxAckDelay
 }
 
 // maySendBeforeReply reports that new cells need not wait for the reply to the last message. Under a binding gossip budget,
@@ -112,7 +118,9 @@ func (e *Endpoint) maySendBeforeReply() bool {
 func (e *Endpoint) allowsLateReply(message *wire.Exchange) bool {
 	isPush := len(message.Cells) > 0 && len(message.Cells) <= maxPushBytes && !message.IsRound && !message.IsPartial && message.Bounds == nil
 	isHealthy := e.digests == digestsMatched && !e.isProbeDue && e.search == nil && e.missCount == 0 && !e.repair.isActive
-	return isPush && isHealthy && e.engine.Clock.Now-e.busyAt >= minQuietInterval
+	isQuiet := isPush && isHealthy && e.engine.Clock.Now-e.busyAt >= minQuietInterval
+	// The push of a pending write serves a watch only if it echoes that acknowledgement.
+	return isQuiet && (!e.received.HasReaders || !e.tile.owner.HasPendingWrites(e.Overlap))
 }
 
 func (e *Endpoint) checkInvariants() {

@@ -34,6 +34,8 @@ type Owner interface {
 	PrefetchStrip(*section.Strip)
 	// PrepareLearning reports that the neighbour on a strip is committing a write to it.
 	PrepareLearning(*section.Strip)
+	// HasPendingWrites reports that a write to an overlap waits for a remote backup.
+	HasPendingWrites(*topology.LocalOverlap) bool
 	// HasUncommittedCells reports that an overlap has a cell which is only in the log of another neighbour.
 	// CommitShownCells calls done once all such cells have committed, or have failed to.
 	HasUncommittedCells(*topology.LocalOverlap) bool

@@ -7,6 +7,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // The first cell of a sealed strip waits for a commit at its receiver, after that at its writer. Across sites each takes a round
@@ -26,6 +27,8 @@ const noticeIdleDuration = sealIdleDuration - time.Second
 type earlyOpening struct {
 	// writtenAt is the node time of the tile's last write, or 0. It is kept only while the backups are remote.
 	writtenAt time.Duration
+	// writeOffset is the offset in the log of that write's record.
+	writeOffset uint64
 	// opening is set while the marker that a notice has caused waits for its commit.
 	opening *cellCommit
 }
@@ -42,8 +45,15 @@ func (t *ownedTile) announceWrites(updates []section.Update) {
 		if !isWide(strip) && (logging.writtenAt == 0 || now-logging.writtenAt >= noticeIdleDuration) {
 			t.endpoints.SendWriteNotice(strip)
 		}
-		logging.writtenAt = now
+		logging.writtenAt, logging.writeOffset = now, t.CommitEnd()+t.CountPendingBytes()
 	}
+}
+
+// HasPendingWrites implements agreement.Owner.
+func (t *ownedTile) HasPendingWrites(overlap *topology.LocalOverlap) bool {
+	return t.CountPendingBytes() > 0 && slices.ContainsFunc(overlap.Strips, func(strip *topology.LocalStrip) bool {
+		return t.strips[strip.Index].writeOffset >= t.CommitEnd()
+	})
 }
 
 // PrepareLearning implements agreement.Owner.

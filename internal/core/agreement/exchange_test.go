@@ -68,13 +68,13 @@ func (n *testNode) Defer(peer *link.Peer, class wire.Class, message []byte, _ ti
 	n.Send(peer, class, message)
 }
 
-func (n *testNode) HandleOwnerChange(entry *directory.Entry)        { n.engine.HandleOwnerChange(entry) }
-func (n *testNode) HandleSuspicion(cell.TileID)                     {}
-func (n *testNode) OwnerEpoch() uint64                              { return 1 }
-func (n *testNode) Confirm(done func(bool))                         { n.confirmations = append(n.confirmations, done) }
-func (n *testNode) IsConfirmedSince(uint64) bool                    { return true }
-func (n *testNode) IsConfirmationOverdue() bool                     { return false }
-func (n *testNode) IsLeasedAt(time.Duration) bool                   { return true }
+func (n *testNode) HandleOwnerChange(entry *directory.Entry)   { n.engine.HandleOwnerChange(entry) }
+func (n *testNode) HandleSuspicion(cell.TileID)                {}
+func (n *testNode) OwnerEpoch() uint64                         { return 1 }
+func (n *testNode) Confirm(done func(bool))                    { n.confirmations = append(n.confirmations, done) }
+func (n *testNode) IsConfirmedSince(uint64) bool               { return true }
+func (n *testNode) IsConfirmationOverdue() bool                { return false }
+func (n *testNode) IsLeasedAt(time.Duration) bool              { return true }
 func (*testNode) HasPendingWrites(*topology.LocalOverlap) bool { return false }
 
 func (n *testNode) HasUncommittedCells(*topology.LocalOverlap) bool { return n.hasUncommittedCells }

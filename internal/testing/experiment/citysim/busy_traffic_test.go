@@ -13,8 +13,7 @@ import (
 type pacedCost struct {
 	diskWriteCount, packetCount int
 	// lazyBatchCount counts the flushes with appends between the two sites that are not each other's primary.
-	lazyBatchCount                    int
-	medianCommitDelay, p99CommitDelay time.Duration
+	lazyBatchCount int
 }
 
 func measurePacedCost(t *testing.T, m *regionalMeter, busyShare float64) (cost pacedCost) {
@@ -38,8 +37,21 @@ func measurePacedCost(t *testing.T, m *regionalMeter, busyShare float64) (cost p
 	}
 	m.measure(t, time.Second)
 	city.OnDurable, city.Network.Intercept = nil, nil
-	cost.medianCommitDelay, cost.p99CommitDelay = getPercentile(m.commitDelays, 50), getPercentile(m.commitDelays, 99)
 	return cost
+}
+
+// sampleCommitDelays draws new phases for the nodes' cycles, which move the p99 of one interval by up to 1 ms.
+func sampleCommitDelays(t *testing.T, m *regionalMeter, busyShare float64) []time.Duration {
+	city := m.city
+	for _, n := range city.Nodes {
+		n.Submit(func(machine *node.Node) { machine.SetPressure(busyShare) })
+		n.Pause()
+		city.RunFor(city.Options.CycleInterval + time.Duration(city.Random.Int64N(int64(city.Options.CycleInterval))))
+		n.Resume()
+	}
+	city.RunFor(100 * time.Millisecond)
+	m.measure(t, 300*time.Millisecond)
+	return m.commitDelays
 }
 
 func TestBusyNodesSaveDiskWritesAndBatchesWithoutDelayingCommits(t *testing.T) {
@@ -54,9 +66,15 @@ func TestBusyNodesSaveDiskWritesAndBatchesWithoutDelayingCommits(t *testing.T) {
 		t.Errorf("a busy node sent its secondary %d batches, expected at most %d", busy.lazyBatchCount, limit)
 	}
 	const tolerance = 500 * time.Microsecond
-	if busy.medianCommitDelay > idle.medianCommitDelay+tolerance || busy.p99CommitDelay > idle.p99CommitDelay+tolerance {
-		t.Errorf("commits on busy nodes took %v and %v beyond the floor at the p50 and p99, expected %v and %v within %v",
-			busy.medianCommitDelay, busy.p99CommitDelay, idle.medianCommitDelay, idle.p99CommitDelay, tolerance)
+	var idleDelays, busyDelays []time.Duration
+	for range 20 {
+		idleDelays = append(idleDelays, sampleCommitDelays(t, m, 0)...)
+		busyDelays = append(busyDelays, sampleCommitDelays(t, m, 1)...)
+	}
+	for _, percentile := range []int{50, 99} {
+		if actual, expected := getPercentile(busyDelays, percentile), getPercentile(idleDelays, percentile); actual > expected+tolerance {
+			t.Errorf("commits on busy nodes took %v beyond the floor at the p%d, expected %v within %v", actual, percentile, expected, tolerance)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package tile
 
 import (
 	"errors"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/expiry"
@@ -26,6 +27,8 @@ type ownedTile struct {
 	frozenBytes int64
 
 	learnedLog
+	// recordsSentAt is when records last left for the backups.
+	recordsSentAt time.Duration
 	staleStrips
 	shown     shownCells
 	deferred  deferredBroadcasts
@@ -101,7 +104,9 @@ func (t *ownedTile) needsReload() bool { return t.isOutdated() || t.host.Install
 func (t *ownedTile) PrepareSend(hasRecords bool) {
 	if hasRecords {
 		t.commitDeferredBroadcasts()
-		t.addLearnedCells()
+		if !t.postponesLearnedCells() {
+			t.addLearnedCells()
+		}
 	}
 	t.changes.notices.Flush()
 	t.logRewriter.advance()

@@ -23,7 +23,9 @@ const (
 	CellText
 	CellKindMask = 3
 
-	HasStripFlag, HasOriginFlag, HasFieldFlag = 1 << 2, 1 << 3, 1 << 4
+	HasStripFlag  = 1 << 2
+	HasOriginFlag = 1 << 3
+	HasFieldFlag  = 1 << 4
 
 	FieldSlotShift = 5
 	FieldSlotCount = 1 << (8 - FieldSlotShift)

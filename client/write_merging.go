@@ -35,7 +35,7 @@ const (
 	// maxMergedSpan bounds how much sooner than its RetryTimeout a member can expire.
 	maxMergedSpan = 100 * time.Millisecond
 	// From a window of minBatchedWindow, up to maxBatchedCount requests wait in the queue for the connection's next batch.
-	minBatchedWindow = 4
+	minBatchedWindow = 1
 	maxBatchedCount  = 256
 	// From a window of minPacedWindow, requests leave minMergeInterval apart, and twice as far for each further
 	// windowPerDoubling. The window then lasts for 500 ms at any rate.

@@ -266,3 +266,28 @@ func TestRequestsOfOneBatchAreMerged(t *testing.T) {
 		})
 	})
 }
+
+func TestRequestsOfATileWithOneUnansweredRequestAreMerged(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const burstCount, burstLength, commitLatency = 100, 4, 24 * time.Millisecond
+		node := startFakeNode(t)
+		node.acceptsUpgrades.Store(true)
+		node.commitLatency = commitLatency
+		store := node.connect(t, withoutTimeouts)
+		for burst := range int64(burstCount) {
+			var unfinished sync.WaitGroup
+			for index := range int64(burstLength) {
+				unfinished.Add(1)
+				store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite("key", burst*burstLength+index)}, func([]*sheafv1.WriteResult, error) { unfinished.Done() })
+				time.Sleep(100 * time.Microsecond)
+			}
+			unfinished.Wait()
+		}
+		// The first write of a burst leaves at once, and the others share the next batch.
+		node.update(func() {
+			if expected := burstCount * 5 / 2; node.commitCount > expected {
+				t.Errorf("%d bursts of %d writes took %d requests, expected at most %d", burstCount, burstLength, node.commitCount, expected)
+			}
+		})
+	})
+}

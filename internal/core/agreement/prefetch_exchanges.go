@@ -3,6 +3,7 @@ package agreement
 import (
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/prefetch"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 )
@@ -46,17 +47,23 @@ func (e *Endpoint) prefetchFields() {
 	prefetch.LoadObject(&e.isOffering)
 }
 
+// mayAgreeLocally is false for most endpoints that agreeLocally will refuse.
+func (e *Endpoint) mayAgreeLocally() bool {
+	return e.opposite != nil && e.incoming == requestNone && e.outgoing == requestNone
+}
+
 // prefetchExchanges loads both sides of endpoints, and the first cells that an exchange within the node would copy.
 func (l *localExchange) prefetchExchanges(endpoints []*Endpoint) {
 	for _, e := range endpoints {
 		e.prefetchFields()
 	}
 	for _, e := range endpoints {
-		if !e.isDirty {
+		// An endpoint that waits for a reply has little to do.
+		if !e.isDirty || e.outgoing == requestUrgent && !e.isReplyPending() {
 			continue
 		}
 		l.sides = append(l.sides, e)
-		if e.opposite != nil {
+		if e.mayAgreeLocally() {
 			e.opposite.prefetchFields()
 			l.sides = append(l.sides, e.opposite)
 		}
@@ -85,7 +92,7 @@ func (l *localExchange) prefetchExchanges(endpoints []*Endpoint) {
 		for _, strip := range e.backlog.Strips {
 			e.tile.tracker.PrefetchStrip(strip)
 		}
-		if e.opposite != nil && len(e.opposite.backlog.Strips) == len(e.backlog.Strips) {
+		if e.mayAgreeLocally() && len(e.opposite.backlog.Strips) == len(e.backlog.Strips) {
 			l.locateCopies(e)
 		}
 	}
@@ -104,6 +111,9 @@ func (l *localExchange) prefetchExchanges(endpoints []*Endpoint) {
 func (l *localExchange) locateCopies(e *Endpoint) {
 	l.cells = e.backlog.AppendFirstCells(l.cells, maxPrefetchedCellCount)
 	for _, c := range l.cells {
+		if order.IsWide(c.Strip) {
+			continue
+		}
 		target := e.opposite.backlog.Strips[slices.Index(e.backlog.Strips, c.Strip)]
 		target.PrefetchChanges()
 		e.opposite.tile.owner.PrefetchStrip(target)

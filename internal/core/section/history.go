@@ -1,6 +1,10 @@
 package section
 
-import "time"
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/prefetch"
+)
 
 // changesPerChunk makes a chunk about 4 KiB.
 const changesPerChunk = 73
@@ -66,6 +70,17 @@ func (q *changeQueue) takeChunk() *[changesPerChunk]change {
 	chunk := q.spareChunks[last]
 	q.spareChunks[last], q.spareChunks = nil, q.spareChunks[:last]
 	return chunk
+}
+
+// prefetchOldest loads, at the start of each chunk, the next chunk and the horizons of the strips of this one.
+func (q *changeQueue) prefetchOldest() {
+	if q.popCount%changesPerChunk != 0 || len(q.chunks) < 2 {
+		return
+	}
+	for index := range q.chunks[0] {
+		prefetch.LoadObject(&q.chunks[0][index].strip.horizon)
+	}
+	prefetch.LoadObject(q.chunks[1])
 }
 
 func (q *changeQueue) popChange() (popped change) {

@@ -195,6 +195,7 @@ func (s *Store) Join(update Update) (previous cell.Register, isChanged bool) {
 // TrimHistory drops the replaced states that are too old or exceed HistoryLimit.
 func (s *Store) TrimHistory() {
 	for !s.history.isEmpty() && (s.HistoryBytes > s.HistoryLimit || s.clock.Now-s.history.getOldest().time > historyDuration) {
+		s.history.prefetchOldest()
 		oldest := s.history.popChange()
 		s.HistoryBytes -= oldest.getSize()
 		oldest.strip.horizon = oldest.sequence

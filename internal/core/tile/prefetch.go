@@ -20,10 +20,18 @@ type writePrefetcher struct {
 	cells section.Prefetcher
 	// arriving is the scratch buffer of PrefetchWrites.
 	arriving []arrivingWrite
-	// accepted has the first writes of the pending requests, in the order of their acceptance, until their commit is near.
-	// removedCount counts those that have left it.
-	accepted     fifo.Queue[acceptedWrite]
+	// accepted has the pending requests in the order of their acceptance, until their commit is near. removedCount counts those that have left it.
+	accepted     fifo.Queue[acceptedRequest]
 	removedCount uint64
+	// committing is the scratch buffer of prefetchCommit.
+	committing []acceptedWrite
+}
+
+// acceptedRequest has the first updates of a request. They are valid until it ends.
+type acceptedRequest struct {
+	tile       *ownedTile
+	updates    []section.Update
+	acceptedAt time.Duration
 }
 
 type arrivingWrite struct {
@@ -32,10 +40,8 @@ type arrivingWrite struct {
 }
 
 type acceptedWrite struct {
-	tile       *ownedTile
-	strip      *section.Strip
-	update     section.Update
-	acceptedAt time.Duration
+	tile *ownedTile
+	cell *section.Cell
 }
 
 // PrefetchWrites loads the cells of requests into the processor's cache, which makes the calls of
@@ -71,9 +77,7 @@ func (h *Host) PrefetchWrites(requests []*WriteRequest) {
 
 // addRequest returns the argument of prefetchCommit for a request that t has accepted.
 func (p *writePrefetcher) addRequest(t *ownedTile, updates []section.Update) (end uint64) {
-	for _, update := range updates[:min(len(updates), prefetch.BatchSize)] {
-		p.accepted.Push(acceptedWrite{t, update.Cell.Strip, update, t.host.Clock.Now})
-	}
+	p.accepted.Push(acceptedRequest{t, updates[:min(len(updates), prefetch.BatchSize)], t.host.Clock.Now})
 	return p.removedCount + uint64(p.accepted.Len())
 }
 
@@ -83,39 +87,46 @@ func (p *writePrefetcher) prefetchCommit(end uint64) {
 	if end <= p.removedCount {
 		return
 	}
-	writes, ownCount := p.accepted.Items(), int(end-p.removedCount)
-	count := ownCount
-	for count < min(len(writes), ownCount+prefetch.BatchSize) && writes[count].acceptedAt == writes[ownCount-1].acceptedAt {
-		count++
+	requests, ownCount := p.accepted.Items(), int(end-p.removedCount)
+	count, laterWriteCount := ownCount, 0
+	for ; count < len(requests) && laterWriteCount < prefetch.BatchSize && requests[count].acceptedAt == requests[ownCount-1].acceptedAt; count++ {
+		laterWriteCount += len(requests[count].updates)
 	}
-	loadAcceptedWrites(writes[max(count-MaxPrefetchCount, 0):count])
+	for _, request := range requests[:count] {
+		prefetch.LoadSlice(request.updates)
+	}
 	for range count {
-		p.accepted.Pop()
+		request := p.accepted.Pop()
+		for _, update := range request.updates[:min(len(request.updates), MaxPrefetchCount-len(p.committing))] {
+			prefetch.LoadObject(update.Cell)
+			prefetch.LoadString(update.Register)
+			p.committing = append(p.committing, acceptedWrite{request.tile, update.Cell})
+		}
 	}
-	p.removedCount += uint64(count)
+	loadAcceptedWrites(p.committing)
+	clear(p.committing)
+	p.committing, p.removedCount = p.committing[:0], p.removedCount+uint64(count)
 }
 
+// loadAcceptedWrites takes the steps that follow the cells.
 func loadAcceptedWrites(writes []acceptedWrite) {
-	isNewStrip := func(index int) bool { return index == 0 || writes[index].strip != writes[index-1].strip }
+	isNewStrip := func(index int) bool { return index == 0 || writes[index].cell.Strip != writes[index-1].cell.Strip }
 	for index, w := range writes {
-		prefetch.LoadObject(w.update.Cell)
-		prefetch.LoadString(w.update.Register)
+		w.cell.PrefetchContent()
 		if isNewStrip(index) {
-			prefetch.LoadObject(w.strip)
-			prefetch.LoadObject(&w.tile.endpoints.Endpoints)
+			prefetch.LoadObject(w.cell.Strip)
 		}
 	}
 	for index, w := range writes {
-		w.update.Cell.PrefetchContent()
-		w.update.Cell.PrefetchChange()
+		w.cell.PrefetchChange()
 		if isNewStrip(index) {
-			w.tile.sequences.PrefetchStrip(w.strip)
-			w.tile.endpoints.PrefetchEndpoint(w.strip)
+			w.tile.sequences.PrefetchStrip(w.cell.Strip)
+			w.tile.endpoints.PrefetchEndpoint(w.cell.Strip)
 		}
 	}
 	for index, w := range writes {
 		if isNewStrip(index) {
-			w.tile.endpoints.PrefetchBacklog(w.strip)
+			w.tile.endpoints.PrefetchBacklog(w.cell.Strip)
 		}
 	}
 }

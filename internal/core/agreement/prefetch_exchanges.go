@@ -8,7 +8,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 )
 
-// The functions here load what a write and its exchange read, as package prefetch describes.
+// The functions here load what an exchange reads, as package prefetch describes.
 
 const (
 	// exchangeBatchSize exchanges read about 200 kB.
@@ -22,23 +22,6 @@ type prefetchBuffers struct {
 	sides []*Endpoint
 	// copies points to the elements of the neighbours' section.Strip.Cells that the backlogs will change.
 	copies []**section.Cell
-}
-
-// PrefetchEndpoint loads what Join reads of the first endpoint that carries strip.
-func (t *Tile) PrefetchEndpoint(strip *section.Strip) {
-	if len(strip.OverlapIndexes) > 0 {
-		e := t.Endpoints[strip.OverlapIndexes[0]]
-		prefetch.LoadFields(&e.Overlap, &e.backlog)
-		prefetch.LoadObject(&e.hasUnsentCells)
-		prefetch.LoadFields(&e.isDirty, &e.subscriptions)
-	}
-}
-
-// PrefetchBacklog is the step after PrefetchEndpoint.
-func (t *Tile) PrefetchBacklog(strip *section.Strip) {
-	if len(strip.OverlapIndexes) > 0 {
-		t.Endpoints[strip.OverlapIndexes[0]].backlog.PrefetchEntries()
-	}
 }
 
 func (e *Endpoint) prefetchFields() {

@@ -5,11 +5,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 )
 
-// PrefetchEntries loads the first entries of the set, and the memory of the next one.
-func (b *Backlog) PrefetchEntries() {
-	prefetch.LoadSlice(b.entries)
-	prefetch.LoadTail(b.entries)
-}
+// PrefetchEntries loads the first entries of the set.
+func (b *Backlog) PrefetchEntries() { prefetch.LoadSlice(b.entries) }
 
 // AppendFirstCells appends up to maxCount cells of the set.
 func (b *Backlog) AppendFirstCells(cells []*section.Cell, maxCount int) []*section.Cell {

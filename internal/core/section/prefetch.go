@@ -25,14 +25,6 @@ func (c *Cell) PrefetchContent() {
 	prefetch.LoadString(c.register)
 }
 
-// PrefetchChange loads what a change of c writes in its strip, apart from the Strip itself.
-func (c *Cell) PrefetchChange() {
-	// The position of a removed cell is outdated.
-	if sequences := c.Strip.changes.sequences; int(c.position) < len(sequences) {
-		prefetch.LoadObject(&sequences[c.position])
-	}
-}
-
 // PrefetchChanges loads what View.VisitChanges reads of a small strip, apart from the changed cells.
 func (s *Strip) PrefetchChanges() { prefetch.LoadSlice(s.changes.sequences) }
 

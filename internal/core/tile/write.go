@@ -28,8 +28,6 @@ type pendingWrite struct {
 	// firstUpdate backs updates for a request of one write.
 	firstUpdate [1]section.Update
 	queueEntry  admission.Entry
-	// prefetchEnd is the result of writePrefetcher.addRequest.
-	prefetchEnd uint64
 	// refusal is nil except in commitRefusal.
 	refusal *Error
 }
@@ -171,7 +169,6 @@ func (t *ownedTile) appendRequest(w *pendingWrite) {
 	h.pendingWrites.Push(&w.queueEntry, len(h.record), h.Clock.Now)
 	t.announceWrites(w.updates)
 	t.sequences.AcceptOwnWrite(w.updates)
-	w.prefetchEnd = h.prefetcher.addRequest(t, w.updates)
 	t.Append(h.record, w)
 	h.chargeWrite(len(h.record), len(w.updates))
 	if t.producers.IsOverLimit() {
@@ -182,7 +179,6 @@ func (t *ownedTile) appendRequest(w *pendingWrite) {
 // Finish makes a committed request visible, and answers it and its retries.
 func (w *pendingWrite) Finish(err error) {
 	t, h := w.tile, w.tile.host
-	h.prefetcher.prefetchCommit(w.prefetchEnd)
 	h.pendingWrites.Remove(&w.queueEntry)
 	for _, update := range w.updates {
 		if update.Cell.PendingCount--; update.Cell.PendingCount == 0 {

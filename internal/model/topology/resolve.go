@@ -7,13 +7,10 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 )
 
-// maxScannedMemberCount covers a junction.
-const maxScannedMemberCount = 8
-
 // FindOrigin returns the present or former member whose writes have origin, or nil.
 func (s *Strip) FindOrigin(origin cell.TileID) *Member {
-	// Most strips have a few members. Their map would cost three cache misses, each after the one before.
-	for index := range min(len(s.Members), maxScannedMemberCount) {
+	// Most strips have two members, and their map would cost three cache misses.
+	for index := range min(len(s.Members), 2) {
 		if s.Members[index].Origin == origin {
 			return &s.Members[index]
 		}

@@ -103,7 +103,9 @@ func (s *Server) admitWrite(routing *owners.Routing, pending *pendingWrite, data
 	if err := s.limits.pendingWriteBytes.Reserve(size); err != nil {
 		return err
 	}
-	pending.size = size
+	if pending.size = size; err == nil && len(pending.request.Writes) > 1 {
+		pending.request.PrepareDigest()
+	}
 	return nil
 }
 

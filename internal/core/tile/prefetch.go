@@ -27,11 +27,14 @@ func (h *Host) PrefetchWrites(requests []*WriteRequest) {
 	for _, request := range requests {
 		t := h.getTile(request.Tile)
 		for index := 0; t != nil && request.Refusal == nil && index < min(len(request.Writes), MaxPrefetchCount); index++ {
+			prefetch.LoadObject(&request.Writes[index])
 			p.arriving = append(p.arriving, arrivingWrite{t, &request.Writes[index]})
 		}
 	}
 	for _, w := range p.arriving {
 		prefetch.LoadObject(w.write.Strip)
+		prefetch.LoadString(w.write.Name)
+		prefetch.LoadString(w.write.Value.Text())
 	}
 	for index, w := range p.arriving {
 		if strip := w.write.Strip; index == 0 || strip != p.arriving[index-1].write.Strip {

@@ -173,7 +173,17 @@ const nameDigestTag = 0x4e44
 
 // computeRequestDigest hashes names, so that a retry has the same digest after its strips or fields were removed.
 func computeRequestDigest(request *WriteRequest) uint64 {
+	if request.digest != 0 {
+		return request.digest
+	}
 	return hashWrites(request, getNameHashes)&^math.MaxUint16 | nameDigestTag
+}
+
+// PrepareDigest spares the event loop the hashing of Writes, which must not change afterwards. Calling it is optional.
+func (r *WriteRequest) PrepareDigest() {
+	if r.Producer != "" {
+		r.digest = computeRequestDigest(r)
+	}
 }
 
 func getNameHashes(key Key) (topology.StripID, topology.FieldID) {

@@ -60,6 +60,8 @@ type WriteRequest struct {
 	Done func(WriteResults, error)
 	// arrivedAt is the time of Host.Write.
 	arrivedAt time.Duration
+	// digest is 0 unless PrepareDigest has been called.
+	digest uint64
 }
 
 // WriteResults holds the results of a committed request.

@@ -113,6 +113,9 @@ func (p *Purger) Schedule() {
 // AddFloor returns the delta of a write with a floor in place of the old entries of previous, if that has many. It
 // always keeps the floor of previous, which may be learned and not yet in the log.
 func (p *Purger) AddFloor(strip *section.Strip, previous, delta cell.Register) cell.Register {
+	if previous.IsSingleValue() {
+		return delta
+	}
 	floor := previous.GetFloor()
 	if summary := previous.Summarize(); summary.EntryCount-summary.LiveCount > maxEntryCount {
 		floor, p.strips[strip.Index].hasLongRegister = max(floor, strip.Watermark), true

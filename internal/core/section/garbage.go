@@ -38,6 +38,9 @@ func (s *Strip) join(held, received cell.Register) cell.Register {
 	if held == received {
 		return held
 	}
+	if received.IsSingleValue() && received.GetFirstVersion().Timestamp > s.Watermark && len(held) < minCachedRegisterBytes {
+		return cell.Join(held, received)
+	}
 	return s.Section.store.cache.joins.getResult(joinOperands{s.Watermark, held, received}, joinOperands.computeJoin)
 }
 

@@ -128,21 +128,22 @@ func (s *Store) Load(update Update) {
 // replaceRegister gives c the next sequence and a register that differs from its present one.
 func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 	strip, difference := c.Strip, c.computeDigest(register).Subtract(c.ComputeDigest())
-	strip.Section.LiveBytes += c.estimateSize(register) - c.estimateSize(c.register)
-	strip.Section.countValueChange(c, register)
-	strip.recordFloor(c, register)
-	if strip.IsConflict(c.Field, c.register) {
-		strip.ConflictCount--
-	}
-	if strip.IsConflict(c.Field, register) {
-		strip.ConflictCount++
+	// Such a change involves no conflict, floor or garbage.
+	replacesSingleValue := c.register.IsSingleValue() && register.IsSingleValue()
+	if addedBytes := len(register) - len(c.register); replacesSingleValue {
+		strip.Section.LiveBytes += addedBytes
+		strip.Section.ValueBytes += addedBytes
+	} else {
+		strip.countChange(c, register)
 	}
 	s.sequence++
 	previous := c.register
 	c.state = state{register: register, sequence: s.sequence}
 	strip.addToDigest(c, difference)
 	strip.changes.recordChange(c.position, s.sequence)
-	c.QueueIfGarbage()
+	if !replacesSingleValue {
+		c.QueueIfGarbage()
+	}
 	if c.Field.TTL != 0 || strip.ExpiryDigest != 0 {
 		strip.ExpiryDigest += c.hashExpiredValues(register) - c.hashExpiredValues(previous)
 	}
@@ -154,6 +155,19 @@ func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 	}
 	if strip.Section.recent != nil {
 		strip.Section.recordChange(c, difference)
+	}
+}
+
+// countChange updates the totals of s and its tile, before register replaces that of c.
+func (s *Strip) countChange(c *Cell, register cell.Register) {
+	s.Section.LiveBytes += c.estimateSize(register) - c.estimateSize(c.register)
+	s.Section.countValueChange(c, register)
+	s.recordFloor(c, register)
+	if s.IsConflict(c.Field, c.register) {
+		s.ConflictCount--
+	}
+	if s.IsConflict(c.Field, register) {
+		s.ConflictCount++
 	}
 }
 

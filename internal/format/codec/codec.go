@@ -82,14 +82,21 @@ func (d *Decoder) ReadFixed32() uint32 {
 
 // ReadFixed reads 8 bytes.
 func (d *Decoder) ReadFixed() uint64 {
-	if slice := d.ReadSlice(8); len(slice) == 8 {
-		return binary.LittleEndian.Uint64(slice)
+	input := d.Input
+	if len(input) < 8 {
+		d.Fail()
+		return 0
 	}
-	return 0
+	d.Input = input[8:]
+	return binary.LittleEndian.Uint64(input)
 }
 
 // ReadVarint reads a varint.
 func (d *Decoder) ReadVarint() uint64 {
+	if input := d.Input; len(input) > 0 && input[0] < 0x80 {
+		d.Input = input[1:]
+		return uint64(input[0])
+	}
 	value, size := binary.Uvarint(d.Input)
 	if size <= 0 {
 		d.Fail()
@@ -116,7 +123,14 @@ func (d *Decoder) ReadCount(elementSize int) int {
 }
 
 // ReadBytes reads what AppendBytes wrote.
-func (d *Decoder) ReadBytes() []byte { return d.ReadSlice(d.ReadVarint()) }
+func (d *Decoder) ReadBytes() []byte {
+	if input := d.Input; len(input) > 0 && input[0] < 0x80 && int(input[0]) < len(input) {
+		end := 1 + int(input[0])
+		d.Input = input[end:]
+		return input[1:end:end]
+	}
+	return d.ReadSlice(d.ReadVarint())
+}
 
 // ReadRest reads the remaining input.
 func (d *Decoder) ReadRest() []byte { return d.ReadSlice(uint64(len(d.Input))) }

@@ -185,7 +185,11 @@ func (c *Compressor) appendResults(output, results []byte) []byte {
 
 func (c *Compressor) appendKey(output, key []byte) []byte {
 	name, sharedLength := key[fieldIDSize:], 0
-	for sharedLength < min(len(name), maxSharedLength) && name[sharedLength] == c.name[sharedLength] {
+	maxLength := min(len(name), maxSharedLength)
+	for sharedLength+8 <= maxLength && [8]byte(name[sharedLength:]) == [8]byte(c.name[sharedLength:]) {
+		sharedLength += 8
+	}
+	for sharedLength < maxLength && name[sharedLength] == c.name[sharedLength] {
 		sharedLength++
 	}
 	copy(c.name[:], name)
@@ -196,8 +200,12 @@ func (c *Compressor) appendKey(output, key []byte) []byte {
 func (c *Compressor) appendRegister(output, encoded []byte) []byte {
 	// The register does not outlive this call, so it needs no copy.
 	register := cell.Register(unsafe.String(unsafe.SliceData(encoded), len(encoded)))
-	summary := register.Summarize()
-	output = binary.AppendUvarint(c.appendTime(output, summary.MaxTimestamp), uint64(summary.EntryCount))
+	if register.IsSingleValue() {
+		output = append(c.appendTime(output, register.GetFirstVersion().Timestamp), 1)
+	} else {
+		summary := register.Summarize()
+		output = binary.AppendUvarint(c.appendTime(output, summary.MaxTimestamp), uint64(summary.EntryCount))
+	}
 	for entry := range register.Entries() {
 		output = append(c.appendID(output, uint64(entry.Origin)), byte(entry.Value.Kind))
 		tagIndex := len(output) - 1

@@ -21,6 +21,10 @@ func BeginResults(buffer []byte, tile cell.TileID) []byte { return codec.AppendF
 
 // AppendResult appends the result of a write at timestamp that superseded the live entries of previous.
 func AppendResult(buffer []byte, timestamp uint64, previous cell.Register) []byte {
+	if previous.IsSingleValue() {
+		version := previous.GetFirstVersion()
+		return codec.AppendFixed(codec.AppendFixed(append(codec.AppendFixed(buffer, timestamp), 1), version.Origin), version.Timestamp)
+	}
 	buffer = binary.AppendUvarint(codec.AppendFixed(buffer, timestamp), uint64(previous.Summarize().LiveCount))
 	for entry := range previous.Entries() {
 		if entry.IsLive() {

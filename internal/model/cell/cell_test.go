@@ -143,3 +143,16 @@ func FuzzRegister(f *testing.F) {
 		}
 	})
 }
+
+func TestSingleValueIsTheOnlyEntryAndLive(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		for _, state := range drawExecution(t).states {
+			register := state.RaiseFloor(rapid.Uint64Range(0, 1).Draw(t, "floor"))
+			summary := register.Summarize()
+			expected := summary.EntryCount == 1 && summary.LiveCount == 1 && summary.DeleteCount == 0
+			if actual := register.IsSingleValue(); actual != expected || actual && register.GetFirstVersion() != summary.LatestWrite {
+				t.Fatalf("IsSingleValue of %x is %t, expected %t and the version %v", register, actual, expected, summary.LatestWrite)
+			}
+		}
+	})
+}

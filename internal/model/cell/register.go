@@ -125,6 +125,14 @@ func (r Register) skipBelow(origin TileID) Register {
 	return r
 }
 
+// IsSingleValue reports that r has one entry, which is neither superseded nor a delete. Most registers do, so their callers have a shorter path.
+func (r Register) IsSingleValue() bool {
+	return len(r) > entryHeaderSize && r.firstKind() > KindDeleted && r.firstSize() == len(r)
+}
+
+// GetFirstVersion returns the version of the first entry of r, which must not be "".
+func (r Register) GetFirstVersion() Version { return Version{r.firstOrigin(), r.firstTimestamp()} }
+
 // HasConflict reports that r has more than one live write.
 func (r Register) HasConflict() bool {
 	r = r.skipSuperseded()
@@ -242,6 +250,9 @@ func (r Register) ComputeNextTimestamp(wallClock uint64) uint64 {
 
 // Supersede returns the delta in which written supersedes every live entry of r. Its timestamp must exceed theirs.
 func (r Register) Supersede(written Entry) Register {
+	if r == "" || r.firstSize() == len(r) && r.firstOrigin() == written.Origin {
+		return Register(appendEntry(make([]byte, 0, 128), written))
+	}
 	buffer, origin, isWritten := make([]byte, 0, 128), written.Origin, false
 	for ; len(r) > 0; r = r[r.firstSize():] {
 		if !isWritten && r.firstOrigin() >= origin {

@@ -197,9 +197,7 @@ func (e *Endpoint) acknowledge(sent *sentMessage) {
 	if sent.isEchoed, e.missCount = true, 0; len(sent.cells) > 0 {
 		e.busyAt = e.engine.Clock.Now
 	}
-	for index := range sent.cells {
-		e.backlog.Acknowledge(section.GetPrefetched(sent.cells, index), &sent.view)
-	}
+	e.backlog.AcknowledgeCells(sent.cells, &sent.view)
 	acknowledgeFloors(sent.floorBatches)
 	for _, batch := range sent.markBatches {
 		batch.cursor.Acknowledge(batch.changeNumber)

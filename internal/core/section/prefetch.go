@@ -45,6 +45,44 @@ func GetPrefetched(cells []*Cell, index int) *Cell {
 	return cells[index]
 }
 
+// listChangedCells yields, in the order of Cells, those whose last change is above sequence. It loads those of a large strip in batches.
+func (s *Strip) listChangedCells(sequence uint64) iter.Seq[*Cell] {
+	return func(yield func(*Cell) bool) {
+		if len(s.Cells) >= changeBlockSize {
+			s.visitChangedBatches(sequence, yield)
+			return
+		}
+		for position := range s.changes.listChangedSince(sequence) {
+			if !yield(s.Cells[position]) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Strip) visitChangedBatches(sequence uint64, yield func(*Cell) bool) {
+	elements := make([]**Cell, 0, prefetch.BatchSize)
+	yieldBatch := func() bool {
+		for _, element := range elements {
+			prefetch.LoadObject(*element)
+		}
+		for _, element := range elements {
+			if !yield(*element) {
+				return false
+			}
+		}
+		elements = elements[:0]
+		return true
+	}
+	for position := range s.changes.listChangedSince(sequence) {
+		prefetch.LoadObject(&s.Cells[position])
+		if elements = append(elements, &s.Cells[position]); len(elements) == prefetch.BatchSize && !yieldBatch() {
+			return
+		}
+	}
+	yieldBatch()
+}
+
 // PrefetchUpdates iterates over updates, and loads their cells ahead of their turn.
 func PrefetchUpdates(updates []Update) iter.Seq[Update] {
 	return func(yield func(Update) bool) {
@@ -65,7 +103,11 @@ func loadUpdates(updates []Update) {
 		prefetch.LoadString(update.Register)
 	}
 	for _, update := range updates {
-		update.Cell.PrefetchContent()
+		// A removed cell has no position, and the sequences of a small strip share a few cache lines.
+		c := update.Cell
+		if c.PrefetchContent(); !c.isRemoved && len(c.Strip.Cells) >= changeBlockSize {
+			prefetch.LoadObject(&c.Strip.changes.sequences[c.position])
+		}
 	}
 }
 

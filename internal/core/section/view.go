@@ -80,8 +80,7 @@ func (v *View) VisitChanges(earlier *View, visit func(*Cell, cell.Register)) {
 		if earlier.Sequence == 0 && len(strip.Cells) <= prefetch.BatchSize {
 			loadCells(strip.Cells)
 		}
-		for position := range strip.changes.listChangedSince(earlier.Sequence) {
-			c := strip.Cells[position]
+		for c := range strip.listChangedCells(earlier.Sequence) {
 			register, isOverlaid := v.overlay[c]
 			if !isOverlaid {
 				state := c.getStateAt(v.Sequence)

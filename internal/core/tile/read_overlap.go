@@ -1,6 +1,8 @@
 package tile
 
 import (
+	"slices"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -128,6 +130,11 @@ func describeCell(c *section.Cell, register cell.Register) Cell {
 
 // appendChanges appends the cells of view that differ from previous.
 func appendChanges(cells []Cell, view, previous *section.View) []Cell {
-	view.VisitChanges(previous, func(c *section.Cell, register cell.Register) { cells = append(cells, describeCell(c, register)) })
+	view.VisitChanges(previous, func(c *section.Cell, register cell.Register) {
+		if len(cells) == cap(cells) && len(cells) >= minSharedCellCount {
+			cells = slices.Grow(cells, 2*len(cells)) // append would copy a long list five times.
+		}
+		cells = append(cells, describeCell(c, register))
+	})
 	return cells
 }

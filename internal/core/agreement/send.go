@@ -34,6 +34,14 @@ func (e *Endpoint) isRound() bool {
 	return (e.hasDemand() || servesNeighbour) && !e.isBacklogged()
 }
 
+// needsPartialRound reports that the writes to a healthy overlap with readers have outrun its rounds, for example during a stall.
+// The smaller gossip budget would never catch up with them, so the agreement budget goes on paying, for a part of the backlog at a time.
+func (e *Endpoint) needsPartialRound() bool {
+	budgets := &e.engine.Link.Budgets
+	isHealthy := e.digests == digestsMatched && !e.repair.isActive && e.missCount == 0
+	return e.isBacklogged() && isHealthy && e.IsInUse() && budgets[wire.ClassAgreement].Bytes.Rate > budgets[wire.ClassGossip].Bytes.Rate
+}
+
 // plan queues the endpoint's next message under the budget that pays for it.
 func (e *Endpoint) plan() {
 	for _, s := range e.subscriptions {
@@ -54,7 +62,7 @@ func (e *Endpoint) plan() {
 	case e.neighbour.peer.IsSelf():
 		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: maxLocalExchangeBytes})
 	case !e.requestGrant():
-	case !e.isRound():
+	case !e.isRound() && !e.needsPartialRound():
 		e.engine.Scheduler.Add(&e.ticket)
 	case !e.isInRounds:
 		e.isInRounds = true
@@ -68,6 +76,8 @@ func (e *Endpoint) sendRound() {
 	case !e.shouldSend():
 	case e.isRound():
 		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: math.MaxInt})
+	case e.needsPartialRound():
+		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: e.engine.getRoundBytes(), IgnoresEnergy: true, RanksEnoughCells: true})
 	default:
 		e.engine.Scheduler.Add(&e.ticket)
 	}

@@ -25,6 +25,8 @@ type Quota struct {
 	IgnoresEnergy bool
 	// PrefersWideCells selects all cells of wide strips first, if they fit.
 	PrefersWideCells bool
+	// RanksEnoughCells ranks more than maxCandidates cells if those do not fill Bytes.
+	RanksEnoughCells bool
 }
 
 // Select appends to cells about quota.Bytes of the set, and marks them as sent. It always takes the
@@ -68,7 +70,7 @@ func (b *Backlog) rankCandidates(quota Quota, now time.Duration) []candidate {
 		return cmp.Compare(b.entries[x.oldestIndex].markedAt, b.entries[y.oldestIndex].markedAt)
 	}).oldestIndex
 	candidates := append(make([]candidate, 0, min(len(b.entries), maxCandidates)), candidate{oldestIndex, math.Inf(1)})
-	for index := 0; index < len(b.entries) && len(candidates) < maxCandidates; index++ {
+	for index, byteCount := 0, 0; index < len(b.entries) && (len(candidates) < maxCandidates || quota.RanksEnoughCells && byteCount < quota.Bytes); index++ {
 		switch e := &b.entries[index]; {
 		case blocks[index/blockSize].maxEnergyPerByte < quota.MinEnergyPerByte:
 			index += blockSize - 1
@@ -77,7 +79,7 @@ func (b *Backlog) rankCandidates(quota Quota, now time.Duration) []candidate {
 			if !quota.IgnoresEnergy {
 				priority *= math.Sqrt(e.getExpectedEnergy())
 			}
-			candidates = append(candidates, candidate{index, priority})
+			candidates, byteCount = append(candidates, candidate{index, priority}), byteCount+int(e.size)
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.priority, a.priority) })

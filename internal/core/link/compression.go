@@ -1,6 +1,10 @@
 package link
 
 import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+
 	"github.com/klauspost/compress/s2"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -33,7 +37,7 @@ func retainBuffer(buffer []byte) []byte {
 // as well. The result is valid until the next call.
 func (l *Link) compress(peer *Peer, message []byte) []byte {
 	isRepair := peer.probe.isDue && len(message) >= minCompressedRepairBytes
-	if len(message) <= wire.MaxMessageSize && !isRepair || len(message) > maxTransferSize {
+	if len(message) <= wire.MaxMessageSize && !isRepair || len(message) > maxTransferSize || wire.MessageType(message[0]) == wire.TypeCompressed {
 		return message
 	}
 	isAppend := wire.MessageType(message[0]) == wire.TypeAppend
@@ -60,6 +64,38 @@ func (l *Link) encodeBlock(data []byte) []byte {
 	}
 	buffer[0] = byte(wire.TypeCompressed)
 	return buffer[:1+len(s2.EncodeSnappy(buffer[1:], data))]
+}
+
+// Segment is a part of a message that was compressed by itself. A Snappy block refers back by relative offsets, so the
+// segments of a message form one block.
+type Segment struct {
+	decodedSize int
+	// elements is a Snappy block without its length.
+	elements []byte
+}
+
+var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// CompressSegment does not retain data. Any goroutine may call it.
+func CompressSegment(data []byte) Segment {
+	buffer := segmentBuffers.Get().(*[]byte)
+	defer segmentBuffers.Put(buffer)
+	*buffer = s2.EncodeSnappy(*buffer, data)
+	_, lengthSize := binary.Uvarint(*buffer)
+	return Segment{len(data), bytes.Clone((*buffer)[lengthSize:])}
+}
+
+// AppendSegments appends a wire.TypeCompressed of the message that consists of segments. Send takes it in place of that message.
+func AppendSegments(buffer []byte, segments []Segment) []byte {
+	decodedSize := 0
+	for _, segment := range segments {
+		decodedSize += segment.decodedSize
+	}
+	buffer = binary.AppendUvarint(append(buffer, byte(wire.TypeCompressed)), uint64(decodedSize))
+	for _, segment := range segments {
+		buffer = append(buffer, segment.elements...)
+	}
+	return buffer
 }
 
 func (l *Link) receiveCompressed(message Message) error {

@@ -89,6 +89,8 @@ type Config struct {
 	// CoreCount is the number of cores that the node may use, or 0. The default agreement budget grows with it, because
 	// one overlap on a large machine takes more writes than the budget of a few tiles can agree (journal/decisions/peer-comparison.md).
 	CoreCount int
+	// RunInParallel, unless nil, starts a short task on another core. The node's output does not depend on when, or whether, that runs.
+	RunInParallel func(task func())
 	// GossipPolicy shares the gossip budget among the overlaps.
 	GossipPolicy gossip.Policy
 	// ProbeInterval is the longest time between two digest comparisons of an overlap.

@@ -102,7 +102,7 @@ func New(config Config) *Node {
 		Health: n.health, MinPreloadBytes: config.MinPreloadBytes, MinStandbyBytes: config.MinStandbyBytes,
 		FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
 		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups, CoreCount: config.CoreCount,
-		Memory: &n.memory.Ledger, TestRefusal: n.testRefusal,
+		Memory: &n.memory.Ledger, TestRefusal: n.testRefusal, RunInParallel: config.RunInParallel,
 		ChangeRetention: config.ChangeRetention, ChangeRetentionBytes: config.ChangeRetentionBytes,
 		HasLostState: n.hasLostState,
 	})

@@ -325,7 +325,10 @@ func (b *backup) isWorthSending(size uint64, isCatchUp bool) bool {
 
 func (b *backup) sendAppend(size uint64, isCatchUp bool) {
 	o, l, h := b.owner, b.owner.log, b.host
-	h.data = l.log.read(h.data[:0], b.next, b.next+size)
+	isPaged := size >= minPagedAppendBytes && !isCatchUp && h.compressesPages()
+	if h.data = h.data[:0]; !isPaged {
+		h.data = l.log.read(h.data, b.next, b.next+size)
+	}
 	request := wire.Append{
 		Tile: l.tile, HasHeader: !b.hasHeader || b.lacksCompletion(), Header: l.header, IsCommitted: o.epoch == epochCommitted && o.phase != ownerStarting, MayLeave: b.mayLeave,
 		Preloads: h.Clock.Now < b.preload.expiresAt, RequestTime: h.Clock.TakeUniqueTime(), Retention: l.getRetention(), CommitEnd: l.commitEnd, Offset: b.next, Data: h.data,
@@ -337,7 +340,9 @@ func (b *backup) sendAppend(size uint64, isCatchUp bool) {
 			b.askAgainAfterConfirmation()
 		}
 	}
-	h.message = request.Append(h.message[:0])
+	if h.message = request.Append(h.message[:0]); isPaged {
+		h.message = h.compressAppend(h.message, &l.log, b.next, b.next+size)
+	}
 	if isCatchUp {
 		b.transfer = h.Link.SendCatchUp(b.peer, h.message, b.pacing.isActive)
 		b.lagLimit.recordBudgetedAppend(b.next, b.next+size, l.log.end)

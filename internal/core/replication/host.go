@@ -83,7 +83,8 @@ type Options struct {
 	Random      *rand.Rand
 	Nonce       uint64
 	// TestRefusal, unless nil, dials the client port of a node. It calls done later, as an input.
-	TestRefusal func(node *topology.Peer, done func(isRefused bool))
+	TestRefusal   func(node *topology.Peer, done func(isRefused bool))
+	RunInParallel func(task func())
 
 	ChangeRetention                                     time.Duration
 	ChangeRetentionBytes                                int64
@@ -108,6 +109,7 @@ type Counters struct {
 // Host holds the replicas of one node.
 type Host struct {
 	Options
+	compressedPages compressedPages
 	Counters
 	Retained *retention.Store
 	// IsBusy reports that the machine is short of CPU time; see busy_node.go.

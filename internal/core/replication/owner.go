@@ -82,6 +82,8 @@ type Owner struct {
 
 	// The log's offsets obey commitEnd <= durableEnd <= queuedEnd <= log.end.
 	commitEnd, durableEnd, queuedEnd uint64
+	// compressedEnd is the end of the pages that startPageCompression has passed to a task.
+	compressedEnd uint64
 	// truncationCount invalidates the disk completions of records that an abort removed.
 	truncationCount  uint64
 	pending          fifo.Queue[pendingRecord]
@@ -144,7 +146,7 @@ func (o *Owner) startEpoch(header stored.Header) {
 func (o *Owner) installEpoch(header stored.Header, plan splice) {
 	l := o.log
 	l.install(header, plan)
-	o.queuedEnd, o.epoch = header.BaseLength, epochWriting
+	o.queuedEnd, o.compressedEnd, o.epoch = header.BaseLength, 0, epochWriting
 	o.reviewTimer.SetNoLaterThan(o.host.Clock.Now + reviewInterval)
 	o.updateBackups()
 	for _, b := range o.backups {
@@ -208,6 +210,7 @@ func (o *Owner) Append(record []byte, pending Pending) {
 	o.log.log.append(h.data)
 	h.pendingBytes += uint64(len(h.data))
 	o.addPending(pending)
+	o.startPageCompression()
 	o.log.markDirty()
 }
 

@@ -278,6 +278,7 @@ func (d *daemon) loadNode(ctx context.Context) (disk *diskWriter, err error) {
 	d.config.Node.Expectation, d.config.Node.OnCreation = d.identityGuard.getExpectation(), d.identityGuard.recordCreation
 	d.config.Node.WriteAbandonedLogs = d.writeAbandonedLogs
 	d.config.Node.CoreCount = d.loop.usage.usage.CoreCount
+	d.config.Node.RunInParallel = func(task func()) { go task() }
 	d.loop.node = node.New(d.config.Node)
 	d.loop.disk, err = openDiskWriter(ctx, d.config, d.loop.node.Replay, d.loop)
 	return d.loop.disk, err

@@ -180,24 +180,21 @@ func (t *ownedTile) appendRequest(w *pendingWrite) {
 func (w *pendingWrite) Finish(err error) {
 	t, h := w.tile, w.tile.host
 	h.pendingWrites.Remove(&w.queueEntry)
-	for _, update := range w.updates {
-		if update.Cell.PendingCount--; update.Cell.PendingCount == 0 {
-			update.Cell.Pending = ""
-		}
-		if err != nil {
-			update.Cell.QueueIfGarbage()
-		}
-	}
 	if w.request.Producer != "" {
 		t.producers.Finish(&w.outcome, err == nil)
 	}
 	if err != nil {
+		for _, update := range w.updates {
+			endPendingWrite(update.Cell)
+			update.Cell.QueueIfGarbage()
+		}
 		failure := &Error{Code: CodeUnavailable, Message: fmt.Sprintf("node %q: the outcome is unknown: %v", h.Installed.Local.Self.Name, err)}
 		w.notifyWaiters(failure)
 		w.request.Done("", failure)
 		return
 	}
 	for update := range section.PrefetchUpdates(w.updates) {
+		endPendingWrite(update.Cell)
 		t.sequences.Find(update.Cell.Strip).RecordOwnWrite()
 		t.publish(update)
 	}
@@ -212,6 +209,12 @@ func (w *pendingWrite) Finish(err error) {
 	w.notifyWaiters(nil)
 	*w = pendingWrite{}
 	pendingWrites.Put(w)
+}
+
+func endPendingWrite(c *section.Cell) {
+	if c.PendingCount--; c.PendingCount == 0 {
+		c.Pending = ""
+	}
 }
 
 func (w *pendingWrite) notifyWaiters(failure error) {

@@ -52,3 +52,21 @@ The last two are CPU time on one shared core, in iterations of 100 to 200 ms, an
 | One digest list for each pair of nodes | Not built |
 | Standby replicas that stay loaded | Not built. They would remove the load, and cost each tile's memory twice |
 | Two first backups for each node in a cluster with sites | Not built. It would halve what a successor loads after the loss of one machine |
+
+## Which tiles go together
+
+Each backup took a run of a failed node's tiles in the order of their names. In a generated region of 54 nodes, that divided 234 of a node's 1,406 inner overlaps between the two
+surviving sites, where each then needs messages and a round trip of 20 ms. The run now grows from the first tile by always taking the adjacent one that adds the fewest such overlaps, which divides 121.
+The best of all 80 starting tiles would divide 89, for 80 times the work, and one moved tile could then swap the halves.
+
+Six simulated survivors of nine nodes, with ticks of 24 ms and stalls, for seeds 1 to 3:
+
+| For one node and second | By name | By overlaps |
+|---|---|---|
+| Datagrams | 627, 625, 657 | 601, 573, 648 |
+| Pushes and rounds to other nodes | 487, 605, 539 | 454, 475, 497 |
+| Renewals, kB | 25, 28, 26 | 21, 22, 22 |
+| Writes to borders between the sites, % | 9.7, 12.6, 6.9 | 8.4, 8.1, 6.5 |
+
+The simulator charges no CPU time, and its p99 did not change. The order ignores the overlaps' rates, which a backup does not know. It needs cluster version 7, since two backups with different orders would
+both wait or both campaign. They differ likewise while one compiles the definition of a tile that has just moved.

@@ -49,6 +49,7 @@ func (l *Log) getDesignatedBackup() topology.NodeID {
 	if _, isKnown := h.designatedBackups[l.route.ID]; !isKnown {
 		h.designatedBackups[l.route.ID] = designation{}
 		designateBackups(h.Topology.Routes.Values(), l.route.Node, h.designatedBackups)
+		h.orderDesignations(l.route.Node)
 	}
 	d := h.designatedBackups[l.route.ID]
 	if l.log.getLength() >= h.MinStandbyBytes/standbyKeepDivisor {

@@ -140,7 +140,8 @@ func (h *Host) CheckOldLogs() error {
 // designateBackups visits every tile of the cluster.
 func (h *Host) forgetDesignatedBackups(previous *topology.Local) {
 	indexes, isComparable := h.Topology.ListChangedRoutes(previous)
-	if !isComparable {
+	// The last two are inputs of orderDesignations.
+	if !isComparable || previous.ClusterVersion != h.Topology.ClusterVersion || !slices.Equal(previous.Tiles, h.Topology.Tiles) {
 		clear(h.designatedBackups)
 		return
 	}

@@ -81,6 +81,8 @@ var (
 	// Checks is Write.check_only, whose result has no timestamp.
 	Checks = Feature{"checkOnly", 6}
 
+	// NeighbourRuns orders a failed node's tiles by their overlaps before its backups divide them. Both must use one order.
+	NeighbourRuns = Feature{"the division of tiles by their overlaps", 7}
 	// FormerStoredIDs is topology.FormerMember.StoredID.
 	FormerStoredIDs = Feature{"the stored IDs of former members", 7}
 	// ClaimRoutes is the receipts of producer.RoutePrefix, by which a called tile refuses a retry that another tile would count.

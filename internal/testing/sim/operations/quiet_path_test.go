@@ -17,12 +17,16 @@ func TestQuietPathLeavesTheRelayOfAFailedSite(t *testing.T) {
 	for offset := range uint64(40) {
 		t.Run(fmt.Sprint(*seed+offset), func(t *testing.T) {
 			t.Parallel()
-			checkQuietPathLeavesRelay(startDistantRing(t, func(options *sim.Options) { options.Seed += offset }))
+			checkQuietPathLeavesRelay(startDistantRing(t, func(options *sim.Options) { options.Seed += offset }), 0)
 		})
+	}
+	// These delays shift the failure against the reads, so that all relayed paths of some node are quiet.
+	for _, delay := range []time.Duration{247 * time.Millisecond, 260 * time.Millisecond, 273 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) { checkQuietPathLeavesRelay(startDistantRing(t, nil), delay) })
 	}
 }
 
-func checkQuietPathLeavesRelay(r *distantRing) {
+func checkQuietPathLeavesRelay(r *distantRing, delay time.Duration) {
 	r.cutLink("s1", "s2")
 	relays := map[[2]topology.NodeID]topology.NodeID{}
 	for _, sender := range r.listSiteNodes("s1") {
@@ -45,7 +49,7 @@ func checkQuietPathLeavesRelay(r *distantRing) {
 	}
 	r.RunFor(time.Second)
 	r.Network.Heal()
-	r.RunFor(time.Second)
+	r.RunFor(time.Second + delay)
 	r.require(countRelayedPaths() == 9, "all 9 paths from s1 to s2 to have a relay, but %d have", countRelayedPaths())
 	r.Network.Isolate(r.listSiteNodes("s0")...)
 	r.RunFor(300 * time.Millisecond)

@@ -68,3 +68,25 @@ A node that gets no CPU at all for the failure timeout, with no lag just before,
 
 **What else holds the loop on one processor.** Runnable connection goroutines did, [until they had to yield](reconnection.md). A collection does when the heap reaches its goal before marking ends, since the loop then marks the rest itself: 0.3 to 0.9 s of CPU for a heap of 200 MB.
 The daemon now logs every iteration that ends 100 ms late, with its phases, the process's CPU time and page faults, the collections, and the time that steal and other processes took.
+
+## On 216 machines
+
+The logs of a healthy national run at 5b7b50f2, with its start, have 29 verdicts on 10 machines. Eleven led to a failover of 40 tiles each. In 24 the owner answered within 100 ms of the verdict, and the new owners served 56 to 540 ms after it.
+Most of those owners logged a stall of 100 to 760 ms then, in which the process got 2 to 31 ms of CPU time. In the stalls that were examined, the host had taken most of the rest.
+
+**Such a failover costs little more than its stall.** In the simulator one of three nodes was paused, with 3,600 writes a second and iterations of 10 ms:
+
+| Pause, ms | Changes of owner, with the returns | Writes above 120 ms | Slowest write, ms |
+|---|---|---|---|
+| 180 | 0 | 66 | 237 |
+| 210 | 70 | 195 | 528 |
+| 240 to 400 | 153 to 159 | 165 to 217 | 333 to 363 |
+
+At that rate, the three failovers of a national run delay about 600 writes, of the 78,000 in its slowest 1%. That omits the successors' extra load, which the simulator does not charge.
+
+| Option | Result |
+|---|---|
+| A candidate that has fenced gives up when the old owner answers | Tried. It saved the failover only at 210 ms, with 117 slow writes, since the owner then needs an election of its own. Not kept. |
+| Twice the timeout for a machine that has lately stalled for 100 ms | The logs suggest that it would avoid about two thirds. Such a machine would fail over 150 ms later when it freezes, which `--failure-timeout` does not allow. |
+
+Their number is therefore unchanged. [Their cost](takeover-cost.md) is lower: watches resume without snapshots, returns start no path probes, and a busy successor takes fewer tiles.

@@ -38,10 +38,16 @@ Six pinned processes on a busy host, paced like those machines, give a survivor'
 | A check of a path probes through a node that shares tiles, and through another only each eighth round | Relays that one node uses for a dead site of 20; each new one costs two handshakes | 19 | at most 6 |
 | Announcements of owners start no check of a path, and queries count twice a second | Datagrams of path probes a second while 20 tiles return | 103 | 18 |
 | A new relay's round trip applies at once | Longest time without agreement behind a cut link, seeds 1 to 3 | 879 ms | 746 ms |
+| A round's timeout allows for a remote commit at a nearby neighbour | Simulator, nine nodes, seeds 1 and 2: a survivor's datagrams a second from 0.3 to 0.5 s | 2,475, 2,345 | 1,845, 1,865 |
+| | The same from 3 s on | 1,593, 1,759 | 1,527, 1,629 |
 | Routine reports have a budget that follows the cluster's size | Reports of one node in 4 s of returns, with 5,000 tiles | 17 | at most 6 |
 | A small tile records its changes from its activation on | Cells in the first events of 1,650 resumed watches, real processes | 2,379 | 572 |
 | The same, for the return of those tiles | | 1,757 | 181 |
 | The benchmark watches the owners instead of polling | Calls at a survivor | about 100 | 1 |
+
+**Timeouts.** With the nearest site down every commit takes 20 ms, but the timeout of a round that waits for one allowed only a second round trip to the neighbour. Rounds within a site or a node
+timed out about 100 times a second at each survivor. Each was repeated, and many started a search for the owner and a comparison of the path with a relay. The cost is that such a round, if it is really lost,
+is repeated up to 30 ms later. A cluster without remote backups is unchanged.
 
 **Reports.** Each node sent all of its 120 tiles, in five datagrams, five times a second while any tile changed. With 17,280 tiles it now sends three reports at once, and then one in 3.5 s.
 That is about 370 datagrams a second at the controller by calculation, where 3,400 were measured. A report is exempt for 10 s after a revision has changed one of the node's tiles, and if the node's
@@ -78,5 +84,7 @@ The cost of a tile, 0.5% of a core, is an estimate from the national run. **The 
 |---|---|
 | Recording the changes of small tiles during their load too | It saved a further 330 cells of 1,650 watches, and slows every load. |
 | The first bypass of a dead node by a broadcast asks about all of its tiles on that strip | Stale shortcuts cause about 45 bypasses at each survivor. With 18 simulated nodes the datagrams and the p99 did not change. |
+| No check of the node's links after the timeouts of one silent peer | Not built. It would save 130 datagrams once, and needs new evidence for a lossy machine. |
+| A faster load | Its profile on the real machines is flat: a third each for decoding, for creating cells, and for decompression with the rest. |
 | Standbys for small tiles | They would remove 53 ms from a failover, and add the cells of 80 tiles to every collection of a healthy node. |
 | A better division of a dead node's tiles between its two backups | A survivor's exchanges grow by 1.65 for 1.5 times the tiles, so there is a tenth of them to gain. |

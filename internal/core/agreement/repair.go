@@ -86,7 +86,8 @@ func (e *Endpoint) getReplyTimeout() time.Duration {
 		timeout = max(timeout, e.engine.Link.GossipRoundTrip.GetTimeout(0))
 	}
 	if e.sentMessages[e.awaitedID%sentMessageCount].mayWait {
-		timeout += roundTrip.GetTimeout(0)
+		// A neighbour in this site or on this node has backups as distant as this tile's, however near it is itself.
+		timeout += max(roundTrip.GetTimeout(0), e.engine.Link.RemoteCommitTimeout)
 	}
 	if e.outgoing == requestDeferrable {
 		timeout += gossip.MaxAckDelay

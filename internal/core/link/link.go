@@ -49,6 +49,8 @@ type Link struct {
 	// GossipRoundTrip times the requests of the gossip class to all other nodes. On a link with priorities, that class may
 	// have a queue which the round trip to each does not show.
 	GossipRoundTrip RoundTrip
+	// RemoteCommitTimeout is the time in which the node's latest commit was expected, or 0 if that had a nearby backup.
+	RemoteCommitTimeout time.Duration
 	// SlowRoundTrip is the threshold of IsSlow.
 	SlowRoundTrip time.Duration
 	// Revision is that of the cluster state which the node has installed. Every datagram shows it.

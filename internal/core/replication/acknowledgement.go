@@ -35,6 +35,7 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 	// The appends of one batch would all give the same sample.
 	if b.progress == backupReplicating && b.lastAckAt != h.Clock.Now {
 		b.roundTrip.AddSample(h.Clock.Now - time.Duration(ack.RequestTime))
+		b.recordCommitTimeout()
 	}
 	b.lastAckAt = h.Clock.Now
 	from.observeGrant(ack.Grant)
@@ -65,6 +66,16 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 	o.updateConfirmations()
 	from.updateConfirmations()
 	return nil
+}
+
+// recordCommitTimeout follows a new sample of the round trip.
+func (b *backup) recordCommitTimeout() {
+	if b != b.owner.primary {
+		return
+	}
+	if b.host.Link.RemoteCommitTimeout = 0; b.isRemote() {
+		b.host.Link.RemoteCommitTimeout = b.roundTrip.GetTimeout(0)
+	}
 }
 
 // backupSummary holds the state of a backup on which Owner.review depends.

@@ -79,6 +79,25 @@ func TestTilesServeWithoutASite(t *testing.T) {
 	}
 }
 
+// A commit then takes 20 ms, and the round trip to a neighbour in the same site a fraction of that.
+func TestRoundsWithinASiteDoNotTimeOutWithoutTheNearestSite(t *testing.T) {
+	t.Parallel()
+	m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 40, nodeCount: 6, batchLatency: time.Millisecond})
+	m.runSeconds(t, 1)
+	siteFaults["kill"](m, m.listSiteNodes("s0"))
+	m.runSeconds(t, 1)
+	probeCount := 0
+	m.city.OnReceive = func(packet *sim.Packet) {
+		if packet.MessageType() == wire.TypePathProbe {
+			probeCount++
+		}
+	}
+	// Timeouts of rounds make a node compare its path to the neighbour with a relay.
+	if m.runSeconds(t, 3); probeCount > 12 {
+		t.Errorf("the survivors have received %d path probes in 3 s, expected at most 12", probeCount)
+	}
+}
+
 // The long failure timeout stands for a successor that loads its tiles slowly.
 func TestSlowFailoverOnBusyCoresIsNotFollowedByAPacedRepair(t *testing.T) {
 	t.Parallel()

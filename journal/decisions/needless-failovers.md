@@ -71,7 +71,7 @@ The daemon now logs every iteration that ends 100 ms late, with its phases, the 
 
 ## On 216 machines
 
-The logs of a healthy national run at 5b7b50f2, with its start, have 29 verdicts on 10 machines. Eleven led to a failover of 40 tiles each. In 24 the owner answered within 100 ms of the verdict, and the new owners served 56 to 540 ms after it.
+The logs of a healthy national run at 5b7b50f2, with its start, have 29 verdicts on 10 machines. Twelve led to a failover of 40 tiles each. In 24 the owner answered within 100 ms of the verdict, and the new owners served 56 to 540 ms after it.
 Most of those owners logged a stall of 100 to 760 ms then, in which the process got 2 to 31 ms of CPU time. In the stalls that were examined, the host had taken most of the rest.
 
 **Such a failover costs little more than its stall.** In the simulator one of three nodes was paused, with 3,600 writes a second and iterations of 10 ms:

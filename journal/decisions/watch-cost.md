@@ -46,3 +46,29 @@ acknowledgements, 0.35 probes and their replies, 0.21 pushes, 0.17 replies, and 
 At a round trip of 40 to 90 ms, most of a lease of 120 ms has elapsed when it arrives, and one of six busy watches had an unsettled event in 10 s. Renewing the lease
 one round trip early did not help (two of six), because only one probe is in flight. A probe now carries its sender's round trip, and the backup adds that, up to a third of the failure
 timeout, to the lease and to a successor's wait. None of the six then has an unsettled event.
+
+## One phase on a busy node
+
+A national node has 1,600 watched overlaps, and so four phases. Each has its own renewal for each neighbouring node, and its own segment for each client. While its machine is over half busy, and for 10 s afterwards, a node checks four phases together.
+A change of the phase shortens one interval and lengthens none. The counts are for each node and second, in two alternating runs of [nine nodes](delta-responses.md) on a busy host.
+
+| | Four phases | One |
+|---|---|---|
+| Datagrams sent | 684, 707 | 662, 649 |
+| TCP segments in both directions | 2,086, 2,111 | 2,068, 2,044 |
+
+The simulator's regional layout of 24 nodes sent 727 and 709 datagrams, with a p99 of 102 and 100 ms. By the profile below, such a check holds the core for about 3 ms, in three parts.
+
+## The CPU time of a heartbeat
+
+On 216 one-core machines, the checks, the renewals and their reports took 6% of a node's CPU time, which is 1.3% of the core, or 2 µs for each heartbeat. Nearly all of that is cache misses. 88% of the overlaps have both tiles on one node.
+The shares below are from `perf`, in two runs of all three builds at once on a busy host, with three nodes each.
+
+| Change | Share of the node's CPU time, % | Verdict |
+|---|---|---|
+| None | 5.5, 5.7 | |
+| Prefetching each pointer step of a check and of a report | 5.5, 5.4 | Not kept. The prefetches took the time that the loads had taken. |
+| That, and a renewal within one node has no message and one pass less | 5.2, 5.4 | Not kept. It gains under 0.1% of the core. |
+| A list of unchanged overlaps, whose heartbeats read no endpoint | at best 1 | Not built. Every join, message, gap and change of owner would have to remove an overlap from it, and an omission would be a false `AGREED`. It could free 1% of the core. |
+
+The guess that the loopback message and its map were the cost was wrong. The two endpoints, their strips and the subscription are, and a renewal reads them however it travels.

@@ -18,6 +18,14 @@ const heartbeatDelayDivisor = 4
 // maxPhaseOverlaps bounds the overlaps of the watches that share a phase, and so the time for which their check holds the event loop.
 const maxPhaseOverlaps = 512
 
+const (
+	// Each phase has its own renewals and its own segment to each client. On a busy machine those packets cost more than a longer
+	// check, so mergedPhaseCount phases check together.
+	mergedPhaseCount = 4
+	// phaseMergeDuration outlasts the changes of the busy share, since each change of the phase adds a check.
+	phaseMergeDuration = 10 * time.Second
+)
+
 // Watch is a running watch. The watches of a node that have the same phase and interval check together, so they share their
 // renewals, and their heartbeats share one response to each client (journal/decisions/watch-cost.md).
 type Watch struct {
@@ -31,8 +39,10 @@ type Watch struct {
 	checkInterval                  time.Duration
 	checksPerHeartbeat, checkCount int
 	// phase is an index in Host.phaseOverlapCounts.
-	phase      int
-	checkTimer timer.Timer
+	phase int
+	// mergedUntil is the time until which the watch checks with the first of its mergedPhaseCount phases.
+	mergedUntil time.Duration
+	checkTimer  timer.Timer
 
 	// overlaps is indexed by LocalOverlap.Index.
 	overlaps []watchedOverlap
@@ -150,10 +160,18 @@ func (h *Host) joinPhase(overlapCount int) int {
 
 // getPhaseTime shifts the node time by multiples of the golden ratio, which spreads any number of phases evenly.
 func (w *Watch) getPhaseTime() time.Duration {
-	return w.host.Clock.Now + w.host.CheckOffset + time.Duration(float64(w.phase)*math.Phi*float64(w.checkInterval))
+	phase := w.phase
+	if w.host.Clock.Now < w.mergedUntil {
+		phase -= phase % mergedPhaseCount
+	}
+	return w.host.Clock.Now + w.host.CheckOffset + time.Duration(float64(phase)*math.Phi*float64(w.checkInterval))
 }
 
+// setCheckTimer never waits longer than checkInterval, also when the phase changes.
 func (w *Watch) setCheckTimer() {
+	if w.host.Logs.IsBusy {
+		w.mergedUntil = w.host.Clock.Now + phaseMergeDuration
+	}
 	w.checkTimer.SetAfter(w.checkInterval - w.getPhaseTime()%w.checkInterval)
 }
 

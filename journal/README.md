@@ -11,6 +11,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [agreement-latency](decisions/agreement-latency.md): From a commit to the agreed event
 - [agreement](decisions/agreement.md): One exchange for gossip and agreement
 - [archive](decisions/archive.md): The archive journals two streams, and seals them into Parquet
+- [avoidable-rounds](decisions/avoidable-rounds.md): The rounds that a push still caused
 - [balancing-regions](decisions/balancing-regions.md): The balancer keeps neighbours together
 - [balancing-slow-machines](decisions/balancing-slow-machines.md): The balancer relieves only the slow one-core machines
 - [balancing](decisions/balancing.md): Placing nodes by their load

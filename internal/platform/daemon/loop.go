@@ -338,7 +338,7 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 	if deadline = l.performOutput(output); len(output.DiskWrite) == 0 {
 		return deadline
 	}
-	l.disk.waitForWrite(min(l.pacer.iterationInterval, maxDiskWait))
+	l.disk.waitForWrite(l.pacer.getDiskWait())
 	// The timers that have become due must see the answers that have arrived.
 	l.receiveDatagrams()
 	if l.runCompletions(); l.disk == nil {

@@ -70,7 +70,7 @@ type pacedCluster struct {
 	disks []*recordingDisk
 }
 
-var slowestPacer = loopPacer{admissionInterval: admissionRamp.maxInterval, iterationInterval: iterationRamp.maxInterval}
+var slowestPacer = loopPacer{admissionInterval: localPacing.admission.maxInterval, iterationInterval: localPacing.iteration.maxInterval}
 
 func startPacedCluster(t *testing.T, pacer loopPacer) *pacedCluster {
 	var ports localcluster.PortAllocator
@@ -186,7 +186,7 @@ func TestPacedCycleSendsDatagramsWhileTheDiskIsStalled(t *testing.T) {
 }
 
 func TestRequestsOfOneIntervalShareAnAdmission(t *testing.T) {
-	interval := admissionRamp.maxInterval
+	interval := localPacing.admission.maxInterval
 	loop, admissionTimes := startPacedCluster(t, loopPacer{admissionInterval: interval}).loops[0], make(chan time.Time, 3)
 	recordAdmission := func(*node.Node) { admissionTimes <- loop.pacer.admittedAt }
 	loop.Submit(func(n *node.Node) {

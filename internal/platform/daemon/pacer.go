@@ -7,17 +7,11 @@ import (
 )
 
 const (
-	// maxDiskWait bounds what a slow disk adds to the datagrams of a paced iteration.
-	maxDiskWait = 3 * time.Millisecond
+	// minDiskWait covers an ordinary write, and maxDiskWait bounds what a slow disk adds to the datagrams of a paced iteration.
+	minDiskWait, maxDiskWait = 2 * time.Millisecond, 3 * time.Millisecond
 	// minOutsideCores is the least use of the core outside the process at which a node is paced. One that fills
 	// the core by itself batches anyway, and waiting would lower its throughput.
 	minOutsideCores = 0.15
-	// tickStep divides every interval between ticks, so that the interval and the clients' timers rarely change.
-	tickStep = 6 * time.Millisecond
-	// minTickInterval is the least that saves more packets than the clients' own batches.
-	minTickInterval = 2 * tickStep
-	// minTickIterationInterval applies while there are ticks. It freed 8% of a core, and added no latency (journal/decisions/request-ticks.md).
-	minTickIterationInterval = 3 * time.Millisecond
 	// tickArrivalDelay is the time after a tick within which the requests of nearby clients arrive.
 	tickArrivalDelay = 3 * time.Millisecond
 )
@@ -29,13 +23,32 @@ type pacingRamp struct {
 	maxInterval                              time.Duration
 }
 
+// pacingPolicy holds the ramps of a loopPacer.
+type pacingPolicy struct {
+	admission, iteration, tick pacingRamp
+	// tickStep divides every interval between ticks, so that the interval and the clients' timers rarely change. There are no ticks below two steps.
+	tickStep time.Duration
+	// minTickIterationInterval applies while there are ticks.
+	minTickIterationInterval time.Duration
+}
+
 var (
-	// A write waits for one admission, and for about four iterations. Admissions are therefore spaced first, and further.
-	admissionRamp = pacingRamp{minBusyShare: 0.5, maxBusyShare: 0.85, minUsedCores: minPressureCores, maxInterval: 12 * time.Millisecond}
-	iterationRamp = pacingRamp{minBusyShare: 0.65, maxBusyShare: 0.8, minUsedCores: 0.1, maxInterval: 6 * time.Millisecond}
-	tickRamp      = pacingRamp{minBusyShare: 0.6, maxBusyShare: 0.9, minUsedCores: 0.1, maxInterval: 4 * tickStep}
-	// Beside the round trip to another site, a tick costs less than the queues of a core that is two thirds busy.
-	remoteTickRamp = pacingRamp{minBusyShare: 0.3, maxBusyShare: 0.9, minUsedCores: 0.1, maxInterval: 4 * tickStep}
+	// A write waits for one admission, and for about four iterations. Admissions are therefore spaced first, and further. Ticks
+	// below 12 ms would save no more packets than the clients' own batches (journal/decisions/request-ticks.md).
+	localPacing = pacingPolicy{
+		admission: pacingRamp{minBusyShare: 0.5, maxBusyShare: 0.85, minUsedCores: minPressureCores, maxInterval: 12 * time.Millisecond},
+		iteration: pacingRamp{minBusyShare: 0.65, maxBusyShare: 0.8, minUsedCores: 0.1, maxInterval: 6 * time.Millisecond},
+		tick:      pacingRamp{minBusyShare: 0.6, maxBusyShare: 0.9, minUsedCores: 0.1, maxInterval: 24 * time.Millisecond},
+		tickStep:  6 * time.Millisecond, minTickIterationInterval: 3 * time.Millisecond,
+	}
+	// With remote backups, the round trip already spaces the appends and the owner's disk writes. Ticks then do the rest of the
+	// batching, since a write waits for them only once (journal/decisions/remote-pacing.md).
+	remotePacing = pacingPolicy{
+		admission: pacingRamp{minBusyShare: 0.5, maxBusyShare: 0.85},
+		iteration: pacingRamp{minBusyShare: 0.55, maxBusyShare: 0.95, minUsedCores: 0.1, maxInterval: 4 * time.Millisecond},
+		tick:      pacingRamp{minBusyShare: 0.6, maxBusyShare: 0.85, minUsedCores: 0.1, maxInterval: 24 * time.Millisecond},
+		tickStep:  2 * time.Millisecond,
+	}
 )
 
 // adjustInterval moves interval halfway to the target, since a longer interval lowers the next busyShare.
@@ -69,7 +82,7 @@ func (r pacingRamp) adjustInterval(interval time.Duration, busyShare, usedCores 
 // journal/decisions/dense-tail.md and journal/decisions/sparse-tail.md have the alternatives.
 type loopPacer struct {
 	admissionInterval, iterationInterval time.Duration
-	// exactTickInterval is the interval between ticks before its rounding to tickStep.
+	// exactTickInterval is the interval between ticks before its rounding to pacingPolicy.tickStep.
 	exactTickInterval time.Duration
 	// firstTick is when the clock of the multiplex.Schedule was 0.
 	firstTick                         time.Time
@@ -83,21 +96,26 @@ func (p *loopPacer) adjustIntervals(busyShare, usedCores float64, coreCount int)
 		p.admissionInterval, p.iterationInterval, p.exactTickInterval = 0, 0, 0
 		return
 	}
-	p.admissionInterval = admissionRamp.adjustInterval(p.admissionInterval, busyShare, usedCores)
-	p.iterationInterval = iterationRamp.adjustInterval(p.iterationInterval, busyShare, usedCores)
-	ramp := tickRamp
-	if p.hasRemoteBackups {
-		ramp = remoteTickRamp
-	}
-	p.exactTickInterval = ramp.adjustInterval(p.exactTickInterval, busyShare, usedCores)
+	policy := p.getPolicy()
+	p.admissionInterval = policy.admission.adjustInterval(p.admissionInterval, busyShare, usedCores)
+	p.iterationInterval = policy.iteration.adjustInterval(p.iterationInterval, busyShare, usedCores)
+	p.exactTickInterval = policy.tick.adjustInterval(p.exactTickInterval, busyShare, usedCores)
 	if p.getTickInterval() > 0 {
-		p.iterationInterval = max(p.iterationInterval, minTickIterationInterval)
+		p.iterationInterval = max(p.iterationInterval, policy.minTickIterationInterval)
 	}
+}
+
+func (p *loopPacer) getPolicy() *pacingPolicy {
+	if p.hasRemoteBackups {
+		return &remotePacing
+	}
+	return &localPacing
 }
 
 // getTickInterval returns the interval of the clients' multiplex.Schedule.
 func (p *loopPacer) getTickInterval() time.Duration {
-	if interval := p.exactTickInterval.Round(tickStep); interval >= minTickInterval {
+	step := p.getPolicy().tickStep
+	if interval := p.exactTickInterval.Round(step); interval >= 2*step {
 		return interval
 	}
 	return 0
@@ -116,7 +134,12 @@ func (p *loopPacer) getRequestDuration() time.Duration {
 	if p.hasSeveralCores {
 		return maxParallelRequestDuration
 	}
-	return max(maxRequestDuration, p.iterationInterval, p.admissionInterval/2)
+	return max(maxRequestDuration, p.iterationInterval, p.admissionInterval/2, p.getTickInterval()/2)
+}
+
+// getDiskWait returns how long a cycle holds its datagrams for the acknowledgements of its disk write.
+func (p *loopPacer) getDiskWait() time.Duration {
+	return min(max(p.iterationInterval, minDiskWait), maxDiskWait)
 }
 
 func (p *loopPacer) isCycling() bool { return p.iterationInterval > 0 }

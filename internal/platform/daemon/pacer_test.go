@@ -7,9 +7,9 @@ import (
 
 func TestOnlyABusyNodeThatSharesOneCoreIsPaced(t *testing.T) {
 	for ramp, getInterval := range map[pacingRamp]func(loopPacer) time.Duration{
-		admissionRamp: func(p loopPacer) time.Duration { return p.admissionInterval },
-		iterationRamp: func(p loopPacer) time.Duration { return p.iterationInterval },
-		tickRamp:      func(p loopPacer) time.Duration { return p.exactTickInterval },
+		localPacing.admission: func(p loopPacer) time.Duration { return p.admissionInterval },
+		localPacing.iteration: func(p loopPacer) time.Duration { return p.iterationInterval },
+		localPacing.tick:      func(p loopPacer) time.Duration { return p.exactTickInterval },
 	} {
 		for _, step := range []struct {
 			busyShare, usedCores float64
@@ -33,16 +33,16 @@ func TestOnlyABusyNodeThatSharesOneCoreIsPaced(t *testing.T) {
 func TestRequestsOfOneTickAreAdmittedOnceAllHaveArrived(t *testing.T) {
 	const millisecond = time.Millisecond
 	firstTick := time.Unix(0, int64(7*millisecond))
-	tick := firstTick.Add(1000 * tickRamp.maxInterval)
+	tick := firstTick.Add(1000 * localPacing.tick.maxInterval)
 	for _, test := range []struct{ admittedAt, now, expected time.Duration }{
 		{-20 * millisecond, 0, tickArrivalDelay},
 		{-20 * millisecond, millisecond, tickArrivalDelay},
 		{-20 * millisecond, tickArrivalDelay, -8 * millisecond},
 		{-2 * millisecond, -millisecond, tickArrivalDelay},
-		{tickArrivalDelay, 5 * millisecond, tickArrivalDelay + admissionRamp.maxInterval},
+		{tickArrivalDelay, 5 * millisecond, tickArrivalDelay + localPacing.admission.maxInterval},
 	} {
 		pacer := loopPacer{
-			admissionInterval: admissionRamp.maxInterval, exactTickInterval: tickRamp.maxInterval, firstTick: firstTick, admittedAt: tick.Add(test.admittedAt),
+			admissionInterval: localPacing.admission.maxInterval, exactTickInterval: localPacing.tick.maxInterval, firstTick: firstTick, admittedAt: tick.Add(test.admittedAt),
 		}
 		if actual := pacer.getAdmissionTime(tick.Add(test.now)).Sub(tick); actual != test.expected {
 			t.Errorf("with %+v the admission is %v after the tick", test, actual)
@@ -50,15 +50,15 @@ func TestRequestsOfOneTickAreAdmittedOnceAllHaveArrived(t *testing.T) {
 	}
 }
 
-func TestTicksBeginEarlierWithRemoteBackups(t *testing.T) {
+func TestRemoteBackupsGetFinerTicksAndShorterCycles(t *testing.T) {
 	const millisecond = time.Millisecond
 	for _, test := range []struct {
 		hasRemoteBackups                bool
 		busyShare                       float64
 		expectedTick, expectedIteration time.Duration
 	}{
-		{true, 0.5, 0, 0}, {true, 0.55, 12 * millisecond, 3 * millisecond}, {true, 0.7, 18 * millisecond, 3 * millisecond},
-		{true, 1, 24 * millisecond, 6 * millisecond}, {false, 0.65, 0, 0}, {false, 0.72, 12 * millisecond, 3 * millisecond},
+		{true, 0.5, 0, 0}, {true, 0.6, 0, millisecond / 2}, {true, 0.65, 4 * millisecond, millisecond}, {true, 0.75, 14 * millisecond, 2 * millisecond},
+		{true, 1, 24 * millisecond, 4 * millisecond}, {false, 0.65, 0, 0}, {false, 0.72, 12 * millisecond, 3 * millisecond},
 	} {
 		pacer := loopPacer{hasRemoteBackups: test.hasRemoteBackups}
 		for range 30 {
@@ -67,5 +67,16 @@ func TestTicksBeginEarlierWithRemoteBackups(t *testing.T) {
 		if tick, iteration := pacer.getTickInterval(), pacer.iterationInterval.Round(time.Microsecond); tick != test.expectedTick || iteration != test.expectedIteration {
 			t.Errorf("with %+v the ticks are %v apart, and the iterations %v", test, tick, iteration)
 		}
+	}
+}
+
+func TestRequestAfterATickIsAdmittedAtOnceWithRemoteBackups(t *testing.T) {
+	pacer := loopPacer{hasRemoteBackups: true, firstTick: time.Unix(0, 0)}
+	for range 30 {
+		pacer.adjustIntervals(1, 0.3, 1)
+	}
+	pacer.admittedAt = pacer.firstTick.Add(tickArrivalDelay)
+	if now := pacer.admittedAt.Add(time.Millisecond); pacer.getAdmissionTime(now).After(now) {
+		t.Errorf("a request that missed its tick by 1 ms waits for %v", pacer.getAdmissionTime(now).Sub(now))
 	}
 }

@@ -90,3 +90,12 @@ A throwaway build timed each stage, with balancing off and 31 of the 36 generato
 | Acknowledgement to agreed | 0.7 | 0 |
 
 Ticks are the largest avoidable wait, and cycles the second. Admission is not the problem. The run was meant to compare balancing too, but most generators' results were deleted by mistake before they were copied.
+
+## After the first changes
+
+### Questions
+
+The simulator cannot say whether the new balancer relieves the real slow machines, nor whether the survivors of a site now leave saturation. It takes the 216 machines again to have both.
+
+6. Does the healthy tail fall once the balancer has had a minute, and which pacing is better at this size?
+7. What do the rush hour and the kill still cost?

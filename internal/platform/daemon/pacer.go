@@ -45,8 +45,8 @@ var (
 	// batching, since a write waits for them only once (journal/decisions/remote-pacing.md).
 	remotePacing = pacingPolicy{
 		admission: pacingRamp{minBusyShare: 0.5, maxBusyShare: 0.85},
-		iteration: pacingRamp{minBusyShare: 0.55, maxBusyShare: 0.95, minUsedCores: 0.1, maxInterval: 4 * time.Millisecond},
-		tick:      pacingRamp{minBusyShare: 0.6, maxBusyShare: 0.85, minUsedCores: 0.1, maxInterval: 24 * time.Millisecond},
+		iteration: pacingRamp{minBusyShare: 0.55, maxBusyShare: 0.85, minUsedCores: 0.1, maxInterval: 6 * time.Millisecond},
+		tick:      pacingRamp{minBusyShare: 0.55, maxBusyShare: 0.85, minUsedCores: 0.1, maxInterval: 24 * time.Millisecond},
 		tickStep:  2 * time.Millisecond,
 	}
 )

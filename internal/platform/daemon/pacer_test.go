@@ -57,8 +57,8 @@ func TestRemoteBackupsGetFinerTicksAndShorterCycles(t *testing.T) {
 		busyShare                       float64
 		expectedTick, expectedIteration time.Duration
 	}{
-		{true, 0.5, 0, 0}, {true, 0.6, 0, millisecond / 2}, {true, 0.65, 4 * millisecond, millisecond}, {true, 0.75, 14 * millisecond, 2 * millisecond},
-		{true, 1, 24 * millisecond, 4 * millisecond}, {false, 0.65, 0, 0}, {false, 0.72, 12 * millisecond, 3 * millisecond},
+		{true, 0.5, 0, 0}, {true, 0.575, 0, millisecond / 2}, {true, 0.6, 4 * millisecond, millisecond}, {true, 0.7, 12 * millisecond, 3 * millisecond},
+		{true, 1, 24 * millisecond, 6 * millisecond}, {false, 0.65, 0, 0}, {false, 0.72, 12 * millisecond, 3 * millisecond},
 	} {
 		pacer := loopPacer{hasRemoteBackups: test.hasRemoteBackups}
 		for range 30 {

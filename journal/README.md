@@ -131,6 +131,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [reconciliation](decisions/reconciliation.md): Finding differing cells after a restart
 - [reconnection](decisions/reconnection.md): All clients reconnect at once
 - [relays](decisions/relays.md): A failed link between two sites is bypassed below the link layer
+- [remote-pacing](decisions/remote-pacing.md): Pacing a node whose backups are remote
 - [repeated-replies](decisions/repeated-replies.md): A repeated reply is no sample of the round trip
 - [replacement-notice](decisions/replacement-notice.md): A replaced cluster is told by a notice, not by a handshake
 - [replication-cost](decisions/replication-cost.md): The packets and bytes of replication

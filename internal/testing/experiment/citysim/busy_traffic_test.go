@@ -62,8 +62,15 @@ func TestBusyNodesSaveDiskWritesAndBatchesWithoutDelayingCommits(t *testing.T) {
 	if limit := idle.diskWriteCount * 3 / 4; busy.diskWriteCount > limit {
 		t.Errorf("busy nodes made %d disk writes, expected at most %d", busy.diskWriteCount, limit)
 	}
-	if limit := idle.lazyBatchCount * 5 / 6; busy.lazyBatchCount > limit {
-		t.Errorf("a busy node sent its secondary %d batches, expected at most %d", busy.lazyBatchCount, limit)
+	// The saving follows the load of the node in s1, which is small with seed 1.
+	idleBatchCount, busyBatchCount := idle.lazyBatchCount, busy.lazyBatchCount
+	for _, seed := range []uint64{2, 3} {
+		other := startRegionalCity(t, seed, 40, 3, 0)
+		idleBatchCount += measurePacedCost(t, other, 0).lazyBatchCount
+		busyBatchCount += measurePacedCost(t, other, 1).lazyBatchCount
+	}
+	if limit := idleBatchCount * 3 / 4; busyBatchCount > limit {
+		t.Errorf("busy nodes sent their secondaries %d batches, expected at most %d", busyBatchCount, limit)
 	}
 	const tolerance = 500 * time.Microsecond
 	var idleDelays, busyDelays []time.Duration

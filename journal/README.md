@@ -126,7 +126,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [proofs-before-finalization](decisions/proofs-before-finalization.md): The proofs of earlier writes precede the cluster version (K206)
 - [purging](decisions/purging.md): Purge with one watermark for each strip
 - [rare-collections](decisions/rare-collections.md): Collections on one core start early, and are rarer
-- [read-timeouts](decisions/read-timeouts.md): When a read's timeout takes effect
+- [read-timeouts](decisions/read-timeouts.md): Fewer unsettled reads within the same timeout
 - [readings](decisions/readings.md): A reading is a write without a floor
 - [reconciliation](decisions/reconciliation.md): Finding differing cells after a restart
 - [reconnection](decisions/reconnection.md): All clients reconnect at once

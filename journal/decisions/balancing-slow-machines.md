@@ -71,6 +71,16 @@ A handover to the backups is quicker and needs no copy. But the documents promis
 - **A tile's share counts the backups' load.** Otherwise the last tiles of an emptied machine counted as busy ones, and moved for good.
 - **The first model had a fixed cost for each tile.** A machine near saturation then lagged all the time and [shed](../bugs/overload/k293-slow-owner.md) all its tiles again and again, which real machines rarely do, since their batches grow.
 
+## The first run on 216 machines
+
+That cluster was slower: its machines were 77% busy on average, and the floor's p99 was 150 ms. No run on it had balancing off, so the gain in the p99 is unknown. The rules above made too many moves, and missed the worst machines.
+
+- 43 machines gave 1,393 tiles away in two minutes, and the datagrams rose from 175,000 a second to a mean of 208,000 in the last 32 s. Those at 93% and more gained: a datagram's wait fell from 9 to 15 ms to 2 to 4 on four of them. About half had only 4 to 6 ms, beside a median of 2.3, and gained little.
+  The limit had been at least 1.1 times the mean. **It is now at least 18 points above it.**
+- The two machines with most of the tail, and two more, gave nothing. They kept losing and regaining tiles, by failovers and for their lag, and each change restarted their rest. **A machine above its limit now rests only after its own rounds,** except for a minute after a mass failure.
+
+The replay of that cluster's busy shares has 17 donors and 166 tiles instead of 34 and 378, if a machine's share falls by a quarter of the share of its lost tiles. That of the first cluster is unchanged. The simulated results above precede these two changes.
+
 ## Costs and limits
 
 - A relieved machine costs the cluster about 1,000 datagrams a second until its tiles return, which is nearly one node's traffic.

@@ -115,8 +115,8 @@ type balancer struct {
 	adjacency adjacency
 	// siteNormalAt holds when each site was last between the thresholds.
 	siteNormalAt map[string]time.Duration
-	// updatedAt is the time of the previous plan.
-	updatedAt time.Duration
+	// updatedAt is the time of the previous plan, and massRecoveryUntil the end of massRecoveryDuration.
+	updatedAt, massRecoveryUntil time.Duration
 
 	// The rest belongs to one plan. mean is the mean utilization, and ownedShare the part of it that owners cause.
 	mean, ownedShare float64
@@ -155,6 +155,10 @@ func (b *balancer) balance(p *plan) {
 	b.measureSites(usable, now)
 	b.updateHistories(p, usable)
 	if p.isMassFailure() {
+		// A new controller takes every machine for silent until it has reported.
+		if now-p.startedAt >= warmUpDuration {
+			b.massRecoveryUntil = now + massRecoveryDuration
+		}
 		return
 	}
 	b.prepareDonors(p, usable)
@@ -167,7 +171,7 @@ func (b *balancer) balance(p *plan) {
 	b.evenReplicas(p, usable)
 	b.pacedRoundSize = max(p.local.Routes.Len()/len(p.machines)/roundDivisor, minRoundSize)
 	getRemainingCooldown := func(m *machineModel) time.Duration { return b.getHistory(m).changedAt + machineCooldown - now }
-	eligible := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return getRemainingCooldown(m) > 0 })
+	eligible := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return getRemainingCooldown(m) > 0 && !b.isOverdue(p, m) })
 	if len(eligible) < 2 {
 		return
 	}

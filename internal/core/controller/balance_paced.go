@@ -16,8 +16,9 @@ const (
 	// The busy limit is overloadedBusyShare, less busyTileMargin times the share of the busiest tile in the machine's load.
 	// One stall delays all writes of that tile, which may be more than the slowest 1% of the cluster's.
 	busyTileMargin = 0.2
-	// The limit is at least minLimitRatio times the mean, since a machine near the mean has no better one to give tiles to.
-	minLimitRatio = 1.1
+	// A machine must also exceed the mean by minBusyExcess, or a fifth of a busy cluster would shed tiles to machines that are hardly
+	// better. A busy tile lowers that like the limit, and a recent round by half as much, down to minBusyTileExcess.
+	minBusyExcess, minBusyTileExcess = 0.18, 0.06
 	// From minOutlierBusyShare, where the node's batches are long, a largeDeviation from the mean exceeds the limit too.
 	minOutlierBusyShare = 0.75
 	// minOverloadDuration outlasts the 12 s for which the district of a moving rush hour saturates a machine. Time below
@@ -28,6 +29,10 @@ const (
 	// A round moves at most 1/roundDivisor of the mean number of tiles, and a target takes half of that. Within a site, a backup owns
 	// the tiles between their two handovers, and more would overload it. minRoundSize permits an exchange.
 	roundDivisor, minRoundSize = 4, 2
+	// minRoundInterval outlasts the moves of a round, and the smoothing of the busy share after them.
+	minRoundInterval = 12 * time.Second
+	// For massRecoveryDuration after a mass failure, the catch-up and the return of the tiles explain an overload.
+	massRecoveryDuration = time.Minute
 	// Below minReturnMean the cluster is too idle for a busy share to show whether a machine is still slow.
 	minReturnMean = 0.4
 )
@@ -49,20 +54,20 @@ func (m *machineModel) getBusyLimit() float64 {
 }
 
 func (b *balancer) exceedsBusyLimit(p *plan, machine *machineModel) bool {
-	if machine.busyShare < minLimitRatio*b.mean {
-		return false
-	}
+	minExcess := minBusyExcess - busyTileMargin*machine.getBusiestTileShare()
 	limit := min(machine.getBusyLimit(), max((1+largeDeviation)*b.mean, minOutlierBusyShare))
 	if b.wasRelievedWithin(p, machine, reliefDuration) {
-		limit = min(limit-reliefMargin, startRatio*b.mean)
+		limit, minExcess = min(limit-reliefMargin, startRatio*b.mean), minExcess-reliefMargin/2
 	}
-	return machine.busyShare >= limit
+	return machine.busyShare >= max(limit, b.mean+max(minExcess, minBusyTileExcess))
 }
 
 // updatePacedHistory takes the time since the previous plan.
 func (b *balancer) updatePacedHistory(p *plan, machine *machineModel, elapsed time.Duration) {
 	history, now := b.getHistory(machine), p.Clock.Now
 	switch {
+	case now < b.massRecoveryUntil:
+		history.overloadDuration = 0
 	case b.exceedsBusyLimit(p, machine):
 		history.overloadDuration = min(history.overloadDuration+elapsed, smallDeviationDuration)
 	case now-history.changedAt > machineCooldown:
@@ -77,6 +82,12 @@ func (b *balancer) updatePacedHistory(p *plan, machine *machineModel, elapsed ti
 // since the busy share does not show the effect of a round.
 func (b *balancer) isPacedMachineDue(p *plan, machine *machineModel) bool {
 	return b.getHistory(machine).overloadDuration >= minOverloadDuration && b.exceedsBusyLimit(p, machine)
+}
+
+// isOverdue lets a machine shed tiles although it has had no rest. The slowest machines lose and regain some all the time, by failovers and
+// for their lag.
+func (b *balancer) isOverdue(p *plan, machine *machineModel) bool {
+	return machine.hasMeasuredCapacity() && !b.wasRelievedWithin(p, machine, minRoundInterval) && b.isPacedMachineDue(p, machine)
 }
 
 // hasRoom also requires that the machine's backups are not overloaded, since the tiles that it gets will commit there.

@@ -55,6 +55,40 @@ func TestPacedMachinesWithSpareTimeKeepTheirTiles(t *testing.T) {
 	}
 }
 
+func TestBusyClusterKeepsTheTilesOfItsBusierMachines(t *testing.T) {
+	t.Parallel()
+	f := newPacedFleet(t)
+	getBusyShare := f.getBusyShare
+	f.getBusyShare = func(node topology.NodeID, load float64) float64 { return 0.275 + 0.77*getBusyShare(node, load) }
+	if f.runFor(2 * time.Minute); f.moveCount > 0 {
+		t.Errorf("there were %d moves at busy shares of 0.66 to 0.91, expected none", f.moveCount)
+	}
+}
+
+func TestSlowMachineThatKeepsLosingATileIsRelieved(t *testing.T) {
+	t.Parallel()
+	f := newPacedFleet(t)
+	f.slowdowns[topology.NewNodeID("n2")] = 2.2
+	f.isCatchingUp = func(route *topology.Route, node *topology.Peer) bool { return route.Tile == "t80" && node.Name == "n2" }
+	if f.runFor(time.Minute); f.countOwnedTiles("n2") > regionTileCount/2 {
+		t.Errorf("the slow machine has %d tiles, expected at most %d", f.countOwnedTiles("n2"), regionTileCount/2)
+	}
+}
+
+func TestReturningSiteCausesNoMoves(t *testing.T) {
+	t.Parallel()
+	f := newPacedFleet(t)
+	f.RepairDelay = time.Hour
+	f.runFor(warmUpDuration)
+	f.silenceSite("s0")
+	f.runFor(20 * time.Second)
+	f.endSilences()
+	f.slowdowns[topology.NewNodeID("n23")] = 2.2
+	if f.runFor(40 * time.Second); f.moveCount > 0 {
+		t.Errorf("there were %d moves within 40 s of the return, expected none", f.moveCount)
+	}
+}
+
 func TestSlowMachineShedsFewTilesAtOnceAndGetsThemBack(t *testing.T) {
 	t.Parallel()
 	f := newPacedFleet(t)

@@ -46,6 +46,21 @@ The last three rows also include the larger heap, which changes the number of co
 
 The other stalls began evenly over the collector's cycle. On the 84 machines the median node had 330 to 380 MB, and the largest 458 with a site down.
 
+## While a node has extra tiles
+
+A survivor of a [site's outage](takeover-cost.md) has no time to spare for the marking, and the load of 40 tiles brings its next collection forward. On the national layout, the slowest survivor spent 150 ms of its first 3 s on one.
+With three processes whose survivors had a third of a core, each collection in the outage raised the p99 from 170 ms to over 1 s, for two seconds.
+
+A one-core node now has twice the headroom while it owns or loads an eighth more tiles than it prefers. It collects when they have returned, and keeps the higher goal until then, since the heap may be above the ordinary one.
+
+| Five pairs of concurrent runs on a busy host, with an outage of 13 s | Before | After |
+|---|---|---|
+| p99 from 2 s after the kill to the restart, ms | 537, 967, 795, 172, 913 | 162, **2,343,** 168, **520,** 191 |
+| Largest resident memory, MB | 319, 344, 328, 335, 339 | 366, 383, 368, 368, 358 |
+
+The two slower runs had no collection in the outage. One had stalls at 30% of the heap's goal, whose cause was not traced, and the other a slow takeover. In a long outage the collections are half as frequent,
+and the heap may reach twice 300 MB less the live part, within the runtime's memory limit.
+
 ## What remains
 
 - The background worker still takes the processor for 10 to 20 ms at a time.

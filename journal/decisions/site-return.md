@@ -150,3 +150,6 @@ and the other logs end when they did before. An idle node keeps the old order, w
 | A survivor's datagrams a second, sent and received, in the worst 2 s | 2,143 | 2,288 |
 | The same from second 7 to 15 | 2,135 | 1,850 |
 | The worst p99 of 2 s, ms, with no CPU time charged | 81 | 88 |
+
+Three real processes ran on a busy host, with two busy loops on each survivor's core and an outage of 13 s. In three pairs of concurrent runs, the tiles returned 5 to 10 s after the restart instead of 14 to 20.
+The 20 s after the restart had a p50 of 55, 55 and 62 ms instead of 68, 65 and 69, and a p99 of 151, 150 and 155 instead of 334, 313 and 165. Collections may explain the two high ones.

@@ -35,6 +35,8 @@ Six pinned processes on a busy host, paced like those machines, give a survivor'
 | Change | Measured by | Before | After |
 |---|---|---|---|
 | A busy node [returns tiles first](site-return.md#busy-survivors) | Simulator, 15 s outage: the median tile's return | 19 s | 6 s |
+| [Twice the collector's headroom](rare-collections.md#while-a-node-has-extra-tiles) while a node has extra tiles | Starved real processes: the outage's p99, median of five | 795 ms | 191 ms |
+| A client [remembers a refused dial](failover-load.md#dials-of-a-killed-node) | Dials of two killed nodes in 0.75 s | 2,098 | 400 |
 | A check of a path probes through a node that shares tiles, and through another only each eighth round | Relays that one node uses for a dead site of 20; each new one costs two handshakes | 19 | at most 6 |
 | Announcements of owners start no check of a path, and queries count twice a second | Datagrams of path probes a second while 20 tiles return | 103 | 18 |
 | A new relay's round trip applies at once | Longest time without agreement behind a cut link, seeds 1 to 3 | 879 ms | 746 ms |

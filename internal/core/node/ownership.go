@@ -57,6 +57,9 @@ func (n *Node) LocateOwner(route *topology.Route, priority directory.Priority) {
 	}
 }
 
+// HasExtraTiles is that of replication.Host.
+func (n *Node) HasExtraTiles() bool { return n.host.HasExtraTiles() }
+
 // BeginLeave prepares a shutdown: it hands the node's tiles over, and has its replicas excluded as voters.
 func (n *Node) BeginLeave() {
 	if n.err != nil {

@@ -58,3 +58,17 @@ func (b *backup) prioritizeReturns(lag, growthBytesPerSecond float64) (delaysRet
 	}
 	return b.isPreferredOwner()
 }
+
+// extraTileDivisor makes an eighth more tiles than a node prefers count as extra, since it prefers a third of its replicas.
+const extraTileDivisor = 24
+
+// HasExtraTiles reports that the node owns many tiles of other nodes, or loads them for a failover.
+func (h *Host) HasExtraTiles() bool {
+	count := 0
+	for _, l := range h.logs {
+		if l.route != nil && l.route.Node != h.Topology.Self && (l.owner != nil || l.preload != nil && l.preload.isUrgent || l.election != nil && l.election.phase == phaseLoad) {
+			count++
+		}
+	}
+	return count > len(h.logs)/extraTileDivisor
+}

@@ -209,6 +209,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	d.replacementGuard.waitForNotices()
 
 	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks, surveys)
+	d.loop.tuner.hasExtraTiles = d.loop.node.HasExtraTiles
 	d.loop.stalls.logger = d.logger
 	d.copyGuard.writeMarker()
 	go d.loop.run()

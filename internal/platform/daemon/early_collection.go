@@ -7,6 +7,9 @@ package daemon
 //	live heap |---------- headroom ----------|---- runway ----| the runtime's goal
 //	                                         ^ the collection starts, and runs on the background worker
 //
+// A node that takes a failed node's tiles has no time to spare, and their load would bring its next collection forward. While it has
+// them, its headroom is postponementFactor times as large.
+//
 // The runtime's own trigger remains for a burst that the tuner's interval misses (journal/decisions/rare-collections.md).
 
 import (
@@ -18,6 +21,8 @@ import (
 const (
 	// runwayDivisor makes the runway half of the headroom. The runtime's earliest trigger, at 70% of both, then follows the headroom's end.
 	runwayDivisor = 2
+	// postponementFactor moves the next collection of a node at the national load beyond an outage of half a minute.
+	postponementFactor = 2
 	// triggerAllocationBytes is a large object, whose allocation always tests the trigger.
 	triggerAllocationBytes = 64 << 10
 )
@@ -28,6 +33,20 @@ type earlyCollector struct {
 	// baseBytes is the process's total allocation when cycleCount was first seen.
 	baseBytes  uint64
 	hasStarted bool
+	// isPostponed delays the start. isExtended then lasts until the collection has ended, since the heap may be above the ordinary goal.
+	isPostponed, isExtended bool
+}
+
+func (c *earlyCollector) setPostponement(isPostponed bool) {
+	c.isPostponed, c.isExtended = isPostponed, c.isExtended || isPostponed
+}
+
+// extendHeadroom returns the headroom from which the runtime's goal follows.
+func (c *earlyCollector) extendHeadroom(gcPercent int) int {
+	if c.isExtended {
+		return postponementFactor * gcPercent
+	}
+	return gcPercent
 }
 
 // addRunway returns the runtime's setting for a headroom of gcPercent.
@@ -38,6 +57,9 @@ func (c *earlyCollector) startIfDue(allocatedBytes, liveBytes uint64, gcPercent 
 	cycles := [...]runtimemetrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
 	if runtimemetrics.Read(cycles[:]); cycles[0].Value.Uint64() != c.cycleCount {
 		*c = earlyCollector{cycleCount: cycles[0].Value.Uint64(), baseBytes: allocatedBytes}
+	}
+	if c.isPostponed {
+		gcPercent *= postponementFactor
 	}
 	if c.hasStarted || allocatedBytes-c.baseBytes < max(liveBytes, minHeapBytes)/100*uint64(gcPercent) {
 		return

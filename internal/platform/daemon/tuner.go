@@ -92,6 +92,8 @@ type runtimeTuner struct {
 	tasks   *taskRunner
 	filter  taskFilter
 	surveys *surveyFilter
+	// hasExtraTiles, unless nil, is that method of the node.
+	hasExtraTiles func() bool
 
 	minProcessorCount, maxProcessorCount, processorCount int
 	lastBusyAt                                           time.Time
@@ -181,7 +183,8 @@ func (t *runtimeTuner) applyGCPercent(percent int, liveBytes uint64) {
 		percent = max(percent, t.gcPercent) // The running collection keeps its runway.
 	}
 	if t.gcPercent = percent; t.hasOneCore {
-		percent = addRunway(percent)
+		t.collector.setPostponement(t.hasExtraTiles != nil && t.hasExtraTiles())
+		percent = addRunway(t.collector.extendHeadroom(percent))
 	}
 	if percent != t.runtimeGCPercent {
 		t.runtimeGCPercent = percent

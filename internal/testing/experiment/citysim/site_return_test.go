@@ -160,8 +160,13 @@ func TestBusyNodesReturnTilesBeforeTheOtherLogsAreCurrent(t *testing.T) {
 	m.runSeconds(t, 1)
 	end := siteFaults["kill"](m, m.listSiteNodes("s0"))
 	m.runSeconds(t, 8)
+	survivor := m.listSiteNodes("s1")[0].StateMachine()
+	hadExtraTiles := survivor.HasExtraTiles()
 	end()
 	after := m.runSeconds(t, 10)
+	if !hadExtraTiles || survivor.HasExtraTiles() {
+		t.Errorf("HasExtraTiles is %t in the outage and %t after it, expected true and false", hadExtraTiles, survivor.HasExtraTiles())
+	}
 	if returnCount := mergeSeconds(after[:9]).ownerChangeCount; returnCount != 80 || !after[9].isRedundant {
 		t.Errorf("%d tiles have returned within 9 s, expected 80, and redundancy within 10 s:\n%v", returnCount, m)
 	}

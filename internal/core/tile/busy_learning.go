@@ -16,7 +16,8 @@ const (
 // postponesLearnedCells runs when other records are about to leave, and reports whether later ones will do for addLearnedCells.
 func (t *ownedTile) postponesLearnedCells() bool {
 	now, interval := t.host.Clock.Now, minBusyLogInterval+time.Duration(uint64(t.section.ID)%uint64(maxBusyLogInterval-minBusyLogInterval))
-	isBusy := now-t.recordsSentAt < minLogInterval
-	t.recordsSentAt = now
+	// The clients of an overloaded node send seldom, and many writes at once.
+	isBusy := now-t.recordsSentAt < minLogInterval*time.Duration(1+t.extraWriteCount-t.sentExtraWriteCount)
+	t.recordsSentAt, t.sentExtraWriteCount = now, t.extraWriteCount
 	return isBusy && now-t.sealedAt < interval && !t.isDraining
 }

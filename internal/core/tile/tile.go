@@ -27,8 +27,9 @@ type ownedTile struct {
 	frozenBytes int64
 
 	learnedLog
-	// recordsSentAt is when records last left for the backups.
-	recordsSentAt time.Duration
+	// recordsSentAt is when records last left for the backups, and sentExtraWriteCount was extraWriteCount then.
+	recordsSentAt       time.Duration
+	sentExtraWriteCount uint64
 	staleStrips
 	shown     shownCells
 	deferred  deferredBroadcasts

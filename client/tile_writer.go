@@ -204,6 +204,8 @@ func (w *tileWriter) startAttempt(request *writeRequest) {
 	}
 	w.attemptCount++
 	request.target, request.connection = w.target, w.connection
+	request.attemptedAt = time.Now()
+	w.mergePacer.attemptedAt = request.attemptedAt
 	w.route.beginAttempt()
 	w.connection.startWrite(request)
 }
@@ -213,7 +215,7 @@ func (w *tileWriter) chooseConnection() {
 	if current != w.target {
 		context.AfterFunc(current.ctx, func() { w.abandonAttempts(current) })
 		if w.target != nil {
-			w.targetChangedAt = time.Now()
+			w.targetChangedAt, w.mergePacer.minCommitTime = time.Now(), 0
 		}
 	}
 	if current != w.target || w.connection.ctx.Err() != nil {
@@ -252,6 +254,9 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 	w.route.endAttempt(request.target, response.GetSession(), false, err)
 	isFinished, isAccepted := true, err == nil
 	w.mutex.Lock()
+	if err == nil && !request.isRepeated {
+		w.mergePacer.recordCommit(request)
+	}
 	if w.attemptCount--; request.isRepeated {
 		request.isRepeated = false
 		w.repeatedCount--

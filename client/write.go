@@ -117,8 +117,9 @@ type writeRequest struct {
 	isRepeated bool
 	// target is that of the latest attempt.
 	target *target
-	// connection carries the latest attempt.
-	connection *connection
+	// connection carries the latest attempt, which began at attemptedAt.
+	connection  *connection
+	attemptedAt time.Time
 	// mayHaveCommitted is set while the outcome of an attempt is unknown. hasUnrefusedAttempt is set with it, unless
 	// the only reason is that a proxy may have repeated a refused attempt.
 	mayHaveCommitted, hasUnrefusedAttempt bool

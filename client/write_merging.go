@@ -16,7 +16,8 @@ package client
 //     retry or a withdrawal then tells the outcome. A proxy can hide it for good, so nothing is merged for one.
 //
 // The requests of a busy tile stay in its queue until their connection's next batch leaves, which delays none. They wait longer
-// only while their producer's window is filling (journal/decisions/merged-requests.md).
+// only while their producer's window is filling (journal/decisions/merged-requests.md), or while the node has a backlog. They would
+// wait behind that anyway, and a node takes many writes of one tile at a fraction of their separate cost (journal/decisions/rush-hour.md).
 
 import (
 	"slices"
@@ -42,6 +43,10 @@ const (
 	minPacedWindow    = 48
 	windowPerDoubling = 16
 	minMergeInterval  = time.Millisecond
+	// A tile whose oldest request has waited minBacklogDelay longer than its fastest commit spaces its requests by the
+	// rest of that delay, up to maxBacklogInterval.
+	minBacklogDelay    = 50 * time.Millisecond
+	maxBacklogInterval = 500 * time.Millisecond
 	// writesField is the number of sheaf.v1.WriteRequest.writes.
 	writesField = 2
 )
@@ -76,6 +81,28 @@ type mergePacer struct {
 	isTimerArmed      bool
 	// batchConnection is nil, or will call joinBatch.
 	batchConnection *connection
+	// attemptedAt is the start of the tile's latest attempt. minCommitTime is the duration of the fastest at its present target, or 0.
+	attemptedAt   time.Time
+	minCommitTime time.Duration
+}
+
+func (p *mergePacer) recordCommit(request *writeRequest) {
+	if duration := max(time.Since(request.attemptedAt), 1); p.minCommitTime == 0 || duration < p.minCommitTime {
+		p.minCommitTime = duration
+	}
+}
+
+// computeBacklogWait returns how much longer the next request of producer, whose window is not empty, should wait for later ones.
+func (p *mergePacer) computeBacklogWait(producer *producer, now time.Time) time.Duration {
+	oldest := producer.unfinished[producer.oldestSequence%producerWindow]
+	if p.minCommitTime == 0 || oldest == nil || oldest.attemptedAt.IsZero() {
+		return 0
+	}
+	backlogDelay := now.Sub(oldest.attemptedAt) - p.minCommitTime - minBacklogDelay
+	if backlogDelay <= 0 {
+		return 0
+	}
+	return min(backlogDelay, maxBacklogInterval) - now.Sub(p.attemptedAt)
 }
 
 // postponeForMerging reports whether the queue's first request must wait for later ones. A timer or the connection then sends it.
@@ -84,10 +111,12 @@ func (w *tileWriter) postponeForMerging(producer *producer, now time.Time) bool 
 	if length < minBatchedWindow || queued[0].mergeClass == mergeNever || queued[0].callIndex <= p.releasedCallIndex || !w.callsNode() {
 		return false
 	}
-	if length < minPacedWindow {
+	remaining := p.computeBacklogWait(producer, now)
+	if length >= minPacedWindow {
+		remaining = max(remaining, minMergeInterval<<((length-minPacedWindow)/windowPerDoubling)-now.Sub(p.releasedAt))
+	} else if remaining <= 0 {
 		return w.postponeUntilBatch()
 	}
-	remaining := minMergeInterval<<((length-minPacedWindow)/windowPerDoubling) - now.Sub(p.releasedAt)
 	if remaining <= 0 || queued[len(queued)-1].mergeClass == mergeNever {
 		p.releasedAt, p.releasedCallIndex = now, w.callCount
 		return false

@@ -291,3 +291,39 @@ func TestRequestsOfATileWithOneUnansweredRequestAreMerged(t *testing.T) {
 		})
 	})
 }
+
+func TestTileSendsFewRequestsWhileItsNodeHasABacklog(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const writeInterval, backlogDelay, backlogWriteCount = 4 * time.Millisecond, 600 * time.Millisecond, 750
+		node := startFakeNode(t)
+		node.acceptsUpgrades.Store(true)
+		store := node.connect(t, withoutTimeouts)
+		var expected []int64
+		// writeAt returns the number of requests that the writes have taken, and the latency of the slowest.
+		writeAt := func(commitLatency time.Duration, writeCount int) (requestCount int, maxLatency time.Duration) {
+			node.update(func() { node.commitLatency, requestCount = commitLatency, -node.commitCount })
+			var unfinished sync.WaitGroup
+			latencies := make([]time.Duration, writeCount)
+			for index := range latencies {
+				startTime, value := time.Now(), int64(len(expected))
+				expected = append(expected, value)
+				unfinished.Add(1)
+				store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite("key", value)}, func([]*sheafv1.WriteResult, error) {
+					latencies[index] = time.Since(startTime)
+					unfinished.Done()
+				})
+				time.Sleep(writeInterval)
+			}
+			unfinished.Wait()
+			node.update(func() { requestCount += node.commitCount })
+			return requestCount, slices.Max(latencies)
+		}
+		writeAt(10*time.Millisecond, 10)
+		if requestCount, maxLatency := writeAt(backlogDelay, backlogWriteCount); requestCount > backlogWriteCount/10 || maxLatency > 2*backlogDelay {
+			t.Errorf("%d writes took %d requests and up to %v, expected at most %d and %v", backlogWriteCount, requestCount, maxLatency, backlogWriteCount/10, 2*backlogDelay)
+		}
+		if _, maxLatency := writeAt(10*time.Millisecond, 100); maxLatency > 40*time.Millisecond || !slices.Equal(node.getHistory("key"), expected) {
+			t.Errorf("after the backlog a write took %v, expected at most 40ms and all values in call order", maxLatency)
+		}
+	})
+}

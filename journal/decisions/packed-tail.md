@@ -121,3 +121,29 @@ Its headroom now grows with the rate. That corrects the measurement, and makes n
 
 The longer slice was better in all three rounds, and applies with more than one core. Spacing the iterations is not kept: at 60,000 writes/s, 0.4 ms doubled the p50 in two runs of three,
 and the machine is about as busy at both rates, so its busy share cannot choose between them. At 240,000 the nodes take 16 of the 32 cores and the generator 8.
+
+## At 480,000 writes/s the tail is the junctions'
+
+**Wrong guess:** one event loop is full, that of the busiest overlap. All twelve are: a node with 21,000 writes/s used 1.0 cores and one with 65,000 used 1.2, and a read took over 100 ms at the median.
+These are single runs of 5 s on an idle VM with 32 AMD EPYC cores, of which the generator took 12.
+
+| Variant | Write-to-agreed p50, ms | p99 | p50 on junction strips |
+|---|---|---|---|
+| None | 319 | 1,729 | 647 |
+| An iteration runs requests for 10 ms instead of 3 | 143 | 2,900 | 565 |
+| The client holds up to 256 KiB for a batch, and merges every request | 186 | 1,417 | 481 |
+| Both | 154 | 3,441 | 684 |
+| **0.2% of the writes go to junction strips, instead of 4%** | **37** | **105** | **60** |
+
+A junction strip has 5.5 tiles and 9.6 overlaps on average, and 77 writes/s. Each write commits at every tile, and crosses about every overlap in an encoded message, because its tiles
+hardly ever hold the same cells. In a profile of a quarter of the city it cost ten times as much as a write to a border. A round on such an overlap waits for up to two commits. Once those take
+more than a watch's timeout of 100 ms, the overlap is agreed only by chance, so some writes waited for the end of the load.
+
+[Spacing a tile's requests by the backlog](rush-hour.md) merges those writes sooner. These runs of 8 s alternated on such a VM, and the later build has other changes too.
+
+| | p50, ms | p99 | Acknowledgement's p99 |
+|---|---|---|---|
+| 0971154d | 177, 163, 221 | 1,745, 1,556, 1,786 | 737, 586, 713 |
+| With that spacing | 101, 116, 118 | 766, 975, 967 | 242, 307, 330 |
+
+A p99 near 100 ms needs an exchange without messages for wide strips too, or tiles of one node that share a broadcast's decoding and join. Neither was built.

@@ -22,7 +22,7 @@ import (
 // strips at once, a watermark waits for little, and a failover has little to fetch again.
 
 const (
-	// minLogInterval lets a busy key enter the log once for many writes.
+	// minLogInterval lets a busy key enter the log once for many writes. busy_learning.go extends it.
 	minLogInterval = 100 * time.Millisecond
 	// maxAddedBytes bounds what learned cells add to a client's commit, and maxLogStepBytes a record of their own. That also takes the
 	// cells beyond half of Settings.MaxUnloggedBytes, as far as the node's maintenance window permits.

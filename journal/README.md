@@ -21,7 +21,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [black-box-checker](decisions/black-box-checker.md): The black-box checker
 - [bounded-unlogged-cells](decisions/bounded-unlogged-cells.md): A tile shows at most 256 KiB of cells that it has not logged
 - [busiest-overlap](decisions/busiest-overlap.md): What the busiest overlap costs
-- [cache-misses](decisions/cache-misses.md): Prefetching each step of a write
+- [cache-misses](decisions/cache-misses.md): Prefetching the steps of a write
 - [cell-layout](decisions/cell-layout.md): The memory behind a write
 - [change-retention](decisions/change-retention.md): Retention for the stream of changes
 - [client-api](decisions/client-api.md): The client API: what a write and an event cost outside the node
@@ -143,6 +143,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [review](decisions/review.md): Review: what the simulator could not see
 - [rolled-back-hosts](decisions/rolled-back-hosts.md): What a restore of directories can still get wrong (K9, K99, K148)
 - [rotation](decisions/rotation.md): Rotation of tokens, the cluster key and certificates
+- [rush-hour](decisions/rush-hour.md): What a write costs in the rush hour
 - [sheaf-research](decisions/sheaf-research.md): What the design takes from the literature
 - [shutdown-pause](decisions/shutdown-pause.md): The pause of a site that stops without a drain
 - [simulator-cluster-state](decisions/simulator-cluster-state.md): Simulating the cluster state and the controller

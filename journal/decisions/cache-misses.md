@@ -24,7 +24,8 @@ A step takes one pointer for its whole batch before the next, with the processor
 | Commits: the cell, its strip and its endpoint, for all writes that were accepted together | 1,318 and 1,216, of 13,000 in other pairs | 1,380 and 1,446 | Removed. The write was accepted only 20 ms earlier. |
 | All | 0.470 and 0.514 cores | 0.426 and 0.472 | |
 
-At 1,200 writes/s the node used 0.224 and 0.284 cores with prefetching, and 0.221 and 0.268 without. Its batches are small there, so it gains nothing and may cost a little.
+At the national load of 1,200 writes/s the batches are small. Beside the decoding of requests, accepting then took 12 to 15% less, events 9 to 14% less, and exchanges 2% more.
+That adds up to a gain below 1% of the node, which its total did not show: in four pairs it was 1 to 6% higher with prefetching, and in the profiled pair that differed most, the steps without any prefetch rose as much.
 
 ## Not kept
 

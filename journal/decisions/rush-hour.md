@@ -49,3 +49,6 @@ The price is paid when commits turn slow without a queue, as on a slow disk: a w
 
 At 24,000 writes/s the node sends 3 MB/s to its backups and 1.3 MB/s to its clients, and receives 0.7. The busiest overlap is [as it was](busiest-overlap.md): none of these changes moved its cost, 0.1 cores
 for 17,000 writes/s, because its writes were merged and in the cache already.
+
+A run on 216 more contended machines at 135981bb, which had only the prefetching and the first change of the table, failed 3.7% of its writes. The two worst nodes spent under a tenth of their CPU on accepting and committing
+writes. They handed tiles over for lack of CPU time nine or ten times, and took them back.

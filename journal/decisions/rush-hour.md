@@ -52,3 +52,16 @@ for 17,000 writes/s, because its writes were merged and in the cache already.
 
 A run on 216 more contended machines at 135981bb, which had only the prefetching and the first change of the table, failed 3.7% of its writes. The two worst nodes spent under a tenth of their CPU on accepting and committing
 writes. They handed tiles over for lack of CPU time nine or ten times, and took them back.
+Their iterations took 60 to 440 ms, and after each the clients' goroutines get at most 20 ms. Results waited 1 to 4 s for their goroutine, and requests 0.1 s for the loop. Clients took the node for silent, and connected again.
+
+These pairs imitate that on a very busy host, with 240 clients and a third of a core for the node. Rates are those of the whole cluster, of 27,600 writes/s.
+
+| Pairs | Acknowledged writes/s | p99, s | Agreed events, % | Failed writes |
+|---|---|---|---|---|
+| Nodes of 5b7b50f2, with a client that does not merge earlier or wait for a backlog | 20,517, 15,824 | 9.3, 10.4 | 86, 76 | 849, 1,843 |
+| The present nodes, with that client | 26,158, 18,863 | 6.0, 8.5 | 63, 63 | 0 |
+| The present nodes, with that client, in two other pairs | 20,431, 23,367 | 9.0, 4.1 | 62, 67 | 0 |
+| And with the present client | 22,669, 26,508 | 6.8, 2.6 | 68, 73 | 0 |
+
+The lower share of agreed events is not explained. **Not kept:** a slice for the clients of half the iteration, up to 80 ms. In five pairs at a quarter or a third of a core, it agreed more events in all and had the lower p50 in four.
+But it had the lower p99 in only three, and handed more tiles over in four, because the loop then lags longer.

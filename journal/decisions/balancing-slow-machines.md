@@ -80,6 +80,8 @@ That cluster was slower: its machines were 77% busy on average, and the floor's 
 - The two machines with most of the tail, and two more, gave nothing. They kept losing and regaining tiles, by failovers and for their lag, and each change restarted their rest. **A machine above its limit now rests only after its own rounds,** except for a minute after a mass failure.
 
 The replay of that cluster's busy shares has 17 donors and 166 tiles instead of 34 and 378, if a machine's share falls by a quarter of the share of its lost tiles. That of the first cluster is unchanged. The simulated results above precede these two changes.
+With them and seed 3, the slow machine's case has a p99 of 96 to 114 ms against 132 to 153 without balancing, and the busy overlap's 90 to 108 against 156 to 187. The healthy case moves nothing in 45 s.
+The interval with the slow machine's first two handovers had 229 ms, which is above every one without balancing.
 
 ## Costs and limits
 

@@ -53,7 +53,7 @@ is repeated up to 30 ms later. A cluster without remote backups is unchanged.
 
 **Reports.** Each node sent all of its 120 tiles, in five datagrams, five times a second while any tile changed. With 17,280 tiles it now sends three reports at once, and then one in 3.5 s.
 That is about 370 datagrams a second at the controller by calculation, where 3,400 were measured. A report is exempt for 10 s after a revision has changed one of the node's tiles, and if the node's
-health or state has changed, so moves, repairs and applies do not wait. Reports of differences would need a new encoding, and would still take 700 datagrams a second.
+health or state has changed, so moves, repairs and applies do not wait: the simulated repair of a third of 60 machines with 9,000 tiles took 88.4 s instead of 88.2. Reports of differences would need a new encoding, and would still take 700 datagrams a second.
 
 ## The busier backup takes fewer tiles
 

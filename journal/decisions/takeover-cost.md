@@ -90,3 +90,12 @@ The cost of a tile, 0.5% of a core, is an estimate from the national run. **The 
 | A faster load | Its profile on the real machines is flat: a third each for decoding, for creating cells, and for decompression with the rest. |
 | Standbys for small tiles | They would remove 53 ms from a failover, and add the cells of 80 tiles to every collection of a healthy node. |
 | A better division of a dead node's tiles between its two backups | A survivor's exchanges grow by 1.65 for 1.5 times the tiles, so there is a tenth of them to gain. |
+
+## What stands in the way
+
+A second national run, at 135981bb, had the early returns and the division by busy shares. Its machines were more contended, and only 13 of its 36 generators reported, so it shows no gain or loss of latency.
+The first tiles returned 3 s after the restart instead of 22. But 20 writes failed, and some tiles were not agreed for over 10 s.
+
+The worst survivor lost 43% of its time to its host. It had stalled for 350 ms before the kill, and then did so for 1 to 1.6 s four times in 23 s, with about 200 ms of CPU time in each. The other backup of those tiles
+had been 95% busy in the preceding run, so the two divided them 33 to 50. With a site down, **each commit of both needs the slow machine**, and it can shed no tile, because that needs two backups with room.
+The pair logged 278 aborts in the run. Only a third replica helps such a pair, and temporary replicas wait for the repair delay. Placing one sooner beside a survivor that lags was not tried.

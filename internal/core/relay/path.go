@@ -59,6 +59,8 @@ type path struct {
 	answeredSince, answeredUntil, lostAt time.Duration
 	holdTime, recoveredAt                time.Duration
 	recoveryTimer                        timer.Timer
+	// directOnlySince is the arrival of the node's first direct datagram since its last relayed one, or 0. Probes do not count.
+	directOnlySince time.Duration
 	// drainProbeCount selects the next candidate of probeUndrainedRelay.
 	drainProbeCount int
 }
@@ -191,9 +193,28 @@ func (p *path) recordRecoveryReply(sentAt time.Duration) {
 		p.lostAt = sentAt
 	}
 	p.answeredUntil = max(p.answeredUntil, sentAt)
-	if p.relay != 0 && p.answeredUntil-p.answeredSince >= p.holdTime {
+	if p.relay != 0 && p.answeredUntil-p.answeredSince >= p.getRequiredHoldTime() {
 		p.router.Logger.Info("the direct path to a node works again", "peer", p.router.local.NodesByID[p.node].Name)
 		p.setRelay(0, false)
+	}
+}
+
+// getRequiredHoldTime lets the path follow a node that has left its relay. Nothing arrives through the relay then, so every few
+// sends would start a check. A direct copy precedes its relayed datagram by less than maxTimeout.
+func (p *path) getRequiredHoldTime() time.Duration {
+	if p.directOnlySince != 0 && p.router.Clock.Now-p.directOnlySince >= maxTimeout {
+		return minHoldTime
+	}
+	return p.holdTime
+}
+
+// noteReceive takes a datagram of the link, which has come directly if relay is 0.
+func (p *path) noteReceive(relay topology.NodeID) {
+	// While a relay is in use, a direct datagram may be the copy of one that the relay has lost.
+	if p.relay == 0 || relay != 0 {
+		p.unansweredCount, p.directOnlySince = 0, 0
+	} else if p.directOnlySince == 0 {
+		p.directOnlySince = p.router.Clock.Now
 	}
 }
 

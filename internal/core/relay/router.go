@@ -274,9 +274,8 @@ func (r *Router) receive(source, relay topology.NodeID, payload []byte) error {
 	case wire.TypePathProbe, wire.TypePathProbeReply:
 		return r.handleProbe(source, relay, messageType, body)
 	}
-	// While a relay is in use, a direct datagram may be the copy of one that the relay has lost.
-	if p := r.paths[source]; p != nil && (p.relay == 0 || relay != 0) {
-		p.unansweredCount = 0
+	if p := r.paths[source]; p != nil {
+		p.noteReceive(relay)
 	}
 	return r.Link.Receive(source, payload)
 }

@@ -55,3 +55,28 @@ func checkQuietPathLeavesRelay(r *distantRing, delay time.Duration) {
 	r.RunFor(300 * time.Millisecond)
 	r.require(countRelayedPaths() == 0, "no path to use a relay 300ms after the failure of s0, but %d do", countRelayedPaths())
 }
+
+// K399: a node that kept its relay for longer than its peer heard nothing through it, and checked and compared the path all the time.
+func TestBothEndsOfAPathLeaveTheirRelayTogether(t *testing.T) {
+	r := startDistantRing(t, nil)
+	cutAndHeal := func() {
+		r.cutLink("s1", "s2")
+		r.RunFor(time.Second)
+		r.Network.Heal()
+		r.RunFor(4500 * time.Millisecond)
+	}
+	cutAndHeal()
+	// The restarted nodes forget the first failure, so only those of s1 double their hold time.
+	for _, n := range r.listSiteNodes("s2") {
+		n.Kill()
+		n.Start()
+	}
+	r.awaitSettled()
+	r.RunFor(time.Second)
+	cutAndHeal()
+	// A path on which the peer sends nothing keeps its relay, and its recovery probes, for the whole hold time.
+	r.relayPacketCount = 0
+	r.RunFor(2 * time.Second)
+	r.require(r.relayPacketCount <= 100, "at most 100 probes and relayed datagrams, but there are %d", r.relayPacketCount)
+	r.requireNoRelayTraffic()
+}

@@ -326,6 +326,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k175-running-replica-shown-unreachable](bugs/health/k175-running-replica-shown-unreachable.md): K175: the status shows a running replica as unreachable
 - [k282-alert-hidden-by-moving-tile](bugs/health/k282-alert-hidden-by-moving-tile.md): K282: a tile that kept moving hid an unavailable one from the alert
 - [k360-quiet-path-keeps-failed-relay](bugs/health/k360-quiet-path-keeps-failed-relay.md): K360: a path with little traffic kept a relay that had failed
+- [k399-one-end-keeps-its-relay](bugs/health/k399-one-end-keeps-its-relay.md): K399: one end of a path kept its relay, and tested it all the time
 - [k79-large-datagram-checks](bugs/health/k79-large-datagram-checks.md): K79 remained between two sites, and under concurrent writes
 - [k79-large-datagrams-dropped](bugs/health/k79-large-datagrams-dropped.md): K79: a link that drops large datagrams
 - [k81-burst-loss](bugs/health/k81-burst-loss.md): K81: loss in bursts gave no verdict

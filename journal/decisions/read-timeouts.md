@@ -38,7 +38,7 @@ It asks no more often, and the rule for a valid answer is the same.
 
 With it, the seed of `TestSlowFailoverOnBusyCoresIsNotFollowedByAPacedRepair` exceeded that test's limit of 2.5 s, by 20 to 95 ms. Over 24 seeds the mean was 2.22 s with it and 2.23 s without,
 and 2 and 1 seeds exceeded the limit. So the limit is near the system's spread, and the synchronization after a failover must get faster first. In a trace, two new owners on one node took
-three commits in sequence after their confirmation, since each sent its recent cells of wide strips only after it had committed the other's.
+three commits in sequence after their confirmation, since each sent its recent cells of wide strips only after it had committed the other's. Letting both send them at once did not help: 2.24 s either way, over 16 seeds.
 
 ## What remains
 

@@ -83,9 +83,12 @@ The replay of that cluster's busy shares has 17 donors and 166 tiles instead of 
 With them and seed 3, the slow machine's case has a p99 of 96 to 114 ms against 132 to 153 without balancing, and the busy overlap's 90 to 108 against 156 to 187. The healthy case moves nothing in 45 s.
 The interval with the slow machine's first two handovers had 229 ms, which is above every one without balancing.
 
+The controller's node spent 12% of its core on plans, and 6% on loading the neighbours of machines that were briefly above their limit. Those are now loaded only for a round. The plans' 9% outside the balancer remain.
+
 ## Costs and limits
 
 - A relieved machine costs the cluster about 1,000 datagrams a second until its tiles return, which is nearly one node's traffic.
+- A target can end 6 points above its prediction. On two of seeds 1 to 6 of `TestSaturatedMachineShedsConnectedRegions` one is 82 to 83% busy, just over the test's 20% above the mean.
 - The busy limit cannot see a machine with much steal and little work, nor a slow disk.
 - The return is in the controller's memory, so tiles stay where they are after its failover. A busy pair that has gone to a stronger machine stays there too.
 - The rush hour passes before a round would begin; see [placement](placement.md#closed-groups-of-three-against-two-wider-placements).

@@ -249,14 +249,13 @@ func (b *balancer) updateHistories(p *plan, usable []*machineModel) {
 	}
 }
 
-// prepareDonors loads the neighbours of the tiles that may move, while a deviation is too recent for moves.
+// prepareDonors loads the neighbours of the tiles that may move, while a deviation is too recent for moves. One-core machines
+// deviate briefly all the time, so theirs are loaded on demand.
 func (b *balancer) prepareDonors(p *plan, usable []*machineModel) {
 	if !slices.ContainsFunc(usable, func(m *machineModel) bool { return b.getHistory(m).normalAt < p.Clock.Now }) {
 		return
 	}
-	donors := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool {
-		return m.load < minDonorLoad || m.hasMeasuredCapacity() && b.getHistory(m).overloadDuration == 0
-	})
+	donors := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return m.load < minDonorLoad || m.hasMeasuredCapacity() })
 	slices.SortStableFunc(donors, func(a, b *machineModel) int { return compareUtilization(b, a) })
 	b.adjacency.load(p, donors[:min(len(donors), maxPreparedDonorCount)]...)
 }

@@ -73,7 +73,9 @@ func (b *balancer) shedRegions(p *plan, donor *machineModel, targets []*machineM
 // machine of its own has room, and donor has been above the threshold for a while. A machine that was relieved is not filled above the mean again.
 func (b *balancer) listRegionTargets(p *plan, donor *machineModel, machines []*machineModel, maxUtilization float64) []*machineModel {
 	withRoom := slices.DeleteFunc(slices.Clone(machines), func(m *machineModel) bool {
-		return m == donor || m.getUtilization() >= maxUtilization || m.getUtilization() >= b.mean && b.wasRelievedWithin(p, m, minReturnDelay)
+		// A machine that is too full for one tile must not keep the other sites from counting.
+		isFull := m.getUtilization() >= maxUtilization || b.isPacedTargetFull(m, stopRatio*m.getUtilization())
+		return m == donor || isFull || m.getUtilization() >= b.mean && b.wasRelievedWithin(p, m, minReturnDelay)
 	})
 	permitted := slices.DeleteFunc(slices.Clone(withRoom), func(m *machineModel) bool { return !b.mayShedTo(donor, m) })
 	siteHasRoom := slices.ContainsFunc(p.machines, func(m *machineModel) bool {

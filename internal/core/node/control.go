@@ -105,7 +105,10 @@ func (n *Node) handleReport(message link.Message) error {
 }
 
 // SetUsage passes a sample of the process's CPU use, from which the controller balances the load.
-func (n *Node) SetUsage(usage controller.Usage) { n.reporter.SetUsage(usage) }
+func (n *Node) SetUsage(usage controller.Usage) {
+	n.reporter.SetUsage(usage)
+	n.host.SetCPUTime(usage.CPUTime)
+}
 
 // minBusyShare is the busy share above which a machine is short of CPU time.
 const minBusyShare = 0.5

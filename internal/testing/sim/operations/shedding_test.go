@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -78,6 +79,30 @@ func TestSlowOwnerKeepsItsTilesUnlessBothBackupsHaveRoom(t *testing.T) {
 			r.RunFor(10 * time.Second)
 			hasRoom := backupLags == [2]time.Duration{}
 			r.require((r.countSheddings() > 0) == hasRoom, "tiles to be shed only to backups with room, but %d were", r.countSheddings())
+		})
+	}
+}
+
+func TestLaggingOwnerShedsOnlyIfItHasLostCPUTime(t *testing.T) {
+	for name, use := range map[string]struct {
+		coresBefore, coresAfter float64
+		isSheddingExpected      bool
+	}{"surge": {0.27, 0.4, false}, "steal": {0.27, 0.15, true}, "most of several cores lost": {3, 0.5, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startLateOwnerRing(t, 20)
+			usage := controller.Usage{CoreCount: 4}
+			runWithUse := func(cores float64, secondCount int) {
+				for range secondCount {
+					r.RunFor(time.Second)
+					usage.CPUTime += time.Duration(cores * float64(time.Second))
+					r.owner.Submit(func(machine *node.Node) { machine.SetUsage(usage) })
+				}
+			}
+			runWithUse(use.coresBefore, 20)
+			r.startLagging(r.owner, func() time.Duration { return slowOwnerLag })
+			runWithUse(use.coresAfter, 3)
+			r.require((r.countSheddings() > 0) == use.isSheddingExpected, "shedding to be %v, but %d tiles were shed", use.isSheddingExpected, r.countSheddings())
 		})
 	}
 }

@@ -231,6 +231,9 @@ func (n *Node) flush(defersDatagrams bool) Output {
 	if output.DiskWrite == nil || !defersDatagrams {
 		output.Datagrams = n.TakeDatagrams()
 	}
+	if output.DiskWrite != nil {
+		n.host.HandleDiskWrite()
+	}
 	output.Deadline = n.clock.NextDeadline()
 	n.tasks = nil
 	if output.DiskWrite != nil {

@@ -110,6 +110,8 @@ type Counters struct {
 type Host struct {
 	Options
 	compressedPages compressedPages
+	// unfinishedStandbyStepAt is the time of the standbys' last step if that has left records to load, and otherwise 0.
+	unfinishedStandbyStepAt time.Duration
 	Counters
 	Retained *retention.Store
 	// IsBusy reports that the machine is short of CPU time; see busy_node.go.

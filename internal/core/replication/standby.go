@@ -23,6 +23,8 @@ const (
 	// standbyInterval is the age of the records that a standby may lack, and standbyReviewInterval that of its role.
 	standbyInterval       = 50 * time.Millisecond
 	standbyReviewInterval = time.Second
+	// firstStandbyStepDivisor shortens a step that cannot be timed by HandleDiskWrite, because the standbys had nothing to load.
+	firstStandbyStepDivisor = 8
 	// standbyRetryDelay keeps a tile that is larger than its footprint from being loaded again and again.
 	standbyRetryDelay = time.Minute
 	// A log rewrite shortens a log to as little as a quarter, so a standby stays down to a standbyKeepDivisor-th of MinStandbyBytes.
@@ -44,9 +46,30 @@ func (l *Log) scheduleStandby() {
 	}
 }
 
+// HandleDiskWrite reports that a disk write is about to begin. The standbys' node is the first backup of their tiles, whose commits would
+// wait for a step. With several cores they therefore load during each write, for which the next appends wait anyway
+// (journal/decisions/saturated-overlap.md).
+func (h *Host) HandleDiskWrite() {
+	if h.CoreCount > 1 && h.unfinishedStandbyStepAt != 0 {
+		h.standbyTimer.SetNoLaterThan(h.Clock.Now)
+	}
+}
+
+// getStandbyStepBytes keeps the rate of a preload, however often the steps are.
+func (h *Host) getStandbyStepBytes() int {
+	switch elapsed := h.Clock.Now - h.unfinishedStandbyStepAt; {
+	case h.CoreCount > 1 && h.unfinishedStandbyStepAt == 0:
+		return preloadStepBytes / firstStandbyStepDivisor
+	case h.CoreCount > 1 && elapsed < preloadStepInterval:
+		return int(preloadStepBytes * elapsed / preloadStepInterval)
+	}
+	return scaleStep(preloadStepBytes, preloadStepInterval+h.standbyTimer.Lateness())
+}
+
 // advanceStandbys reviews each replica's standby, and takes one step of loading.
 func (h *Host) advanceStandbys() {
-	budget := scaleStep(preloadStepBytes, preloadStepInterval+h.standbyTimer.Lateness())
+	budget := h.getStandbyStepBytes()
+	h.unfinishedStandbyStepAt = 0
 	// Clients or an owner wait for the other loads.
 	if len(h.loading) > 0 || slices.ContainsFunc(h.logs, (*Log).isPreloading) {
 		budget = 0
@@ -79,6 +102,7 @@ func (l *Log) advanceStandby(maxBytes int) (byteCount int) {
 	if err != nil {
 		l.standby, l.standbyRetryAt = nil, h.Clock.Now+standbyRetryDelay
 	} else if p.getReadEnd() < end {
+		h.unfinishedStandbyStepAt = h.Clock.Now
 		h.standbyTimer.SetNoLaterThan(h.Clock.Now + preloadStepInterval)
 	}
 	return byteCount

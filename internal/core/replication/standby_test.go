@@ -106,3 +106,23 @@ func TestStandbyIsRebuiltBeforeTrimmedRecordsOutweighTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyOnSeveralCoresLoadsAtTheSameRateDuringDiskWrites(t *testing.T) {
+	c, successor := startLargeCluster(t)
+	h, standby := successor.host, successor.getLog().standby
+	h.CoreCount = 2
+	c.check(c.a.write(strings.Repeat("x", 20*preloadStepBytes)))
+	c.check(c.a.write("commits the previous record at the backups"))
+	start := standby.getReadEnd()
+	c.waitUntil("the standby begins to load", func() bool { return standby.getReadEnd() > start })
+	// The test's loop runs twice in a preloadStepInterval.
+	for range 20 {
+		previous := standby.getReadEnd()
+		h.HandleDiskWrite()
+		c.step()
+		if actual, expected := standby.getReadEnd()-previous, uint64(preloadStepBytes/2); actual != expected {
+			t.Fatalf("a step has read %d bytes, expected %d", actual, expected)
+		}
+	}
+	c.waitUntil("the standby loads the rest without disk writes", func() bool { return standby.getReadEnd() >= start+20*preloadStepBytes })
+}

@@ -43,6 +43,7 @@ At 200 kB/s, a fiftieth of the default gossip budget, the sender's own traffic m
 
 One overlap that is saturated with batches meets the same limit. In `peerbench` at 55f0312b its writer acknowledged 377,000 writes/s, and the watcher's p99 was
 above a second in all three runs; 6f7d712 acknowledged 452,000 to 515,000 and stayed below it. A profile of the neighbour has most of its work in these parts, each of which waits for the previous commit.
+[saturated-overlap.md](saturated-overlap.md) removes most of that cost, and keeps the bound.
 
 ## Not fixed
 

@@ -36,6 +36,28 @@ Commit c11662e, on a VM with 32 AMD EPYC cores, at 2,000 writes/s for 10 s. From
 | Sheafstore | 625 (626) | 1.5 (1.5) | 527 (559) |
 | etcd 3.7.5 | 884 (1,018) | 1,068 (1,112) | 1,770 (1,776) |
 
+## Against 0971154d
+
+```sh
+sudo peerbench/run.sh -d 2s -r 2 sheafstore-batch64 sheafstore valkey-batch64 valkey-io4
+```
+
+The driver ran with the flags of those configurations, for three rounds of alternating commits on an otherwise idle VM with 32 AMD EPYC cores. Each round has two runs of Sheafstore's batches, and one of the others.
+The present code is 90f7fb06 with the standby's steps during disk writes. Each system has its best number of workers. A ratio divides the medians.
+
+| Figure | 0971154d | Now | Valkey | Ratio, before and now | Target |
+|---|---|---|---|---|---|
+| Batches of 64, 1,000 writes/s | 344, 332; 330, 375; 383, 325 | 562, 486; 446, 414; 390, 332 | 173, 220, 187 | 1.8, 2.3 | 3: missed |
+| Their watcher's p99, ms | 804, 1,251; 805, 1,039; 624, 1,610 | 149, 554; 105, 231; 92, 1,105 | 69, 63, 61 | | below 1,000: 5 of 6 runs |
+| Single writes, 1,000/s | 359, 348, 320 | 411, 408, 357 | 58, 53, 57 | 6.1, 7.1 | |
+| Their watcher's p99, ms | 251, 291, 219 | 57, 62, 55 | 10, 11, 10 | | |
+| p99 acknowledgement at 60,000/s, ms | 5.8, 4.2; 4.4, 7.3; 4.2, 4.1 | 3.5, 3.3; 3.8, 3.8; 4.2, 4.3 | 6.2, 6.3, 6.8 | 0.68, 0.60 | |
+| p99 until the watcher has it at 60,000/s, ms | 7.0, 4.7; 5.2, 8.2; 4.9, 5.0 | 4.1, 3.9; 4.7, 4.5; 5.0, 5.4 | 5.9, 6.6, 6.0 | 0.85, 0.77 | 0.6: missed |
+
+Without `io-threads`, Valkey took 34,000, 26,000 and 35,000 single writes a second. The ratios to that, which the last section uses, are 10.1 and 11.8.
+With 32 workers, which run directly after the preload, the present watcher's p99 was 4.7, 4.9; 6.5, 12.5; 5.7 and 922 ms. One of 25 such runs on another VM had 656 ms. The driver used half a core more in both, and the cause is unknown.
+[saturated-overlap.md](../decisions/saturated-overlap.md) has each change's gain, and what stands in the way of the targets.
+
 ## Throughput and latency with default budgets
 
 ```sh
@@ -106,4 +128,4 @@ These are three runs of `peerbench/run.sh -r 1`, alternating with 6f7d712 on an 
 | p99 until the watcher has it at 60,000/s, ms | 3.8, 4.2, 3.6 | 4.9, 5.2, 5.0 | 6.5, 6.2, 5.8 | 32, 86, 68 |
 
 *Lagging* means that the watcher's p99 was above a second. Single writes are 7.0 to 7.4 times the better peer's. Batches are 1.8 to 2.2 times, and worse than at 6f7d712;
-[the bound on unlogged cells](../decisions/bounded-unlogged-cells.md#cost) explains the lag. The cause of the higher p99 was not isolated.
+[the bound on unlogged cells](../decisions/bounded-unlogged-cells.md#cost) explains the lag, and [saturated-overlap.md](../decisions/saturated-overlap.md) the higher p99.

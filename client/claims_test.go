@@ -186,3 +186,22 @@ func TestRequestWithAnUnknownFieldReliesOnNoFenceOfTheCalledTile(t *testing.T) {
 		node.checkHistories(t, listWrites(2))
 	})
 }
+
+// K248. The client cannot tell this ordinary request from a claim.
+func TestOrdinaryRequestWithoutTheFieldsIsAbortedAfterAbandonedWritesOfSeveralProducers(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeNode(t)
+		node.update(func() { node.topology.Fields = nil })
+		store := node.connect(t, client.Config{})
+		deliver := node.abandonWrites(t, store, listWrites(1))
+		_, err := store.Write(t.Context(), tileName, listWrites(2)...)
+		checkWriteError(t, err, client.ErrRefused, connect.CodeAborted)
+		for _, write := range listWrites(2) {
+			if _, err := store.Write(t.Context(), tileName, write); err != nil {
+				t.Fatal(err)
+			}
+		}
+		deliver()
+		node.checkHistories(t, listWrites(2))
+	})
+}

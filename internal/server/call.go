@@ -324,7 +324,7 @@ func (c *call) clearRefused() {
 func (s *Server) refuseRequest(writer http.ResponseWriter, request *http.Request, err error) {
 	converted := toConnectError(err)
 	s.metrics.countFailure(request.Pattern, converted.Code())
-	if !strings.HasPrefix(request.URL.Path, sheafv1connect.SheafServiceWriteProcedure) || !mayCommitInLaterAttempt(request, err) {
+	if !strings.HasPrefix(request.URL.Path, sheafv1connect.SheafServiceWriteProcedure) || !mayCommitInLaterAttempt(request, err, "") {
 		markRefused(writer, request)
 	}
 	discardBody(request)

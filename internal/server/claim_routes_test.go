@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -94,9 +96,94 @@ func TestClaimDoesNotCommitAgainAtATileThatWasAddedAgain(t *testing.T) {
 		f.checkExpired(producerID)
 		f.checkExpired("undated")
 		f.checkExpired(fastID)
+		// A new client's first attempt is refused too, since a clock that is 10 minutes ahead may have given its stamp.
+		f.checkExpired(fmt.Sprintf("@%d:new", time.Now().UnixMilli()))
 		store := connectStore(t, f.east)
 		_, err = store.Write(t.Context(), "yard", client.Put("block", "holder", "k", client.Text("next train")))
 		requireNoError(t, err)
+	})
+}
+
+// addedTileRetention is the length of the retry window in startFixtureWithAddedTile.
+const addedTileRetention = 30 * time.Second
+
+func startFixtureWithAddedTile(t *testing.T) *routeFixture {
+	c := startClusterWithOptions(t, clusterOptions{configure: func(config *node.Config) { config.ProducerRetention = addedTileRetention }})
+	f := &routeFixture{c, t, c.west.getFirstGeneration(t), 1}
+	f.applyBlock("exclusive", "central", true)
+	f.applyBlock("exclusive", "", false)
+	f.applyBlock("exclusive", "east", true)
+	return f
+}
+
+// K380.
+func TestLoggedRefusalsChangeNeitherTheAdviceNorItsAge(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startFixtureWithAddedTile(t)
+		var firstAdvice uint64
+		for range 20 {
+			time.Sleep(130 * time.Microsecond)
+			_, err := f.writeHolder(fmt.Sprintf("@%d:new", time.Now().UnixMilli()))
+			refusal, isRefusal := errors.AsType[*connect.Error](err)
+			if !isRefusal {
+				t.Fatalf("the error is %v, expected a refusal", err)
+			}
+			advice, ageMs := sheafv1.ParseExpiryHeaders(refusal.Meta())
+			if firstAdvice = cmp.Or(firstAdvice, advice); advice != firstAdvice || ageMs < 500 {
+				t.Fatalf("the advice is %d with the age %d ms, expected %d and the tile's age", advice, ageMs, firstAdvice)
+			}
+			_, err = f.writeHolder(fmt.Sprintf("@%d:renewed", advice))
+			requireNoError(t, err)
+		}
+	})
+}
+
+// K380.
+func TestDuplicateOfARenewedClaimIsRefusedAfterTheRetryWindowAndAMove(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startFixtureWithAddedTile(t)
+		time.Sleep(addedTileRetention - 5*time.Second)
+		producerID := fmt.Sprintf("@%d:gateway", time.Now().UnixMilli())
+		f.checkExpired(producerID)
+		time.Sleep(20 * time.Second)
+		requireNoError(t, connectStore(t, f.west).MoveTile(t.Context(), "yard", "n1", nil))
+		_, err := f.writeHolder(producerID)
+		checkGRPCRefusal(t, err, connect.CodeOutOfRange, "has expired")
+		f.writeAsNewProducers(1)
+	})
+}
+
+// K380.
+func TestExpiryThatAHedgedAttemptMayPassHasAdviceAndAnUnknownOutcome(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startFixtureWithAddedTile(t)
+		claim, position := client.Put("block", "holder", "k", client.Text("train")), client.Put("block", "position", "k", client.Integer(1))
+		for _, test := range []struct {
+			producerID string
+			write      *sheafv1.Write
+			isRefused  bool
+		}{{"@1:gateway", claim, false}, {"undated", position, false}, {"@1:gateway", position, true}} {
+			request := newDispatcherRequest("yard", 1, test.write)
+			request.ProducerId = test.producerID
+			newClient := func(procedure string) *connect.Client[sheafv1.WriteRequest, sheafv1.WriteResponse] {
+				return connect.NewClient[sheafv1.WriteRequest, sheafv1.WriteResponse](f.east.grpcClient, f.east.url+procedure, connect.WithGRPC())
+			}
+			call := connect.NewRequest(request)
+			call.Header().Set("User-Agent", "grpc-java-netty/1.70.0")
+			_, err := newClient(sheafv1connect.SheafServiceWriteProcedure).CallUnary(t.Context(), call)
+			if failure, isFailure := errors.AsType[*connect.Error](err); !isFailure || failure.Meta().Get(sheafv1.MinProducerStampHeader) == "" ||
+				(failure.Meta().Get(sheafv1.OutcomeHeader) != "") != test.isRefused {
+				t.Errorf("%+v: Write has the error %v with the wrong headers", test, err)
+			}
+			stream := newClient(sheafv1connect.SheafServiceWriteStreamProcedure).CallBidiStream(t.Context())
+			stream.RequestHeader().Set("User-Agent", "grpc-java-netty/1.70.0")
+			requireNoError(t, errors.Join(stream.Send(request), stream.CloseRequest()))
+			response, err := stream.Receive()
+			requireNoError(t, errors.Join(err, stream.CloseResponse()))
+			if response.Error.GetMinProducerStamp() == 0 || (response.Outcome == sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED) != test.isRefused {
+				t.Errorf("%+v: WriteStream has the response %v", test, response)
+			}
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package server
 // A gRPC retry policy repeats a call whose connection broke before the response headers, although its write may have committed.
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
@@ -51,7 +53,11 @@ func (e retriedWriteError) Error() string { return e.cause.Error() }
 // Unwrap lists the classification first, so that it overrides that of the cause.
 func (e retriedWriteError) Unwrap() []error {
 	code, _ := codec.ClassifyError(e.cause)
-	return []error{&node.Error{Code: node.Code(code)}, e.cause}
+	unknown := &node.Error{Code: node.Code(code)}
+	if failure, isNodeError := errors.AsType[*node.Error](e.cause); isNodeError {
+		unknown.Expiry, unknown.IsForwardedClaim = failure.Expiry, failure.IsForwardedClaim
+	}
+	return []error{unknown, e.cause}
 }
 
 // mayBeHedged reports that the caller's library has hedging policies. A first attempt does not show whether one applies, nor
@@ -64,8 +70,9 @@ func mayBeHedged(request *http.Request) bool {
 }
 
 // mayCommitInLaterAttempt reports that a hedged attempt of a write that isRepeatable may commit, although request has failed with err.
-// A name or a token may come to exist, and another node may have it already.
-func mayCommitInLaterAttempt(request *http.Request, err error) bool {
+// A name or a token may come to exist, and another node may have it already. An expiry is final only if it is that of a producerID
+// with an issue time, at the tile that counts its sequences.
+func mayCommitInLaterAttempt(request *http.Request, err error, producerID string) bool {
 	if !mayBeHedged(request) {
 		return false
 	}
@@ -74,6 +81,9 @@ func mayCommitInLaterAttempt(request *http.Request, err error) bool {
 	if coded, isCoded := errors.AsType[*connect.Error](err); isCoded {
 		code = coded.Code()
 	}
+	if isNodeError && failure.Expiry != (producer.Expiry{}) {
+		return failure.IsForwardedClaim || !producer.HasIssueTime(producerID)
+	}
 	return isNodeError && failure.IsNotOwner || slices.Contains(changeableRefusalCodes, code)
 }
 
@@ -81,6 +91,10 @@ func mayCommitInLaterAttempt(request *http.Request, err error) bool {
 var changeableRefusalCodes = []connect.Code{
 	connect.CodeUnavailable, connect.CodeResourceExhausted, connect.CodeNotFound, connect.CodeFailedPrecondition,
 	connect.CodeUnauthenticated, connect.CodePermissionDenied,
+}
+
+func (w *pendingWrite) getProducerID() string {
+	return cmp.Or(w.request.Producer, codec.FindWriteProducer(w.Data))
 }
 
 // isRepeatableIfHedged is isRepeatable for a library that can hedge. It misses the precondition of a request that was not admitted.

@@ -58,7 +58,8 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 		if failure = write.Err; failure == nil {
 			owners.SetHeaders(current.writer.Header(), write.Owner)
 			response = &codec.Message{Prototype: (*sheafv1.WriteResponse)(nil), Data: s.appendWriteResponse(nil, write, s.backend.Now())}
-		} else if _, isRefused := codec.ClassifyError(failure); isRefused && (!mayCommitInLaterAttempt(current.request, failure) || !isRepeatable(current.request, message.Data)) {
+		} else if _, isRefused := codec.ClassifyError(failure); isRefused &&
+			(!mayCommitInLaterAttempt(current.request, failure, codec.FindWriteProducer(message.Data)) || !isRepeatable(current.request, message.Data)) {
 			markRefused(current.writer, current.request)
 		}
 	})
@@ -195,7 +196,7 @@ func (s *Server) sendWriteResponses(current *call, connection connect.StreamingH
 	defer releaseResponse(response)
 	current.writer.cork()
 	for _, write := range writes {
-		if write.Err != nil && (isGRPCRetry(current.request) || mayCommitInLaterAttempt(current.request, write.Err) && write.isRepeatableIfHedged()) {
+		if write.Err != nil && (isGRPCRetry(current.request) || mayCommitInLaterAttempt(current.request, write.Err, write.getProducerID()) && write.isRepeatableIfHedged()) {
 			write.Err = retriedWriteError{write.Err}
 		}
 		response.Data = s.appendStreamResponse(response.Data[:0], write, now)

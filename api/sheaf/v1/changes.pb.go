@@ -589,8 +589,10 @@ type ChangeSubscription struct {
 	FromNow   bool   `protobuf:"varint,5,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// Without a cursor: the position up to which an earlier subscription has sent the changes.
 	TrimmedOffset uint64 `protobuf:"varint,6,opt,name=trimmed_offset,json=trimmedOffset,proto3" json:"trimmed_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Without a cursor: fail instead of omitting the changes that a silent replica may retain.
+	WaitsForReplicas bool `protobuf:"varint,7,opt,name=waits_for_replicas,json=waitsForReplicas,proto3" json:"waits_for_replicas,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangeSubscription) Reset() {
@@ -663,6 +665,13 @@ func (x *ChangeSubscription) GetTrimmedOffset() uint64 {
 		return x.TrimmedOffset
 	}
 	return 0
+}
+
+func (x *ChangeSubscription) GetWaitsForReplicas() bool {
+	if x != nil {
+		return x.WaitsForReplicas
+	}
+	return false
 }
 
 // ForwardChangesResponse is sent at least twice a second.
@@ -852,7 +861,7 @@ const file_sheaf_v1_changes_proto_rawDesc = "" +
 	"\x0eobserved_at_ms\x18\a \x01(\x04R\fobservedAtMs\"q\n" +
 	"\x15ForwardChangesRequest\x12\x14\n" +
 	"\x05tiles\x18\x01 \x03(\tR\x05tiles\x12B\n" +
-	"\rsubscriptions\x18\x02 \x03(\v2\x1c.sheaf.v1.ChangeSubscriptionR\rsubscriptions\"\xb6\x01\n" +
+	"\rsubscriptions\x18\x02 \x03(\v2\x1c.sheaf.v1.ChangeSubscriptionR\rsubscriptions\"\xe4\x01\n" +
 	"\x12ChangeSubscription\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -860,7 +869,8 @@ const file_sheaf_v1_changes_proto_rawDesc = "" +
 	"\atile_id\x18\x03 \x01(\x06R\x06tileId\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x19\n" +
 	"\bfrom_now\x18\x05 \x01(\bR\afromNow\x12%\n" +
-	"\x0etrimmed_offset\x18\x06 \x01(\x04R\rtrimmedOffset\"w\n" +
+	"\x0etrimmed_offset\x18\x06 \x01(\x04R\rtrimmedOffset\x12,\n" +
+	"\x12waits_for_replicas\x18\a \x01(\bR\x10waitsForReplicas\"w\n" +
 	"\x16ForwardChangesResponse\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.sheaf.v1.ForwardedChangesR\x05parts\x12+\n" +
 	"\x11document_revision\x18\x02 \x01(\x04R\x10documentRevision\"\xdb\x01\n" +

@@ -34,6 +34,8 @@ type Start struct {
 	IsFromNow bool
 	// TrimmedOffset is that of a cursor which was trimmed, or 0. Another replica may retain changes before it, which are left out.
 	TrimmedOffset uint64
+	// WaitsForReplicas is that of retention.OldestSearch.
+	WaitsForReplicas bool
 }
 
 // Reader copies the log of one owner epoch. Only the event loop may use it.
@@ -51,10 +53,10 @@ type Reader struct {
 // It fails with ErrOwnerLost, ErrOtherHistory or retention.ErrTrimmed, and must then not be called again.
 func (r *Reader) Read(lease *Lease, maxBytes int) (page Page, err error) {
 	if r.lease == nil {
-		r.lease = lease
+		r.lease, r.search.WaitsForReplicas = lease, r.WaitsForReplicas
 		if r.TrimmedOffset > 0 {
 			// A start before it would lead into the same gap again.
-			r.search = retention.OldestSearch{Offset: r.TrimmedOffset - 1, IsWithinRecord: true}
+			r.search.Offset, r.search.IsWithinRecord = r.TrimmedOffset-1, true
 		}
 	}
 	if r.lease != lease || r.hasFailed {

@@ -16,7 +16,8 @@ import (
 //
 // The write's timestamp and this node's wall clock estimate that age. They cannot expire the value, since either may be wrong.
 // They make it overdue instead, and its strip is not agreed until tile time has expired it, or a write or another tile's flag
-// has replaced it. A wrong wall clock thus costs at most one TTL of unsettled reads after such an event, and none otherwise.
+// has replaced it. A wrong wall clock thus costs at most one TTL of unsettled reads after such an event, and more only while
+// its lead cannot be measured.
 //
 // A value whose expiry is due and does not commit becomes overdue in the same way, by its tile time.
 
@@ -27,18 +28,12 @@ const (
 	maxTransitDuration = 400 * time.Millisecond
 )
 
-// unprovedBytes is the memory of an unprovedValue.
-const unprovedBytes = 16
-
-// unprovedValue is obsolete once value has another overdueAt, which is a time of the wall clock.
-type unprovedValue struct {
-	value     *heldValue
-	overdueAt uint64
-}
+// unprovedBytes is the memory of an element of unprovedStrip.values.
+const unprovedBytes = 8
 
 // unprovedStrip holds the unproved values of one strip, with the first to be overdue first. It implements heap.Interface.
 type unprovedStrip struct {
-	values []unprovedValue
+	values []*heldValue
 	// replacedAt is the node time at which an overdue value last expired or ended, or 0.
 	replacedAt time.Duration
 	isReported bool
@@ -46,31 +41,30 @@ type unprovedStrip struct {
 
 func (s *unprovedStrip) Len() int           { return len(s.values) }
 func (s *unprovedStrip) Less(i, j int) bool { return s.values[i].overdueAt < s.values[j].overdueAt }
-func (s *unprovedStrip) Swap(i, j int)      { s.values[i], s.values[j] = s.values[j], s.values[i] }
-func (s *unprovedStrip) Push(value any)     { s.values = append(s.values, value.(unprovedValue)) }
 
-// Pop returns nothing, which saves an allocation.
+func (s *unprovedStrip) Swap(i, j int) {
+	s.values[i], s.values[j] = s.values[j], s.values[i]
+	s.values[i].unprovedIndex, s.values[j].unprovedIndex = int32(i), int32(j)
+}
+
+func (s *unprovedStrip) Push(value any) {
+	v := value.(*heldValue)
+	v.unprovedIndex, s.values = int32(len(s.values)), append(s.values, v)
+}
+
 func (s *unprovedStrip) Pop() any {
 	lastIndex := len(s.values) - 1
-	s.values[lastIndex] = unprovedValue{}
-	s.values = s.values[:lastIndex]
+	s.values[lastIndex] = nil
+	if s.values = s.values[:lastIndex]; lastIndex == 0 {
+		s.values, s.isReported = nil, false
+	}
 	return nil
 }
 
-// dropObsoleteValues keeps the first element of the heap valid.
-func (s *unprovedStrip) dropObsoleteValues() {
-	for len(s.values) > 0 && s.values[0].value.overdueAt != s.values[0].overdueAt {
-		heap.Pop(s)
-	}
-	if len(s.values) == 0 {
-		s.values, s.isReported = nil, false
-	}
-}
-
 // computeOverdueTime takes the lead of this node's wall clock over the one that gave v its timestamp, in microseconds.
-func (t *Tracker) computeOverdueTime(v *heldValue, clockLead uint64) uint64 {
-	field := v.cell.Field
-	return max(v.timestamp+clockLead, t.owner.GetTTLStart(field)) + uint64((field.TTL + maxDelay).Microseconds())
+func (t *Tracker) computeOverdueTime(v *heldValue, clockLead int64) uint64 {
+	field, writeTime := v.cell.Field, uint64(max(int64(v.timestamp)+clockLead, 0))
+	return max(writeTime, t.owner.GetTTLStart(field)) + uint64((field.TTL + maxDelay).Microseconds())
 }
 
 func (t *Tracker) markUnproved(v *heldValue) { t.limitOverdueTime(v, t.computeOverdueTime(v, 0)) }
@@ -106,9 +100,12 @@ func (t *Tracker) setOverdueTime(v *heldValue, overdueAt uint64) {
 		s = new(unprovedStrip)
 		t.unproved[v.cell.Strip] = s
 	}
-	v.overdueAt, s.values = overdueAt, append(s.values, unprovedValue{v, overdueAt})
-	heap.Fix(s, len(s.values)-1)
-	s.dropObsoleteValues()
+	wasUnproved := v.overdueAt != 0
+	if v.overdueAt = overdueAt; wasUnproved {
+		heap.Fix(s, int(v.unprovedIndex))
+	} else {
+		heap.Push(s, v)
+	}
 }
 
 // AppendLateValues implements section.Ages.
@@ -167,8 +164,8 @@ func (t *Tracker) endUnproved(v *heldValue) {
 	if t.clock.Wall >= v.overdueAt {
 		s.replacedAt = t.clock.Now
 	}
+	heap.Remove(s, int(v.unprovedIndex))
 	v.overdueAt, v.isLateArrival = 0, false
-	s.dropObsoleteValues()
 }
 
 // HasOverdueValue reports that strip has held an overdue value at some node time from since on.
@@ -182,7 +179,7 @@ func (t *Tracker) HasOverdueValue(strip *section.Strip, since time.Duration) boo
 	}
 	if !s.isReported && t.owner != nil {
 		s.isReported = true
-		t.owner.ReportOverdueValue(s.values[0].value.cell)
+		t.owner.ReportOverdueValue(s.values[0].cell)
 	}
 	return true
 }
@@ -194,5 +191,5 @@ func (t *Tracker) countUnprovedBytes() (byteCount int) {
 	for _, s := range t.unproved {
 		byteCount += unprovedBytes * cap(s.values)
 	}
-	return byteCount + lateArrivalBytes*cap(t.lateArrivals)
+	return byteCount + lateArrivalBytes*cap(t.lateArrivals) + fastClockBytes*len(t.fastClocks)
 }

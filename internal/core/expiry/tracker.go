@@ -36,7 +36,7 @@ type Owner interface {
 	// GetTTLStart returns the wall clock's time at which an apply gave the field its TTL, or 0.
 	GetTTLStart(*topology.Field) uint64
 	// MeasureClockLead is that of replication.Host, for the owner of the tile that writes strip with origin.
-	MeasureClockLead(strip *section.Strip, origin cell.TileID) (lead uint64, measuredAt time.Duration)
+	MeasureClockLead(strip *section.Strip, origin cell.TileID, lag int64) (lead int64, measuredAt time.Duration)
 	// LocateWriter checks which node owns that tile.
 	LocateWriter(strip *section.Strip, origin cell.TileID)
 	// ReportOverdueValue names the first cell for which a strip is not agreed.
@@ -58,8 +58,10 @@ type heldValue struct {
 	// overdueAt is that of the write in Tracker.unproved, or 0.
 	overdueAt uint64
 	// position is the index in the deadlineHeap plus one, or 0.
-	position  int
-	isStamped bool
+	position int
+	// unprovedIndex is the index in unprovedStrip.values, unless overdueAt is 0.
+	unprovedIndex int32
+	isStamped     bool
 	// isArriving is set while the value is in Tracker.arriving, and isUnlogged while it is in checkpoints.unlogged.
 	isArriving, isUnlogged bool
 	// isLateArrival reports that overdueAt rests only on the time of the value's arrival, so that a clock's lead may raise it.
@@ -83,6 +85,8 @@ type Tracker struct {
 	// lateArrivals wait for a measurement of their writers' clocks. They were last corrected at the node time correctedAt.
 	lateArrivals []lateArrival
 	correctedAt  time.Duration
+	// fastClocks holds the origins whose timestamps have been ahead of this node's wall clock.
+	fastClocks map[cell.TileID]fastClock
 	// delaysMarkedAt is the tile time of the last markDelayedExpiries.
 	delaysMarkedAt time.Duration
 
@@ -137,7 +141,10 @@ func (t *Tracker) Stop() {
 func (t *Tracker) handleChange(c *section.Cell, previous cell.Register) {
 	c.Register().VisitExpiringChanges(previous, func(version cell.Version) {
 		t.replaceValue(c, version)
-		if t.owner != nil && version.Timestamp != 0 && t.isLate(version.Timestamp) {
+		if t.owner == nil || version.Timestamp == 0 {
+			return
+		}
+		if t.observeFastClock(version, previous); t.isLate(version.Timestamp, t.getAssumedLead(version.Origin)) {
 			t.handleLateArrival(t.values[valueKey{c, version.Origin}])
 		}
 	})

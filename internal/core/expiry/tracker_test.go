@@ -47,7 +47,7 @@ func (o *testOwner) PublishExpiry(update section.Update) {
 
 func (o *testOwner) ReportOverdueValue(*section.Cell) {}
 
-func (o *testOwner) MeasureClockLead(*section.Strip, cell.TileID) (uint64, time.Duration) {
+func (o *testOwner) MeasureClockLead(*section.Strip, cell.TileID, int64) (int64, time.Duration) {
 	return 0, o.Clock.Now
 }
 
@@ -172,5 +172,20 @@ func BenchmarkLifetime(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*keyCount), "ns/value")
 		})
+	}
+}
+
+// K381.
+func TestLateRefreshesKeepOneUnprovedEntryBehindASilentValue(t *testing.T) {
+	o := startTestOwner(t)
+	o.Field.TTL = time.Hour
+	o.runFor(time.Second)
+	c := o.Write("parked", 1).Cell
+	for range 1000 {
+		o.writeKeys(3)
+		o.runFor(20 * time.Millisecond)
+	}
+	if count := o.tracker.unproved[c.Strip].Len(); count != 4 {
+		t.Errorf("the strip has %d unproved values, expected 4", count)
 	}
 }

@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -18,6 +19,9 @@ const SharedRoutePrefix = RoutePrefix + "shared "
 
 // sharedRouteRefreshInterval is by how much the last use of a shared route may follow its last receipt.
 const sharedRouteRefreshInterval = time.Second
+
+// minClockStepMs exceeds the rounding and the drift between a node's two clocks.
+const minClockStepMs = 1000
 
 // IsRouteName reports whether name has RoutePrefix.
 func IsRouteName(name string) bool { return strings.HasPrefix(name, RoutePrefix) }
@@ -77,7 +81,11 @@ func (t *Table) FindRemovedLogExpiry(producerID string, now time.Duration, clien
 		return Expiry{}
 	}
 	age := max(now-(t.retryWindowEnd-t.limits.Retention), 0)
-	return newRouteExpiry(producerID, clientClock/1000-min(uint64(age.Milliseconds()), clientClock/1000), age)
+	// The bound never falls, which would admit a refused ID, and rises only with a step of the wall clock, which refuses an advised one.
+	if bound := clientClock/1000 - min(uint64(age.Milliseconds()), clientClock/1000); bound > t.removedLogClockTime+minClockStepMs {
+		t.removedLogClockTime = bound
+	}
+	return newRouteExpiry(producerID, t.removedLogClockTime, age)
 }
 
 // FindForgottenExpiry returns the zero value unless the table may have forgotten the ordinary requests of producerID.
@@ -86,6 +94,14 @@ func (t *Table) FindForgottenExpiry(producerID string, now time.Duration) Expiry
 		return Expiry{}
 	}
 	return newRouteExpiry(producerID, topology.ConvertToClockTime(t.watermark), now-t.lastUnknownRequestTime)
+}
+
+// Join returns an expiry whose advice passes the checks behind both e and other. Either may be the zero value.
+func (e Expiry) Join(other Expiry) Expiry {
+	if e == (Expiry{}) || other == (Expiry{}) {
+		return cmp.Or(e, other)
+	}
+	return Expiry{MinIssueTime: max(e.MinIssueTime, other.MinIssueTime), AgeMs: min(e.AgeMs, other.AgeMs)}
 }
 
 // newRouteExpiry returns the zero value if producerID was issued after maxClockTime, or that is 0. Its advice stays in the ID's range.

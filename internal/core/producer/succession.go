@@ -21,6 +21,8 @@ type succession struct {
 	// retryWindowEnd is a node time, or 0 without a predecessor. It no longer counts once isWindowEndLogged.
 	retryWindowEnd    time.Duration
 	isWindowEndLogged bool
+	// removedLogClockTime is the bound of FindRemovedLogExpiry in Unix milliseconds, or 0 before its first use.
+	removedLogClockTime uint64
 	// isRecreated reports that the predecessor is the tile's own lost log.
 	isRecreated bool
 }

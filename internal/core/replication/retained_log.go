@@ -139,8 +139,11 @@ func (h *retainedReplicas) DescribeReplica(tile cell.TileID) (retention.Replica,
 }
 
 func (h *retainedReplicas) ListOtherReplicas(tile cell.TileID) (nodes []topology.NodeID) {
-	for _, c := range h.logsByTile[tile].listReplicas() {
-		nodes = append(nodes, c.node.ID)
+	l := h.logsByTile[tile]
+	for _, c := range l.listReplicas() {
+		if c.node.ID != l.lost && !slices.Contains(h.Topology.LostNodes, c.node.ID) {
+			nodes = append(nodes, c.node.ID)
+		}
 	}
 	return nodes
 }

@@ -29,6 +29,8 @@ type OldestSearch struct {
 	// Offset precedes no result. IsWithinRecord reports that it is no result itself.
 	Offset         uint64
 	IsWithinRecord bool
+	// WaitsForReplicas selects ErrOutOfReach instead of a result that omits what a silent replica may have.
+	WaitsForReplicas bool
 }
 
 // remoteRead fetches the bytes of a tile from request.Offset on. It has ended once it has data, or no more nodes to ask.
@@ -103,27 +105,30 @@ func (s *Store) readRemotely(l *retainedLog, offset uint64, maxBytes int) ([]byt
 }
 
 // searchRemotely moves search to the oldest unexpired reset point that a replica in reach has below end, or else to end or beyond.
-// It reports false if it must be called again.
+// It fails like FindOldest.
 //
 // A replica that has dropped changes too counts only if it keeps them twice as long as this node. The stream has a gap either way, and
 // would begin with what that replica drops next, which it may lose before it has read it.
-func (s *Store) searchRemotely(l *retainedLog, end uint64, search *OldestSearch) (hasEnded bool) {
+func (s *Store) searchRemotely(l *retainedLog, end uint64, search *OldestSearch) error {
 	if search.Offset < l.expiredEnd {
-		*search = OldestSearch{Offset: l.expiredEnd}
+		search.Offset, search.IsWithinRecord = l.expiredEnd, false
 	}
 	for search.Offset < end {
 		r := s.pollRemoteRead(l, search.Offset)
 		if r == nil {
-			return false
+			return ErrCopying
 		}
 		isMarginal := search.Offset > l.expiredEnd && l.isEvicted && r.age < 2*s.evictedAge
 		if len(r.data) > 0 && !search.IsWithinRecord && !isMarginal {
 			break
 		}
 		s.removeRemoteRead(r)
-		*search = OldestSearch{Offset: r.nextFloor}
+		if search.WaitsForReplicas && len(r.data) == 0 && (r.hasSilentNode || r.hasBusyNode) {
+			return ErrOutOfReach
+		}
+		search.Offset, search.IsWithinRecord = r.nextFloor, false
 	}
-	return true
+	return nil
 }
 
 // advanceRemoteRead repeats a request that has timed out, and asks again for retryDelay if a replica was busy.

@@ -42,7 +42,7 @@ type Replica struct {
 type Replicas interface {
 	// DescribeReplica reports false unless the replica of tile holds an epoch that has committed.
 	DescribeReplica(tile cell.TileID) (Replica, bool)
-	// ListOtherReplicas returns the nodes that may hold a replica of tile.
+	// ListOtherReplicas returns the nodes that may hold a replica of tile, other than those that are declared lost.
 	ListOtherReplicas(tile cell.TileID) []topology.NodeID
 	// ListFormerReplicas returns the other nodes that may still hold segments of tile, and the header to send them.
 	ListFormerReplicas(tile cell.TileID) ([]topology.NodeID, *stored.Header)
@@ -216,20 +216,23 @@ func (s *Store) Read(tile cell.TileID, offset uint64, maxBytes int) ([]byte, err
 	return nil, ErrCopying
 }
 
-// FindOldest returns the offset at which a stream without a cursor begins, or ErrCopying. It does not wait for a silent replica.
+// FindOldest returns the offset at which a stream without a cursor begins, or ErrCopying or ErrOutOfReach.
 func (s *Store) FindOldest(tile cell.TileID, logStart uint64, search *OldestSearch) (uint64, error) {
 	l := s.logsByTile[tile]
 	if l == nil {
 		return logStart, nil
 	}
 	end := min(l.floor, logStart)
-	if !s.searchRemotely(l, end, search) {
-		return 0, ErrCopying
+	if err := s.searchRemotely(l, end, search); err != nil {
+		return 0, err
 	}
 	if search.Offset < end {
 		return search.Offset, nil
 	}
 	oldest := min(max(l.floor, l.blockedEnd), logStart)
+	if search.WaitsForReplicas && oldest > end {
+		return 0, ErrOutOfReach
+	}
 	if oldest < logStart && l.findSegment(oldest) == nil {
 		s.requestCopy(l, oldest)
 		return 0, ErrCopying

@@ -4,7 +4,6 @@ package tile
 // Below version.ClaimRoutes it logs none, and has only its own receipts to go by.
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
@@ -13,6 +12,10 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
+
+// refusedRoute is the shared route of the IDs that a tile with a reused name has refused. No deciding tile recognizes it, so that every
+// later owner refuses a duplicate of a claim that its client has sent again under a new ID.
+const refusedRoute claim.Route = 0
 
 // formatRouteProducer returns "" for a request that has no sequence or changes no key, whose repetition needs no route.
 func formatRouteProducer(request *WriteRequest) string {
@@ -34,7 +37,7 @@ func findRoutedWrite(request *WriteRequest) *Write {
 
 // findSharedRouteExpiry returns the zero value unless an earlier attempt of request may have taken a shared route that the deciding tile
 // of strip does not recognize. strip is nil if this tile would count the request among its own.
-func (t *ownedTile) findSharedRouteExpiry(request *WriteRequest, strip *topology.LocalStrip) producer.Expiry {
+func (t *ownedTile) findSharedRouteExpiry(request *WriteRequest, strip *topology.LocalStrip, ignoredRoutes ...claim.Route) producer.Expiry {
 	write, prefix := findRoutedWrite(request), ""
 	if write == nil {
 		return producer.Expiry{}
@@ -44,7 +47,7 @@ func (t *ownedTile) findSharedRouteExpiry(request *WriteRequest, strip *topology
 			prefix = claim.FormatSharedPrefix(write.Strip.Name, write.Field.Name)
 		}
 		route, isSameField := claim.ParseSharedName(name, prefix)
-		return isSameField && (strip == nil || !route.IsRecognizedOn(strip, request.Producer))
+		return isSameField && !slices.Contains(ignoredRoutes, route) && (strip == nil || !route.IsRecognizedOn(strip, request.Producer))
 	})
 }
 
@@ -53,11 +56,43 @@ func (t *ownedTile) refuseExpiredRoute(request *WriteRequest, expiry producer.Ex
 	if expiry == (producer.Expiry{}) {
 		return false
 	}
+	t.refuseWriteIfConfirmed(request, newExpiredRouteError(request, expiry))
+	return true
+}
+
+func newExpiredRouteError(request *WriteRequest, expiry producer.Expiry) *Error {
 	refusal := NewRefusal(CodeOutOfRange, "producer %q has expired for this strip and field, because tile %q no longer knows which tile has counted "+
 		"its earlier requests; use a new ID with a stamp above %d", request.Producer, request.Tile.Name, expiry.MinIssueTime-1)
 	refusal.Expiry, refusal.IsForwardedClaim = expiry, true
-	t.refuseWriteIfConfirmed(request, refusal)
-	return true
+	return refusal
+}
+
+// logAndRefuseExpiredRoute is refuseExpiredRoute, once refusedRoute covers the producer of request in the committed log.
+func (t *ownedTile) logAndRefuseExpiredRoute(request *WriteRequest, expiry producer.Expiry) {
+	write := findRoutedWrite(request)
+	name := refusedRoute.FormatSharedName(claim.FormatSharedPrefix(write.Strip.Name, write.Field.Name))
+	sequence := t.producers.ChooseSharedSequence(name, request.Producer, t.host.Clock.Now)
+	if sequence != 0 {
+		if refusal := t.checkRouteCapacity(request, name); refusal != nil {
+			request.Done("", refusal)
+			return
+		}
+		t.appendClaimRoute(name, sequence, refusedRoute)
+	}
+	if t.pendingRouteCount == 0 {
+		t.refuseExpiredRoute(request, expiry)
+		return
+	}
+	t.AfterCommit(finishFunc(func(err error) {
+		switch {
+		case err != nil:
+			request.Done("", NewRefusal(CodeUnavailable, "tile %q has not forwarded the claim, because it could not commit: %v", request.Tile.Name, err))
+		case sequence != 0: // That commit has confirmed the owner.
+			request.Done("", newExpiredRouteError(request, expiry))
+		default:
+			t.refuseExpiredRoute(request, expiry)
+		}
+	}))
 }
 
 func newReroutedError(request *WriteRequest) *Error {
@@ -128,14 +163,21 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 	if status != producer.StatusNew {
 		return true // A route also stands for the lower sequences that have none.
 	}
-	clock, expiry := t.host.Clock, t.findSharedRouteExpiry(request, strip)
+	clock := t.host.Clock
+	var expiry, removedLogExpiry producer.Expiry
 	if mayBeRerouted && t.producers.Find(name) == nil && t.producers.Find(request.Producer) == nil {
 		clientClock := clock.Wall + uint64(maxClientClockLead.Microseconds())
-		expiry = cmp.Or(expiry, t.producers.FindRemovedLogExpiry(request.Producer, clock.Now, clientClock))
+		removedLogExpiry = t.producers.FindRemovedLogExpiry(request.Producer, clock.Now, clientClock)
 		if logsRoutes { // Otherwise a producer that only claims would expire while it is active.
-			expiry = cmp.Or(expiry, t.producers.FindForgottenExpiry(request.Producer, clock.Now))
+			expiry = t.producers.FindForgottenExpiry(request.Producer, clock.Now)
 		}
 	}
+	if removedLogExpiry != (producer.Expiry{}) && logsRoutes && producer.HasIssueTime(request.Producer) {
+		// No request has committed under refusedRoute, so it must not lower the age.
+		t.logAndRefuseExpiredRoute(request, expiry.Join(removedLogExpiry).Join(t.findSharedRouteExpiry(request, strip, refusedRoute)))
+		return false
+	}
+	expiry = expiry.Join(removedLogExpiry).Join(t.findSharedRouteExpiry(request, strip))
 	if t.refuseExpiredRoute(request, expiry) {
 		return false
 	}

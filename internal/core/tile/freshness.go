@@ -38,9 +38,9 @@ func (t expiryOwner) findWriter(strip *section.Strip, origin cell.TileID) *direc
 	return nil
 }
 
-func (t expiryOwner) MeasureClockLead(strip *section.Strip, origin cell.TileID) (uint64, time.Duration) {
+func (t expiryOwner) MeasureClockLead(strip *section.Strip, origin cell.TileID, lag int64) (int64, time.Duration) {
 	if entry := t.findWriter(strip, origin); entry != nil {
-		return t.host.Logs.MeasureClockLead(entry.Node.ID)
+		return t.host.Logs.MeasureClockLead(entry.Node.ID, lag)
 	}
 	return 0, t.host.Clock.Now
 }

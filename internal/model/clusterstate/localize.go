@@ -46,9 +46,9 @@ func (s *State) localizeHeader(base *topology.Local) *topology.Local {
 	local.Tokens = s.Tokens
 	local.OverlapCount, local.FieldsRevision = int(s.Document.OverlapCount), s.Document.FieldsRevision
 	local.Departure, local.DepartureRevision = s.Departure, s.DepartureRevision
-	local.LeavingNodes = slices.Clip(s.Retiring)
+	local.LeavingNodes, local.LostNodes = slices.Clip(s.Retiring), nil
 	for _, lost := range s.Losses.Nodes {
-		local.LeavingNodes = append(local.LeavingNodes, lost.ID)
+		local.LeavingNodes, local.LostNodes = append(local.LeavingNodes, lost.ID), append(local.LostNodes, lost.ID)
 	}
 	return &local
 }

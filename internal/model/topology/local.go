@@ -47,9 +47,9 @@ type Local struct {
 	Format3Names *NameRevisions
 	// DrainedMachines lists the machines that should own no tile.
 	DrainedMachines []string
-	// LeavingNodes lists those that are declared lost or are being removed.
-	LeavingNodes []NodeID
-	Self         *Peer
+	// LeavingNodes lists those that are declared lost or are being removed, and LostNodes only the former.
+	LeavingNodes, LostNodes []NodeID
+	Self                    *Peer
 	// Nodes lists every node of the cluster, Self included.
 	Nodes       []*Peer
 	NodesByID   map[NodeID]*Peer

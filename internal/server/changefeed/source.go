@@ -168,7 +168,7 @@ func (s *Source) subscribe(tile string, message *sheafv1.ChangeSubscription) (er
 	if route == nil || uint64(route.ID) != message.TileId {
 		return newError(connect.CodeUnavailable, "node %q has another topology, which lacks tile %.80q", local.Self.Name, tile)
 	}
-	start := changes.Start{IsFromNow: message.FromNow, TrimmedOffset: message.TrimmedOffset}
+	start := changes.Start{IsFromNow: message.FromNow, TrimmedOffset: message.TrimmedOffset, WaitsForReplicas: message.WaitsForReplicas}
 	if len(message.Cursor) > 0 {
 		start.Cursor, err = changes.ParseCursor(message.Cursor)
 	}

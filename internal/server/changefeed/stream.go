@@ -250,6 +250,8 @@ func (s *Stream) handleFailure(t *streamTile, part *sheafv1.ForwardedChanges) er
 	case part.Gap == sheafv1.Gap_GAP_UNSPECIFIED:
 		s.Owners.LearnAddress(t.entry, failure.OwnerAddress, failure.OwnerEpoch)
 		s.retryLater(t)
+	case failure.Code == outOfReachCode.String() && !s.Request.AllowGaps:
+		s.retryLater(t)
 	case t.cursor == nil:
 		// The oldest changes were dropped before they were read.
 		s.unsubscribe(t)
@@ -261,8 +263,6 @@ func (s *Stream) handleFailure(t *streamTile, part *sheafv1.ForwardedChanges) er
 		}
 		t.cursor, t.trimmedOffset, t.gap = nil, trimmed.Offset, part.Gap
 		s.unsubscribe(t)
-	case failure.Code == outOfReachCode.String():
-		s.retryLater(t)
 	case part.Gap == sheafv1.Gap_GAP_TRIMMED:
 		return newError(connect.CodeOutOfRange, "tile %q: the changes after the cursor are no longer retained; "+
 			"go on without that cursor, or set allowGaps", name)
@@ -363,6 +363,7 @@ func (s *Stream) subscribe(ctx context.Context, t *streamTile, view *owners.View
 	ownerCursor, _ := splitCursor(t.cursor)
 	target.unsent[t.entry.Name] = &sheafv1.ChangeSubscription{
 		Id: s.lastID, TileId: uint64(t.entry.Route.Load().ID), Cursor: ownerCursor, FromNow: t.isFromNow, TrimmedOffset: t.trimmedOffset,
+		WaitsForReplicas: !s.Request.AllowGaps,
 	}
 	return nil
 }

@@ -23,6 +23,17 @@ func FindWriteTile(data []byte) string {
 	return string(tileName)
 }
 
+// FindWriteProducer returns the producer ID of an encoded sheaf.v1.WriteRequest, or "".
+func FindWriteProducer(data []byte) string {
+	var producerID []byte
+	for reader := (fieldReader{remaining: data}); reader.readField(); {
+		if reader.tag == tagRequestProducer {
+			producerID = reader.bytes
+		}
+	}
+	return string(producerID)
+}
+
 // HasWriteSequence reports whether an encoded sheaf.v1.WriteRequest has a sequence.
 func HasWriteSequence(data []byte) bool {
 	for reader := (fieldReader{remaining: data}); reader.readField(); {

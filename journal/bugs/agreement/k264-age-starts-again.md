@@ -39,16 +39,21 @@ Below cluster version 7 a neighbour that had got it after a cut sufficed. No sen
 | Compare the sender's monotonic time with an earlier reading | Not built. At rates within 10%, a reading of a minute ago hides 12 s, and a broadcast's sender may never have sent one. |
 | Treat every late value as unproved, and ask its writer's node for the time | Chosen; see `expiry/late_arrival.go`. |
 
-A value is unproved if it arrives over 400 ms after its timestamp. From 1 s on, the node probes the writer's owner, and subtracts the lead of its own clock. Every release answers a probe with its wall clock,
+A value is unproved if it arrives over 400 ms after its timestamp. The node then probes the writer's owner, and subtracts the lead of its own clock. Every release answers a probe with its wall clock,
 so this needs no cluster version. It replaces the rule for values that another write carries along. The other marks stay, since they hold even if the writer's clock has gone back since the write.
 
-**Limit.** The estimate needs the receiver's wall clock not to be behind the writer's, and the writer's not to have been corrected within the last minute. Otherwise a delayed value is flagged by tile time alone.
+**A clock that is ahead.** An independent model-run test gave the writer a lead of 30 s, and held its datagram for 6 s. The value was fresh and agreed until the age of 14.4 s, with a TTL of 8 s.
+A timestamp over 400 ms in the future now shows such a clock, and the writer's later values are judged by that negative lead, or by a probe's. The same test gives 9.0 s. A timestamp that was only raised above its cell's earlier one does not count.
+If the clock is corrected or the tile moves, the next values look late until a probe has been answered, and can stay so for their TTL if that probe went to the former owner.
+
+**Still open.** The first value of such a writer in a minute, and a value within a minute of the correction of a slow clock. A first value that is delayed by its clock's lead has the same bytes and arrival time as a timely one from a right clock.
+Only a probe of every writer can tell them apart, and each value of a writer that is out of reach would then unsettle its strip, with right clocks too. `late_first_value` in `test/knownbugs` is expected to fail.
 
 **Cost.** After an outage or a restore, a border with a silent value is unsettled for at most the lost time or the TTL.
-After a failover, a wall clock that is ahead of the writer's has the same effect. A value with a TTL takes 16 bytes more, and 16 more while it is unproved.
+After a failover, a wall clock that is ahead of the writer's has the same effect. A value with a TTL takes 16 bytes more, and 8 more while it is unproved.
 A timely value costs nothing more. Late ones cost one probe a second for each pair of nodes, or one in 30 s under overload. If a writer's clock is behind by more than the TTL, its first value in a minute
-unsettles the strip for a round trip and up to 100 ms, and every value does so while the receiver cannot reach that node.
+unsettles the strip for a round trip and up to 100 ms, and every value does so while the receiver has no [measurement](k383-slow-clock-out-of-reach.md).
 The simulator's timed faults demanded agreement within 250 ms of a failover that followed a power cut of all machines, which contradicts the new rule. They now wait
 after such a cut until its values have expired.
 
-**Tests.** `scenario/overdue_value_test.go`, `scenario/late_broadcast_test.go`, `scenario/late_commit_test.go`, and `checkNotOverdue` in every simulated run with right clocks.
+**Tests.** `scenario/overdue_value_test.go`, `scenario/late_broadcast_test.go`, `scenario/late_commit_test.go`, `TestDelayedValueIsNotAgreedBeyondItsTTLWithCorrectClocks`, and `checkNotOverdue` in every simulated run with right clocks.

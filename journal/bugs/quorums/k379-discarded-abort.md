@@ -9,4 +9,4 @@
 **Why it is not fixed.** A reverted owner's abort would win that election over acknowledged writes, which is the loss of K203. Letting a backup win instead would meet the promise's wording, and the write would take effect all the same. It was not built, since it adds a rule to elections and gains the client nothing.
 Only an abort that a backup has stored is final, and the client must be answered within 2 s without one.
 
-**Test.** `discarded_abort` in `test/knownbugs` is expected to fail.
+**Test.** `discarded_abort` in `test/knownbugs` is expected to fail. It builds the history step by step, since the seed stopped showing it after other changes.

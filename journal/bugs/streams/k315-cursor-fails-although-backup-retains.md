@@ -15,7 +15,7 @@
 | Form | Fix |
 |---|---|
 | A stream without a cursor began with the owner's oldest change. | The owner follows the floors in the backups' replies to the oldest byte that one of them has. It asks nothing if only age has raised its own floor. |
-| A cursor failed while the only backup with its changes was down. | The tile waits, and counts as unreachable, until that backup returns or is replaced. With `allowGaps` it still reports the gap, since waiting could cost later changes too. |
+| A cursor failed while the only backup with its changes was down. | The tile waits, and counts as unreachable, until that backup returns, is replaced or is [declared lost](k384-cursor-waits-for-lost-machine.md). With `allowGaps` it still reports the gap, since waiting could cost later changes too. |
 | 16 replies of 256 KiB at once made healthy backups look silent at 4 Mbit/s. | The reads share a window that begins at 16 KiB, and halves when a reply takes over 100 ms. The request's span limits the reply, so earlier releases obey it too. |
 
 Waiting had been rejected because an expired cursor would hang during every outage. The owner now remembers which bytes have expired by age, and refuses those at once. After its restart, or for
@@ -25,9 +25,15 @@ evicted bytes, it can wait up to twice `--change-retention`. At 4 Mbit/s, 11 of 
 Requiring twice the owner's bytes of the tile did not help, since a tile had only a few segments. A backup that has dropped changes too now counts only if its oldest is twice as old as the owner's last evicted one.
 In one pair of simultaneous runs on a busy host, 8 of 60 streams then failed, and 13 of 60 before the fix. That race with the owner's own eviction is inherent, and ends in `out_of_range`.
 
+**Still open.** That rule omits a smaller surplus from a stream without a cursor, which reports `GAP_BEFORE_START` either way. `small_surplus` in `test/knownbugs` is expected to fail.
+
+**A silent backup and no cursor.** An independent model-run test paused the only retaining backup for 6 s. A stream without a cursor gave 3 of 100 changes, and one with an added tile failed with `out_of_range`.
+Without `allowGaps`, the subscription now asks the owner to fail instead of skipping a silent replica, and the called node tries again. Both cases give all 100. Earlier releases neither set nor read that field.
+In return, such a stream waits during an outage if its owner has evicted changes, or has restarted and cannot tell. `TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor` had expected it to begin, and now expects that only with `allowGaps`.
+
 **The stall that was none.** The script for the slow link once had no verdict after 5 minutes, and again in 1 of 12 runs. Its own proxy had read the link's rate twice, and divided by zero when the script lifted the limit in between.
 All peer traffic then ended, and the stream rightly reported every tile as unreachable.
 
 **Tests.** `TestStreamReadsFromABackupWhatTheOwnerHasEvicted`, `TestStreamWithoutACursorBeginsWithTheOldestChangeOfAnyReplica`,
-`TestCursorIsNotTrimmedWhileASilentBackupMayRetainIt`, and four scripts in `test/knownbugs/fixed_cases.txt`. `TestRetainedLogYieldsToMemoryAndDisk` had expected a gap while the third replica held everything, and now makes that one evict too.
+`TestCursorIsNotTrimmedWhileASilentBackupMayRetainIt`, `TestStreamWithoutACursorWaitsForASilentBackup`, and four scripts in `test/knownbugs/fixed_cases.txt`. `TestRetainedLogYieldsToMemoryAndDisk` had expected a gap while the third replica held everything, and now makes that one evict too.
 `TestArchiverRecordsTheGapOfTrimmedChanges` then failed now and then: it waited only for the owner to drop a write, and the archiver got it from a backup. It now waits until a cursor gets it from no replica.

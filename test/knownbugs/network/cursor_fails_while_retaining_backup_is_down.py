@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
 """A cursor fails with out_of_range while the only replica that retains its changes is down, instead of waiting for it (P15).
 
+--no-cursor: the stream has no cursor, and omits them instead.
 --control: that replica keeps running.
-Usage: cursor_fails_while_retaining_backup_is_down.py SHEAF_BINARY [--control]"""
+Usage: cursor_fails_while_retaining_backup_is_down.py SHEAF_BINARY [--no-cursor] [--control]"""
 import signal
+import sys
 import threading
 
 from network_cluster import IS_CONTROL, run_script, wait_until
@@ -13,6 +15,8 @@ from evicted_changes import REQUEST_COUNT, read_changes, start_cluster, write_ch
 def check_cursor() -> tuple[bool, str]:
     cluster = start_cluster(limited_nodes=[0, 1])
     cursors = write_changes(cluster, 8000)
+    if "--no-cursor" in sys.argv:
+        cursors = {}
     assert read_changes(8000, cursors)[1] >= REQUEST_COUNT, "n2 does not retain the changes"
     restart = threading.Timer(6, cluster.start_node, [2])
     if not IS_CONTROL:

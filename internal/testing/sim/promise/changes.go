@@ -111,6 +111,7 @@ func (s *Consumer) pollTile(route *topology.Route, t *consumedTile) {
 			server = s.PickServer(route.Tile)
 		}
 		start := changes.Start{Cursor: t.cursor, IsFromNow: s.IsFromNow && !t.hasHadCursor, TrimmedOffset: t.trimmedOffset}
+		start.WaitsForReplicas = !s.MayBeTrimmed
 		t.call = &changeCall{server: server, startCount: server.StartCount, reader: changes.Reader{Start: start}}
 		t.call.decoder.Start = start
 	}

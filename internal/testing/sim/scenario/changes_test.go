@@ -266,9 +266,13 @@ func TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor(t *testing.T) {
 	s.crashOnlyHolder()
 	s.electFor("a", s.b)
 	s.require(!s.catchesUp(s.consumer, stepTimeout), "the stream to wait")
-	s.require(s.catchesUp(s.checker.NewConsumer(), stepTimeout), "a stream without a cursor to begin")
+	strict, tolerant := s.checker.NewConsumer(), s.checker.NewConsumer()
+	tolerant.MayBeTrimmed = true
+	s.require(s.catchesUp(tolerant, stepTimeout), "a stream with allowGaps and without a cursor to begin")
+	s.require(!s.catchesUp(strict, stepTimeout), "a stream without allowGaps and without a cursor to wait")
 	s.a.Start()
 	s.requireStream(s.consumer)
+	s.requireStream(strict)
 }
 
 // replaceOnlyHolder lets a repair replace a after crashOnlyHolder.
@@ -458,6 +462,49 @@ func TestCursorIsNotTrimmedWhileASilentBackupMayRetainIt(t *testing.T) {
 		_, err = s.readFirstPage(start)
 	}
 	s.require(errors.Is(err, retention.ErrTrimmed) && !errors.Is(err, retention.ErrOutOfReach), "a final error after the retention")
+}
+
+// K384.
+func TestCursorDoesNotWaitForABackupThatIsDeclaredLost(t *testing.T) {
+	s := startEvictingTile(t, func(s streamedTile) []*sim.Node { return []*sim.Node{s.a, s.b} })
+	page, _ := s.readFirstPage(changes.Start{})
+	s.c.Crash()
+	s.awaitOperation(s.DeclareLost(s.c.Machine.Name))
+	requireFinalError := func() {
+		_, err := s.readFirstPage(changes.Start{Cursor: changes.Cursor{LogID: page.LogID, Offset: 1}})
+		s.require(errors.Is(err, retention.ErrTrimmed) && !errors.Is(err, retention.ErrOutOfReach), "a final error")
+	}
+	requireFinalError()
+	s.a.Crash()
+	s.a.Start()
+	s.electFor("a", s.a)
+	s.RunFor(settleTime)
+	requireFinalError()
+}
+
+// K315.
+func TestStreamWithoutACursorWaitsForASilentBackup(t *testing.T) {
+	s := startEvictingTile(t, func(s streamedTile) []*sim.Node { return []*sim.Node{s.a, s.b} })
+	start := changes.Start{WaitsForReplicas: true}
+	s.c.Pause()
+	_, err := s.readFirstPage(start)
+	s.require(errors.Is(err, retention.ErrOutOfReach), "a passing error")
+	s.c.Resume()
+	s.RunFor(5 * time.Second)
+	page, err := s.readFirstPage(start)
+	s.require(err == nil && page.Offset == 0, "a stream from the start of the log")
+}
+
+// K315.
+func TestStreamWithoutACursorDoesNotWaitIfTheOwnerHasEveryChange(t *testing.T) {
+	s := startStreamedTile(t, func(config *node.Config) { config.ChangeRetention = 10 * time.Second })
+	for range 30 {
+		s.overwriteKeys()
+		s.requireStream(s.consumer)
+	}
+	s.a.Crash()
+	s.electFor("a", s.b)
+	s.require(s.catchesUp(s.checker.NewConsumer(), time.Second), "a stream without a cursor to catch up")
 }
 
 func TestDeposedOwnerNeitherJudgesACursorNorKeepsAReader(t *testing.T) {

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
 // makeInboundCut returns a rule that drops the datagrams with messageType from all other nodes to receivers.
@@ -135,4 +137,65 @@ func TestValueThatANeighbourGotAfterACutIsLateBeforeTheFinalization(t *testing.T
 	s.isolate(a)
 	s.RunFor(overdueAt + 500*time.Millisecond - s.Now())
 	s.require(!s.isOverlapAgreed("c", "b-c"), "an unsettled overlap")
+}
+
+// K264.
+func TestFastWriterClockHidesNoDelayAfterItsFirstValue(t *testing.T) {
+	for _, writerOffset := range []time.Duration{0, sensorTTL / 2, time.Hour} {
+		s, a, _, _ := startFieldLine(t, sensorField, nil)
+		a.Machine.SetWallClock(writerOffset, false)
+		s.commit(a, sensorKey)
+		s.RunFor(time.Second)
+		overdueAt := s.deliverLateValue()
+		s.reserveElection("a", a)
+		s.isolate(a)
+		s.require(s.isOverlapAgreed("c", "b-c"), "an agreed overlap within the TTL")
+		s.RunFor(overdueAt + 500*time.Millisecond - s.Now())
+		s.require(!s.isOverlapAgreed("c", "b-c"), "an unsettled overlap beyond the TTL")
+	}
+}
+
+// K382.
+func TestWriterClockThatIsUnderASecondBehindUnsettlesNoExpiry(t *testing.T) {
+	for _, writerOffset := range []time.Duration{-800 * time.Millisecond, -970 * time.Millisecond} {
+		s, a, _, _ := startFieldLine(t, sensorField, nil)
+		s.requireConvergence()
+		a.Machine.SetWallClock(writerOffset, false)
+		s.commit(a, sensorKey)
+		s.RunFor(sensorTTL - time.Second)
+		for range 200 {
+			query := promise.OverlapQuery{Tile: "c", Overlap: "b-c", Timeout: 30 * time.Millisecond}
+			s.require(s.awaitRead(s.checker.ReadOverlap(query, nil)).Status == node.StatusAgreed, "an agreed overlap")
+			s.RunFor(10 * time.Millisecond)
+		}
+	}
+}
+
+// K383.
+func TestLeadOverASlowWriterClockOutlastsACutWhileItsValuesFitIt(t *testing.T) {
+	s, a, _, c := startFieldLine(t, sensorField, nil)
+	s.requireConvergence()
+	a.Machine.SetWallClock(-time.Hour, false)
+	s.commit(a, sensorKey)
+	s.RunFor(time.Second)
+	s.Network.Block([]*sim.Node{a}, []*sim.Node{c})
+	for range 100 {
+		s.commit(a, sensorKey)
+		s.RunFor(2 * time.Second)
+		s.require(s.isOverlapAgreed("c", "b-c"), "an agreed overlap")
+	}
+}
+
+// K264.
+func TestCorrectedWriterClockEndsItsLeadDuringACut(t *testing.T) {
+	s, a, _, _ := startFieldLine(t, sensorField, nil)
+	a.Machine.SetWallClock(-time.Hour, false)
+	s.commit(a, sensorKey)
+	s.RunFor(time.Second)
+	intercept[wire.ProbeReply](s, a, nil)
+	a.Machine.SetWallClock(0, false)
+	s.RunFor(2 * time.Minute)
+	overdueAt := s.deliverLateValue()
+	s.RunFor(overdueAt + 500*time.Millisecond - s.Now())
+	s.require(!s.isOverlapAgreed("c", "b-c"), "an unsettled overlap beyond the TTL")
 }

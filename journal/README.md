@@ -144,6 +144,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [rolled-back-hosts](decisions/rolled-back-hosts.md): What a restore of directories can still get wrong (K9, K99, K148)
 - [rotation](decisions/rotation.md): Rotation of tokens, the cluster key and certificates
 - [rush-hour](decisions/rush-hour.md): What a write costs in the rush hour
+- [saturated-overlap](decisions/saturated-overlap.md): One overlap at saturation
 - [sheaf-research](decisions/sheaf-research.md): What the design takes from the literature
 - [shutdown-pause](decisions/shutdown-pause.md): The pause of a site that stops without a drain
 - [simulator-cluster-state](decisions/simulator-cluster-state.md): Simulating the cluster state and the controller
@@ -235,6 +236,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k34-follower-residuals](bugs/agreement/k34-follower-residuals.md): K34: the energy omitted what only a follower knew
 - [k341-added-ttl-unsettles](bugs/agreement/k341-added-ttl-unsettles.md): K341: adding a TTL unsettled overlaps for that long
 - [k342-late-mark-circulates](bugs/agreement/k342-late-mark-circulates.md): K342: with one slow clock, an overlap stayed unsettled without end
+- [k382-clock-under-a-second-behind](bugs/agreement/k382-clock-under-a-second-behind.md): K382: a clock under a second behind unsettled healthy strips
+- [k383-slow-clock-out-of-reach](bugs/agreement/k383-slow-clock-out-of-reach.md): K383: a slow clock out of reach unsettled healthy strips
 - [k58-open-strip-of-absent-neighbour](bugs/agreement/k58-open-strip-of-absent-neighbour.md): K58: a third tile unsettled a healthy border after a failover
 - [k92-refusals-after-heal](bugs/agreement/k92-refusals-after-heal.md): K92: writes are still refused just after a heal
 - [relayed-cell-shown-early](bugs/agreement/relayed-cell-shown-early.md): A slow node showed a third tile's write before its commit
@@ -257,6 +260,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k363-route-prevents-restore](bugs/claims/k363-route-prevents-restore.md): K363: the route of an undecided claim prevented a restore
 - [k371-claim-on-unknown-strip](bugs/claims/k371-claim-on-unknown-strip.md): K371: a TypeScript claim on a strip that its tile lacks is `unknown`
 - [k378-future-producers-fill-routes](bugs/claims/k378-future-producers-fill-routes.md): K378: producers with a fast clock filled the table of routes
+- [k380-expired-claim-commits](bugs/claims/k380-expired-claim-commits.md): K380: a claim that was refused as expired committed in another attempt
 
 ### clients-and-watches
 
@@ -408,6 +412,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k354-slow-consumers-block-streams](bugs/memory/k354-slow-consumers-block-streams.md): K354: slow consumers stopped another consumer's stream
 - [k361-k362-full-last-backup](bugs/memory/k361-k362-full-last-backup.md): K361 and K362: a full backup took further records while the other caught up
 - [k38-repeated-key-broadcast](bugs/memory/k38-repeated-key-broadcast.md): K38: a request that repeated one key allocated 1.4 GB
+- [k381-late-values-grow-the-heap](bugs/memory/k381-late-values-grow-the-heap.md): K381: late values took memory for each past write
 - [k51-replica-views](bugs/memory/k51-replica-views.md): K51: reads at a backup kept a copy of the tile each
 - [k51-uncounted-client-memory](bugs/memory/k51-uncounted-client-memory.md): K51: clients held memory outside every limit
 - [k52-state-above-memory-limit](bugs/memory/k52-state-above-memory-limit.md): K52: a node whose state exceeded its memory limit was killed
@@ -601,6 +606,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k339-resumption-exceeds-request-limit](bugs/streams/k339-resumption-exceeds-request-limit.md): K339: a large district or stream could not resume
 - [k343-removed-strip-keeps-its-name](bugs/streams/k343-removed-strip-keeps-its-name.md): K343: the changes of a removed strip named its successor
 - [k374-client-repeats-fragments](bugs/streams/k374-client-repeats-fragments.md): K374: the TypeScript client yielded a large request's writes twice
+- [k384-cursor-waits-for-lost-machine](bugs/streams/k384-cursor-waits-for-lost-machine.md): K384: a trimmed cursor waited for a machine that was declared lost
 
 ### tests
 

@@ -116,12 +116,13 @@ Each row includes those above it. Runs that differ in an irrelevant detail diffe
 | | Datagrams | kB | Disk writes | Commit beyond the floor: p50, p99 in ms |
 |---|---|---|---|---|
 | Before | 711 | 376 | 223 | 4.7, 22.5 |
-| A late acknowledgement is no loss | 695 | 374 | 219 | 4.5, 22.7 |
+| A late acknowledgement is no loss (reverted) | 695 | 374 | 219 | 4.5, 22.7 |
 | The owner's disk write waits | 702 | 375 | 154 | 4.5, 22.5 |
 | The secondary gets a batch each 100 ms | 683 to 691 | 372 | 144 | 4.2, 21 to 23 |
 
-- **Late acknowledgements.** Each tile's timeout counted as a loss, so one late batch started a [health check](health.md) of 96 datagrams, about once in three seconds. A timeout now counts once
-  the repetition has been answered first, or has timed out too. That delays the symptom of a real loss by one round trip.
+- **Late acknowledgements.** Each tile's timeout counts as a loss, so one late batch starts a [health check](health.md) of 96 datagrams, about once in three seconds. Counting a timeout only once
+  the repetition had been answered first, or had timed out too, saved 16 datagrams, or 0.1% of a core. It was reverted, because it delayed the verdict on a real loss, and `TestLossIsFoundInAClusterThatIsSlowEverywhere` failed.
+  With round trips of 300 ms and 200 seeds, the verdict took 2.82 s on average and at most 6.3 s, against 2.72 and 4.5 s without it (5b7b50f2: 2.70 and 3.7 s). The later rows, and the pairs below, include it.
 - **The owner's disk write.** A commit across sites waits a round trip anyway. The write now waits for one that a backup's acknowledgement needs, but at most for the shortest
   round trip, less 1 ms and twice the last write. To the protocol that is a slower disk. A cycle without a write also sends its appends sooner.
 - **The secondary.** No tile lags more than about 200 ms, as before, but one busy tile may lag by 8 kB instead of 2. With a frozen machine, the last of 80 tiles had a new owner

@@ -45,7 +45,6 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 		// The many appends in flight to a distant node leave its losses without timeouts.
 		h.Health.NoteTimeout()
 	}
-	b.reportLostAppend(ack.RequestTime)
 
 	before := b.summarize()
 	b.updatePosition(&ack, from.nonce)

@@ -105,22 +105,11 @@ func (c *contact) reportLoss() {
 	}
 }
 
-// reportTimeout leaves a first timeout to reportLostAppend.
 func (b *backup) reportTimeout() {
-	if b.timeoutCount != 2 {
-		return
-	}
-	b.reportLoss()
-	if h := b.host; h.Clock.Now-b.unansweredSince >= minLossDelay && !b.peer.IsPathOverloaded() {
-		h.Health.NoteRepeatedTimeout()
-	}
-}
-
-// reportLostAppend takes the request time of an acknowledgement. One timeout is a loss only if the repetition is answered
-// first. Otherwise the node was late, and the timeouts of one batch would suffice for a check of the links.
-func (b *backup) reportLostAppend(requestTime uint64) {
-	if b.timeoutCount == 1 && requestTime > b.rewindTime {
+	if h := b.host; b.timeoutCount == 1 {
 		b.reportLoss()
+	} else if b.timeoutCount == 2 && h.Clock.Now-b.unansweredSince >= minLossDelay && !b.peer.IsPathOverloaded() {
+		h.Health.NoteRepeatedTimeout()
 	}
 }
 

@@ -84,26 +84,3 @@ func TestBusyNodesSaveDiskWritesAndBatchesWithoutDelayingCommits(t *testing.T) {
 		}
 	}
 }
-
-func TestLateAcknowledgementsStartNoHealthCheck(t *testing.T) {
-	t.Parallel()
-	city := startRegionalCity(t, 1, 40, 3, 0).city
-	queryCount := 0
-	city.Network.Intercept = func(packet *sim.Packet) (isIntercepted bool) {
-		for _, part := range packet.Split() {
-			if part.MessageType() == wire.TypeHealthQuery {
-				queryCount++
-			}
-		}
-		return false
-	}
-	for _, n := range city.Nodes {
-		n.Pause()
-		city.RunFor(15 * time.Millisecond)
-		n.Resume()
-		city.RunFor(300 * time.Millisecond)
-	}
-	if queryCount > 0 {
-		t.Errorf("pauses of 15 ms caused %d health queries, expected none", queryCount)
-	}
-}

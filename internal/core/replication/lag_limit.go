@@ -11,6 +11,9 @@ import "time"
 // the budgeted bytes. Writes below three quarters of the catch-up's rate thus add nothing to a congested link.
 const lagSlackDivisor = 4
 
+// excessRateFactor is the rate at which an excess leaves, over that at which it has grown. A log rewrite can double the latter.
+const excessRateFactor = 1.5
+
 // maxUnbudgetedInterval bounds lagLimit.unbudgetedInterval, because the budgeted appends wait behind the excess.
 const maxUnbudgetedInterval = 50 * time.Millisecond
 
@@ -63,15 +66,15 @@ func (b *backup) enforceLagLimit() {
 	l, end, now := &b.lagLimit, b.owner.log.log.end, b.host.Clock.Now
 	if b.next >= l.budgetedEnd && len(b.inFlight) == 0 && end-b.next > l.maxBytes+minCatchUpBytes {
 		l.unbudgetedEnd, l.isReached = end-l.maxBytes, true
-		// The excess leaves at twice the rate at which it has grown. After a stall on a congested link,
+		// The excess leaves at excessRateFactor times the rate at which it has grown. After a stall on a congested link,
 		// one append with all of it would queue in front of the commits of every tile.
 		excessBytes, growthDuration := float64(l.unbudgetedEnd-b.next), max(now-l.withinLimitAt, 1)
-		share := min(2*b.roundTrip.GetExpected().Seconds()/growthDuration.Seconds(), 1)
+		share := min(excessRateFactor*b.roundTrip.GetExpected().Seconds()/growthDuration.Seconds(), 1)
 		l.unbudgetedAppendBytes, l.unbudgetedInterval = uint64(share*excessBytes), 0
 		if l.unbudgetedAppendBytes < maxLazyBytes {
 			// An append of maxLazyBytes in each round trip would exceed that rate, and fill a slow link.
 			l.unbudgetedAppendBytes = maxLazyBytes
-			l.unbudgetedInterval = min(time.Duration(maxLazyBytes/excessBytes*float64(growthDuration/2)), maxUnbudgetedInterval)
+			l.unbudgetedInterval = min(time.Duration(maxLazyBytes/excessBytes*float64(growthDuration)/excessRateFactor), maxUnbudgetedInterval)
 		}
 	}
 	if end-max(b.next, l.unbudgetedEnd) <= l.maxBytes {

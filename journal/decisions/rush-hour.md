@@ -28,6 +28,10 @@ These pairs had 15,000 writes/s on the node, except for the last. Peer bytes are
 
 The first two were measured in one pair, since each changes only its own figure.
 
+**Learned cells.** At first every node postponed them. A second's cells then left in one record, behind which commits queued on a slow link, and `TestDefaultPolicyRepairsOverlapsAcrossTheCut` failed.
+In `capped` at 48 tiles, 3 of seeds 1 to 16 missed the p99 target of 1.5 times the steady one, with up to 2.19; 5b7b50f2 has at most 1.33. Now only a machine that is more than half busy postpones them,
+and the worst seed has 1.40 (`TestNodeWithSpareTimePostponesNoLearnedCells`). A machine that is both busy and short of bandwidth still has the larger records. The pair above was not repeated.
+
 **The backlog.** An overloaded node did not become much more efficient. It took its queue in order, a few writes of each tile at a time, so nearly every write still had its own exchange and event.
 The client's batches should have grown, but its estimate of the round trip rises by an eighth in each round trip, and every read sends the waiting writes along. A tile now looks at the age of its oldest
 unanswered request, less its fastest commit and 50 ms, and sends once in that time. The node then gets several writes of each overlap together, and a write takes 13 µs instead of 15, and of 20 without a backlog.

@@ -41,7 +41,7 @@ var abandonmentMutations = []mutation{
 	},
 	{
 		"frozen-replica-answers", "A replica goes on acknowledging while its file is written", replicationDirectory + "removed_tile.go",
-		" || h.isFrozen[tile]", "",
+		"return h.isFrozen[tile]", "return false",
 		"TestBackupAcknowledgesNothingWhileItsFileIsWritten",
 	},
 	{

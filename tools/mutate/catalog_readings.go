@@ -165,7 +165,7 @@ var readingMutations = []mutation{
 	{
 		"late-value-travels-as-new", "A value that a tile got late counts as new at the next", "internal/core/agreement/send.go",
 		"e.listLateValues(cells)", "nil",
-		"TestValueThatArrivesAfterACutIsNotAgreedBeyondItsTTL",
+		"TestOutdatedClockLeadHidesNoValueThatArrivesAfterACut",
 	},
 	{
 		"queued-write-supersedes", "A write supersedes one that was observed later", tileDirectory + "freshness.go",

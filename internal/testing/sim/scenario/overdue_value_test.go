@@ -76,6 +76,22 @@ func TestRefreshOfAnOverdueValueRestoresAgreement(t *testing.T) {
 
 func TestValueThatArrivesAfterACutIsNotAgreedBeyondItsTTL(t *testing.T) {
 	s, a, b, _ := startFieldLine(t, sensorField, nil)
+	s.checkArrivalAfterCut(a, b)
+}
+
+// The lead that c has measured would explain the value's old timestamp, so only b's list of late values makes it unproved there.
+func TestOutdatedClockLeadHidesNoValueThatArrivesAfterACut(t *testing.T) {
+	s, a, b, _ := startFieldLine(t, sensorField, nil)
+	s.requireConvergence()
+	a.Machine.SetWallClock(-sensorTTL, false)
+	s.commit(a, sensorKey)
+	s.RunFor(2 * time.Second)
+	a.Machine.SetWallClock(0, false)
+	s.checkArrivalAfterCut(a, b)
+}
+
+// checkArrivalAfterCut delays a value of a by half of the TTL, and isolates a before its expiry.
+func (s *scenario) checkArrivalAfterCut(a, b *sim.Node) {
 	s.watchEverything("b")
 	cut := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
 		return packet.From == a && (packet.To == b || packet.To == s.Nodes[2]) || packet.To == a && packet.From == b

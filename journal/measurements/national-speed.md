@@ -99,3 +99,4 @@ The simulator cannot say whether the new balancer relieves the real slow machine
 
 6. Does the healthy tail fall once the balancer has had a minute, and which pacing is better at this size?
 7. What do the rush hour and the kill still cost?
+8. That rush hour failed writes. Is the cause shedding, the clients' short share of a stalled node, or only the slower machines? 54 machines have one node in the district at a time, which suffices.

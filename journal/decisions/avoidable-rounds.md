@@ -44,6 +44,9 @@ With 960 tiles on 12 nodes and seed 3, all five took the p99 of all writes from 
 None changes what makes a view agreed. They only move a message, add a round, or use more of the age that a watch allows, which the server checks again when it sends the event.
 An event that expires there arrives as unsettled and is repeated at once. The simulator has no such queue, so that cost is not in the figures.
 
+**The age of 0.8 timeouts was therefore removed again.** On 54 real machines, builds with it had 0.18 and 0.38% of their events unsettled, against 0.08% for 5b7b50f2, and a starved local node 37% against 14 to 24%.
+Those builds had other changes too, so the cause is not isolated, but a simulated 2% of the p99 is not worth a healthy border that shows as unsettled.
+
 ## What failed
 
 | Attempt | Result |

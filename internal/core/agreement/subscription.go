@@ -187,13 +187,10 @@ func (s *Subscription) handleDeadline() {
 
 // offer considers an agreed version whose round began with message sentID.
 func (s *Subscription) offer(outcome *Outcome, sentID uint64) {
-	// A round that the subscription did not wait for must leave time to send its event, and a district's to prove its coverage.
-	// A change is worth a shorter margin: its event is repeated at once if it expires, which costs no more than another round now.
+	// A round that the subscription did not wait for must leave time to send its event.
 	age, maxAge := s.endpoint.engine.Clock.Now-outcome.BeganAt, s.timeout/2
 	if s.deadline.IsArmed() && outcome.BeganAt >= s.waitingSince {
 		maxAge = s.timeout
-	} else if s.selection == nil && outcome.View.Digest != s.last.Digest {
-		maxAge = s.timeout * 4 / 5
 	}
 	if (sentID >= s.minID || outcome.BeganAt > s.reportedAt) && age <= maxAge {
 		hasSkippedHeartbeat := s.state == subscriptionAwaitsRound && s.endpoint.engine.Clock.Now-s.waitingSince > s.heartbeatInterval

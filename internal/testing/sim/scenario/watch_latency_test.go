@@ -50,19 +50,6 @@ func TestCellsOfAnUnsettledEventAreAgreedBeforeTheNextHeartbeat(t *testing.T) {
 	s.requireConvergence()
 }
 
-func TestPushThatWaitedThroughAStallServesTheWatch(t *testing.T) {
-	s := startLineWithReaderAtF(t)
-	log := s.startDefaultWatch()
-	s.RunFor(30 * time.Millisecond)
-	exchanges := intercept[wire.Exchange](s.scenario, s.f, s.c)
-	s.commit(s.f, borderKey)
-	s.RunFor(60 * time.Millisecond)
-	s.Network.Deliver(exchanges.packets[0])
-	s.RunFor(time.Millisecond)
-	s.require(log.cellCount == 1 && log.isLastAgreed, "an agreed event with the write, without a round")
-	s.requireConvergence()
-}
-
 // The second write is accepted before the first has committed, or after it.
 func TestTwoCloseWritesToARemoteWatcherNeedNoRound(t *testing.T) {
 	for _, interval := range []time.Duration{remoteRoundTrip * 3 / 4, remoteRoundTrip * 5 / 4} {

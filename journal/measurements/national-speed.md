@@ -100,3 +100,13 @@ The simulator cannot say whether the new balancer relieves the real slow machine
 6. Does the healthy tail fall once the balancer has had a minute, and which pacing is better at this size?
 7. What do the rush hour and the kill still cost?
 8. That rush hour failed writes. Is the cause shedding, the clients' short share of a stalled node, or only the slower machines? 54 machines have one node in the district at a time, which suffices.
+
+## After the work on speed
+
+### Questions
+
+Sets of machines differ by more than the changes do, so only one cluster can compare them.
+
+9. On the same 216 machines, what are the healthy run, the rush hour and the kill of the final code and of 5b7b50f2?
+10. Is the default now no worse than balancing off?
+11. Does a longer share for the clients of a stalled node help the rush hour?

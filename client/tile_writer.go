@@ -254,9 +254,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 	w.route.endAttempt(request.target, response.GetSession(), false, err)
 	isFinished, isAccepted := true, err == nil
 	w.mutex.Lock()
-	if err == nil && !request.isRepeated {
-		w.mergePacer.recordCommit(request)
-	}
+	w.mergePacer.recordAttemptEnd(request, err)
 	if w.attemptCount--; request.isRepeated {
 		request.isRepeated = false
 		w.repeatedCount--

@@ -117,7 +117,7 @@ type writeRequest struct {
 	isRepeated bool
 	// target is that of the latest attempt.
 	target *target
-	// connection carries the latest attempt, which began at attemptedAt.
+	// connection carries the latest attempt, which began at attemptedAt. That is zero once the attempt has ended.
 	connection  *connection
 	attemptedAt time.Time
 	// mayHaveCommitted is set while the outcome of an attempt is unknown. hasUnrefusedAttempt is set with it, unless

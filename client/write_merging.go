@@ -78,24 +78,35 @@ type mergePacer struct {
 	// The requests up to releasedCallIndex were released at releasedAt.
 	releasedAt        time.Time
 	releasedCallIndex uint64
-	isTimerArmed      bool
+	// timerDeadline is zero, or a time at which handleMergeTimer will run.
+	timerDeadline time.Time
 	// batchConnection is nil, or will call joinBatch.
 	batchConnection *connection
 	// attemptedAt is the start of the tile's latest attempt. minCommitTime is the duration of the fastest at its present target, or 0.
 	attemptedAt   time.Time
 	minCommitTime time.Duration
+	// endedAttemptAt is the latest start of an attempt that has ended.
+	endedAttemptAt time.Time
 }
 
-func (p *mergePacer) recordCommit(request *writeRequest) {
-	if duration := max(time.Since(request.attemptedAt), 1); p.minCommitTime == 0 || duration < p.minCommitTime {
+func (p *mergePacer) recordAttemptEnd(request *writeRequest, err error) {
+	attemptedAt := request.attemptedAt
+	if request.attemptedAt = (time.Time{}); attemptedAt.After(p.endedAttemptAt) {
+		p.endedAttemptAt = attemptedAt
+	}
+	if err != nil || request.isRepeated {
+		return
+	}
+	if duration := max(time.Since(attemptedAt), 1); p.minCommitTime == 0 || duration < p.minCommitTime {
 		p.minCommitTime = duration
 	}
 }
 
 // computeBacklogWait returns how much longer the next request of producer, whose window is not empty, should wait for later ones.
+// Only an attempt in flight shows a backlog, and only until a later one has ended: then it waits for its own strip or deciding tile.
 func (p *mergePacer) computeBacklogWait(producer *producer, now time.Time) time.Duration {
 	oldest := producer.unfinished[producer.oldestSequence%producerWindow]
-	if p.minCommitTime == 0 || oldest == nil || oldest.attemptedAt.IsZero() {
+	if p.minCommitTime == 0 || oldest == nil || oldest.isRepeated || oldest.attemptedAt.IsZero() || oldest.attemptedAt.Before(p.endedAttemptAt) {
 		return 0
 	}
 	backlogDelay := now.Sub(oldest.attemptedAt) - p.minCommitTime - minBacklogDelay
@@ -121,8 +132,9 @@ func (w *tileWriter) postponeForMerging(producer *producer, now time.Time) bool 
 		p.releasedAt, p.releasedCallIndex = now, w.callCount
 		return false
 	}
-	if !p.isTimerArmed {
-		p.isTimerArmed = true
+	// A timer from a backlog that has ended may be far later.
+	if deadline := now.Add(remaining); p.timerDeadline.IsZero() || deadline.Before(p.timerDeadline) {
+		p.timerDeadline = deadline
 		time.AfterFunc(remaining, w.handleMergeTimer)
 	}
 	return true
@@ -177,7 +189,7 @@ func (w *tileWriter) callsNode() bool {
 func (w *tileWriter) handleMergeTimer() {
 	w.mutex.Lock()
 	defer w.unlockAndReport()
-	w.mergePacer.isTimerArmed = false
+	w.mergePacer.timerDeadline = time.Time{}
 	w.sendQueued(time.Now())
 }
 

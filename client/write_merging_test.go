@@ -327,3 +327,41 @@ func TestTileSendsFewRequestsWhileItsNodeHasABacklog(t *testing.T) {
 		}
 	})
 }
+
+// K402
+func TestOneDelayedRequestIsNoBacklog(t *testing.T) {
+	for name, injected := range map[string]fault{"refused": faultRefuseStrip, "unanswered": faultNone} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				const commitLatency, maxLatency = 10 * time.Millisecond, 30 * time.Millisecond
+				node := startFakeNode(t)
+				node.acceptsUpgrades.Store(true)
+				node.update(func() {
+					node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+						if node.commitLatency = commitLatency; len(request.Writes) == 0 || request.Writes[0].Strip != "border" {
+							return faultNone
+						}
+						if injected == faultNone {
+							node.commitLatency = 400 * time.Millisecond
+						}
+						return injected
+					}
+				})
+				store := node.connect(t, withoutTimeouts)
+				// The window stays below the length from which it paces requests.
+				for index := range 40 {
+					if index == 1 {
+						store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{client.Put("border", "position", "delayed", client.Integer(0))}, func([]*sheafv1.WriteResult, error) {})
+						time.Sleep(2 * commitLatency)
+					}
+					startTime := time.Now()
+					_, err := store.Write(t.Context(), tileName, client.Put("private", "position", "key", client.Integer(int64(index))))
+					if latency := time.Since(startTime); err != nil || index > 0 && latency > maxLatency {
+						t.Fatalf("write %d to another strip returned %v after %v, expected nil within %v", index, err, latency, maxLatency)
+					}
+					time.Sleep(commitLatency)
+				}
+			})
+		})
+	}
+}

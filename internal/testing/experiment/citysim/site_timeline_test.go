@@ -118,7 +118,12 @@ func startSiteTimeline(t testing.TB, layout siteLayout) *siteTimeline {
 		m.getSecond().ownerChangeCount++
 		moveWatch(n, tile, epoch)
 	}
-	city.OnDurable = func(_ *sim.Node, block []byte) { m.getSecond().diskBytes += uint64(len(block)) }
+	city.OnDurable = func(_ *sim.Node, block []byte) {
+		// A crash can complete a disk write before the first measured second.
+		if len(m.seconds) > 0 {
+			m.getSecond().diskBytes += uint64(len(block))
+		}
+	}
 	city.StartLoad(Clients{ReadOverlap: m.beginRead, SendWrite: func(gateway *Gateway, write bench.Write) {
 		timed := &timedWrite{site: gateway.Node.Local.Self.Site, sentAt: city.Now()}
 		m.getSecond().writes = append(m.getSecond().writes, timed)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
@@ -40,7 +41,7 @@ func TestFinalizationThatTheReleaseOfVersion6HasBegunIsCompleted(t *testing.T) {
 	machines, releasePath := f.MachineNames(), clustertest.BuildRelease(t, clustertest.Format6Commit)
 	stopAndCheck := f.startCheckedLoad()
 	f.restartWith(releasePath, machines...)
-	f.runControlCommand("status", "--wait").checkSuccess()
+	f.waitUntilAgreedUnderLoad()
 	ctx, cancel := context.WithTimeout(f.ctx, hangTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, releasePath, "cluster", "finalize-upgrade", "--topology", f.TopologyPath(), "--credentials", f.options.CredentialsDirectory)
@@ -64,6 +65,20 @@ func TestFinalizationThatTheReleaseOfVersion6HasBegunIsCompleted(t *testing.T) {
 	f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("the cluster is at version 7")
 	f.checkStoredFormat(7, f.Nodes())
 	stopAndCheck()
+}
+
+// waitUntilAgreedUnderLoad waits until every node is ready, redundancy is restored and every overlap is agreed.
+// "status --wait" alone also requires two surveys without a write between them, which a load permits only by chance.
+func (f rollingFixture) waitUntilAgreedUnderLoad() {
+	f.t.Helper()
+	f.runControlCommand("status", "--wait", "--can-stop", f.MachineNames()[0]).checkSuccess()
+	waitUntil(f.t, func() error {
+		status, err := f.store.GetClusterStatus(f.ctx, &sheafv1.GetClusterStatusRequest{})
+		if err == nil && (!status.RedundancyRestored || status.UnsettledOverlapCount > 0) {
+			return fmt.Errorf("the status is {%v}, expected restored redundancy and no unsettled overlap", status)
+		}
+		return err
+	})
 }
 
 func TestMixedClusterAtVersion6KeepsItsFeatures(t *testing.T) {

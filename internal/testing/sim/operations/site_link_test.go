@@ -141,10 +141,20 @@ func TestFlappingLinkIsBypassed(t *testing.T) {
 
 // The node whose datagrams are lost still hears the other, and must not wait for its own timeouts.
 func TestOneWayFailureMovesBothDirections(t *testing.T) {
+	t.Run("s1 to s2", func(t *testing.T) { checkOneWayFailure(t, "s1", "s2", 0) })
+	// At some phases of the rounds the sender finds the failure first, so one phase does not test the receiver's request.
+	for phase := time.Duration(0); phase < 100*time.Millisecond; phase += 23 * time.Millisecond {
+		t.Run("s0 to s1 after "+phase.String(), func(t *testing.T) { checkOneWayFailure(t, "s0", "s1", phase) })
+	}
+}
+
+// checkOneWayFailure drops the datagrams from senderSite to receiverSite once phase has passed.
+func checkOneWayFailure(t *testing.T, senderSite, receiverSite string, phase time.Duration) {
 	r := startDistantRing(t, nil)
+	r.RunFor(phase)
 	cutAt, lastLossAt := r.Now(), r.Now()
 	r.Network.Intercept = func(packet *sim.Packet) bool {
-		isLost := packet.From.Local.Self.Site == "s1" && packet.To.Local.Self.Site == "s2"
+		isLost := packet.From.Local.Self.Site == senderSite && packet.To.Local.Self.Site == receiverSite
 		if isLost && packet.Class == wire.ClassAgreement {
 			lastLossAt = r.Now()
 		}

@@ -615,14 +615,17 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [coverage-after-shedding-and-relay-checks](bugs/tests/coverage-after-shedding-and-relay-checks.md): Shedding and the checks of other relays had narrowed four tests
 - [disk-use-after-replica-lag](bugs/tests/disk-use-after-replica-lag.md): The test of bounded disk use failed on a busy host
 - [dropped-planted-bugs](bugs/tests/dropped-planted-bugs.md): KT4: three planted bugs had left the catalog
+- [expiry-deadline-during-a-stall](bugs/tests/expiry-deadline-during-a-stall.md): The verifier required an expiry from a stalled node
 - [kt2-recovery-under-starvation](bugs/tests/kt2-recovery-under-starvation.md): `sheaf verify` seed 52103 does not recover while its CPU is saturated
 - [kt3-forwarding-races](bugs/tests/kt3-forwarding-races.md): KT3: two data races in forwarding
 - [kt5-operator-removes-dead-machines](bugs/tests/kt5-operator-removes-dead-machines.md): KT5: the simulator removes dead machines for the product
 - [kt6-checker-exemptions](bugs/tests/kt6-checker-exemptions.md): KT6: `sheaf verify` excused more than the promises do
 - [kt7-omitted-test-cases](bugs/tests/kt7-omitted-test-cases.md): KT7: two tests omitted a failing seed and the default setting
 - [masked-planted-bugs](bugs/tests/masked-planted-bugs.md): Six planted bugs no longer failed their scenarios
+- [one-way-failure-at-one-phase](bugs/tests/one-way-failure-at-one-phase.md): A one-way failure was tested at only one phase of the rounds
 - [ordering-in-server-and-client-tests](bugs/tests/ordering-in-server-and-client-tests.md): Tests of the server and the client assumed an order of events
 - [retransmitted-write-after-convergence](bugs/tests/retransmitted-write-after-convergence.md): `sheaf verify` reported P2 for a write that TCP delivered late
+- [settled-status-under-load](bugs/tests/settled-status-under-load.md): An upgrade test waited for a settled cluster while it wrote
 - [tests-on-a-busy-host](bugs/tests/tests-on-a-busy-host.md): Real-time tests failed now and then
 - [unchecked-timed-reads](bugs/tests/unchecked-timed-reads.md): sheaf bench did not check its timed reads
 

@@ -74,3 +74,23 @@ func TestWatchGivesUpAFrozenOwner(t *testing.T) {
 		time.Sleep(time.Minute) // The calls in the background end.
 	})
 }
+
+// K404: each failed write counted as an answer of the owner, so the read never timed out.
+func TestFailedWritesDoNotExtendAReadAtAFrozenOwner(t *testing.T) {
+	const readTimeout, writeTimeout, callerTimeout = 100 * time.Millisecond, 100 * time.Millisecond, 10 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		c, startTime := newTestCall(t, nil), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), callerTimeout)
+		go func() {
+			for ctx.Err() == nil {
+				_ = c.Write(ctx, []*Write{{Deadline: c.Now() + writeTimeout}}, nil) // Every write times out.
+			}
+		}()
+		err := c.Read(ctx, &Read{Request: &sheafv1.ReadTileRequest{Tile: "west"}})
+		if maxDuration := readTimeout + MinOwnerTimeout; !isTimeout(err) || time.Since(startTime) > maxDuration {
+			t.Errorf("error %v after %v of simulated time, expected a timeout within %v", err, time.Since(startTime), maxDuration)
+		}
+		cancel()
+		time.Sleep(time.Minute) // The calls in the background end.
+	})
+}

@@ -151,7 +151,11 @@ func (c Call) attemptWrites(ctx context.Context, target *topology.Peer, writes [
 	if err == nil && len(response.Responses) != len(writes) {
 		err = fmt.Errorf("node %q sent %d responses, expected %d", target.Name, len(response.Responses), len(writes))
 	}
-	owner := attempt.confirmOwner(response.GetEpoch())
+	// Only an answer may confirm target, because the reads that wait for it take that as the result of their probe.
+	var owner node.Ownership
+	if response != nil || errors.Is(err, ErrLate) {
+		owner = attempt.confirmOwner(response.GetEpoch())
+	}
 	for index, write := range writes {
 		if err != nil {
 			write.RecordFailure(err)

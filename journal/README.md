@@ -430,6 +430,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k293-slow-owner](bugs/overload/k293-slow-owner.md): K293: An owner that slowed down gradually kept tiles that it could not serve
 - [k376-probes-after-a-heal](bugs/overload/k376-probes-after-a-heal.md): K376: an idle cluster exceeds the simulator's packet limit after network faults
 - [k403-slow-owner-fails-reads](bugs/overload/k403-slow-owner-fails-reads.md): K403: A slow owner fails its reads, and keeps its tiles beside idle backups
+- [k404-failed-write-counts-as-answer](bugs/overload/k404-failed-write-counts-as-answer.md): K404: failed writes kept forwarded reads waiting for an unreachable owner
 
 ### purges
 

@@ -23,7 +23,10 @@ So a busy share says nothing in its middle range, where the pacer spends the spa
 ## Decision
 
 `controller/balance_paced.go` has the rules, for a machine whose capacity is measured. It sheds only above a limit of 88%, which a busy tile lowers to about 75%.
-The thresholds relative to the mean, the refinement, the backoff and the special cases for a saturated and a half-idle machine no longer apply to it. Machines with several cores keep the earlier rules.
+The thresholds relative to the mean, the refinement, the backoff after one round and the special cases for a saturated and a half-idle machine no longer apply to it. Machines with several cores keep the earlier rules.
+
+Without any backoff, a model-run test found that a machine which stays 90% busy whatever it loses gave away 38 of its 40 tiles, against O4. It now backs off to one round in 10 minutes if the loss of half of its tiles has not lowered its share by 5 points,
+and keeps 20 (`TestMovesThatGainNothingBackOffOnOneCore`). A machine at 97% or more is exempt, since saturation hides a gain. This bound has not run on real machines.
 
 The controller's model replayed the 216 logged series of busy shares for three minutes, with 20 tiles on each machine. A machine's share fell by half the share of the tiles that it had lost.
 

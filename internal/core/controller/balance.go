@@ -74,6 +74,10 @@ type machineHistory struct {
 	// overloadDuration and shedTiles are for a machine with a measured capacity. The latter has the machine that took each tile.
 	overloadDuration time.Duration
 	shedTiles        []residence
+	// initialOwnedCount is its number of tiles before the present overload's rounds, and peakBusyShare its highest
+	// busy share during them, until half of those tiles had left.
+	initialOwnedCount int
+	peakBusyShare     float64
 	// startDeviation is its deviation when it last started moves. isEvaluated reports that backoff reflects their effect.
 	startDeviation        float64
 	isEvaluated           bool

@@ -11,6 +11,7 @@ import (
 //
 //	above its limit for minOverloadDuration    it sheds a quarter of the mean number of tiles in each round, within its site
 //	below the limit by reliefMargin            the rounds end
+//	as busy without half of its tiles          it backs off to one round in minReturnDelay, unless it is saturated
 //	has room after minReturnDelay              the tiles return in rounds of the same size, so the placement does not fragment
 const (
 	// The busy limit is overloadedBusyShare, less busyTileMargin times the share of the busiest tile in the machine's load.
@@ -31,6 +32,8 @@ const (
 	roundDivisor, minRoundSize = 4, 2
 	// minRoundInterval outlasts the moves of a round, and the smoothing of the busy share after them.
 	minRoundInterval = 12 * time.Second
+	// Rounds have had an effect if the busy share has fallen by minBusyReduction. From saturatedBusyShare it cannot show one.
+	minBusyReduction, saturatedBusyShare = 0.05, 0.97
 	// For massRecoveryDuration after a mass failure, the catch-up and the return of the tiles explain an overload.
 	massRecoveryDuration = time.Minute
 	// Below minReturnMean the cluster is too idle for a busy share to show whether a machine is still slow.
@@ -73,15 +76,27 @@ func (b *balancer) updatePacedHistory(p *plan, machine *machineModel, elapsed ti
 	case now-history.changedAt > machineCooldown:
 		history.overloadDuration = max(history.overloadDuration-elapsed, 0)
 	}
+	if history.overloadDuration == 0 || machine.ownedCount >= history.initialOwnedCount {
+		history.initialOwnedCount, history.peakBusyShare = machine.ownedCount, 0
+	}
+	if 2*machine.ownedCount > history.initialOwnedCount {
+		history.peakBusyShare = max(history.peakBusyShare, machine.busyShare)
+	}
 	if history.overloadDuration == 0 && (!b.lacksTiles(p, machine) || !b.mayRefill(p, machine)) {
 		history.normalAt = now
 	}
 }
 
-// isPacedMachineDue is machineHistory.isDue for a machine with a measured capacity that is above the mean. It has no backoff,
-// since the busy share does not show the effect of a round.
+// isPacedMachineDue is machineHistory.isDue for a machine with a measured capacity that is above the mean.
 func (b *balancer) isPacedMachineDue(p *plan, machine *machineModel) bool {
-	return b.getHistory(machine).overloadDuration >= minOverloadDuration && b.exceedsBusyLimit(p, machine)
+	return b.getHistory(machine).overloadDuration >= minOverloadDuration && b.exceedsBusyLimit(p, machine) && !b.isPacedMachineBackingOff(p, machine)
+}
+
+// isPacedMachineBackingOff evaluates the moves of half of the tiles together, since the busy share does not show the effect of one round.
+func (b *balancer) isPacedMachineBackingOff(p *plan, machine *machineModel) bool {
+	history := b.getHistory(machine)
+	return 2*machine.ownedCount <= history.initialOwnedCount && b.wasRelievedWithin(p, machine, minReturnDelay) &&
+		history.peakBusyShare-minBusyReduction < machine.busyShare && max(history.peakBusyShare, machine.busyShare) < saturatedBusyShare
 }
 
 // isOverdue lets a machine shed tiles although it has had no rest. The slowest machines lose and regain some all the time, by failovers and

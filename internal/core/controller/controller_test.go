@@ -136,6 +136,27 @@ func TestMovesThatGainNothingBackOff(t *testing.T) {
 	}
 }
 
+func TestMovesThatGainNothingBackOffOnOneCore(t *testing.T) {
+	f := newEvenFleet(t)
+	// A node that batches less as it loses tiles stays as busy.
+	f.getBusyShare = func(node topology.NodeID, _ float64) float64 {
+		if node == topology.NewNodeID("n7") {
+			return 0.9
+		}
+		return 0.6
+	}
+	roundCount, initialCount := 0, f.countOwnedTiles("n7")
+	for f.Clock.Now < 6*time.Minute {
+		moveCount := f.moveCount
+		if f.runFor(15 * time.Second); f.moveCount > moveCount {
+			roundCount++
+		}
+	}
+	if ownedCount := f.countOwnedTiles("n7"); roundCount == 0 || roundCount > 4 || 3*ownedCount < initialCount {
+		t.Errorf("tiles moved in %d of 24 intervals and n7 owns %d of %d, expected 1 to 4 and at least a third", roundCount, ownedCount, initialCount)
+	}
+}
+
 func TestMostlyIdleMachinesKeepTheirTiles(t *testing.T) {
 	f := newEvenFleet(t)
 	for route := range f.local.Routes.Values() {

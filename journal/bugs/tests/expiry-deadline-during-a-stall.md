@@ -1,4 +1,4 @@
-# The verifier required an expiry from a stalled node
+# The verifier finds late expiries on a starved host
 
 **Found by** CI on a busy host, in `TestSitesKeepPromises/site-outage`: a reading with a TTL of 700 ms was fresh after 2.1 s, in a read that took 1.4 s. That history was not kept.
 
@@ -8,10 +8,5 @@ The verifier judges its other deadlines only where its probes show that the node
 **Reproduction.** Runs of 20 s without faults shared one core with 100 busy loops for 4 s at a time. Two runs of 5b7b50f2 had 3 and 17 violations, and two of dbb32a2e had 1 and 2.
 All 23 reads reported every overlap as unsettled.
 
-**Fix.** A late read without the flag passes only if every overlap in it is unsettled, and some node missed its probes in the last 5 s of the value's life.
-
-**Rejected.** Skipping every read after a stall, as the other deadlines do, would miss a value that is fresh and agreed.
-
-**Cost.** The rule judges fewer reads on a starved host: 257 of 609 in those runs.
-
-**Test.** Three cases of `TestDispatchRules`: an unsettled read without a stall, and an agreed and an unsettled read after one.
+**Tried, and undone.** 04219ac0 let a late read pass if all of its overlaps were unsettled and a node had missed its probes. The rule then judged only 257 of 609 reads of those runs.
+That excuses the late expiries of KT2, a known bug, and nothing shows that the read in CI was unsettled. The rule is as strict as before, so the test can still fail on a host that other work starves.

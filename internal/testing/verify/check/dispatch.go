@@ -3,7 +3,6 @@ package check
 // The rules for the tiles of model.File.Dispatch. Their load deletes nothing, and each request has one write.
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -176,23 +175,12 @@ func (c *checker) checkExpiry(record *history.Record, written *dispatchWrite, re
 	}
 	age := record.Start - written.end
 	if age > readingTTL+maxExpiryDelay+timingTolerance && record.End < c.purgeTiming.wrongClocksFrom &&
-		c.environment.wasHealthy(written.start-recoveryTime, record.End) && c.hadToShowExpiry(record, written) {
+		c.environment.wasHealthy(written.start-recoveryTime, record.End) {
 		c.countCase(RuleExpiryInTime)
 		if !reading.Expired {
 			c.addViolation(RuleExpiryInTime, record, "a reading is fresh after %v, expected at most %v", age, readingTTL+maxExpiryDelay)
 		}
 	}
-}
-
-// hadToShowExpiry reports whether the read in record must flag written, which is beyond its deadline. A stalled node cannot
-// commit an expiry, so the read may then lack the flag, but only if it reports every overlap as unsettled.
-func (c *checker) hadToShowExpiry(record *history.Record, written *dispatchWrite) bool {
-	states := record.Response.(*sheafv1.ReadTileResponse).GetOverlaps()
-	isUnsettled := len(states) > 0 && all(states, func(state *sheafv1.OverlapState) bool {
-		return state.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED
-	})
-	nodes := slices.Collect(maps.Keys(c.model.Nodes))
-	return !isUnsettled || c.environment.wereResponsive(nodes, max(written.start, record.Start-recoveryTime), record.Start)
 }
 
 // wasHealthy reports that no fault was possible from one time to another.

@@ -44,15 +44,6 @@ func TestDispatchRules(t *testing.T) {
 			s.readDispatchCell("a", cell)
 		}
 	}
-	// A version of 0 is unsettled.
-	readUnflaggedValue := func(version uint64, runningNodes ...string) func(*scenario) {
-		return func(s *scenario) {
-			s.proveRunning(runningNodes...)
-			cell := s.commitReading("a", 1)
-			s.now += readingTTL + 2*maxExpiryDelay
-			s.readTile("a", []*sheafv1.OverlapState{newState("ab", version)}, cell).Kind = history.KindDispatchRead
-		}
-	}
 	runCases(t, []ruleCase{
 		{"a refreshed reading", nil, func(s *scenario) { s.readDispatchCell("a", s.commitReading("a", 2, s.commitReading("a", 1).Version)) }},
 		{"another tile's reading is superseded", []Rule{RuleReadings}, func(s *scenario) { s.commitReading("a", 2, s.commitReading("b", 1).Version) }},
@@ -64,9 +55,6 @@ func TestDispatchRules(t *testing.T) {
 		{"a timely expiry", nil, readAfter(readingTTL, true)},
 		{"an early expiry", []Rule{RuleExpiryNotEarly}, readAfter(readingTTL/2, true)},
 		{"a late expiry", []Rule{RuleExpiryInTime}, readAfter(readingTTL+2*maxExpiryDelay, false)},
-		{"a late expiry in an unsettled read", []Rule{RuleExpiryInTime}, readUnflaggedValue(0, west, central, east)},
-		{"a late expiry in an agreed read after a stall", []Rule{RuleExpiryInTime}, readUnflaggedValue(1, west, central)},
-		{"a late expiry in an unsettled read after a stall", nil, readUnflaggedValue(0, west, central)},
 		{"successive claims", nil, func(s *scenario) { s.commitClaim("b", s.commitClaim("a", nil)) }},
 		{"two winners", []Rule{RuleOneWinner}, func(s *scenario) {
 			s.commitClaim("a", nil)

@@ -617,7 +617,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [coverage-after-shedding-and-relay-checks](bugs/tests/coverage-after-shedding-and-relay-checks.md): Shedding and the checks of other relays had narrowed four tests
 - [disk-use-after-replica-lag](bugs/tests/disk-use-after-replica-lag.md): The test of bounded disk use failed on a busy host
 - [dropped-planted-bugs](bugs/tests/dropped-planted-bugs.md): KT4: three planted bugs had left the catalog
-- [expiry-deadline-during-a-stall](bugs/tests/expiry-deadline-during-a-stall.md): The verifier required an expiry from a stalled node
+- [expiry-deadline-during-a-stall](bugs/tests/expiry-deadline-during-a-stall.md): The verifier finds late expiries on a starved host
 - [kt2-recovery-under-starvation](bugs/tests/kt2-recovery-under-starvation.md): `sheaf verify` seed 52103 does not recover while its CPU is saturated
 - [kt3-forwarding-races](bugs/tests/kt3-forwarding-races.md): KT3: two data races in forwarding
 - [kt5-operator-removes-dead-machines](bugs/tests/kt5-operator-removes-dead-machines.md): KT5: the simulator removes dead machines for the product

@@ -443,6 +443,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k170-bulk-write-delays-purges](bugs/purges/k170-bulk-write-delays-purges.md): K170: a bulk write delays purges
 - [k171-long-strip-delays-purges](bugs/purges/k171-long-strip-delays-purges.md): K171: purges on a long strip take more than 45 s
 - [k306-recurring-key-blocks-removal](bugs/purges/k306-recurring-key-blocks-removal.md): K306: a recurring key keeps purged cells in memory
+- [k408-contended-key-delays-purge](bugs/purges/k408-contended-key-delays-purge.md): K408: the purge of a deleted reading spreads slowly on a contended key
 - [k6-departure-loses-watermark](bugs/purges/k6-departure-loses-watermark.md): K6: a purged value returned after tiles left its strip
 - [k73-starved-purges](bugs/purges/k73-starved-purges.md): K73: one unreachable neighbour stopped the purges of other strips
 - [late-purge-of-a-reused-key](bugs/purges/late-purge-of-a-reused-key.md): A key that was deleted again was purged late

@@ -166,7 +166,11 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 	clock := t.host.Clock
 	var expiry, removedLogExpiry producer.Expiry
 	if mayBeRerouted && t.producers.Find(name) == nil && t.producers.Find(request.Producer) == nil {
-		clientClock := clock.Wall + uint64(maxClientClockLead.Microseconds())
+		clientClock := clock.Wall
+		// Another owner would admit an ID whose refusal is not logged, and a later rise of the bound would refuse the retries of an admitted one.
+		if t.hasUnloggedRoutes = t.hasUnloggedRoutes || !logsRoutes; !t.hasUnloggedRoutes {
+			clientClock += uint64(maxClientClockLead.Microseconds())
+		}
 		removedLogExpiry = t.producers.FindRemovedLogExpiry(request.Producer, clock.Now, clientClock)
 		if logsRoutes { // Otherwise a producer that only claims would expire while it is active.
 			expiry = t.producers.FindForgottenExpiry(request.Producer, clock.Now)

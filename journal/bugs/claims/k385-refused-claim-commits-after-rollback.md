@@ -1,0 +1,15 @@
+# K385: a refused claim committed on the previous release
+
+**Found by** an independent model-run test of the fix of [K380](k380-expired-claim-commits.md), on real processes.
+
+**Symptom.** At cluster version 6, a tile that was added again refused each new ID once. After a failover or rollback to 0971154d, duplicates of those attempts took 20 of 20 keys back from their later holder.
+
+**Cause.** The fix of [K346](k346-routes-lost-with-their-tile.md) had raised the bound by 10 minutes at every cluster version. Only version 7 logs such a refusal, and the previous release has no such bound.
+
+**Fix.** The 10 minutes are added only from version 7. An owner that has judged such a claim at version 6 keeps the lower bound, since a rise at the finalization would refuse the retries of committed claims.
+
+**Cost.** Below version 7, and for that owner, K346 again needs only a clock that is ahead at all.
+
+**Not covered.** An ID from before the reuse is still refused without a log below version 7, and the previous release would admit it. The owner that keeps the lower bound has no test.
+
+**Test.** `refused_claim_commits_after_rollback.py` in `test/knownbugs/fixed_cases.txt`.

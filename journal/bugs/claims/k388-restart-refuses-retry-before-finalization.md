@@ -1,0 +1,11 @@
+# K388: before the finalization, the retry of a committed claim is refused
+
+**Found by** an independent model-run test of the fix of [K380](k380-expired-claim-commits.md), on real processes.
+
+**Symptom.** At cluster version 6, a tile was added again, forwarded claims and changed its owner. All 60 retries got `out_of_range`, marked as refused. 0971154d answers them. No claim committed twice.
+
+**Cause**, from the code. No route is logged below version 7, and a later owner derives its bound from its own start of the retry window.
+
+**Still open.** With the fix of [K385](k385-refused-claim-commits-after-rollback.md), 20 of those 60 are refused. No other fix was tried.
+
+**Test.** `refused_claim_commits_after_rollback.py --retries` is expected to fail.

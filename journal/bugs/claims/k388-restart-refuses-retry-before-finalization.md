@@ -4,7 +4,7 @@
 
 **Symptom.** At cluster version 6, a tile was added again, forwarded claims and changed its owner. All 60 retries got `out_of_range`, marked as refused. 0971154d answers them. No claim committed twice.
 
-**Cause**, from the code. No route is logged below version 7, and a later owner derives its bound from its own start of the retry window.
+**Cause**, from the code. No route is logged below version 7, and a restarted owner derives its bound from its own start of the retry window. The first fix of K346 introduced that bound.
 
 **Still open.** With the fix of [K385](k385-refused-claim-commits-after-rollback.md), 20 of those 60 are refused. No other fix was tried.
 

@@ -261,6 +261,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k371-claim-on-unknown-strip](bugs/claims/k371-claim-on-unknown-strip.md): K371: a TypeScript claim on a strip that its tile lacks is `unknown`
 - [k378-future-producers-fill-routes](bugs/claims/k378-future-producers-fill-routes.md): K378: producers with a fast clock filled the table of routes
 - [k380-expired-claim-commits](bugs/claims/k380-expired-claim-commits.md): K380: a claim that was refused as expired committed in another attempt
+- [k385-refused-claim-commits-after-rollback](bugs/claims/k385-refused-claim-commits-after-rollback.md): K385: a refused claim committed on the previous release
+- [k388-restart-refuses-retry-before-finalization](bugs/claims/k388-restart-refuses-retry-before-finalization.md): K388: before the finalization, the retry of a committed claim is refused
 
 ### clients-and-watches
 
@@ -611,6 +613,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k343-removed-strip-keeps-its-name](bugs/streams/k343-removed-strip-keeps-its-name.md): K343: the changes of a removed strip named its successor
 - [k374-client-repeats-fragments](bugs/streams/k374-client-repeats-fragments.md): K374: the TypeScript client yielded a large request's writes twice
 - [k384-cursor-waits-for-lost-machine](bugs/streams/k384-cursor-waits-for-lost-machine.md): K384: a trimmed cursor waited for a machine that was declared lost
+- [k386-stream-waits-beyond-retention](bugs/streams/k386-stream-waits-beyond-retention.md): K386: a stream without a cursor waits beyond the retention
+- [k387-archiver-skips-paused-backup](bugs/streams/k387-archiver-skips-paused-backup.md): K387: the archiver skips what only a paused backup retains
 
 ### tests
 

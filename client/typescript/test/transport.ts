@@ -177,8 +177,13 @@ for (const expectedOutcome of ["refused", "unknown"]) {
     const refuseWrite = (response: ServerResponse) =>
       response.writeHead(400, { "Content-Type": "application/json", "Sheaf-Outcome": "refused" }).end('{"code":"failed_precondition"}');
     let heldResponse: ServerResponse | undefined;
+    const ownerMethods: string[] = [];
     const slowUrl = await startNode(t, (response, method) => method === "Write" && (heldResponse = response));
     const ownerUrl: string = await startNode(t, async (response, method) => {
+      if (method !== "LocateTile" && method !== "Write") {
+        return refuseAsUnavailable(response);
+      }
+      ownerMethods.push(method);
       await waitUntil(() => heldResponse !== undefined);
       if (method === "LocateTile") {
         return response.end(encodeMessage(sheaf.LocateTileResponseSchema, { owner: { clientAddress: new URL(ownerUrl).host, epoch: 1n } }));
@@ -187,6 +192,7 @@ for (const expectedOutcome of ["refused", "unknown"]) {
     });
     const client = new Client({ seeds: [slowUrl, ownerUrl], responseTimeoutMs: hangTimeoutMs });
     await assert.rejects(client.write("west", []), { outcome: expectedOutcome, code: Code.FailedPrecondition });
+    assert.equal(ownerMethods.filter((method) => method === "Write").length, 1);
   });
 }
 

@@ -10,6 +10,6 @@
 
 **Cost.** Below version 7, and for that owner, K346 again needs only a clock that is ahead at all.
 
-**Not covered.** An ID from before the reuse is still refused without a log below version 7, and the previous release would admit it. The owner that keeps the lower bound has no test.
+**Not covered.** [K389 and K390](k389-claims-at-reused-tile-before-finalization.md). `--finalize --control` shows the owner that keeps the lower bound.
 
 **Test.** `refused_claim_commits_after_rollback.py` in `test/knownbugs/fixed_cases.txt`.

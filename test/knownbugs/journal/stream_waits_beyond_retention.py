@@ -5,11 +5,14 @@
 Usage: stream_waits_beyond_retention.py SHEAF_BINARY [--control]"""
 import os
 import subprocess
+import sys
 import threading
 import time
 
 from cluster import BINARY, IS_CONTROL, Cluster, call_method, create_topology, create_triples, get_address, run_main, start_process
-from streams import read_messages
+
+sys.path.append(os.path.join(os.path.dirname(__file__), os.pardir))
+from common.streams import read_messages
 
 RETENTION_S = 4
 

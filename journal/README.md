@@ -263,6 +263,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k380-expired-claim-commits](bugs/claims/k380-expired-claim-commits.md): K380: a claim that was refused as expired committed in another attempt
 - [k385-refused-claim-commits-after-rollback](bugs/claims/k385-refused-claim-commits-after-rollback.md): K385: a refused claim committed on the previous release
 - [k388-restart-refuses-retry-before-finalization](bugs/claims/k388-restart-refuses-retry-before-finalization.md): K388: before the finalization, the retry of a committed claim is refused
+- [k389-claims-at-reused-tile-before-finalization](bugs/claims/k389-claims-at-reused-tile-before-finalization.md): K389, K390: claims at a tile that was added again below cluster version 7 commit twice
 
 ### clients-and-watches
 
@@ -631,6 +632,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [masked-planted-bugs](bugs/tests/masked-planted-bugs.md): Six planted bugs no longer failed their scenarios
 - [one-way-failure-at-one-phase](bugs/tests/one-way-failure-at-one-phase.md): A one-way failure was tested at only one phase of the rounds
 - [ordering-in-server-and-client-tests](bugs/tests/ordering-in-server-and-client-tests.md): Tests of the server and the client assumed an order of events
+- [redirected-write-test-answers-other-call](bugs/tests/redirected-write-test-answers-other-call.md): A test of a redirected write answered the wrong call
 - [retransmitted-write-after-convergence](bugs/tests/retransmitted-write-after-convergence.md): `sheaf verify` reported P2 for a write that TCP delivered late
 - [settled-status-under-load](bugs/tests/settled-status-under-load.md): An upgrade test waited for a settled cluster while it wrote
 - [tests-on-a-busy-host](bugs/tests/tests-on-a-busy-host.md): Real-time tests failed now and then

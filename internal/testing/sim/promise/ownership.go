@@ -141,23 +141,6 @@ func (c *Checker) AwaitsAbsentCells(strip *topology.LocalStrip, isAbsent func(ti
 	return awaitsAbsentTile
 }
 
-// AwaitsAbsentMember reports that a tile of overlap has joined one of its strips again, and waits for a member that isAbsent
-// selects, or that it can get the strip's cells only through such a tile or an absent one. P4 then requires the refusal.
-func (c *Checker) AwaitsAbsentMember(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
-	return slices.ContainsFunc(overlap.Strips, func(strip *topology.LocalStrip) bool {
-		isBlocked := func(tile string) bool {
-			joining := c.findJoiningStrip(tile, strip.Name)
-			return isAbsent(tile) || joining != nil && joining.HasFormerMembership()
-		}
-		awaitsBlockedTile := func(tile string) bool {
-			joining := c.findJoiningStrip(tile, strip.Name)
-			return joining != nil && !isAbsent(tile) && c.AwaitsAbsentCells(joining, isBlocked)
-		}
-		hasAbsentMember := slices.ContainsFunc(strip.Members, func(member topology.Member) bool { return isAbsent(member.Name) })
-		return hasAbsentMember && (awaitsBlockedTile(overlap.Tile.Name) || awaitsBlockedTile(overlap.Neighbour))
-	})
-}
-
 // findJoiningStrip returns nil unless the owner of the named tile has joined the named strip, and lacks its cells.
 func (c *Checker) findJoiningStrip(tileName, stripName string) *topology.LocalStrip {
 	if c.cluster.Topology.RoutesByTile[tileName] == nil {
@@ -168,26 +151,6 @@ func (c *Checker) findJoiningStrip(tileName, stripName string) *topology.LocalSt
 		return nil
 	}
 	return tile.StripsByName[stripName]
-}
-
-// AwaitsAbsentNeighbour reports that a tile of overlap has a new owner that has not yet synchronized one of the overlap's
-// strips, which is open towards a further neighbour that isAbsent selects. The overlap is then unsettled (K58).
-func (c *Checker) AwaitsAbsentNeighbour(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
-	for _, name := range []string{overlap.Tile.Name, overlap.Neighbour} {
-		if c.cluster.Topology.RoutesByTile[name] == nil {
-			continue
-		}
-		owner, tile := c.getTile(nil, name)
-		for _, strip := range c.listStaleStrips(owner, name) {
-			isAwaited := func(other *topology.LocalOverlap) bool {
-				return isAbsent(other.Neighbour) && owner.StateMachine().InspectTiles().InspectAwaitsNeighbour(tile.StripsByName[strip], other)
-			}
-			if slices.Contains(listStripNames(overlap.Strips), strip) && slices.ContainsFunc(tile.StripsByName[strip].Overlaps, isAwaited) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // recordHeldCells notes what the ending process of n could show, whether or not a client has read it.

@@ -156,8 +156,7 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 		return
 	}
 	p.checker.ReadOverlap(query, func(read *promise.Read) {
-		if read.Status == node.StatusAgreed || p.checker.AwaitsAbsentNeighbour(overlap, p.isExempt) || p.checker.AwaitsAbsentMember(overlap, p.isExempt) ||
-			slices.ContainsFunc(overlap.Strips, p.awaitsExemptCells) {
+		if read.Status == node.StatusAgreed || slices.ContainsFunc(overlap.Strips, p.awaitsExemptCells) {
 			p.readOverlaps(overlaps[1:])
 		} else {
 			p.cluster.Schedule(retryDelay+p.timeout/1000, func() { p.readOverlaps(overlaps) })

@@ -44,6 +44,7 @@ type checker struct {
 	dispatch    dispatchState
 	phase       history.Phase
 	purgeTiming purgeTiming
+	refusals    refusalCounts
 	// finalizedAt is 0 unless the history has an event with IsFinalized.
 	finalizedAt time.Duration
 
@@ -107,6 +108,7 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 		return nil, err
 	}
 	c.checkOriginOrders()
+	c.checkMedianRefusal()
 	for _, d := range c.environment.degradations {
 		c.checkDegradation(d)
 	}

@@ -15,6 +15,12 @@ const (
 	refusalAfter    = time.Second
 )
 
+// minRefusalCount is the number of judged refusals from which their median is held to refusalDeadline.
+const minRefusalCount = 20
+
+// refusalCounts counts the refusals whose deadline was judged, and those that took longer than refusalDeadline.
+type refusalCounts struct{ total, late int }
+
 // checkRefusalTiming judges the deadlines of P5 where the node and the checker provably ran throughout.
 func (c *checker) checkRefusalTiming(record *history.Record, tile *tileFacts) {
 	// A unary call may have a connection of its own, on which a real network can delay it and not the probes.
@@ -42,9 +48,20 @@ func (c *checker) checkRefusalTiming(record *history.Record, tile *tileFacts) {
 		return
 	}
 	c.countCase(RuleRefusalDeadline)
+	c.refusals.total++
+	if latency > refusalDeadline {
+		c.refusals.late++
+	}
 	if record.Failure.FromNode && !record.Failure.Refused || latency > refusalDeadline+timingTolerance {
 		c.addViolation(RuleRefusalDeadline, record, "node %q had no backup in reach for over %v; the write failed after %v with refused=%t",
 			record.Node, refusalAfter, latency, record.Failure.Refused)
+	}
+}
+
+// checkMedianRefusal grants no timingTolerance. A stall of the host that the probes miss delays single refusals, not half of them.
+func (c *checker) checkMedianRefusal() {
+	if counts := c.refusals; counts.total >= minRefusalCount && 2*counts.late > counts.total {
+		c.addViolation(RuleRefusalDeadline, nil, "%d of %d refusals took longer than %v", counts.late, counts.total, refusalDeadline)
 	}
 }
 

@@ -265,6 +265,15 @@ func TestRefusal(t *testing.T) {
 			})
 		}
 	}
+	refuseWithDelay := func(lateCount int) func(*scenario) {
+		return writeWhileIsolated(func(s *scenario) {
+			for index := range 20 {
+				if w := s.write(west, firstKey, 1).refuse(connect.CodeUnavailable); index < lateCount {
+					delayFailure(s, w, 110*time.Millisecond)
+				}
+			}
+		})
+	}
 	runCases(t, []ruleCase{
 		{"a refused write appears", []Rule{RuleNoEffect}, func(s *scenario) {
 			s.readLocal(west, newCell(s.write(west, firstKey, 1).refuse(connect.CodeUnavailable)))
@@ -303,6 +312,8 @@ func TestRefusal(t *testing.T) {
 		{"an isolated node refuses late", []Rule{RuleRefusalDeadline}, writeWhileIsolated(func(s *scenario) {
 			delayFailure(s, s.write(west, firstKey, 1).refuse(connect.CodeUnavailable), time.Second)
 		})},
+		{"an isolated node refuses half of its writes after 110 ms", nil, refuseWithDelay(10)},
+		{"an isolated node refuses most of its writes after 110 ms", []Rule{RuleRefusalDeadline}, refuseWithDelay(11)},
 		{"an isolated node leaves the outcome unknown", []Rule{RuleRefusalDeadline}, writeWhileIsolated(func(s *scenario) {
 			s.write(west, firstKey, 1).timeOut()
 		})},

@@ -624,6 +624,10 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [disk-use-after-replica-lag](bugs/tests/disk-use-after-replica-lag.md): The test of bounded disk use failed on a busy host
 - [dropped-planted-bugs](bugs/tests/dropped-planted-bugs.md): KT4: three planted bugs had left the catalog
 - [expiry-deadline-during-a-stall](bugs/tests/expiry-deadline-during-a-stall.md): The verifier finds late expiries on a starved host
+- [kt10-probe-excuses-known-bugs](bugs/tests/kt10-probe-excuses-known-bugs.md): KT10: the simulator excused two known bugs, and rescued restores
+- [kt11-refusal-judged-at-400-ms](bugs/tests/kt11-refusal-judged-at-400-ms.md): KT11: `sheaf verify` judged the refusal of 100 ms at 400 ms
+- [kt12-untraced-seeds](bugs/tests/kt12-untraced-seeds.md): KT12: six failed seeds had not been traced
+- [kt13-port-collision](bugs/tests/kt13-port-collision.md): KT13: a port collision failed CI, and its fix has no test
 - [kt2-recovery-under-starvation](bugs/tests/kt2-recovery-under-starvation.md): `sheaf verify` seed 52103 does not recover while its CPU is saturated
 - [kt3-forwarding-races](bugs/tests/kt3-forwarding-races.md): KT3: two data races in forwarding
 - [kt5-operator-removes-dead-machines](bugs/tests/kt5-operator-removes-dead-machines.md): KT5: the simulator removes dead machines for the product

@@ -12,6 +12,6 @@ tar -C "$directory" -xzf dist/*_"$suffix".tar.gz
 
 for root in "$directory/usr/share/doc/sheafstore" "$directory"/sheafstore_*; do
   go test ./tools/links -count 1 -manual-directory "$root"
-  test -f "$root/examples/gateway/main.go"
-  (cd "$root/examples/dispatcher" && npm install --silent --no-audit --no-fund && npm run --silent build)
+  go -C "$root" build -trimpath -o /dev/null ./examples/gateway
+  (cd "$root/examples/dispatcher" && npm ci --silent --no-audit --no-fund && npm run --silent build)
 done

@@ -29,15 +29,20 @@ for shell in bash zsh fish; do
 done
 # The version is the release number, with the commit's time and name inside Git.
 version=$("$staging_directory/sheaf" version | cut -d ' ' -f 2 | sed 's/^v//')
-tar --create --exclude=node_modules --exclude=dist --exclude='.*' --exclude=package-lock.json \
-  README.md CHANGELOG.md deploy docs examples journal \
+# The gateway example needs the Go client's packages. Their paths contain no spaces.
+print_paths='{{$.ImportPath}}/{{.}} {{end}}'
+gateway_sources=$(go list -deps -f "{{range .GoFiles}}$print_paths{{range .IgnoredGoFiles}}$print_paths" ./examples/gateway |
+  sed -n "\\|/examples/|!s|$(go list -m)/||gp")
+# shellcheck disable=SC2086
+tar --create --exclude=node_modules --exclude=dist --exclude='.*' \
+  README.md CHANGELOG.md deploy docs examples journal go.mod go.sum $gateway_sources \
   api/sheaf/v1/access.proto api/sheaf/v1/changes.proto api/sheaf/v1/claims.proto api/sheaf/v1/sheaf.proto \
   internal/core/README.md internal/format/README.md internal/tooling/archive/README.md |
   tar --extract -C "$staging_directory"
 # The dispatcher example depends on the packed TypeScript client instead of its source.
-mkdir "$staging_directory/client"
 client_archive=$(cd client/typescript && npm ci --no-audit --no-fund >&2 && npm pack --silent --pack-destination "../../$staging_directory/client")
 sed -i "s|client/typescript|client/$client_archive|" "$staging_directory/examples/dispatcher/package.json"
+(cd "$staging_directory/examples/dispatcher" && npm install --package-lock-only --omit-lockfile-registry-resolved --no-audit --no-fund >&2)
 scripts/print-notices.sh >"$staging_directory/THIRD_PARTY_NOTICES"
 # cp keeps the modes of the checkout, which follow the umask under which it was made.
 chmod -R u=rwX,go=rX "$staging_directory"

@@ -19,6 +19,8 @@ contents:
   - {src: dist/staging/completions/sheaf.fish, dst: /usr/share/fish/vendor_completions.d/sheaf.fish}
   - {src: dist/staging/README.md, dst: /usr/share/doc/sheafstore/README.md}
   - {src: dist/staging/CHANGELOG.md, dst: /usr/share/doc/sheafstore/CHANGELOG.md}
+  - {src: dist/staging/go.mod, dst: /usr/share/doc/sheafstore/go.mod}
+  - {src: dist/staging/go.sum, dst: /usr/share/doc/sheafstore/go.sum}
   - {src: dist/staging/THIRD_PARTY_NOTICES, dst: /usr/share/doc/sheafstore/THIRD_PARTY_NOTICES}
   - {src: scripts/debian/copyright, dst: /usr/share/doc/sheafstore/copyright, file_info: {mode: 0644}}
   - {src: scripts/debian/lintian-overrides, dst: /usr/share/lintian/overrides/sheafstore, file_info: {mode: 0644}}

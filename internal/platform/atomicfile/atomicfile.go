@@ -36,6 +36,8 @@ func Replace(path string, write func(io.Writer) error) error {
 func resolveTarget(path string) (string, error) {
 	info, err := os.Stat(path)
 	switch {
+	case path == "-":
+		return "", errors.New("standard output cannot be replaced atomically, expected the path of a file (./- for a file named -)")
 	case errors.Is(err, fs.ErrNotExist) && path != "":
 		return path, nil
 	case err != nil:

@@ -56,3 +56,14 @@ func TestReplacementFollowsALinkAndRefusesOtherFileTypes(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacementRefusesTheNameOfStandardOutput(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := replaceWithText("-", "text", nil); err == nil || !strings.Contains(err.Error(), "standard output") {
+		t.Errorf("replacing - gives the error %v, expected a refusal", err)
+	}
+	if err := replaceWithText("./-", "text", nil); err != nil {
+		t.Fatal(err)
+	}
+	checkContent(t, "-", "text")
+}

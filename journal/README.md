@@ -567,6 +567,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k30-stop-advice](bugs/status-and-commands/k30-stop-advice.md): K30: advice to stop a machine that a tile needed
 - [k318-removed-machine-keeps-running](bugs/status-and-commands/k318-removed-machine-keeps-running.md): K318: `sheaf machine` keeps running after its removal
 - [k319-dashboard-inspector](bugs/status-and-commands/k319-dashboard-inspector.md): K319: five mistakes of the dashboard's inspector and Readings layer
+- [k320-manual-and-release](bugs/status-and-commands/k320-manual-and-release.md): K320: `snapshot save -` wrote a file, and the archive's examples did not build
 - [k33-readiness](bugs/status-and-commands/k33-readiness.md): K33: ready without an owner
 - [k355-drain-waits-for-a-relay](bugs/status-and-commands/k355-drain-waits-for-a-relay.md): K355: a drain waited for a relay that another machine could replace
 - [k37-dashboard-omissions](bugs/status-and-commands/k37-dashboard-omissions.md): K37: the dashboard denied what exists, and showed old agreements without their age
@@ -633,6 +634,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [kt5-operator-removes-dead-machines](bugs/tests/kt5-operator-removes-dead-machines.md): KT5: the simulator removes dead machines for the product
 - [kt6-checker-exemptions](bugs/tests/kt6-checker-exemptions.md): KT6: `sheaf verify` excused more than the promises do
 - [kt7-omitted-test-cases](bugs/tests/kt7-omitted-test-cases.md): KT7: two tests omitted a failing seed and the default setting
+- [kt9-energy-ratio-by-seed](bugs/tests/kt9-energy-ratio-by-seed.md): KT9: the test of gossip by energy passes at its seed, and not at all others
 - [masked-planted-bugs](bugs/tests/masked-planted-bugs.md): Six planted bugs no longer failed their scenarios
 - [one-way-failure-at-one-phase](bugs/tests/one-way-failure-at-one-phase.md): A one-way failure was tested at only one phase of the rounds
 - [ordering-in-server-and-client-tests](bugs/tests/ordering-in-server-and-client-tests.md): Tests of the server and the client assumed an order of events

@@ -111,6 +111,9 @@ func (s *Server) prepareChange(state *clusterstate.State, comparison *indexed.Co
 		if err := change.CheckRemoval(state, s.owners.Topology()); err != nil {
 			difference.Refusals = append(difference.Refusals, err.Error())
 		}
+		removesLostTiles := request.AbandonWrites && len(state.Losses.Nodes) > 0
+		refusals := topology.ListVersionRefusals(comparison.Previous, comparison.Next, state.ClusterVersion, removesLostTiles)
+		difference.Refusals = append(difference.Refusals, refusals...)
 	}
 	next := comparison.Next
 	checkBase(comparison.Previous, next.File, request.Revert, difference)

@@ -1,10 +1,15 @@
 package server
 
 import (
+	"errors"
+	"fmt"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
@@ -40,4 +45,31 @@ func TestClaimRetryGetsItsFirstResultAtVersion6(t *testing.T) {
 			})
 		})
 	}
+}
+
+// K420. The tile forgets later producers of ordinary writes, so its watermark passes the stamp of one that only claims.
+func TestExpiryAgeCoversAClaimFromBeforeTheFinalization(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startRouteFixtureAtVersion6(t)
+		f.applyBlock("exclusive", "central", true)
+		producerID := fmt.Sprintf("@%d:claims", time.Now().UnixMilli())
+		for range 2 * routeFixtureProducerCount {
+			time.Sleep(2 * time.Millisecond)
+			request := newDispatcherRequest("yard", 1, client.Put("sidings", "note", "k", client.Text("text")))
+			request.ProducerId = fmt.Sprintf("@%d:gateway", time.Now().UnixMilli())
+			_, err := f.east.client.Write(t.Context(), request)
+			requireNoError(t, err)
+		}
+		time.Sleep(time.Minute)
+		sentAt := time.Now()
+		_, err := f.writeHolder(producerID)
+		requireNoError(t, err)
+		f.finalizeUpgrade()
+		_, err = f.writeHolder(producerID)
+		if refusal, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
+			if _, ageMs := sheafv1.ParseExpiryHeaders(refusal.Meta()); int64(ageMs) > time.Since(sentAt).Milliseconds() {
+				t.Errorf("the expiry has the age %d ms, which permits a new ID for a claim that committed %v ago", ageMs, time.Since(sentAt))
+			}
+		}
+	})
 }

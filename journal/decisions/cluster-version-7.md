@@ -5,10 +5,10 @@ something to which 0971154d gives no meaning or another one. The [latch](finaliz
 
 | Feature | At version 7 | What remains at version 6 |
 |---|---|---|
-| Routes of claims ([K255](../bugs/claims/k255-retry-after-route-change.md), K334) | Logged as receipts of a pseudo-producer | The called tile answers from its own receipts. The retry of a forwarded claim may commit again after its strip or field was added again, or after a clock step at a successor. |
+| Routes of claims ([K255](../bugs/claims/k255-retry-after-route-change.md), K334) | Logged as receipts of a pseudo-producer | The called tile answers from its own receipts. An apply that would change a route is [refused](applies-before-finalization.md). |
 | Marks of restored logs ([K179](../bugs/restored-directories/k9-k179-copies-of-different-times.md)) | Each owner waits for the views | The process that first owns the restored tile waits. An owner in another process does not. |
 | [Busy shares of backups](takeover-cost.md) | Announced to the other replicas | Two backups divide a failed node's tiles evenly. |
-| Stored IDs of former members (K331) | In the lineage | Only a strip's founders keep its name in their changes. |
+| Stored IDs of former members (K331) | In the lineage | Only a strip's founders may leave it. |
 | The list of late values (K341) | In an exchange | The list is not sent. |
 
 **Decision.** The latch holds a version. Each place that had two values has three: the peer protocol, the kind of a data packet, the manifest's format, and

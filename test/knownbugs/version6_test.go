@@ -2,7 +2,8 @@
 
 package knownbugs
 
-// The trigger of each simulation in this file is that the cluster has not been finalized beyond version 6.
+// The trigger of each simulation in this file is that the cluster begins at version 6. Like the controller of 0971154d, the simulator
+// applies a generation without topology.ListVersionRefusals.
 
 import (
 	"fmt"
@@ -22,22 +23,24 @@ func makeVersionOptions(isVersion6 bool) sim.Options {
 	return options
 }
 
-// simulateRetryAfterFieldChange removes an exclusive field, and adds it again as an ordinary one.
+// simulateRetryAfterFieldChange finalizes the upgrade after a claim, removes its field, and adds that again as an ordinary one.
 func simulateRetryAfterFieldChange(t *testing.T, hasTrigger bool) string {
 	makeGeneration := func(generation uint64) *topology.File {
 		return makeFile(generation, junctionGroups, junctionEntries...)
 	}
 	c := startClusterFrom(t, makeVersionOptions(hasTrigger), addClaimField(makeGeneration(1), true))
 	c.requireNoError(c.tryClaim("t3", "first"))
+	c.awaitOperation(c.FinalizeUpgrade())
 	c.applyFile(makeGeneration(2))
 	c.applyFile(addClaimField(makeGeneration(3), false))
 	return c.describeRetry("first")
 }
 
-// simulateRetryAfterClockStep takes the deciding tile off the strip, and steps every wall clock by an hour.
+// simulateRetryAfterClockStep finalizes the upgrade after a claim, takes the deciding tile off the strip, and steps every wall clock by an hour.
 func simulateRetryAfterClockStep(t *testing.T, hasTrigger bool) string {
 	c := startClusterFrom(t, makeVersionOptions(hasTrigger), addClaimField(makeFile(1, junctionGroups, junctionEntries...), true))
 	c.requireNoError(c.tryClaim("t3", "first"))
+	c.awaitOperation(c.FinalizeUpgrade())
 	c.applyFile(addClaimField(makeFile(2, junctionGroups, "t1@a", "t2@d", "t3@g", "t2-t3"), true))
 	for _, machine := range c.Machines {
 		machine.SetWallClock(time.Hour, false)

@@ -76,6 +76,7 @@ func (n *eventHandler) HandleTopology(previous *topology.Local) {
 	}
 	(*Node)(n).setBudgets()
 	n.tiles.RecordDefinitionTimes()
+	n.tiles.RecordFinalizationTime(previous.ClusterVersion)
 	n.router.SetTopology(local)
 	n.directory.SetTopology(local)
 	n.host.SetTopology(local)

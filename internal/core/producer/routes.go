@@ -76,11 +76,15 @@ func (t *Table) FindSharedRouteExpiry(producerID string, now time.Duration, isCo
 // FindRemovedLogExpiry returns the zero value unless producerID may be retrying a request to an earlier log under the tile's name. It
 // compares clock times, because the ID of a forwarded claim is in the deciding tile's range of issue times. clientClock is the latest
 // that a client's wall clock may show now, in microseconds.
-func (t *Table) FindRemovedLogExpiry(producerID string, now time.Duration, clientClock uint64) Expiry {
-	if !t.isInRetryWindow(now) {
+//
+// The tile has forwarded claims without a route until the node time finalizedAt. A retry window that began earlier expires no ID,
+// because it cannot tell the retries of those claims from the ones that it should refuse.
+func (t *Table) FindRemovedLogExpiry(producerID string, now, finalizedAt time.Duration, clientClock uint64) Expiry {
+	windowStart := t.retryWindowEnd - t.limits.Retention
+	if !t.isInRetryWindow(now) || windowStart < finalizedAt {
 		return Expiry{}
 	}
-	age := max(now-(t.retryWindowEnd-t.limits.Retention), 0)
+	age := max(now-windowStart, 0)
 	// The bound never falls, which would admit a refused ID, and rises only with a step of the wall clock, which refuses an advised one.
 	if bound := clientClock/1000 - min(uint64(age.Milliseconds()), clientClock/1000); bound > t.removedLogClockTime+minClockStepMs {
 		t.removedLogClockTime = bound
@@ -89,11 +93,12 @@ func (t *Table) FindRemovedLogExpiry(producerID string, now time.Duration, clien
 }
 
 // FindForgottenExpiry returns the zero value unless the table may have forgotten the ordinary requests of producerID.
-func (t *Table) FindForgottenExpiry(producerID string, now time.Duration) Expiry {
+// Its age also covers the claims that the tile has forwarded without a route, until the node time finalizedAt.
+func (t *Table) FindForgottenExpiry(producerID string, now, finalizedAt time.Duration) Expiry {
 	if issueTime := parseIssueTime(producerID); issueTime <= t.floor || issueTime > t.watermark {
 		return Expiry{}
 	}
-	return newRouteExpiry(producerID, topology.ConvertToClockTime(t.watermark), now-t.lastUnknownRequestTime)
+	return newRouteExpiry(producerID, topology.ConvertToClockTime(t.watermark), now-max(t.lastUnknownRequestTime, finalizedAt))
 }
 
 // Join returns an expiry whose advice passes the checks behind both e and other. Either may be the zero value.

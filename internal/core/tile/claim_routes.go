@@ -1,7 +1,8 @@
 package tile
 
 // The called tile logs and checks the claim.Route of each sequence that it does not count among its own.
-// Below version.ClaimRoutes it logs none, and has only its own receipts to go by.
+// Below version.ClaimRoutes it logs none, and has only its own receipts to go by. It expires no producer then, because the next
+// owner would not know of the refusal. topology.ListVersionRefusals keeps the routes from changing instead.
 
 import (
 	"slices"
@@ -16,6 +17,13 @@ import (
 // refusedRoute is the shared route of the IDs that a tile with a reused name has refused. No deciding tile recognizes it, so that every
 // later owner refuses a duplicate of a claim that its client has sent again under a new ID.
 const refusedRoute claim.Route = 0
+
+// RecordFinalizationTime takes the cluster version that the node had before its present topology.
+func (h *Host) RecordFinalizationTime(previous version.Cluster) {
+	if previous != 0 && !previous.Supports(version.ClaimRoutes) && h.Installed.Local.ClusterVersion.Supports(version.ClaimRoutes) {
+		h.finalizedAt = h.Clock.Now
+	}
+}
 
 // formatRouteProducer returns "" for a request that has no sequence or changes no key, whose repetition needs no route.
 func formatRouteProducer(request *WriteRequest) string {
@@ -160,23 +168,17 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 		t.refuseWriteIfConfirmed(request, newReroutedError(request))
 		return false
 	}
-	if status != producer.StatusNew {
+	if status != producer.StatusNew || !logsRoutes {
 		return true // A route also stands for the lower sequences that have none.
 	}
 	clock := t.host.Clock
 	var expiry, removedLogExpiry producer.Expiry
 	if mayBeRerouted && t.producers.Find(name) == nil && t.producers.Find(request.Producer) == nil {
-		clientClock := clock.Wall
-		// Another owner would admit an ID whose refusal is not logged, and a later rise of the bound would refuse the retries of an admitted one.
-		if t.hasUnloggedRoutes = t.hasUnloggedRoutes || !logsRoutes; !t.hasUnloggedRoutes {
-			clientClock += uint64(maxClientClockLead.Microseconds())
-		}
-		removedLogExpiry = t.producers.FindRemovedLogExpiry(request.Producer, clock.Now, clientClock)
-		if logsRoutes { // Otherwise a producer that only claims would expire while it is active.
-			expiry = t.producers.FindForgottenExpiry(request.Producer, clock.Now)
-		}
+		clientClock := clock.Wall + uint64(maxClientClockLead.Microseconds())
+		removedLogExpiry = t.producers.FindRemovedLogExpiry(request.Producer, clock.Now, t.host.finalizedAt, clientClock)
+		expiry = t.producers.FindForgottenExpiry(request.Producer, clock.Now, t.host.finalizedAt)
 	}
-	if removedLogExpiry != (producer.Expiry{}) && logsRoutes && producer.HasIssueTime(request.Producer) {
+	if removedLogExpiry != (producer.Expiry{}) && producer.HasIssueTime(request.Producer) {
 		// No request has committed under refusedRoute, so it must not lower the age.
 		t.logAndRefuseExpiredRoute(request, expiry.Join(removedLogExpiry).Join(t.findSharedRouteExpiry(request, strip, refusedRoute)))
 		return false
@@ -191,9 +193,6 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 		if sequence = t.producers.ChooseSharedSequence(name, request.Producer, clock.Now); sequence == 0 {
 			return true
 		}
-	}
-	if !logsRoutes {
-		return true
 	}
 	if refusal := t.checkRouteCapacity(request, name); refusal != nil {
 		request.Done("", refusal)

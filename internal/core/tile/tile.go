@@ -37,8 +37,6 @@ type ownedTile struct {
 	takeover  claimTakeover
 	// pendingRouteCount counts the uncommitted claim routes, and the claims that wait for them.
 	pendingRouteCount int
-	// hasUnloggedRoutes reports that this owner has judged a claim on a reused name below version.ClaimRoutes.
-	hasUnloggedRoutes bool
 	// pendingCells holds the cells of wide strips that wait for their commit.
 	pendingCells map[*section.Cell]pendingCell
 	logRewriter  logRewriter

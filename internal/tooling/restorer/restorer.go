@@ -152,6 +152,9 @@ func (r *run) examineTopology() (err error) {
 	if err != nil {
 		return err
 	}
+	if refusals := topology.ListAddedTTLRefusals(source.Topology, r.target, r.state.ClusterVersion); len(refusals) > 0 {
+		return fmt.Errorf("the cluster's topology differs from the snapshot's: %s", refusals[0])
+	}
 	var firstProblems []string
 	problemCount := 0
 	addProblems := func(problems []string) {

@@ -14,6 +14,7 @@ A third found that a restore kept the target's starts. It now takes only the sou
 A TTL that only the target has starts with the restore, as it would with an apply (`restore_adds_ttl_and_unsettles_strip.py`).
 
 **What is left.** Cluster version 6 cannot store the start. One in memory is lost at a restart, and is too late at a node that learns of the apply late,
-which would keep values fresh beyond their TTL. The overlaps therefore stay unsettled there; see `added_ttl` in `test/knownbugs`.
+which would keep values fresh beyond their TTL. `apply` and `snapshot restore` therefore [refuse](../../decisions/applies-before-finalization.md) to add a TTL there.
+After 0971154d has added one, nothing tells such a value from an overdue one, and the overlaps stay unsettled; see `added_ttl` in `test/knownbugs`.
 
-**Tests.** `TestAddedTTLCountsFromItsApply` and `TestRestoreTakesTTLStartsOnlyFromTheSource`.
+**Tests.** `TestAddedTTLCountsFromItsApply`, `TestRestoreAddsATTLOnlyAfterTheFinalization` and `TestRestoreTakesTTLStartsOnlyFromTheSource`.

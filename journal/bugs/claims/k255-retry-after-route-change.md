@@ -23,6 +23,7 @@ Routes need [cluster version 7](../../decisions/cluster-version-7.md), since 097
 producers without a timestamp, and refuses further ones until some have been idle for 10 minutes. See also [K346](k346-routes-lost-with-their-tile.md) and [K347](k347-routes-fill-their-table.md).
 
 **Not covered.** Routes are forgotten like IDs without a timestamp, so the guarantee lasts 10 idle minutes, and 24 hours below 1,024 of them.
-An attempt that was forwarded before version 7 has no route.
 
-**Test.** `TestRetryDoesNotCommitAgainAfterItsRouteHasChanged`.
+**Below version 7** an attempt has no route, so [`apply` refuses](../../decisions/applies-before-finalization.md) the changes that would give it another. That record says what is left.
+
+**Tests.** `TestRetryDoesNotCommitAgainAfterItsRouteHasChanged`, `TestUnsafeApplyIsRefusedUntilTheFinalization`. `retry_after_field_change` in `test/knownbugs` is expected to fail.

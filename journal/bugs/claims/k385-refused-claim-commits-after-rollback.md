@@ -6,10 +6,6 @@
 
 **Cause.** The fix of [K346](k346-routes-lost-with-their-tile.md) had raised the bound by 10 minutes at every cluster version. Only version 7 logs such a refusal, and the previous release has no such bound.
 
-**Fix.** The 10 minutes are added only from version 7. An owner that has judged such a claim at version 6 keeps the lower bound, since a rise at the finalization would refuse the retries of committed claims.
-
-**Cost.** Below version 7, and for that owner, K346 again needs only a clock that is ahead at all.
-
-**Not covered.** [K389 and K390](k389-claims-at-reused-tile-before-finalization.md). `--finalize --control` shows the owner that keeps the lower bound.
+**Fix.** Below version 7 a tile expires no ID for a claim; see [K389 and K390](k389-claims-at-reused-tile-before-finalization.md). A first fix only omitted the 10 minutes there, which left those two.
 
 **Test.** `refused_claim_commits_after_rollback.py` in `test/knownbugs/fixed_cases.txt`.

@@ -6,6 +6,6 @@
 
 **Cause**, from the code. No route is logged below version 7, and a restarted owner derives its bound from its own start of the retry window. The first fix of K346 introduced that bound.
 
-**Still open.** With the fix of [K385](k385-refused-claim-commits-after-rollback.md), 20 of those 60 are refused. No other fix was tried.
+**Fix.** That of [K389 and K390](k389-claims-at-reused-tile-before-finalization.md): below version 7 the tile forwards every retry, as 0971154d does.
 
-**Test.** `refused_claim_commits_after_rollback.py --retries` is expected to fail.
+**Test.** `refused_claim_commits_after_rollback.py --retries` in `test/knownbugs/fixed_cases.txt`.

@@ -9,6 +9,13 @@ After a finalization that hit 12 of 12 keys in 4 of 4 runs; without one, the IDs
 
 **Cause**, from the code. Version 6 logs neither routes nor refusals, and each owner computes its own bound. The age counts from the reuse, although a claim without a route may have committed since.
 
-**Still open.** No fix was tried. The higher bound stays, since without it any fast clock repeats a claim at every version. Refusing a tile's reuse beside an exclusive field below version 7 might end both, and K388.
+**Fix.** The bound is deleted below version 7, where the tile forwards every claim as 0971154d does. A retry window that began before the process saw the finalization
+has no bound either. Instead, [`apply` refuses](../../decisions/applies-before-finalization.md) to reuse a tile's name beside an exclusive field until then.
 
-**Tests.** `refused_claim_commits_after_rollback.py` is expected to fail with `--finalize` and with `--early-ids`.
+A process that starts after the finalization, before the window's end is logged, cannot tell when the tile was added, and applies the bound. It answers the retry of
+an earlier claim with `out_of_range`, as the manual permits. Its age counts from the start of that process, so it permits no new ID for that claim.
+
+**Cost.** A tile that 0971154d has added again is protected no better than by that release (K255).
+
+**Tests.** `refused_claim_commits_after_rollback.py` with `--finalize` and with `--early-ids`, in `test/knownbugs/fixed_cases.txt`. It now makes its applies with 0971154d,
+since this release refuses them. With that order, and without the fix, 20 of 20 keys lost their later holder in both.

@@ -11,6 +11,8 @@ that the lineage had dropped, so a former member now keeps the ID, from cluster 
 
 **Rejected.** Matching the origin of the write. All strips that a tile joins in one apply share it, so a removed strip's writes could have got another strip's name.
 
-**Cost.** A node also compiles the strips that its tiles have left. Until the finalization, the changes of a tile that has both joined and left a strip still lack its name.
+**Cost.** A node also compiles the strips that its tiles have left. Until the finalization, [`apply` refuses](../../decisions/applies-before-finalization.md) to end a membership that needs the ID.
+
+**What is left.** An earlier release's controller stores no ID, and the revision from which it derives is gone. The changes of that membership name no strip.
 
 **Tests.** `TestChangesNameAStripThatTheirTileHasLeft`, `TestTileNamesAStripThatItHasJoinedAndLeft`.

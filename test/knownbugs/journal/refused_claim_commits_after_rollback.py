@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""At cluster version 6, a tile that was added again takes claims and changes its owner. Each earlier attempt then arrives again.
+"""FORMAT_6_BINARY adds a tile again. After an upgrade that is not finalized, the tile takes claims and changes its owner.
+Each earlier attempt then arrives again.
 
 An attempt that was refused as expired must not commit over a later claim once the owner runs FORMAT_6_BINARY.
 --retries: the next owner runs SHEAF_BINARY instead, and must recognize the committed claims.
@@ -49,10 +50,10 @@ def commit_claim(tile: str, key: str, holder: int, stamp: str | None = None) -> 
 
 def main() -> tuple[bool, str]:
     cluster = Cluster(create_generation(1, ["east", "west"]), "--failure-timeout", "1s", binary=ARGUMENTS[1]).bootstrap_nodes()
-    cluster.upgrade_nodes(finalizes=False)
     first_stamp = get_stamp() if has_flag("early-ids") else None
     cluster.apply_topology(create_generation(2, ["east"]), "--delete-data")
     cluster.apply_topology(create_generation(3, ["east", "west"]))
+    cluster.upgrade_nodes(finalizes=False)
     time.sleep(2)
     attempts, start_time = {}, time.monotonic()
     for key in map(str, range(KEY_COUNT)):

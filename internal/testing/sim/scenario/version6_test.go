@@ -165,3 +165,17 @@ func TestSnapshotNeedsItsClusterVersion(t *testing.T) {
 	s.finalizeUpgrade()
 	s.requireRestore(later)
 }
+
+// K341.
+func TestRestoreAddsATTLOnlyAfterTheFinalization(t *testing.T) {
+	source := startWithReleaseOfVersion6(newScenario(t, makeOffsetLineFile(1, "p", "q"), 1, nil), 6)
+	saved := source.saveCluster()
+	file := saved.makeTargetFile()
+	file.Fields[0].TTLMs = new(time.Hour.Milliseconds())
+	s := newScenario(t, file, 2, nil)
+	s.checker.ExpectRestore(saved.source, saved.checker)
+	err := startWithReleaseOfVersion6(s, 6).restoreWithHook(saved, nil)
+	s.require(strings.Contains(fmt.Sprint(err), "gains ttl_ms") && s.State.Restore.Attempt == 0, fmt.Sprint("a refusal, but: ", err))
+	s.finalizeUpgrade()
+	s.requireRestore(saved)
+}

@@ -1,0 +1,29 @@
+# Some applies wait for the finalization
+
+**Problem.** Seven known issues had one advice: finalize the upgrade before such an apply (K255, K331, K334, K341, K388 to K390). The last three were regressions,
+from a check that tried to protect a reused tile's claims without the records of [version 7](cluster-version-7.md).
+
+**Decision.** That check is deleted below version 7, and `topology.ListVersionRefusals` refuses the applies instead.
+
+| Refused below version 7 | Bug |
+|---|---|
+| The removal of an exclusive field | K255 |
+| With an exclusive field: the deciding tile leaves a shared strip, or that strip is removed | K255, K334 |
+| A tile's name is reused beside an exclusive field, or such a field is added beside a reused name | K346 |
+| A tile that remains leaves a strip that it has joined by an apply | K331 |
+| A field gains `ttl_ms`, also by a restore | K341 |
+
+| Option | Why it lost |
+|---|---|
+| Refuse the addition of a strip or field instead of its removal | No removed strip's name is kept, so every addition would be refused. |
+| Refuse the removal of lost tiles too | The finalization waits for lost machines that last ran 0971154d, so neither command could run. |
+| Refuse within `Diff` | The simulator would no longer apply what a controller of 0971154d accepts, and the nodes must still follow that. |
+| Refuse for 10 more minutes after the finalization | It covers the retries that span it, but the advised command would no longer unblock the apply. A later controller has only a wall clock for that time. |
+| Log a shared route for every strip at the finalization | Not built. It misses IDs without a timestamp, and each write of the tile would scan those routes for 10 minutes. |
+
+**What is left.** A claim that was forwarded below version 7 never gets a route. Its retry can commit again after a controller of 0971154d, a forced removal, or an apply soon after the finalization has changed that route.
+0971154d does the same. K331 and K341 remain for the applies of that release.
+
+**Cost.** An operator cannot make these changes and still go back to 0971154d.
+
+**Tests.** `TestUnsafeApplyIsRefusedUntilTheFinalization`, `TestLostDecidingTileIsRemovedAtVersion6`, `TestRestoreAddsATTLOnlyAfterTheFinalization`.

@@ -10,6 +10,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 
 - [agreement-latency](decisions/agreement-latency.md): From a commit to the agreed event
 - [agreement](decisions/agreement.md): One exchange for gossip and agreement
+- [applies-before-finalization](decisions/applies-before-finalization.md): Some applies wait for the finalization
 - [archive](decisions/archive.md): The archive journals two streams, and seals them into Parquet
 - [avoidable-rounds](decisions/avoidable-rounds.md): The rounds that a push still caused
 - [balancing-regions](decisions/balancing-regions.md): The balancer keeps neighbours together
@@ -264,6 +265,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k385-refused-claim-commits-after-rollback](bugs/claims/k385-refused-claim-commits-after-rollback.md): K385: a refused claim committed on the previous release
 - [k388-restart-refuses-retry-before-finalization](bugs/claims/k388-restart-refuses-retry-before-finalization.md): K388: before the finalization, the retry of a committed claim is refused
 - [k389-claims-at-reused-tile-before-finalization](bugs/claims/k389-claims-at-reused-tile-before-finalization.md): K389, K390: claims at a tile that was added again below cluster version 7 commit twice
+- [k420-expiry-age-spans-finalization](bugs/claims/k420-expiry-age-spans-finalization.md): K420: the age of an expiry permitted a new ID for a claim that had committed
 
 ### clients-and-watches
 

@@ -64,6 +64,8 @@ type testNode struct {
 	isIsolated atomic.Bool
 	// unreachable, unless nil, gets nothing that this node sends as a datagram or on a connection that it has dialed.
 	unreachable atomic.Pointer[testNode]
+	// cutsOnlyConnections lets the datagrams to unreachable pass.
+	cutsOnlyConnections atomic.Bool
 	// onLoss is that of each cuttableConnection.
 	onLoss atomic.Pointer[func(net.Conn, []byte)]
 	// No task completes while the node runs stalledGeneration.

@@ -20,6 +20,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -140,7 +141,7 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 		output.sendSummary(&result.Summary)
 		output.sendRedundancy(&result)
 		output.sendTiles(&result, local.Self)
-		output.sendSites(&result, local)
+		output.sendSites(&result, local, s.peers.Paths)
 	}
 	if summaries, err := s.collector.SummarizeNode(context.Background()); err == nil {
 		output.sendDisagreements(summaries)
@@ -248,11 +249,16 @@ func (o metricOutput) sendTiles(result *node.Survey, self *topology.Peer) {
 }
 
 // sendSites sends nothing in a cluster without sites.
-func (o metricOutput) sendSites(result *node.Survey, local *topology.Local) {
+func (o metricOutput) sendSites(result *node.Survey, local *topology.Local, paths *peer.Paths) {
 	if local.Self.Site == "" {
 		return
 	}
 	isSent := map[string]bool{local.Self.Site: true}
+	for _, peer := range local.Nodes {
+		if paths.IsRelayingOnlyCalls(peer.ID) {
+			result.Relays.RelayedPeerCounts[peer.Site]++
+		}
+	}
 	for _, peer := range local.Nodes {
 		if !isSent[peer.Site] {
 			isSent[peer.Site] = true

@@ -231,7 +231,7 @@ func New(config Config) *Server {
 	if config.Security != nil {
 		s.peers.Attest = config.Security.Attest
 	}
-	s.peers.Paths.Suspect = s.suspectPath
+	s.peers.Paths.Suspect, s.peers.Paths.HasDatagramWithin, s.peers.Paths.Logger = s.suspectPath, s.hasDatagramWithin, logger
 	s.watchPeers = s.peers.NewPartition(s.limits.watchWindowBytes)
 	s.httpServer.Handler, s.surveyor = s.newHandler(), survey.NewSurveyor(s.owners.Topology, s.surveyNode, s.peers)
 	s.collector = disagreement.NewCollector(s.owners.Topology, s.visitPairs, s.peers)

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/relay"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
+	"github.com/sarnhold-transit/sheafstore/internal/server/socket"
 )
 
 // relayBufferBytes is the part of a relayed response that is copied at a time.
@@ -35,6 +38,18 @@ func (s *Server) suspectPath(target topology.NodeID) {
 			n.SuspectPath(target)
 		})
 	}
+}
+
+func (s *Server) hasDatagramWithin(ctx context.Context, source topology.NodeID, maxAge time.Duration) bool {
+	since := s.backend.Now() - maxAge
+	hasDatagram, _ := queryNode(ctx, s, func(n *node.Node) bool { return n.GetLastDatagramTime(source) > since })
+	return hasDatagram
+}
+
+// IsUnacknowledgedFor implements peer.AcknowledgedConnection.
+func (c *dialedConnection) IsUnacknowledgedFor(duration time.Duration) bool {
+	info := socket.GetTCPInfo(c.unbatched)
+	return info.Unacked > 0 && time.Duration(info.Last_ack_recv)*time.Millisecond >= duration
 }
 
 // relayCall passes an admitted call that names another node on to that node, which checks the caller again.

@@ -11,13 +11,14 @@ import (
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
 func (n *testNode) deliver(destination *testNode, payload []byte) {
-	if n.unreachable.Load() != destination {
+	if n.unreachable.Load() != destination || n.cutsOnlyConnections.Load() {
 		destination.Submit(func(receiver *node.Node) { receiver.Receive(n.local.Self.ID, payload) })
 	}
 }
@@ -134,6 +135,67 @@ func TestForwardedCallsCrossTheThirdSite(t *testing.T) {
 		if actual := owner.getTileOwner("west").View.Load().Epoch; actual != epoch {
 			t.Errorf("owner epoch is %d, expected still %d", actual, epoch)
 		}
+	})
+}
+
+// K311. A connection in memory has no acknowledgements, so only its ping timeout and the next dial show the cut.
+func TestCallsCrossTheThirdSiteWhileOnlyConnectionsAreCut(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startClusterWithOptions(t, clusterOptions{hasSites: true, failsOver: true})
+		entry, owner := cluster.east, cluster.west
+		stream := entry.watchWest(t, &sheafv1.WatchRequest{})
+		var sequence uint64
+		// countFailures writes ten times a second.
+		countFailures := func(duration time.Duration) (failureCount int) {
+			for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
+				sequence++
+				if _, err := entry.client.Write(t.Context(), newSequencedRequest(sequence, newPositionWrite("train", int64(sequence)))); err != nil {
+					failureCount++
+				}
+			}
+			return failureCount
+		}
+		requireService := func(duration time.Duration, relayedPeerCount int) {
+			t.Helper()
+			if failureCount := countFailures(duration); failureCount > 0 {
+				t.Fatalf("%d writes have failed, expected none", failureCount)
+			}
+			receiveAgreedPosition(t, stream, int64(sequence))
+			expected := fmt.Sprintf("sheaf_relayed_peers{peer_site=%q} %d", owner.local.Self.Site, relayedPeerCount)
+			if !strings.Contains(entry.sendHTTP(t, "/metrics", "").body, expected) {
+				t.Fatalf("/metrics lacks %q", expected)
+			}
+		}
+		requireService(time.Second, 0)
+		entry.cutsOnlyConnections.Store(true)
+		entry.unreachable.Store(owner)
+		countFailures(6 * time.Second)
+		requireService(10*time.Second, 1)
+		entry.unreachable.Store(nil)
+		requireService(5*time.Second, 0)
+
+		// The relay's link fails during the hold time.
+		entry.unreachable.Store(owner)
+		countFailures(6 * time.Second)
+		requireService(time.Second, 1)
+		entry.unreachable.Store(cluster.central)
+		countFailures(time.Second)
+		requireService(time.Second, 0)
+	})
+}
+
+func TestLimitedTokenFindsARelayForItsCalls(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := &securedCluster{testCluster: startClusterWithOptions(t, clusterOptions{credentialsDirectory: t.TempDir(), hasSites: true}), t: t}
+		c.admin = c.connect(client.Config{})
+		bearer := formatBearer(c.createToken(&sheafv1.Token{Name: "west-only", Role: "read", Tiles: []string{"west"}}))
+		c.east.cutsOnlyConnections.Store(true)
+		c.east.unreachable.Store(c.west)
+		requireWithin(t, 6*time.Second, "the read", func() {
+			if result := c.east.callJSON(t, "ReadTile", `{"tile": "west"}`, bearer...); result.status != http.StatusOK {
+				t.Errorf("status %d and body %s, expected a response", result.status, result.body)
+			}
+		})
 	})
 }
 

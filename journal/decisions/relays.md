@@ -49,4 +49,4 @@ The path changes after about 150 ms. The rest is reads that miss their timeout, 
 ## Forwarded calls
 
 They follow the path of the datagrams, as HTTP requests that a node of the third site passes on. A TCP tunnel would have kept TLS from end to end, but nodes hold no
-token with which to ask for one. A link that drops only TCP is not bypassed.
+token with which to ask for one. A link that drops only TCP has [a check of its own](../bugs/large-requests-and-slow-links/k311-link-drops-only-tcp.md).

@@ -43,6 +43,8 @@ type path struct {
 	roundTrip time.Duration
 	// latestRoundTrip is that of the direct probe which was answered last, at latestReplyAt.
 	latestRoundTrip, latestReplyAt time.Duration
+	// repliedAt is the time of the last reply to a probe, by any path.
+	repliedAt time.Duration
 	// relayRoundTrip is that of the probe which has found relay, or 0 if the other node has.
 	relayRoundTrip time.Duration
 
@@ -165,6 +167,7 @@ func (p *path) handleRequest(relay topology.NodeID, purpose wire.ProbePurpose) {
 // handleReply takes the reply to a probe of this process, which has come directly if relay is 0.
 func (p *path) handleReply(relay topology.NodeID, probe wire.PathProbe) {
 	sentAt := time.Duration(probe.SentAt)
+	p.repliedAt = p.router.Clock.Now
 	if relay == 0 {
 		sample := max(p.router.Clock.Now-sentAt, 1)
 		p.roundTrip, p.latestRoundTrip, p.latestReplyAt = min(cmp.Or(p.roundTrip, sample), sample), sample, p.router.Clock.Now

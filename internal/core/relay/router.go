@@ -3,6 +3,7 @@ package relay
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
@@ -158,6 +159,14 @@ func (r *Router) Observe(onChange func(Change)) {
 func (r *Router) IsRelayed(node topology.NodeID) bool {
 	p := r.paths[node]
 	return p != nil && (p.relay != 0 || p.check.alternative != 0)
+}
+
+// GetLastDatagramTime counts the replies to probes too, which the link does not get.
+func (r *Router) GetLastDatagramTime(node topology.NodeID) time.Duration {
+	if p := r.paths[node]; p != nil {
+		return max(p.peer.LastHeardAt, p.repliedAt)
+	}
+	return 0
 }
 
 // Statistics returns the present values.

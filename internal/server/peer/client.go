@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -65,7 +66,7 @@ type Client struct {
 // NewClient returns a client that speaks cleartext if tlsConfig is nil.
 func NewClient(dial DialFunction, tlsConfig *tls.Config, getTopology func() *topology.Local) *Client {
 	client := &Client{dial: dial, tlsConfig: tlsConfig, scheme: "https", getTopology: getTopology, addressIndex: new(atomic.Pointer[addressIndex])}
-	client.Paths = &Paths{byNode: map[topology.NodeID]path{}}
+	client.Paths = &Paths{byNode: map[topology.NodeID]*pathState{}}
 	client.handshakes = &handshakePacer{nextTimes: map[string]time.Time{}}
 	client.transport = &http.Transport{
 		DialContext:        client.dialNode,
@@ -115,7 +116,9 @@ type Call struct {
 	OnHandshake func()
 
 	hasConnection atomic.Bool
-	readCount     atomic.Uint64
+	// connection is the latest that the transport has given the call, or nil.
+	connection atomic.Pointer[net.Conn]
+	readCount  atomic.Uint64
 	// body is nil until the response's headers have arrived.
 	body *responseBody
 }
@@ -127,7 +130,10 @@ func (c *Call) Attach(ctx context.Context) context.Context {
 	trace := &httptrace.ClientTrace{
 		// The transport asks for another connection only if the previous one has not processed the request.
 		GetConn: func(string) { c.hasConnection.Store(false) },
-		GotConn: func(httptrace.GotConnInfo) { c.hasConnection.Store(true) },
+		GotConn: func(info httptrace.GotConnInfo) {
+			c.hasConnection.Store(true)
+			c.connection.Store(&info.Conn)
+		},
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
 			if err == nil && c.OnHandshake != nil {
 				c.OnHandshake()
@@ -147,23 +153,27 @@ func (c *Call) ReadCount() uint64 { return c.readCount.Load() }
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	call := request.Context().Value(callKey{}).(*Call)
 	request = request.Clone(request.Context())
-	request.Header.Set(sheafv1.ForwardHeader, cmp.Or(call.ForwardMode, sheafv1.ForwardNever))
-	setCluster(request.Header, GetCluster(c.getTopology()), c.Finalization)
-	if call.IsForJSON {
-		request.Header.Set(JSONHeader, "true")
-	}
-	if call.Authorization != "" {
-		request.Header.Set("Authorization", call.Authorization)
-	}
-	if c.Attest != nil && call.IsAttested {
-		request.Header.Set(proofHeader, c.Attest(getAttestedStatement(request.Header)))
-	}
+	c.setHeaders(request.Header, call)
 	response, err := c.send(request, call, true)
 	if err == nil {
 		call.body = &responseBody{response.Body, bufio.NewReaderSize(response.Body, envelope.PrefixBytes), call}
 		response.Body = call.body
 	}
 	return response, err
+}
+
+func (c *Client) setHeaders(header http.Header, call *Call) {
+	header.Set(sheafv1.ForwardHeader, cmp.Or(call.ForwardMode, sheafv1.ForwardNever))
+	setCluster(header, GetCluster(c.getTopology()), c.Finalization)
+	if call.IsForJSON {
+		header.Set(JSONHeader, "true")
+	}
+	if call.Authorization != "" {
+		header.Set("Authorization", call.Authorization)
+	}
+	if c.Attest != nil && call.IsAttested {
+		header.Set(proofHeader, c.Attest(getAttestedStatement(header)))
+	}
 }
 
 // PeekMessageSize waits for the next message of a stream whose headers have been awaited before the call's context ended.

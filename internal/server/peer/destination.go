@@ -58,7 +58,7 @@ func (c *Client) dialNode(ctx context.Context, network, poolKey string) (net.Con
 			isShared = isShared || id != node.ID && listed.ClientAddress == address
 		}
 	}
-	dial := DialFunction(c.dial.DialHedged)
+	dial := DialFunction(c.dial.DialHedged).withSuspicion()
 	if c.tlsConfig != nil {
 		dial = dial.withTLS(c.tlsConfig, name, c.handshakes)
 	} else if isShared || alternative != address && index.nodesByAddress[alternative] != nil {

@@ -383,6 +383,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k166-large-write-to-silent-node](bugs/large-requests-and-slow-links/k166-large-write-to-silent-node.md): K166: a large Go write outlasts `ResponseTimeout`
 - [k251-large-cell-prevents-restore](bugs/large-requests-and-slow-links/k251-large-cell-prevents-restore.md): A snapshot with a large cell could not be restored (K251)
 - [k265-expiry-late-on-slow-commits](bugs/large-requests-and-slow-links/k265-expiry-late-on-slow-commits.md): K265: expiry was late on slow commits
+- [k311-link-drops-only-tcp](bugs/large-requests-and-slow-links/k311-link-drops-only-tcp.md): K311: a link that dropped only TCP failed every forwarded call
 - [k377-stale-expiry-window](bugs/large-requests-and-slow-links/k377-stale-expiry-window.md): K377: a burst of expiries failed small writes on a link that had slowed
 - [k47-oversized-internal-records](bugs/large-requests-and-slow-links/k47-oversized-internal-records.md): K47: internal records that never committed
 - [k48-maintenance-loses-to-writes](bugs/large-requests-and-slow-links/k48-maintenance-loses-to-writes.md): K48: maintenance lost to sustained large writes

@@ -269,7 +269,6 @@ func TestArchiverRecordsTheGapOfTrimmedChanges(t *testing.T) {
 	a := f.startArchiver(f.options.BinaryPath, t.TempDir())
 	a.waitForAgreedRecord("west", "west-central", 0)
 	checkEqual(t, 0, a.stop(syscall.SIGTERM))
-	// Only a stream with a cursor, like the archiver's, also reads what a backup retains longer than the owner.
 	cursorPath := filepath.Join(t.TempDir(), "cursors.json")
 	readChanges := func() string {
 		return f.runClientCommand("changes", "west", "--until-now", "--allow-gaps", "--cursor-file", cursorPath).checkSuccess()

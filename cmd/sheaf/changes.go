@@ -47,7 +47,7 @@ func newChangesCommand() *cobra.Command {
 			"it repeats up to a second of changes, with the same positions. It fails if changes are missing, unless --allow-gaps is set.\n" +
 			"If the output is a file, it is synced before each update of the cursors. The reader of a pipe may lose what it has not synced.\n\n" +
 			"A tile retains its changes from the first time that they are read, for the nodes' --change-retention. One that an apply\n" +
-			"has added retains them from its start.",
+			"has added or labelled retains them from then on.",
 		Example:           "  sheaf changes west --until-now\n  sheaf changes --cursor-file cursors.json --json >> changes.jsonl",
 		ValidArgsFunction: flags.completeArguments(listTileNames),
 		RunE: func(command *cobra.Command, arguments []string) error {

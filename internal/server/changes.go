@@ -58,6 +58,7 @@ func (s *Server) handleStreamChanges(
 	config.IsInScope = func(route *topology.Route) bool {
 		return requester.token.Scope == nil || requester.token.Scope.Includes(route.Tile, route.Labels)
 	}
+	config.HasLabelScope = requester.token.Scope != nil && len(requester.token.Scope.Labels) > 0
 	config.AuthorizeTiles = func(names []string) error {
 		local := s.owners.Topology()
 		err := s.checkScope(requester, names, true)

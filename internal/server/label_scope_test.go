@@ -1,6 +1,9 @@
 package server
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
@@ -66,6 +70,57 @@ func TestLabelTokenIsNotDeniedByANodeThatMissesTheLabel(t *testing.T) {
 			c.east.checkChangesFail(t, &sheafv1.StreamChangesRequest{Cursors: cursors, AllowGaps: allowsGaps}, connect.CodeUnavailable, "west", red...)
 		}
 	})
+}
+
+// K256.
+func TestStreamHasTheChangesSinceATileGainedItsLabelOrFails(t *testing.T) {
+	for name, retentionBytes := range map[string]int64{"retained": 0, "dropped": 1} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				configure := func(config *node.Config) { config.ChangeRetentionBytes = retentionBytes }
+				options := clusterOptions{credentialsDirectory: t.TempDir(), hasSpare: true, configure: configure}
+				c := &securedCluster{testCluster: startClusterWithOptions(t, options), t: t}
+				c.admin = c.connect(client.Config{})
+				red := formatBearer(c.createToken(&sheafv1.Token{Name: "red", Role: "read", Labels: []string{"line=red"}}))
+				blue := formatBearer(c.createToken(&sheafv1.Token{Name: "blue", Role: "read", Labels: []string{"line=blue"}, Tiles: []string{"east"}}))
+				editTopology(t, c.admin, addYardTile)
+				writeNotes := func(key string, count int) {
+					for index := range count {
+						_, err := c.admin.Write(t.Context(), "west", newNoteWrite(key, strings.Repeat(fmt.Sprint(index), 5000)))
+						requireNoError(t, err)
+					}
+				}
+				writeNotes("filler", 100)
+				cursors := c.spare.readChanges(t, &sheafv1.StreamChangesRequest{}, red...).cursors
+				editTopology(t, c.admin, func(file *topology.File) { file.Tiles[0].Labels = map[string]string{"line": "red"} })
+				writeNotes("labelled", 1)
+				writeNotes("filler", 100)
+				time.Sleep(time.Second)
+
+				request, expectedGap := &sheafv1.StreamChangesRequest{Cursors: cursors}, sheafv1.Gap_GAP_BEFORE_START
+				if retentionBytes != 0 {
+					c.spare.checkChangesFail(t, request, connect.CodeOutOfRange, `"west"`, red...)
+					request.AllowGaps, expectedGap = true, sheafv1.Gap_GAP_TRIMMED
+				}
+				resumed := c.spare.readChanges(t, request, red...)
+				resumed.checkGaps(t, "west", expectedGap)
+				if retentionBytes == 0 && !slices.Contains(resumed.listKeys("west"), "labelled") {
+					t.Error("the stream lacks the first write after the label")
+				}
+
+				// Neither a dropped cursor nor a label that a running stream finds in time is an error.
+				running, _ := c.spare.followChanges(t, &sheafv1.StreamChangesRequest{}, blue...)
+				waitUntil(t, "the stream runs", func() bool { return running.hasCursor("east") })
+				cursors = c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: resumed.cursors}, red...).cursors
+				editTopology(t, c.admin, func(*topology.File) {})
+				delete(cursors, "west")
+				c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: cursors}, red...).checkGaps(t, "west", sheafv1.Gap_GAP_BEFORE_START)
+				editTopology(t, c.admin, func(file *topology.File) { file.Tiles[0].Labels["line"] = "blue" })
+				waitUntil(t, "west enters the running stream", func() bool { return running.hasCursor("west") })
+				running.checkGaps(t, "west", sheafv1.Gap_GAP_BEFORE_START)
+			})
+		})
+	}
 }
 
 func TestRemovedTileEndsNoStreamOfALabelToken(t *testing.T) {

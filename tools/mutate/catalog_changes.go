@@ -18,6 +18,11 @@ var changeMutations = []mutation{
 		"TestAddedTileRetainsItsChangesWithoutAReader",
 	},
 	{
+		"wait-outlasts-retention", "A stream waits for a dead backup for ever", retentionDirectory + "store.go",
+		"s.updateAbsences(l)", "",
+		"TestStreamWaitsForADeadBackupOnlyUntilItsChangesHaveExpired",
+	},
+	{
 		"checkpoint-omits-retained-log", "A checkpoint omits the retained logs", nodeDirectory + "checkpoint.go",
 		", n.host.Retained.Capture()", "",
 		"TestStreamResumesAfterTenMinutesOfFailoversPowerCutsAndWrongClocks",

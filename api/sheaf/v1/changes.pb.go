@@ -28,7 +28,8 @@ const (
 	Gap_GAP_UNSPECIFIED Gap = 0
 	// The tile had no cursor, and its first changes are no longer retained. This is never an error.
 	Gap_GAP_BEFORE_START Gap = 1
-	// The changes after the cursor are no longer retained, or those of an added or late tile before its oldest retained one.
+	// The changes after the cursor are no longer retained, or those of an added, labelled or late tile before its oldest retained one,
+	// or only a silent replica may retain them.
 	Gap_GAP_TRIMMED Gap = 2
 	// The cursor is of another cluster, of the predecessor of a restore, of a tile that was created again, or follows lost writes.
 	Gap_GAP_OTHER_HISTORY Gap = 3
@@ -95,6 +96,7 @@ type StreamChangesRequest struct {
 	// After any response, call again without from_now.
 	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// Reports an invalid cursor as TileChanges.gap, and continues the tile with its oldest retained change.
+	// A tile still waits for a silent replica that may retain its changes, but only until its owner would drop a later one.
 	AllowGaps bool `protobuf:"varint,4,opt,name=allow_gaps,json=allowGaps,proto3" json:"allow_gaps,omitempty"`
 	// Sends each change whole, for a client that accepts responses above 4 MiB; see Change.partial. JSON and Connect-Protocol-Version imply it.
 	WholeChanges  bool `protobuf:"varint,5,opt,name=whole_changes,json=wholeChanges,proto3" json:"whole_changes,omitempty"`
@@ -589,10 +591,12 @@ type ChangeSubscription struct {
 	FromNow   bool   `protobuf:"varint,5,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// Without a cursor: the position up to which an earlier subscription has sent the changes.
 	TrimmedOffset uint64 `protobuf:"varint,6,opt,name=trimmed_offset,json=trimmedOffset,proto3" json:"trimmed_offset,omitempty"`
-	// Without a cursor: fail instead of omitting the changes that a silent replica may retain.
+	// Fail instead of omitting the changes that a silent replica may retain, even while the owner drops later ones.
 	WaitsForReplicas bool `protobuf:"varint,7,opt,name=waits_for_replicas,json=waitsForReplicas,proto3" json:"waits_for_replicas,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Without a cursor, unless 0: report GAP_TRIMMED if changes may be missing since the tile gained a label at this revision or a later one.
+	LabelRevision uint64 `protobuf:"varint,8,opt,name=label_revision,json=labelRevision,proto3" json:"label_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeSubscription) Reset() {
@@ -672,6 +676,13 @@ func (x *ChangeSubscription) GetWaitsForReplicas() bool {
 		return x.WaitsForReplicas
 	}
 	return false
+}
+
+func (x *ChangeSubscription) GetLabelRevision() uint64 {
+	if x != nil {
+		return x.LabelRevision
+	}
+	return 0
 }
 
 // ForwardChangesResponse is sent at least twice a second.
@@ -861,7 +872,7 @@ const file_sheaf_v1_changes_proto_rawDesc = "" +
 	"\x0eobserved_at_ms\x18\a \x01(\x04R\fobservedAtMs\"q\n" +
 	"\x15ForwardChangesRequest\x12\x14\n" +
 	"\x05tiles\x18\x01 \x03(\tR\x05tiles\x12B\n" +
-	"\rsubscriptions\x18\x02 \x03(\v2\x1c.sheaf.v1.ChangeSubscriptionR\rsubscriptions\"\xe4\x01\n" +
+	"\rsubscriptions\x18\x02 \x03(\v2\x1c.sheaf.v1.ChangeSubscriptionR\rsubscriptions\"\x8b\x02\n" +
 	"\x12ChangeSubscription\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -870,7 +881,8 @@ const file_sheaf_v1_changes_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x19\n" +
 	"\bfrom_now\x18\x05 \x01(\bR\afromNow\x12%\n" +
 	"\x0etrimmed_offset\x18\x06 \x01(\x04R\rtrimmedOffset\x12,\n" +
-	"\x12waits_for_replicas\x18\a \x01(\bR\x10waitsForReplicas\"w\n" +
+	"\x12waits_for_replicas\x18\a \x01(\bR\x10waitsForReplicas\x12%\n" +
+	"\x0elabel_revision\x18\b \x01(\x04R\rlabelRevision\"w\n" +
 	"\x16ForwardChangesResponse\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.sheaf.v1.ForwardedChangesR\x05parts\x12+\n" +
 	"\x11document_revision\x18\x02 \x01(\x04R\x10documentRevision\"\xdb\x01\n" +

@@ -7,6 +7,7 @@
 //	Lease    The first reader makes the owner log that the replicas retain what they trim (package retention). It ends after the
 //	         retention's duration without a reader. A log rewrite restates it, so it survives trims and failovers.
 //	         A tile that an apply has added begins one with its first log rewrite, since a stream may learn of the tile late.
+//	         So does a tile that has gained a label.
 //	Notices  A tile expires the values of all writers, and learns expiries from its neighbours. Only the writer logs a notice.
 //	Reader   Runs in the event loop of a confirmed owner, and copies pages of committed bytes. It parses nothing.
 //	Decoder  Runs on another goroutine, decompresses the pages, and yields the changes and the cursor.

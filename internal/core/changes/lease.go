@@ -23,7 +23,8 @@ type Owner interface {
 	// GetResetOffset returns a recent reset point that precedes CommitEnd, or the start of the log.
 	GetResetOffset() uint64
 	FindOldestOffset(*retention.OldestSearch) (uint64, error)
-	ReadRetained(offset uint64, maxBytes int) ([]byte, error)
+	FindLabelGainOffset(minRevision uint64) uint64
+	ReadRetained(offset uint64, maxBytes int, refusesGaps bool) ([]byte, error)
 	Confirm(done func(isConfirmed bool))
 	IsConfirmedSince(startTime uint64) bool
 }
@@ -88,15 +89,26 @@ func (l *Lease) begin() {
 	l.replace(begun)
 }
 
-// BeginBeforeFirstTrim is Restate for the log of an added tile. A stream that covers the tile may not have found it yet, so the
-// first log rewrite counts as a read.
+// BeginBeforeFirstTrim is Restate for the untrimmed log of an added tile. A stream that covers the tile may not have found it yet,
+// so the first log rewrite counts as a read.
 func (l *Lease) BeginBeforeFirstTrim() {
-	if l.appended.LogID != 0 || l.owner.GetLogStart() > 0 {
+	if l.appended.LogID != 0 {
 		l.Restate()
 		return
 	}
 	l.renewedAt = l.clock.Now
 	l.begin()
+}
+
+// RestateAfterLabelGain is Restate for a tile that has gained a label at gainedAt. That counts as a read, since the streams of the label
+// may not have found the tile yet.
+func (l *Lease) RestateAfterLabelGain(gainedAt time.Duration) {
+	l.renewedAt = max(l.renewedAt, gainedAt)
+	if !l.IsActive() && l.clock.Now < gainedAt+l.duration {
+		l.begin()
+	} else {
+		l.Restate()
+	}
 }
 
 func (l *Lease) endIfUnused() {

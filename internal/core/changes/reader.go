@@ -23,6 +23,9 @@ type Page struct {
 	FirstEnd uint64
 	// HasMore reports that committed bytes follow.
 	HasMore bool
+	// SkipsChanges reports that the first page of a Reader without a cursor may follow changes which its consumer must get: those that an
+	// absent replica retains, or those since Start.LabelRevision.
+	SkipsChanges bool
 	// Tile and Local name the strips and fields.
 	Tile  *topology.LocalTile
 	Local *topology.Local
@@ -34,8 +37,10 @@ type Start struct {
 	IsFromNow bool
 	// TrimmedOffset is that of a cursor which was trimmed, or 0. Another replica may retain changes before it, which are left out.
 	TrimmedOffset uint64
-	// WaitsForReplicas is that of retention.OldestSearch.
+	// WaitsForReplicas is retention.OldestSearch.RefusesGaps.
 	WaitsForReplicas bool
+	// LabelRevision, unless 0, is the lowest revision at which a label may have brought the tile into the consumer's scope.
+	LabelRevision uint64
 }
 
 // Reader copies the log of one owner epoch. Only the event loop may use it.
@@ -47,13 +52,14 @@ type Reader struct {
 	// firstEnd is 0 until offset is set.
 	offset, firstEnd uint64
 	search           retention.OldestSearch
+	skipsChanges     bool
 }
 
 // Read returns the next bytes, or none if it must be called again later. lease is that of the tile's present owner epoch.
 // It fails with ErrOwnerLost, ErrOtherHistory or retention.ErrTrimmed, and must then not be called again.
 func (r *Reader) Read(lease *Lease, maxBytes int) (page Page, err error) {
 	if r.lease == nil {
-		r.lease, r.search.WaitsForReplicas = lease, r.WaitsForReplicas
+		r.lease, r.search.RefusesGaps = lease, r.WaitsForReplicas
 		if r.TrimmedOffset > 0 {
 			// A start before it would lead into the same gap again.
 			r.search.Offset, r.search.IsWithinRecord = r.TrimmedOffset-1, true
@@ -70,8 +76,8 @@ func (r *Reader) Read(lease *Lease, maxBytes int) (page Page, err error) {
 		err = r.findStart()
 	}
 	if err == nil && r.offset < lease.owner.CommitEnd() {
-		page = Page{Offset: r.offset, LogID: lease.committed.LogID, FirstEnd: r.firstEnd}
-		page.Data, err = lease.owner.ReadRetained(r.offset, maxBytes)
+		page = Page{Offset: r.offset, LogID: lease.committed.LogID, FirstEnd: r.firstEnd, SkipsChanges: r.skipsChanges}
+		page.Data, err = lease.owner.ReadRetained(r.offset, maxBytes, r.WaitsForReplicas)
 		r.offset += uint64(len(page.Data))
 		page.HasMore = r.offset < lease.owner.CommitEnd()
 	}
@@ -104,6 +110,7 @@ func (r *Reader) findStart() (err error) {
 		r.offset = owner.GetResetOffset()
 	default:
 		r.offset, err = owner.FindOldestOffset(&r.search)
+		r.skipsChanges = r.search.HasSkippedReplica || r.LabelRevision != 0 && r.offset > owner.FindLabelGainOffset(r.LabelRevision)
 	}
 	if err == nil {
 		r.firstEnd = owner.CommitEnd()

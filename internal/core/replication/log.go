@@ -67,6 +67,7 @@ type Log struct {
 	mayLeave bool
 	// retainsTrimmed repeats wire.Append.RetainsTrimmed.
 	retainsTrimmed bool
+	labelGain      labelGain
 
 	// mayHaveGranted reports that the fence's candidate may rely on a lease for this tile.
 	mayHaveGranted bool
@@ -95,6 +96,7 @@ type Log struct {
 
 func newLog(h *Host, tile cell.TileID) *Log {
 	l := &Log{host: h, tile: tile, isPlaced: h.Topology.IsPlaced(tile), route: h.Topology.GetRoute(tile)}
+	l.labelGain.revision = h.Topology.DocumentRevision
 	h.Clock.Init(&l.electionTimer, l.campaign)
 	return l
 }

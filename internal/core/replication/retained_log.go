@@ -75,9 +75,9 @@ func (o *Owner) FindOldestOffset(search *retention.OldestSearch) (uint64, error)
 
 // ReadRetained returns up to maxBytes of the committed bytes from offset on, which is at most CommitEnd. They may have been trimmed.
 // It fails like retention.Store.Read.
-func (o *Owner) ReadRetained(offset uint64, maxBytes int) ([]byte, error) {
+func (o *Owner) ReadRetained(offset uint64, maxBytes int, refusesGaps bool) ([]byte, error) {
 	if offset < o.log.log.start {
-		return o.host.Retained.Read(o.log.tile, offset, maxBytes)
+		return o.host.Retained.Read(o.log.tile, offset, maxBytes, refusesGaps)
 	}
 	return o.log.log.read(nil, offset, min(o.commitEnd, offset+uint64(maxBytes))), nil
 }
@@ -143,6 +143,17 @@ func (h *retainedReplicas) ListOtherReplicas(tile cell.TileID) (nodes []topology
 	for _, c := range l.listReplicas() {
 		if c.node.ID != l.lost && !slices.Contains(h.Topology.LostNodes, c.node.ID) {
 			nodes = append(nodes, c.node.ID)
+		}
+	}
+	return nodes
+}
+
+func (h *retainedReplicas) ListAbsentReplicas(tile cell.TileID) (nodes []topology.NodeID) {
+	if l := h.logsByTile[tile]; l != nil && l.owner != nil {
+		for _, b := range l.owner.backups {
+			if !b.isCurrent() {
+				nodes = append(nodes, b.node.ID)
+			}
 		}
 	}
 	return nodes

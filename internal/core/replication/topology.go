@@ -38,6 +38,9 @@ func (h *Host) SetTopology(local *topology.Local) {
 	for _, l := range h.logs {
 		old := previous.GetRoute(l.tile)
 		l.route, l.isPlaced = local.GetRoute(l.tile), local.IsPlaced(l.tile)
+		if previous.DocumentRevision != local.DocumentRevision {
+			l.recordLabelGain(old)
+		}
 		if old != nil && l.route == nil {
 			l.recordPairedVoters(old.Tile)
 		}

@@ -333,6 +333,9 @@ func (s *Store) makeReply(request *wire.RetainedFetch) *wire.RetainedReply {
 		index := l.search(request.Offset)
 		if index < len(l.segments) && l.segments[index].Start < missing.End && l.segments[index].End <= replica.CommitEnd {
 			found, isLog = l.segments[index], false
+			if index == 0 && found.Start <= request.Offset {
+				s.postponeDrops(l)
+			}
 		}
 	}
 	reply.Segment = stored.Span{Start: max(found.Start, missing.Start), End: min(found.End, missing.End)}

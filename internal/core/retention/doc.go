@@ -9,7 +9,8 @@
 //
 // Each node drops its segments by itself, by raising a tile's floor: after Options.Duration on its monotonic clock, and sooner, oldest
 // first, if they exceed its byte limit, its free memory or its disk (limits.go).
-// Once it has space again, it copies those like missing ones. Until then, a stream reads them from another replica (remote_read.go).
+// Once it has space again, it copies those like missing ones. Until then, a stream reads them from another replica (remote_read.go),
+// and waits for one that is absent (waits.go).
 //
 // A replica that is new, or whose log was replaced after an outage, lacks segments. It copies them in the background, within the
 // gossip budget, and first those for which a stream waits (copy.go):

@@ -18,6 +18,8 @@ const (
 	defaultCapacityDivisor, defaultMaxBytes = 3, 1 << 30
 	// marginDivisor gives the part of the capacity that stays free, for what the count gains before it is repeated.
 	marginDivisor = 8
+	// While drops are postponed, the segments may take postponedLimitFactor times Options.MaxBytes, if memory and disk are free.
+	postponedLimitFactor = 2
 	// diskCheckInterval is how often the node compares its free disk space with what its next checkpoints need.
 	diskCheckInterval = time.Second
 	// diskLimitDuration is how long a lack of disk space limits the segments.
@@ -32,14 +34,13 @@ type limits struct {
 	diskLimitBytes                                        int64
 	diskLimitEnd, nextDiskCheck, nextWarningAt, evictedAt time.Duration
 	evictedBytes                                          uint64
-	// evictedAge is that of the last segment that was evicted.
-	evictedAge time.Duration
 }
 
-// getLimit returns the memory that the segments may take now, and what sets it.
-func (s *Store) getLimit() (limitBytes int64, cause string) {
+// getLimit returns the memory that the segments may take now, and what sets it. factor multiplies the configured limit.
+func (s *Store) getLimit(factor int64) (limitBytes int64, cause string) {
 	capacity := s.Memory.GetCapacity()
-	limitBytes, cause = cmp.Or(s.MaxBytes, capacity/defaultCapacityDivisor, defaultMaxBytes), "--change-retention-bytes"
+	configuredBytes := cmp.Or(s.MaxBytes, capacity/defaultCapacityDivisor, defaultMaxBytes)
+	limitBytes, cause = factor*min(configuredBytes, math.MaxInt64/factor), "--change-retention-bytes"
 	if freeBytes := max(s.Memory.GetFreeBytes()-capacity/marginDivisor, 0); freeBytes < limitBytes {
 		limitBytes, cause = freeBytes, "free memory"
 	}
@@ -55,7 +56,7 @@ func (s *Store) dropExpiredSegments() {
 		for count < len(l.segments) && s.Clock.Now-l.segments[count].trimmedAt >= s.Duration {
 			count++
 		}
-		if count > 0 {
+		if count > 0 && s.prepareDrop(l) {
 			l.isEvicted = false
 			s.expireBefore(l, l.segments[count-1].End)
 		}
@@ -121,39 +122,55 @@ func (s *Store) chooseFloors(excessBytes int64) (floors map[*retainedLog]uint64,
 
 // ApplyLimits drops the node's oldest segments until the others fit. It must follow each count of the memory.
 func (s *Store) ApplyLimits() {
-	totalBytes := s.CountBytes()
-	if totalBytes == 0 {
-		return
+	if s.evictSegments(false) {
+		s.evictSegments(true)
 	}
-	limitBytes, cause := s.getLimit()
+}
+
+// evictSegments applies the limit, or the hard limit that admits no postponement. It reports whether it has postponed a drop.
+func (s *Store) evictSegments(isHardLimit bool) (hasPostponed bool) {
+	totalBytes, factor := s.CountBytes(), int64(1)
+	if totalBytes == 0 {
+		return false
+	}
+	if isHardLimit {
+		factor = postponedLimitFactor
+	}
+	limitBytes, cause := s.getLimit(factor)
 	if totalBytes <= limitBytes {
-		return
+		return false
 	}
 	floors, trimmedAt := s.chooseFloors(totalBytes - limitBytes)
 	for _, l := range s.logs {
-		l.isEvicted = l.isEvicted || floors[l] > 0
-		s.raiseFloor(l, floors[l])
+		switch {
+		case floors[l] == 0:
+		case s.prepareDrop(l) || isHardLimit:
+			l.isEvicted = true
+			s.raiseFloor(l, floors[l])
+		default:
+			hasPostponed = true
+		}
 	}
-	age := max(s.Clock.Now-trimmedAt, 0)
-	s.evictedAt, s.evictedAge = s.Clock.Now, age
-	s.evictedBytes += uint64(totalBytes - s.CountBytes())
-	if s.Clock.Now >= s.nextWarningAt {
+	evictedBytes, age := totalBytes-s.CountBytes(), max(s.Clock.Now-trimmedAt, 0)
+	s.evictedAt, s.evictedBytes = s.Clock.Now, s.evictedBytes+uint64(evictedBytes)
+	if evictedBytes > 0 && s.Clock.Now >= s.nextWarningAt {
 		s.nextWarningAt = s.Clock.Now + warningInterval
 		s.Logger.Warn("dropping changes before the end of --change-retention", "age", age.Round(time.Second), "limit", cause,
 			"limit_bytes", limitBytes)
 	}
+	return hasPostponed
 }
 
 // recoverEvictedSegments keeps a passing lack of memory or disk from costing a stream its cursor when the tile returns to the node.
 func (s *Store) recoverEvictedSegments() {
-	limitBytes, _ := s.getLimit()
+	limitBytes, _ := s.getLimit(1)
 	if s.Clock.Now-s.evictedAt < recoveryDelay || s.CountBytes() >= limitBytes/2 {
 		return
 	}
 	for _, l := range s.logs {
 		if l.isEvicted && l.isActive {
 			l.isEvicted = false
-			s.write(stored.Entry{Type: stored.EntryRetainOnly, Tile: l.tile, Span: stored.Span{End: math.MaxUint64}}, 0)
+			s.write(l.makeRetainOnly(stored.Span{End: math.MaxUint64}), 0)
 		}
 	}
 }

@@ -29,16 +29,16 @@ type OldestSearch struct {
 	// Offset precedes no result. IsWithinRecord reports that it is no result itself.
 	Offset         uint64
 	IsWithinRecord bool
-	// WaitsForReplicas selects ErrOutOfReach instead of a result that omits what a silent replica may have.
-	WaitsForReplicas bool
+	// RefusesGaps keeps the stream waiting for an absent replica even while the owner drops later changes; see waits.go.
+	RefusesGaps bool
+	// HasSkippedReplica reports that the result omits what such a replica may have.
+	HasSkippedReplica bool
 }
 
 // remoteRead fetches the bytes of a tile from request.Offset on. It has ended once it has data, or no more nodes to ask.
 type remoteRead struct {
 	fetch
 	data []byte
-	// age is that of the segment from which data is.
-	age time.Duration
 	// hasBusyNode reports that a replica could not tell yet whether it has the bytes.
 	hasBusyNode bool
 	// nextFloor is the lowest floor above request.Offset of this replica and those that have answered.
@@ -68,13 +68,13 @@ func (s *Store) pollRemoteRead(l *retainedLog, offset uint64) *remoteRead {
 		byteCount := min(max(s.remoteWindowBytes-s.countRequestedBytes(), minRemoteReadBytes), maxRemoteReadBytes)
 		missing := stored.Span{Start: offset, End: min(added.nextFloor, offset+uint64(byteCount))}
 		added.request = wire.RetainedFetch{Tile: l.tile, Lineage: replica.Lineage, Missing: missing, Offset: offset}
-		added.nodes = s.Replicas.ListOtherReplicas(l.tile)
+		added.nodes = s.listRemoteSources(l)
 		index, s.remoteReads = len(s.remoteReads), append(s.remoteReads, added)
 		s.askNextRemoteNode(added)
 	}
 	r := s.remoteReads[index]
 	r.usedAt = s.Clock.Now
-	if s.advanceRemoteRead(r); len(r.nodes) > 0 {
+	if s.advanceRemoteRead(l, r); len(r.nodes) > 0 {
 		return nil
 	}
 	return r
@@ -85,7 +85,7 @@ func (s *Store) removeRemoteRead(ended *remoteRead) {
 }
 
 // readRemotely is Read for an offset below the floor.
-func (s *Store) readRemotely(l *retainedLog, offset uint64, maxBytes int) ([]byte, error) {
+func (s *Store) readRemotely(l *retainedLog, offset uint64, maxBytes int, refusesGaps bool) ([]byte, error) {
 	r := s.pollRemoteRead(l, offset)
 	if r == nil {
 		return nil, ErrCopying
@@ -98,7 +98,7 @@ func (s *Store) readRemotely(l *retainedLog, offset uint64, maxBytes int) ([]byt
 	switch {
 	case len(data) > 0:
 		return data, nil
-	case (r.hasSilentNode || r.hasBusyNode) && offset >= l.expiredEnd:
+	case (r.hasSilentNode || r.hasBusyNode) && offset >= l.expiredEnd && s.decideWait(l, refusesGaps):
 		return nil, ErrOutOfReach
 	}
 	return nil, ErrTrimmed
@@ -106,9 +106,6 @@ func (s *Store) readRemotely(l *retainedLog, offset uint64, maxBytes int) ([]byt
 
 // searchRemotely moves search to the oldest unexpired reset point that a replica in reach has below end, or else to end or beyond.
 // It fails like FindOldest.
-//
-// A replica that has dropped changes too counts only if it keeps them twice as long as this node. The stream has a gap either way, and
-// would begin with what that replica drops next, which it may lose before it has read it.
 func (s *Store) searchRemotely(l *retainedLog, end uint64, search *OldestSearch) error {
 	if search.Offset < l.expiredEnd {
 		search.Offset, search.IsWithinRecord = l.expiredEnd, false
@@ -118,13 +115,15 @@ func (s *Store) searchRemotely(l *retainedLog, end uint64, search *OldestSearch)
 		if r == nil {
 			return ErrCopying
 		}
-		isMarginal := search.Offset > l.expiredEnd && l.isEvicted && r.age < 2*s.evictedAge
-		if len(r.data) > 0 && !search.IsWithinRecord && !isMarginal {
+		if len(r.data) > 0 && !search.IsWithinRecord {
 			break
 		}
 		s.removeRemoteRead(r)
-		if search.WaitsForReplicas && len(r.data) == 0 && (r.hasSilentNode || r.hasBusyNode) {
-			return ErrOutOfReach
+		if len(r.data) == 0 && (r.hasSilentNode || r.hasBusyNode) {
+			if s.decideWait(l, search.RefusesGaps) {
+				return ErrOutOfReach
+			}
+			search.HasSkippedReplica = true
 		}
 		search.Offset, search.IsWithinRecord = r.nextFloor, false
 	}
@@ -132,11 +131,11 @@ func (s *Store) searchRemotely(l *retainedLog, end uint64, search *OldestSearch)
 }
 
 // advanceRemoteRead repeats a request that has timed out, and asks again for retryDelay if a replica was busy.
-func (s *Store) advanceRemoteRead(r *remoteRead) {
+func (s *Store) advanceRemoteRead(l *retainedLog, r *remoteRead) {
 	switch {
 	case len(r.nodes) == 0:
 		if len(r.data) == 0 && r.hasBusyNode && s.Clock.Now < r.createdAt+retryDelay {
-			r.nodes, r.hasBusyNode = s.Replicas.ListOtherReplicas(r.request.Tile), false
+			r.nodes, r.hasBusyNode = s.listRemoteSources(l), false
 			s.askNextRemoteNode(r)
 		}
 	case s.Clock.Now < r.deadline:
@@ -169,7 +168,7 @@ func (s *Store) handleRemoteReply(r *remoteRead, reply *wire.RetainedReply) erro
 		s.askNextRemoteNode(r)
 	default:
 		s.adjustRemoteWindow(r, len(reply.Data))
-		r.nodes, r.data, r.age = nil, slices.Clone(reply.Data), reply.Age
+		r.nodes, r.data = nil, slices.Clone(reply.Data)
 	}
 	return nil
 }

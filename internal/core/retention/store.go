@@ -44,6 +44,8 @@ type Replicas interface {
 	DescribeReplica(tile cell.TileID) (Replica, bool)
 	// ListOtherReplicas returns the nodes that may hold a replica of tile, other than those that are declared lost.
 	ListOtherReplicas(tile cell.TileID) []topology.NodeID
+	// ListAbsentReplicas returns those that do not follow the log now, or nil unless the node owns tile.
+	ListAbsentReplicas(tile cell.TileID) []topology.NodeID
 	// ListFormerReplicas returns the other nodes that may still hold segments of tile, and the header to send them.
 	ListFormerReplicas(tile cell.TileID) ([]topology.NodeID, *stored.Header)
 	// DescribeFormerReplica has no Lineage. Its CommitEnd is that of the prefix which the replica of tile shares with a log of header.
@@ -127,6 +129,7 @@ func (s *Store) apply(entry *stored.Entry, trimmedAt time.Duration) {
 		l.addData(entry, trimmedAt)
 	case stored.EntryRetainOnly:
 		l.retainOnly(entry.Span)
+		l.expiredEnd = entry.Offset
 	}
 }
 
@@ -178,7 +181,7 @@ func (s *Store) HandleReplacement(tile cell.TileID, keptEnd uint64) {
 		kept.Start = l.floor
 	}
 	l.copyState, l.expiredEnd, l.markedFloor = copyState{}, min(l.expiredEnd, kept.Start), 0
-	s.write(stored.Entry{Type: stored.EntryRetainOnly, Tile: tile, Span: kept}, 0)
+	s.write(l.makeRetainOnly(kept), 0)
 }
 
 // RaiseFloor gives up the bytes of tile before floor, at which the compression was reset.
@@ -196,18 +199,19 @@ func (s *Store) expireBefore(l *retainedLog, floor uint64) {
 
 func (s *Store) raiseFloor(l *retainedLog, floor uint64) {
 	if floor > l.floor {
-		s.write(stored.Entry{Type: stored.EntryRetainOnly, Tile: l.tile, Span: stored.Span{Start: floor, End: math.MaxUint64}}, 0)
+		s.write(l.makeRetainOnly(stored.Span{Start: floor, End: math.MaxUint64}), 0)
 	}
 }
 
 // Read returns up to maxBytes from offset on, which precedes the log of an active replica. After ErrCopying, call it again soon.
-func (s *Store) Read(tile cell.TileID, offset uint64, maxBytes int) ([]byte, error) {
+// refusesGaps is that of OldestSearch.
+func (s *Store) Read(tile cell.TileID, offset uint64, maxBytes int, refusesGaps bool) ([]byte, error) {
 	l := s.logsByTile[tile]
 	if l == nil {
 		return nil, ErrTrimmed
 	}
 	if offset < l.floor {
-		return s.readRemotely(l, offset, maxBytes)
+		return s.readRemotely(l, offset, maxBytes, refusesGaps)
 	}
 	if found := l.findSegment(offset); found != nil {
 		return found.read(nil, offset, found.End, maxBytes), nil
@@ -230,13 +234,17 @@ func (s *Store) FindOldest(tile cell.TileID, logStart uint64, search *OldestSear
 		return search.Offset, nil
 	}
 	oldest := min(max(l.floor, l.blockedEnd), logStart)
-	if search.WaitsForReplicas && oldest > end {
-		return 0, ErrOutOfReach
+	if oldest > end {
+		if s.decideWait(l, search.RefusesGaps) {
+			return 0, ErrOutOfReach
+		}
+		search.HasSkippedReplica = true
 	}
 	if oldest < logStart && l.findSegment(oldest) == nil {
 		s.requestCopy(l, oldest)
 		return 0, ErrCopying
 	}
+	s.postponeDrops(l)
 	return oldest, nil
 }
 
@@ -247,6 +255,7 @@ func (s *Store) check() {
 	s.recoverEvictedSegments()
 	for _, l := range s.logs {
 		s.advanceExpiredEnd(l)
+		s.updateAbsences(l)
 	}
 	s.logs = slices.DeleteFunc(s.logs, func(l *retainedLog) bool {
 		isUnused := !l.isActive && len(l.segments) == 0
@@ -284,7 +293,7 @@ func (s *Store) Capture() iter.Seq[*stored.Entry] {
 			received := *l.incoming
 			segments = append(segments, &received)
 		}
-		clones = append(clones, retainedLog{tile: l.tile, floor: l.floor, segments: segments})
+		clones = append(clones, retainedLog{tile: l.tile, floor: l.floor, expiredEnd: l.expiredEnd, segments: segments})
 	}
 	bufferBytes := min(entryDataBytes, s.CountBytes())
 	return func(yield func(*stored.Entry) bool) {

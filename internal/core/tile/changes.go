@@ -45,9 +45,15 @@ func (t *ownedTile) restateChangeLease() {
 	installed, tile := t.host.Installed, t.section.LocalTile
 	route := installed.Local.GetRoute(tile.ID)
 	isAdded := route != nil && route.CreatedRevision != 0 && !installed.State.IsRestoredTile(tile)
-	if isAdded && installed.Local.ClusterVersion.Supports(version.Changes) {
+	gainedAt, hasGainedLabel := t.GetLabelGainTime()
+	switch {
+	case !installed.Local.ClusterVersion.Supports(version.Changes):
+		t.changes.lease.Restate()
+	case isAdded && t.GetLogStart() == 0:
 		t.changes.lease.BeginBeforeFirstTrim()
-	} else {
+	case hasGainedLabel:
+		t.changes.lease.RestateAfterLabelGain(gainedAt)
+	default:
 		t.changes.lease.Restate()
 	}
 }

@@ -79,7 +79,8 @@ const (
 	EntryRetainTrimmed EntryType = 58
 	// EntryRetainData holds the bytes from Offset on of the segment Span. The segment is retained once its parts have followed each other.
 	EntryRetainData EntryType = 59
-	// EntryRetainOnly drops the retained segments that end at or before Span.Start, or after Span.End.
+	// EntryRetainOnly drops the retained segments that end at or before Span.Start, or after Span.End. The changes before Offset
+	// have expired. 0971154d writes 0 there, and ignores it.
 	EntryRetainOnly EntryType = 60
 )
 

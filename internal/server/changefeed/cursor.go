@@ -6,9 +6,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 )
 
-// A call of all tiles that resumes must tell a tile that was added while the consumer was stopped, whose missing first changes are a
-// loss, from one whose cursor the consumer has dropped. The called node therefore wraps each owner's cursor with a revision: the
-// consumer has been sent a cursor of every tile that was added from its first call up to that revision.
+// A call of all tiles that resumes must tell a tile that was added or labelled while the consumer was stopped, whose missing changes
+// are a loss, from one whose cursor the consumer has dropped. The called node therefore wraps each owner's cursor with a revision: the
+// consumer has been sent a cursor of every tile that entered its scope from its first call up to that revision.
 //
 //	| wrappedCursorFormat: 1 | revision: 8, big-endian | changes.Cursor |
 

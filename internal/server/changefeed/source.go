@@ -85,6 +85,8 @@ type subscription struct {
 	// sentCursor is that of the last part, or zero.
 	sentCursor     changes.Cursor
 	hasSentCatchUp bool
+	// skipsChanges is that of the pages.
+	skipsChanges bool
 }
 
 // Run handles requests and calls send until that fails or ctx ends.
@@ -168,7 +170,10 @@ func (s *Source) subscribe(tile string, message *sheafv1.ChangeSubscription) (er
 	if route == nil || uint64(route.ID) != message.TileId {
 		return newError(connect.CodeUnavailable, "node %q has another topology, which lacks tile %.80q", local.Self.Name, tile)
 	}
-	start := changes.Start{IsFromNow: message.FromNow, TrimmedOffset: message.TrimmedOffset, WaitsForReplicas: message.WaitsForReplicas}
+	start := changes.Start{
+		IsFromNow: message.FromNow, TrimmedOffset: message.TrimmedOffset, WaitsForReplicas: message.WaitsForReplicas,
+		LabelRevision: message.LabelRevision,
+	}
 	if len(message.Cursor) > 0 {
 		start.Cursor, err = changes.ParseCursor(message.Cursor)
 	}
@@ -292,7 +297,7 @@ func (s *Source) readPages(n *node.Node) (results []*subscription, hasMore bool)
 
 func (s *Source) decodePage(polled *subscription) {
 	page, err := polled.page, polled.err
-	polled.page = changes.Page{}
+	polled.page, polled.skipsChanges = changes.Page{}, page.SkipsChanges
 	var encoded []byte
 	if err == nil {
 		err = polled.decoder.Decode(&page, func(change *changes.Change) {
@@ -332,6 +337,9 @@ func (s *Source) addPart(polled *subscription, encoded []byte, cursor changes.Cu
 	part := &sheafv1.ForwardedChanges{SubscriptionId: polled.id, Changes: encoded, Cursor: cursor.Append(nil), CaughtUp: isCaughtUp}
 	if polled.sentCursor == (changes.Cursor{}) && polled.decoder.LacksBeginning() {
 		part.Gap = sheafv1.Gap_GAP_BEFORE_START
+		if polled.skipsChanges {
+			part.Gap = sheafv1.Gap_GAP_TRIMMED
+		}
 	}
 	polled.sentCursor, polled.hasSentCatchUp = cursor, polled.hasSentCatchUp || isCaughtUp
 	s.parts = append(s.parts, part)

@@ -40,6 +40,8 @@ type Config struct {
 	IsInScope      func(*topology.Route) bool
 	AuthorizeTiles func(names []string) error
 	ReleaseTile    func(name string)
+	// HasLabelScope reports that a tile enters the token's scope by gaining a label.
+	HasLabelScope bool
 	// ConfirmNotFound returns nil if local, which lacks a tile or its label, is the cluster's topology, and otherwise a transient error.
 	ConfirmNotFound func(ctx context.Context, local *topology.Local, tile string, notFound error) error
 	// Reserve counts memory until the call ends, and ReserveFeed that of one more feed.
@@ -67,7 +69,7 @@ type Stream struct {
 	documentRevision, changeCount uint64
 	// coveredRevision is that of the cursors that the client is sent. It follows documentRevision while unbegunTiles is empty.
 	coveredRevision uint64
-	// unbegunTiles holds the added tiles that have had no cursor yet.
+	// unbegunTiles holds the tiles that may have entered the call since coveredRevision, and have had no cursor yet.
 	unbegunTiles map[*streamTile]struct{}
 	// namedTiles is Request.Tiles without repetitions.
 	namedTiles []string
@@ -100,8 +102,8 @@ type streamTile struct {
 	isFromNow bool
 	// needsBeginning makes GAP_BEFORE_START count as GAP_TRIMMED, since the consumer was promised changes that may be in that gap.
 	needsBeginning bool
-	// trimmedOffset is that of changes.Start.
-	trimmedOffset uint64
+	// trimmedOffset and labelRevision are those of changes.Start.
+	trimmedOffset, labelRevision uint64
 	// gap is for the next part.
 	gap                       sheafv1.Gap
 	isCaughtUp, isUnreachable bool
@@ -220,11 +222,11 @@ func (s *Stream) handlePart(source *feed, part *sheafv1.ForwardedChanges) error 
 		return nil
 	}
 	if part.Gap == sheafv1.Gap_GAP_BEFORE_START && t.needsBeginning {
-		if !s.Request.AllowGaps {
-			return newError(connect.CodeOutOfRange, "tile %q was added after the stream began, and its first changes are no longer retained; "+
-				"to go on without them, set allowGaps until the tile has a cursor", t.entry.Name)
-		}
 		part.Gap = sheafv1.Gap_GAP_TRIMMED
+	}
+	if part.Gap == sheafv1.Gap_GAP_TRIMMED && !s.Request.AllowGaps {
+		return newError(connect.CodeOutOfRange, "tile %q has no cursor, may have been added or labelled after the stream began, and no longer "+
+			"retains all changes since; to go on without them, set allowGaps until the tile has a cursor", t.entry.Name)
 	}
 	// The part counts as sent, because a failed Send ends the call.
 	part.Gap, part.CaughtUp = cmp.Or(t.gap, part.Gap), part.CaughtUp && !t.isCaughtUp
@@ -250,7 +252,7 @@ func (s *Stream) handleFailure(t *streamTile, part *sheafv1.ForwardedChanges) er
 	case part.Gap == sheafv1.Gap_GAP_UNSPECIFIED:
 		s.Owners.LearnAddress(t.entry, failure.OwnerAddress, failure.OwnerEpoch)
 		s.retryLater(t)
-	case failure.Code == outOfReachCode.String() && !s.Request.AllowGaps:
+	case failure.Code == outOfReachCode.String():
 		s.retryLater(t)
 	case t.cursor == nil:
 		// The oldest changes were dropped before they were read.
@@ -363,7 +365,7 @@ func (s *Stream) subscribe(ctx context.Context, t *streamTile, view *owners.View
 	ownerCursor, _ := splitCursor(t.cursor)
 	target.unsent[t.entry.Name] = &sheafv1.ChangeSubscription{
 		Id: s.lastID, TileId: uint64(t.entry.Route.Load().ID), Cursor: ownerCursor, FromNow: t.isFromNow, TrimmedOffset: t.trimmedOffset,
-		WaitsForReplicas: !s.Request.AllowGaps,
+		WaitsForReplicas: !s.Request.AllowGaps, LabelRevision: t.labelRevision,
 	}
 	return nil
 }

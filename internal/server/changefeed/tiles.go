@@ -71,7 +71,8 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 	if err := s.addTiles(routes, nil, request.FromNow); err != nil {
 		return err
 	}
-	if s.coveredRevision != 0 && !request.FromNow {
+	// Cursors without a revision cover no added tile.
+	if len(request.Cursors) > 0 && !request.FromNow {
 		s.requireBeginnings(routes, s.coveredRevision)
 	}
 	return s.requireNamedTile()
@@ -110,12 +111,15 @@ func (s *Stream) followTopology() error {
 	return s.requireNamedTile()
 }
 
-// requireBeginnings marks the tiles of routes that were created after revision. An older one has only entered the token's scope, or
-// the consumer has dropped its cursor, so its earlier changes are not the consumer's.
+// requireBeginnings marks the tiles of routes that were created after revision. An older one may have gained a label since, which only
+// its owner can tell. Otherwise the consumer has dropped its cursor, so its earlier changes are not the consumer's.
 func (s *Stream) requireBeginnings(routes []*topology.Route, revision uint64) {
 	for _, route := range routes {
-		if t := s.tiles[route.Tile]; route.CreatedRevision > revision {
+		switch t := s.tiles[route.Tile]; {
+		case route.CreatedRevision > revision:
 			t.needsBeginning, s.unbegunTiles[t] = true, struct{}{}
+		case s.HasLabelScope && s.documentRevision > revision:
+			t.labelRevision, s.unbegunTiles[t] = revision+1, struct{}{}
 		}
 	}
 }

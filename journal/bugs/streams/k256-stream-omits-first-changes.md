@@ -23,7 +23,13 @@ whose request cannot tell a late tile from a first read.
 From cluster version 7, the called node wraps the cursors of a call of all tiles with the revision up to which every added tile has had a cursor (`changefeed/cursor.go`). A later tile must have its beginning.
 That revision stands still while an added tile lacks its first cursor, so neither a failed call nor a lost connection hides the gap. The error therefore repeats until one call has `allowGaps`, also if the call was running.
 
-**Limit.** An older tile that gains a token's label retains nothing before its first read, and nothing marks the label's place in its log. An error would end the consumer whenever such a tile had ever been trimmed.
+Cursors from below version 7 have no revision, so every added tile without a cursor must have its beginning. There, the dropped cursor of an added tile, or a first call that was interrupted, can need `allowGaps` once.
 
-**Tests.** `TestAddedTileRetainsItsChangesWithoutAReader`, `TestStreamFailsIfAnAddedTileHasDroppedItsFirstChanges`, `TestResumedStreamFailsIfATileThatWasAddedMeanwhileHasDroppedItsFirstChanges`, `TestStreamOfAllTilesEndsAtANodeThatMissesATopology`,
+**A tile that gains a token's label.** It retained nothing before its first read, and nothing marked the label's place in its log, so later changes could be missing behind `GAP_BEFORE_START`.
+An error for every such tile that had ever been trimmed would have ended consumers at each harmless label. Each replica now remembers its commit offset at the last gain of a label (`replication/label_gain.go`), and the gain counts as a read for the lease.
+The subscription names the cursors' revision, and the owner reports `GAP_TRIMMED` unless it can show that the stream begins before the gain, or that there was none.
+The mark is not stored. After a restart, a move to a new replica or a second gain, the call therefore fails with `out_of_range` even if nothing is missing. A labelled tile retains its log for 15 minutes, as an added one does.
+
+**Tests.** `TestStreamHasTheChangesSinceATileGainedItsLabelOrFails`, `resumed_stream_skips_start_of_added_tile.py` at both versions,
+`TestAddedTileRetainsItsChangesWithoutAReader`, `TestStreamFailsIfAnAddedTileHasDroppedItsFirstChanges`, `TestResumedStreamFailsIfATileThatWasAddedMeanwhileHasDroppedItsFirstChanges`, `TestStreamOfAllTilesEndsAtANodeThatMissesATopology`,
 `TestFirstResponseFromNowWaitsForALateOwner`, `TestLateTileFromNowReportsMissingChangesAsTrimmed`, `TestBacklogPausesWhileTheFirstResponseWaits`.

@@ -46,8 +46,9 @@ type ChangeServiceClient interface {
 	// StreamChanges sends each committed request that writes, from its own tile and in that tile's order. Tiles are not ordered
 	// among each other. Any node serves any tiles, and follows their owners.
 	//
-	// Without allow_gaps, it fails with out_of_range if the changes after a cursor, or the first of a tile that is added after the first call,
-	// are no longer retained, with failed_precondition if a cursor is of another history, and with not_found if a tile is removed.
+	// Without allow_gaps, it fails with out_of_range if the changes after a cursor, or those since a tile was added or got the token's
+	// label after the first call, are no longer retained, with failed_precondition if a cursor is of another history, and with not_found if a
+	// tile is removed.
 	// After unavailable, call again with the last cursors. A node that may lack an added tile ends the call with that.
 	// A running call ends with permission_denied if one of its tiles leaves the token's scope.
 	StreamChanges(context.Context, *v1.StreamChangesRequest) (*connect.ServerStreamForClient[v1.StreamChangesResponse], error)
@@ -102,8 +103,9 @@ type ChangeServiceHandler interface {
 	// StreamChanges sends each committed request that writes, from its own tile and in that tile's order. Tiles are not ordered
 	// among each other. Any node serves any tiles, and follows their owners.
 	//
-	// Without allow_gaps, it fails with out_of_range if the changes after a cursor, or the first of a tile that is added after the first call,
-	// are no longer retained, with failed_precondition if a cursor is of another history, and with not_found if a tile is removed.
+	// Without allow_gaps, it fails with out_of_range if the changes after a cursor, or those since a tile was added or got the token's
+	// label after the first call, are no longer retained, with failed_precondition if a cursor is of another history, and with not_found if a
+	// tile is removed.
 	// After unavailable, call again with the last cursors. A node that may lack an added tile ends the call with that.
 	// A running call ends with permission_denied if one of its tiles leaves the token's scope.
 	StreamChanges(context.Context, *v1.StreamChangesRequest, *connect.ServerStream[v1.StreamChangesResponse]) error

@@ -87,6 +87,14 @@ func (s *Consumer) Disconnect() {
 	}
 }
 
+// CountGaps returns the number of gaps in all tiles, with those at the start of a stream.
+func (s *Consumer) CountGaps() (gapCount int) {
+	for _, t := range s.tiles {
+		gapCount += len(t.gaps)
+	}
+	return gapCount
+}
+
 // Poll reads each tile until it has no more, and returns a tile that has not caught up since the last Disconnect, or "".
 func (s *Consumer) Poll() (waitReason string) {
 	cluster := s.checker.cluster
@@ -166,6 +174,8 @@ func (s *Consumer) handleFailure(route *topology.Route, t *consumedTile, err err
 	failure, _ := errors.AsType[*node.Error](err)
 	switch isTrimmed := errors.Is(err, retention.ErrTrimmed); {
 	case failure != nil && failure.Code == node.CodeUnavailable || isTrimmed && t.cursor == changes.Cursor{}:
+		return
+	case errors.Is(err, retention.ErrOutOfReach) && s.MayBeTrimmed:
 		return
 	case isTrimmed && s.MayBeTrimmed:
 		t.trimmedOffset = t.cursor.Offset

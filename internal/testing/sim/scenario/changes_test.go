@@ -11,7 +11,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/changes"
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/core/retention"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -268,11 +267,14 @@ func TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor(t *testing.T) {
 	s.require(!s.catchesUp(s.consumer, stepTimeout), "the stream to wait")
 	strict, tolerant := s.checker.NewConsumer(), s.checker.NewConsumer()
 	tolerant.MayBeTrimmed = true
-	s.require(s.catchesUp(tolerant, stepTimeout), "a stream with allowGaps and without a cursor to begin")
+	s.require(!s.catchesUp(tolerant, stepTimeout), "a stream with allowGaps and without a cursor to wait")
 	s.require(!s.catchesUp(strict, stepTimeout), "a stream without allowGaps and without a cursor to wait")
 	s.a.Start()
 	s.requireStream(s.consumer)
-	s.requireStream(strict)
+	for _, waiting := range []*promise.Consumer{strict, tolerant} {
+		s.requireStream(waiting)
+		s.require(waiting.CountGaps() == 0, "the waiting stream to begin with the first change")
+	}
 }
 
 // replaceOnlyHolder lets a repair replace a after crashOnlyHolder.
@@ -391,120 +393,6 @@ func TestStreamReadsFromABackupWhatTheOwnerHasEvicted(t *testing.T) {
 		s.requireStream(s.consumer)
 		s.require(getRetainedBytes(s.a) <= freeBytes, "the owner to stay within its limit")
 	}
-}
-
-// startEvictingTile makes limited evict changes after the consumer's cursor. The others retain them.
-func startEvictingTile(t *testing.T, selectLimited func(streamedTile) []*sim.Node) streamedTile {
-	const freeBytes = 400_000
-	s := startStreamedTile(t, func(config *node.Config) { config.ChangeRetentionBytes, config.ChangeRetention = 1<<30, time.Minute })
-	for _, limited := range selectLimited(s) {
-		limited.SetFreeMemory(freeBytes)
-	}
-	for range 8 {
-		s.overwriteKeys()
-	}
-	s.require(isOwner(s.a, "a") && s.a.StateMachine().Summarize().Retained.EvictedBytes > freeBytes, "the owner to evict segments")
-	return s
-}
-
-// readFirstPage returns the first bytes or the error of a stream of the tile at a.
-func (s streamedTile) readFirstPage(start changes.Start) (page changes.Page, err error) {
-	reader := changes.Reader{Start: start}
-	s.require(s.PollUntil(stepTimeout, 20*time.Millisecond, func() bool {
-		if len(page.Data) > 0 || err != nil {
-			return true
-		}
-		s.a.Submit(func(machine *node.Node) {
-			page, err = machine.ReadChanges(s.a.Local.GetRouteByName("a"), &reader, 64<<10)
-		})
-		return false
-	}), "a page or an error")
-	return page, err
-}
-
-// K315.
-func TestStreamWithoutACursorBeginsWithTheOldestChangeOfAnyReplica(t *testing.T) {
-	s := startEvictingTile(t, func(s streamedTile) []*sim.Node { return []*sim.Node{s.a, s.b} })
-	page, err := s.readFirstPage(changes.Start{})
-	s.require(err == nil && page.Offset == 0, "a stream from the start of the log")
-	s.requireStream(s.checker.NewConsumer())
-
-	countRemoteBytes := func(backupFreeBytes int64) uint64 {
-		s.c.SetFreeMemory(backupFreeBytes)
-		s.overwriteKeys()
-		page, _ := s.readFirstPage(changes.Start{})
-		lostReplies := intercept[wire.RetainedReply](s.scenario, nil, nil)
-		ownPage, _ := s.readFirstPage(changes.Start{})
-		s.remove(lostReplies)
-		s.requireStream(s.checker.NewConsumer())
-		s.require(page.Offset > 0, "every replica to have evicted segments")
-		return ownPage.Offset - page.Offset
-	}
-	s.require(countRemoteBytes(1_000_000) > 0, "a stream from the floor of a backup that retains far more")
-	s.a.SetFreeMemory(1_000_000)
-	s.c.SetFreeMemory(1_200_000)
-	for range 16 {
-		s.overwriteKeys()
-	}
-	s.require(countRemoteBytes(1_200_000) == 0, "a stream from the owner's floor if the backup is about to drop its little more")
-}
-
-// K315.
-func TestCursorIsNotTrimmedWhileASilentBackupMayRetainIt(t *testing.T) {
-	s := startEvictingTile(t, func(s streamedTile) []*sim.Node { return []*sim.Node{s.a, s.b} })
-	page, _ := s.readFirstPage(changes.Start{})
-	start := changes.Start{Cursor: changes.Cursor{LogID: page.LogID, Offset: 1}}
-	s.c.Crash()
-	_, err := s.readFirstPage(start)
-	s.require(errors.Is(err, retention.ErrOutOfReach), "a passing error within the retention")
-	for range 13 {
-		s.RunFor(10 * time.Second)
-		_, err = s.readFirstPage(start)
-	}
-	s.require(errors.Is(err, retention.ErrTrimmed) && !errors.Is(err, retention.ErrOutOfReach), "a final error after the retention")
-}
-
-// K384.
-func TestCursorDoesNotWaitForABackupThatIsDeclaredLost(t *testing.T) {
-	s := startEvictingTile(t, func(s streamedTile) []*sim.Node { return []*sim.Node{s.a, s.b} })
-	page, _ := s.readFirstPage(changes.Start{})
-	s.c.Crash()
-	s.awaitOperation(s.DeclareLost(s.c.Machine.Name))
-	requireFinalError := func() {
-		_, err := s.readFirstPage(changes.Start{Cursor: changes.Cursor{LogID: page.LogID, Offset: 1}})
-		s.require(errors.Is(err, retention.ErrTrimmed) && !errors.Is(err, retention.ErrOutOfReach), "a final error")
-	}
-	requireFinalError()
-	s.a.Crash()
-	s.a.Start()
-	s.electFor("a", s.a)
-	s.RunFor(settleTime)
-	requireFinalError()
-}
-
-// K315.
-func TestStreamWithoutACursorWaitsForASilentBackup(t *testing.T) {
-	s := startEvictingTile(t, func(s streamedTile) []*sim.Node { return []*sim.Node{s.a, s.b} })
-	start := changes.Start{WaitsForReplicas: true}
-	s.c.Pause()
-	_, err := s.readFirstPage(start)
-	s.require(errors.Is(err, retention.ErrOutOfReach), "a passing error")
-	s.c.Resume()
-	s.RunFor(5 * time.Second)
-	page, err := s.readFirstPage(start)
-	s.require(err == nil && page.Offset == 0, "a stream from the start of the log")
-}
-
-// K315.
-func TestStreamWithoutACursorDoesNotWaitIfTheOwnerHasEveryChange(t *testing.T) {
-	s := startStreamedTile(t, func(config *node.Config) { config.ChangeRetention = 10 * time.Second })
-	for range 30 {
-		s.overwriteKeys()
-		s.requireStream(s.consumer)
-	}
-	s.a.Crash()
-	s.electFor("a", s.b)
-	s.require(s.catchesUp(s.checker.NewConsumer(), time.Second), "a stream without a cursor to catch up")
 }
 
 func TestDeposedOwnerNeitherJudgesACursorNorKeepsAReader(t *testing.T) {

@@ -618,8 +618,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k343-removed-strip-keeps-its-name](bugs/streams/k343-removed-strip-keeps-its-name.md): K343: the changes of a removed strip named its successor
 - [k374-client-repeats-fragments](bugs/streams/k374-client-repeats-fragments.md): K374: the TypeScript client yielded a large request's writes twice
 - [k384-cursor-waits-for-lost-machine](bugs/streams/k384-cursor-waits-for-lost-machine.md): K384: a trimmed cursor waited for a machine that was declared lost
-- [k386-stream-waits-beyond-retention](bugs/streams/k386-stream-waits-beyond-retention.md): K386: a stream without a cursor waits beyond the retention
-- [k387-archiver-skips-paused-backup](bugs/streams/k387-archiver-skips-paused-backup.md): K387: the archiver skips what only a paused backup retains
+- [k386-stream-waits-beyond-retention](bugs/streams/k386-stream-waits-beyond-retention.md): K386: a stream without a cursor waited beyond the retention
+- [k387-archiver-skips-paused-backup](bugs/streams/k387-archiver-skips-paused-backup.md): K387: the archiver skipped what only a paused backup retained
 
 ### tests
 

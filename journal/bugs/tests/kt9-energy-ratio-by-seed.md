@@ -4,6 +4,6 @@
 
 **Symptom.** `TestDefaultPolicyHalvesTheEnergyIntegral` requires a ratio of 0.5. At 847c05bd, 22 of the seeds 1 to 24 have 0.46 or less, seed 12 has 0.51, and seed 17 has 0.60.
 
-**Cause.** The ratio depends on the seed's traffic, and moves with any change of the random sequence. [The scheduler's record](../../decisions/gossip-scheduler.md) has the ten variants that were measured; every version that was run on many seeds had one or two above a half.
+**Cause.** The ratio depends on the seed's traffic, and moves with any change of the random sequence. [The scheduler's record](../../decisions/gossip-scheduler.md) has the variants that were measured; each chosen one had one or two seeds above a half.
 
 **Not changed.** The limit and the seed are as before. The manual promises the order, not this ratio.

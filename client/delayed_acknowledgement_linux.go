@@ -17,8 +17,6 @@ import (
 type delayingConnection struct {
 	net.Conn
 	socket syscall.RawConn
-	// peeker is nil on an older kernel.
-	peeker *peekingReader
 }
 
 // delayAcknowledgements wraps the TCP connections that dial opens.
@@ -30,14 +28,11 @@ func delayAcknowledgements(dial dialFunction) dialFunction {
 			return connection, err
 		}
 		socket, _ := tcpConnection.SyscallConn() // It fails only for a nil connection.
-		return delayingConnection{connection, socket, newPeekingReader(socket)}, nil
+		return delayingConnection{connection, socket}, nil
 	}
 }
 
 func (c delayingConnection) Read(buffer []byte) (int, error) {
-	if c.peeker != nil && !c.peeker.hasEnded && len(buffer) > 0 {
-		return c.peeker.Read(buffer)
-	}
 	size, err := c.Conn.Read(buffer)
 	_ = c.socket.Control(disableQuickAcknowledgements) // It fails only for a closed connection.
 	return size, err

@@ -22,6 +22,8 @@ On 24 machines, alternating every 5 s, a node received 2,510 packets a second wi
 
 ## Peeking
 
+This was removed, because it [could close the receive window for good](../bugs/clients-and-watches/k412-peeked-bytes-close-window.md). Commit 847c05bd has it.
+
 After [the deltas](delta-responses.md), bare acknowledgements were still a quarter of the segments. That rule applies only to a read that empties the socket. The client therefore reads with `MSG_PEEK` and `SO_PEEK_OFF`,
 and discards the bytes once four segments are unacknowledged. The counts are for each node and second, in two runs of that file's layout.
 

@@ -288,6 +288,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k340-joined-pages-lose-unconfirmed](bugs/clients-and-watches/k340-joined-pages-lose-unconfirmed.md): K340: the Go client's `ReadTile` dropped `OwnerUnconfirmed`
 - [k359-probes-of-blocked-seeds](bugs/clients-and-watches/k359-probes-of-blocked-seeds.md): K359: the TypeScript client's detour around blocked ports took 6 s instead of 2
 - [k402-refused-write-looked-like-backlog](bugs/clients-and-watches/k402-refused-write-looked-like-backlog.md): K402: One refused write delayed the Go client's writes to the tile's other strips
+- [k412-peeked-bytes-close-window](bugs/clients-and-watches/k412-peeked-bytes-close-window.md): K412: the Go client deadlocked its connection during a large response
 - [k61-clients-kept-isolated-node](bugs/clients-and-watches/k61-clients-kept-isolated-node.md): K61: clients stayed at a node that was cut off
 - [k67-refusing-strip-blocked-others](bugs/clients-and-watches/k67-refusing-strip-blocked-others.md): K67: a refusing strip held up a Go client's other strips
 - [k86-paused-go-watch](bugs/clients-and-watches/k86-paused-go-watch.md): K86: a Go client that was paused while its watch opened agreed on old events

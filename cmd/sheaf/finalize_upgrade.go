@@ -94,6 +94,9 @@ func listVersionRows(status *sheafv1.GetClusterStatusResponse) (rows [][]string)
 	if status.ClusterVersion < uint32(version.Highest) {
 		description += "; once no node is outdated, run 'sheaf cluster finalize-upgrade'"
 	}
+	if !version.Cluster(status.ClusterVersion).Supports(version.OrderedAgreement) {
+		description += "; until then, reads of an overlap with a third tile's write are unsettled"
+	}
 	rows = append(rows, []string{"cluster version", description})
 	if len(status.OutdatedNodes) > 0 {
 		rows = append(rows, []string{"outdated nodes", formatShortList(status.OutdatedNodes)})

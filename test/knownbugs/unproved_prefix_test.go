@@ -10,9 +10,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -77,27 +75,4 @@ func simulateNewOwnerCutOff(t *testing.T, hasTrigger bool) string {
 		c.RunFor(time.Second)
 	}
 	return c.describeUnsettledJunction(keyCount + 1)
-}
-
-// simulateGapBeforeFinalization cuts t1 off as soon as t2 has a part of its request of 1 MB.
-// It expects t2-t3 not to be agreed on that part. The trigger is cluster version 5.
-func simulateGapBeforeFinalization(t *testing.T, hasTrigger bool) string {
-	const keyCount = 500
-	options := sim.NewOptions(1)
-	if hasTrigger {
-		options.ClusterVersion = version.Lowest
-	}
-	c := startClusterWith(t, options, junctionGroups, junctionEntries...)
-	var writes []node.Write
-	for index := range keyCount {
-		writes = append(writes, node.Write{Key: c.resolveSharedKey("t1", fmt.Sprint(index)), Value: cell.NewText(strings.Repeat("x", 2000))})
-	}
-	c.commitBatch("t1", writes...)
-	c.waitUntil("t2 to learn a write of t1", func() bool { return c.countSharedCells("t2") > 0 })
-	c.cutOffFirstTile()
-	c.RunFor(settleTime)
-	if result := c.readOverlap("t3", "t2-t3"); result.Status == node.StatusAgreed && len(result.Cells)%keyCount != 0 {
-		return fmt.Sprintf("t2-t3 is agreed on %d of the %d writes of one request", len(result.Cells), keyCount)
-	}
-	return ""
 }

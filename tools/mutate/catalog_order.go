@@ -25,9 +25,9 @@ var orderMutations = []mutation{
 		"TestFinalizationWaitsForTheProofsOfEarlierWrites",
 	},
 	{
-		"enforce-with-latch", "A gap unsettles its overlaps before the cluster version", agreementDirectory + "marks.go",
-		"e.tile.tracker.IsEnforced() && ", "",
-		"TestFinalizationWaitsForTheProofsOfEarlierWrites",
+		"agree-without-marks", "A third tile's writes are agreed before the finalization", orderDirectory + "earlier_writes.go",
+		"o.shown.seen != 0 && !isOfOverlap", "false && !isOfOverlap",
+		"TestPartOfARequestIsNotAgreedBeforeTheFinalization",
 	},
 	{
 		"restore-without-marks", "A restored log has no proof of its writes", restorerDirectory + "translator.go",

@@ -10,11 +10,11 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// P3(d) begins with the cluster version. A tile that then held a third tile's earlier writes without their proof (package order)
-// would be unsettled until it heard from that tile. The proofs therefore travel between the latch and the revision:
+// A tile that holds a third tile's earlier writes without their proof (package order) is unsettled until it hears from that tile.
+// The proofs travel between the latch and the revision, so no such wait outlasts the command:
 //
 //	controller -> nodes   any datagram                   the latch spreads, and tiles begin to send and log marks
-//	tile -> tile          Exchange(marks)                a gap does not unsettle an overlap yet
+//	tile -> tile          Exchange(marks)                each writer's mark closes the gap of its earlier writes
 //	node -> controller    Report(HasProvedWrites)        the logs of its tiles have a proof for each writer whose writes they hold
 //	controller            commits the cluster version    once the owner of each tile of a wide strip has reported that
 //

@@ -253,6 +253,7 @@ func (n *Node) advance() {
 	n.link.SendFragments()
 	n.store.TrimHistory()
 	n.countMemoryIfDue()
+	n.tiles.FollowLatch()
 	n.broadcaster.Flush()
 	n.engine.Flush()
 	for pass := 0; pass < maxLoopbackPasses && n.link.HasLoopback(); pass++ {

@@ -2,16 +2,37 @@ package order
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// Writes from before the finalization or from a snapshot have no sequence. Their proofs must be in the logs before a gap
-// unsettles anything, since the tile that could give them later may be out of reach by then.
+// Writes from before the finalization or from a snapshot have no sequence. Until the finalization begins, nothing shows whether
+// a tile holds a third tile's requests whole, so no view with such a write is reported as agreed. Afterwards the write is a gap
+// until its origin's proof arrives.
 
-// Enforce makes gaps unsettle the tile's overlaps. It must run once the cluster version supports version.OrderedAgreement.
-func (t *Tracker) Enforce() { t.isEnforced = true }
+// Enforce makes gaps unsettle the tile's overlaps. It must run together with EnableWideStrips.
+func (t *Tracker) Enforce() {
+	if !t.isEnforced {
+		t.isEnforced, t.enforcedAt = true, t.clock.Now
+	}
+}
+
+// HasUnorderedWrites reports that a round of overlap which began at beganAt may have agreed on a part of a third tile's requests.
+func (t *Tracker) HasUnorderedWrites(overlap *topology.LocalOverlap, beganAt time.Duration) bool {
+	if t.isEnforced && beganAt >= t.enforcedAt {
+		return false
+	}
+	return slices.ContainsFunc(overlap.Strips, func(strip *topology.LocalStrip) bool {
+		s := t.strips[strip.Index]
+		return s != nil && IsWide(s.cells) && slices.ContainsFunc(s.origins, func(o *originState) bool {
+			member := s.cells.FindOrigin(o.id)
+			isOfOverlap := o == s.own || member != nil && !member.IsFormer() && member.Tile == overlap.NeighbourID
+			return o.shown.seen != 0 && !isOfOverlap
+		})
+	})
+}
 
 // IsEnforced reports that Enforce has run.
 func (t *Tracker) IsEnforced() bool { return t.isEnforced }

@@ -52,7 +52,9 @@ type Tracker struct {
 	// wide keeps its sequences, since its members would otherwise trust an outdated complete when it becomes wide again.
 	strips       []*Strip
 	enabledCount int
-	isEnforced   bool
+	// isEnforced has been set since the node time enforcedAt.
+	isEnforced bool
+	enforcedAt time.Duration
 	// unlogged lists the origins whose accepted progress exceeds the logged one.
 	unlogged []*originState
 	// owner is nil unless the tracker runs.

@@ -167,7 +167,6 @@ func (h *Host) FollowTopology() {
 
 // Advance takes one step of the reads that build long results.
 func (h *Host) Advance() {
-	h.followLatch()
 	h.Engine.EndOverdueReads()
 	h.pages.advance(maxFlushPageCells)
 	h.advanceListings()

@@ -12,6 +12,8 @@ import (
 type pendingRead struct {
 	tile        *ownedTile
 	consistency Consistency
+	// omitsCells is set for a survey, which reports only whether the two sides are equal.
+	omitsCells bool
 	// pendingCount counts the rounds, the confirmation and the caller, who ends with completeOne.
 	pendingCount           int
 	isDecided, isConfirmed bool
@@ -101,6 +103,8 @@ func (r *pendingRead) describeRound(endpoint *agreement.Endpoint, outcome *agree
 	case outcome.Reason == agreement.ReasonOwnerUnconfirmed || outcome.Version != 0 && !outcome.View.IsReadable():
 		*outcome = agreement.Outcome{Reason: agreement.ReasonTimeout}
 	case outcome.Version != 0 && r.tile.hasOverdueValue(outcome.BeganAt, endpoint.Overlap.Strips...):
+		*outcome = agreement.Outcome{Reason: agreement.ReasonBacklog}
+	case outcome.Version != 0 && !r.omitsCells && r.tile.sequences.HasUnorderedWrites(endpoint.Overlap, outcome.BeganAt):
 		*outcome = agreement.Outcome{Reason: agreement.ReasonBacklog}
 	}
 	if outcome.Version == 0 {

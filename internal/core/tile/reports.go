@@ -123,7 +123,7 @@ func (s *OverlapSurvey) readOverlaps(t *ownedTile, timeout time.Duration) (readC
 			return 0
 		}
 	}
-	r, outcomes := new(pendingRead), make([]agreement.Outcome, len(endpoints))
+	r, outcomes := &pendingRead{omitsCells: true}, make([]agreement.Outcome, len(endpoints))
 	s.pendingCount++
 	r.begin(t, Consistency{AllowsStale: true}, timeout, func() {
 		for index := 0; t.isActive && index < len(outcomes); index++ {

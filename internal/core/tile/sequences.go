@@ -18,12 +18,10 @@ func (t *ownedTile) startSequences() {
 	}
 }
 
-// followClusterVersion begins to mark the writes to wide strips with the finalization, and to enforce their order at its end.
+// followClusterVersion marks the writes to wide strips, and enforces their order, from the beginning of the finalization on.
 func (t *ownedTile) followClusterVersion() {
 	if t.host.usesMarks() {
 		t.sequences.EnableWideStrips()
-	}
-	if t.host.isOrdered() {
 		t.sequences.Enforce()
 	}
 }
@@ -34,8 +32,9 @@ func (h *Host) isOrdered() bool {
 	return h.Installed.Local.ClusterVersion.Supports(version.OrderedAgreement)
 }
 
-// followLatch runs in each flush, because any goroutine may set the latch.
-func (h *Host) followLatch() {
+// FollowLatch must run in each flush before the endpoints send, because any goroutine may set the latch. A reply to a latched
+// neighbour then has no version for a view with a gap.
+func (h *Host) FollowLatch() {
 	if h.isLatched || !h.Node.IsLatched() {
 		return
 	}

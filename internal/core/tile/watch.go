@@ -261,7 +261,7 @@ func (w *Watch) handleOutcome(watched *watchedOverlap, outcome *agreement.Outcom
 	event := WatchEvent{Digest: outcome.View.Digest.Low ^ watched.definition, Expiry: outcome.BeganAt + w.request.Timeout}
 	event.OverlapState = w.describeOutcome(watched, outcome)
 	watched.isOverdue = outcome.Version != 0 && w.tile.hasOverdueValue(outcome.BeganAt, watched.overlap.Strips...)
-	if watched.isOverdue {
+	if watched.isOverdue || outcome.Version != 0 && w.tile.sequences.HasUnorderedWrites(watched.overlap, outcome.BeganAt) {
 		event.OverlapState = w.describeOutcome(watched, &agreement.Outcome{Reason: agreement.ReasonBacklog})
 	}
 	if shared, isShared := watched.subscription.(*agreement.Subscription); isShared {

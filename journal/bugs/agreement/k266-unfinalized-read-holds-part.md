@@ -1,17 +1,25 @@
-# K266: before the finalization, an agreed read of a wide strip holds a part of a request
+# K266: before the finalization, an agreed read of a wide strip held a part of a request
 
-**Found by** an independent model-run test of the manual's caveats. It is open, and concerns only cluster version 5, that of 6f7d712.
+**Found by** an independent model-run test of the manual's caveats. It concerns only cluster version 5, that of 6f7d712.
 
 **Symptom.** Every node ran the new release, with no fault. An agreed read had a part of the 9,000 keys of one request.
 
-**Cause.** Only the [sequences of requests](../../decisions/ordered-agreement.md) show a gap, and they need cluster version 6.
-
-**Why it is not fixed.** These options were weighed, and none was built.
+**Cause.** Only the [sequences of requests](../../decisions/ordered-agreement.md) show a gap, and they need the finalization.
 
 | Option | Result |
 |---|---|
 | Send the sequences once all nodes run the new release | They must be in the logs too, or a failover shows the part as proved. 6f7d712 cannot read those, so the cluster could not go back (P13). |
-| Keep them in memory, and report a strip as unsettled after a failover | Nothing could prove it again while one tile's owner runs 6f7d712, and each step of an upgrade is a change of owner. |
-| Report every wide strip as unsettled until the finalization | No dispatcher could act on one during an upgrade, against P13. |
+| Keep them in memory | A relay on 6f7d712 drops them, so this helps only once no node is outdated. The operator can then finalize. |
+| Prove by the watermark, which 6f7d712 has | It covers only writes that are 20 s old, and timestamps do not follow the order of requests. |
+| Report every wide strip as unsettled | Too much: a version includes a view of both of its tiles, so their own writes need no proof. |
+| Report an overlap as unsettled once it has held a third tile's write | Chosen. |
 
-**Tests.** `unfinalized_read_holds_part_of_request.py` and `gap_before_finalization` in `test/knownbugs` are expected to fail.
+**Fix.** Until the finalization begins, reads and watches of such an overlap are unsettled with `BACKLOG`. Its rounds still run, so the cells converge as before.
+A gap is enforced from the latch on, and no longer from the cluster version, so that no moment is left without one of the two rules.
+`sheaf status` names the cause and the command. Its survey lists no cell and still reports whether both sides are equal, so `status --wait` serves a rolling restart.
+
+**Cost.** During an upgrade from 6f7d712, a dispatcher holds on every overlap with a wide strip that a third tile has written, with its border, from the restart of its tile's owner until the finalization.
+An upgrade from 0971154d at cluster version 6 pays nothing. A node that still runs an earlier release answers as that release does.
+
+**Tests.** `TestPartOfARequestIsNotAgreedBeforeTheFinalization`. The simulator now checks P3(d) at every cluster version. Its probe of P8 accepts this answer before the finalization only,
+and until the latch only from a round that has succeeded. Two scenarios that expected the former answer while the command waits now expect the gap.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -13,7 +14,7 @@ import (
 type commitOrder struct {
 	// tick counts the submissions and the commits that the checker has seen.
 	tick int
-	// unfinalizedNodes holds the nodes whose stored cluster version lacks P3(d). unfinalizedUntil is when one last ended or was finalized.
+	// unfinalizedNodes holds the nodes whose stored cluster version lacks version.OrderedAgreement. unfinalizedUntil is when one last ended or was finalized.
 	unfinalizedNodes map[*sim.Node]bool
 	unfinalizedUntil time.Duration
 }
@@ -65,6 +66,20 @@ func (c *Checker) isOrderedSince(start time.Duration) bool {
 	return c.unfinalizedUntil == 0 || start > c.unfinalizedUntil
 }
 
+// IsUnsettledByUnorderedWrites reports that P3(d) permits the answer of a read of an overlap that began at start: the upgrade from
+// version.Lowest was not finalized, and a third tile has written one of the overlap's wide strips.
+func (c *Checker) IsUnsettledByUnorderedWrites(read *Read, start time.Duration) bool {
+	if read.Err != nil || read.Reason != agreement.ReasonBacklog || c.isOrderedSince(start) {
+		return false
+	}
+	overlap := read.Overlap
+	return slices.ContainsFunc(c.listKeys(overlap.Strips), func(history *keyHistory) bool {
+		own, neighbour := history.getOrigin(overlap.Tile, overlap.Tile.ID), history.getOrigin(overlap.Tile, overlap.NeighbourID)
+		return overlap.Tile.StripsByName[trimQualifier(history.Strip)].IsWide() &&
+			slices.ContainsFunc(history.writes, func(write *Write) bool { return write.origin != own && write.origin != neighbour })
+	})
+}
+
 // findListedWrite returns the write of a live entry, or nil for a delete that was never acknowledged.
 func (c *Checker) findListedWrite(history *keyHistory, entry cell.Entry) *Write {
 	if entry.Value.Kind != cell.KindDeleted {
@@ -89,9 +104,6 @@ type stripRequest struct {
 // checkOrdered checks P3(d) for the writes that seen lists, in a version that was agreed after seen.start. Each of coveredKeys
 // must hold the rest of their requests, and what their tiles have committed earlier.
 func (c *Checker) checkOrdered(seen observation, coveredKeys []*keyHistory) {
-	if !c.isOrderedSince(seen.start) {
-		return
-	}
 	if cause, missing := c.findMissingWrite(seen.cells, seen.keys, coveredKeys); missing != nil {
 		c.cluster.Failf("P3(d): %s reports version %d of %s with %v, but with %s = %s, which lacks %v from the same or an earlier request",
 			seen.Overlap.Tile.Name, seen.Version, seen.Overlap.Name, cause, missing.Key, c.formatRegister(seen.cells[missing.Key]), missing)

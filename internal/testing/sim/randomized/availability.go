@@ -155,8 +155,11 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 		p.cluster.Schedule(retryDelay, func() { p.readOverlaps(overlaps) })
 		return
 	}
+	start := p.cluster.Now()
 	p.checker.ReadOverlap(query, func(read *promise.Read) {
-		if read.Status == node.StatusAgreed || slices.ContainsFunc(overlap.Strips, p.awaitsExemptCells) {
+		// Until the finalization begins, the round must still succeed, which ends the read before its timeout.
+		isUnordered := p.checker.IsUnsettledByUnorderedWrites(read, start) && (p.cluster.Now() < start+query.Timeout || query.Node.IsLatched())
+		if read.Status == node.StatusAgreed || isUnordered || slices.ContainsFunc(overlap.Strips, p.awaitsExemptCells) {
 			p.readOverlaps(overlaps[1:])
 		} else {
 			p.cluster.Schedule(retryDelay+p.timeout/1000, func() { p.readOverlaps(overlaps) })

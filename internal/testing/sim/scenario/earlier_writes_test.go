@@ -26,12 +26,29 @@ func beginFinalizationWithoutWriter(t *testing.T) (junction, *sim.Operation) {
 	return s, operation
 }
 
+// K266: t2-t3 was agreed on the part.
+func TestPartOfARequestIsNotAgreedBeforeTheFinalization(t *testing.T) {
+	s := startJunction(t, makeThreeTileFile(1), version.Lowest, useScarceBudgets)
+	s.checker.StartWatch("t2")
+	s.checker.StartWatch("t3")
+	s.commitKeys("t2", "line", "second", 1)
+	s.commitKeys("t3", "line", "third", 1)
+	s.requireAgreedCount(2)
+	s.cutOffFirstTile()
+	s.requireGap()
+	s.failOver()
+	s.requireGap()
+	s.requireConvergence()
+	s.finalizeUpgrade()
+	s.requireAgreedCount(partedKeyCount + 2)
+}
+
 // K206: t2-t3 was unsettled from the finalization until t1 returned.
 func TestFinalizationWaitsForTheProofsOfEarlierWrites(t *testing.T) {
 	s, operation := beginFinalizationWithoutWriter(t)
-	s.requireAgreedCount(2)
+	s.requireGap()
 	s.failOver()
-	s.requireAgreedCount(2)
+	s.requireGap()
 	s.Network.Heal()
 	s.awaitOperation(operation)
 	s.isolate(s.listNodes("abc")...)

@@ -210,7 +210,7 @@ func TestFinalizationEndsTheAgreementOnAPartOfARequest(t *testing.T) {
 	operation := s.FinalizeUpgrade()
 	s.RunFor(settleTime)
 	s.cutOffFirstTile()
-	s.require(s.read("t2", "t2-t3").Status == node.StatusAgreed, "the previous release's answer before the end of the finalization")
+	s.requireGap()
 	s.checker.StartWatch("t2")
 	s.checker.StartWatch("t3")
 	gossip := s.cutGossip("a")

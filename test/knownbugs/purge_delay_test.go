@@ -62,57 +62,11 @@ func (c simulatedCluster) describeLatePurges(tile string) string {
 	return ""
 }
 
-// simulatePurgeOnLongStrip deletes at the middle tile. The trigger is a line of 240 tiles instead of 20.
+// simulatePurgeOnLongStrip deletes at the first tile. The trigger is a line of 1,000 tiles instead of 20.
 func simulatePurgeOnLongStrip(t *testing.T, hasTrigger bool) string {
 	tileCount := 20
 	if hasTrigger {
-		tileCount = 240
+		tileCount = 1000
 	}
-	return startDelayedLine(t, tileCount).describeLatePurges(fmt.Sprint("t", tileCount/2))
-}
-
-// simulatePurgeOfContendedKey expects the purge of one tile's deleted reading to reach a line of 12 tiles within 1 s.
-// The trigger is that the other tiles have written the key at once, instead of 100 ms apart.
-func simulatePurgeOfContendedKey(t *testing.T, hasTrigger bool) string {
-	const tileCount, maxConvergenceTime = 12, time.Second
-	entries := []string{"t0@a"}
-	for index := 1; index < tileCount; index++ {
-		entries = append(entries, fmt.Sprintf("t%d@%c", index, "abc"[index%3]), fmt.Sprintf("t%d-t%d", index-1, index))
-	}
-	file, options := makeFile(1, "abc", entries...), sim.NewOptions(1)
-	file.Fields[0].Supersedes = "own"
-	options.Configure = func(config *node.Config) { config.PurgeDelay = 100 * time.Millisecond }
-	c := startClusterFrom(t, options, file)
-	inspectRegister := func(index int) cell.Register {
-		tile := fmt.Sprint("t", index)
-		return c.GetOwner(tile).StateMachine().InspectTiles().InspectCell(c.resolveSharedKey(tile, "key"))
-	}
-	areRegistersEqual := func() bool {
-		for index := 1; index < tileCount; index++ {
-			if inspectRegister(index) != inspectRegister(0) {
-				return false
-			}
-		}
-		return true
-	}
-	for index := 1; index < tileCount; index++ {
-		tile := fmt.Sprint("t", index)
-		write := node.Write{Key: c.resolveSharedKey(tile, "key"), Value: cell.NewText(tile)}
-		request := &node.WriteRequest{Tile: write.Strip.Tile, Writes: []node.Write{write}}
-		request.Done = func(_ node.WriteResults, err error) { c.requireNoError(err) }
-		if c.GetOwner(tile).Submit(func(stateMachine *node.Node) { stateMachine.Write(request) }); !hasTrigger {
-			c.RunFor(100 * time.Millisecond)
-		}
-	}
-	c.waitUntil("every tile to hold all readings", func() bool {
-		return inspectRegister(0).Summarize().LiveCount == tileCount-1 && areRegistersEqual()
-	})
-	c.commitBatch("t0", node.Write{Key: c.resolveSharedKey("t0", "key"), Value: cell.Deleted})
-	c.waitUntil("t0 to purge its delete", func() bool { return inspectRegister(0).HasOnlyValues() })
-	purgedAt := c.Now()
-	c.waitUntil("the registers to converge", areRegistersEqual)
-	if duration := c.Now() - purgedAt; duration > maxConvergenceTime {
-		return fmt.Sprintf("the purge reached all tiles after %v, expected at most %v", duration, maxConvergenceTime)
-	}
-	return ""
+	return startDelayedLine(t, tileCount).describeLatePurges("t0")
 }

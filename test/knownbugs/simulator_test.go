@@ -20,7 +20,6 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"restarts_without_controller": withControl(simulateRestartsWithoutController),
 	"purge_at_full_tile":          withControl(simulatePurgeAtFullTile),
 	"purge_on_long_strip":         withControl(simulatePurgeOnLongStrip),
-	"purge_of_contended_key":      withControl(simulatePurgeOfContendedKey),
 	"revert_with_memory":          withControl(simulateRevertWithMemory),
 	"freeze_after_lag":            withControl(simulateFreezeAfterLag),
 	"cancelled_backlog":           withControl(simulateCancelledBacklog),

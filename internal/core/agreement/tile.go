@@ -172,7 +172,7 @@ func (e *Endpoint) addChange(c *section.Cell, previous cell.Register, delivery D
 		e.scheduleComparison(lossTimeout)
 	}
 	switch {
-	case c.Strip.IsContended(c, now):
+	case c.Strip.IsContended(c, now) && (isLazy || !isPurge(c.Register(), previous)):
 		isLazy = true
 		e.scheduleComparison(lazyTimeout)
 	case isLazy && c.Register().IsEmpty():
@@ -189,6 +189,14 @@ func (e *Endpoint) addChange(c *section.Cell, previous cell.Register, delivery D
 	e.backlog.Add(c, previous, isLazy, now)
 	e.hasUnsentCells = e.hasUnsentCells || !isLazy
 	e.markDirty()
+}
+
+// isPurge reports that register has a higher floor than previous, and no further write. No collector broadcasts such a change.
+func isPurge(register, previous cell.Register) bool {
+	for range register.ListGainedOrigins(previous) {
+		return false
+	}
+	return register.GetFloor() > previous.GetFloor()
 }
 
 // scheduleComparison lets the participant wait half as long again, so that one exchange serves both sides.

@@ -26,6 +26,9 @@ import (
 const (
 	// ticksPerDelay is how often in the purge delay a tile with garbage acts, and repeats its requests.
 	ticksPerDelay = 20
+	// A delete waits for the delay, for the strip's next target, and for two passes over its spanning tree. Those take seconds on a
+	// strip of more than maxShortStripSize tiles, which therefore has longStripTargetsPerDelay targets in each delay, not one.
+	maxShortStripSize, longStripTargetsPerDelay = 32, 4
 	// maxEntryCount is the number of superseded entries in a register above which a write replaces them with a floor.
 	maxEntryCount = 3
 	// maxCellSerial leaves a tile time to get a new owner epoch, which numbers its cells anew.

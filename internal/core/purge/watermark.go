@@ -119,15 +119,18 @@ func (p *Purger) HandleTree(strip *section.Strip) {
 	}
 }
 
-// computeTarget returns the latest multiple of the delay that is at least minAge old, or 0. All tiles of the strip thus
+// computeTarget returns the latest multiple of the strip's target interval that is at least minAge old, or 0. All tiles of the strip thus
 // ask for the same targets. The strip's ID sets the phase, which spreads the watermarks of a city over time.
 func (p *Purger) computeTarget(strip *section.Strip, minAge time.Duration) uint64 {
 	delay, wallClock := uint64(p.delay.Microseconds()), p.owner.GetCheckedWallClock(p.getTick())
 	if wallClock <= 2*delay {
 		return 0
 	}
-	limit := wallClock - uint64(minAge.Microseconds())
-	return limit - (limit+uint64(strip.ID)%delay)%delay
+	limit, interval := wallClock-uint64(minAge.Microseconds()), delay
+	if len(strip.Members) > maxShortStripSize {
+		interval = max(delay/longStripTargetsPerDelay, 1)
+	}
+	return limit - (limit+uint64(strip.ID)%delay)%interval
 }
 
 func (p *Purger) raiseTarget(strip *section.Strip, s *stripState) {

@@ -14,6 +14,13 @@
 
 **Cost.** A writer whose clock is over 10 minutes ahead has all its dated writes refused.
 
-**Not covered.** A time up to 10 minutes ahead blocks its key until then. A tile without a backup has only one clock, and refuses nothing. A key that is already blocked needs one write without `observedAtMs`, as the refusal says.
+**What is left, and why no rule ends it.** A time up to 10 minutes ahead blocks its key until then. A key that is already blocked needs one write without `observedAtMs`, as the refusal says.
+The replicas get the same bytes at the same clock readings in these two histories:
+
+1. The sensor's clock is 5 minutes ahead for one reading, and right for the next.
+2. The sensor's clock is right, those of the replicas are 5 minutes behind, and the second request is an old reading that was delayed.
+
+In the second history the contract requires that the second write is refused, also after the first has expired. Only a refusal of the first write avoids the block, and that refuses every reading of a sensor whose clock stays ahead.
+A lower limit therefore only trades a block that ends by itself for a refusal that does not. Every tile that accepts a write has a backup, so the limit always applies.
 
 **Tests.** `TestFutureObservationIsRefusedAndBlocksNothing`, `TestOneSlowClockNeitherRefusesNorReordersObservations`.

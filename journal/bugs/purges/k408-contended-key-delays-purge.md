@@ -1,4 +1,4 @@
-# K408: the purge of a deleted reading spreads slowly on a contended key
+# K408: the purge of a deleted reading spread slowly on a contended key
 
 **Found by** one of 20,000 randomized runs with fresh seeds, 18000000006536. Only the simulator has shown it.
 
@@ -10,6 +10,8 @@ With a longer wait the run passes every other check, so no write was lost and no
 A purge that leaves live readings has no broadcast: `PublishPurge` leaves it to the overlaps. At each hop it therefore waits for another message, or for `lazyTimeout`: 400 ms, or 600 ms on the participant's side.
 A change that reaches a tile after its 2 s is sent at once. Both mechanisms are in 0971154d.
 
-**Not fixed.** No fix has been tried. `addChange` could send a change at once if it only raises the floor. With many deleted readings that might bring back the hop-by-hop cost that the collector avoids, which needs measuring. The check is unchanged, and this seed fails it.
+**Fix.** `addChange` sends a change at once if no broadcast carries it, it raises the floor, and it adds no write. A contended write still waits for its collector.
 
-**Test.** The simulation `purge_of_contended_key` is expected to fail: on a healthy line of 12 tiles the purge takes 1.64 s with each of five seeds, and as long on 0971154d. If the tiles have written 100 ms apart, it takes about 40 ms.
+**Cost.** Such a purge takes the messages that it takes on any other key.
+
+**Test.** `TestPurgeOfAContendedReadingSpreadsAtOnce` allows 200 ms on a line of 12 tiles, where the purge took 1.6 s.

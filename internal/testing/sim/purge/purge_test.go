@@ -20,7 +20,7 @@ const (
 	forgetDuration = 2*purgeDelay + 8*time.Second
 )
 
-// line is a row of tiles, each on a machine of its own. All share the strip "line", neighbours share "pair<index>",
+// line is a row of tiles, on the machines in turn. All share the strip "line", neighbours share "pair<index>",
 // and the first has the private strip "own".
 type line struct {
 	*sim.Cluster
@@ -29,13 +29,17 @@ type line struct {
 
 func compileLine(t *testing.T, generation uint64, tileCount, nodeCount int) *topology.Topology {
 	t.Helper()
+	return compileFile(t, makeLineFile(generation, tileCount, nodeCount))
+}
+
+func makeLineFile(generation uint64, tileCount, nodeCount int) *topology.File {
 	file := &topology.File{FormatVersion: topology.FormatVersion, ClusterID: "line", Generation: generation, Fields: []topology.FieldSpec{{Name: "speed", Type: "integer"}}}
 	for index := range nodeCount {
 		name := fmt.Sprintf("n%03d", index)
 		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: name, Machine: name, PeerAddress: fmt.Sprint("127.0.0.1:", 7000+index), ClientAddress: fmt.Sprint("127.0.0.1:", 9000+index)})
 	}
 	for index := range tileCount {
-		file.Tiles = append(file.Tiles, topology.TileSpec{Name: getTileName(index), Node: file.Nodes[index].Name})
+		file.Tiles = append(file.Tiles, topology.TileSpec{Name: getTileName(index), Node: file.Nodes[index%nodeCount].Name})
 		if pair := fmt.Sprint("pair", index-1); index > 0 {
 			file.Overlaps = append(file.Overlaps, topology.OverlapSpec{
 				Name: pair, Tiles: []string{getTileName(index - 1), getTileName(index)}, Strips: []topology.StripSpec{{Name: "line"}, {Name: pair}},
@@ -43,6 +47,11 @@ func compileLine(t *testing.T, generation uint64, tileCount, nodeCount int) *top
 		}
 	}
 	file.Tiles[0].PrivateStrips = []string{"own"}
+	return file
+}
+
+func compileFile(t *testing.T, file *topology.File) *topology.Topology {
+	t.Helper()
 	compiled, err := topology.Compile(file)
 	if err != nil {
 		t.Fatal(err)

@@ -232,7 +232,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k150-move-refuses-writes](bugs/agreement/k150-move-refuses-writes.md): K150: a planned move refuses writes to a border with many unlogged cells
 - [k152-busy-strip-keeps-others-open](bugs/agreement/k152-busy-strip-keeps-others-open.md): K152: one busy strip kept a tile's other strips open
 - [k264-age-starts-again](bugs/agreement/k264-age-starts-again.md): K264: a value's age started again, and it stayed fresh and agreed
-- [k266-unfinalized-read-holds-part](bugs/agreement/k266-unfinalized-read-holds-part.md): K266: before the finalization, an agreed read of a wide strip holds a part of a request
+- [k266-unfinalized-read-holds-part](bugs/agreement/k266-unfinalized-read-holds-part.md): K266: before the finalization, an agreed read of a wide strip held a part of a request
 - [k284-future-observation](bugs/agreement/k284-future-observation.md): K284: one reading from the future blocked its key
 - [k34-follower-residuals](bugs/agreement/k34-follower-residuals.md): K34: the energy omitted what only a follower knew
 - [k341-added-ttl-unsettles](bugs/agreement/k341-added-ttl-unsettles.md): K341: adding a TTL unsettled overlaps for that long
@@ -450,7 +450,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k170-bulk-write-delays-purges](bugs/purges/k170-bulk-write-delays-purges.md): K170: a bulk write delays purges
 - [k171-long-strip-delays-purges](bugs/purges/k171-long-strip-delays-purges.md): K171: purges on a long strip take more than 45 s
 - [k306-recurring-key-blocks-removal](bugs/purges/k306-recurring-key-blocks-removal.md): K306: a recurring key keeps purged cells in memory
-- [k408-contended-key-delays-purge](bugs/purges/k408-contended-key-delays-purge.md): K408: the purge of a deleted reading spreads slowly on a contended key
+- [k408-contended-key-delays-purge](bugs/purges/k408-contended-key-delays-purge.md): K408: the purge of a deleted reading spread slowly on a contended key
 - [k6-departure-loses-watermark](bugs/purges/k6-departure-loses-watermark.md): K6: a purged value returned after tiles left its strip
 - [k73-starved-purges](bugs/purges/k73-starved-purges.md): K73: one unreachable neighbour stopped the purges of other strips
 - [late-purge-of-a-reused-key](bugs/purges/late-purge-of-a-reused-key.md): A key that was deleted again was purged late

@@ -7,7 +7,7 @@ package server
 //     for its own, and by writePipeline.acceptRequest for every write. A token without a scope costs one nil check there.
 //  3. While a stream or a multiplexed connection is open, streamRegistry repeats 1 and 2 after each change of the tokens or labels.
 //  4. The client decides how long its body takes, and how long a read waits. admitCall therefore repeats 1 once it has buffered a
-//     body, and scopeInterceptor repeats 1 and 2 before the response of a unary read.
+//     body, and scopeInterceptor repeats 1 and 2 before the response of a unary read. The multiplexer repeats 2 before each of its own.
 
 import (
 	"context"
@@ -151,10 +151,6 @@ func (s *Server) authenticate(bearer string) (*access.Token, error) {
 		return nil, newAccessError(connect.CodeUnauthenticated, "the token is of the cluster with identity %s, expected %s",
 			topology.FormatIdentity(named.Origin), topology.FormatIdentity(local.Origin))
 	case token != nil && named.Origin == local.Origin && subtle.ConstantTimeCompare(hash[:], token.Hash[:]) == 1:
-		if s.isUnconfirmedCopy != nil && s.isUnconfirmedCopy() {
-			return nil, newAccessError(connect.CodeUnavailable, "node %q runs on a copy of its data directory, which may lack revocations, and accepts "+
-				"no named token until the controller has confirmed it; start two replicas of the cluster state", local.Self.Name)
-		}
 		if s.isUnconfirmedCopy != nil && s.isUnconfirmedCopy() {
 			return nil, newAccessError(connect.CodeUnavailable, "node %q runs on a copy of its data directory, which may lack revocations, and accepts "+
 				"no named token until the controller has confirmed it; start two replicas of the cluster state", local.Self.Name)

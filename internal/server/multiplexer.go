@@ -270,11 +270,15 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 		m.releaseReply(&reply{callBytes: callBytes})
 		return err
 	}
-	startTime := s.backend.Now()
+	startTime, token := s.backend.Now(), m.caller.token
 	s.queue.submitRead(queuedRead{start: start, arrivalTime: startTime, done: func(result readResult, err error) {
 		s.limits.nodeCalls.Release(1)
 		response := reply{kind: multiplex.KindResponse, callID: callID, appendPayload: result.appendResponse, isDelta: isDelta, baseChecksum: baseChecksum}
-		if size := result.estimateSize(); size >= minCountedBytes {
+		if err == nil {
+			// The read may have waited, and so hold values that were written after the tile lost the token's label.
+			err = checkTile(token, s.owners.Topology(), message.GetTile())
+		}
+		if size := result.estimateSize(); err == nil && size >= minCountedBytes {
 			response.responseBytes, err = size, m.responseMemory.Reserve(size)
 		}
 		if err != nil {

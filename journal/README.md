@@ -658,6 +658,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k292-certificate-of-another-host](bugs/tokens-and-credentials/k292-certificate-of-another-host.md): A machine got the certificate of another host (K292)
 - [k336-go-client-keeps-replaced-token](bugs/tokens-and-credentials/k336-go-client-keeps-replaced-token.md): The Go client kept a token that had been replaced (K336)
 - [k338-stalled-token-function](bugs/tokens-and-credentials/k338-stalled-token-function.md): A stalled token function blocked the TypeScript client (K338)
+- [k413-multiplexed-read-outlasts-label](bugs/tokens-and-credentials/k413-multiplexed-read-outlasts-label.md): K413: a multiplexed read returned values from after its tile had left the token's scope
 
 ### topology-changes
 

@@ -121,11 +121,18 @@ func meterArrival(request *http.Request) *arrival.Meter {
 	if request.ProtoMajor == 1 {
 		return &plaintext.Arrivals
 	}
-	// net/http exports no stream ID. TestWriteBehindAFullPipelineDoesNotStartLate fails if a release of Go moves it.
-	streamID := reflect.ValueOf(request.Body).Elem().FieldByName("stream").Elem().FieldByName("id").Uint()
-	reader := &arrival.Reader{ReadCloser: request.Body, Log: plaintext.GetStreamLog(uint32(streamID))}
+	reader := &arrival.Reader{ReadCloser: request.Body, Log: plaintext.GetStreamLog(getStreamID(request))}
 	request.Body = reader
 	return &reader.Meter
+}
+
+// getStreamID takes a request whose body is still that of net/http, and returns 0 for HTTP/1.
+func getStreamID(request *http.Request) uint32 {
+	if request.ProtoMajor == 1 {
+		return 0
+	}
+	// net/http exports no stream ID. TestWriteBehindAFullPipelineDoesNotStartLate fails if a release of Go moves it.
+	return uint32(reflect.ValueOf(request.Body).Elem().FieldByName("stream").Elem().FieldByName("id").Uint())
 }
 
 // endRequestIfIdle is the server's http.Server.ConnState.

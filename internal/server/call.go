@@ -58,6 +58,8 @@ type call struct {
 	unreservedBytes int
 	// arrivals dates the messages of body. Only the goroutine of the handler may use it.
 	arrivals *arrival.Meter
+	// streamID is that of a bidirectional stream over HTTP/2, and otherwise 0.
+	streamID uint32
 	// arrivalTime is that of a unary call's request, and otherwise zero. The goroutines that relay a write read it too.
 	arrivalTime time.Time
 	// reservedBytes is what the call holds of callBytes, which is limits.callBytes.
@@ -156,6 +158,9 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 		current := &call{writer: &corkedWriter{ResponseWriter: writer, endDecoding: func() {}, mayOmitHeaders: mayOmitHeaders(request)}, callBytes: s.limits.callBytes}
 		current.authorization, current.forwardMode = request.Header.Get("Authorization"), request.Header.Get(sheafv1.ForwardHeader)
 		current.isForJSON = isJSON(request) || request.Header.Get(peer.JSONHeader) != ""
+		if kind == bidiStreamCall {
+			current.streamID = getStreamID(request)
+		}
 		current.arrivals = meterArrival(request)
 		current.body = &meteredBody{source: request.Body, maxBytes: getRequestLimit(request), quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
 		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes.Limit); current.gzipBody != nil {

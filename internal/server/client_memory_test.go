@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -57,7 +58,12 @@ func TestUnreadWriteStreamIsCountedAndEvicted(t *testing.T) {
 		west := startCluster(t).west
 		connection := west.dialRawConnection(t)
 		requireNoError(t, connection.startCall("POST", sheafv1connect.SheafServiceWriteStreamProcedure, "Content-Type", "application/grpc"))
-		connection.sendMessage(t, newWestRequest(newNoteWrite("k", strings.Repeat("t", 20<<10))), false)
+		request := newWestRequest()
+		for index := range 1000 { // The response has about 20 KiB.
+			request.Writes = append(request.Writes, newNoteWrite(strconv.Itoa(index), "t"))
+		}
+		connection.sendMessage(t, request, false)
+		time.Sleep(time.Second)
 		west.checkEviction(t, west.server.limits.responseBytes)
 	})
 }

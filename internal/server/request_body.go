@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +35,9 @@ type meteredBody struct {
 	buffer, readAhead []byte
 
 	messageBytes, reservedBytes int
-	// hasDeadline starts as true, because of http.Server.ReadTimeout.
-	hasDeadline bool
+	// hasDeadline starts as true, because of http.Server.ReadTimeout. The reader changes it under deadlineMutex.
+	hasDeadline   bool
+	deadlineMutex sync.Mutex
 	// err is the error that ended the body, such as io.EOF.
 	err error
 }
@@ -130,15 +132,29 @@ func (b *meteredBody) endMessage() {
 
 func (b *meteredBody) startDeadline() {
 	if !b.hasDeadline {
-		b.hasDeadline = true
-		b.writer.setReadDeadline(time.Now().Add(transferTimeout))
+		b.setDeadline(time.Now().Add(transferTimeout))
 	}
 }
 
 func (b *meteredBody) stopDeadline() {
 	if b.hasDeadline {
-		b.hasDeadline = false
-		b.writer.setReadDeadline(time.Time{})
+		b.setDeadline(time.Time{})
+	}
+}
+
+func (b *meteredBody) setDeadline(deadline time.Time) {
+	b.deadlineMutex.Lock()
+	defer b.deadlineMutex.Unlock()
+	b.hasDeadline = !deadline.IsZero()
+	b.writer.setReadDeadline(deadline)
+}
+
+// extendDeadline is for a message whose rest the node's flow control holds back. Any goroutine may call it.
+func (b *meteredBody) extendDeadline() {
+	b.deadlineMutex.Lock()
+	defer b.deadlineMutex.Unlock()
+	if b.hasDeadline && !b.isEvicted.Load() {
+		b.writer.setReadDeadline(time.Now().Add(transferTimeout))
 	}
 }
 

@@ -123,16 +123,57 @@ func TestFlowControlRefusesNoWrite(t *testing.T) {
 	}
 }
 
+// openSmallWindowStream has the default window of grpc-go.
+func openSmallWindowStream(t *testing.T, n *testNode) writeTransport {
+	transport := n.grpcClient.Transport.(*http.Transport).Clone()
+	t.Cleanup(transport.CloseIdleConnections)
+	transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
+	n.client = sheafv1connect.NewSheafServiceClient(&http.Client{Transport: transport}, n.url, connect.WithGRPC())
+	return writeTransportsByName["stream"](t, n)
+}
+
+// K345, K247. The client's window updates stop for longer than the write timeout, as behind the queue of a slow uplink. Each write
+// that has left the client must start meanwhile, and flow control must keep the others there.
+func TestStalledResponsesDelayNoWriteThatHasArrived(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const writeCount, responsesPerStall = 80_000, 25_000
+		west := startCluster(t).west
+		stream := openSmallWindowStream(t, west)
+		var sentCount atomic.Int64
+		var sender sync.WaitGroup
+		defer sender.Wait()
+		sender.Go(func() {
+			for index := range writeCount {
+				stream.send(newPositionWrite("train", int64(index+1)))
+				sentCount.Add(1)
+			}
+		})
+		failureCount := 0
+		for index := range writeCount {
+			if index%responsesPerStall == 0 {
+				time.Sleep(min(west.server.getWriteTimeout()+time.Second, transferTimeout-time.Second))
+				// The client's transport buffers one frame.
+				committed, sent := west.readLocalCells(t)[0].Value.GetInteger(), sentCount.Load()
+				if committed < sent-maxFrameBytes/16 || index == 0 && sent == writeCount {
+					t.Errorf("%d of %d writes are sent and %d committed, expected the client to wait with all sent ones committed", sent, writeCount, committed)
+				}
+			}
+			if stream.receive().Error != nil {
+				failureCount++
+			}
+		}
+		if failureCount > 0 {
+			t.Errorf("%d of %d writes have failed, expected none", failureCount, writeCount)
+		}
+	})
+}
+
 // K345. The client reads slowly, as on a slow link, so the results of a full pipeline need more than the write timeout to leave.
 func TestSlowReaderOfResponsesHasNoWriteRefused(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		const writeCount = 40_000
 		west := startCluster(t).west
-		transport := west.grpcClient.Transport.(*http.Transport).Clone()
-		defer transport.CloseIdleConnections()
-		transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10} // the default of grpc-go
-		west.client = sheafv1connect.NewSheafServiceClient(&http.Client{Transport: transport}, west.url, connect.WithGRPC())
-		stream := writeTransportsByName["stream"](t, west)
+		stream := openSmallWindowStream(t, west)
 		var sender sync.WaitGroup
 		defer sender.Wait()
 		sender.Go(func() {

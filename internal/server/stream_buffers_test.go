@@ -24,7 +24,7 @@ func (n *testNode) leaveBufferBytes(freeBytes int64) (getUsedBytes func() int64,
 }
 
 func TestUnreadStreamBuffersStayWithinTheirLimit(t *testing.T) {
-	const connectionCount, frameCount, freeBytes = 4, 280, 256 << 10
+	const connectionCount, frameCount, freeBytes = 4, 32, 256 << 10
 	for name, directory := range map[string]string{"plain": "", "TLS": t.TempDir()} {
 		t.Run(name, func(t *testing.T) {
 			memnet.RunOnFakeClock(t, func(t *testing.T) {
@@ -34,6 +34,10 @@ func TestUnreadStreamBuffersStayWithinTheirLimit(t *testing.T) {
 				}
 				west := cluster.west
 				getUsedBytes, release := west.leaveBufferBytes(freeBytes)
+				resume := sync.OnceFunc(west.pauseEventLoop(t))
+				defer resume()
+				west.server.limits.pendingWriteBytes.Usage.Add(sharedPendingBytes) // as by other streams
+				defer west.server.limits.pendingWriteBytes.Usage.Add(-sharedPendingBytes)
 				data, err := codec.Binary{}.Marshal(newWestRequest(newNoteWrite("k", strings.Repeat("t", 16_000))))
 				requireNoError(t, err)
 				data = append(envelope.AppendPrefix(nil, 0, len(data)), data...)
@@ -42,7 +46,7 @@ func TestUnreadStreamBuffersStayWithinTheirLimit(t *testing.T) {
 					connection := west.dialRawConnection(t)
 					requireNoError(t, connection.startCall("POST", sheafv1connect.SheafServiceWriteStreamProcedure, headers...))
 					senders.Go(func() { _, _ = io.Copy(io.Discard, connection) })
-					// The stream takes maxStreamPendingBytes, and the rest is within its window. The pauses let the node keep up until then.
+					// The stream takes minStreamPendingBytes, and the rest is within its window. The pauses let the node keep up until then.
 					senders.Go(func() {
 						for count := 0; count < frameCount && connection.framer.WriteData(connection.streamID, false, data) == nil; count++ {
 							time.Sleep(time.Millisecond)
@@ -59,6 +63,7 @@ func TestUnreadStreamBuffersStayWithinTheirLimit(t *testing.T) {
 				}
 				waitUntil(t, "the paused connections are closed", func() bool { return getUsedBytes() <= freeBytes })
 				release()
+				resume()
 				requireNoError(t, west.server.httpServer.Close())
 				senders.Wait()
 			})

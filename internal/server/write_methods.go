@@ -102,8 +102,8 @@ func (s *Server) handleForwardWrites(ctx context.Context, request *sheafv1.Forwa
 	})
 }
 
-// handleWriteStream uses two goroutines, which exchange batches and not messages. This one decodes everything that
-// has arrived and submits it. The other encodes the results and flushes once.
+// handleWriteStream uses three goroutines, which exchange batches and not messages. This one decodes everything that
+// has arrived and submits it. The second encodes the results, and the third sends them.
 func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStream[codec.WriteRequest, codec.Message]) error {
 	current, connection := getCall(ctx), stream.Conn()
 	pipeline := s.newWritePipeline(ctx, current.mayForward())
@@ -123,10 +123,28 @@ func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStre
 	defer cancelInput(nil)
 	defer context.AfterFunc(inputContext, func() { _ = current.body.Close() })()
 
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	sender.Go(func() {
-		cancelInput(pipeline.deliverResults(ctx, func(writes []*pendingWrite) error { return s.sendWriteResponses(current, connection, writes) }))
+	backlog := newResponseBacklog(pipeline.memory)
+	defer getConnection(ctx).plaintext.ControlCredit(current.streamID, backlog.mustWithholdCredit)()
+	outputContext, cancelOutput := context.WithCancel(ctx)
+	defer cancelOutput()
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	senders.Go(func() {
+		defer backlog.endOutput()
+		if err := pipeline.deliverResults(outputContext, func(writes []*pendingWrite) error {
+			return s.encodeWriteResponses(outputContext, backlog, writes)
+		}); err != nil {
+			cancelInput(err)
+		}
+	})
+	senders.Go(func() {
+		defer cancelOutput()
+		cancelInput(backlog.sendResponses(func(responses [][]byte) error {
+			if backlog.mustWithholdCredit() {
+				defer current.body.extendDeadline()
+			}
+			return sendWriteResponses(current, connection, responses)
+		}))
 	})
 	defer pipeline.endInput()
 	defer pipeline.submitReceived()
@@ -191,16 +209,23 @@ func convertReceiveError(err error) error {
 	}
 }
 
-func (s *Server) sendWriteResponses(current *call, connection connect.StreamingHandlerConn, writes []*pendingWrite) (err error) {
-	response, now := acquireResponse((*sheafv1.WriteResponse)(nil)), s.backend.Now()
-	defer releaseResponse(response)
-	current.writer.cork()
-	for _, write := range writes {
-		if write.Err != nil && (isGRPCRetry(current.request) || mayCommitInLaterAttempt(current.request, write.Err, write.getProducerID()) && write.isRepeatableIfHedged()) {
+func (s *Server) encodeWriteResponses(ctx context.Context, backlog *responseBacklog, writes []*pendingWrite) error {
+	request, now := getCall(ctx).request, s.backend.Now()
+	return backlog.appendResponses(ctx, writes, func(buffer []byte, write *pendingWrite) []byte {
+		if write.Err != nil && (isGRPCRetry(request) || mayCommitInLaterAttempt(request, write.Err, write.getProducerID()) && write.isRepeatableIfHedged()) {
 			write.Err = retriedWriteError{write.Err}
 		}
-		response.Data = s.appendStreamResponse(response.Data[:0], write, now)
-		if err = connection.Send(response); err != nil {
+		return s.appendStreamResponse(buffer, write, now)
+	})
+}
+
+func sendWriteResponses(current *call, connection connect.StreamingHandlerConn, responses [][]byte) (err error) {
+	message := acquireResponse((*sheafv1.WriteResponse)(nil))
+	defer releaseResponse(message)
+	current.writer.cork()
+	for _, response := range responses {
+		message.Data = append(message.Data[:0], response...)
+		if err = connection.Send(message); err != nil {
 			break
 		}
 	}

@@ -50,9 +50,9 @@ func (s *frameScanner) getPayloadBytes() int {
 	return int(s.start[0])<<16 | int(s.start[1])<<8 | int(s.start[2])
 }
 
-// scan passes the frames that data completes to visit.
-func (s *frameScanner) scan(data []byte, visit func()) {
-	for len(data) > 0 {
+// scan passes the frames that data completes to visit, with the offset of their end.
+func (s *frameScanner) scan(data []byte, visit func(frameEnd int)) {
+	for totalBytes := len(data); len(data) > 0; {
 		end := frameHeaderBytes
 		if s.frameOffset >= frameHeaderBytes {
 			end += s.getPayloadBytes()
@@ -61,7 +61,7 @@ func (s *frameScanner) scan(data []byte, visit func()) {
 		copy(s.start[min(s.frameOffset, len(s.start)):], data[:size])
 		data, s.frameOffset = data[size:], s.frameOffset+size
 		if s.frameOffset >= frameHeaderBytes && s.frameOffset == frameHeaderBytes+s.getPayloadBytes() {
-			visit()
+			visit(totalBytes - len(data))
 			s.frameOffset = 0
 		}
 	}
@@ -88,11 +88,16 @@ type BufferMeter struct {
 	isClosed      bool
 	streamLogs    map[uint32]*arrival.Log
 	lastStreamID  uint32
+	// Only Write uses the values of streamCredits.
+	streamCredits map[uint32]*streamCredit
 }
 
 // NewBufferMeter returns connection with its buffers counted against limit.
 func NewBufferMeter(connection net.Conn, limit *Limit, getArrivalTime func() time.Time) *BufferMeter {
-	return &BufferMeter{Conn: connection, limit: limit, getArrivalTime: getArrivalTime, hasProgress: wait.NewSignal(), streamLogs: map[uint32]*arrival.Log{}}
+	return &BufferMeter{
+		Conn: connection, limit: limit, getArrivalTime: getArrivalTime, hasProgress: wait.NewSignal(),
+		streamLogs: map[uint32]*arrival.Log{}, streamCredits: map[uint32]*streamCredit{},
+	}
 }
 
 func (m *BufferMeter) Read(buffer []byte) (int, error) {
@@ -102,7 +107,7 @@ func (m *BufferMeter) Read(buffer []byte) (int, error) {
 	}
 	size, err := m.Conn.Read(buffer)
 	if frames := m.skipPreface(buffer[:size]); len(frames) > 0 {
-		m.input.scan(frames, func() {
+		m.input.scan(frames, func(int) {
 			if m.dateReceivedFrame(); m.input.start[3] == frameData {
 				m.addBytes(m.input.getPayloadBytes())
 			}
@@ -133,10 +138,20 @@ func (m *BufferMeter) skipPreface(data []byte) []byte {
 
 // Write counts a WINDOW_UPDATE before it leaves, since the client may be slow to take it.
 func (m *BufferMeter) Write(data []byte) (int, error) {
-	if m.isHTTP2.Load() {
-		m.output.scan(data, m.handleSentFrame)
+	if !m.isHTTP2.Load() {
+		return m.Conn.Write(data)
 	}
-	return m.Conn.Write(data)
+	edit := outputEdit{data: data}
+	m.output.scan(data, func(frameEnd int) {
+		m.handleSentFrame()
+		m.editCredit(&edit, frameEnd)
+	})
+	if edited := edit.getResult(); len(edited) > 0 {
+		if _, err := m.Conn.Write(edited); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
 }
 
 func (m *BufferMeter) handleSentFrame() {

@@ -13,7 +13,7 @@ import time
 from network_cluster import CLIENT_PORT, IS_CONTROL, Cluster, build_topology, run_script, wait_until
 
 DATA, HEADERS, SETTINGS, PING, WINDOW_UPDATE = 0, 1, 4, 6, 8
-END_STREAM, WRITE_COUNT = 1, 60_000
+END_STREAM, WRITE_COUNT = 1, 25_000
 
 
 def encode_field(number: int, value: bytes) -> bytes:
@@ -76,7 +76,7 @@ def check_stream() -> tuple[bool, str]:
     cluster = Cluster(build_topology(3, {"a": 0, "b": 1}, {"ab": ("a", "b", ["border"])}))
     assert wait_until(cluster.is_redundant, 30)
     commands = [
-        "ip link set lo mtu 1500", "tc qdisc add dev lo root handle 1: htb", "tc class add dev lo parent 1: classid 1:4 htb rate 2mbit",
+        "ip link set lo mtu 1500", "tc qdisc add dev lo root handle 1: htb", "tc class add dev lo parent 1: classid 1:4 htb rate 700kbit",
         "tc qdisc add dev lo parent 1:4 pfifo limit 1000",
         f"tc filter add dev lo parent 1: protocol ip u32 match ip protocol 6 0xff match ip dport {CLIENT_PORT} 0xffff flowid 1:4",
     ]

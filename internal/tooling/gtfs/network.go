@@ -21,6 +21,8 @@ type Network struct {
 	tiles         map[string]*topology.TileSpec
 	// The line strips without a route_id, from earlier imports, are indexed by the key in their names.
 	routesByID, routesByKey map[string]*deployedRoute
+	// lineMembers holds the pairs of a line strip and one of its tiles.
+	lineMembers map[[2]string]bool
 }
 
 // deployedRoute holds all parts of a route.
@@ -60,7 +62,7 @@ type Placement struct {
 func NewNetwork(file *topology.File) (*Network, error) {
 	n := &Network{
 		tilesByStopID: map[string]string{}, tiles: map[string]*topology.TileSpec{},
-		routesByID: map[string]*deployedRoute{}, routesByKey: map[string]*deployedRoute{},
+		routesByID: map[string]*deployedRoute{}, routesByKey: map[string]*deployedRoute{}, lineMembers: map[[2]string]bool{},
 	}
 	for _, spec := range file.Tiles {
 		n.tiles[spec.Name] = &spec
@@ -74,6 +76,9 @@ func NewNetwork(file *topology.File) (*Network, error) {
 		for _, strip := range overlap.Strips {
 			if served := n.getRoute(strip.Name, routeIDsByStrip[strip.Name]); served != nil {
 				served.addOverlap(&overlap, &strip, n.tiles[overlap.Tiles[0]], n.tiles[overlap.Tiles[1]])
+				for _, tile := range overlap.Tiles {
+					n.lineMembers[[2]string{strip.Name, tile}] = true
+				}
 			}
 		}
 	}
@@ -132,6 +137,9 @@ func (n *Network) ListLines() map[string]string {
 	}
 	return tilesByStrip
 }
+
+// HasTile reports that tile is on the line strip.
+func (n *Network) HasTile(strip, tile string) bool { return n.lineMembers[[2]string{strip, tile}] }
 
 // getRoute returns nil unless strip is a line.
 func (n *Network) getRoute(strip, routeID string) *deployedRoute {

@@ -161,10 +161,14 @@ func (i *Ingester) writeObservations(ctx context.Context, observations map[strin
 		case observed == v.latest || observed.timeMs != 0 && observed.timeMs == v.latest.timeMs && observed.Strip == v.latest.Strip:
 			report.UnchangedCount++
 		default:
-			writes[observed.Tile] = append(writes[observed.Tile], &sheafv1.Write{
+			write := &sheafv1.Write{
 				Strip: observed.Strip, Field: generate.FieldPosition, Key: key, ObservedAtMs: observed.timeMs,
 				Value: &sheafv1.Value{Kind: &sheafv1.Value_Integer{Integer: observed.Position}},
-			})
+			}
+			if i.hasOrphanedReading(v, observed.Strip) {
+				_ = i.addPrecondition(ctx, observed.Tile, write) // After a failed read, the next observation supersedes that reading.
+			}
+			writes[observed.Tile] = append(writes[observed.Tile], write)
 		}
 	}
 	i.sendWrites(ctx, writes, func(tile string, write *sheafv1.Write, err error) {
@@ -178,6 +182,9 @@ func (i *Ingester) writeObservations(ctx context.Context, observations map[strin
 			return
 		}
 		v.latest = observed
+		if write.Precondition != nil {
+			i.forgetOrphanedReadings(v, write.Strip)
+		}
 		report.WrittenCount++
 		if observed.IsAtStop {
 			report.AtStopCount++
@@ -231,6 +238,11 @@ func (i *Ingester) deleteReadings(ctx context.Context, report *Report) (firstErr
 			case held == holder{v.latest.Tile, v.latest.Strip}, i.mayBeOtherVehicle(v, held.strip):
 			case held.strip == v.latest.Strip && !i.hasOwnReadings:
 				delete(v.holders, held)
+			case held.strip == v.latest.Strip && i.isOrphaned(held):
+			case i.isOrphaned(held):
+				if err := i.deleteOrphanedReadings(ctx, key, held.strip, report); err != nil {
+					firstError = cmp.Or(firstError, fmt.Errorf("delete vehicle %q of the former tile %q: %w", key, held.tile, err))
+				}
 			default:
 				writes[held.tile] = append(writes[held.tile], &sheafv1.Write{Strip: held.strip, Field: generate.FieldPosition, Key: key, Delete: true})
 			}
@@ -240,12 +252,11 @@ func (i *Ingester) deleteReadings(ctx context.Context, report *Report) (firstErr
 		}
 	}
 	i.sendWrites(ctx, writes, func(tile string, write *sheafv1.Write, err error) {
-		if err == nil {
-			report.DeletedCount++
-		} else if connect.CodeOf(err) != connect.CodeNotFound {
+		if err != nil {
 			firstError = cmp.Or(firstError, fmt.Errorf("delete vehicle %q at tile %q: %w", write.Key, tile, err))
 			return
 		}
+		report.DeletedCount++
 		delete(i.vehicles[write.Key].holders, holder{tile, write.Strip})
 	})
 	return firstError

@@ -376,6 +376,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k356-unavailable-line-delays-others](bugs/ingest/k356-unavailable-line-delays-others.md): K356: an unavailable line delayed `ingest` of all others
 - [k357-failed-feed-loses-train](bugs/ingest/k357-failed-feed-loses-train.md): K357: `ingest` deleted the train of a feed that had failed
 - [k375-restart-keeps-train](bugs/ingest/k375-restart-keeps-train.md): K375: after a restart, `ingest` keeps a train that has ended on a route without a line
+- [k415-reading-of-removed-tile](bugs/ingest/k415-reading-of-removed-tile.md): K415: `ingest` left a train for good at a removed station
 
 ### large-requests-and-slow-links
 

@@ -47,6 +47,7 @@ func TestForcedRemovalKeepsNoValueThatALostTileMayHaveDeleted(t *testing.T) {
 	f := startControlledFixture(t, 3, localcluster.Options{RelayNetwork: true})
 	f.runControlCommand("topology", "apply", f.editGeneration(addSouthBorder)).checkSuccess()
 	f.write("east", newPositionWrite("border", "train-7", 5))
+	f.write("south", newPositionWrite("yard", "train-8", 7))
 	f.readAgreed("south", "east-south")
 	lost, deletion := f.selectNodes("n0", "n1", "n2"), client.Delete("border", "position", "train-7")
 	f.Network().Partition(lost.Names(), []string{"n3", "n4", "n5"})
@@ -55,15 +56,19 @@ func TestForcedRemovalKeepsNoValueThatALostTileMayHaveDeleted(t *testing.T) {
 	f.Network().Heal()
 
 	f.runCommand("cluster", "declare-lost", "m0", "m1", "m2", "--address", f.Node("n3").ClientAddress()).checkSuccess()
-	apply := append(f.makeSurvivorApply(topology.TileSpec{Name: "south", Node: "n3", PrivateStrips: []string{"border"}}), "--abandon-writes")
+	apply := append(f.makeSurvivorApply(topology.TileSpec{Name: "south", Node: "n3", PrivateStrips: []string{"border", "yard"}}), "--abandon-writes")
 	f.runCommand(apply...).checkFailure(`strip "border"`, `tile "south"`, `key "train-7"`, "Nothing was applied")
 	checkInteger(t, f.readLocalCells("south"), "border/position/train-7", 5)
 	f.write("south", deletion)
 	f.runCommand(apply...).checkSuccess("generation 3 is applied")
+	checkInteger(t, f.readLocalCells("south"), "yard/position/train-8", 7)
+	checkEqual(t, true, f.readLocalCells("south")["border/position/train-7"].GetValue() == nil)
+	f.write("south", newPositionWrite("border", "train-7", 6))
+	checkInteger(t, f.readLocalCells("south"), "border/position/train-7", 6)
 }
 
-// addSouthBorder adds the tile south on n3, and a strip of which it and east are the founders.
+// addSouthBorder adds the tile south on n3 with a private strip, and a strip of which it and east are the founders.
 func addSouthBorder(file *topology.File) {
-	file.Tiles = append(file.Tiles, topology.TileSpec{Name: "south", Node: "n3"})
+	file.Tiles = append(file.Tiles, topology.TileSpec{Name: "south", Node: "n3", PrivateStrips: []string{"yard"}})
 	file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: "east-south", Tiles: []string{"east", "south"}, Strips: []topology.StripSpec{{Name: "border"}}})
 }

@@ -90,20 +90,34 @@ func TestEmptyNodeFindsItsLastClusterOnAnotherDirectory(t *testing.T) {
 	}
 }
 
-// K242: the record of a cluster in the temporary directory was ignored. 0971154d marks it with a last field.
+// K242: the record of a cluster in the temporary directory was ignored. 0971154d marks it with a last field, the topology file's directory.
 func TestEmptyNodeHeedsTheRecordOfATemporaryCluster(t *testing.T) {
-	store := recordStore{directory: t.TempDir(), dataDirectory: "/tmp/first/n0", isDedicated: true}
-	path := store.getNodePath(recordedAddress)
-	if err := overwriteFile(path, `000000000000000b 0000000000000000 3 "/tmp/first/n0" 4 5 "/tmp/first"`+"\n"); err != nil {
-		t.Fatal(err)
-	}
-	expected := store.newRecord(11, clusterstate.Mark{Generation: 3, Gap: clusterstate.Gap{From: 4, To: 5}})
-	if actual := readRecord(path); actual != expected {
-		t.Errorf("the record is %+v, expected %+v", actual, expected)
-	}
-	store.dataDirectory = "/tmp/second/n0"
-	if actual := store.findLastOrigin(recordedAddress); actual != 11 {
-		t.Errorf("the last origin is %d, expected 11", actual)
+	stateDirectory := t.TempDir()
+	t.Setenv("TMPDIR", "/tmp")
+	for name, test := range map[string]struct{ recordedDirectory, dataDirectory string }{
+		"other scratch cluster":            {"/tmp/first/n0", "/tmp/second/n0"},
+		"deployment after a trial":         {"/tmp/first/n0", "/var/lib/sheaf"},
+		"mistyped data directory":          {"/tmp/first/n0", "/tmp/frist/n0"},
+		"other file on an empty directory": {"/tmp/first/n0", "/tmp/first/n0"},
+		"trial after a deployment":         {"/var/lib/sheaf", "/tmp/second/n0"},
+		"moved deployment":                 {"/tmp-data/n0", "/srv/sheaf/n0"},
+	} {
+		store := recordStore{directory: filepath.Join(stateDirectory, name), dataDirectory: test.recordedDirectory, isDedicated: true}
+		byNamespace, byDirectory := store.getPaths(recordedAddress)
+		for _, path := range []string{byNamespace, byDirectory, store.getNodePath(recordedAddress)} {
+			content := fmt.Sprintf("000000000000000b 0000000000000000 5 %q 3 2000 %q\n", test.recordedDirectory, "/tmp/first")
+			if err := overwriteFile(path, content); err != nil {
+				t.Fatal(err)
+			}
+			if actual, expected := readRecord(path), store.newRecord(11, recordedMark); actual != expected {
+				t.Errorf("%s: the record is %+v, expected %+v", name, actual, expected)
+			}
+		}
+		store.dataDirectory = test.dataDirectory
+		if actual := store.findLastOrigin(recordedAddress); actual != 11 {
+			t.Errorf("%s: the last origin is %d, expected 11", name, actual)
+		}
+		checkRecord(t, store, 12, 11)
 	}
 }
 

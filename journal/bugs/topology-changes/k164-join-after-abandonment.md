@@ -10,4 +10,4 @@
 
 **Cost.** It also refuses if the joins have ended, which the cluster state does not show. A strip that 0971154d has left like this waits as before, until it is renamed.
 
-**Test.** `TestLostTilesAreRemovedOnlyIfTheirWritesAreAbandoned`.
+**Tests.** `TestLostTilesAreRemovedOnlyIfTheirWritesAreAbandoned`, and `join_after_abandonment_waits.py`, which runs the five tiles of the symptom as processes and fails at 0971154d.

@@ -34,6 +34,12 @@ func (m Mark) Discards(s *State) bool {
 	return m.lacksGap(s) && (s.Revision > m.Gap.From || slices.ContainsFunc(m.EarlierGaps[:], containsRevision))
 }
 
+// DiscardsAt is Discards for the state from which s has gone on since revision.
+func (m Mark) DiscardsAt(s *State, revision uint64) bool {
+	isLater := func(gap Gap) bool { return gap.To > revision }
+	return m.Discards(&State{Revision: revision, Gaps: slices.DeleteFunc(slices.Clone(s.Gaps), isLater)})
+}
+
 // Contradicts reports that s is an old copy or a discarded one.
 func (m Mark) Contradicts(s *State) bool {
 	return m.IsLaterThan(s, s.Document.Generation) || m.Discards(s)

@@ -89,6 +89,15 @@ func (g *copyGuard) checkDirectory() (err error) {
 	return nil
 }
 
+// selectHandshakeMark returns transport.Config.Mark for the host's mark. A copy that only precedes the record gets none: it counts
+// as rolled back anyway, and the gap of its own restore would look like that of a discarded history until the record has it too.
+func (g *copyGuard) selectHandshakeMark(mark clusterstate.Mark) clusterstate.Mark {
+	if g.isUnconfirmed.Load() && !mark.DiscardsAt(g.loop.node.ClusterState(), g.marker.Revision) {
+		return clusterstate.Mark{}
+	}
+	return mark
+}
+
 // start runs the guard beside the event loop, until stop is called. The first writeMarker must precede the loop, which may store a disk ID.
 func (g *copyGuard) start() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())

@@ -334,8 +334,8 @@ func (d *daemon) openTransport(local *topology.Local, identity *credentials.Peer
 	}
 	config := transport.Config{
 		Topology: local, FileNodes: d.listFileNodes(), HasPortMapping: d.config.PeerListenAddress != "", Identity: identity, Logger: d.logger,
-		Conflicts: d.loop.node, Finalization: d.config.Node.Finalization,
-		Mark: d.identityGuard.getMark(local), IsCopy: d.copyGuard.isUnconfirmed.Load(), IsDiskTrusted: d.config.Node.TrustLocalDisk,
+		Conflicts: d.loop.node, Finalization: d.config.Node.Finalization, IsDiskTrusted: d.config.Node.TrustLocalDisk,
+		Mark: d.copyGuard.selectHandshakeMark(d.identityGuard.getMark(local)), IsCopy: d.copyGuard.isUnconfirmed.Load(),
 	}
 	if d.relocation != nil {
 		config.IsRelocated, config.UnmovedPeers = true, d.relocation.unmovedPeers

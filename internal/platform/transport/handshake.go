@@ -134,7 +134,7 @@ func (e *endpoint) transmitInitiation(p *peer) time.Time {
 		preferred := p.addresses.selectAddress(familyIPv4)
 		switch {
 		case !e.admitPacket(p):
-		case !e.mayInitiate():
+		case !e.mayInitiate(p):
 			e.requestInitiation(p)
 		default:
 			e.outbox.pushHandshake(preferred, i.packet)

@@ -64,9 +64,11 @@ func (e *endpoint) recordAcceptance(p *peer) {
 }
 
 // mayInitiate is false while the node may be a copy at another address, and its peers may run the previous release. Those would
-// give it the holder's name for one handshake, so it only asks them to dial its peer_address.
-func (e *endpoint) mayInitiate() bool {
-	return e.isAtOwnAddress || e.finalization.IsSet() || e.isolation == WithoutSessions
+// give it the holder's name for one handshake, so it only asks them to dial its peer_address. If the node's file moves both it and p,
+// it may dial the new address of p, as a relocated node does: only a process with that file listens there.
+func (e *endpoint) mayInitiate(p *peer) bool {
+	haveBothMoved := p.hostPort != p.PeerAddress && e.findOtherAddress(e.self) != ""
+	return e.isAtOwnAddress || e.finalization.IsSet() || e.isolation == WithoutSessions || haveBothMoved
 }
 
 // probeOwnAddress sends a packet that reaches the node itself if address translation leads its peer_address back to it.

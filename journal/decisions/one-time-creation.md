@@ -54,7 +54,7 @@ A record is written only once its state is durable. A creator that was killed in
 That happened in 5 of 48 runs with a kill 3 to 8 ms after the creation.
 
 The creator now writes `prepared ORIGIN` in place of its directory's missing record before it installs the state. That admits a directory of this origin if no record names another, and any other start on the path removes it.
-An ordinary record would not do: after a crash before the state is durable, it would block the next creation. The note never replaces or overrides a record, so a creation with `--abandon` keeps the window, as does a host that keeps no record (K244).
+An ordinary record would not do: after a crash before the state is durable, it would block the next creation. That note never overrode a record, so a creation with `--abandon` kept the window, as did a host that keeps no record, until [K244](../bugs/identity-and-addresses/k244-crash-of-the-creator.md) was fixed.
 
 ## What remains is a first creation
 

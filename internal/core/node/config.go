@@ -48,9 +48,9 @@ type Config struct {
 	OnOwnerChange func(*topology.Route, Ownership)
 	// OnTopologyChange, unless nil, runs before the node uses another topology, with the same restrictions.
 	OnTopologyChange func(*topology.Local)
-	// OnCreation, unless nil, runs before the node installs the first state of a cluster that it creates. It may block, because the
-	// node serves nothing yet, and must not call the node.
-	OnCreation func(origin uint64)
+	// OnFirstState, unless nil, runs when an empty node has created or fetched its first cluster state, before it queues that for its
+	// disk. It may block, because the node serves nothing yet, and must not call the node.
+	OnFirstState func(origin uint64)
 	// WriteAbandonedLogs, unless nil, durably stores a file of package abandonment in the data directory. It runs in a task.
 	WriteAbandonedLogs func(name string, write func(io.Writer) error) error
 	// DialClientPort, unless nil, tests whether a node's client port accepts a connection. It must not block. The

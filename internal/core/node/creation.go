@@ -54,6 +54,12 @@ func (n *Node) stopCreator() {
 	}
 }
 
+// ResumesBootstrap reports that the node has Config.Bootstrap, and a directory with the first revision and nothing else. That holds no more than
+// the empty one on which the flag would create a cluster.
+func (n *Node) ResumesBootstrap() bool {
+	return n.config.Bootstrap && n.installed.State.GetRevision() == 1 && len(n.host.ListStoredTiles()) == 0
+}
+
 // handleMessageWhileEmpty drops everything that concerns a tile.
 func (n *Node) handleMessageWhileEmpty(message link.Message) error {
 	switch message.Type {
@@ -109,9 +115,6 @@ func (n *eventHandler) HandleWithdrawal() { n.judge.PermitFetch() }
 
 // InstallFirstState implements creation.Host.
 func (n *eventHandler) InstallFirstState(state *clusterstate.State) {
-	if n.config.OnCreation != nil {
-		n.config.OnCreation(state.Origin)
-	}
 	n.config.Logger.Info("creating the cluster", "origin", fmt.Sprintf("%016x", state.Origin))
 	n.syncer.Offer(state)
 }

@@ -117,7 +117,12 @@ func (n *eventHandler) HandleReturn(peer *link.Peer) { n.engine.HandleReturn(pee
 
 func (n *eventHandler) HandleRevision(peer *link.Peer) { n.syncer.HandleRevision(peer) }
 
-func (n *eventHandler) OfferState(state *clusterstate.State) { n.installed.Offer(state) }
+func (n *eventHandler) OfferState(state *clusterstate.State) {
+	if n.installed.State == nil && n.config.OnFirstState != nil {
+		n.config.OnFirstState(state.Origin)
+	}
+	n.installed.Offer(state)
+}
 
 func (n *eventHandler) HasCurrentState() bool { return n.reporter.HasCurrentState }
 

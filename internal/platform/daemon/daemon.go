@@ -276,7 +276,7 @@ func (d *daemon) loadNode(ctx context.Context) (disk *diskWriter, err error) {
 	d.config.Node.LoadTopology, d.config.Node.OnTopologyChange, d.config.Node.OnOwnerChange = d.config.File.Load, d.handleTopologyChange, d.owners.Update
 	d.config.Node.TopologyDigest, d.config.Node.DialClientPort = d.config.File.digest, d.dialClientPort
 	d.config.Node.Bootstrap = d.config.Node.Bootstrap && d.identityGuard.mayBootstrap()
-	d.config.Node.Expectation, d.config.Node.OnCreation = d.identityGuard.getExpectation(), d.identityGuard.recordCreation
+	d.config.Node.Expectation, d.config.Node.OnFirstState = d.identityGuard.getExpectation(), d.identityGuard.recordFirstState
 	d.config.Node.WriteAbandonedLogs = d.writeAbandonedLogs
 	d.config.Node.CoreCount = d.loop.usage.usage.CoreCount
 	d.config.Node.RunInParallel = func(task func()) { go task() }

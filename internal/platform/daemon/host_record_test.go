@@ -151,10 +151,20 @@ func TestPreparedOriginAdmitsOnlyTheCreatorsNextStart(t *testing.T) {
 	// A record replaces a prepared origin, and is not replaced by one.
 	prepareOrigin(11)
 	recordOrigin(t, store, 11)
+	checkPreparedOrigin(store, 11, 0)
 	prepareOrigin(12)
 	checkPreparedOrigin(store, 11, 0)
 	checkPreparedOrigin(store, 12, 0)
 	if record := store.readOwnRecord(recordedAddress); record.origin != 11 {
 		t.Errorf("the record is %+v, expected the origin 11", record)
 	}
+
+	// K244: it admits the successor of an abandoned cluster, until a third has run on this host.
+	prepareOrigin(12)
+	checkPreparedOrigin(store, 12, 12)
+	if origin := store.findLastOrigin(recordedAddress); origin != 11 {
+		t.Errorf("an empty node finds the record %d, expected 11", origin)
+	}
+	recordOrigin(t, otherDirectory, 13)
+	checkPreparedOrigin(store, 12, 0)
 }

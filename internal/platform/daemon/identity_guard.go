@@ -86,9 +86,9 @@ func (g *identityGuard) mayBootstrap() bool {
 	return err == nil
 }
 
-// recordCreation is the node's Config.OnCreation. Without it, a creator that crashes before updateRecord would wait for its empty
-// peers, which can get the state only from it.
-func (g *identityGuard) recordCreation(origin uint64) {
+// recordFirstState is the node's Config.OnFirstState. Without it, a node that crashes before updateRecord would be isolated by the record of
+// the abandoned cluster, and a creator would wait for its empty peers, which can get the state only from it.
+func (g *identityGuard) recordFirstState(origin uint64) {
 	g.logRecordError(g.records.writePreparedOrigin(g.file.Self.PeerAddress, origin))
 }
 
@@ -97,9 +97,9 @@ func (g *identityGuard) checkDirectory(local *topology.Local) {
 	preparedOrigin, err := g.records.confirmPreparedOrigin(g.file.Self.PeerAddress, local.Origin)
 	g.logRecordError(err)
 	// The previous release has kept the record under the address in the file.
-	expected := cmp.Or(g.pinnedOrigin, g.records.findOrigin(local.Self.PeerAddress, local.Origin),
-		g.records.findOrigin(g.file.Self.PeerAddress, local.Origin), preparedOrigin)
-	if local.Origin == 0 || local.Origin == expected || expected == 0 && g.hasLastRunIn(local) {
+	expected := cmp.Or(g.pinnedOrigin, preparedOrigin, g.records.findOrigin(local.Self.PeerAddress, local.Origin),
+		g.records.findOrigin(g.file.Self.PeerAddress, local.Origin))
+	if local.Origin == 0 || local.Origin == expected || expected == 0 && (g.hasLastRunIn(local) || g.loop.node.ResumesBootstrap()) {
 		return
 	}
 	// The expected cluster counts as an unconfirmed peer of another cluster, which stops reads of the replicas.

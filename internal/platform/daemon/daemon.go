@@ -72,6 +72,8 @@ type Config struct {
 	// (journal/decisions/wake-ups.md). Turn it on to trace the disk, or if a policy forbids io_uring.
 	DisableIOURing  bool
 	SoftwareVersion string
+
+	beforeConversion func()
 }
 
 type daemon struct {
@@ -277,7 +279,7 @@ func (d *daemon) loadNode(ctx context.Context) (disk *diskWriter, err error) {
 	d.config.Node.TopologyDigest, d.config.Node.DialClientPort = d.config.File.digest, d.dialClientPort
 	d.config.Node.Bootstrap = d.config.Node.Bootstrap && d.identityGuard.mayBootstrap()
 	d.config.Node.Expectation, d.config.Node.OnFirstState = d.identityGuard.getExpectation(), d.identityGuard.recordFirstState
-	d.config.Node.WriteAbandonedLogs = d.writeAbandonedLogs
+	d.config.Node.WriteAbandonedLogs, d.config.beforeConversion = d.writeAbandonedLogs, d.identityGuard.recordConversion
 	d.config.Node.CoreCount = d.loop.usage.usage.CoreCount
 	d.config.Node.RunInParallel = func(task func()) { go task() }
 	d.loop.node = node.New(d.config.Node)

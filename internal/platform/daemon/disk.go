@@ -93,7 +93,7 @@ func (d *diskWrite) countCopiedBytes() (byteCount uint64) {
 // openStore waits, until ctx ends, while the disk has no space for the store's first files. Such a failure replays nothing.
 func openStore(ctx context.Context, config Config, replay func([]byte) error) (*storage.Store, storage.Recovery, error) {
 	identity := storage.Identity{ClusterID: config.Node.Topology.ClusterID, NodeName: config.Node.Topology.Self.Name}
-	options := storage.Options{Finalization: config.Node.Finalization}
+	options := storage.Options{Finalization: config.Node.Finalization, BeforeConversion: config.beforeConversion}
 	var damage error
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		store, recovery, err := storage.Open(config.DataDirectory, identity, options, replay)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -24,10 +23,6 @@ const recordFormat = "%016x %016x %d %q %d %d\n"
 
 // earlierGapFormat holds one of the mark's EarlierGaps. Those lines follow recordFormat, and no earlier release reads them.
 const earlierGapFormat = "gap %d %d\n"
-
-// preparedFormat is a note beside the records while the node stores its first state, which may never become durable. It holds that
-// state's origin, and those of the two records at the time. It restricts no empty node, and no earlier release reads it.
-const preparedFormat = "%016x %016x %016x\n"
 
 // maxInitialNamespaceID is NET_NS_INIT_ID. Earlier kernels give the initial network namespace the ID 1.
 const maxInitialNamespaceID = 7
@@ -153,48 +148,6 @@ func (s *recordStore) readOwnRecord(peerAddress string) hostRecord {
 	return readRecord(byDirectory)
 }
 
-// getPreparedPath returns the file of preparedFormat, or "".
-func (s *recordStore) getPreparedPath(peerAddress string) string {
-	if s.directory == "" {
-		return ""
-	}
-	return s.getPath("prepared", peerAddress, strconv.Quote(s.dataDirectory))
-}
-
-// writePreparedOrigin notes that the empty node is about to store a state of origin, unless the records admit that already.
-func (s *recordStore) writePreparedOrigin(peerAddress string, origin uint64) error {
-	if s.directory == "" || s.findOrigin(peerAddress, origin) == origin {
-		return nil
-	}
-	byNamespace, byDirectory := s.getPaths(peerAddress)
-	content := fmt.Sprintf(preparedFormat, origin, readRecord(byNamespace).origin, readRecord(byDirectory).origin)
-	return overwriteFile(s.getPreparedPath(peerAddress), content)
-}
-
-// confirmPreparedOrigin returns actual, the origin of the data directory, if the previous process there has prepared it and no third
-// cluster has been recorded since, and otherwise 0. It removes any other note, which must not outlast a process that may join another cluster.
-func (s *recordStore) confirmPreparedOrigin(peerAddress string, actual uint64) (prepared uint64, _ error) {
-	var earlierByNamespace, earlierByDirectory uint64
-	content, _ := os.ReadFile(s.getPreparedPath(peerAddress))
-	_, err := fmt.Sscanf(string(content), preparedFormat, &prepared, &earlierByNamespace, &earlierByDirectory)
-	hasNoThirdOrigin := func(path string, earlier uint64) bool {
-		return slices.Contains([]uint64{0, earlier, prepared}, readRecord(path).origin)
-	}
-	byNamespace, byDirectory := s.getPaths(peerAddress)
-	if err == nil && prepared == actual && hasNoThirdOrigin(byNamespace, earlierByNamespace) && hasNoThirdOrigin(byDirectory, earlierByDirectory) {
-		return prepared, nil
-	}
-	return 0, s.removePreparedOrigin(peerAddress)
-}
-
-func (s *recordStore) removePreparedOrigin(peerAddress string) error {
-	path := s.getPreparedPath(peerAddress)
-	if _, err := os.Stat(path); err != nil {
-		return nil
-	}
-	return errors.Join(os.Remove(path), storage.SyncDirectory(s.directory))
-}
-
 // checkWritable returns why no record can be written, or nil.
 func (s *recordStore) checkWritable() error {
 	if s.directory == "" {
@@ -222,7 +175,7 @@ func (s *recordStore) write(peerAddress string, record hostRecord) (err error) {
 	if err != nil {
 		return err
 	}
-	return s.removePreparedOrigin(peerAddress)
+	return errors.Join(s.removeNote(preparedNote, peerAddress), s.removeNote(convertedNote, peerAddress))
 }
 
 // readRecord returns the zero value if the record is missing or incomplete.

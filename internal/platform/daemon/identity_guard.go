@@ -47,6 +47,8 @@ type identityGuard struct {
 	isolation    transport.Isolation
 	// storedPeerAddress is the node's own in its cluster state if its file has renumbered it, and otherwise empty.
 	storedPeerAddress string
+	// isConverted reports that the directory is from a release that kept no record. The host notes that until it has one.
+	isConverted bool
 	// markChanges wakes run.
 	markChanges chan struct{}
 	// isolationReason is nil unless the node is isolated.
@@ -61,6 +63,7 @@ func newIdentityGuard(loop *eventLoop, config *Config) *identityGuard {
 	var err error
 	g.records, err = newRecordStore(config)
 	g.logRecordError(err)
+	_, g.isConverted = g.records.readNote(convertedNote, g.file.Self.PeerAddress)
 	return g
 }
 
@@ -128,9 +131,16 @@ func (g *identityGuard) hasLastRunIn(local *topology.Local) bool {
 		g.storedPeerAddress != "" && g.records.findLastOrigin(g.storedPeerAddress) == local.Origin
 }
 
-// mayPredateRecords reports that state may be from a release that kept no record. Its upgrade stops the cluster, and so ends with a gap.
-func mayPredateRecords(state *clusterstate.State) bool {
-	return len(state.Gaps) == 0 && !state.ClusterVersion.Supports(version.Finalization)
+// recordConversion is storage.Options.BeforeConversion.
+func (g *identityGuard) recordConversion() {
+	g.isConverted = true
+	g.logRecordError(g.records.writeNote(convertedNote, g.file.Self.PeerAddress, ""))
+}
+
+// predatesRecords reports that the node's state is from a release that kept no record. Its upgrade stops the cluster, and so ends with a gap.
+func (g *identityGuard) predatesRecords() bool {
+	state := g.loop.node.ClusterState()
+	return g.isConverted && len(state.Gaps) == 0 && !state.ClusterVersion.Supports(version.Finalization)
 }
 
 func (g *identityGuard) setIsolation(isolation transport.Isolation, reason string) {
@@ -162,7 +172,7 @@ func (g *identityGuard) checkPeers() {
 	})
 	actual := topology.FormatIdentity(local.Origin)
 	switch {
-	case isClusterRunning || len(pendingNames) == 0 && (check.HasAdmittedPeer || mayPredateRecords(g.loop.node.ClusterState())):
+	case isClusterRunning || len(pendingNames) == 0 && (check.HasAdmittedPeer || g.predatesRecords()):
 		g.setIsolation(transport.NotIsolated, "")
 	case len(pendingNames) == 0:
 		g.setIsolation(transport.WithoutDatagrams, fmt.Sprintf("this host has no record of the node's cluster, and no other node shows one, so "+

@@ -24,6 +24,8 @@ type Options struct {
 	// Finalization, unless nil, is the node's latch. Open raises it to the directory's stored format, and once it is higher
 	// the store gives the directory that format before it writes a block.
 	Finalization *version.Latch
+	// BeforeConversion, unless nil, runs before Open converts a directory of an earlier format.
+	BeforeConversion func()
 }
 
 // Recovery reports what Open found.
@@ -113,6 +115,9 @@ func (s *Store) load(replay func([]byte) error) (recovery Recovery, err error) {
 		s.options.Finalization.Raise(version.Cluster(found.manifestVersion))
 	}
 	if previousVersion := found.version; previousVersion != formatVersion {
+		if s.options.BeforeConversion != nil {
+			s.options.BeforeConversion()
+		}
 		if found, err = s.convertFormat(found); err != nil {
 			return recovery, fmt.Errorf("convert from format %d: %w", previousVersion, err)
 		}

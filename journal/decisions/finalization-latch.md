@@ -42,8 +42,8 @@ finalization. Only replacements under their names helped, whereas 6f7d712 could 
 | Store each node's release in the cluster state | Not built. 6f7d712 would drop it. |
 | **Ignore a declared node whose last process has reported version 6** | Chosen. After a false declaration it stops at its first contact and keeps its writes in a file, as in a finalized cluster. |
 
-The controller keeps the declaration in memory until it hears from the node again. K201 stays open for machines that last ran 6f7d712, and for those that have not reported
-to the present controller. On real processes the tile was removed when its machines were killed 2 s or 12 s after a rolling upgrade, but not at once after it.
+The controller keeps the declaration in memory until it hears from the node again. That left the wait for machines that last ran 6f7d712, and for those that had not reported
+to the present controller, so the first row was [built later](../bugs/topology-changes/k201-finalization-waits-for-lost-machines.md). On real processes the tile was removed when its machines were killed 2 s or 12 s after a rolling upgrade, but not at once after it.
 Replicas that are falsely declared, and all downgraded while they are cut off, still go on until they are upgraded.
 
 **Who runs which release.** Reports have a trailing field, which 6f7d712 ignores and omits. A report can be 10 s old, and a stopped node's counts for

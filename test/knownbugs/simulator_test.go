@@ -23,7 +23,6 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"revert_with_memory":          withControl(simulateRevertWithMemory),
 	"freeze_after_lag":            withControl(simulateFreezeAfterLag),
 	"cancelled_backlog":           withControl(simulateCancelledBacklog),
-	"loss_during_upgrade":         withControl(simulateLossDuringUpgrade),
 	"crossing_branch":             withControl(simulateCrossingBranch),
 	"retry_after_field_change":    withControl(simulateRetryAfterFieldChange),
 	"retry_after_clock_step":      withControl(simulateRetryAfterClockStep),

@@ -18,13 +18,13 @@ var upgradeMutations = []mutation{
 		"TestFinalizationWaitsForOneOfTwoAbsentReplicas",
 	},
 	{
-		"finalize-without-outdated-lost-node", "The finalization ignores a lost node of the previous release",
-		controllerDirectory + "finalization.go", " && record.MaxVersion >= version.Highest", "",
-		"TestFinalizationWaitsForOutdatedMachinesThatAreDeclaredLost",
+		"finalize-without-undeclared-node", "The finalization ignores an absent node that nobody has declared lost",
+		controllerDirectory + "finalization.go", "record.declaredLostAt > c.Link.GetPeer(node).LastHeardAt", "true",
+		"TestFinalizationDoesNotWaitForOutdatedMachinesThatAreDeclaredLost",
 	},
 	{
 		"finalize-on-ended-declaration", "The finalization ignores a node that has answered since it was declared lost",
-		controllerDirectory + "finalization.go", "record.declaredLostAt <= peer.LastHeardAt", "record.declaredLostAt == 0",
+		controllerDirectory + "finalization.go", "record.declaredLostAt > c.Link.GetPeer(node).LastHeardAt", "record.declaredLostAt != 0",
 		"TestFinalizationIgnoresTheDeclarationOfMachinesThatHaveAnsweredSince",
 	},
 	{

@@ -28,9 +28,9 @@ import (
 // Below version.OrderedAgreement it waits too while one replica is absent and the others do not serve a tile of a wide strip. The proofs
 // that earlier writes are whole come from that tile or through it, so the finalization could not end without it; see finalization_proofs.go.
 //
-// A node that is declared lost does not count as such a replica, if its last process has reported version.Highest. Should the
-// declaration be false, that process learns of the later revisions at its first contact; see abandonment. The cluster state
-// cannot hold the declaration at version.Lowest, so only this controller knows it, until it hears from the node again.
+// A node that is declared lost does not count as such a replica. Should the declaration be false, the node learns of the later
+// revisions at its first contact with this release; see abandonment. The cluster state cannot hold the declaration at
+// version.Lowest, so only this controller knows it, until it hears from the node again.
 
 const (
 	// finalizationProbeTimeout exceeds the pauses of a healthy process. A probe that no command prolongs for as long ends.
@@ -157,19 +157,16 @@ func (c *Controller) recordDeclarationTime(declaration *Declaration) {
 		isDeclared[machine] = true
 	}
 	for _, node := range c.Host.Topology().Nodes {
-		if record := c.nodes[node.ID]; record != nil && isDeclared[node.Machine] {
-			record.declaredLostAt = c.Clock.Now
+		if isDeclared[node.Machine] {
+			c.getNodeRecord(node.ID).declaredLostAt = c.Clock.Now
 		}
 	}
 }
 
-// isLostAfterUpgrade reports that node has been silent since it was declared lost, and that its last process was upgraded.
-func (c *Controller) isLostAfterUpgrade(node topology.NodeID) bool {
-	peer, record := c.Link.GetPeer(node), c.nodes[node]
-	if record == nil || record.declaredLostAt <= peer.LastHeardAt {
-		return false
-	}
-	return record.nonce == peer.Nonce() && record.MaxVersion >= version.Highest
+// isDeclaredLost reports that node has been silent since it was declared lost to this controller.
+func (c *Controller) isDeclaredLost(node topology.NodeID) bool {
+	record := c.nodes[node]
+	return record != nil && record.declaredLostAt > c.Link.GetPeer(node).LastHeardAt
 }
 
 // describeAbsentQuorum returns "" unless two of absent, on different machines, may be voters of one log with the previous release,
@@ -177,7 +174,7 @@ func (c *Controller) isLostAfterUpgrade(node topology.NodeID) bool {
 func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
 	absentByID := map[topology.NodeID]*topology.Peer{}
 	for _, node := range absent {
-		if !c.isLostAfterUpgrade(node.ID) {
+		if !c.isDeclaredLost(node.ID) {
 			absentByID[node.ID] = node
 		}
 	}
@@ -199,7 +196,7 @@ func (c *Controller) describeAbsentQuorum(absent []*topology.Peer) string {
 		}
 		if topology.CountMachines(holders) > 1 {
 			return fmt.Sprintf("%s do not answer, and could serve tile %q with the previous release; start them, or name those that are "+
-				"lost in 'sheaf cluster declare-lost', and replace them if the wait continues",
+				"lost in 'sheaf cluster declare-lost', again if the controller has changed since",
 				describeNodes(holders), c.Host.Topology().GetRoute(placement.Tile).Tile)
 		}
 	}

@@ -209,12 +209,30 @@ func TestFinalizationDoesNotWaitForUpgradedMachinesThatAreDeclaredLost(t *testin
 	}
 }
 
-func TestFinalizationWaitsForOutdatedMachinesThatAreDeclaredLost(t *testing.T) {
-	s := startEastBeforeFinalization(t, "de")
-	s.isolate(s.listNodes("def")...)
-	s.RunFor(settleTime)
-	s.requireRefusedOperation(s.DeclareLost("d", "e", "f"), "finalize-upgrade")
-	s.requireWaitingFinalization()
+// K201: the finalization waited for machines that had last run the previous release, or had not reported to the present controller.
+// The declaration is false, so the replicas must keep their write once they run this release.
+func TestFinalizationDoesNotWaitForOutdatedMachinesThatAreDeclaredLost(t *testing.T) {
+	for name, restartedLetters := range map[string]string{"same controller": "", "later controller": "xyz"} {
+		t.Run(name, func(t *testing.T) {
+			s := startEastBeforeFinalization(t, "def")
+			s.isolate(s.listNodes("def")...)
+			s.restartInTurn(restartedLetters)
+			s.requireWaitingFinalization()
+			s.requireRefusedOperation(s.DeclareLost("d", "e", "f"), "finalize-upgrade")
+			s.awaitOperation(s.FinalizeUpgrade())
+			s.awaitOperation(s.DeclareLost("d", "e", "f"))
+			s.awaitOperation(s.beginAbandonment(makeWestFile(2)))
+			s.writeValueAt(s.GetNode("d"), eastLinePath, cell.NewText("abandoned"))
+			s.Network.Heal()
+			for _, n := range s.listNodes("def") {
+				n.Crash()
+				n.HasPreviousRelease = false
+			}
+			s.startAndSettle("def")
+			s.RunFor(settleTime)
+			s.requireAbandonedValue(eastLinePath, "abandoned")
+		})
+	}
 }
 
 func TestFinalizationIgnoresTheDeclarationOfMachinesThatHaveAnsweredSince(t *testing.T) {

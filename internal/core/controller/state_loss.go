@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -57,6 +58,24 @@ func IsRestoredAfter(state *clusterstate.State, revision uint64) bool {
 // RecordsRestoreAfter reports that the audit trail of state has a restore of directories after revision.
 func RecordsRestoreAfter(state *clusterstate.State, revision uint64) bool {
 	return hasActionAfter(state, revision, directoryRestoreAction)
+}
+
+// CompareRestores orders two states of different histories by their latest restores of directories since the fork. It is positive if
+// only first has one, or has the later one, and 0 if neither has.
+func CompareRestores(first, second *clusterstate.State) int {
+	return findRestoreTime(first, second).Compare(findRestoreTime(second, first))
+}
+
+// findRestoreTime returns the time of the latest restore in state that other lacks, or the zero time.
+func findRestoreTime(state, other *clusterstate.State) time.Time {
+	for _, entry := range slices.Backward(state.AuditTrail) {
+		// The revision of a restore ends a gap.
+		endsAtEntry := func(gap clusterstate.Gap) bool { return gap.To == entry.Revision }
+		if entry.Action == directoryRestoreAction && !slices.ContainsFunc(other.Gaps, endsAtEntry) {
+			return entry.Time
+		}
+	}
+	return time.Time{}
 }
 
 // RecordsLossAfter reports that the audit trail of state has an entry of MakeLossRecords after revision.

@@ -8,10 +8,11 @@
 // been serving clients, so it continues, and a process that starts later gives way:
 //
 //	this node      the peer       this node's directory is
-//	confirmed      any            served
+//	confirmed      any            served, unless the peer is confirmed in a history with a later restore of directories
 //	unconfirmed    unconfirmed    disputed: no replica answers a read until a controller confirms the node
 //	unconfirmed    confirmed      refused: the node ignores its peers until it restarts
 //
+// A restore is the operator's choice between two histories, so a node that has run on through one is refused too.
 // For a log, the process that has known a serving owner takes the place of the confirmed one. No verdict changes a directory.
 package identity
 
@@ -30,6 +31,9 @@ const refusalAdvice = ", which was running first; if a node has run on through a
 	"only that one on an empty directory; check --data-dir, and restart this node on its own directory, or on an empty one if no other " +
 	"machine is refused; keep each refused directory, which may hold the only copy of some writes"
 
+const missedRestoreAdvice = ", which was restored from a backup while this node ran on; keep this directory, which may hold the only copy of " +
+	"some writes, and restore every machine from one backup; if that restore was a mistake, stop the restored machines and restart this node"
+
 // Node is what a Judge needs from its node.
 type Node interface {
 	// HasCurrentState reports that a controller has confirmed the node's cluster state since the process started.
@@ -43,6 +47,8 @@ type Peer struct {
 	Name string
 	// IsConfirmed is its Node.HasCurrentState, or false if that is unknown.
 	IsConfirmed bool
+	// HasLaterRestore reports that its history begins with a restore of directories that the node has missed.
+	HasLaterRestore bool
 }
 
 // Judge holds the verdict on one node's directory.
@@ -94,7 +100,11 @@ func (j *Judge) HandleOtherCluster(peer Peer) {
 
 // HandleOtherState reports that a restore separates the cluster state of peer from the node's.
 func (j *Judge) HandleOtherState(peer Peer) {
-	j.handleConflict(peer, j.reportOtherHistory(peer.Name))
+	description := j.reportOtherHistory(peer.Name)
+	if peer.IsConfirmed && peer.HasLaterRestore && j.node.HasCurrentState() {
+		j.refuse(description + missedRestoreAdvice)
+	}
+	j.handleConflict(peer, description)
 }
 
 // HandleForkedLog reports that a restore separates a log of the named peer from the node's replica. mustYield says that only

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/identity"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -26,10 +27,15 @@ func (n *Node) HandleForeignPeer(name string, isPeerConfirmed bool) {
 }
 
 // HandleConflict implements statesync.Handler.
-func (n *eventHandler) HandleConflict(peer *link.Peer, isPeerConfirmed bool) {
+func (n *eventHandler) HandleConflict(peer *link.Peer, isPeerConfirmed, isDiscarded bool) {
 	if node := n.installed.Local.NodesByID[peer.ID]; node != nil {
-		n.judge.HandleOtherState(identity.Peer{Name: node.Name, IsConfirmed: isPeerConfirmed})
+		n.judge.HandleOtherState(identity.Peer{Name: node.Name, IsConfirmed: isPeerConfirmed, HasLaterRestore: isDiscarded})
 	}
+}
+
+// CompareRestores implements statesync.Handler.
+func (n *eventHandler) CompareRestores(other *clusterstate.State) int {
+	return controller.CompareRestores(n.installed.State, other)
 }
 
 // HandleFork implements replication.Application.

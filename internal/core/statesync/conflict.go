@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 )
@@ -13,16 +14,18 @@ const conflictInterval = 250 * time.Millisecond
 
 // conflict records that a peer's state, at revision, is of another history than the node's; see clusterstate.Gap.
 type conflict struct {
-	revision      uint64
+	revision uint64
+	// order is the result of Handler.CompareRestores.
+	order         int
 	nextMessageAt time.Duration
 }
 
 // refuseState ends the requests for a state that must not replace the node's.
 func (s *Syncer) refuseState(peer *link.Peer, state *clusterstate.State) {
-	s.conflicts[peer.ID] = &conflict{revision: state.Revision}
+	s.conflicts[peer.ID] = &conflict{revision: state.Revision, order: s.handler.CompareRestores(state)}
 	s.source, s.alternative = nil, nil
 	s.retryTimer.Stop()
-	s.handler.HandleConflict(peer, false)
+	s.handler.HandleConflict(peer, false, false)
 	s.repeatConflict(peer)
 }
 
@@ -34,13 +37,16 @@ func (s *Syncer) repeatConflict(peer *link.Peer) bool {
 	}
 	if s.clock.Now >= known.nextMessageAt {
 		known.nextMessageAt = s.clock.Now + conflictInterval
-		s.sendConflict(peer, known.revision)
+		s.sendConflict(peer, wire.StateConflict{ReceiverRevision: known.revision, IsSenderDiscarded: known.order < 0, IsReceiverDiscarded: known.order > 0})
 	}
 	return true
 }
 
-func (s *Syncer) sendConflict(peer *link.Peer, peerRevision uint64) {
-	s.link.Send(peer, wire.ClassCommit, (&wire.StateConflict{ReceiverRevision: peerRevision, HasCurrentState: s.handler.HasCurrentState()}).Append(nil))
+func (s *Syncer) sendConflict(peer *link.Peer, refusal wire.StateConflict) {
+	if refusal.HasCurrentState = s.handler.HasCurrentState(); !s.state.ClusterVersion.Supports(version.RestoreOrder) {
+		refusal.IsSenderDiscarded, refusal.IsReceiverDiscarded = false, false
+	}
+	s.link.Send(peer, wire.ClassCommit, refusal.Append(nil))
 }
 
 // HandleConflict learns that a peer has refused the node's state. Only the node with the lower revision can find that out.
@@ -49,8 +55,10 @@ func (s *Syncer) HandleConflict(message link.Message) error {
 	if err := refusal.Decode(message.Body); err != nil || refusal.ReceiverRevision != s.state.GetRevision() {
 		return err
 	}
-	if s.handler.HandleConflict(message.Peer, refusal.HasCurrentState); s.handler.HasCurrentState() && !refusal.HasCurrentState {
-		s.sendConflict(message.Peer, message.Revision)
+	s.handler.HandleConflict(message.Peer, refusal.HasCurrentState, refusal.IsReceiverDiscarded)
+	// The sender gives way only to a node that it knows to be confirmed.
+	if s.handler.HasCurrentState() && (!refusal.HasCurrentState || refusal.IsSenderDiscarded) {
+		s.sendConflict(message.Peer, wire.StateConflict{ReceiverRevision: message.Revision, IsReceiverDiscarded: refusal.IsSenderDiscarded})
 	}
 	return nil
 }

@@ -52,7 +52,10 @@ type Handler interface {
 	// ConfirmState calls done once the installed state is known to include every revision committed before this call.
 	ConfirmState(done func())
 	// HandleConflict reports a peer of another history. isPeerConfirmed is its HasCurrentState, or false if that is unknown.
-	HandleConflict(peer *link.Peer, isPeerConfirmed bool)
+	// isDiscarded reports that the peer's history has the later restore.
+	HandleConflict(peer *link.Peer, isPeerConfirmed, isDiscarded bool)
+	// CompareRestores is controller.CompareRestores for the installed state and other.
+	CompareRestores(other *clusterstate.State) int
 	// RunTask runs task outside the event loop, and then its result inside.
 	RunTask(task func() (finish func()))
 }

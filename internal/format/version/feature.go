@@ -95,6 +95,8 @@ var (
 	LateValues = Feature{"the list of late values", 7}
 	// CursorRevisions is the revision in the cursors that package changefeed sends to clients.
 	CursorRevisions = Feature{"the revisions of cursors", 7}
+	// RestoreOrder is the flags of wire.StateConflict by which a node that has run on through a restore of directories stops.
+	RestoreOrder = Feature{"the order of restores", 7}
 	// TTLStarts is topology.Lineage.TTLStarts.
 	TTLStarts = Feature{"the starts of TTLs", 7}
 )

@@ -32,22 +32,25 @@ func (m *StateRequest) Decode(body []byte) error {
 
 // StateConflict says that the sender's cluster state and the receiver's, at ReceiverRevision, are of different histories.
 //
-//	| type: 1 | ReceiverRevision: v | HasCurrentState: 1 |
+//	| type: 1 | ReceiverRevision: v | HasCurrentState, IsSenderDiscarded, IsReceiverDiscarded: 1 |
 type StateConflict struct {
 	ReceiverRevision uint64
 	HasCurrentState  bool
+	// One of these is set if the other node's history has the later restore of directories. They need version.RestoreOrder.
+	IsSenderDiscarded, IsReceiverDiscarded bool
 }
 
 // Append appends the encoding of m.
 func (m *StateConflict) Append(buffer []byte) []byte {
-	return codec.AppendFlags(codec.AppendVarints(append(buffer, byte(TypeStateConflict)), m.ReceiverRevision), m.HasCurrentState)
+	buffer = codec.AppendVarints(append(buffer, byte(TypeStateConflict)), m.ReceiverRevision)
+	return codec.AppendFlags(buffer, m.HasCurrentState, m.IsSenderDiscarded, m.IsReceiverDiscarded)
 }
 
 // Decode reads a message without its type byte.
 func (m *StateConflict) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.ReceiverRevision = d.ReadVarint()
-	d.ReadFlags(&m.HasCurrentState)
+	d.ReadFlags(&m.HasCurrentState, &m.IsSenderDiscarded, &m.IsReceiverDiscarded)
 	return d.Err
 }
 

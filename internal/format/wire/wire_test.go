@@ -62,7 +62,7 @@ func listEncodings() []encoding {
 		newEncoding(Append{7, true, false, true, true, true, true, header, 99, retention, 7, 380, 400, data}, encodeBody),
 		newEncoding(AppendAck{7, false, true, true, false, true, true, true, epoch, 404, grant, ReplicaMemory{false, true, true, true, true}}, encodeBody),
 		newEncoding(StateRequest{7, 9}, encodeBody),
-		newEncoding(StateConflict{7, true}, encodeBody),
+		newEncoding(StateConflict{7, true, false, true}, encodeBody),
 		newEncoding(RecreationRequest{3, 5, 7}, encodeBody),
 		newEncoding(CreationQuery{7, 8, 9, string(data)}, encodeBody),
 		newEncoding(CreationAnswer{7, 9, true, false, 6, 11}, encodeBody),

@@ -15,8 +15,15 @@ Notices leave every 200 ms, and a node with a stored state listens for 400 ms be
 **What stays open.** An old machine that no notice reaches cannot tell this from a partition, in which it must serve (P8). That includes one that is cut off, and one with another `cluster.key`.
 `replaced_cluster_serves_while_cut_off.py` is expected to fail.
 
-So is `group_runs_on_through_restore.py`: if all replicas of a tile run on behind a partition through a restore of directories, they acknowledge writes after the heal, for all 50 s that were tried. Both sides are confirmed,
-and [K136](k136-discarded-nodes-serve-after-heal.md) shows that a rule which stops one of them also stops correctly restored nodes, so no new rule was tried. The restored neighbours wait, and every copy stays intact.
-One node that ran on beside two restored ones acknowledged nothing.
+The same holds for a tile's replicas that run on through a restore of directories, while they are cut off.
 
-**Tests.** `TestReplacedNodesAcknowledgeNoWriteAfterTheirStart`, and the refusal in `test/token_rotation_test.go`.
+**After the heal.** Such replicas also acknowledged writes after the partition had ended, for all 50 s that were tried. Both sides were confirmed, and
+[K136](k136-discarded-nodes-serve-after-heal.md) had found no order of the histories. The cluster state has since come to [record a restore](k286-restore-revives-tokens.md), which is the operator's choice of one.
+The node that has both states now compares their latest restores since the fork, and tells the other. A confirmed node stops if a confirmed peer has the later one.
+
+- The peer must be confirmed, or one directory from a drill would stop a running cluster.
+- If both histories have a restore, the controllers' wall clocks decide. A wrong clock can stop the wrong side, which keeps its directories.
+- If the replicas of the cluster state are started on copies by mistake, and elect while they are cut off from all others, the others stop at the heal. Before, both sides served. The message names both remedies.
+- The two flags need cluster version 7, since an earlier release ignores them. A restore that nothing shows leaves no record, and so no order.
+
+**Tests.** `TestReplacedNodesAcknowledgeNoWriteAfterTheirStart`, the refusal in `test/token_rotation_test.go`, `missed_restore_test.go` in the scenarios, and `group_runs_on_through_restore.py`.

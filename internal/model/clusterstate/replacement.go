@@ -1,37 +1,26 @@
 package clusterstate
 
 import (
-	"slices"
-
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// MaxReplacedAddressCount limits ReplacedCluster.PeerAddresses, which every delta carries. It admits every machine of a cluster.
+// MaxReplacedAddressCount limits ReplacedCluster.PeerAddresses, which every delta carries. It admits every node of a cluster.
 const MaxReplacedAddressCount = topology.MaxNodeCount
 
 // ReplacedCluster is the cluster that 'sheaf snapshot restore --replace' has named. It is the zero value if there is none.
 type ReplacedCluster struct {
 	Origin uint64
-	// PeerAddresses lists where one node of each of its machines may run.
+	// PeerAddresses lists where its nodes may run.
 	PeerAddresses []string
 }
 
-// NewReplacedCluster returns the cluster of origin, with the address of one node on each machine of the snapshot's topology.
-// None may be omitted, since the replicas of one tile restart and serve on their own. Those of the cluster state come first.
-func NewReplacedCluster(origin uint64, state *State, source *topology.Topology) ReplacedCluster {
-	var candidates []*topology.Peer
-	if placement := state.Find(topology.StateTile); placement != nil {
-		for _, id := range placement.ListAllReplicas() {
-			candidates = append(candidates, source.NodesByID[id])
-		}
-	}
-	replaced, isListed := ReplacedCluster{Origin: origin}, map[string]bool{}
-	for _, node := range slices.Concat(candidates, source.Nodes) {
-		if node != nil && !isListed[node.Machine] {
-			isListed[node.Machine] = true
-			replaced.PeerAddresses = append(replaced.PeerAddresses, node.PeerAddress)
-		}
+// NewReplacedCluster returns the cluster of origin, with the address of every node of the snapshot's topology.
+// None may be omitted, since the replicas of one tile restart and serve without any other node.
+func NewReplacedCluster(origin uint64, source *topology.Topology) ReplacedCluster {
+	replaced := ReplacedCluster{Origin: origin}
+	for _, node := range source.Nodes {
+		replaced.PeerAddresses = append(replaced.PeerAddresses, node.PeerAddress)
 	}
 	return replaced
 }

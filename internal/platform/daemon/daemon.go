@@ -208,6 +208,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	})
 	// Parsing the whole topology and replaying the log take far more memory than the node keeps.
 	debug.FreeOSMemory()
+	d.config.Notifier.NotifyLoaded()
 	d.replacementGuard.waitForNotices()
 
 	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks, surveys)

@@ -35,7 +35,7 @@ const (
 
 // replacementGuard plays both parts of 'sheaf snapshot restore --replace'. Package transport defines the notice.
 //
-//	new cluster: each replica of its state  -> each machine of the snapshot, in turn    notice, every noticeInterval
+//	new cluster: each replica of its state  -> each node of the snapshot, in turn       notice, every noticeInterval
 //	replaced node                                                                       stops its state machine, marks its directory
 //	replaced node                           -> some of its own peers                    notice, every passiveInterval
 //
@@ -80,18 +80,14 @@ func (g *replacementGuard) checkDirectory(local *topology.Local) error {
 		g.loop.transport.SetReplaced(replacement)
 		g.stopServing(replacement)
 	} else if local.Revision != 0 {
-		g.listeningUntil = time.Now().Add(computeStartNoticeDelay(local.Nodes))
+		g.listeningUntil = time.Now().Add(computeStartNoticeDelay(len(local.Nodes)))
 	}
 	return err
 }
 
-// computeStartNoticeDelay returns the time in which notices reach every machine of nodes, with a margin for late intervals.
-func computeStartNoticeDelay(nodes []*topology.Peer) time.Duration {
-	machines := map[string]bool{}
-	for _, peer := range nodes {
-		machines[peer.Machine] = true
-	}
-	intervalCount := (len(machines) + maxNoticeCount - 1) / maxNoticeCount
+// computeStartNoticeDelay returns the time in which notices reach nodeCount nodes, with a margin for late intervals.
+func computeStartNoticeDelay(nodeCount int) time.Duration {
+	intervalCount := (nodeCount + maxNoticeCount - 1) / maxNoticeCount
 	return time.Duration(intervalCount+intervalCount/8+1) * noticeInterval
 }
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 func TestNoticesReachEveryAddressInTurn(t *testing.T) {
@@ -25,13 +23,9 @@ func TestNoticesReachEveryAddressInTurn(t *testing.T) {
 
 // K358.
 func TestStartingNodeListensForAWholeRoundOfNotices(t *testing.T) {
-	for machineCount, expected := range map[int]time.Duration{3: 400 * time.Millisecond, 128: 400 * time.Millisecond, 1000: 2 * time.Second} {
-		var nodes []*topology.Peer
-		for index := range 4 * machineCount {
-			nodes = append(nodes, &topology.Peer{Machine: fmt.Sprint("m", index%machineCount)})
-		}
-		if actual := computeStartNoticeDelay(nodes); actual != expected {
-			t.Errorf("with %d machines the delay is %v, expected %v", machineCount, actual, expected)
+	for nodeCount, expected := range map[int]time.Duration{3: 400 * time.Millisecond, 128: 400 * time.Millisecond, 1000: 2 * time.Second} {
+		if actual := computeStartNoticeDelay(nodeCount); actual != expected {
+			t.Errorf("with %d nodes the delay is %v, expected %v", nodeCount, actual, expected)
 		}
 	}
 }

@@ -22,6 +22,7 @@ const DescriptorVariable = "SHEAF_NOTIFY_FD"
 const (
 	listeningPrefix = "listening "
 	nodesPrefix     = "nodes "
+	loadedMessage   = "loaded"
 	retiredMessage  = "retired"
 )
 
@@ -36,6 +37,9 @@ func Open() Notifier {
 	}
 	return Notifier{os.NewFile(uintptr(descriptor), "supervisor")}
 }
+
+// NotifyLoaded reports that the node has read its topology and its directory, and has freed the memory that this took.
+func (n Notifier) NotifyLoaded() { n.send(loadedMessage) }
 
 // NotifyListening reports the node's client_address.
 func (n Notifier) NotifyListening(clientAddress string) { n.send(listeningPrefix + clientAddress) }
@@ -64,13 +68,17 @@ func (n Notifier) send(message string) {
 }
 
 // ReadMessages passes each client_address to onListening and each ComputeNodesDigest to onNodes, and returns when the node has exited.
-func ReadMessages(pipe io.Reader, onListening func(clientAddress string), onNodes func(digest string)) (isRetired bool) {
+// It calls onLoaded for NotifyLoaded.
+func ReadMessages(pipe io.Reader, onLoaded func(), onListening func(clientAddress string), onNodes func(digest string)) (isRetired bool) {
 	for lines := bufio.NewScanner(pipe); lines.Scan(); {
 		if address, hasPrefix := strings.CutPrefix(lines.Text(), listeningPrefix); hasPrefix {
 			onListening(address)
 		}
 		if digest, hasPrefix := strings.CutPrefix(lines.Text(), nodesPrefix); hasPrefix {
 			onNodes(digest)
+		}
+		if lines.Text() == loadedMessage {
+			onLoaded()
 		}
 		isRetired = isRetired || lines.Text() == retiredMessage
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -24,11 +25,14 @@ func (g Group) Names() []string {
 // Start starts the nodes that are not running, with extraFlags after Options.NodeFlags, and returns
 // once each accepts connections. They may still be recovering; see WaitUntilReady.
 func (g Group) Start(ctx context.Context, extraFlags ...string) error {
-	// A starting node holds the whole topology in memory, so only one per core starts at a time.
+	// A starting node holds the whole topology in memory, so only one per core loads at a time. It may then idle for seconds.
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(runtime.GOMAXPROCS(0))
+	slots := make(chan struct{}, runtime.GOMAXPROCS(0))
 	for _, node := range g {
+		slots <- struct{}{}
 		tasks.Go(func() error {
+			releaseSlot := sync.OnceFunc(func() { <-slots })
+			defer releaseSlot()
 			if err := ctx.Err(); err != nil {
 				return err
 			}
@@ -38,7 +42,7 @@ func (g Group) Start(ctx context.Context, extraFlags ...string) error {
 			if err != nil {
 				return err
 			}
-			return node.waitUntilListening(ctx)
+			return node.waitUntilListening(ctx, releaseSlot)
 		})
 	}
 	return tasks.Wait()

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/notify"
@@ -40,6 +41,8 @@ type Node struct {
 	needsBootstrap bool
 	// notifiedAddress is the local form of the client_address that the latest run has reported. It overrides that of entry.
 	notifiedAddress string
+	// isLoaded reports that the latest run has sent notify.Notifier.NotifyLoaded.
+	isLoaded *atomic.Bool
 	// retirement yields, once the latest run has exited, whether the node is no part of this machine.
 	retirement func() bool
 }
@@ -194,10 +197,11 @@ func (n *Node) start(ctx context.Context, extraFlags []string) error {
 	if options.usesNotifiedAddresses {
 		entry.ClientAddress = ""
 	}
-	n.process, n.entry, n.notifiedAddress = started, entry, ""
+	isLoaded := new(atomic.Bool)
+	n.process, n.entry, n.notifiedAddress, n.isLoaded = started, entry, "", isLoaded
 	n.retirement = sync.OnceValue(func() bool {
 		defer messages.Close()
-		return notify.ReadMessages(messages, n.setNotifiedAddress, func(digest string) {
+		return notify.ReadMessages(messages, func() { isLoaded.Store(true) }, n.setNotifiedAddress, func(digest string) {
 			if options.onNodesDigest != nil {
 				options.onNodesDigest(digest)
 			}

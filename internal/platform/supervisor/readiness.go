@@ -40,8 +40,15 @@ func (s *NodeSet) configureHTTPClient() error {
 	return err
 }
 
-func (n *Node) waitUntilListening(ctx context.Context) error {
+// waitUntilListening calls onLoaded repeatedly once the node has loaded its directory, if it does not listen by then.
+func (n *Node) waitUntilListening(ctx context.Context, onLoaded func()) error {
+	n.mutex.Lock()
+	isLoaded := n.isLoaded
+	n.mutex.Unlock()
 	return n.pollUntil(ctx, "listening", func() error {
+		if isLoaded != nil && isLoaded.Load() {
+			onLoaded()
+		}
 		address := n.ClientAddress()
 		if address != "" && n.set.options.usesNotifiedAddresses {
 			return nil

@@ -284,7 +284,7 @@ func (r *run) runStep(ctx context.Context, phase clusterstate.RestorePhase, line
 		PreviousAttempt: r.state.Restore.Attempt, BaseRevision: r.state.Document.Revision,
 	}
 	if phase == clusterstate.RestoreComplete && r.options.ReplacedOrigin != 0 {
-		step.Next.Replaced = clusterstate.NewReplacedCluster(r.options.ReplacedOrigin, r.source.State, r.source.Topology)
+		step.Next.Replaced = clusterstate.NewReplacedCluster(r.options.ReplacedOrigin, r.source.Topology)
 	}
 	r.attempt = r.options.Attempt
 	return r.callController(ctx, func() (err error) {

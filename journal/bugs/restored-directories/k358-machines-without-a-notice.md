@@ -16,4 +16,4 @@ An earlier release's controller refuses the last step with more than 32 addresse
 own topology, and a margin. That delays a start by 0.6 s at 252 machines, 2 s at 1,000 and 7.4 s at 4,096. Faster rounds would instead cost each replica up to 20,000 datagrams a second, without end.
 A lookup of an old host name that times out still pauses the rounds for up to 2 s, and a node whose topology precedes a large growth listens too briefly. Both fall under K252, a machine that gets no notice.
 
-**Tests.** `TestReplacedClusterListsEveryMachine`, `TestNoticesReachEveryAddressInTurn`, `TestStartingNodeListensForAWholeRoundOfNotices`, `replaced_machine_serves_before_its_notice.py` and `TestUnrequestedNoticeIsSentBeyondTheLimitOfAnswers`.
+**Tests.** `TestReplacedClusterListsEveryNode`, `TestNoticesReachEveryAddressInTurn`, `TestStartingNodeListensForAWholeRoundOfNotices`, `replaced_machine_serves_before_its_notice.py` and `TestUnrequestedNoticeIsSentBeyondTheLimitOfAnswers`.

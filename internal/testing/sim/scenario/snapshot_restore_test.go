@@ -426,7 +426,7 @@ func TestOnlyACompleteRestoreReplacesACluster(t *testing.T) {
 	s.RunFor(settleTime)
 	s.losePowerEverywhere()
 	s.startAll()
-	expected := clusterstate.NewReplacedCluster(sourceOrigin, saved.source.State, saved.source.Topology)
+	expected := clusterstate.NewReplacedCluster(sourceOrigin, saved.source.Topology)
 	s.require(len(expected.PeerAddresses) >= 3, "an address on each of the saved machines")
 	for _, n := range s.Nodes {
 		actual := n.StateMachine().ClusterState().Restore.Replaced

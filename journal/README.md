@@ -355,7 +355,9 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k14-client-followed-another-cluster](bugs/identity-and-addresses/k14-client-followed-another-cluster.md): K14: a client moved to another cluster
 - [k17-removed-node-readmitted](bugs/identity-and-addresses/k17-removed-node-readmitted.md): K17: a recovering node admitted a node that was removed long before
 - [k227-founders-join-foreign-cluster](bugs/identity-and-addresses/k227-founders-join-foreign-cluster.md): K227: founders joined the cluster of a foreign directory
+- [k237-old-ports-are-taken](bugs/identity-and-addresses/k237-old-ports-are-taken.md): K237: a renumbered cluster waited while its old ports were taken
 - [k242-scratch-exemption](bugs/identity-and-addresses/k242-scratch-exemption.md): K242 and K321: two ways past the hosts' records
+- [k244-crash-of-the-creator](bugs/identity-and-addresses/k244-crash-of-the-creator.md): K244: no cluster formed after a crash of its creator
 - [k281-seed-of-another-cluster](bugs/identity-and-addresses/k281-seed-of-another-cluster.md): K281: a command wrote to another cluster of the same ID at a reused address
 - [k43-readded-node-exits](bugs/identity-and-addresses/k43-readded-node-exits.md): K43: a node that was added again exited as removed
 - [k54-unreachable-after-renumbering](bugs/identity-and-addresses/k54-unreachable-after-renumbering.md): K54: nodes were out of reach after a change of addresses
@@ -516,6 +518,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k350-unmarked-backup-on-new-host](bugs/restored-directories/k350-unmarked-backup-on-new-host.md): K350: an unmarked backup did not start if one host had no record
 - [k351-power-cut-during-restore](bugs/restored-directories/k351-power-cut-during-restore.md): K351: a power cut early in a restore left tiles waiting
 - [k358-machines-without-a-notice](bugs/restored-directories/k358-machines-without-a-notice.md): K358: `--replace` notified only 32 machines
+- [k409-nodes-without-a-notice](bugs/restored-directories/k409-nodes-without-a-notice.md): K409: `--replace` notified one node of each machine
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312
 - [k9-k179-copies-of-different-times](bugs/restored-directories/k9-k179-copies-of-different-times.md): K9 and K179: directories of different times passed for a right restore
@@ -680,6 +683,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k15-outdated-file](bugs/topology-changes/k15-outdated-file.md): K15: a second operator's file reverted the first one's change
 - [k155-recreated-neighbours-agree](bugs/topology-changes/k155-recreated-neighbours-agree.md): K155: recreated tiles agreed on an empty strip whose cells had survived
 - [k164-join-after-abandonment](bugs/topology-changes/k164-join-after-abandonment.md): K164: a join after an abandonment waits for a third tile
+- [k201-finalization-waits-for-lost-machines](bugs/topology-changes/k201-finalization-waits-for-lost-machines.md): K201: the finalization waited for machines that were declared lost
 - [k210-late-closing](bugs/topology-changes/k210-late-closing.md): K210: a delayed step closed a cluster that its repeat had refused
 - [k23-renamed-overlap](bugs/topology-changes/k23-renamed-overlap.md): K23: a renamed overlap kept its old definition
 - [k249-lost-tile-excuses-running-one](bugs/topology-changes/k249-lost-tile-excuses-running-one.md): K249: `--abandon-writes` lost the writes of a running tile

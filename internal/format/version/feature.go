@@ -91,6 +91,8 @@ var (
 	RestoredLogs = Feature{"the marks of restored logs", 7}
 	// BusyShares is wire.TypeBusyShare, by which two backups divide the tiles of a failed node.
 	BusyShares = Feature{"the busy shares of backups", 7}
+	// OverloadNotices is wire.TypeOverloadNotice and its reply, by which a slow owner learns that its backups are idle.
+	OverloadNotices = Feature{"overload notices", 7}
 	// LateValues is wire.Exchange.LateValues.
 	LateValues = Feature{"the list of late values", 7}
 	// CursorRevisions is the revision in the cursors that package changefeed sends to clients.

@@ -9,6 +9,7 @@ something to which 0971154d gives no meaning or another one. The [latch](finaliz
 | Marks of restored logs ([K179](../bugs/restored-directories/k9-k179-copies-of-different-times.md)) | Each owner waits for the views | The process that first owns the restored tile waits. An owner in another process does not. |
 | [Busy shares of backups](takeover-cost.md) | Announced to the other replicas | Two backups divide a failed node's tiles evenly. |
 | Stored IDs of former members (K331) | In the lineage | Only a strip's founders may leave it. |
+| [Holders of claims](../bugs/claims/k308-takeover-waits-for-every-tile.md) (K308) | In the lineage, and two flags of a bound | A new deciding tile waits for every member. |
 | The list of late values (K341) | In an exchange | The list is not sent. |
 
 **Decision.** The latch holds a version. Each place that had two values has three: the peer protocol, the kind of a data packet, the manifest's format, and

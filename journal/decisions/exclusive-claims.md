@@ -17,7 +17,7 @@ times. On three real processes, each of 300 races had exactly one winner.
   the deciding owner answers, so that a cut-off side gets a refusal and not an unknown outcome. That costs a round trip.
 - The deciding tile counts the producer's sequence. A client cannot withdraw a delayed copy at the called tile, so the deciding tile logs a
   failed precondition as a receipt. The Go client uses separate producers for each strip's claims.
-- A departing tile passes its cells to a neighbour, which need not be its successor. The successor waits for a view of every member. It lacks
+- A departing tile passes its cells to a neighbour, which need not be its successor. The successor waits for [a view of that tile](../bugs/claims/k308-takeover-waits-for-every-tile.md). It lacks
   the receipts, so it refuses older producers as expired. A restore keeps each strip's deciding tile, which has them.
 - A restore, an abandonment, a recreation and an accepted loss block conditional claims until `cluster reset-claims`. A timeout was rejected,
   because a train does not leave its block when a lease ends. The mark of a lost log would leave with its tile, so the cluster state notes the

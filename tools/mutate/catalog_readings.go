@@ -14,13 +14,18 @@ var readingMutations = []mutation{
 	},
 	{
 		"added-tile-decides", "A tile with an earlier name displaces the deciding tile", "internal/model/topology/decider.go",
-		"cmp.Compare(member.JoinRevision, decider.JoinRevision)", "0",
+		"cmp.Compare(a.JoinRevision, b.JoinRevision)", "0",
 		"TestAddedTileDoesNotDisplaceTheDecidingTile",
 	},
 	{
 		"takeover-without-cells", "A successor decides before it has the departed tile's claims", tileDirectory + "claim_takeover.go",
 		"mayAppend && t.holdsAllClaims(strip)", "mayAppend",
 		"TestSuccessorDecidesOnlyWithTheClaimsOfTheDepartedTile",
+	},
+	{
+		"takeover-forgets-holders", "A second successor decides without the claims that the first had not received", "internal/model/topology/claim_holders.go",
+		"holders := slices.Clone(strip.ClaimHolders)", "var holders []string",
+		"TestSuccessorWaitsForEveryClaimHolder",
 	},
 	{
 		"successor-admits-retry", "A successor takes a retry for a new claim", tileDirectory + "claims.go",

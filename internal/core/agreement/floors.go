@@ -8,7 +8,7 @@ import (
 )
 
 // A floor above the sender's watermark records a delete, although neither the digest nor the watermark shows it. A bound
-// therefore has HasSubtreeCells or a DepartureRevision only if each such floor is in the same message or in an acknowledged one.
+// therefore has HasSubtreeCells, HasHolderCells or a DepartureRevision only if each such floor is in the same message or in an acknowledged one.
 
 // maxFloorBytes is the size of a message's floors at which no more are added.
 const maxFloorBytes = 16 << 10

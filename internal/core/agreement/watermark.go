@@ -49,8 +49,8 @@ type StripTree struct {
 	// lacksFounder reports that the tree began without the cells, and that no member is a topology.Member.IsFounder.
 	// A recreated tile assumes that, since every founder may have lost its log too.
 	lacksFounder bool
-	// needsAllViews is set by CollectAllViews.
-	needsAllViews bool
+	// isCollecting is set by collectViews.
+	isCollecting [scopeCount]bool
 }
 
 // treeLink is one edge of a strip's tree.
@@ -93,6 +93,7 @@ func (t *Tile) NewTree(strip *section.Strip, cutoff uint64, lacksCells bool) *St
 		if link.isJoinLink {
 			tree.joinLinks = append(tree.joinLinks, link)
 		} else {
+			link.hasViews[scopeClaimHolders] = !strip.LeadsToClaimHolder(overlap)
 			tree.links = append(tree.links, link)
 		}
 	}
@@ -212,7 +213,9 @@ func (e *Endpoint) takeBounds(floorBatches []floorBatch) (bounds []wire.Bound) {
 		tree := link.tree
 		link.isDue, link.sent, link.sentCommon = false, tree.getBound(link), tree.computeCommonWatermark(link)
 		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: tree.Target, Cutoff: max(tree.cutoff, minCutoff), IsRequest: link.isLacking(), HasCells: !tree.lacksCells}
-		bound.Watermark, bound.NeedsSubtreeCells, bound.HasSubtreeCells = tree.strip.Watermark, link.needsSubtreeCells(), link.hasSubtreeCellsToSend()
+		bound.Watermark = tree.strip.Watermark
+		bound.NeedsSubtreeCells, bound.HasSubtreeCells = link.needsViews(scopeAllMembers), link.hasViewsToSend(scopeAllMembers)
+		bound.NeedsHolderCells, bound.HasHolderCells = link.needsViews(scopeClaimHolders), link.hasViewsToSend(scopeClaimHolders)
 		if tree.NeedsCutoff {
 			bound.Cutoff = 0
 		}
@@ -222,7 +225,7 @@ func (e *Endpoint) takeBounds(floorBatches []floorBatch) (bounds []wire.Bound) {
 			bound.DepartureRevision = tree.departure.revision
 		}
 		if slices.ContainsFunc(floorBatches, func(batch floorBatch) bool { return batch.link == link && batch.isPartial }) {
-			bound.HasSubtreeCells, bound.DepartureRevision = false, 0
+			bound.HasSubtreeCells, bound.HasHolderCells, bound.DepartureRevision = false, false, 0
 		}
 		bounds = append(bounds, bound)
 	}
@@ -240,7 +243,7 @@ func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 		tree := e.tile.owner.GetTree(strip)
 		link := e.links[slices.IndexFunc(e.links, func(link *treeLink) bool { return link.tree == tree })]
 		tree.inherited = max(tree.inherited, bound.Cutoff)
-		if link.applySubtreeFlags(bound, isVerified); tree.lacksFounder && tree.hasAllSubtreeCells() {
+		if link.applySubtreeFlags(bound, isVerified); tree.lacksFounder && tree.HasAllViews() {
 			bound.HasCells, tree.inherited = true, max(tree.inherited, minCutoff)
 		}
 		if bound.HasCells && tree.lacksCells && !tree.mayLackFormerCells() && !slices.Contains(e.arrivingLinks, link) {

@@ -12,7 +12,7 @@
 // refused unless these are the same tile.
 //
 // The deciding tile changes only when it leaves the strip, which stops its writes and passes its cells to a neighbour. That need
-// not be the successor, which therefore takes over only once it holds a view of every member, and logs that it has.
+// not be the successor, which therefore takes over only once it holds a view of each of topology.Strip.ClaimHolders, and logs that it has.
 //
 // The successor lacks the receipts, so it must recognize every request that may be a retry, and refuse it as expired:
 //

@@ -190,6 +190,9 @@ func (n *Node) describeTiles() (State, string) {
 		if state == StateReady && !log.IsArriving() && log.DescribeWait() != "" {
 			state, detail = StateReadOnly, fmt.Sprintf("tile %q: %s", route.Tile, log.DescribeWait())
 		}
+		if takeover := n.tiles.DescribeTakeover(route.ID); takeover != "" && detail == "" {
+			detail = fmt.Sprintf("tile %q: %s", route.Tile, takeover)
+		}
 	}
 	return state, detail
 }

@@ -1,12 +1,14 @@
 package tile
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -42,7 +44,7 @@ func (t *ownedTile) startTakeover() {
 	h.Clock.Init(&t.takeover.timer, t.advanceTakeover)
 	for _, strip := range t.section.Strips {
 		if t.authority.NeedsTakeover(strip.LocalStrip) {
-			t.GetTree(strip).CollectAllViews()
+			t.GetTree(strip).CollectClaims()
 			t.purger.Schedule()
 		}
 	}
@@ -88,7 +90,25 @@ func (t *ownedTile) advanceTakeover() {
 
 // holdsAllClaims need not wait for the learned cells to be logged: a later owner refuses writes until it has them again (P4).
 func (t *ownedTile) holdsAllClaims(strip *section.Strip) bool {
-	return t.GetTree(strip).HasAllViews() && !t.purger.IsJoining(strip) && !t.host.Installed.State.IsRestoring()
+	return t.GetTree(strip).FindOverlapWithMissingClaims() == nil && !t.purger.IsJoining(strip) && !t.host.Installed.State.IsRestoring()
+}
+
+// DescribeTakeover returns "" unless the node owns tile, and that refuses a strip's claims while it waits for a neighbour.
+func (h *Host) DescribeTakeover(tile cell.TileID) string {
+	t := h.tiles[tile]
+	if t == nil || !t.takeover.timer.IsArmed() {
+		return ""
+	}
+	for _, strip := range t.section.Strips {
+		if !t.authority.NeedsTakeover(strip.LocalStrip) {
+			continue
+		}
+		if overlap := t.GetTree(strip).FindOverlapWithMissingClaims(); overlap != nil {
+			return fmt.Sprintf("it has become the deciding tile of strip %q, and grants no claim until the earlier ones arrive through "+
+				"overlap %q; reconnect the strip's tiles on that side", strip.Name, overlap.Name)
+		}
+	}
+	return ""
 }
 
 // isCoveredByNextTakeover reports that the next successor refuses a producer of that time, whatever the timestamp of its claim of c.

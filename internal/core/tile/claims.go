@@ -187,7 +187,7 @@ func (t *ownedTile) checkTakeover(strip *topology.LocalStrip) *Error {
 	if !t.authority.NeedsTakeover(strip) {
 		return nil
 	}
-	return NewRefusal(CodeUnavailable, "tile %q has become the deciding tile of strip %q, and waits for the cells of its other tiles; retry",
+	return NewRefusal(CodeUnavailable, "tile %q has become the deciding tile of strip %q, and waits for the earlier claims from its other tiles; retry",
 		strip.Tile.Name, strip.Name)
 }
 

@@ -87,6 +87,8 @@ var (
 	FormerStoredIDs = Feature{"the stored IDs of former members", 7}
 	// ClaimRoutes is the receipts of producer.RoutePrefix, by which a called tile refuses a retry that another tile would count.
 	ClaimRoutes = Feature{"the routes of claims", 7}
+	// ClaimHolders is topology.StripLineage.ClaimHolders, with the flags of wire.Bound that ask for their cells.
+	ClaimHolders = Feature{"the holders of claims", 7}
 	// RestoredLogs is stored.RecordLossAccepted with a Time of 1 or 2, which makes each owner of a restored tile wait for its views.
 	RestoredLogs = Feature{"the marks of restored logs", 7}
 	// BusyShares is wire.TypeBusyShare, by which two backups divide the tiles of a failed node.

@@ -137,7 +137,8 @@ func (m *Exchange) Append(buffer []byte) []byte {
 	if m.Bounds != nil {
 		buffer = codec.AppendVarints(buffer, uint64(len(m.Bounds)))
 		for _, b := range m.Bounds {
-			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Cutoff, b.Watermark, b.CommonWatermark, b.DepartureRevision), b.IsRequest, b.HasCells, b.NeedsSubtreeCells, b.HasSubtreeCells)
+			buffer = codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Cutoff, b.Watermark, b.CommonWatermark, b.DepartureRevision)
+			buffer = codec.AppendFlags(buffer, b.IsRequest, b.HasCells, b.NeedsSubtreeCells, b.HasSubtreeCells, b.NeedsHolderCells, b.HasHolderCells)
 		}
 	}
 	if len(m.Marks) > 0 {
@@ -175,7 +176,8 @@ func (m *Exchange) Decode(body []byte) error {
 	}
 	for index := range m.Bounds {
 		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Cutoff: d.ReadVarint(), Watermark: d.ReadVarint(), CommonWatermark: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
-		d.ReadFlags(&m.Bounds[index].IsRequest, &m.Bounds[index].HasCells, &m.Bounds[index].NeedsSubtreeCells, &m.Bounds[index].HasSubtreeCells)
+		b := &m.Bounds[index]
+		d.ReadFlags(&b.IsRequest, &b.HasCells, &b.NeedsSubtreeCells, &b.HasSubtreeCells, &b.NeedsHolderCells, &b.HasHolderCells)
 	}
 	if hasMarks {
 		m.Marks = d.ReadBytes()
@@ -193,7 +195,7 @@ func (m *Exchange) Decode(body []byte) error {
 // Bound is the sender's part of the watermark of one strip.
 //
 //	| Strip: v | Timestamp: v | Target: v | Cutoff: v | Watermark: v | CommonWatermark: v | DepartureRevision: v |
-//	| IsRequest, HasCells, NeedsSubtreeCells, HasSubtreeCells: 1 |
+//	| IsRequest, HasCells, NeedsSubtreeCells, HasSubtreeCells, NeedsHolderCells, HasHolderCells: 1 |
 type Bound struct {
 	// Strip is an index in the overlap's strips.
 	Strip uint64
@@ -216,6 +218,8 @@ type Bound struct {
 	HasCells bool
 	// NeedsSubtreeCells asks for HasSubtreeCells, which means that the view includes one of each tile on the sender's side of the tree.
 	NeedsSubtreeCells, HasSubtreeCells bool
+	// NeedsHolderCells and HasHolderCells are the same for only those tiles that are in topology.Strip.ClaimHolders.
+	NeedsHolderCells, HasHolderCells bool
 }
 
 // Mismatch answers an Exchange whose Receiver the node does not serve.

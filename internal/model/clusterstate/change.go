@@ -171,6 +171,7 @@ func PrepareComparedChange(state *State, comparison *indexed.Comparison, permiss
 	succession := topology.Succession{
 		Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, Time: uint64(max(now.UnixMilli(), 1)),
 		MayLoseClaims: permissions.AbandonsWrites, KeepsStoredIDs: state.ClusterVersion.Supports(version.FormerStoredIDs),
+		KeepsClaimHolders:  state.ClusterVersion.Supports(version.ClaimHolders),
 		KeepsTTLStarts:     state.ClusterVersion.Supports(version.TTLStarts),
 		FollowsAbandonment: state.Losses.AbandonmentRevision > state.ClaimsReset.Revision,
 	}

@@ -122,6 +122,7 @@ func (r *editRun) applyRandomFile() {
 	requireNoError(r.t, err)
 	succession := topology.Succession{Revision: state.Document.Revision + 1, OwnerEpochOffset: state.Document.OwnerEpochOffset + 1, Time: 1}
 	succession.KeepsTTLStarts = state.ClusterVersion.Supports(version.TTLStarts)
+	succession.KeepsClaimHolders = state.ClusterVersion.Supports(version.ClaimHolders)
 	succession.KeepsStoredIDs = state.ClusterVersion.Supports(version.FormerStoredIDs)
 	next, departure, err := r.whole.DeriveSuccessor(next, succession)
 	requireNoError(r.t, err)

@@ -27,11 +27,15 @@ func (s *Strip) FindDecider() *Member {
 	}
 	decider := &s.Members[0]
 	for index := range s.Members {
-		if member := &s.Members[index]; cmp.Or(cmp.Compare(member.JoinRevision, decider.JoinRevision), cmp.Compare(member.Name, decider.Name)) < 0 {
+		if member := &s.Members[index]; compareDeciderOrder(member, decider) < 0 {
 			decider = member
 		}
 	}
 	return decider
+}
+
+func compareDeciderOrder(a, b *Member) int {
+	return cmp.Or(cmp.Compare(a.JoinRevision, b.JoinRevision), cmp.Compare(a.Name, b.Name))
 }
 
 // HasExclusiveField reports whether one of fields is exclusive.

@@ -56,6 +56,8 @@ type StripLineage struct {
 	FoundersRevision uint64            `json:"founders_revision,omitzero"`
 	FormerMembers    []FormerMember    `json:"former_members,omitempty"`
 	Decider          DeciderSuccession `json:"decider,omitzero"`
+	// ClaimHolders is Strip.ClaimHolders. It needs version.ClaimHolders.
+	ClaimHolders []string `json:"claim_holders,omitempty"`
 }
 
 // getFoundersRevision allows for stored format 2, in which every member of a strip could have joined it.
@@ -115,7 +117,7 @@ func (t *Topology) applyLineage(strip *Strip) {
 	nameID := NewStripID(strip.Name)
 	lineage := t.Lineage.Strips[nameID]
 	strip.ID = t.Lineage.GetStripID(nameID)
-	strip.DeciderSuccession = lineage.Decider
+	strip.DeciderSuccession, strip.ClaimHolders = lineage.Decider, lineage.ClaimHolders
 	foundersRevision := lineage.getFoundersRevision(len(strip.Members))
 	for index := range strip.Members {
 		member := &strip.Members[index]

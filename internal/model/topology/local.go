@@ -211,6 +211,8 @@ type Strip struct {
 	MemberIndexes map[cell.TileID]int
 	// DeciderSuccession says how the strip came to its Decider.
 	DeciderSuccession
+	// ClaimHolders names members whose logs together hold all claims of the earlier deciding tiles. If it is empty, any member may hold some.
+	ClaimHolders []string
 	// otherOrigins holds the former members, and the present ones whose Origin is not their Tile.
 	otherOrigins map[cell.TileID]*Member
 }

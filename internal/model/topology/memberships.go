@@ -90,9 +90,14 @@ func (m *Memberships) ListStripsByTile() map[string][]StripID {
 	return stripsByTile
 }
 
-// CheckAnchors refuses a lineage in which the anchor of a former member does not share that member's strip.
+// CheckAnchors refuses a lineage in which the anchor of a former member, or a claim holder, does not share its strip.
 func (m *Memberships) CheckAnchors(lineage Lineage) error {
 	for id, strip := range lineage.Strips {
+		for _, holder := range strip.ClaimHolders {
+			if !m.hasMember(id, holder) {
+				return fmt.Errorf("the claim holder %q does not share its strip", holder)
+			}
+		}
 		for _, former := range strip.FormerMembers {
 			if !m.hasMember(id, former.Anchor) {
 				return fmt.Errorf("the former member %q has the anchor %q, which does not share its strip", former.Name, former.Anchor)

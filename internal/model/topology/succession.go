@@ -25,6 +25,8 @@ type Succession struct {
 	KeepsStoredIDs bool
 	// KeepsTTLStarts reports that it supports Lineage.TTLStarts.
 	KeepsTTLStarts bool
+	// KeepsClaimHolders reports that it supports StripLineage.ClaimHolders.
+	KeepsClaimHolders bool
 }
 
 // WholeTile is the strip of a Membership with which a controller of cluster version 5 asks a tile that it removes for the
@@ -164,6 +166,7 @@ func (s stripStep) deriveLineage(succession Succession, generation uint64) Strip
 		return lineage
 	}
 	lineage.Decider = s.deriveDeciderSuccession(generation, succession.MayLoseClaims)
+	lineage.ClaimHolders = s.deriveClaimHolders(lineage.Decider, succession)
 	lineage.FormerMembers = s.listFormerMembers(lineage.FormerMembers, anchors, succession.KeepsStoredIDs)
 	return lineage
 }

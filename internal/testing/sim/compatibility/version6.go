@@ -32,6 +32,9 @@ func CheckDocumentAtVersion6(document *clusterstate.Document) error {
 		return err
 	}
 	for _, strip := range compiled.Lineage.Strips {
+		if len(strip.ClaimHolders) > 0 {
+			return fmt.Errorf("a strip has the claim holders %q", strip.ClaimHolders)
+		}
 		for _, former := range strip.FormerMembers {
 			if former.StoredID != 0 {
 				return fmt.Errorf("the former member %q has a stored ID", former.Name)

@@ -24,7 +24,7 @@ func (l *eventLoop) sendIfLate(now time.Duration) {
 	}
 	isAnnounced := false
 	if lag := now - l.unreadSince; lag > minLag {
-		l.node.SetTime(now, l.now)
+		l.setNodeTime(now)
 		isAnnounced = l.node.ReportLag(lag)
 	}
 	if now-l.sentAt <= maxSendGap && !isAnnounced {

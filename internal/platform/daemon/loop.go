@@ -76,6 +76,9 @@ type eventLoop struct {
 	admitted         fifo.Queue[func(*node.Node)]
 	spareCompletions []func(*node.Node)
 	now              time.Time
+	// wallClock is the one that node has. It was read at or after the node time wallClockReadAt.
+	wallClock       time.Time
+	wallClockReadAt time.Duration
 	// busySince is the start of the first iteration since the loop has parked or yielded.
 	busySince      time.Time
 	monitorWokenAt time.Time
@@ -105,6 +108,22 @@ func newEventLoop(clocks bootclock.Source) *eventLoop {
 
 // Now returns the node time.
 func (l *eventLoop) Now() time.Duration { return l.clock.Now() }
+
+// maxWallClockAge exceeds an ordinary iteration, which therefore reads the wall clock once.
+const maxWallClockAge = 10 * time.Millisecond
+
+// setNodeTime keeps the node's two clocks together. The node compares its wall clock with those of its peers, and would take
+// a pause within an iteration for an offset between them.
+func (l *eventLoop) setNodeTime(now time.Duration) {
+	if now-l.wallClockReadAt > maxWallClockAge {
+		l.readWallClock(now)
+	}
+	l.node.SetTime(now, l.wallClock)
+}
+
+func (l *eventLoop) readWallClock(now time.Duration) {
+	l.wallClock, l.wallClockReadAt = time.Now(), now
+}
 
 // convertDeadline returns the node time deadline on Go's monotonic clock, which omits suspends. Equal deadlines give
 // equal results, so that the transport does not arm its timer again.
@@ -178,7 +197,8 @@ func (l *eventLoop) run() {
 	defer l.signals.NotifyAll()
 	defer l.gate.close()
 	for l.stalls.dueAt, l.unreadSince = l.Now(), l.Now(); ; {
-		l.now = time.Now()
+		l.readWallClock(l.Now())
+		l.now = l.wallClock
 		l.gate.isIterating.Store(true)
 		l.endPhase(phaseWake)
 		// Datagrams come first, so that a request that waited through a pause sees its peers as alive.
@@ -254,7 +274,7 @@ const minReceiveLimit = 50 * time.Millisecond
 // handles datagrams no faster than they arrive would otherwise sync and acknowledge nothing for seconds, while it answers probes.
 func (l *eventLoop) receiveDatagrams() {
 	beganAt := l.Now()
-	l.node.SetTime(beganAt, l.now)
+	l.setNodeTime(beganAt)
 	isDrained := l.receiveFor(beganAt - l.receiveEndedAt)
 	if l.receivedAt-beganAt > minPauseDuration {
 		isDrained = l.receiveFor(l.receivedAt - beganAt)
@@ -273,7 +293,7 @@ func (l *eventLoop) receiveFor(limit time.Duration) (isDrained bool) {
 func (l *eventLoop) deliverDatagram(peer topology.NodeID, payload []byte) {
 	if l.disk != nil {
 		l.receivedAt = l.Now()
-		l.node.SetTime(l.receivedAt, l.now)
+		l.setNodeTime(l.receivedAt)
 		l.node.Receive(peer, payload)
 		l.sendIfLate(l.receivedAt)
 	}

@@ -258,3 +258,35 @@ func TestFutureProducersLeaveRoomForOtherRoutes(t *testing.T) {
 		requireNoError(t, err)
 	})
 }
+
+// K423. The first refusal is logged within the retry window. The second has only that record as its cause.
+func TestEachRefusalOfAnIDOutlastsTheRecordThatCausedIt(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startFixtureWithAddedTile(t)
+		time.Sleep(addedTileRetention / 2)
+		producerID := fmt.Sprintf("@%d:gateway", time.Now().UnixMilli())
+		for range 3 {
+			f.checkExpired(producerID)
+			time.Sleep(addedTileRetention - 5*time.Second)
+		}
+	})
+}
+
+// K424. Once the retry window has ended, a duplicate of these attempts would commit.
+func TestExpiryOfAnIDWithoutATimestampPermitsNoRenewalBehindAProxy(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startFixtureWithAddedTile(t)
+		for _, field := range []string{"holder", "note"} {
+			request := newDispatcherRequest("yard", 1, client.Put("block", field, "k", client.Text("train")))
+			request.ProducerId = "undated"
+			_, err := f.east.client.Write(t.Context(), request)
+			refusal, isRefusal := errors.AsType[*connect.Error](err)
+			if !isRefusal {
+				t.Fatalf("field %q: the error is %v, expected a refusal", field, err)
+			}
+			if advice, ageMs := sheafv1.ParseExpiryHeaders(refusal.Meta()); advice == 0 || ageMs != 0 {
+				t.Errorf("field %q: the advice is %d with the age %d ms, expected a stamp with the age 0", field, advice, ageMs)
+			}
+		}
+	})
+}

@@ -62,7 +62,7 @@ func (t *Table) CheckAdmission(tileName, name string, now time.Duration, wallClo
 		return AdmissionFull, fmt.Sprintf("tile %q remembers the claims of %d producers, which is its limit; reuse an ID, or use IDs of the form @MILLISECONDS:NAME",
 			tileName, t.getList(name, 0).Len())
 	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && t.isInRetryWindow(now)):
-		expiry := t.DescribeExpiry(now, wallClock)
+		expiry := t.DescribeExpiry(now, wallClock).LimitAge(name)
 		// The clients of cluster version 5 parse both numbers of this message.
 		return AdmissionExpired, fmt.Sprintf(
 			"producer %q has expired, and the outcomes of its requests sent at least %d ms ago are no longer known; use a new ID with a stamp above %d",
@@ -84,6 +84,15 @@ type Expiry struct {
 	MinIssueTime uint64
 	// AgeMs is the least age of a request that may have committed under an ID which the table does not know.
 	AgeMs uint64
+}
+
+// LimitAge returns e as the refusal of the ID name. One without an issue time gets the age 0, which lets no request be sent again under
+// a new ID if a proxy may hold a duplicate: that refusal ends with a retry window, and the duplicate would then count as new.
+func (e Expiry) LimitAge(name string) Expiry {
+	if !HasIssueTime(name) {
+		e.AgeMs = 0
+	}
+	return e
 }
 
 // DescribeExpiry returns the Expiry for a producer that CheckAdmission has refused with AdmissionExpired.

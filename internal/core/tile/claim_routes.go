@@ -5,22 +5,24 @@ package tile
 // owner would not know of the refusal. topology.ListVersionRefusals keeps the routes from changing instead.
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// refusedRoute is the shared route of the IDs that a tile with a reused name has refused. No deciding tile recognizes it, so that every
+// refusedRoute is the shared route of the IDs that the tile has refused for a temporary cause. No deciding tile recognizes it, so that every
 // later owner refuses a duplicate of a claim that its client has sent again under a new ID.
 const refusedRoute claim.Route = 0
 
 // RecordFinalizationTime takes the cluster version that the node had before its present topology.
 func (h *Host) RecordFinalizationTime(previous version.Cluster) {
-	if previous != 0 && !previous.Supports(version.ClaimRoutes) && h.Installed.Local.ClusterVersion.Supports(version.ClaimRoutes) {
+	if !previous.Supports(version.ClaimRoutes) && h.Installed.Local.ClusterVersion.Supports(version.ClaimRoutes) {
 		h.finalizedAt = h.Clock.Now
 	}
 }
@@ -59,24 +61,16 @@ func (t *ownedTile) findSharedRouteExpiry(request *WriteRequest, strip *topology
 	})
 }
 
-// refuseExpiredRoute refuses request unless expiry is the zero value, and reports so.
-func (t *ownedTile) refuseExpiredRoute(request *WriteRequest, expiry producer.Expiry) bool {
-	if expiry == (producer.Expiry{}) {
-		return false
-	}
-	t.refuseWriteIfConfirmed(request, newExpiredRouteError(request, expiry))
-	return true
-}
-
 func newExpiredRouteError(request *WriteRequest, expiry producer.Expiry) *Error {
 	refusal := NewRefusal(CodeOutOfRange, "producer %q has expired for this strip and field, because tile %q no longer knows which tile has counted "+
 		"its earlier requests; use a new ID with a stamp above %d", request.Producer, request.Tile.Name, expiry.MinIssueTime-1)
-	refusal.Expiry, refusal.IsForwardedClaim = expiry, true
+	refusal.Expiry, refusal.IsForwardedClaim = expiry.LimitAge(request.Producer), true
 	return refusal
 }
 
-// logAndRefuseExpiredRoute is refuseExpiredRoute, once refusedRoute covers the producer of request in the committed log.
-func (t *ownedTile) logAndRefuseExpiredRoute(request *WriteRequest, expiry producer.Expiry) {
+// logAndRefuseExpiredRoute refuses request once refusedRoute covers its producer in the committed log. The cause of the refusal may
+// end at any moment, as a retry window or a shared route does, but refusedRoute outlasts each refusal by the retention.
+func (t *ownedTile) logAndRefuseExpiredRoute(request *WriteRequest, strip *topology.LocalStrip, expiry producer.Expiry) {
 	write := findRoutedWrite(request)
 	name := refusedRoute.FormatSharedName(claim.FormatSharedPrefix(write.Strip.Name, write.Field.Name))
 	sequence := t.producers.ChooseSharedSequence(name, request.Producer, t.host.Clock.Now)
@@ -87,8 +81,9 @@ func (t *ownedTile) logAndRefuseExpiredRoute(request *WriteRequest, expiry produ
 		}
 		t.appendClaimRoute(name, sequence, refusedRoute)
 	}
+	expiry.MinIssueTime = max(expiry.MinIssueTime, t.findSharedRouteExpiry(request, strip).MinIssueTime)
 	if t.pendingRouteCount == 0 {
-		t.refuseExpiredRoute(request, expiry)
+		t.refuseWriteIfConfirmed(request, newExpiredRouteError(request, expiry))
 		return
 	}
 	t.AfterCommit(finishFunc(func(err error) {
@@ -98,7 +93,7 @@ func (t *ownedTile) logAndRefuseExpiredRoute(request *WriteRequest, expiry produ
 		case sequence != 0: // That commit has confirmed the owner.
 			request.Done("", newExpiredRouteError(request, expiry))
 		default:
-			t.refuseExpiredRoute(request, expiry)
+			t.refuseWriteIfConfirmed(request, newExpiredRouteError(request, expiry))
 		}
 	}))
 }
@@ -125,7 +120,7 @@ func (t *ownedTile) refuseFormerClaim(request *WriteRequest) bool {
 		markErrorsAsForwarded(request)
 		t.refuseWriteIfConfirmed(request, request.Refusal)
 	case status == producer.StatusNew:
-		t.refuseExpiredRoute(request, expiry)
+		t.refuseWriteIfConfirmed(request, newExpiredRouteError(request, expiry))
 	default:
 		t.refuseWriteIfConfirmed(request, newReroutedError(request))
 	}
@@ -171,26 +166,13 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 	if status != producer.StatusNew || !logsRoutes {
 		return true // A route also stands for the lower sequences that have none.
 	}
-	clock := t.host.Clock
-	var expiry, removedLogExpiry producer.Expiry
-	if mayBeRerouted && t.producers.Find(name) == nil && t.producers.Find(request.Producer) == nil {
-		clientClock := clock.Wall + uint64(maxClientClockLead.Microseconds())
-		removedLogExpiry = t.producers.FindRemovedLogExpiry(request.Producer, clock.Now, t.host.finalizedAt, clientClock)
-		expiry = t.producers.FindForgottenExpiry(request.Producer, clock.Now, t.host.finalizedAt)
-	}
-	if removedLogExpiry != (producer.Expiry{}) && producer.HasIssueTime(request.Producer) {
-		// No request has committed under refusedRoute, so it must not lower the age.
-		t.logAndRefuseExpiredRoute(request, expiry.Join(removedLogExpiry).Join(t.findSharedRouteExpiry(request, strip, refusedRoute)))
-		return false
-	}
-	expiry = expiry.Join(removedLogExpiry).Join(t.findSharedRouteExpiry(request, strip))
-	if t.refuseExpiredRoute(request, expiry) {
+	if t.refuseExpiredClaim(request, strip, mayBeRerouted) {
 		return false
 	}
 	route, sequence := claim.ComputeRoute(strip), request.Sequence
 	if write := findRoutedWrite(request); t.producers.MustShareRoute(name, request.Producer, t.isFutureProducer(request.Producer)) {
 		name = route.FormatSharedName(claim.FormatSharedPrefix(write.Strip.Name, write.Field.Name))
-		if sequence = t.producers.ChooseSharedSequence(name, request.Producer, clock.Now); sequence == 0 {
+		if sequence = t.producers.ChooseSharedSequence(name, request.Producer, t.host.Clock.Now); sequence == 0 {
 			return true
 		}
 	}
@@ -199,6 +181,36 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 		return false
 	}
 	t.appendClaimRoute(name, sequence, route)
+	return true
+}
+
+// refuseExpiredClaim reports whether the producer of request may have taken a route that the tile has lost or shares, and refuses
+// the request then.
+func (t *ownedTile) refuseExpiredClaim(request *WriteRequest, strip *topology.LocalStrip, mayBeRerouted bool) bool {
+	h, hasRoutes := t.host, t.producers.Find(formatRouteProducer(request)) != nil
+	var forgotten, removedLog producer.Expiry
+	if mayBeRerouted && !hasRoutes && t.producers.Find(request.Producer) == nil {
+		clientClock := h.Clock.Wall + uint64(maxClientClockLead.Microseconds())
+		removedLog = t.producers.FindRemovedLogExpiry(request.Producer, h.Clock.Now, h.finalizedAt, clientClock)
+		forgotten = t.producers.FindForgottenExpiry(request.Producer, h.Clock.Now, h.finalizedAt)
+	}
+	temporary := removedLog.Join(t.findSharedRouteExpiry(request, strip, refusedRoute))
+	if temporary == (producer.Expiry{}) && !hasRoutes {
+		// Only refusedRoute can remain. No request has committed under it, and its causes have lasted for the retention.
+		if temporary = t.findSharedRouteExpiry(request, strip); temporary != (producer.Expiry{}) {
+			temporary.AgeMs = uint64(min(h.ProducerRetention, h.Clock.Now-h.finalizedAt).Milliseconds())
+			// The present shared route may have admitted the producer before refusedRoute covered it.
+			temporary = temporary.Join(t.findSharedRouteExpiry(request, nil, refusedRoute))
+		}
+	}
+	switch expiry := forgotten.Join(temporary); {
+	case expiry == producer.Expiry{}:
+		return false
+	case temporary != producer.Expiry{} && producer.HasIssueTime(request.Producer):
+		t.logAndRefuseExpiredRoute(request, strip, expiry)
+	default:
+		t.refuseWriteIfConfirmed(request, newExpiredRouteError(request, expiry))
+	}
 	return true
 }
 
@@ -235,6 +247,11 @@ func (t *ownedTile) appendClaimRoute(name string, sequence uint64, route claim.R
 
 // forwardClaim tells the server to forward the claim, once every route in the log has committed. Claims therefore keep their order.
 func (t *ownedTile) forwardClaim(request *WriteRequest, strip *topology.LocalStrip) {
+	if errors.Is(t.CheckWritable(), replication.ErrNoBackup) {
+		// The deciding tile is probably out of reach too, and the server would wait longer for its answer than P5 permits.
+		request.Done("", t.checkCapacity(request))
+		return
+	}
 	decider := strip.FindDecider()
 	refusal := NewRefusal(CodeUnavailable, "tile %q decides the claims of strip %q", decider.Name, strip.Name)
 	if refusal.Decider = decider.Tile; t.pendingRouteCount == 0 {

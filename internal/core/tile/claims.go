@@ -199,7 +199,8 @@ func (t *ownedTile) checkClaimProducer(request *WriteRequest, strip *topology.Lo
 	}
 	refusal := NewRefusal(CodeOutOfRange, "producer %q has expired for the claims of strip %q, which has a new deciding tile; "+
 		"use a new ID with a stamp above %d", request.Producer, strip.Name, issueTime)
-	refusal.Expiry = producer.Expiry{MinIssueTime: issueTime + 1, AgeMs: uint64((clock.Now - t.takeover.startedAt).Milliseconds())}
+	expiry := producer.Expiry{MinIssueTime: issueTime + 1, AgeMs: uint64((clock.Now - t.takeover.startedAt).Milliseconds())}
+	refusal.Expiry = expiry.LimitAge(request.Producer)
 	return refusal
 }
 

@@ -76,7 +76,7 @@ type Host struct {
 	replicaViews []*replicaView
 	// definitionTimes holds the node time since which the node has had a definition of each tile with a reused name.
 	definitionTimes map[cell.TileID]time.Duration
-	// finalizedAt is the node time at which this process has left a cluster version without version.ClaimRoutes, or 0.
+	// finalizedAt is the node time at which this process first had a cluster version with version.ClaimRoutes.
 	finalizedAt time.Duration
 	// acceptedLosses holds lostWrites.acceptedTimestamp for the later owner epochs of this process.
 	acceptedLosses map[cell.TileID]uint64

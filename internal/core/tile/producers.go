@@ -81,7 +81,7 @@ func (t *ownedTile) checkProducer(request *WriteRequest) *Error {
 	if admission != producer.AdmissionGranted {
 		refusal := NewRefusal(admissionCodes[admission], "%s", message)
 		if admission == producer.AdmissionExpired {
-			refusal.Expiry = t.producers.DescribeExpiry(now, wallClock)
+			refusal.Expiry = t.producers.DescribeExpiry(now, wallClock).LimitAge(request.Producer)
 		}
 		return refusal
 	}

@@ -10,4 +10,7 @@ the strip may have left it after the deciding tile had committed a copy. `refuse
 **Open.** Neither the client nor the tile can tell a strip that never existed from one that has left. 0971154d logs no routes of claims, and a withdrawal
 does not stop a late copy after a rejoin. `refused` could therefore be false, which is worse than `unknown`.
 
+A second design was rejected on paper: at version 7 the tile could log a route that refuses every later copy, and then answer conclusively. Misspelled names would fill the table of routes,
+which refuses valid claims. The retry of a claim that came just before its tile joined the strip would also lose its sequence.
+
 **Test.** `test/knownbugs/network/typescript_claim_on_unknown_strip.py`, an expected failure.

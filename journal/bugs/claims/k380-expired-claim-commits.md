@@ -16,6 +16,6 @@
 
 **Cost.** Such a refusal takes a commit instead of a confirmation. No encoding changes.
 
-**Not covered.** Below cluster version 7 no routes are logged, as in K255; see [K385](k385-refused-claim-commits-after-rollback.md). For an ID without a timestamp, a duplicate that arrives after the window counts as new. The Go and TypeScript clients use no such ID.
+**Not covered.** Below cluster version 7 no routes are logged, as in K255; see [K385](k385-refused-claim-commits-after-rollback.md). For a duplicate after the window, see [K423 and K424](k423-refusal-ends-with-its-record.md).
 
 **Tests.** `TestBoundOfARemovedLogFollowsOnlyAForwardStepOfTheWallClock`, `TestDuplicateOfARenewedClaimIsRefusedAfterTheRetryWindowAndAMove`, `TestExpiryThatAHedgedAttemptMayPassHasAdviceAndAnUnknownOutcome`.

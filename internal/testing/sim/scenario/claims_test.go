@@ -417,3 +417,17 @@ func TestClockStepAfterATakeoverAdmitsNoRetry(t *testing.T) {
 		s.requireRefusedClaim(c, node.CodeOutOfRange, "no longer known")
 	}
 }
+
+// K421.
+func TestTileWithoutABackupForwardsNoClaim(t *testing.T) {
+	s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+	c, owner := claim{tile: "west", strip: "line", key: "k", producer: presentClaimant}, s.GetOwner("west")
+	s.requireGrant(c)
+	for _, n := range s.listNodes("bc") {
+		n.Crash()
+	}
+	s.RunFor(settleTime)
+	s.require(s.GetOwner("west") == owner, "the owner to remain")
+	s.requireRefusedClaim(c, node.CodeUnavailable, "no backup")
+	s.requireRefusedClaim(claim{tile: "west", strip: "line", key: "other"}, node.CodeUnavailable, "no backup")
+}

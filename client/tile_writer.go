@@ -288,11 +288,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		}
 	} else {
 		w.refusingStrips.recordRefusal(request)
-		w.failed = append(w.failed, request)
-		w.isRetrying = true
-		if w.bypass.blockKeys(request); !w.isBackingOff {
-			w.bypass.close(&w.queued)
-		}
+		w.addFailedRequest(request)
 	}
 	w.scheduleRetryRound()
 	if isAccepted && !w.isRetrying {
@@ -307,6 +303,15 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		request.done(response.Results, nil)
 	} else if isFinished {
 		request.reportFailure()
+	}
+}
+
+// addFailedRequest leaves request to the next retry round.
+func (w *tileWriter) addFailedRequest(request *writeRequest) {
+	w.failed = append(w.failed, request)
+	w.isRetrying = true
+	if w.bypass.blockKeys(request); !w.isBackingOff {
+		w.bypass.close(&w.queued)
 	}
 }
 

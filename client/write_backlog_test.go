@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -46,6 +47,45 @@ func TestWriteBehindAnUnansweredBatchIsNotSentAfterRetryTimeout(t *testing.T) {
 			t.Error(err)
 		}
 		if actual, expected := node.getHistory("k"), []int64{1, 3}; !slices.Equal(actual, expected) {
+			t.Errorf("the history is %v, expected %v", actual, expected)
+		}
+	})
+}
+
+// K66. The repetition of a write of unknown outcome waits behind the unanswered batch of another tile.
+func TestRepeatedAttemptIsNotSentAfterItsCancellation(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node, received := startFakeNode(t), make(chan struct{})
+		node.update(func() {
+			node.topology.Tiles = append(node.topology.Tiles, &sheafv1.TileRoute{Name: "east", Node: node.name, Replicas: []string{node.name}})
+			requestCount := 0
+			node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+				request.ProducerId += request.Tile // The fake node has one table of producers.
+				switch requestCount++; requestCount {
+				case 1:
+					close(received)
+					time.Sleep(time.Second)
+					return faultFailBeforeApply
+				case 2:
+					time.Sleep(2 * time.Second)
+				}
+				return faultNone
+			}
+		})
+		store, outcomes := node.connect(t, client.Config{ResponseTimeout: time.Minute}), make(chan error, 2)
+		recordOutcome := func(_ []*sheafv1.WriteResult, err error) { outcomes <- err }
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		store.WriteAsync(ctx, tileName, []*sheafv1.Write{newWrite("k", 1)}, recordOutcome)
+		<-received
+		store.WriteAsync(t.Context(), "east", []*sheafv1.Write{newWrite("other", 1)}, recordOutcome)
+		if err := errors.Join(<-outcomes, <-outcomes); !errors.Is(err, client.ErrUnknownOutcome) {
+			t.Errorf("the errors are %v, expected an unknown outcome of the cancelled write", err)
+		}
+		if _, err := store.Write(t.Context(), tileName, newWrite("k", 2)); err != nil {
+			t.Error(err)
+		}
+		if actual, expected := node.getHistory("k"), []int64{2}; !slices.Equal(actual, expected) {
 			t.Errorf("the history is %v, expected %v", actual, expected)
 		}
 	})

@@ -2,6 +2,7 @@ package client
 
 // A request waits in its connection during a dial, and behind a full window. If one of its calls expires meanwhile, the unsent
 // requests of its tile return to the queue, which fails that call alone. The later ones return too, since they may name its sequence.
+// A repeated attempt keeps its sequence and its members. Once all of its calls have expired, it returns to the next retry round, which fails it.
 
 import (
 	"slices"
@@ -20,6 +21,14 @@ func (r *writeRequest) hasExpiredCall(now time.Time) bool {
 		return r.writer.checkQueued(r, now) != nil
 	}
 	return slices.ContainsFunc(r.members, func(member *writeRequest) bool { return member.hasExpiredCall(now) })
+}
+
+func (a writeAttempt) isExpiredRepetition(now time.Time) bool {
+	if a.request == nil || !a.isRepeated {
+		return false
+	}
+	isLive := func(member *writeRequest) bool { return !member.hasExpiredCall(now) }
+	return a.request.hasExpiredCall(now) && !slices.ContainsFunc(a.request.members, isLive)
 }
 
 // recallExpiredWrites precedes takeWrites.
@@ -46,7 +55,10 @@ func (c *connection) listWritersWithExpiredCalls() (writers []*tileWriter) {
 	now, hasAbandoned := time.Now(), false
 	for _, attempt := range q.listUnsentAttempts() {
 		hasAbandoned = hasAbandoned || attempt.request == nil
-		if attempt.isRecallable() && !slices.Contains(writers, attempt.request.writer) && attempt.request.hasExpiredCall(now) {
+		if attempt.request == nil || slices.Contains(writers, attempt.request.writer) {
+			continue
+		}
+		if attempt.isRecallable() && attempt.request.hasExpiredCall(now) || attempt.isExpiredRepetition(now) {
 			writers = append(writers, attempt.request.writer)
 		}
 	}
@@ -80,15 +92,26 @@ func (q *writeQueue) removeUnsentAttempts(isSelected func(writeAttempt) bool) (r
 	return removed
 }
 
-// recallAttempts returns the writer's unsent first attempts on c to its queue.
+// recallAttempts returns the writer's unsent first attempts on c to its queue, and its expired repetitions to the failed requests.
 func (w *tileWriter) recallAttempts(c *connection) {
 	w.mutex.Lock()
 	defer w.unlockAndReport()
 	c.mutex.Lock()
 	recalled := c.writes.removeUnsentAttempts(func(attempt writeAttempt) bool { return attempt.isRecallable() && attempt.request.writer == w })
+	now := time.Now()
+	repeated := c.writes.removeUnsentAttempts(func(attempt writeAttempt) bool {
+		return attempt.isExpiredRepetition(now) && attempt.request.writer == w
+	})
 	c.mutex.Unlock()
-	if len(recalled) == 0 {
+	if len(recalled)+len(repeated) == 0 {
 		return
+	}
+	for _, request := range repeated {
+		w.attemptCount--
+		w.repeatedCount--
+		w.route.cancelAttempt()
+		request.isRepeated, request.attemptedAt = false, time.Time{}
+		w.addFailedRequest(request)
 	}
 	freedBytes := 0
 	for _, request := range slices.Backward(recalled) {

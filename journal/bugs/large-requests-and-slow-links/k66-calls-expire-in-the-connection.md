@@ -12,8 +12,9 @@ The TypeScript client checks before each attempt, and has no such buffer.
 **What failed.** The first version gave the recalled bytes to all tiles, and one of three got 5% of the commits. The second left the recalled sequences as gaps, which filled that tile's window. A tile now keeps its bytes, and reuses those sequences.
 
 **Not changed.** Bytes that the socket has taken cannot be recalled, and 128 merged requests hold thousands of calls. The first report's limit of 128 calls after a cancellation therefore does not hold.
-A repeated attempt keeps its sequence and all its members, and is checked only when its round begins.
+Keeping it would limit a key to 128 calls for each commit latency, which took the busiest key's [median from 41 ms to 3.8 s](../../decisions/merged-requests.md).
+A repeated attempt keeps its sequence and all its members, so it leaves the connection unsent only once all of its calls have expired.
 
 **Cost.** While a backlog exceeds `RetryTimeout`, each batch encodes up to 256 KiB again.
 
-**Test.** `TestCallThatExpiresInItsConnectionIsNotSent` and `TestRecalledTilesKeepTheirSharesAndTheirOrder`.
+**Test.** `TestCallThatExpiresInItsConnectionIsNotSent`, `TestRepeatedAttemptIsNotSentAfterItsCancellation` and `TestRecalledTilesKeepTheirSharesAndTheirOrder`.

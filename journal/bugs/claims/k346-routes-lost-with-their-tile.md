@@ -13,7 +13,12 @@ name therefore refuses such claims of IDs without a timestamp, and of those stam
 
 **Cost.** In those 10 minutes each new ID is refused once, as it is for the tile's ordinary writes. The bound was at first the definition itself, which accepted correct clocks at once and missed every fast one.
 
-**Not covered.** An ID that is stamped more than 10 minutes ahead. An upper bound on the accepted stamps would lock such a client out, since no client lowers its stamp. The removed tile could report its highest stamp,
-but a forced removal has no report.
+**Not covered.** An ID that is stamped more than 10 minutes ahead.
+| Option | Result |
+|---|---|
+| The deciding tile refuses an ID that is over 10 minutes ahead of its replicas' clocks | Built. With those replicas an hour behind, a correct client could claim nothing, against P8. The stamps that this fix advises lie at that limit too. |
+| The added tile accepts only stamps close to its advice | Not built. A takeover advises higher ones, and a clock can still be ahead by just that much. |
+| The removed tile reports its highest stamp | A forced removal has no report. |
+| The added tile requires its own range of stamps, and the deciding tile translates them | Not built. It needs no client's clock, but changes the names of receipts and both tiles' advice, also across the finalization. It is the one left to try. |
 
 **Tests.** `TestClaimDoesNotCommitAgainAtATileThatWasAddedAgain`, `TestForgottenProducerDoesNotCommitAgainAsAClaim`.

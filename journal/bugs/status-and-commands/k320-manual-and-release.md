@@ -9,3 +9,6 @@
 
 **What stays open.** A read with `allowStale` can lack an acknowledged write, although P9 extends P4 to every client. The option asks for the cells of a replica that reaches no other.
 That replica cannot know of a write that the other two have committed, so the only fix is to refuse every such read, which removes a released feature. `stale_read_lacks_acknowledged_write.py` is expected to fail.
+
+A retry whose result was dropped does not learn its outcome, against P2. Which of a producer's sequences have committed takes a bit for each, and a stamp and a digest to answer the retry.
+P11 bounds a tile's memory by its live data, and no message tells it that a client will not retry. No tile can keep both promises for a retry of any age; see [the limits that were chosen](../../decisions/forgetting-producers.md).

@@ -239,6 +239,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k342-late-mark-circulates](bugs/agreement/k342-late-mark-circulates.md): K342: with one slow clock, an overlap stayed unsettled without end
 - [k382-clock-under-a-second-behind](bugs/agreement/k382-clock-under-a-second-behind.md): K382: a clock under a second behind unsettled healthy strips
 - [k383-slow-clock-out-of-reach](bugs/agreement/k383-slow-clock-out-of-reach.md): K383: a slow clock out of reach unsettled healthy strips
+- [k422-pause-looks-like-clock-offset](bugs/agreement/k422-pause-looks-like-clock-offset.md): K422: a pause made the node's wall clock lag for one iteration
 - [k58-open-strip-of-absent-neighbour](bugs/agreement/k58-open-strip-of-absent-neighbour.md): K58: a third tile unsettled a healthy border after a failover
 - [k92-refusals-after-heal](bugs/agreement/k92-refusals-after-heal.md): K92: writes are still refused just after a heal
 - [relayed-cell-shown-early](bugs/agreement/relayed-cell-shown-early.md): A slow node showed a third tile's write before its commit
@@ -253,6 +254,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k261-checks-of-a-lagging-copy](bugs/claims/k261-checks-of-a-lagging-copy.md): K261: a check passed against a lagging copy
 - [k263-refusal-counts-as-commit](bugs/claims/k263-refusal-counts-as-commit.md): K263: a request followed a refused claim
 - [k289-deciding-tile-reveals-producers](bugs/claims/k289-deciding-tile-reveals-producers.md): K289: `decidingTile` revealed another tile's producers
+- [k308-takeover-waits-for-every-tile](bugs/claims/k308-takeover-waits-for-every-tile.md): K308: a new deciding tile waited for every tile of its strip
 - [k332-abandoned-strip-grants-again](bugs/claims/k332-abandoned-strip-grants-again.md): K332: a border that was added again after a forced removal granted a held claim
 - [k333-guarded-write-after-restore](bugs/claims/k333-guarded-write-after-restore.md): K333: a former holder's guarded write committed after a restore
 - [k334-clock-step-admits-retry](bugs/claims/k334-clock-step-admits-retry.md): K334: a clock step after a takeover let a claim's retry commit twice
@@ -266,6 +268,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k388-restart-refuses-retry-before-finalization](bugs/claims/k388-restart-refuses-retry-before-finalization.md): K388: before the finalization, the retry of a committed claim is refused
 - [k389-claims-at-reused-tile-before-finalization](bugs/claims/k389-claims-at-reused-tile-before-finalization.md): K389, K390: claims at a tile that was added again below cluster version 7 commit twice
 - [k420-expiry-age-spans-finalization](bugs/claims/k420-expiry-age-spans-finalization.md): K420: the age of an expiry permitted a new ID for a claim that had committed
+- [k421-isolated-tile-delays-refusal](bugs/claims/k421-isolated-tile-delays-refusal.md): K421: a tile without a backup refused a claim only after 1 s
+- [k423-refusal-ends-with-its-record](bugs/claims/k423-refusal-ends-with-its-record.md): K423, K424: a duplicate of an expired claim committed once the cause of its refusal had ended
 
 ### clients-and-watches
 

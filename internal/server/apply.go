@@ -111,8 +111,7 @@ func (s *Server) prepareChange(state *clusterstate.State, comparison *indexed.Co
 		if err := change.CheckRemoval(state, s.owners.Topology()); err != nil {
 			difference.Refusals = append(difference.Refusals, err.Error())
 		}
-		removesLostTiles := request.AbandonWrites && len(state.Losses.Nodes) > 0
-		refusals := topology.ListVersionRefusals(comparison.Previous, comparison.Next, state.ClusterVersion, removesLostTiles)
+		refusals := topology.ListVersionRefusals(comparison.Previous, comparison.Next, state.ClusterVersion)
 		difference.Refusals = append(difference.Refusals, refusals...)
 	}
 	next := comparison.Next

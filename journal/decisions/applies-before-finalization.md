@@ -16,14 +16,14 @@ from a check that tried to protect a reused tile's claims without the records of
 | Option | Why it lost |
 |---|---|
 | Refuse the addition of a strip or field instead of its removal | No removed strip's name is kept, so every addition would be refused. |
-| Refuse the removal of lost tiles too | The finalization waits for lost machines that last ran 0971154d, so neither command could run. |
+| Permit the removal of lost tiles | It was needed while the finalization waited for their machines (K201), and left K255 open for such an apply. |
 | Refuse within `Diff` | The simulator would no longer apply what a controller of 0971154d accepts, and the nodes must still follow that. |
 | Refuse for 10 more minutes after the finalization | It covers the retries that span it, but the advised command would no longer unblock the apply. A later controller has only a wall clock for that time. |
 | Log a shared route for every strip at the finalization | Not built. It misses IDs without a timestamp, and each write of the tile would scan those routes for 10 minutes. |
 
-**What is left.** A claim that was forwarded below version 7 never gets a route. Its retry can commit again after a controller of 0971154d, a forced removal, or an apply soon after the finalization has changed that route.
+**What is left.** A claim that was forwarded below version 7 never gets a route. Its retry can commit again after a controller of 0971154d, or an apply soon after the finalization has changed that route.
 0971154d does the same. K331 and K341 remain for the applies of that release.
 
 **Cost.** An operator cannot make these changes and still go back to 0971154d.
 
-**Tests.** `TestUnsafeApplyIsRefusedUntilTheFinalization`, `TestLostDecidingTileIsRemovedAtVersion6`, `TestRestoreAddsATTLOnlyAfterTheFinalization`.
+**Tests.** `TestUnsafeApplyIsRefusedUntilTheFinalization`, `TestRestoreAddsATTLOnlyAfterTheFinalization`.

@@ -12,14 +12,10 @@ import (
 // of Diff: a controller of that release accepts them, so the nodes must still be able to follow such a generation.
 
 // ListVersionRefusals describes the changes from previous, which has its lineage, to next that are unsafe at clusterVersion.
-// removesLostTiles permits the removal of strips and deciding tiles, because the finalization may wait for the lost machines.
-func ListVersionRefusals(previous, next *Topology, clusterVersion version.Cluster, removesLostTiles bool) []string {
+func ListVersionRefusals(previous, next *Topology, clusterVersion version.Cluster) []string {
 	refusals := ListAddedTTLRefusals(previous, next, clusterVersion)
 	if err := clusterVersion.Require(version.ClaimRoutes); err != nil {
-		changes := slices.Concat(listRemovedExclusiveFields(previous, next), listReusedClaimTiles(previous, next))
-		if !removesLostTiles {
-			changes = append(changes, listEndedDeciders(previous, next)...)
-		}
+		changes := slices.Concat(listRemovedExclusiveFields(previous, next), listReusedClaimTiles(previous, next), listEndedDeciders(previous, next))
 		for _, change := range changes {
 			refusals = append(refusals, fmt.Sprintf("%s, so a retried claim could commit twice: %v", change, err))
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/retention"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -121,6 +122,8 @@ func (l *Log) needsFormerReplicas() bool {
 
 // retainedReplicas implements retention.Replicas.
 type retainedReplicas Host
+
+func (h *retainedReplicas) GetClusterVersion() version.Cluster { return h.Topology.ClusterVersion }
 
 func (h *retainedReplicas) DescribeReplica(tile cell.TileID) (retention.Replica, bool) {
 	l := h.logsByTile[tile]

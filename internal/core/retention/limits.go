@@ -170,7 +170,7 @@ func (s *Store) recoverEvictedSegments() {
 	for _, l := range s.logs {
 		if l.isEvicted && l.isActive {
 			l.isEvicted = false
-			s.write(l.makeRetainOnly(stored.Span{End: math.MaxUint64}), 0)
+			s.writeRetainOnly(l, stored.Span{End: math.MaxUint64})
 		}
 	}
 }

@@ -150,11 +150,6 @@ func (l *retainedLog) addData(entry *stored.Entry, trimmedAt time.Duration) {
 	}
 }
 
-// makeRetainOnly returns the entry that drops the segments outside span, and stores expiredEnd.
-func (l *retainedLog) makeRetainOnly(span stored.Span) stored.Entry {
-	return stored.Entry{Type: stored.EntryRetainOnly, Tile: l.tile, Span: span, Offset: l.expiredEnd}
-}
-
 // retainOnly performs a stored.EntryRetainOnly.
 func (l *retainedLog) retainOnly(span stored.Span) {
 	first, end := l.search(span.Start), l.search(span.End)
@@ -172,7 +167,8 @@ func (l *retainedLog) retainOnly(span stored.Span) {
 
 // visitEntries yields entries that recreate the floor and the segments, and reports whether yield accepted them all. It reuses buffer.
 func (l *retainedLog) visitEntries(buffer []byte, yield func(*stored.Entry) bool) bool {
-	if !yield(new(l.makeRetainOnly(stored.Span{Start: l.floor, End: math.MaxUint64}))) {
+	kept := stored.Span{Start: l.floor, End: math.MaxUint64}
+	if !yield(&stored.Entry{Type: stored.EntryRetainOnly, Tile: l.tile, Span: kept, Offset: l.expiredEnd}) {
 		return false
 	}
 	for _, s := range l.segments {

@@ -15,6 +15,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -40,6 +41,7 @@ type Replica struct {
 
 // Replicas is the node's logs, as a Store sees them.
 type Replicas interface {
+	GetClusterVersion() version.Cluster
 	// DescribeReplica reports false unless the replica of tile holds an epoch that has committed.
 	DescribeReplica(tile cell.TileID) (Replica, bool)
 	// ListOtherReplicas returns the nodes that may hold a replica of tile, other than those that are declared lost.
@@ -118,6 +120,9 @@ func (s *Store) Replay(entry *stored.Entry, logSpan stored.Span) error {
 			entry.Type, span.Start, span.End, entry.Offset, logSpan.Start, logSpan.End, entry.Tile, codec.ErrMalformed)
 	}
 	s.apply(entry, 0)
+	if entry.Type == stored.EntryRetainOnly {
+		s.getLog(entry.Tile).expiredEnd = entry.Offset
+	}
 	return nil
 }
 
@@ -129,13 +134,24 @@ func (s *Store) apply(entry *stored.Entry, trimmedAt time.Duration) {
 		l.addData(entry, trimmedAt)
 	case stored.EntryRetainOnly:
 		l.retainOnly(entry.Span)
-		l.expiredEnd = entry.Offset
 	}
 }
 
 func (s *Store) write(entry stored.Entry, trimmedAt time.Duration) {
 	s.apply(&entry, trimmedAt)
 	s.Disk.Append(&entry)
+}
+
+// writeRetainOnly drops the segments outside span.
+func (s *Store) writeRetainOnly(l *retainedLog, span stored.Span) {
+	s.write(stored.Entry{Type: stored.EntryRetainOnly, Tile: l.tile, Span: span, Offset: s.getStoredExpiredEnd(l)}, 0)
+}
+
+func (s *Store) getStoredExpiredEnd(l *retainedLog) uint64 {
+	if l.expiredEnd == 0 || !s.Replicas.GetClusterVersion().Supports(version.ExpiredOffsets) {
+		return 0
+	}
+	return l.expiredEnd
 }
 
 // Start begins the Duration of the replayed segments again, since no clock says for how long the node was down. Their times
@@ -181,7 +197,7 @@ func (s *Store) HandleReplacement(tile cell.TileID, keptEnd uint64) {
 		kept.Start = l.floor
 	}
 	l.copyState, l.expiredEnd, l.markedFloor = copyState{}, min(l.expiredEnd, kept.Start), 0
-	s.write(l.makeRetainOnly(kept), 0)
+	s.writeRetainOnly(l, kept)
 }
 
 // RaiseFloor gives up the bytes of tile before floor, at which the compression was reset.
@@ -199,7 +215,7 @@ func (s *Store) expireBefore(l *retainedLog, floor uint64) {
 
 func (s *Store) raiseFloor(l *retainedLog, floor uint64) {
 	if floor > l.floor {
-		s.write(l.makeRetainOnly(stored.Span{Start: floor, End: math.MaxUint64}), 0)
+		s.writeRetainOnly(l, stored.Span{Start: floor, End: math.MaxUint64})
 	}
 }
 
@@ -293,7 +309,7 @@ func (s *Store) Capture() iter.Seq[*stored.Entry] {
 			received := *l.incoming
 			segments = append(segments, &received)
 		}
-		clones = append(clones, retainedLog{tile: l.tile, floor: l.floor, expiredEnd: l.expiredEnd, segments: segments})
+		clones = append(clones, retainedLog{tile: l.tile, floor: l.floor, expiredEnd: s.getStoredExpiredEnd(l), segments: segments})
 	}
 	bufferBytes := min(entryDataBytes, s.CountBytes())
 	return func(yield func(*stored.Entry) bool) {

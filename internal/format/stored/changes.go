@@ -80,7 +80,7 @@ const (
 	// EntryRetainData holds the bytes from Offset on of the segment Span. The segment is retained once its parts have followed each other.
 	EntryRetainData EntryType = 59
 	// EntryRetainOnly drops the retained segments that end at or before Span.Start, or after Span.End. The changes before Offset
-	// have expired. 0971154d writes 0 there, and ignores it.
+	// have expired. It is 0 without version.ExpiredOffsets.
 	EntryRetainOnly EntryType = 60
 )
 

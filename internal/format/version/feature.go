@@ -101,6 +101,8 @@ var (
 	CursorRevisions = Feature{"the revisions of cursors", 7}
 	// RestoreOrder is the flags of wire.StateConflict by which a node that has run on through a restore of directories stops.
 	RestoreOrder = Feature{"the order of restores", 7}
+	// ExpiredOffsets is the Offset of a stored.EntryRetainOnly.
+	ExpiredOffsets = Feature{"the offsets of expired changes", 7}
 	// TTLStarts is topology.Lineage.TTLStarts.
 	TTLStarts = Feature{"the starts of TTLs", 7}
 )

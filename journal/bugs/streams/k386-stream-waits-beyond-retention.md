@@ -8,6 +8,6 @@
 
 **Fix.** The owner notes every 250 ms which backups do not follow its log. One that has not done so for `--change-retention` without a break has only expired changes, and is no longer asked. A new owner counts again from its start.
 
-A restarted owner had also forgotten `expiredEnd`, and waited for changes that had expired long before. It is now stored in the spare `Offset` of `EntryRetainOnly`. 0971154d ignores that field and writes 0, which means unknown, so it needs no cluster version.
+A restarted owner had also forgotten `expiredEnd`, and waited for changes that had expired long before. From cluster version 7 it is stored in the spare `Offset` of `EntryRetainOnly`. Below, such a stream can wait for an absent backup in the first `--change-retention` after a restart.
 
 **Tests.** `TestStreamWaitsForADeadBackupOnlyUntilItsChangesHaveExpired`, `TestRestartedOwnerDoesNotWaitForExpiredChanges` and `stream_waits_beyond_retention.py`.

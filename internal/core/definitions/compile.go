@@ -1,6 +1,9 @@
 package definitions
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -8,10 +11,9 @@ import (
 // compiledState is a node's view of a state with a new document.
 type compiledState struct {
 	local *topology.Local
-	// tiles holds the definitions of all placed tiles if the state is the first of the process, and otherwise those that may
-	// lack a strip of the one that they replace.
+	// tiles holds the definitions of all placed tiles if the state is the first of the process.
 	tiles []*topology.LocalTile
-	// endedStrips holds the strips of the replaced definitions that their successors lack.
+	// endedStrips holds the strips of the replaced definitions that their successors lack. It may omit those that had ended before.
 	endedStrips map[*topology.LocalStrip]bool
 }
 
@@ -23,50 +25,50 @@ func compileState(state, previousState *clusterstate.State, previous *topology.L
 		return compiled, err
 	}
 	compiled.local = state.Localize(outline, previous)
-	var names []string
-	if previous.Revision == 0 {
-		for _, route := range compiled.local.PlacedRoutes {
-			names = append(names, route.Tile)
-		}
-	} else if names, err = listTilesLosingStrips(state, previousState, previous, compiled.local); err != nil {
+	if previous.Revision != 0 {
+		compiled.endedStrips, err = findEndedStrips(state, previousState, listRedefinedTiles(previous, compiled.local))
 		return compiled, err
 	}
-	compiled.tiles, err = state.Document.DefineTiles(names)
-	if previous.Revision != 0 {
-		compiled.endedStrips = findEndedStrips(previous, compiled.tiles)
+	var names []string
+	for _, route := range compiled.local.PlacedRoutes {
+		names = append(names, route.Tile)
 	}
+	compiled.tiles, err = state.Document.DefineTiles(names)
 	return compiled, err
 }
 
-// listTilesLosingStrips returns the tiles that must be compiled before the node installs state. The others follow afterwards,
-// because an owner that has installed it commits nothing until a backup has.
-func listTilesLosingStrips(state, previousState *clusterstate.State, previous, next *topology.Local) (names []string, _ error) {
-	var compared []*topology.LocalTile
-	isIndexed := previousState != nil && previousState.Document.Indexed != nil && state.Document.Indexed != nil
+// listRedefinedTiles returns the definitions of previous whose tiles have another in next.
+func listRedefinedTiles(previous, next *topology.Local) (tiles []*topology.LocalTile) {
 	for _, tile := range previous.Tiles {
-		switch route := next.GetRoute(tile.ID); {
-		case route == nil || route.Definition == tile.Definition:
-		case isIndexed && previous.GetRoute(tile.ID).Definition == tile.Definition:
-			compared = append(compared, tile)
-		default:
-			names = append(names, tile.Name)
+		if route := next.GetRoute(tile.ID); route != nil && route.Definition != tile.Definition {
+			tiles = append(tiles, tile)
 		}
 	}
-	if len(compared) == 0 {
-		return names, nil
-	}
-	losing, err := state.Document.Indexed.ListTilesLosingStrips(previousState.Document.Indexed, compared)
-	return append(names, losing...), err
+	return tiles
 }
 
-func findEndedStrips(previous *topology.Local, tiles []*topology.LocalTile) map[*topology.LocalStrip]bool {
+// findEndedStrips compiles no tile if both documents are indexed. The definitions follow the installation of state, because an owner
+// that has installed it commits nothing until a backup has.
+func findEndedStrips(state, previousState *clusterstate.State, tiles []*topology.LocalTile) (map[*topology.LocalStrip]bool, error) {
+	if len(tiles) > 0 && previousState != nil && previousState.Document.Indexed != nil && state.Document.Indexed != nil {
+		return state.Document.Indexed.FindEndedStrips(previousState.Document.Indexed, tiles)
+	}
+	return compileEndedStrips(state, tiles)
+}
+
+func compileEndedStrips(state *clusterstate.State, tiles []*topology.LocalTile) (map[*topology.LocalStrip]bool, error) {
+	tilesByName := map[string]*topology.LocalTile{}
+	for _, tile := range tiles {
+		tilesByName[tile.Name] = tile
+	}
+	successors, err := state.Document.DefineTiles(slices.Collect(maps.Keys(tilesByName)))
 	ended := map[*topology.LocalStrip]bool{}
-	for _, successor := range tiles {
-		for _, strip := range previous.TilesByID[successor.ID].Strips {
+	for _, successor := range successors {
+		for _, strip := range tilesByName[successor.Name].Strips {
 			if !successor.Continues(strip) {
 				ended[strip] = true
 			}
 		}
 	}
-	return ended
+	return ended, err
 }

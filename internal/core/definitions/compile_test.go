@@ -35,6 +35,13 @@ func compileLine(t *testing.T, generation uint64, edit func(*topology.File)) *to
 			file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: name, Tiles: tiles, Strips: []topology.StripSpec{{Name: "line"}}})
 		}
 	}
+	// The overlaps between the two listings of the strip at t0 put those into different blocks.
+	parallel := []topology.OverlapSpec{{Name: "first", Tiles: []string{"t0", "t1"}, Strips: []topology.StripSpec{{Name: "line"}}}}
+	for index := range 300 {
+		name := fmt.Sprint("parallel", index)
+		parallel = append(parallel, topology.OverlapSpec{Name: name, Tiles: []string{"t0", "t1"}, Strips: []topology.StripSpec{{Name: name}}})
+	}
+	file.Overlaps = append(parallel, file.Overlaps...)
 	if edit != nil {
 		edit(file)
 	}
@@ -43,13 +50,14 @@ func compileLine(t *testing.T, generation uint64, edit func(*topology.File)) *to
 	return compiled
 }
 
-func TestOnlyTilesThatLoseAStripAreCompiledBeforeTheInstallation(t *testing.T) {
+func TestEndedStripsAreFoundWithoutCompilingATile(t *testing.T) {
 	changeField := func(file *topology.File) { file.Fields[0].ResidualUnit = new(10.0) }
 	changeMap := func(file *topology.File) {
-		file.Overlaps[0].Strips[0].Maps = map[string][]topology.MapSpec{"position": {{}, {Offset: 5}}}
+		file.Overlaps[len(file.Overlaps)-1].Strips[0].Maps = map[string][]topology.MapSpec{"position": {{}, {Offset: 5}}}
 	}
 	removePrivateStrip := func(file *topology.File) { file.Tiles[1].PrivateStrips = nil }
-	removeOverlap := func(file *topology.File) { file.Overlaps = file.Overlaps[:2] }
+	removeOverlap := func(file *topology.File) { file.Overlaps = file.Overlaps[:len(file.Overlaps)-1] }
+	removeParallelOverlap := func(file *topology.File) { file.Overlaps = file.Overlaps[1:] }
 	for name, testCase := range map[string]struct {
 		edits    []func(*topology.File)
 		expected []string
@@ -59,6 +67,7 @@ func TestOnlyTilesThatLoseAStripAreCompiledBeforeTheInstallation(t *testing.T) {
 		"private strip":        {[]func(*topology.File){removePrivateStrip}, []string{"t1"}},
 		"membership":           {[]func(*topology.File){removeOverlap}, []string{"t3"}},
 		"strip is added again": {[]func(*topology.File){removePrivateStrip, changeField}, []string{"t1"}},
+		"one of two listings":  {[]func(*topology.File){removeParallelOverlap}, nil},
 		"tile joins again":     {[]func(*topology.File){removeOverlap, changeField}, []string{"t3"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -81,11 +90,11 @@ func TestOnlyTilesThatLoseAStripAreCompiledBeforeTheInstallation(t *testing.T) {
 			compiled, err := compileState(state, base, installed.local)
 			requireNoError(t, err)
 			var actual []string
-			for _, tile := range compiled.tiles {
-				actual = append(actual, tile.Name)
+			for strip := range compiled.endedStrips {
+				actual = append(actual, strip.Tile.Name)
 			}
-			if !slices.Equal(actual, testCase.expected) || len(compiled.endedStrips) != len(testCase.expected) {
-				t.Errorf("the tiles %q were compiled and %d strips have ended, expected one for each of %q", actual, len(compiled.endedStrips), testCase.expected)
+			if !slices.Equal(actual, testCase.expected) || len(compiled.tiles) > 0 {
+				t.Errorf("strips of %q have ended and %d tiles were compiled, expected %q and none", actual, len(compiled.tiles), testCase.expected)
 			}
 		})
 	}

@@ -8,6 +8,7 @@ package definitions
 import (
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
@@ -50,8 +51,6 @@ type Installer struct {
 	fileGeneration uint64
 	// endedStrips holds the strips of outdated definitions that the installed generation has taken from their tiles.
 	endedStrips map[*topology.LocalStrip]bool
-	// successors holds the definitions that were compiled for endedStrips, until compileMissingDefinitions takes them.
-	successors []*topology.LocalTile
 	// removalCause, unless nil, is the clusterstate.ErrRemoved that compiling the document of removalRevision gave.
 	removalCause    error
 	removalRevision uint64
@@ -120,17 +119,25 @@ func (i *Installer) compileOutline(state *clusterstate.State) {
 				i.node.HandleRemoval(state.Document.Generation)
 			case err != nil:
 				i.node.Fail(err)
-			case i.node.HoldState(latest, compiled.endedStrips, finish):
+			case i.node.HoldState(latest, i.mergeEndedStrips(compiled.endedStrips), finish):
 			case previous.Revision == 0:
 				// The replicas start with the first state, so its definitions replace those of the file in the same step.
 				i.storeOffered(latest.LocalizeChanges(state, compiled.local), compiled.tiles)
 			default:
-				i.endedStrips, i.successors = compiled.endedStrips, compiled.tiles
+				i.endedStrips = i.mergeEndedStrips(compiled.endedStrips)
 				i.storeOffered(latest.LocalizeChanges(state, compiled.local), nil)
 			}
 		}
 		return finish
 	})
+}
+
+// mergeEndedStrips adds the strips that have ended earlier. No later generation continues those, since it gives them new identities.
+func (i *Installer) mergeEndedStrips(ended map[*topology.LocalStrip]bool) map[*topology.LocalStrip]bool {
+	merged := map[*topology.LocalStrip]bool{}
+	maps.Copy(merged, i.endedStrips)
+	maps.Copy(merged, ended)
+	return merged
 }
 
 // storeOffered queues the state for the disk before anything that depends on it.

@@ -62,18 +62,13 @@ func (i *Installer) compileMissingDefinitions() {
 	}
 	i.isDefining = true
 	document := i.State.Document
-	compiled := slices.DeleteFunc(i.successors, func(tile *topology.LocalTile) bool { return !missing[tile.Name] })
-	i.successors = nil
-	for _, tile := range compiled {
-		delete(missing, tile.Name)
-	}
 	i.node.RunTask(func() func() {
 		tiles, err := document.DefineTiles(slices.Collect(maps.Keys(missing)))
 		return func() {
 			if err != nil {
 				i.node.Fail(err)
 			}
-			i.installDefinitions(append(compiled, tiles...))
+			i.installDefinitions(tiles)
 		}
 	})
 }

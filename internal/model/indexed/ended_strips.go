@@ -1,8 +1,6 @@
 package indexed
 
 import (
-	"slices"
-
 	"github.com/sarnhold-transit/sheafstore/internal/model/blocks"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -21,7 +19,11 @@ func (t *Topology) visitAddedListings(other *Topology, tileKeys *blocks.KeySet, 
 			visit(listing{tile.Name, strip})
 		}
 	}
-	overlaps, _, err := readSpecs[topology.OverlapSpec](subtractBlocks(t.overlaps, other.overlaps), tileKeys)
+	return visitOverlapListings(subtractBlocks(t.overlaps, other.overlaps), tileKeys, visit)
+}
+
+func visitOverlapListings(list blocks.List, keys *blocks.KeySet, visit func(listing)) error {
+	overlaps, _, err := readSpecs[topology.OverlapSpec](list, keys)
 	for _, overlap := range overlaps {
 		for _, strip := range overlap.Strips {
 			for _, tile := range overlap.Tiles {
@@ -32,9 +34,9 @@ func (t *Topology) visitAddedListings(other *Topology, tileKeys *blocks.KeySet, 
 	return err
 }
 
-// ListTilesLosingStrips returns the names of at least those of tiles, which base defines, whose definition in t does not continue
-// every strip. It compiles nothing, and decodes only the blocks that differ.
-func (t *Topology) ListTilesLosingStrips(base *Topology, tiles []*topology.LocalTile) (names []string, _ error) {
+// FindEndedStrips returns the strips of tiles that base still continues and t does not, and may add those that neither continues.
+// It compiles nothing, and decodes only the blocks that differ and the listings of the strips that those have lost.
+func (t *Topology) FindEndedStrips(base *Topology, tiles []*topology.LocalTile) (map[*topology.LocalStrip]bool, error) {
 	var tileKeys, stripKeys blocks.KeySet
 	for _, tile := range tiles {
 		tileKeys.Add(makeTileKey(tile.Name))
@@ -42,11 +44,8 @@ func (t *Topology) ListTilesLosingStrips(base *Topology, tiles []*topology.Local
 			stripKeys.Add(makeStripKey(topology.NewStripID(strip.Name)))
 		}
 	}
-	isRemoved := map[listing]bool{}
-	if err := base.visitAddedListings(t, &tileKeys, func(removed listing) { isRemoved[removed] = true }); err != nil {
-		return nil, err
-	}
-	if err := t.visitAddedListings(base, &tileKeys, func(added listing) { delete(isRemoved, added) }); err != nil {
+	isRemoved, err := t.findRemovedListings(base, &tileKeys)
+	if err != nil {
 		return nil, err
 	}
 	// A generation that the node has missed may have removed a strip or a membership that t has again.
@@ -54,13 +53,31 @@ func (t *Topology) ListTilesLosingStrips(base *Topology, tiles []*topology.Local
 	if err != nil {
 		return nil, err
 	}
-	mayHaveEnded := func(strip *topology.LocalStrip) bool {
-		return isRemoved[listing{strip.Tile.Name, strip.Name}] || !lineage.KeepsIdentities(strip)
-	}
+	ended := map[*topology.LocalStrip]bool{}
 	for _, tile := range tiles {
-		if slices.ContainsFunc(tile.Strips, mayHaveEnded) {
-			names = append(names, tile.Name)
+		for _, strip := range tile.Strips {
+			if isRemoved[listing{tile.Name, strip.Name}] || !lineage.KeepsIdentities(strip) {
+				ended[strip] = true
+			}
 		}
 	}
-	return names, nil
+	return ended, nil
+}
+
+// findRemovedListings returns those that base has and t lacks. It is exact for the tiles with tileKeys.
+func (t *Topology) findRemovedListings(base *Topology, tileKeys *blocks.KeySet) (map[listing]bool, error) {
+	isRemoved := map[listing]bool{}
+	if err := base.visitAddedListings(t, tileKeys, func(removed listing) { isRemoved[removed] = true }); err != nil {
+		return nil, err
+	}
+	keepListing := func(kept listing) { delete(isRemoved, kept) }
+	if err := t.visitAddedListings(base, tileKeys, keepListing); err != nil || len(isRemoved) == 0 {
+		return isRemoved, err
+	}
+	// An unchanged overlap of the tile may list the strip too.
+	var stripKeys blocks.KeySet
+	for removed := range isRemoved {
+		stripKeys.Add(makeStripKey(topology.NewStripID(removed.strip)))
+	}
+	return isRemoved, visitOverlapListings(t.overlaps, &stripKeys, keepListing)
 }

@@ -10,7 +10,11 @@
 
 **Rejected.** An owner that waits for its backups' revision: nodes that back each other up would wait for each other, and a waiting node does not pass the revision on.
 
-**Cost and limits.** A backup cannot take over a changed tile until it has compiled it. It still decodes its changed overlaps first, and compiles each tile that loses a strip or whose
-previous definition is not installed yet. Such a generation can still pause a small node's tiles for that long.
+**Tiles that lose a strip** were still compiled first, as were those whose previous definition was not installed yet. Replacing the private strips of 3,000 tiles stopped the small node's tile for 2.1 s, and failed 20 writes.
+The ended strips now follow exactly from the listings and the lineage, and add to those of earlier generations, so no tile is compiled before the installation. The same run pauses for 0.7 s on a busy host, and fails no write.
+A temporary assertion found them equal to the compiled result in 300 seeds and the scenarios of applies.
 
-**Test.** `TestOnlyTilesThatLoseAStripAreCompiledBeforeTheInstallation`.
+**Cost and limits.** A backup cannot take over a changed tile until it has compiled it. Below cluster version 6 it still compiles first.
+It also still compiles the outline and decodes its changed overlaps first, which pauses a small node's tiles for that long. Storing appends before that would change what an election must know about a replica's revision.
+
+**Test.** `TestEndedStripsAreFoundWithoutCompilingATile`.

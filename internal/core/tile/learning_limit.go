@@ -10,7 +10,8 @@ import (
 //
 // Purges, and writes after a failover, need matching digests, and so every cell that the tile has dropped. Neither may wait for
 // memory that only a purge frees. The tile therefore counts a deleted key as freed at once, and may grow a little for a new owner.
-// Both take the part of the limit beyond memory.Ledger.IsOutOfMemory, and end with it.
+// Both take the part of the limit beyond memory.Ledger.IsOutOfMemory, and end with it. The delete of a key that the tile lacks takes
+// memory until its purge, and may exceed the limit only as far as a failover may.
 
 const (
 	// overwriteSlackDivisor gives the growth that overwrites may cause, as a part of the tile's size. Their encodings vary.
@@ -26,15 +27,22 @@ type growth struct {
 	netBytes, addedBytes int64
 	// createdCount counts the cells that exist only because the message has named them.
 	createdCount int
+	// tombstoneBytes is the memory of those that get only deletes. It is no part of the values.
+	tombstoneBytes int64
 }
 
 func measureGrowth(changes []section.Update) (result growth) {
 	for _, change := range changes {
 		c := change.Cell
-		difference := estimateCellMemory(c.MeasureValue(change.GetJoined())) - estimateCellMemory(c.MeasureValue(c.Register()))
+		joined := change.GetJoined()
+		joinedBytes := estimateCellMemory(c.MeasureValue(joined))
+		difference := joinedBytes - estimateCellMemory(c.MeasureValue(c.Register()))
 		result.netBytes, result.addedBytes = result.netBytes+difference, result.addedBytes+max(difference, 0)
 		if c.Register() == "" {
 			result.createdCount++
+			if joinedBytes == 0 && joined.Summarize().DeleteCount > 0 {
+				result.tombstoneBytes += estimateCellMemory(len(c.Key)+len(joined), 1)
+			}
 		}
 	}
 	return result
@@ -54,6 +62,9 @@ func (t *ownedTile) lacksMemoryToLearn(source *agreement.Endpoint, changes []sec
 	growth := measureGrowth(changes)
 	if t.frozenBytes == 0 {
 		t.frozenBytes = estimateCellMemory(t.section.LiveBytes, max(t.section.CellCount-growth.createdCount, 1))
+	}
+	if growth.tombstoneBytes > 0 && !ledger.CanAllocate(growth.tombstoneBytes, true) {
+		return true
 	}
 	if growth.addedBytes == 0 {
 		return false

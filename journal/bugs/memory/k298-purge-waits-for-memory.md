@@ -17,8 +17,11 @@ Learning only a message's deletes: a view with a part of a message could be agre
 
 **Cost.** Each change of a cell updates two sums. A full node may exceed its limit by a tenth after a failover.
 
+**Deletes of keys that the tile lacks** were always learned, although each creates a cell. In a simulation they took a node to 12 times its limit. They now stop where a failover does, at 117% in that run.
+In return, deleting all of those keys no longer ends the wait below by exceeding the limit, which had worked only on a machine with that memory to spare.
+
 **Still open.** A deleted key keeps its cell until the purge, so the keys that a tile lacks must fit into the last 15% of the limit. Nothing slows a writer on a node with more room, so they need not.
-Deletes of keys that the tile lacks are always learned, and are then not bounded either. A purge without the missing keys would need a watermark that digests do not prove, and slowing the
-writer would let one full tile stop its neighbours.
+A purge without the missing keys would need a watermark that digests do not prove, and slowing the
+writer would let one full tile stop its neighbours. Forgetting a deleted cell before its purge gains nothing, because the digests match only once the neighbour has sent it again.
 
 **Tests.** `internal/testing/sim/scenario/learning_limit_test.go`. `test/knownbugs` has the open part as K298.

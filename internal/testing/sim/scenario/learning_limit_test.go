@@ -68,6 +68,30 @@ func TestDeletesFreeATileThatLacksTheNewestKeys(t *testing.T) {
 	})
 }
 
+// K298.
+func TestDeletesOfKeysThatATileLacksStayNearItsLimit(t *testing.T) {
+	const keyCount, lackingCount = 2000, 20_000
+	s := startTwoRegions(t, false)
+	s.addShortKeys(0, keyCount)
+	s.RunFor(stepTimeout)
+	owner := s.GetNode("x").StateMachine()
+	limitBytes := owner.CountMemory() * 100 / 86
+	s.fillRegion("xyz")
+	s.RunFor(settleTime)
+	s.addShortKeys(keyCount, lackingCount)
+	for key := keyCount; key < keyCount+lackingCount; key++ {
+		s.writeValue(fmt.Sprint("depot/line/note/", key), cell.Deleted)
+	}
+	for range 3 {
+		s.RunFor(settleTime)
+		percent := owner.CountMemory() * 100 / limitBytes
+		s.require(percent <= 125, fmt.Sprintf("the yard to use at most 125%% of its limit, but it uses %d%%", percent))
+	}
+	s.setMemoryExhausted("xyz", false)
+	s.RunFor(stepTimeout)
+	s.require(s.isDepotAgreed(), "the overlap to be agreed")
+}
+
 func TestNewOwnerWithoutMemoryAcceptsDeletes(t *testing.T) {
 	for name, regions := range map[string][]string{"the neighbour has memory": {"xyz"}, "the neighbour has none": {"abc", "xyz"}} {
 		t.Run(name, func(t *testing.T) {

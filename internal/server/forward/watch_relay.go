@@ -94,6 +94,7 @@ func (w *Watch) relayEvents(ctx context.Context, target *topology.Peer) (err err
 
 	var group sync.WaitGroup
 	first := proto.CloneOf(w.Request)
+	limitResumeDigests(first, codec.MaxRequestBytes-proto.Size(w.Part)-forwardedWatchOverheadBytes)
 	group.Go(func() { r.sendClockReadings(ctx, first) })
 	group.Go(func() { cancel(r.monitorOwner(ctx)) })
 	for err == nil {
@@ -103,6 +104,21 @@ func (w *Watch) relayEvents(ctx context.Context, target *topology.Peer) (err err
 	group.Wait()
 	_ = r.stream.CloseResponse() // The call has failed already.
 	return err
+}
+
+// forwardedWatchOverheadBytes covers the other fields of a ForwardWatchRequest, and digestEntryBytes a digest without its overlap's name.
+const forwardedWatchOverheadBytes, digestEntryBytes = 64, 11
+
+// limitResumeDigests drops digests until request has at most maxBytes. Their overlaps get snapshots.
+func limitResumeDigests(request *sheafv1.WatchRequest, maxBytes int) {
+	excessBytes := proto.Size(request) - maxBytes
+	for overlap := range request.ResumeDigests {
+		if excessBytes <= 0 {
+			return
+		}
+		delete(request.ResumeDigests, overlap)
+		excessBytes -= digestEntryBytes + len(overlap)
+	}
 }
 
 // relayResponse passes on the next response, and reports to the owner which of its events expired on the way.

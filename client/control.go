@@ -94,7 +94,16 @@ func (c *Client) ApplyTopology(ctx context.Context, file []byte, options ApplyOp
 }
 
 func (c *Client) sendTopology(ctx context.Context, file []byte, options ApplyOptions, onProgress func(*sheafv1.ApplyTopologyResponse)) error {
-	file = compressLargeFile(file)
+	if len(file) <= maxPlainFileBytes {
+		// A node with little memory has a lower limit.
+		if err := c.uploadTopology(ctx, file, options, onProgress); !isSizeRefusal(err) {
+			return err
+		}
+	}
+	return c.uploadTopology(ctx, compressFile(file), options, onProgress)
+}
+
+func (c *Client) uploadTopology(ctx context.Context, file []byte, options ApplyOptions, onProgress func(*sheafv1.ApplyTopologyResponse)) error {
 	request, hasDifference := &sheafv1.ApplyTopologyRequest{File: file, DryRun: options.DryRun, DeleteData: options.DeleteData, AbandonWrites: options.AbandonWrites, Revert: options.Revert}, false
 	err := runCommand(ctx, c, sheafv1connect.SheafServiceClient.ApplyTopology, request, func(response *sheafv1.ApplyTopologyResponse) {
 		// A later controller compares the file again, possibly with itself.

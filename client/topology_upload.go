@@ -3,7 +3,10 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
+	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/klauspost/compress/gzip"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -14,7 +17,7 @@ const (
 	// A file from minPatchedFileBytes is sent as a patch. One above maxFileBytes is not, so that the controller refuses it.
 	minPatchedFileBytes = 1 << 20
 	maxFileBytes        = 256 << 20
-	// maxPlainFileBytes is just below a node's limit on the request. The previous release reads only plain files.
+	// maxPlainFileBytes is just below a node's highest limit on the request. 6f7d712 reads only plain files.
 	maxPlainFileBytes = 48<<20 - 1<<10
 )
 
@@ -36,10 +39,12 @@ func (c *Client) makePatch(ctx context.Context, file []byte) []byte {
 	return nil
 }
 
-func compressLargeFile(file []byte) []byte {
-	if len(file) <= maxPlainFileBytes {
-		return file
-	}
+func isSizeRefusal(err error) bool {
+	refusal, isRefusal := errors.AsType[*connect.Error](err)
+	return isRefusal && refusal.Code() == connect.CodeInvalidArgument && strings.HasPrefix(refusal.Message(), "the request size exceeds")
+}
+
+func compressFile(file []byte) []byte {
 	// The level is valid, and a bytes.Buffer never fails.
 	var compressed bytes.Buffer
 	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)

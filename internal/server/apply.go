@@ -14,6 +14,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/indexed"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -38,11 +39,15 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 	if err != nil {
 		return err
 	}
+	budget, err := s.newTopologyBudget(ctx)
+	if err != nil {
+		return err
+	}
 	var change *clusterstate.Change
 	var nodes []*topology.Peer
 	var difference *sheafv1.TopologyDifference
 	err = s.runDocumentTask(ctx, func(state *clusterstate.State) error {
-		comparison, err := s.compareFile(state.Document, request)
+		comparison, err := s.compareFile(state.Document, request, budget)
 		if err == nil {
 			nodes = comparison.Next.Nodes
 			change, difference, err = s.prepareChange(state, comparison, request)
@@ -79,12 +84,28 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 	return send(&sheafv1.ApplyTopologyResponse{Progress: progress, UnreachableNodes: r.unreachableNodes})
 }
 
-func (s *Server) compareFile(current *clusterstate.Document, request *sheafv1.ApplyTopologyRequest) (*indexed.Comparison, error) {
+// newTopologyBudget returns nil without a memory limit. A full node has a budget too, since an apply may free its memory.
+func (s *Server) newTopologyBudget(ctx context.Context) (*topology.MemoryBudget, error) {
+	if s.limits.minTopologyBudgetBytes == 0 {
+		return nil, nil
+	}
+	freeBytes, err := callNode(ctx, s, func(n *node.Node, done func(int64, error)) { done(n.Summarize().MemoryFreeBytes, nil) })
+	return topology.NewMemoryBudget(max(freeBytes, s.limits.minTopologyBudgetBytes)), err
+}
+
+func (s *Server) compareFile(
+	current *clusterstate.Document, request *sheafv1.ApplyTopologyRequest, budget *topology.MemoryBudget,
+) (*indexed.Comparison, error) {
 	source := topology.NewSource(request.File)
 	if bytes.HasPrefix(request.File, []byte(gzipMagic)) {
 		source = func() (io.Reader, error) { return gzip.NewReader(bytes.NewReader(request.File)) }
 	}
-	comparison, err := current.Compare(source)
+	comparison, err := current.CompareWithinBudget(source, budget)
+	if budget.Err() != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
+			"nothing was applied: on node %q, %w; check the file with 'sheaf topology check', and apply it in steps or raise GOMEMLIMIT",
+			s.owners.Topology().Self.Name, budget.Err()))
+	}
 	if err == nil && s.security == nil && !comparison.Next.IsLoopback() {
 		err = indexed.InvalidFileError{Cause: errors.New("it has addresses other than loopback, but the cluster runs without credentials")}
 	}

@@ -162,8 +162,8 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			current.streamID = getStreamID(request)
 		}
 		current.arrivals = meterArrival(request)
-		current.body = &meteredBody{source: request.Body, maxBytes: getRequestLimit(request), quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
-		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes.Limit); current.gzipBody != nil {
+		current.body = &meteredBody{source: request.Body, maxBytes: s.limits.getRequestLimit(request), quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
+		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes.Limit, current.body.maxBytes); current.gzipBody != nil {
 			current.body.source, current.gzipBody.onMessage = current.gzipBody, current.body.startDeadline
 		}
 		current.request = request.WithContext(context.WithValue(request.Context(), callContextKey{}, current))
@@ -241,10 +241,11 @@ func checkContentType(kind callKind, request *http.Request) error {
 }
 
 // getRequestLimit returns the size limit of one message of the request.
-func getRequestLimit(request *http.Request) int {
+func (l *limits) getRequestLimit(request *http.Request) int {
 	switch request.URL.Path {
-	case sheafv1connect.SheafServiceApplyTopologyProcedure, sheafv1connect.RestoreServiceStepRestoreProcedure,
-		sheafv1connect.RestoreServiceRestoreTileProcedure:
+	case sheafv1connect.SheafServiceApplyTopologyProcedure:
+		return l.applyRequestBytes
+	case sheafv1connect.RestoreServiceStepRestoreProcedure, sheafv1connect.RestoreServiceRestoreTileProcedure:
 		return maxTopologyRequestBytes
 	case sheafv1connect.ChangeServiceStreamChangesProcedure:
 		return maxChangesRequestBytes
@@ -256,8 +257,12 @@ func getRequestLimit(request *http.Request) int {
 // bufferBody reads the call's only request, within the size limit and transferTimeout.
 func (c *call) bufferBody() (size int, _ error) {
 	limit, errTooLarge := int64(c.body.maxBytes), codec.ErrRequestTooLarge
-	if limit != codec.MaxRequestBytes {
-		errTooLarge = &node.Error{Code: node.CodeInvalidArgument, IsRefused: true, Message: fmt.Sprintf("the request size exceeds the limit of %d bytes", limit)}
+	if isApply := c.request.URL.Path == sheafv1connect.SheafServiceApplyTopologyProcedure; isApply || limit != codec.MaxRequestBytes {
+		message := fmt.Sprintf("the request size exceeds the limit of %d bytes", limit)
+		if isApply {
+			message += "; compress the file with gzip, as this release's sheaf does, or raise GOMEMLIMIT"
+		}
+		errTooLarge = &node.Error{Code: node.CodeInvalidArgument, IsRefused: true, Message: message}
 	}
 	if isEnveloped(c.request) {
 		limit += envelope.PrefixBytes

@@ -32,9 +32,9 @@ type gzipBody struct {
 }
 
 // newGzipBody returns nil unless the request declares gzip.
-func newGzipBody(request *http.Request, limit *quota.Limit) *gzipBody {
+func newGzipBody(request *http.Request, limit *quota.Limit, maxMessageBytes int) *gzipBody {
 	if request.Header.Get("Grpc-Encoding") == "gzip" && isGRPC(request) || request.Header.Get("Connect-Content-Encoding") == "gzip" && isEnveloped(request) {
-		return &gzipBody{ReadCloser: request.Body, quota: limit, isEnveloped: true, maxBytes: getRequestLimit(request)}
+		return &gzipBody{ReadCloser: request.Body, quota: limit, isEnveloped: true, maxBytes: maxMessageBytes}
 	}
 	if request.Header.Get("Content-Encoding") != "gzip" || isEnveloped(request) {
 		return nil

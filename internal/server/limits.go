@@ -19,6 +19,9 @@ const (
 	// maxTopologyRequestBytes limits a request of ApplyTopology. The file of a city has 8 MB. It also limits those of a restore, which
 	// cannot split a lineage, or a receipt of up to 8 MiB.
 	maxTopologyRequestBytes = 48 << 20
+	// A node holds up to five copies of a request of ApplyTopology, which may therefore have 1/applyRequestDivisor of its memory limit.
+	// The decoded file takes the node's free memory, and at least 1/topologyBudgetDivisor of the limit.
+	applyRequestDivisor, topologyBudgetDivisor = 12, 4
 	// maxChangesRequestBytes holds a name and a cursor for each of topology.MaxTileCount tiles with the longest names, also as JSON.
 	maxChangesRequestBytes = 20 << 20
 	// maxResponseBytes limits large read responses that clients have not received yet.
@@ -99,6 +102,10 @@ type limits struct {
 	// sharedPendingBytes is the usage of pendingWriteBytes from which clients are slowed down.
 	sharedPendingBytes int64
 
+	// applyRequestBytes limits a request of ApplyTopology. minTopologyBudgetBytes is 0 without a memory limit.
+	applyRequestBytes      int
+	minTopologyBudgetBytes int64
+
 	// watchWindowBytes is what a forwarded watch may buffer, of which callBytes counts countedWindowBytes.
 	watchWindowBytes, countedWindowBytes int
 
@@ -134,6 +141,9 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 	l := limits{
 		sharedPendingBytes: min(sharedPendingBytes, scale(maxPendingWriteBytes)/2),
 
+		applyRequestBytes:      maxTopologyRequestBytes,
+		minTopologyBudgetBytes: memoryLimit / topologyBudgetDivisor,
+
 		connections:       pool.All,
 		streamConnections: pool.Streams,
 		connectionPool:    pool,
@@ -156,6 +166,7 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		watchWindowBytes:  peer.DefaultWindowBytes,
 	}
 	if memoryLimit > 0 {
+		l.applyRequestBytes = int(min(max(memoryLimit/applyRequestDivisor, codec.MaxRequestBytes), maxTopologyRequestBytes))
 		l.responseBytes.MaxSoleAmount = memoryLimit / maxSoleResponseDivisor
 		l.watchWindowBytes = int(min(max(memoryLimit/watchWindowDivisor, minWatchWindowBytes), peer.DefaultWindowBytes))
 		l.countedWindowBytes = l.watchWindowBytes

@@ -136,8 +136,13 @@ func (d *Document) compileTiles(names []string) (compiled *topology.Topology, er
 
 // Compare reads the file of source as the document's successor.
 func (d *Document) Compare(source topology.Source) (*indexed.Comparison, error) {
+	return d.CompareWithinBudget(source, nil)
+}
+
+// CompareWithinBudget is Compare, but fails before it exceeds budget.
+func (d *Document) CompareWithinBudget(source topology.Source, budget *topology.MemoryBudget) (*indexed.Comparison, error) {
 	if d.Indexed != nil {
-		return d.Indexed.Compare(source, d.adjustLineage)
+		return d.Indexed.Compare(source, d.adjustLineage, budget)
 	}
 	compiled, err := d.Compile()
 	if err != nil {
@@ -147,7 +152,7 @@ func (d *Document) Compare(source topology.Source) (*indexed.Comparison, error) 
 	if err != nil {
 		return nil, err
 	}
-	return converted.Compare(source, func(*topology.Lineage) {})
+	return converted.Compare(source, func(*topology.Lineage) {}, budget)
 }
 
 // HasContentOf reports whether both documents hold the same file in the same form.

@@ -38,7 +38,7 @@ type Comparison struct {
 	lineageTexts []string
 }
 
-// InvalidFileError holds the problems of a file that was compared. Any other error concerns the stored topology.
+// InvalidFileError holds the problems of a file that was compared. Any other error concerns the stored topology or the budget.
 type InvalidFileError struct {
 	// Cause is a *topology.ValidationError, a *topology.LimitError or an error of the source.
 	Cause error
@@ -49,10 +49,10 @@ func (e InvalidFileError) Error() string { return "the topology file is invalid:
 func (e InvalidFileError) Unwrap() error { return e.Cause }
 
 // Compare reads the file or patch of source as the successor of t.
-// It parses only the overlaps whose text t lacks, and their neighbours.
-func (t *Topology) Compare(source topology.Source, adjust LineageAdjuster) (*Comparison, error) {
+// It parses only the overlaps whose text t lacks, and their neighbours. budget may be nil.
+func (t *Topology) Compare(source topology.Source, adjust LineageAdjuster, budget *topology.MemoryBudget) (*Comparison, error) {
 	c := &Comparison{base: t}
-	next, err := c.readSource(source)
+	next, err := c.readSource(budget.LimitSource(source))
 	if err != nil {
 		return nil, InvalidFileError{err}
 	}
@@ -60,7 +60,15 @@ func (t *Topology) Compare(source topology.Source, adjust LineageAdjuster) (*Com
 	if err != nil {
 		return nil, err
 	}
+	if err := budget.Charge(nil, max(countPrivateStrips(next)-countPrivateStrips(previous), 0)); err != nil {
+		return nil, err
+	}
 	stripKeys, overlapKeys, err := c.findTouchedKeys(previous, next)
+	if err == nil && budget != nil {
+		err = c.overlaps.Select(overlapKeys, func(_ int, entry blocks.Entry) error {
+			return budget.Charge(entry.Text, len(entry.Keys)-firstStripKeyIndex)
+		})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +87,13 @@ func (t *Topology) Compare(source topology.Source, adjust LineageAdjuster) (*Com
 		return nil, InvalidFileError{err}
 	}
 	return c, c.compilePrevious(previous, stripKeys, overlapKeys, adjust)
+}
+
+func countPrivateStrips(file *topology.File) (stripCount int) {
+	for index := range file.Tiles {
+		stripCount += len(file.Tiles[index].PrivateStrips)
+	}
+	return stripCount
 }
 
 // readSource sets the overlaps, and returns the rest of the file.

@@ -52,7 +52,7 @@ func (s *Server) handleStreamChanges(
 	recordMemory, relayMemory := current.newAccount(s.limits.changeRecordBytes), current.newAccount(s.limits.changeRelayBytes)
 	defer recordMemory.Close()
 	defer relayMemory.Close()
-	config := changefeed.Config{Request: request, Owners: s.owners, Reserve: reserve}
+	config := changefeed.Config{Request: request, Owners: s.owners, Reserve: reserve, GetClusterState: s.getClusterState}
 	// Connect's libraries, which send this header, do not have gRPC's default limit of 4 MiB.
 	config.SendsWholeChanges = request.WholeChanges || current.isForJSON || current.request.Header.Get("Connect-Protocol-Version") != ""
 	config.IsInScope = func(route *topology.Route) bool {

@@ -188,6 +188,37 @@ func TestResumedStreamFailsIfATileThatWasAddedMeanwhileHasDroppedItsFirstChanges
 	})
 }
 
+// K414.
+func TestStreamReportsATileThatWasAddedAndRemovedWithoutItsCursor(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		options := clusterOptions{credentialsDirectory: t.TempDir(), hasSpare: true}
+		c := &securedCluster{testCluster: startClusterWithOptions(t, options), t: t}
+		c.admin = c.connect(client.Config{})
+		createToken := func(name string, labels ...string) []string {
+			return formatBearer(c.createToken(&sheafv1.Token{Name: name, Role: "read", Tiles: []string{"west"}, Labels: labels}))
+		}
+		red, blue := createToken("red", "line=red"), createToken("blue", "line=blue")
+		resumed := &sheafv1.StreamChangesRequest{Cursors: c.spare.readChanges(t, &sheafv1.StreamChangesRequest{}, red...).cursors}
+		running, result := c.spare.followChanges(t, resumed, red...)
+		waitUntil(t, "the stream runs", func() bool { return running.hasCursor("west") })
+		editTopology(t, c.admin, addYardTile)
+		writeYardNote(t, c.admin, "key", "")
+		waitUntil(t, "the running stream has the write", func() bool { return len(running.listKeys("yard")) == 1 })
+		editTopology(t, c.admin, removeYardTile)
+		checkCode(t, "the running stream", <-result, connect.CodeNotFound)
+
+		c.spare.checkChangesFail(t, resumed, connect.CodeOutOfRange, `"yard"`, red...)
+		c.spare.readChanges(t, resumed, blue...).checkGaps(t, "yard")
+		tolerant := c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: resumed.Cursors, AllowGaps: true}, red...)
+		tolerant.checkGaps(t, "yard", sheafv1.Gap_GAP_TILE_REMOVED)
+		// Each of these consumers knows of the removal.
+		for _, informed := range []*changeLog{running, tolerant} {
+			delete(informed.cursors, "yard")
+			c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: informed.cursors}, red...).checkGaps(t, "yard")
+		}
+	})
+}
+
 func TestStreamOfAllTilesEndsAtANodeThatMissesATopology(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		var delay topologyDelay

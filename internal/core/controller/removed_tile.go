@@ -29,17 +29,25 @@ import (
 func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *clusterstate.Change, lost abandonment) {
 	lost.record(next, c.listUnfencedTiles(abandonment{}))
 	next.RemovedTiles = slices.DeleteFunc(c.listUnfencedTiles(lost), func(tile clusterstate.RemovedTile) bool { return change.TileNames[tile.Name] })
+	var withdrawn []clusterstate.WithdrawnTile
 	for placement := range c.state.Placements.Values() {
 		if next.Find(placement.Tile) != nil {
 			continue
 		}
-		name, holders := c.Host.Topology().GetRoute(placement.Tile).Tile, lost.omitNodes(c.listHolders(placement))
+		route := c.Host.Topology().GetRoute(placement.Tile)
+		name, holders := route.Tile, lost.omitNodes(c.listHolders(placement))
 		// An added tile serves only after the revision that confirms its log, and this one will never get that.
 		if hasNeverServed := placement.IsNew && placement.AttemptRevision != 0; !hasNeverServed {
 			next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{Name: name, Revision: next.Revision, Holders: holders})
 		}
+		if placement.CreatedRevision != 0 {
+			withdrawn = append(withdrawn, clusterstate.WithdrawnTile{
+				Name: name, CreatedRevision: placement.CreatedRevision, RemovedRevision: next.Revision, Labels: route.Labels,
+			})
+		}
 		next.RetireRecreation(name, placement)
 	}
+	next.AddWithdrawnTiles(withdrawn)
 }
 
 // listUnfencedTiles returns the removed tiles that two nodes may still serve, other than the lost ones.

@@ -1,9 +1,9 @@
 package clusterstate
 
 // OmitAccessData returns the state as a snapshot holds it, without the tokens and the audit trail. A restore keeps the new
-// cluster's own, since those of a snapshot would revive every token that was revoked since.
+// cluster's own, since those of a snapshot would revive every token that was revoked since. No cursor outlasts a restore either.
 func (s *State) OmitAccessData() *State {
 	saved := *s
-	saved.Tokens, saved.AuditTrail = nil, nil
+	saved.Tokens, saved.AuditTrail, saved.WithdrawnTiles = nil, nil, nil
 	return &saved
 }

@@ -1,8 +1,10 @@
 package changefeed
 
 import (
+	"bytes"
 	"encoding/binary"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 )
 
@@ -28,6 +30,24 @@ func (s *Stream) addCoveredRevision(ownerCursor []byte) []byte {
 	}
 	wrapped := append(make([]byte, 0, cursorPrefixBytes+len(ownerCursor)), wrappedCursorFormat)
 	return append(binary.BigEndian.AppendUint64(wrapped, s.coveredRevision), ownerCursor...)
+}
+
+// renewCursors sends each cursor again that lacks the present revision. Otherwise that revision would be lost with the cursor of the tile
+// which has just entered the call, if the consumer drops it while the other tiles are idle.
+func (s *Stream) renewCursors() error {
+	for _, t := range s.tiles {
+		if ownerCursor, _ := splitCursor(t.cursor); t.hasSentCursor && t.cursor != nil {
+			renewed := s.addCoveredRevision(ownerCursor)
+			if bytes.Equal(renewed, t.cursor) {
+				continue
+			}
+			if err := s.appendPart(t, &sheafv1.ForwardedChanges{Cursor: renewed}); err != nil {
+				return err
+			}
+			t.cursor = renewed
+		}
+	}
+	return nil
 }
 
 // splitCursor returns a cursor without a revision, or a malformed one, unchanged and with revision 0.

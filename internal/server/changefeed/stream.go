@@ -12,6 +12,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/changes"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
@@ -42,6 +43,8 @@ type Config struct {
 	ReleaseTile    func(name string)
 	// HasLabelScope reports that a tile enters the token's scope by gaining a label.
 	HasLabelScope bool
+	// GetClusterState returns a state that is no older than the topology of Owners.
+	GetClusterState func(context.Context) (*clusterstate.State, error)
 	// ConfirmNotFound returns nil if local, which lacks a tile or its label, is the cluster's topology, and otherwise a transient error.
 	ConfirmNotFound func(ctx context.Context, local *topology.Local, tile string, notFound error) error
 	// Reserve counts memory until the call ends, and ReserveFeed that of one more feed.
@@ -97,7 +100,8 @@ type Stream struct {
 type streamTile struct {
 	entry *owners.Tile
 	// cursor is that of the last part in a response. Until the first, it is the request's, or nil.
-	cursor []byte
+	cursor        []byte
+	hasSentCursor bool
 	// isFromNow is set only while the tile has no cursor and the Stream has a start.
 	isFromNow bool
 	// needsBeginning makes GAP_BEFORE_START count as GAP_TRIMMED, since the consumer was promised changes that may be in that gap.
@@ -230,16 +234,20 @@ func (s *Stream) handlePart(source *feed, part *sheafv1.ForwardedChanges) error 
 	}
 	// The part counts as sent, because a failed Send ends the call.
 	part.Gap, part.CaughtUp = cmp.Or(t.gap, part.Gap), part.CaughtUp && !t.isCaughtUp
+	_, wasUnbegun := s.unbegunTiles[t]
 	delete(s.unbegunTiles, t)
 	part.Cursor = s.addCoveredRevision(part.Cursor)
 	if err := s.appendPart(t, part); err != nil {
 		return err
 	}
 	s.endFromNow(t)
-	t.cursor, t.gap, t.retryDelay = part.Cursor, sheafv1.Gap_GAP_UNSPECIFIED, 0
+	t.cursor, t.hasSentCursor, t.gap, t.retryDelay = part.Cursor, true, sheafv1.Gap_GAP_UNSPECIFIED, 0
 	s.setUnreachable(t, false)
 	if part.CaughtUp {
 		s.setCaughtUp(t)
+	}
+	if wasUnbegun && len(s.unbegunTiles) == 0 {
+		return s.renewCursors()
 	}
 	return nil
 }
@@ -311,7 +319,7 @@ func (s *Stream) unsubscribe(t *streamTile) {
 func (s *Stream) review(ctx context.Context) error {
 	if changeCount := s.Owners.ChangeCount(); changeCount != s.changeCount {
 		s.changeCount = changeCount
-		if err := s.followTopology(); err != nil {
+		if err := s.followTopology(ctx); err != nil {
 			return err
 		}
 		s.leaveFormerOwners()

@@ -10,6 +10,8 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/changes"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
@@ -64,6 +66,14 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 			return err
 		}
 	}
+	isResumed := len(request.Cursors) > 0 && !request.FromNow
+	// The cursors of named tiles have no revision.
+	if isResumed && len(s.namedTiles) == 0 {
+		hasCursor := func(name string) bool { return request.Cursors[name] != nil }
+		if err := s.reportWithdrawnTiles(ctx, s.coveredRevision, hasCursor); err != nil {
+			return err
+		}
+	}
 	if err := s.addTiles(routes, request.Cursors, request.FromNow); err != nil {
 		return err
 	}
@@ -72,14 +82,14 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 		return err
 	}
 	// Cursors without a revision cover no added tile.
-	if len(request.Cursors) > 0 && !request.FromNow {
+	if isResumed {
 		s.requireBeginnings(routes, s.coveredRevision)
 	}
 	return s.requireNamedTile()
 }
 
 // followTopology ends the tiles that a topology has removed, and begins those that it has added.
-func (s *Stream) followTopology() error {
+func (s *Stream) followTopology(ctx context.Context) error {
 	local := s.Owners.Topology()
 	previousRevision := s.documentRevision
 	if local.DocumentRevision == previousRevision {
@@ -103,6 +113,10 @@ func (s *Stream) followTopology() error {
 			return err
 		}
 	}
+	// The node may have skipped a generation.
+	if err := s.reportWithdrawnTiles(ctx, previousRevision, func(string) bool { return false }); err != nil {
+		return err
+	}
 	routes := s.listMissingRoutes(local)
 	if err := s.addTiles(routes, nil, false); err != nil {
 		return err
@@ -122,6 +136,33 @@ func (s *Stream) requireBeginnings(routes []*topology.Route, revision uint64) {
 			t.labelRevision, s.unbegunTiles[t] = revision+1, struct{}{}
 		}
 	}
+}
+
+// reportWithdrawnTiles reports the removal of each tile that the request covers, and that was both added and removed after revision.
+// For a tile with hasCursor, that cursor shows the removal.
+func (s *Stream) reportWithdrawnTiles(ctx context.Context, revision uint64, hasCursor func(name string) bool) error {
+	if revision >= s.documentRevision || !s.Owners.Topology().ClusterVersion.Supports(version.CursorRevisions) {
+		return nil
+	}
+	state, err := s.GetClusterState(ctx)
+	if err != nil {
+		return err
+	}
+	// The list may then lack a tile of the token's scope.
+	isIncomplete := len(state.WithdrawnTiles) == clusterstate.MaxWithdrawnTileCount && state.WithdrawnTiles[0].CreatedRevision > revision
+	for _, tile := range state.WithdrawnTiles {
+		_, isNamed := slices.BinarySearch(s.namedTiles, tile.Name)
+		isCovered := isNamed || len(s.namedTiles) == 0 && (isIncomplete || s.IsInScope(&topology.Route{Tile: tile.Name, Labels: tile.Labels}))
+		switch {
+		case !isCovered || tile.CreatedRevision <= revision || tile.RemovedRevision > s.documentRevision || hasCursor(tile.Name):
+		case !s.Request.AllowGaps:
+			return newError(connect.CodeOutOfRange, "tile %.80q was added after the stream began, and has been removed with its changes; "+
+				"to go on without them, set allowGaps for one call", tile.Name)
+		default:
+			s.output = codec.AppendTileChanges(s.output, tile.Name, &sheafv1.ForwardedChanges{Gap: sheafv1.Gap_GAP_TILE_REMOVED})
+		}
+	}
+	return nil
 }
 
 func (s *Stream) recordFeedRevision(revision uint64) {

@@ -20,19 +20,20 @@ type revisionID struct {
 type accessSections struct {
 	tokens *access.Set
 	trail  clusterstate.AuditTrail
+	tiles  []clusterstate.WithdrawnTile
 }
 
-// checkAccessSections requires that all nodes have the same tokens and audit trail at one revision, by whichever deltas they reached it.
+// checkAccessSections requires that all nodes have the same sections at one revision, by whichever deltas they reached it.
 func (c *Cluster) checkAccessSections(n *Node, state *clusterstate.State) {
 	if state == nil {
 		return
 	}
 	id := revisionID{state.Origin, state.Revision, state.ControllerEpoch, state.Controller}
-	actual := accessSections{state.Tokens, state.AuditTrail}
+	actual := accessSections{state.Tokens, state.AuditTrail, state.WithdrawnTiles}
 	if expected, isKnown := c.accessSections[id]; !isKnown {
 		c.accessSections[id] = actual
 	} else if !reflect.DeepEqual(actual, expected) {
-		c.Failf("%s has %d tokens and %d entries of the audit trail at revision %d, and another node has %d and %d, or other ones",
+		c.Failf("%s has %d tokens and %d entries of the audit trail at revision %d, and another node has %d and %d, or other ones, or other withdrawn tiles",
 			n, len(actual.tokens.List()), len(actual.trail), state.Revision, len(expected.tokens.List()), len(expected.trail))
 	}
 }

@@ -629,6 +629,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k384-cursor-waits-for-lost-machine](bugs/streams/k384-cursor-waits-for-lost-machine.md): K384: a trimmed cursor waited for a machine that was declared lost
 - [k386-stream-waits-beyond-retention](bugs/streams/k386-stream-waits-beyond-retention.md): K386: a stream without a cursor waited beyond the retention
 - [k387-archiver-skips-paused-backup](bugs/streams/k387-archiver-skips-paused-backup.md): K387: the archiver skipped what only a paused backup retained
+- [k414-tile-added-and-removed-during-stop](bugs/streams/k414-tile-added-and-removed-during-stop.md): K414: a resumed stream lacked a tile that existed only during its stop
 
 ### tests
 

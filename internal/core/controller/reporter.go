@@ -112,9 +112,10 @@ type Reporter struct {
 	sentAt, busyUntil, settlesUntil time.Duration
 	timer                           timer.Timer
 	sentDistanceCount               int
-	// clusterTileCount is from the installed state.
-	clusterTileCount int
-	routineBudget    timer.TokenBucket
+	// clusterTileCount and hasDrainedMachine are from the installed state.
+	clusterTileCount  int
+	hasDrainedMachine bool
+	routineBudget     timer.TokenBucket
 	// followedRevision is the latest that has changed a reported tile. The controller may wait for that tile until awaitedUntil.
 	followedRevision uint64
 	awaitedUntil     time.Duration
@@ -178,6 +179,7 @@ func (r *Reporter) HandleState(state *clusterstate.State, self topology.NodeID) 
 	if r.clusterTileCount = state.Placements.Len(); r.handledRevision == 0 {
 		r.followedRevision = state.Revision
 	}
+	r.hasDrainedMachine = len(state.Drained) > 0
 	r.updatePairedVoters(state, self)
 	r.source.AfterDurable(func() {
 		r.stateMinEpoch, r.durableRevision = state.Find(topology.StateTile).MinEpoch, state.Revision
@@ -299,8 +301,8 @@ func differsBy(previous, current uint64, fraction float64) bool {
 func hasChanged(previous, current *wire.Report) bool {
 	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) || hasMemoryChanged(previous, current) ||
 		hasNodeStateChanged(previous, current) || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
-		return a.Tile == b.Tile && a.OwnerEpoch == b.OwnerEpoch && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
-			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && slices.Equal(a.Groups, b.Groups) && !hasLogGrown(a.LogBytes, b.LogBytes) && !hasLoadChanged(a.Load, b.Load)
+		return hasSameVoters(a, b) && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
+			a.DepartureRevision == b.DepartureRevision && !hasLogGrown(a.LogBytes, b.LogBytes) && !hasLoadChanged(a.Load, b.Load)
 	})
 }
 
@@ -320,7 +322,13 @@ func (r *Reporter) admitChange(report *wire.Report) bool {
 		}
 	}
 	r.routineBudget.Capacity, r.routineBudget.Interval = routineReportCount, routineIntervalPerTile*time.Duration(r.clusterTileCount)
-	return now < r.awaitedUntil || hasNodeStateChanged(&r.sent, report) || r.routineBudget.TakeToken(now, 0)
+	// The controller approves the stop of a drained machine by the owners and voters in these reports.
+	affectsDrain := r.hasDrainedMachine && !slices.EqualFunc(r.sent.Tiles, report.Tiles, hasSameVoters)
+	return now < r.awaitedUntil || affectsDrain || hasNodeStateChanged(&r.sent, report) || r.routineBudget.TakeToken(now, 0)
+}
+
+func hasSameVoters(a, b wire.TileReport) bool {
+	return a.Tile == b.Tile && a.OwnerEpoch == b.OwnerEpoch && slices.Equal(a.Voters, b.Voters) && slices.Equal(a.Groups, b.Groups)
 }
 
 // getRetryInterval returns the wait for an answer after missCount unanswered reports. A controller of many tiles answers later.

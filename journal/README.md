@@ -583,6 +583,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k33-readiness](bugs/status-and-commands/k33-readiness.md): K33: ready without an owner
 - [k355-drain-waits-for-a-relay](bugs/status-and-commands/k355-drain-waits-for-a-relay.md): K355: a drain waited for a relay that another machine could replace
 - [k37-dashboard-omissions](bugs/status-and-commands/k37-dashboard-omissions.md): K37: the dashboard denied what exists, and showed old agreements without their age
+- [k417-drain-trusts-delayed-report](bugs/status-and-commands/k417-drain-trusts-delayed-report.md): K417: `cluster drain` approved a stop seconds after another replica had died
 - [machine-stop-during-failed-start](bugs/status-and-commands/machine-stop-during-failed-start.md): `sheaf machine` exited 1 if it was stopped while a node failed to start
 - [raw-control-characters](bugs/status-and-commands/raw-control-characters.md): K18: topology commands printed control characters raw
 - [silent-exit](bugs/status-and-commands/silent-exit.md): A node exited with no message

@@ -17,8 +17,8 @@ one call and one delivery, while each overlap's `AGREED` still means something a
 The strip has events of its own, with the exact meaning of its source overlap. An overlap's event waits [briefly](../bugs/streams/k310-district-reports-backlog.md) for the
 source. Its subscription ignores versions that change only the wide strip, so it runs one round for each heartbeat and not for each write.
 
-The sequences describe a tile's present cells, but an agreed view is usually older. That errs on the safe side for the overlap. The source must
-not claim them, and uses those that it noted at an earlier event (`source-claims-later-cells`). The randomized simulator checks every proof, also
+A tile's sequences describe its present cells, but an agreed view is usually older, and the source must not claim them (`source-claims-later-cells`).
+Both sides therefore report those of the view's round. The randomized simulator checks every proof, also
 against sources that have ended: 54,118 in 2,500 seeds.
 
 An expiry has no sequence, so the source must also have had the same set of expired values, by a digest. An overlap can therefore be unsettled

@@ -9,9 +9,18 @@ var districtMutations = []mutation{
 	},
 	{
 		"source-claims-later-cells", "The source of a wide strip reports the sequences of cells that its event lacks", tileDirectory + "watch_coverage.go",
-		"digest, isCurrent := view.Digest.Low^c.strip.Definition, view.Digest == c.strip.GetDigest()",
-		"digest, isCurrent := view.Digest.Low^c.strip.Definition, true",
+		"isCurrent := c.isSource && view.Digest == c.strip.GetDigest()", "isCurrent := c.isSource",
 		"scenario/TestSourceClaimsOnlyTheCellsOfItsEvent",
+	},
+	{
+		"overlap-omits-joined-writes", "An overlap requires of the source only the writes that it had sent", tileDirectory + "watch_coverage.go",
+		"c.agreed.marks = c.sequences.RaiseSeen(c.agreed.marks, groups.Find(c.strip))", "",
+		"scenario/TestReportsOfAgreedViewsHoldWhileValuesExpire",
+	},
+	{
+		"overlap-omits-joined-flags", "An overlap requires of the source only the flags that it had sent", tileDirectory + "watch_coverage.go",
+		"c.agreed.expiries.AddJoinedCells(c.strip, view)", "",
+		"scenario/TestReportsOfAgreedViewsHoldWhileValuesExpire",
 	},
 	{
 		"source-hides-fresh-value", "A strip's expiry bounds omit the values since their last scan", "internal/core/section/store.go",

@@ -133,6 +133,7 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, group
 			e.lazyTimer.Stop()
 		}
 		if sent != nil && e.versions.accept(sent.version, message.Version, message.Digest) && sent.mayAgree {
+			e.observeAgreedView(message.Version, &view, groups)
 			e.reportAgreed(Outcome{Version: message.Version, View: view, BeganAt: sent.sentAt}, sent.id, message)
 		}
 		if !hadMatched {

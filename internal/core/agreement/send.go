@@ -125,6 +125,7 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 	backlogCellCount := len(cells)
 	cells, floorBatches := e.appendFloors(cells, quota.Bytes)
 	view := e.TakeView()
+	e.observeSentView(&view)
 	message := wire.Exchange{
 		Envelope: e.getEnvelope(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
 		IsRound: e.isRoundUseful(), HasReaders: e.HasReaders(), IsPartial: backlogCellCount < e.backlog.CountCells() || e.step != nil,

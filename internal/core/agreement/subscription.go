@@ -3,6 +3,7 @@ package agreement
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 )
@@ -25,6 +26,15 @@ type Subscriber interface {
 	Notify(e *Endpoint, outcome *Outcome, previous *section.View) (isAccepted bool)
 }
 
+// RoundObserver follows the views of an endpoint's rounds, with all of their strips.
+type RoundObserver interface {
+	// ObserveSentView runs when the endpoint sends the tile's present cells as view.
+	ObserveSentView(view section.View)
+	// ObserveAgreedView precedes any outcome with version. view is the present cells, or a sent view joined with the
+	// neighbour's. It equals the neighbour's view, whose message had groups.
+	ObserveAgreedView(version uint64, view section.View, groups order.Groups)
+}
+
 // subscriptionState tells what a subscription waits for.
 type subscriptionState uint8
 
@@ -45,6 +55,8 @@ type Subscription struct {
 	index      int
 	endpoint   *Endpoint
 	subscriber Subscriber
+	// Observer may be nil.
+	Observer RoundObserver
 
 	timeout, heartbeatInterval time.Duration
 	// selection is nil unless the views hold only these strips. A version that changes no cell of theirs then waits for a heartbeat.
@@ -145,6 +157,22 @@ func (e *Endpoint) getRoundTrip() time.Duration {
 		return 0
 	}
 	return e.neighbour.peer.RoundTrip.GetExpected()
+}
+
+func (e *Endpoint) observeSentView(view *section.View) {
+	for _, s := range e.subscriptions {
+		if s.Observer != nil {
+			s.Observer.ObserveSentView(*view)
+		}
+	}
+}
+
+func (e *Endpoint) observeAgreedView(version uint64, view *section.View, groups order.Groups) {
+	for _, s := range e.subscriptions {
+		if s.Observer != nil {
+			s.Observer.ObserveAgreedView(version, *view, groups)
+		}
+	}
 }
 
 func (s *Subscription) checkForChange() {

@@ -4,13 +4,13 @@
 // overlaps have none of them, and carry the sequences of package order instead:
 //
 //	source          cells, and for each origin a sequence up to which they are complete
-//	other overlap   for each origin, the highest sequence that its tile has seen
+//	other overlap   for each origin, a sequence above which its agreed version has no write
 //
-// If the first is at least the second for every origin, the copy includes or supersedes every write that the overlap's tile
-// holds, and so its agreed version. Equal digests prove the same, and need no sequence to have spread.
+// If the first is at least the second for every origin, the copy includes or supersedes every write of that version.
+// Equal digests prove the same, and need no sequence to have spread.
 //
 // An expiry has no sequence, and needs one of two further proofs. The source has had exactly the expired values of the overlap's
-// tile, which a digest shows. That fails while values keep expiring, since each tile expires and receives them in its own order.
+// version, which a digest shows. That fails while values keep expiring, unless the tiles' wall clocks make them flag the same ones together.
 // Or, for each origin and field, the source's oldest unexpired value is later than the overlap's latest expired one:
 //
 //	timestamps of one series   1 2 3 4 5

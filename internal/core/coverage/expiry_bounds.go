@@ -33,6 +33,12 @@ func (b *ExpiryBounds) Reset() {
 	}
 }
 
+// CopyFrom makes b a copy of other, in the memory that b has.
+func (b *ExpiryBounds) CopyFrom(other ExpiryBounds) {
+	b.FirstFresh, b.LastExpired = append(b.FirstFresh[:0], other.FirstFresh...), append(b.LastExpired[:0], other.LastExpired...)
+	clear(b.indexes)
+}
+
 // AddValues widens the bounds to the values of a register of field.
 func (b *ExpiryBounds) AddValues(field uint32, register cell.Register) {
 	for entry := range register.Entries() {
@@ -49,12 +55,15 @@ func (b *ExpiryBounds) AddValues(field uint32, register cell.Register) {
 }
 
 func (b *ExpiryBounds) getIndex(series Series) int {
-	index, exists := b.indexes[series]
-	if exists {
-		return index
-	}
 	if b.indexes == nil {
 		b.indexes = map[Series]int{}
+	}
+	// A copy begins without its indexes.
+	for index := len(b.indexes); index < len(b.FirstFresh); index++ {
+		b.indexes[b.FirstFresh[index].Series] = index
+	}
+	if index, exists := b.indexes[series]; exists {
+		return index
 	}
 	b.indexes[series] = len(b.FirstFresh)
 	b.FirstFresh = append(b.FirstFresh, Bound{series, math.MaxUint64})
@@ -62,8 +71,8 @@ func (b *ExpiryBounds) getIndex(series Series) int {
 	return b.indexes[series]
 }
 
-// AddBounds adds to report the bounds that have changed. They must describe the same moment as its marks, and list the series
-// in the order of each earlier call, with new ones last. Without any, the report proves nothing by bounds.
+// AddBounds adds to report the bounds that have changed. They must describe the same cells as its marks. A series whose
+// index differs from that in the last call is reported again. Without any, the report proves nothing by bounds.
 func (r *Reporter) AddBounds(report *Report, bounds []Bound) {
 	report.HasBounds = len(bounds) > 0
 	for index, bound := range bounds {

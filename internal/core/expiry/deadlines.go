@@ -29,9 +29,9 @@ func (h *deadlineHeap) Pop() any {
 	return last
 }
 
-// schedule adds v, or moves it to the deadline of its present stamp.
-func (h *deadlineHeap) schedule(v *heldValue) {
-	v.deadline = v.stamp + addMargins(v.cell.Field.TTL)
+// schedule adds v, or moves it to deadline.
+func (h *deadlineHeap) schedule(v *heldValue, deadline time.Duration) {
+	v.deadline = deadline
 	if v.position == 0 {
 		heap.Push(h, v)
 	} else {

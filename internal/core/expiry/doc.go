@@ -11,7 +11,8 @@
 //	A           is cut off
 //	B, C        each commits the flag once its tile time has advanced by the TTL; B - C agrees on the expired value
 //
-// No expiry compares two machines' clocks. A tile's time advances only while it has an owner (clock.go), and its log carries that time
+// No expiry rests on a comparison of two machines' clocks, which may only delay it (alignment.go).
+// A tile's time advances only while it has an owner (clock.go), and its log carries that time
 // and the stamps to the next owner, in stored.RecordAges. A failover thus delays an expiry by the outage and at most one
 // checkpoint interval. That interval begins short in each owner epoch, so elections cannot postpone an expiry for ever.
 // While such a delay exceeds a second, the value's strip is not agreed (overdue.go).

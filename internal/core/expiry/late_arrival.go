@@ -95,7 +95,7 @@ func (t *Tracker) handleLateArrival(v *heldValue) {
 // correctLateArrivals applies the measurements that have begun since the arrivals.
 func (t *Tracker) correctLateArrivals() {
 	now := t.clock.Now
-	if t.lateArrivals == nil || now < t.correctedAt+stepInterval {
+	if t.lateArrivals == nil || now < t.correctedAt+stepInterval/2 {
 		return
 	}
 	t.correctedAt = now

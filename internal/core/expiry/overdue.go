@@ -71,7 +71,7 @@ func (t *Tracker) markUnproved(v *heldValue) { t.limitOverdueTime(v, t.computeOv
 
 // markDelayedExpiries covers the values that have been due for a whole step.
 func (t *Tracker) markDelayedExpiries(now time.Duration) {
-	if now < t.delaysMarkedAt+stepInterval {
+	if now < t.delaysMarkedAt+stepInterval/2 {
 		return
 	}
 	t.delaysMarkedAt = now

@@ -89,6 +89,8 @@ type Tracker struct {
 	fastClocks map[cell.TileID]fastClock
 	// delaysMarkedAt is the tile time of the last markDelayedExpiries.
 	delaysMarkedAt time.Duration
+	// isAligned is set once the tile has scheduled a value of a wide strip; see alignment.go.
+	isAligned bool
 
 	// owner is nil unless the tracker runs.
 	owner Owner
@@ -180,7 +182,7 @@ func (t *Tracker) replaceValue(c *section.Cell, version cell.Version) {
 		v.isArriving, t.arriving = true, append(t.arriving, v)
 	}
 	if t.owner != nil {
-		t.timer.SetNoLaterThan(t.clock.Now + stepInterval)
+		t.timer.SetNoLaterThan(t.computeStepTime(0))
 	}
 }
 
@@ -201,13 +203,13 @@ func (t *Tracker) advance() {
 	case len(t.values) == 0:
 		t.releaseMemory()
 	case t.expiring != nil || t.lateArrivals != nil:
-		t.timer.SetAfter(stepInterval)
+		t.timer.Set(t.computeStepTime(0))
 	default:
 		next := t.checkpoints.dueAt
 		if len(t.deadlines) > 0 {
 			next = min(next, t.deadlines[0].deadline)
 		}
-		t.timer.SetAfter(max(next-now, stepInterval))
+		t.timer.Set(t.computeStepTime(next - now))
 	}
 }
 
@@ -231,7 +233,7 @@ func (t *Tracker) stampArrivals(now time.Duration) {
 				t.markUnproved(v)
 			}
 		}
-		t.deadlines.schedule(v)
+		t.deadlines.schedule(v, t.computeDeadline(v))
 		t.checkpoints.followTTL(v.cell.Field.TTL, now)
 	}
 	t.arriving = dropFirst(t.arriving, count)
@@ -310,10 +312,10 @@ func (t *Tracker) finishExpiry(updates []section.Update, due []*heldValue, err e
 	if err != nil {
 		for _, v := range due {
 			if v.isStamped {
-				t.deadlines.schedule(v)
+				t.deadlines.schedule(v, t.computeDeadline(v))
 			}
 		}
-		t.timer.SetNoLaterThan(t.clock.Now + stepInterval)
+		t.timer.SetNoLaterThan(t.computeStepTime(0))
 		return
 	}
 	for _, update := range updates {

@@ -32,6 +32,37 @@ func (s *Strip) GetExpiryBounds() coverage.ExpiryBounds {
 	return bounds.ExpiryBounds
 }
 
+// ExpirySummary describes the expired values of one state of a strip.
+type ExpirySummary struct {
+	Digest uint64
+	Bounds coverage.ExpiryBounds
+}
+
+// CopyFrom makes s a copy of other, in the memory that s has.
+func (s *ExpirySummary) CopyFrom(other ExpirySummary) {
+	s.Digest = other.Digest
+	s.Bounds.CopyFrom(other.Bounds)
+}
+
+// SummarizeExpiries returns a summary that is valid until the strip's next change.
+func (s *Strip) SummarizeExpiries() ExpirySummary {
+	return ExpirySummary{s.ExpiryDigest, s.GetExpiryBounds()}
+}
+
+// AddJoinedCells turns the copied summary of strip at the change v.Sequence into that of strip in v.
+func (s *ExpirySummary) AddJoinedCells(strip *Strip, v *View) {
+	hasBounds := len(s.Bounds.FirstFresh) > 0
+	for c, register := range v.overlay {
+		if c.Strip != strip {
+			continue
+		}
+		s.Digest += c.hashExpiredValues(register) - c.hashExpiredValues(c.getStateAt(v.Sequence).register)
+		if hasBounds {
+			s.Bounds.AddValues(uint32(c.Field.ID), register)
+		}
+	}
+}
+
 // addCell also takes a field without a TTL, whose values may have expired before that was removed.
 func (b *expiryBounds) addCell(c *Cell) {
 	b.AddValues(uint32(c.Field.ID), c.register)

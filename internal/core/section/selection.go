@@ -38,6 +38,3 @@ func (v *View) HashStrips() (hash uint64) {
 	}
 	return hash
 }
-
-// GetLastSequence returns the number of the strip's last change. A view with at least that Sequence has its present cells.
-func (s *Strip) GetLastSequence() uint64 { return s.changes.latest }

@@ -24,6 +24,20 @@ func (h *Host) InspectStrip(strip *topology.LocalStrip) []Cell {
 	return appendChanges(nil, &view, &section.View{})
 }
 
+// InspectVersion is InspectStrip for a version that overlap has just agreed.
+func (h *Host) InspectVersion(overlap *topology.LocalOverlap, version uint64, strip *topology.LocalStrip) (cells []Cell, isFound bool) {
+	t := h.getTile(strip.Tile)
+	if t == nil {
+		return nil, false
+	}
+	view, isFound := t.endpoints.Endpoints[overlap.Index].FindVersion(version)
+	if !isFound {
+		return nil, false
+	}
+	view = view.Select(t.section.Strips[strip.Index : strip.Index+1])
+	return appendChanges(nil, &view, &section.View{}), true
+}
+
 // InspectLacksCells reports that an owned tile has joined strip and has not received its cells, for the simulator's checks.
 func (h *Host) InspectLacksCells(strip *topology.LocalStrip) bool {
 	t := h.getTile(strip.Tile)

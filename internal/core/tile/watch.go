@@ -72,7 +72,7 @@ type watchedOverlap struct {
 	// values under other restriction maps.
 	strips     []*section.Strip
 	definition uint64
-	covered    []coveredStrip
+	covered    coveredStrips
 	// resumeDigest is from WatchRequest.ResumeDigests.
 	resumeDigest uint64
 	admission    snapshotAdmission
@@ -144,8 +144,11 @@ func (w *Watch) subscribe(index int, heartbeatInterval time.Duration) subscripti
 			watched.definition = selection.Delivered[0].GetValueDefinition() + uint64(selection.CoordinateTile)
 		}
 	}
-	watched.subscription = w.tile.endpoints.Endpoints[overlap.Index].Subscribe((*watchSubscriber)(w), selected, w.request.Timeout, heartbeatInterval)
-	return watched.subscription
+	shared := w.tile.endpoints.Endpoints[overlap.Index].Subscribe((*watchSubscriber)(w), selected, w.request.Timeout, heartbeatInterval)
+	if watched.subscription = shared; len(watched.covered) > 0 {
+		shared.Observer = watched.covered
+	}
+	return shared
 }
 
 // joinPhase returns the first phase that has room for overlapCount more overlaps.
@@ -311,7 +314,7 @@ func (w *Watch) handleOutcome(watched *watchedOverlap, outcome *agreement.Outcom
 func (w *Watch) deliverEvent(event WatchEvent, view *section.View) {
 	watched := &w.overlaps[event.Overlap.Index]
 	for index := range watched.covered {
-		event.Coverage = append(event.Coverage, watched.covered[index].createReport(view))
+		event.Coverage = append(event.Coverage, watched.covered[index].createReport(event.Version, view))
 	}
 	watched.deliveredAt, watched.access = w.host.Clock.Now, accessNormal
 	watched.lastDigest, watched.hasEvent = event.Digest, true

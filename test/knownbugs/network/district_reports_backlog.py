@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With default settings, no fault and a round trip of 14 ms, a district watch reports healthy overlaps as BACKLOG.
+"""With default settings, no fault and a round trip of 20 ms between all nodes, a district watch reports healthy overlaps as BACKLOG.
 
 Twelve tiles share a line whose values have a TTL of 700 ms, and get 300 writes a second. An overlap's event can wait only within
 the watch's timeout for the same cells and expiries at the source overlap (internal/server/district).
@@ -21,7 +21,7 @@ def check_events() -> tuple[bool, str]:
     overlaps = {f"t{index}-t{index + 1}": (f"t{index}", f"t{index + 1}", ["line"]) for index in range(TILE_COUNT - 1)}
     field = {"name": "position", "type": "integer"} | ({} if IS_CONTROL else {"ttl_ms": 700})
     cluster = Cluster(build_topology(TILE_COUNT, tiles, overlaps, [field]), has_proxy=True)
-    cluster.set_links(range(TILE_COUNT), range(TILE_COUNT), delay_ms=0 if IS_CONTROL else 7)
+    cluster.set_links(range(TILE_COUNT), range(TILE_COUNT), delay_ms=0 if IS_CONTROL else 10)
     events = start_watch(8000, tiles=list(tiles), timeoutMs=1000 if IS_CONTROL else 0)
     assert wait_until(lambda: {event.get("overlap") for event in events} >= overlaps.keys(), 20), "the watch lacks an overlap"
     time.sleep(2)

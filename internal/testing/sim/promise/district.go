@@ -18,7 +18,7 @@ type District struct {
 	sources, rest []*coveredCopy
 }
 
-// coveredCopy is a stream's state of one wide strip. cells is what the watcher has from a source, or else what the tile held.
+// coveredCopy is a stream's state of one wide strip. cells is what the watcher has from a source, or else listRequiredCells.
 type coveredCopy struct {
 	strip   *topology.LocalStrip
 	overlap *topology.LocalOverlap
@@ -66,7 +66,7 @@ func (w *Watch) checkCoverage(view *watchedOverlap, event *node.WatchEvent) {
 		if view.isSource {
 			changed.cells = maps.Clone(view.cells)
 		} else {
-			changed.cells = c.addCells(Cells{}, w.owner.StateMachine().InspectTiles().InspectStrip(changed.strip))
+			changed.cells = c.addCells(Cells{}, w.listRequiredCells(event, changed.strip))
 		}
 		for _, source := range d.sources {
 			for _, required := range d.rest {
@@ -76,6 +76,17 @@ func (w *Watch) checkCoverage(view *watchedOverlap, event *node.WatchEvent) {
 			}
 		}
 	}
+}
+
+// listRequiredCells returns the cells of strip in the version of an agreed event, and otherwise those that the tile holds.
+func (w *Watch) listRequiredCells(event *node.WatchEvent, strip *topology.LocalStrip) []node.Cell {
+	tiles := w.owner.StateMachine().InspectTiles()
+	if event.Status == node.StatusAgreed {
+		if cells, isFound := tiles.InspectVersion(event.Overlap, event.Version, strip); isFound {
+			return cells
+		}
+	}
+	return tiles.InspectStrip(strip)
 }
 
 func (c *Checker) checkProof(source, required *coveredCopy) {

@@ -15,7 +15,7 @@ func selectAllStrips(*topology.LocalStrip) bool { return true }
 // With a round trip between the tiles, a source's agreed view is usually behind its tile.
 func TestSourceClaimsOnlyTheCellsOfItsEvent(t *testing.T) {
 	s := startReadingsScenario(t, 1)
-	s.Network.Latency = sim.Latency{Min: 5 * time.Millisecond, Max: 10 * time.Millisecond}
+	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 5 * time.Millisecond, Max: 10 * time.Millisecond}
 	district := new(promise.District)
 	s.checker.StartSource(district, nil, "a", "line")
 	for _, tile := range []string{"a", "b", "c"} {
@@ -26,6 +26,26 @@ func TestSourceClaimsOnlyTheCellsOfItsEvent(t *testing.T) {
 		s.RunFor(4 * time.Millisecond)
 	}
 	s.require(s.checker.CoverageProofCount > 100, "the sequences to prove inclusions while the line is busy")
+}
+
+// The clocks differ, so the tiles flag a value at different steps, and most agreed views join flags and writes of both sides.
+func TestReportsOfAgreedViewsHoldWhileValuesExpire(t *testing.T) {
+	file := makeJunctionFile(5)
+	file.Fields[1].TTLMs = new(int64(300))
+	s := newScenario(t, file, 1, nil)
+	s.startAll()
+	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 2 * time.Millisecond, Max: 10 * time.Millisecond}
+	district := new(promise.District)
+	s.checker.StartSource(district, nil, "b", "junction")
+	for index, n := range s.Nodes {
+		n.Machine.SetWallClock(time.Duration(index)*130*time.Millisecond, false)
+		s.checker.StartPart(district, nil, n.Name, selectAllStrips)
+	}
+	for index := range 500 {
+		s.checker.SubmitWrite(makeRequest(s.Nodes[index%5], promise.Key{Strip: "junction", Field: "peak", Name: fmt.Sprint(index % 97)}), nil)
+		s.RunFor(6 * time.Millisecond)
+	}
+	s.require(s.checker.CoverageProofCount > 100 && s.checker.ExpiredCount > 100, "inclusions to be proved while values expire")
 }
 
 // The source begins after both expiries, so it has never had the overlap's set of expired values.

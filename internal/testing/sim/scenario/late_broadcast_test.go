@@ -188,11 +188,13 @@ func TestLeadOverASlowWriterClockOutlastsACutWhileItsValuesFitIt(t *testing.T) {
 
 // K264.
 func TestCorrectedWriterClockEndsItsLeadDuringACut(t *testing.T) {
-	s, a, _, _ := startFieldLine(t, sensorField, nil)
+	s, a, b, c := startFieldLine(t, sensorField, nil)
 	a.Machine.SetWallClock(-time.Hour, false)
 	s.commit(a, sensorKey)
 	s.RunFor(time.Second)
-	intercept[wire.ProbeReply](s, a, nil)
+	// The backups still get their replies, since a successor of a would deliver the flag.
+	intercept[wire.ProbeReply](s, a, b)
+	intercept[wire.ProbeReply](s, a, c)
 	a.Machine.SetWallClock(0, false)
 	s.RunFor(2 * time.Minute)
 	overdueAt := s.deliverLateValue()

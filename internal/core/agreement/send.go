@@ -42,6 +42,18 @@ func (e *Endpoint) needsPartialRound() bool {
 	return e.isBacklogged() && isHealthy && e.IsInUse() && budgets[wire.ClassAgreement].Bytes.Rate > budgets[wire.ClassGossip].Bytes.Rate
 }
 
+// getSpareRoundBytes returns the size of a partial round that leaves the agreement budget without a debt, for which the rounds of
+// other overlaps would wait. It is 0 unless they have left half of the burst, and the backlog then takes its turn in gossip.
+func (g *Engine) getSpareRoundBytes() int {
+	budget := &g.Link.Budgets[wire.ClassAgreement]
+	availableBytes := budget.GetAvailableBytes()
+	if availableBytes < budget.GetBurstBytes()/2 {
+		return 0
+	}
+	// An eighth is for the headers.
+	return min(availableBytes-availableBytes/8, g.getRoundBytes())
+}
+
 // plan queues the endpoint's next message under the budget that pays for it.
 func (e *Endpoint) plan() {
 	for _, s := range e.subscriptions {
@@ -76,8 +88,8 @@ func (e *Endpoint) sendRound() {
 	case !e.shouldSend():
 	case e.isRound():
 		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: math.MaxInt})
-	case e.needsPartialRound():
-		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: e.engine.getRoundBytes(), IgnoresEnergy: true, RanksEnoughCells: true})
+	case e.needsPartialRound() && e.engine.getSpareRoundBytes() > 0:
+		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: e.engine.getSpareRoundBytes(), IgnoresEnergy: true, RanksEnoughCells: true})
 	default:
 		e.engine.Scheduler.Add(&e.ticket)
 	}

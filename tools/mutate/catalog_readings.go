@@ -113,7 +113,7 @@ var readingMutations = []mutation{
 		"TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks",
 	},
 	{
-		"expiry-halves-ttl", "A value expires after half of its TTL", expiryDirectory + "deadlines.go",
+		"expiry-halves-ttl", "A value expires after half of its TTL", expiryDirectory + "alignment.go",
 		"addMargins(v.cell.Field.TTL)", "v.cell.Field.TTL / 2",
 		"TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks",
 	},
@@ -128,7 +128,7 @@ var readingMutations = []mutation{
 		"TestWallClockThatKeepsJumpingDoesNotHideAFastMonotonicClock",
 	},
 	{
-		"expiry-doubles-ttl", "A value expires seconds late", expiryDirectory + "deadlines.go",
+		"expiry-doubles-ttl", "A value expires seconds late", expiryDirectory + "alignment.go",
 		"addMargins(v.cell.Field.TTL)", "2*v.cell.Field.TTL + 2e9",
 		"TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks",
 	},
@@ -138,8 +138,8 @@ var readingMutations = []mutation{
 		"TestForwardedClaimIsInTheCoordinatesOfTheCalledTile",
 	},
 	{
-		"expiry-only-at-writer", "Only the tile that wrote a value expires it", expiryDirectory + "deadlines.go",
-		"addMargins(v.cell.Field.TTL)", "addMargins(v.cell.Field.TTL)\nif v.origin != v.cell.Strip.Origin {\nv.deadline += 1e12\n}",
+		"expiry-only-at-writer", "Only the tile that wrote a value expires it", expiryDirectory + "alignment.go",
+		"addMargins(v.cell.Field.TTL)", "addMargins(v.cell.Field.TTL)\nif v.origin != v.cell.Strip.Origin {\nfreshDuration += 1e12\n}",
 		"TestReadingOfACutOffTileExpiresAtTheOthers",
 	},
 	{

@@ -21,6 +21,8 @@ import (
 const (
 	// longQueueDelay is far above the wait for a paced admission.
 	longQueueDelay = 50 * time.Millisecond
+	// From overloadQueueDelay in all, the node announces an overload. Flow control keeps the writes of a healthy one below it.
+	overloadQueueDelay = 200 * time.Millisecond
 	// maxQueueDelay leaves a write the commit timeout within writeTimeout.
 	maxQueueDelay = 800 * time.Millisecond
 	// maxQueuedReadCount reads in each paced admission are 20,000 a second. While the delay is long, the limit is
@@ -54,10 +56,13 @@ type queuedRead struct {
 
 // admit runs in the event loop, for requestCount requests that joined the queue at submittedAt and arrived at arrivalTime.
 // It returns their refusal, or nil.
-func (q *requestQueue) admit(arrivalTime, submittedAt time.Duration, requestCount int) error {
+func (q *requestQueue) admit(n *node.Node, arrivalTime, submittedAt time.Duration, requestCount int) error {
 	now := q.backend.Now()
 	if isLong := now-submittedAt >= longQueueDelay; isLong != q.isLong.Load() {
 		q.isLong.Store(isLong)
+	}
+	if now-arrivalTime >= overloadQueueDelay {
+		n.ReportRequestDelay(now - arrivalTime)
 	}
 	if now-arrivalTime < maxQueueDelay {
 		return nil
@@ -89,7 +94,7 @@ func (q *requestQueue) submitRead(read queuedRead) {
 func (q *requestQueue) enqueueRead(read queuedRead, now time.Duration) {
 	q.queuedReadCount++
 	q.backend.Submit(func(n *node.Node) {
-		if refusal := q.admit(read.arrivalTime, now, 1); refusal != nil {
+		if refusal := q.admit(n, read.arrivalTime, now, 1); refusal != nil {
 			read.refuse()
 		} else {
 			read.start(n, read.done)

@@ -14,6 +14,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
@@ -47,6 +48,41 @@ func TestRequestsThatWaitedTooLongAreRefused(t *testing.T) {
 	})
 }
 
+// K403, K410. The event loop reports no lag, but each request waits 300 ms for it.
+func TestOwnerWhoseRequestsWaitHandsItsTileOver(t *testing.T) {
+	for name, sendRequest := range map[string]func(*testing.T, *testNode){
+		"reads": func(t *testing.T, n *testNode) {
+			_, _ = n.client.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: "west"})
+		},
+		"writes": func(t *testing.T, n *testNode) {
+			_, _ = n.client.Write(t.Context(), newWestRequest(newPositionWrite("train", 1)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				const delay = 300 * time.Millisecond
+				cluster := startCluster(t)
+				west := cluster.west
+				var calls sync.WaitGroup
+				defer calls.Wait()
+				for step := time.Duration(1); west.owners.IsSelf(west.getTileOwner("west").View.Load().Ownership); step++ {
+					if step*delay > 3*time.Second {
+						t.Fatal("the owner has kept its tile for 3 s, expected a handover")
+					}
+					for member, percent := range map[*testNode]time.Duration{west: 40, cluster.central: 5, cluster.east: 5} {
+						member.Submit(func(n *node.Node) { n.SetUsage(controller.Usage{CoreCount: 1, CPUTime: step * delay * percent / 100}) })
+					}
+					resume := west.pauseEventLoop(t)
+					calls.Go(func() { sendRequest(t, west) }) // Only its wait matters.
+					time.Sleep(delay)
+					resume()
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
 // steppedBackend runs its queue only when the test says so.
 type steppedBackend struct {
 	Backend
@@ -62,7 +98,7 @@ func (b *steppedBackend) Submit(function func(*node.Node)) {
 
 func TestReadsLeaveALongQueueToTheWrites(t *testing.T) {
 	const readCount, iterationDuration = 5000, 2 * longQueueDelay
-	backend := new(steppedBackend)
+	backend, machine := new(steppedBackend), node.New(node.NewConfig(loadExampleTopology(t)))
 	queue, startedCount, refusedCount := requestQueue{backend: backend}, 0, 0
 	for range readCount {
 		queue.submitRead(queuedRead{
@@ -77,7 +113,7 @@ func TestReadsLeaveALongQueueToTheWrites(t *testing.T) {
 		functions := backend.functions
 		backend.now, backend.functions = backend.now+iterationDuration, nil
 		for _, function := range functions {
-			function(nil)
+			function(machine)
 		}
 	}
 	if startedCount+refusedCount != readCount || startedCount < maxQueuedReadCount || backend.now != maxQueueDelay {
@@ -92,7 +128,7 @@ func TestStreamStopsReadingWhileItsWritesWaitLong(t *testing.T) {
 	pipeline.pendingBytes.Store(minStreamPendingBytes)
 	pipeline.queuedBytes.Store(minStreamPendingBytes)
 	for _, delay := range []time.Duration{0, longQueueDelay, longQueueDelay - 1} {
-		requireNoError(t, server.queue.admit(-delay, -delay, 1))
+		requireNoError(t, server.queue.admit(nil, -delay, -delay, 1))
 		if actual := pipeline.isFull(); actual != (delay == longQueueDelay) {
 			t.Errorf("the pipeline is full: %t after a delay of %v", actual, delay)
 		}

@@ -266,7 +266,7 @@ func (p *writePipeline) startQueuedWrites(n *node.Node, group writeGroup, submit
 	writes, now := group.writes, p.server.backend.Now()
 	p.queuedBytes.Add(-int64(group.size))
 	p.isDelayed.Store(now-writes[0].startTime >= longQueueDelay)
-	refusal := p.server.queue.admit(writes[0].startTime, submittedAt, len(writes))
+	refusal := p.server.queue.admit(n, writes[0].startTime, submittedAt, len(writes))
 	if p.startDeadline != 0 && now >= p.startDeadline {
 		refusal = forward.ErrLate
 	} else if refusal == nil && now >= writes[0].Deadline {

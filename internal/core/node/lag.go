@@ -8,3 +8,10 @@ func (n *Node) ReportLag(lag time.Duration) (isAnnounced bool) {
 	n.link.RecordLag(lag)
 	return n.err == nil && n.host.ReportLag(lag)
 }
+
+// ReportRequestDelay takes the time for which a client's request has waited for the event loop, if that shows an overload.
+func (n *Node) ReportRequestDelay(delay time.Duration) {
+	if n.err == nil {
+		n.host.ReportRequestDelay(delay)
+	}
+}

@@ -261,6 +261,11 @@ func (h *Host) HandleMessage(message link.Message) error {
 		from.receivedLag.renew(h)
 		from.recordLagNotice()
 		return nil
+	case wire.TypeOverloadNotice:
+		return from.handleOverloadNotice(message.Body)
+	case wire.TypeSpareCPUTime:
+		from.hasSpareCPUTimeUntil = h.Clock.Now + minRoomDuration
+		return nil
 	case wire.TypeBusyShare:
 		return from.handleBusyShare(message.Body)
 	case wire.TypeAppend:

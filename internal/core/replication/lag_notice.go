@@ -66,11 +66,16 @@ func (h *Host) ReportLag(lag time.Duration) (isAnnounced bool) {
 		isConcerned := len(c.backups) > 0 || c.followedCount > 0 && h.Link.GetLag() == 0
 		return !isConcerned || c.sentLag.timeoutCount == maxLagTimeouts && h.Clock.Now-c.sentLag.noticedAt < lagBackoffFactor*interval
 	})
-	slices.SortStableFunc(receivers, func(a, b *contact) int { return b.countSharedTiles() - a.countSharedTiles() })
-	for _, c := range receivers[:min(len(receivers), maxLagNoticeCount)] {
+	for _, c := range selectNoticeReceivers(receivers) {
 		c.sendLagNotice()
 	}
 	return len(receivers) > 0
+}
+
+// selectNoticeReceivers reorders contacts, and returns those that share most tiles.
+func selectNoticeReceivers(contacts []*contact) []*contact {
+	slices.SortStableFunc(contacts, func(a, b *contact) int { return b.countSharedTiles() - a.countSharedTiles() })
+	return contacts[:min(len(contacts), maxLagNoticeCount)]
 }
 
 func (c *contact) sendLagNotice() {

@@ -5,7 +5,7 @@ package replication
 //
 //   - It sheds only once it lags almost all the time, and a backup has room only if it has hardly lagged at all. A node that is
 //     merely busy keeps its tiles, since neighbours on different nodes cost more than they do on one.
-//   - It does not shed while it gets as much CPU time as before. The cause is then a surge, which its backups share.
+//   - It does not shed in a surge that its backups share; see cpu_shortage.go.
 //   - A tile leaves only if both backups have room. With one, its commits would still wait for this node.
 //   - The first round has one tile for each backup. Later ones grow only while the lag is continuous, and a backup's notices
 //     stop them. At most, a backup gets what a failover would give it.
@@ -30,11 +30,6 @@ const (
 	minSheddingLag                = 100 * time.Millisecond
 	// One stall counts as at most maxCountedLag, so a pause of the process causes no shedding.
 	maxCountedLag = 400 * time.Millisecond
-
-	// A process has not lost CPU time while it uses minServedCores, and minServedRatio times its average over about cpuAverageDuration.
-	minServedCores, minServedRatio = 0.25, 0.8
-	cpuAverageDuration             = time.Minute
-	maxCPUSampleAge                = 2 * time.Second
 
 	sheddingInterval = 200 * time.Millisecond
 	// From minResignationLag an owner resigns as if it had failed. A handover would take one more of its iterations.
@@ -80,29 +75,13 @@ type shedder struct {
 	sheddingTimer timer.Timer
 	// giveBackBackoff follows the tiles that have come back during the overload.
 	giveBackBackoff sheddingBackoff
-	// cpuTime is the process's as of cpuSampledAt. usedCores is for the interval before that.
-	cpuTime, cpuSampledAt       time.Duration
-	usedCores, averageUsedCores float64
+	cpuShortage
 }
 
-// SetCPUTime takes a sample of the process's total. It must be called about once a second.
-func (h *Host) SetCPUTime(cpuTime time.Duration) {
-	if elapsed := h.Clock.Now - h.cpuSampledAt; h.cpuTime != 0 && elapsed > 0 {
-		h.usedCores = float64(cpuTime-h.cpuTime) / float64(elapsed)
-		h.averageUsedCores += min(float64(elapsed)/float64(cpuAverageDuration), 1) * (h.usedCores - h.averageUsedCores)
-	}
-	h.cpuTime, h.cpuSampledAt = cpuTime, h.Clock.Now
-}
-
-// hasLostCPUTime also holds if the latest sample is outdated, as in a process that hardly runs.
-func (h *Host) hasLostCPUTime() bool {
-	return h.usedCores < max(minServedCores, minServedRatio*h.averageUsedCores) || h.Clock.Now-h.cpuSampledAt > maxCPUSampleAge
-}
-
-// room is what a contact's lag notices show of its spare CPU time.
+// room is what a contact's notices show of its spare CPU time.
 type room struct {
-	noticeBudget   timer.TokenBucket
-	lacksRoomUntil time.Duration
+	noticeBudget                         timer.TokenBucket
+	lacksRoomUntil, hasSpareCPUTimeUntil time.Duration
 	// shedReturnBackoff follows the tiles that this node has taken from it for its lag.
 	shedReturnBackoff sheddingBackoff
 }
@@ -153,6 +132,9 @@ func (h *Host) runSheddingRound() {
 			if successor := l.owner.chooseSheddingSuccessor(); successor != nil && countsBySuccessor[successor.contact] < size/topology.BackupCount {
 				countsBySuccessor[successor.contact]++
 				tileCount++
+				if !l.owner.isGiveBackTo(successor) {
+					h.wasSlowUntil = h.Clock.Now + sheddingMemory
+				}
 				l.owner.shed(successor)
 			}
 		}
@@ -177,18 +159,28 @@ func (o *Owner) chooseSheddingSuccessor() *backup {
 	switch {
 	case successor == nil || successor.lacksMemoryToOwn() || successor.isUnhealthy():
 		return nil
-	case o.wasShed && successor.node == l.route.Node:
+	case o.isGiveBackTo(successor):
 		return successor
-	case !o.host.hasLostCPUTime() || !successor.hasRoom() || o.host.Clock.Now < o.host.giveBackBackoff.getEndTime():
+	case !successor.hasRoom() || o.host.Clock.Now < o.host.giveBackBackoff.getEndTime():
 		return nil
 	}
 	for _, b := range o.backups {
 		isApart := b.node.Machine != successor.node.Machine && (b.node.Site == "" || b.node.Site != successor.node.Site)
-		if isApart && b.isVerifiedVoter() && b.hasRoom() {
+		if !isApart || !b.isVerifiedVoter() || !b.hasRoom() {
+			continue
+		}
+		if o.host.isSlowerThan(successor.contact, b.contact) {
 			return successor
+		}
+		if o.host.usedCores < minFullCores {
+			o.host.announceOverload() // A later round has the replies.
 		}
 	}
 	return nil
+}
+
+func (o *Owner) isGiveBackTo(successor *backup) bool {
+	return o.wasShed && successor.node == o.log.route.Node
 }
 
 func (o *Owner) shed(successor *backup) {
@@ -224,6 +216,7 @@ func (o *Owner) recordTakeover() {
 	c := h.contactsByNode[o.firstPreferred]
 	if o.wasShed = c != nil && c.isShortOfCPUTime(); o.wasShed {
 		c.shedReturnBackoff.restart(now)
+		h.holdsShedTilesUntil = now + sheddingMemory
 	}
 	isGiveBack := o.takeoverCount != &h.FailoverCount && slices.ContainsFunc(o.backups, (*backup).isShortOfCPUTime)
 	if o.firstPreferred == h.self.Node && isGiveBack && h.hasShed && h.getLagScoreAt(now) >= minSheddingScore {

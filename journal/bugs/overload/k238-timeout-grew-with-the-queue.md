@@ -12,5 +12,6 @@
 
 **Still open.** Such an owner takes six timeouts instead of one. A node that gets little of its core is silent for several timeouts in the middle of one step, and no message can tell that from a freeze.
 A shorter limit brings back the [needless failovers](../../decisions/needless-failovers.md). An exit is still noticed at once, by the refused connection.
+A connection to its client port does not decide either: the kernel of a stopped process accepts it, and that of a virtual machine whose time is stolen is as silent as one without power.
 
 **Tests.** `TestOwnerThatFreezesAfterALongLagLosesItsTilesInSixTimeouts`, and the expected failure `freeze_after_lag`.

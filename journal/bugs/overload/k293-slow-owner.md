@@ -28,8 +28,8 @@
 The backups of a node that lost 80% of its share served its tiles after about 3 s, or about 5 s if its packets took most of the rest.
 
 **A surge.** In a rush hour on 216 machines, 25 nodes shed tiles, among them backups of the district's nodes, and 3.7% of the writes failed. Two of the district's nodes that shed had 86% of those, and stayed saturated: one gave 62 tiles away and had them back 2 to 8 s later.
-Most of these processes got 0.3 to 0.5 cores, against 0.27 before, while those on machines with over half of their time stolen got at most 0.25. A node therefore sheds only below 0.25 cores, or below 80% of its average over a minute. The effect on real machines has not been measured.
+Most of these processes got 0.3 to 0.5 cores, against 0.27 before, while those on machines with over half of their time stolen got at most 0.25. A node therefore sheds only below 0.25 cores, below 80% of its average over a minute, or [beside idle backups](k403-slow-owner-fails-reads.md). The effect on real machines has not been measured.
 
-**Not covered.** A node that is saturated by requests, while its event loop keeps up, is left to the balancer. Backups of 0971154d return the tiles after 2 s, whatever the node's lag.
+**Not covered.** A backup that has room for its own tiles and no more looks like one with room for all until it takes some. Sparing the first means never shedding, which is this bug. Backups of 0971154d return the tiles after 2 s, whatever the node's lag.
 
 **Tests.** `operations/shedding_test.go`. `shedding_to_full_backups` in `test/knownbugs` shows the late writes of a backup's own tile, and is expected to fail.

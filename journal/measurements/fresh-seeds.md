@@ -16,7 +16,7 @@ The last four rows came from other runs.
 | 7400000000714 | An expiry is missing | The checker credited it to a removed strip's write | Checker fixed |
 | 7500000018738, 7700000027119 | An overlap waits for a third tile | K239 | Open |
 | 7400000016018, 7800000010190 | The same | [K207](../bugs/tests/kt12-untraced-seeds.md) | Open |
-| 7700000006771 | An overlap misses 2 s on a flapping link | K241: no relay was chosen | Open |
+| 7700000006771 | An overlap misses 2 s on a flapping link | K241: no relay was chosen | [Fixed](../bugs/overload/k241-flapping-link.md) |
 | 8000000005687 | A tile waits after a second failure | K246: the change that removed a moved voter needed the failed one | Open |
 | 2387461021649 | A stream is out of range | [K235](../bugs/clients-and-watches/k235-repair-drops-retained-log.md) | Fixed |
 | 1349530001859 | A node exceeds its memory limit | One message was admitted whatever its size | Fixed |

@@ -10,13 +10,10 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-func init() {
-	simulationsByName["idle_after_lossy_network"] = withControl(simulateIdleAfterLossyNetwork)
-}
-
-// simulateIdleAfterLossyNetwork applies the randomized runs' limit for an idle cluster to the fifth second after the last fault
-// and write. The trigger is that the network has lost, duplicated and delayed packets for 8 s.
-func simulateIdleAfterLossyNetwork(t *testing.T, hasTrigger bool) string {
+// K376. The randomized runs' limit for an idle cluster holds in the fifth second after the network has lost, duplicated and
+// delayed packets for 8 s.
+func TestIdleClusterIsQuietAfterALossyNetwork(t *testing.T) {
+	t.Parallel()
 	const maxPacketsPerNode, names = 60, "abcdefghi"
 	var entries []string
 	for index, name := range names {
@@ -25,13 +22,11 @@ func simulateIdleAfterLossyNetwork(t *testing.T, hasTrigger bool) string {
 			entries = append(entries, fmt.Sprintf("t%d-t%d", other, index))
 		}
 	}
-	for seed := uint64(1); seed <= 10; seed++ {
+	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 27} {
 		c := startSites(t, seed, "abc def ghi", entries...)
 		healthyConditions := c.Network.Conditions
-		if hasTrigger {
-			c.Network.LossProbability, c.Network.DuplicationProbability = 0.2, 0.5
-			c.Network.DelayProbability, c.Network.Delay = 0.5, sim.Latency{Max: 4 * time.Second}
-		}
+		c.Network.LossProbability, c.Network.DuplicationProbability = 0.2, 0.5
+		c.Network.DelayProbability, c.Network.Delay = 0.5, sim.Latency{Max: 4 * time.Second}
 		for endTime := c.Now() + 8*time.Second; c.Now() < endTime; c.RunFor(50 * time.Millisecond) {
 			tile := fmt.Sprint("t", c.Random.IntN(len(names)))
 			if owner := c.GetOwner(tile); owner != nil {
@@ -46,8 +41,7 @@ func simulateIdleAfterLossyNetwork(t *testing.T, hasTrigger bool) string {
 			return false
 		}
 		if c.RunFor(time.Second); packetCount > maxPacketsPerNode*len(names) {
-			return fmt.Sprintf("seed %d: the idle cluster sent %d packets in a second, expected at most %d", seed, packetCount, maxPacketsPerNode*len(names))
+			t.Errorf("seed %d: the idle cluster sent %d packets in a second, expected at most %d", seed, packetCount, maxPacketsPerNode*len(names))
 		}
 	}
-	return ""
 }

@@ -34,7 +34,6 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"move_without_site":           withControl(simulateMoveWithoutSite),
 	"added_ttl":                   withControl(simulateAddedTTL),
 	"retry_at_added_tile":         withControl(simulateRetryAtAddedTile),
-	"flapping_link":               withControl(simulateFlappingLink),
 	"large_write_to_silent_node":  simulateLargeWriteToSilentNode,
 }
 

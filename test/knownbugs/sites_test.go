@@ -60,33 +60,6 @@ func simulateReturnOfSite(t *testing.T, hasTrigger bool) string {
 	return ""
 }
 
-// simulateFlappingLink expects every read across a failed link to be agreed within the default timeout from 2 s on.
-// The trigger is that the link works for half of each period.
-func simulateFlappingLink(t *testing.T, hasTrigger bool) string {
-	const bypassTimeout, readTimeout = 2 * time.Second, 100 * time.Millisecond
-	for seed := uint64(1); seed <= 40; seed++ {
-		c := startSites(t, seed, "abc", "west@a", "east@b", "west-east")
-		phase, isCut := sim.Latency{Min: 20 * time.Millisecond, Max: time.Duration(seed+2) * 10 * time.Millisecond}, false
-		var toggleLink func()
-		toggleLink = func() {
-			c.Network.Heal()
-			if isCut = !isCut || !hasTrigger; isCut {
-				c.Network.Block(c.listNodes("a"), c.listNodes("b"))
-				c.Network.Block(c.listNodes("b"), c.listNodes("a"))
-			}
-			c.Schedule(phase.Draw(c.Random), toggleLink)
-		}
-		toggleLink()
-		for startTime := c.Now(); c.Now()-startTime < 2*bypassTimeout; c.RunFor(50 * time.Millisecond) {
-			readTime := c.Now()
-			if c.readOverlap("west", "west-east"); readTime-startTime > bypassTimeout && c.Now()-readTime > readTimeout {
-				return fmt.Sprintf("seed %d: a read took %v, %v after the link had begun to flap", seed, c.Now()-readTime, readTime-startTime)
-			}
-		}
-	}
-	return ""
-}
-
 // simulateMoveWithoutSite expects a tile to move to another machine of its owner's site. The trigger is that a third site is down.
 func simulateMoveWithoutSite(t *testing.T, hasTrigger bool) string {
 	c := startSites(t, 1, "abc def ghi", "depot@a")

@@ -10,7 +10,8 @@ import (
 
 const (
 	// Two checks within repeatedCheckInterval that the present path has passed start a comparison. So do timeouts.
-	repeatedCheckInterval = time.Second
+	repeatedCheckInterval      = time.Second
+	repeatedComparisonInterval = 3 * time.Second
 	// A comparison has up to maxSeriesCount series of seriesRoundCount rounds. The alternative is taken once it has lost at most
 	// one round trip of each series, and the present path minExcessLossCount more in all. Even loss on every hop rarely gives that.
 	seriesRoundCount   = 12
@@ -36,6 +37,9 @@ type lossComparison struct {
 	attempt, round   int
 	// isSiteSuspected reports that another path to the node's site has failed. All series are then needed to clear this one.
 	isSiteSuspected bool
+	// isRepeated reports that a comparison or the use of a relay has ended within repeatedComparisonInterval. All series are then needed
+	// too, since one can fall between two failures of a link that flaps. Each takes the budget of a comparison.
+	isRepeated bool
 
 	presentCount, alternativeCount int
 	// relayRoundTrip is that of the latest reply through a relay.
@@ -68,6 +72,7 @@ func (c *lossComparison) begin() {
 	}
 	c.isRunning, c.beganAt = c.alternative != p.relay && (p.relay != 0 || p.acquireComparison()), now
 	c.round, c.presentCount, c.alternativeCount, c.relayRoundTrip = 0, 0, 0, 0
+	c.isRepeated = c.endedAt != 0 && now-c.endedAt < repeatedComparisonInterval || p.recoveredAt != 0 && now-p.recoveredAt < repeatedComparisonInterval
 	if c.isRunning {
 		c.runRound()
 	}
@@ -116,7 +121,7 @@ func (c *lossComparison) handleTimer() {
 		c.giveUp()
 	case excessLossCount >= minExcessLossCount:
 		c.path.switchTo(c.alternative, c.relayRoundTrip)
-	case seriesCount < maxSeriesCount && (excessLossCount > 0 || c.isSiteSuspected):
+	case seriesCount < maxSeriesCount && (excessLossCount > 0 || c.isSiteSuspected || c.isRepeated && c.path.acquireComparison()):
 		c.runRound()
 	default:
 		c.giveUp()

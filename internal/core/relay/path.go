@@ -27,6 +27,8 @@ const (
 	// minLossInterval is tolerated, since 2% loss would otherwise keep a relay for ever.
 	recoveryProbeInterval = 250 * time.Millisecond
 	minLossInterval       = time.Second
+	// A link that flaps can pass that test by chance. Each loss between two replies therefore lengthens the hold time by lossPenalty.
+	lossPenalty, maxLossPenalty = time.Second, 4 * time.Second
 	// A path that fails again within maxHoldTime doubles its hold time, so a flapping link soon stays unused.
 	minHoldTime = 3 * time.Second
 	maxHoldTime = time.Minute
@@ -59,7 +61,8 @@ type path struct {
 
 	// The recovery probes from answeredSince to answeredUntil have been answered, except the one before lostAt.
 	answeredSince, answeredUntil, lostAt time.Duration
-	holdTime, recoveredAt                time.Duration
+	holdTime, penaltyTime, recoveredAt   time.Duration
+	hasRecoveryReply                     bool
 	recoveryTimer                        timer.Timer
 	// directOnlySince is the arrival of the node's first direct datagram since its last relayed one, or 0. Probes do not count.
 	directOnlySince time.Duration
@@ -195,7 +198,10 @@ func (p *path) recordRecoveryReply(sentAt time.Duration) {
 	if lostCount > 0 {
 		p.lostAt = sentAt
 	}
-	p.answeredUntil = max(p.answeredUntil, sentAt)
+	if lostCount > 0 && p.hasRecoveryReply {
+		p.penaltyTime = min(p.penaltyTime+lossPenalty, maxLossPenalty)
+	}
+	p.answeredUntil, p.hasRecoveryReply = max(p.answeredUntil, sentAt), true
 	if p.relay != 0 && p.answeredUntil-p.answeredSince >= p.getRequiredHoldTime() {
 		p.router.Logger.Info("the direct path to a node works again", "peer", p.router.local.NodesByID[p.node].Name)
 		p.setRelay(0, false)
@@ -208,7 +214,7 @@ func (p *path) getRequiredHoldTime() time.Duration {
 	if p.directOnlySince != 0 && p.router.Clock.Now-p.directOnlySince >= maxTimeout {
 		return minHoldTime
 	}
-	return p.holdTime
+	return min(p.holdTime+p.penaltyTime, maxHoldTime)
 }
 
 // noteReceive takes a datagram of the link, which has come directly if relay is 0.
@@ -280,7 +286,7 @@ func (p *path) beginHoldTime() {
 	} else {
 		p.holdTime = minHoldTime
 	}
-	p.answeredSince, p.answeredUntil = now, now
+	p.answeredSince, p.answeredUntil, p.penaltyTime, p.hasRecoveryReply = now, now, 0, false
 	p.recoveryTimer.SetAfter(recoveryProbeInterval)
 }
 

@@ -6,8 +6,14 @@
 Both had sites, and paths had gone through relays during the faults. About three quarters of the first run's packets, and two thirds of the second's, were path probes and their replies, direct or relayed.
 The first run's probes were declining. Neither run reported an exceeded gossip or agreement budget.
 
-**Cause.** Not established. In the first run, paths still changed to a relay 3.4 s after the faults, during which packets had been delayed by up to 4 s.
+**Cause.** Two later changes removed these probes. Paths are probed only after requests, and through a partner (5d10a0bc). One end of a path no longer keeps a relay that the other has left, and tests it all the time ([K399](../health/k399-one-end-keeps-its-relay.md)).
 
-**Not fixed.** No fix has been tried, and the limit is unchanged. Steady cuts of one link did not reproduce it.
+| Nine nodes in the fifth second, seeds 1 to 40 | Above 540 packets | Most |
+|---|---|---|
+| 939eebd2, which added the test | 4 | 889 |
+| The present code without the fix of K399 | 1 | 574 |
+| The present code | 0 | 382 |
 
-**Test.** `idle_after_lossy_network` in `test/knownbugs` is expected to fail: nine nodes send 889 packets instead of at most 540. Without the faults they send about 100.
+**Cost.** None beyond those changes. The limit is unchanged.
+
+**Test.** `TestIdleClusterIsQuietAfterALossyNetwork` in `test/knownbugs`. Its seed 27 fails without the fix of K399.

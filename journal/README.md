@@ -239,6 +239,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k342-late-mark-circulates](bugs/agreement/k342-late-mark-circulates.md): K342: with one slow clock, an overlap stayed unsettled without end
 - [k382-clock-under-a-second-behind](bugs/agreement/k382-clock-under-a-second-behind.md): K382: a clock under a second behind unsettled healthy strips
 - [k383-slow-clock-out-of-reach](bugs/agreement/k383-slow-clock-out-of-reach.md): K383: a slow clock out of reach unsettled healthy strips
+- [k411-backlogs-unsettle-idle-overlap](bugs/agreement/k411-backlogs-unsettle-idle-overlap.md): K411: backlogs of watched overlaps unsettled an idle one
 - [k422-pause-looks-like-clock-offset](bugs/agreement/k422-pause-looks-like-clock-offset.md): K422: a pause made the node's wall clock lag for one iteration
 - [k58-open-strip-of-absent-neighbour](bugs/agreement/k58-open-strip-of-absent-neighbour.md): K58: a third tile unsettled a healthy border after a failover
 - [k92-refusals-after-heal](bugs/agreement/k92-refusals-after-heal.md): K92: writes are still refused just after a heal
@@ -441,9 +442,10 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 
 - [k226-work-for-each-tile](bugs/overload/k226-work-for-each-tile.md): K226: One slow node stopped both of its backups, and the three did not recover
 - [k238-timeout-grew-with-the-queue](bugs/overload/k238-timeout-grew-with-the-queue.md): K238: An overloaded owner that froze kept its tiles for seconds
+- [k241-flapping-link](bugs/overload/k241-flapping-link.md): K241: a link that flapped was bypassed late, or not for long
 - [k293-slow-owner](bugs/overload/k293-slow-owner.md): K293: An owner that slowed down gradually kept tiles that it could not serve
 - [k376-probes-after-a-heal](bugs/overload/k376-probes-after-a-heal.md): K376: an idle cluster exceeds the simulator's packet limit after network faults
-- [k403-slow-owner-fails-reads](bugs/overload/k403-slow-owner-fails-reads.md): K403: A slow owner fails its reads, and keeps its tiles beside idle backups
+- [k403-slow-owner-fails-reads](bugs/overload/k403-slow-owner-fails-reads.md): K403, K410: A slow owner failed its requests, and kept its tiles beside idle backups
 - [k404-failed-write-counts-as-answer](bugs/overload/k404-failed-write-counts-as-answer.md): K404: failed writes kept forwarded reads waiting for an unreachable owner
 
 ### purges
@@ -617,7 +619,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k283-archive-nulls-and-missing-records](bugs/streams/k283-archive-nulls-and-missing-records.md): K283: the archive stored 0 as null, and replay hid the cause of "no record"
 - [k307-streams-stall-at-restore](bugs/streams/k307-streams-stall-at-restore.md): K307: a stream or district watch stalled at a restore
 - [k309-district-starves-healthy-overlaps](bugs/streams/k309-district-starves-healthy-overlaps.md): K309: a district starved a tile's healthy overlaps
-- [k310-district-reports-backlog](bugs/streams/k310-district-reports-backlog.md): K310: a district reports healthy overlaps as `BACKLOG` (reduced, still open)
+- [k310-district-reports-backlog](bugs/streams/k310-district-reports-backlog.md): K310: a district reports healthy overlaps as `BACKLOG` (open on slow links)
 - [k312-archiver-without-tiles](bugs/streams/k312-archiver-without-tiles.md): K312: the archiver panicked on a cluster without tiles
 - [k314-change-exceeds-message-limit](bugs/streams/k314-change-exceeds-message-limit.md): K314: an accepted request became a change above gRPC's limit
 - [k315-cursor-fails-although-backup-retains](bugs/streams/k315-cursor-fails-although-backup-retains.md): K315: a cursor failed although a backup retained its changes

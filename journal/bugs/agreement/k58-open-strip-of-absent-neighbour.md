@@ -6,7 +6,6 @@
 An owner seals the strip when that neighbour fails, but on an idle overlap it noticed the failure only at its next probe, up to 20 s later.
 
 **Fix, in part.** While a wide strip is open, the owner probes those neighbours every 250 ms, and seals the strip after 500 ms without an answer.
-The simulator now accepts such an unsettled read only if the strip is wide, and open towards the very neighbour that is absent.
 
 **Second part.** A strip also opened for readers that can wait for the commits, and with no reader at all. It now opens, and stays open, only while either side reads the overlap with a timeout below 1 s or ten round trips.
 A new flag of `Exchange` reports the neighbour's readers. With `timeoutMs` 1000, the overlap a-b is agreed after the failover even if b crashes together with c.
@@ -28,7 +27,7 @@ Opening it only from a longer round trip fails as well. With both tiles writing 
 **Why it remains.** A read at b must include what c has acknowledged, and survive both failures only if a backup of b holds that. Even if c sent its cells straight to the backups, the path b, c, backup, b takes one and a half round trips,
 which exceeds the default timeout from 67 ms. The alternative, that c acknowledges a write only once b has committed it, makes c's writes depend on its neighbour.
 
-The simulator's exemption `AwaitsAbsentNeighbour` therefore stays. Without it, 1 of 4,000 seeds failed.
+The simulator [no longer excuses it](../tests/kt10-probe-excuses-known-bugs.md), so about one fresh seed in 7,000 fails on it.
 
 **Cost.** Up to four probes a second on each open overlap, on slow networks only. After a silence of 500 ms, the strip's next cell waits for its commit.
 On slow networks, a round of a busy wide strip that has only readers with long timeouts takes up to three round trips instead of one.

@@ -58,6 +58,7 @@ type path struct {
 
 	check          check
 	lossComparison lossComparison
+	standby        standbyRelay
 
 	// The recovery probes from answeredSince to answeredUntil have been answered, except the one before lostAt.
 	answeredSince, answeredUntil, lostAt time.Duration
@@ -184,6 +185,7 @@ func (p *path) handleReply(relay topology.NodeID, probe wire.PathProbe) {
 		if relay == 0 {
 			p.recordRecoveryReply(sentAt)
 		} else {
+			p.recordStandbyReply(relay, sentAt)
 			p.leaveDrainedRelay(relay, sentAt)
 		}
 	case wire.ProbeForAdoption:

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
@@ -45,6 +46,21 @@ func startLaggingOwner(t *testing.T, lag, backupLag time.Duration, configure fun
 	return s
 }
 
+// startOwnersThatCannotShed returns an owner with a busy backup, and one with idle backups that lags although it uses a whole core.
+func startOwnersThatCannotShed(t *testing.T, lag time.Duration) []replicaSet {
+	s, usage := startLaggingOwner(t, 0, idleBackupLag, nil), controller.Usage{CoreCount: 1}
+	var reportUsage func()
+	reportUsage = func() {
+		usage.CPUTime += time.Second
+		s.a.Submit(func(machine *node.Node) { machine.SetUsage(usage) })
+		s.Schedule(time.Second, reportUsage)
+	}
+	reportUsage()
+	s.RunFor(2 * time.Second)
+	s.a.InputLag = lag
+	return []replicaSet{startLaggingOwner(t, lag, busyBackupLag, nil), s}
+}
+
 // requireOwnerChanges checks how often a has shed the tile, and how often a backup has taken it for the silence of a.
 func (s replicaSet) requireOwnerChanges(expectedSheddingCount, expectedFailoverCount uint64) {
 	s.t.Helper()
@@ -59,9 +75,10 @@ func (s replicaSet) requireOwnerChanges(expectedSheddingCount, expectedFailoverC
 
 func TestLaggingOwnerKeepsItsTiles(t *testing.T) {
 	for _, lag := range []time.Duration{200 * time.Millisecond, 350 * time.Millisecond, 700 * time.Millisecond} {
-		s := startLaggingOwner(t, lag, busyBackupLag, nil)
-		_, hasFailedOver := s.runUntilFailover(3 * time.Second)
-		s.require(!hasFailedOver && isOwner(s.a, soleTile), fmt.Sprintf("no failover under a lag of %v", lag))
+		for _, s := range startOwnersThatCannotShed(t, lag) {
+			_, hasFailedOver := s.runUntilFailover(3 * time.Second)
+			s.require(!hasFailedOver && isOwner(s.a, soleTile), fmt.Sprintf("no failover under a lag of %v", lag))
+		}
 	}
 }
 
@@ -82,12 +99,13 @@ func TestLaggingOwnerShedsItsTilesToIdleBackupsWithoutAFailover(t *testing.T) {
 }
 
 func TestOwnerThatLagsBeyondTheCommitTimeoutLosesItsTiles(t *testing.T) {
-	s := startLaggingOwner(t, 2*time.Second, busyBackupLag, nil)
-	if _, hasFailedOver := s.runUntilFailover(1200 * time.Millisecond); !hasFailedOver {
-		t.Error("the tile has not failed over, expected that after 900 ms")
+	for _, s := range startOwnersThatCannotShed(t, 2*time.Second) {
+		if _, hasFailedOver := s.runUntilFailover(1200 * time.Millisecond); !hasFailedOver {
+			t.Error("the tile has not failed over, expected that after 900 ms")
+		}
+		// The notices of a busy c wait in the owner's socket, so it would shed the tile after 1 s. The backups must not depend on that.
+		s.requireOwnerChanges(0, 1)
 	}
-	// The notices of c wait in the owner's socket, so it would shed the tile after 1 s. The backups must not depend on that.
-	s.requireOwnerChanges(0, 1)
 }
 
 func TestLaggingOwnerThatFailsLosesItsTiles(t *testing.T) {

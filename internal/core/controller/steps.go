@@ -228,7 +228,12 @@ func (p *plan) retire(tile tileModel) bool {
 	slices.SortStableFunc(retiring, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
 	for _, id := range retiring {
 		others := tile.listOthers(id)
-		target := p.chooseReplica(replicaRequest{kept: others, near: tile.report.owner, size: tile.getReplicaSize()})
+		// A drained machine may stop at any time, which a tile survives for one replica.
+		chooseTarget := p.chooseReplicaOrDrained
+		if slices.ContainsFunc(p.listNodes(others), func(node *nodeModel) bool { return !node.isRetiring && p.local.IsDrained(node.Peer) }) {
+			chooseTarget = p.chooseReplica
+		}
+		target := chooseTarget(replicaRequest{kept: others, near: tile.report.owner, size: tile.getReplicaSize()})
 		if goal := p.nodesByID[tile.Goal]; goal != nil && goal.Site != "" && tile.fitsOn(goal) && p.canPlace(goal, others) {
 			target = goal
 		}

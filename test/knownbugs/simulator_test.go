@@ -31,7 +31,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"move_of_retained_changes":    withControl(simulateMoveOfRetainedChanges),
 	"return_of_site":              withControl(simulateReturnOfSite),
 	"refusals_on_one_key":         simulateRefusalsOnOneKey,
-	"move_without_site":           withControl(simulateMoveWithoutSite),
+	"failure_during_move":         withControl(simulateFailureDuringMove),
 	"added_ttl":                   withControl(simulateAddedTTL),
 	"retry_at_added_tile":         withControl(simulateRetryAtAddedTile),
 	"large_write_to_silent_node":  simulateLargeWriteToSilentNode,

@@ -60,18 +60,24 @@ func simulateReturnOfSite(t *testing.T, hasTrigger bool) string {
 	return ""
 }
 
-// simulateMoveWithoutSite expects a tile to move to another machine of its owner's site. The trigger is that a third site is down.
-func simulateMoveWithoutSite(t *testing.T, hasTrigger bool) string {
-	c := startSites(t, 1, "abc def ghi", "depot@a")
-	if hasTrigger {
+// simulateFailureDuringMove expects a tile to survive the failure of its temporary replica on d while a third site is down.
+// The trigger is that a move to another machine of that site has just excluded the outgoing voter.
+func simulateFailureDuringMove(t *testing.T, hasTrigger bool) string {
+	for delay := 200 * time.Millisecond; delay < time.Second; delay += 40 * time.Millisecond {
+		c := startSites(t, 1, "abc def ghi", "depot@a")
 		c.crashNodes("cfi")
+		// The tile gets temporary replicas on d and e.
+		if c.RunFor(75 * time.Second); hasTrigger {
+			c.Control(controller.Command{MoveTile: c.GetTileID("depot"), ToNode: c.GetNode("g").ID})
+		}
+		c.RunFor(delay)
+		c.crashNodes("d")
+		c.RunFor(stepTimeout)
+		if err := c.tryWrite(textWrite{tile: "depot", strip: "depot", key: "train"}); err != nil {
+			return fmt.Sprintf("after a failure %v into the move, a write returns: %v", delay, err)
+		} else if !hasTrigger {
+			break
+		}
 	}
-	// The tile gets temporary replicas on d and e.
-	c.RunFor(90 * time.Second)
-	move := c.Control(controller.Command{MoveTile: c.GetTileID("depot"), ToNode: c.GetNode("g").ID})
-	if !c.RunUntil(5*time.Minute, func() bool { return move.IsDone }) {
-		return "after 5 minutes the move is still " + move.Progress.Detail
-	}
-	c.requireNoError(move.Err)
 	return ""
 }

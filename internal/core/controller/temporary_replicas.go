@@ -225,8 +225,11 @@ func (p *plan) removeTemporaryReplicas(tile tileModel, isRemoved func(*nodeModel
 func (p *plan) countKeptTemporaryReplicas(tile tileModel, removed topology.NodeID, added *nodeModel) (count int) {
 	for _, node := range p.listNodes(tile.Replicas) {
 		temporary := p.findTemporaryReplica(tile, node)
-		isCounted := node.ID != removed && tile.isReady(node.ID) || added != nil && added.Site == node.Site
-		if temporary != nil && tile.isReady(temporary.ID) && !isCounted {
+		if temporary == nil || !tile.isReady(temporary.ID) {
+			continue
+		}
+		// One on the machine of added ends, or counts as a returning voter.
+		if isCounted := node.ID != removed && tile.isReady(node.ID); !isCounted && (added == nil || added.machine != temporary.machine) {
 			count++
 		}
 	}

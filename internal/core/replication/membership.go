@@ -131,9 +131,14 @@ func (o *Owner) chooseChange() (change quorum.VoterChange, isDue bool) {
 	}
 	// A voter that the topology no longer has gets no backup, and so is removed once the others suffice.
 	for _, member := range l.header.Members {
-		if l.header.CountVoters() >= 3 && member.Node != o.host.self.Node && o.shouldExclude(member.Node) {
+		if l.header.CountVoters() < 3 || member.Node == o.host.self.Node || !o.shouldExclude(member.Node) {
+			continue
+		}
+		// Every voter that stays must answer, so a failed one goes before one that has moved.
+		if o.rankForStaying(member) == 0 {
 			return quorum.VoterChange{Removed: member.Node}, true
 		}
+		change.Removed, isDue = cmp.Or(change.Removed, member.Node), true
 	}
 	return change, isDue
 }

@@ -7,6 +7,8 @@ The owner had handed the tile to its backup, and the replicas were unchanged. In
 
 **Cause**, from the code. `plan.replace` requires two ready voters that stay. `countKeptTemporaryReplicas` counts no temporary replica in the site of the added node, and none in a site whose other replica already counts. That leaves one.
 
-**Not fixed.** No fix has been tried.
+**Fix.** A temporary replica counts unless the new replica is on its own machine, the only case in which it ends. The removal of a machine had the same wait.
 
-**Test.** `move_without_site` in `test/knownbugs` is expected to fail. It passes with all sites running.
+**Cost.** Such a move has three voters for a moment; see [K246](k246-moved-voter-is-excluded-first.md).
+
+**Tests.** `TestTileMovesToAThirdMachineWhileASiteIsDown` and `TestMachineIsRemovedWhileAnotherSiteIsDown`.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -172,5 +173,44 @@ func TestWriteIsAbortedOnceNoAnsweringBackupMayCommit(t *testing.T) {
 		outcome, duration := r.tryWrite("t0")
 		r.require(outcome == promise.OutcomeAborted && duration < time.Second,
 			"an abort before the commit timeout, but the write is %v after %v", outcome, duration)
+	}
+}
+
+// beginMoveWithinSite moves the named tile of site s0 to the machine of that site which has no replica. It returns that node once it is placed.
+func (r *ring) beginMoveWithinSite(name string) (target *sim.Node, move *sim.Operation) {
+	r.t.Helper()
+	tile := r.GetTileID(name)
+	isPlaced := func(n *sim.Node) bool { return slices.Contains(r.State.Find(tile).ListAllReplicas(), n.ID) }
+	target = slices.DeleteFunc(r.listSiteNodes("s0"), isPlaced)[0]
+	move = r.Control(controller.Command{MoveTile: tile, ToNode: target.ID})
+	r.require(r.RunUntil(stepTimeout, func() bool { return isPlaced(target) }), "a replica on %s", target)
+	return target, move
+}
+
+// K370: the move waited for the third site.
+func TestTileMovesToAThirdMachineWhileASiteIsDown(t *testing.T) {
+	r, _ := startRingWithoutSite(t, 9)
+	target, move := r.beginMoveWithinSite("t0")
+	r.require(r.await(move) == nil && r.GetOwner("t0") == target, "%s to own the tile", target)
+	r.awaitVoterCount(4)
+	r.requireAvailable(maxMovePause)
+	r.StartAll()
+	r.require(r.PollUntil(70*time.Second, time.Second, func() bool { return r.countTemporaryReplicas() == 0 }), "no temporary replicas")
+	r.requireConvergence()
+}
+
+// K246: the new owner tried to exclude the voter that had moved, which needed an answer from the failed one.
+func TestOwnerMayFailDuringAMoveWhileASiteIsDown(t *testing.T) {
+	// The tile decides which temporary replica is elected.
+	for _, tile := range []string{"t0", "t1", "t2"} {
+		r, _ := startRingWithoutSite(t, 9)
+		target, _ := r.beginMoveWithinSite(tile)
+		// The new replica gets the log only from the next owner.
+		r.Network.Isolate(target)
+		r.RunFor(50 * time.Millisecond)
+		r.GetOwner(tile).Machine.LosePower()
+		r.Network.Heal()
+		r.RunFor(5 * time.Second)
+		r.requireWritable()
 	}
 }

@@ -317,7 +317,7 @@ func (e *election) planEpoch() []stored.Member {
 	case header.Epoch.Number == 0:
 		return e.planCreation()
 	case e.IsBelowMinEpoch(&header):
-		e.waitReason = belowMinEpochWaitReason
+		e.waitReason = e.describeMinEpochWait(greatest)
 	case len(e.ListMissing(&header)) > 0:
 	case e.phase == phaseFence && len(e.ListWiped(&header)) > 0 && e.checkedNumber != header.Epoch.Number:
 	case l.owner != nil:

@@ -2,11 +2,13 @@ package replication
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -69,6 +71,21 @@ func (l *Log) getMinEpoch() uint64 {
 	}
 	// Format 2 reused the IDs of removed tiles, so its value may be that of an earlier tile.
 	return cmp.Or(l.route.MinEpoch, l.format2MinEpoch)
+}
+
+// describeMinEpochWait returns the wait reason of an election whose greatest log is below the minimum epoch.
+func (e *election) describeMinEpochWait(greatest *quorum.Vote) string {
+	l, placement := e.log, e.log.listPlacement()
+	mayHaveLaterLog := func(node topology.NodeID) bool {
+		v := e.FindVote(node)
+		return v == nil || !slices.Equal(v.Placement, placement)
+	}
+	if l.tile == topology.StateTile || l.route == nil || l.route.RemovalRevision != 0 || slices.ContainsFunc(placement, mayHaveLaterLog) {
+		return belowMinEpochWaitReason
+	}
+	return fmt.Sprintf("every replica is empty or has a copy from before the tile's replicas last changed, as %s has, and such a copy cannot be used; "+
+		"start one on its own disk, or keep those directories, start their nodes on empty ones, and start node %q with --recreate-lost-logs",
+		l.host.describeNodes([]topology.NodeID{greatest.Node}), l.route.Node.Name)
 }
 
 // isReleased reports that no epoch needs the replica. An epoch that lists it again has a later revision than the node.

@@ -175,3 +175,25 @@ func TestClusterStateWithTwoEmptyReplicasWaitsForTheOperator(t *testing.T) {
 		})
 	}
 }
+
+// K416: the status claimed that the replicas had moved out of reach, and named no step.
+func TestCopyFromBeforeAMoveNamesTheRecreation(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"), 1)
+	s.writeValue(lossPath, cell.NewText("old"))
+	images := s.takeImages()
+	s.awaitOperation(s.beginTileMove("first", "d"))
+	s.RunFor(settleTime)
+	replicas := s.ListReplicas("first")
+	for _, n := range replicas {
+		n.Machine.Wipe()
+	}
+	replicas[1].Machine.RestoreCopy(images[replicas[1]])
+	s.Options.Configure = withoutBalancing(func(config *node.Config) { config.RecreateLostLogs = true })
+	s.StartAll()
+	s.RunFor(settleTime)
+	expected := fmt.Sprintf("start their nodes on empty ones, and start node %q with --recreate-lost-logs", replicas[0].Name)
+	s.waitUntil("the advice "+expected, func() bool { return strings.Contains(s.describeWait(replicas[0], "first"), expected) })
+	s.wipeAndStart(replicas[1].Name)
+	s.requireRedundancy()
+	s.writeValue(lossPath, cell.NewText("new"))
+}

@@ -1,15 +1,22 @@
 package client
 
 // Without credentials, nothing tells a cluster from a copy of it that has taken a stopped node's address. A new client therefore
-// compares its seeds before it adopts an identity.
+// compares its seeds before it adopts an identity. They come from the intended cluster's topology, so that lists them all:
+//
+//	a majority of the seeds answers for a cluster that lists all    it is adopted at once
+//	the seeds that answer in time are of one cluster                it is adopted
+//	they are of several, and only one lists all                     that one is adopted
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
@@ -17,14 +24,20 @@ import (
 
 const (
 	maxComparedSeedCount = 9
-	// seedComparisonTimeout bounds the wait for silent seeds while those that have answered are no majority.
+	// maxSeedResponseBytes exceeds the nodes and fields of the largest topology.
+	maxSeedResponseBytes = 64 << 20
+	// seedComparisonTimeout bounds the wait for silent seeds.
 	seedComparisonTimeout = time.Second
 )
 
 // seedIdentity holds the headers of one seed. origin is "" if it is unreachable, unconfirmed, or not of Config.ClusterID.
-type seedIdentity struct{ address, origin string }
+type seedIdentity struct {
+	address, origin string
+	// listsAllSeeds reports that its topology has a node at the address of each compared seed.
+	listsAllSeeds bool
+}
 
-// chooseCluster makes the transport expect the cluster of a majority of sampled seeds, or else the only one that has answered.
+// chooseCluster makes the transport expect the cluster that a sample of the seeds shows, and fails if they leave a choice.
 func (c *Client) chooseCluster(ctx context.Context) error {
 	seeds := drawAddresses(c.config.Seeds, maxComparedSeedCount)
 	if c.transport.credentials != nil || len(seeds) < 2 {
@@ -34,7 +47,7 @@ func (c *Client) chooseCluster(ctx context.Context) error {
 	defer cancel()
 	replies := make(chan seedIdentity, len(seeds))
 	for _, address := range seeds {
-		go func() { replies <- c.transport.fetchIdentity(ctx, address) }()
+		go func() { replies <- c.transport.fetchIdentity(ctx, address, seeds) }()
 	}
 	var distinct []seedIdentity
 	countsByOrigin := map[string]int{}
@@ -43,12 +56,15 @@ func (c *Client) chooseCluster(ctx context.Context) error {
 		if reply.origin == "" {
 			continue
 		}
-		if countsByOrigin[reply.origin]++; countsByOrigin[reply.origin] > len(seeds)/2 {
+		if countsByOrigin[reply.origin]++; countsByOrigin[reply.origin] > len(seeds)/2 && reply.listsAllSeeds {
 			distinct = []seedIdentity{reply}
 			break
 		} else if countsByOrigin[reply.origin] == 1 {
 			distinct = append(distinct, reply)
 		}
+	}
+	if complete := slices.DeleteFunc(slices.Clone(distinct), func(seed seedIdentity) bool { return !seed.listsAllSeeds }); len(complete) == 1 {
+		distinct = complete
 	}
 	if len(distinct) > 1 {
 		return newCodedError(connect.CodeFailedPrecondition, "the node at %s belongs to a cluster of origin %q, and the one at %s to another, of origin %q; "+
@@ -61,7 +77,7 @@ func (c *Client) chooseCluster(ctx context.Context) error {
 }
 
 // fetchIdentity calls GetTopology, for which a node that has just started waits until a peer has confirmed its origin.
-func (t *transport) fetchIdentity(ctx context.Context, address string) seedIdentity {
+func (t *transport) fetchIdentity(ctx context.Context, address string, seeds []string) seedIdentity {
 	url := t.formatBaseURL(address) + sheafv1connect.SheafServiceGetTopologyProcedure
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(`{"maxTileCount": 1}`))
 	if err != nil {
@@ -76,5 +92,12 @@ func (t *transport) fetchIdentity(ctx context.Context, address string) seedIdent
 	if t.checkCluster(response.Header.Get(sheafv1.ClusterIDHeader)) != nil {
 		return seedIdentity{}
 	}
-	return seedIdentity{address, response.Header.Get(sheafv1.ClusterOriginHeader)}
+	// A response that cannot be read lists no seed.
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxSeedResponseBytes))
+	topology := new(sheafv1.GetTopologyResponse)
+	_ = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, topology)
+	isUnlisted := func(seed string) bool {
+		return !slices.ContainsFunc(topology.Nodes, func(node *sheafv1.NodeRoute) bool { return node.ClientAddress == seed })
+	}
+	return seedIdentity{address, response.Header.Get(sheafv1.ClusterOriginHeader), !slices.ContainsFunc(seeds, isUnlisted)}
 }

@@ -7,14 +7,46 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
+
+// listStoppedNodes adds nodes to the topology of n, whose addresses others have taken.
+func (n *fakeNode) listStoppedNodes(others ...*fakeNode) {
+	n.update(func() {
+		n.topology = proto.CloneOf(n.topology)
+		for _, other := range others {
+			n.topology.Nodes = append(n.topology.Nodes, &sheafv1.NodeRoute{Name: "stopped-" + other.name, ClientAddress: other.address})
+		}
+	})
+}
+
+// K281: the client wrote to the other cluster, which had most of the addresses.
+func TestClientJoinsNoMajorityThatLacksASeed(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		own, foreign := startFakeNode(t), startFakeCluster(t, 2)
+		own.clusterOrigin.Store(new("a1"))
+		foreign[0].clusterOrigin.Store(new("b2"))
+		config := client.Config{Seeds: []string{foreign[0].address, foreign[1].address, own.address}, DialContext: memnet.Dial}
+		if store, err := client.Connect(t.Context(), config); err == nil {
+			store.Close()
+			t.Error("Connect succeeded although neither cluster lists every seed")
+		}
+		own.listStoppedNodes(foreign...)
+		if _, err := connectInMemory(t, config).Write(t.Context(), tileName, newWrite("k", 1)); err != nil || len(own.getHistory("k")) != 1 {
+			t.Errorf("the error is %v, and the other cluster has the values %v; expected neither", err, foreign[0].getHistory("k"))
+		}
+	})
+}
 
 // The first seed is of another cluster with the same cluster_id, and answers first.
 func TestClientJoinsTheClusterOfMostSeeds(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		nodes, foreign := startFakeCluster(t, 2), startFakeNode(t)
+		nodes[0].listStoppedNodes(foreign)
 		nodes[0].clusterOrigin.Store(new("a1"))
 		foreign.clusterOrigin.Store(new("b2"))
 		config := client.Config{Seeds: []string{foreign.address, nodes[0].address, nodes[1].address}}
@@ -28,6 +60,7 @@ func TestClientJoinsTheClusterOfMostSeeds(t *testing.T) {
 			t.Errorf("the error is %v, and the other cluster has the values %v; expected neither", err, foreign.getHistory("k"))
 		}
 
+		foreign.listStoppedNodes(nodes...)
 		config.Seeds = config.Seeds[:2]
 		store, err := client.Connect(t.Context(), config)
 		if err == nil {

@@ -270,19 +270,27 @@ for (const header of ["Sheaf-Cluster-Id", "Sheaf-Cluster-Origin"]) {
   });
 }
 
-test("a client joins the cluster of most of its seeds, and refuses seeds without a majority", async (t) => {
+test("a client joins the cluster that lists all of its seeds, and refuses seeds that leave a choice", async (t) => {
   const appliedOrigins: string[] = [];
+  let listingOrigins = ["own", "other"];
   const startNodeOf = (origin: string) =>
     startNode(t, (response, method) => {
       if ((response.setHeader("Sheaf-Cluster-Origin", origin).req.headers["sheaf-cluster-origin"] ?? origin) !== origin) {
         return response.writeHead(503).end();
       }
+      if (method === "GetTopology" && listingOrigins.includes(origin) && response.req.headers["content-type"] === "application/json") {
+        return response.end(JSON.stringify({ nodes: seeds.map((url) => ({ clientAddress: new URL(url).host })) }));
+      }
       return response.end(void (method === "Write" && appliedOrigins.push(origin)));
     });
-  const seeds = await Promise.all(["other", "own", "own"].map(startNodeOf));
+  const seeds: string[] = await Promise.all(["other", "own", "own"].map(startNodeOf));
   await new Client({ seeds, responseTimeoutMs: hangTimeoutMs }).write("west", []);
   await assert.rejects(new Client({ seeds: seeds.slice(0, 2) }).write("west", []), { outcome: "refused", code: Code.FailedPrecondition });
-  assert.deepEqual(appliedOrigins, ["own"]);
+  listingOrigins = [];
+  await assert.rejects(new Client({ seeds }).write("west", []), { outcome: "refused", code: Code.FailedPrecondition });
+  listingOrigins = ["other"];
+  await new Client({ seeds, responseTimeoutMs: hangTimeoutMs }).write("west", []);
+  assert.deepEqual(appliedOrigins, ["own", "other"]);
 });
 
 for (const reason of [sheaf.UnsettledReason.NODE_UNREACHABLE, sheaf.UnsettledReason.OWNER_UNCONFIRMED]) {

@@ -9,9 +9,12 @@
 **Fix.** Without credentials, `Connect` first asks up to nine seeds, and adopts the identity of their majority. If they differ and have none, it fails and names two of them. Every command connects that way.
 The TypeScript client does the same before its first request, if it has several seeds and no token.
 
-**Open.** If the other cluster has most of the addresses, or the only ones that answer, it looks like the same cluster created again. A file has no identity, and may be stale, so only credentials can tell.
-Refusing at any disagreement would need every seed's answer, and would let one reused address stop all new clients.
+That still chose another cluster that had most of the addresses. A majority now decides only if its topology lists every seed that was asked. Otherwise the client waits for all answers,
+and of several clusters adopts only the one that lists them all.
 
-**Cost.** Up to nine small calls in `Connect`, and up to 1 s if half of the seeds are silent. Clusters with credentials pay nothing.
+**No fix.** If only the other cluster answers, the client sees what it would see if its own had been created again, perhaps with fewer nodes than a stale file lists. If the other cluster lists every seed and has most of them,
+it sees what it would if a node of an abandoned cluster had run on beside the new one. It must connect in both cases. A file has no identity, so only credentials can tell.
 
-**Test.** `TestClientJoinsTheClusterOfMostSeeds`, and `client/typescript/test/transport.ts`.
+**Cost.** Up to nine small calls in `Connect`. It takes up to 1 s if half of the seeds are silent, or if one is and the topology spells a seed differently. Clusters with credentials pay nothing.
+
+**Tests.** `TestClientJoinsTheClusterOfMostSeeds`, `TestClientJoinsNoMajorityThatLacksASeed`, `client/typescript/test/transport.ts` and `copy_has_most_addresses.py`, which is expected to fail with `--stopped`.

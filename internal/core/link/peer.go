@@ -128,6 +128,9 @@ func (p *Peer) ping() {
 
 // observeHeader updates the peer from a datagram that it sent.
 func (p *Peer) observeHeader(header wire.Header) {
+	if p.nonce != header.Nonce && p.link.OnProcess != nil {
+		p.link.OnProcess(p.ID, header.Nonce)
+	}
 	wasSilent, hasRestarted := p.IsSilent(), p.nonce != 0 && p.nonce != header.Nonce
 	p.LastHeardAt, p.missCount, p.nonce = p.link.clock.Now, 0, header.Nonce
 	if p.Revision = header.Revision; p.Revision > p.link.Revision {

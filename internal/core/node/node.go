@@ -92,6 +92,9 @@ func New(config Config) *Node {
 	n.store.HistoryLimit, n.store.ScanCellCount = config.HistoryBytes, config.ScanCellCount
 	nonce := n.random.Uint64() | 1
 	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
+	if n.link.OnProcess = config.OnProcess; config.OnProcess != nil {
+		config.OnProcess(local.Self.ID, nonce)
+	}
 	n.link.SlowRoundTrip = config.SlowRoundTrip
 	n.router = relay.New(relay.Options{Link: n.link, Clock: &n.clock, Logger: config.Logger, Nonce: nonce})
 	n.setBudgets()

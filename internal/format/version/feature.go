@@ -103,6 +103,8 @@ var (
 	RestoreOrder = Feature{"the order of restores", 7}
 	// ExpiredOffsets is the Offset of a stored.EntryRetainOnly.
 	ExpiredOffsets = Feature{"the offsets of expired changes", 7}
+	// ProcessHistory is storage.ProcessHistory, which an earlier release would not keep current.
+	ProcessHistory = Feature{"the history of processes", 7}
 	// TTLStarts is topology.Lineage.TTLStarts.
 	TTLStarts = Feature{"the starts of TTLs", 7}
 )

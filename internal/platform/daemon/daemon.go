@@ -86,6 +86,7 @@ type daemon struct {
 	identityGuard          *identityGuard
 	replacementGuard       *replacementGuard
 	copyGuard              copyGuard
+	processRecorder        *processRecorder
 	peerPorts, clientPorts *portSet
 	// loggedPortError is the last error of updatePorts.
 	loggedPortError string
@@ -113,6 +114,8 @@ func Run(ctx context.Context, config Config) error {
 	d.resolver = peer.NewResolver(peer.DialTCP, net.DefaultResolver.LookupIPAddr)
 	d.identityGuard = newIdentityGuard(d.loop, &config)
 	d.replacementGuard = newReplacementGuard(d.loop, &config)
+	d.processRecorder = newProcessRecorder(&config, d.topology.Load)
+	d.config.Node.OnProcess = d.processRecorder.addProcess
 	err := d.run(ctx)
 	if errors.Is(err, node.ErrRemoved) {
 		return d.retire()
@@ -209,6 +212,10 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	// Parsing the whole topology and replaying the log take far more memory than the node keeps.
 	debug.FreeOSMemory()
 	d.config.Notifier.NotifyLoaded()
+	if d.replacementGuard.getRefusalReason() == "" {
+		stopProcessRecorder := d.processRecorder.start(directory)
+		defer stopProcessRecorder()
+	}
 	d.replacementGuard.waitForNotices()
 
 	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks, surveys)

@@ -133,6 +133,9 @@ func (d *daemon) handleTopologyChange(local *topology.Local) {
 		d.identityGuard.handleMarkChange()
 	}
 	d.replacementGuard.changes.Notify()
+	if local.ClusterVersion != previous.ClusterVersion {
+		d.processRecorder.changes.Notify()
+	}
 	if previous.Revision == 0 && local.Revision != 0 {
 		d.logIgnoredFile(local)
 	}

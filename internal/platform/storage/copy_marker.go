@@ -126,27 +126,13 @@ func getAccessTime(info fs.FileInfo) time.Time {
 // WriteCopyMarker replaces the marker of directory, atomically and durably. The marker gets a new inode, so that a restore which
 // overwrites files in place, or skips unchanged ones, leaves no valid one.
 func WriteCopyMarker(directory *os.Root, marker CopyMarker) error {
-	const temporaryName = CopyMarkerName + ".tmp"
-	_ = directory.Remove(temporaryName) // OpenFile fails if it remains.
-	file, err := directory.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	return replaceFile(directory, CopyMarkerName, func(file *os.File) error {
+		identity, err := readFileIdentity(file)
+		if err == nil {
+			_, err = fmt.Fprintf(file, copyMarkerFormat, marker.State, identity.birthTimeNanoseconds, identity.inode, identity.generation,
+				marker.Revision, marker.DiskID)
+		}
+		_ = directory.Chtimes(CopyMarkerName+replacementSuffix, unreadAccessTime, time.Time{}) // If this fails, the marker counts as accessed.
 		return err
-	}
-	identity, err := readFileIdentity(file)
-	if err == nil {
-		_, err = fmt.Fprintf(file, copyMarkerFormat, marker.State, identity.birthTimeNanoseconds, identity.inode, identity.generation,
-			marker.Revision, marker.DiskID)
-	}
-	_ = directory.Chtimes(temporaryName, unreadAccessTime, time.Time{}) // If this fails, the marker counts as accessed.
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, directory.Remove(temporaryName))
-	}
-	if err := directory.Rename(temporaryName, CopyMarkerName); err != nil {
-		return err
-	}
-	opened, err := directory.Open(".")
-	if err != nil {
-		return err
-	}
-	return errors.Join(opened.Sync(), opened.Close())
+	})
 }

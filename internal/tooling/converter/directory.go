@@ -28,6 +28,7 @@ type directory struct {
 	node           topology.NodeID
 	formatVersion  uint32
 	diskID         uint64
+	processes      storage.ProcessHistory
 	// state is nil if the node has installed none. Its Document and Placements are kept only while it is the latest.
 	state *clusterstate.State
 	// format1Copies holds the replicas of stored format 1 by their owner.
@@ -95,6 +96,7 @@ func (c *converter) readDirectory(path string) error {
 	defer store.Close()
 	name := store.Identity.NodeName
 	d := &directory{path: path, nodeName: name, node: topology.NewNodeID(name), formatVersion: store.FormatVersion}
+	d.processes = storage.ReadProcessHistory(filepath.Join(path, storage.ProcessHistoryName))
 	if actual, expected := store.Identity.ClusterID, c.Topology.File.ClusterID; actual != expected {
 		return fmt.Errorf("its cluster_id is %q, expected %q as in the topology file", actual, expected)
 	}

@@ -1,8 +1,9 @@
 package converter
 
 // A directory from an earlier stop holds a prefix of each log, as that of a lagging replica does. But the later directories show
-// that its node has run since: the cluster state lists the nodes that have not returned after a restart of the cluster, and a
-// log's header the processes that have voted for it. A clone's directory shows the same about those of the original.
+// that its node has run since: the cluster state lists the nodes that have not returned after a restart of the cluster, a
+// log's header the processes that have voted for it, and from cluster version 7 each directory those that its node has heard from.
+// A clone's directory shows the same about those of the original.
 
 import (
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
+
+const rollingCopyAdvice = "; pass --rolling-copy if they were copied one machine at a time"
 
 // checkTimes returns an error unless all directories can be from one stop.
 func (c *converter) checkTimes() error {
@@ -24,6 +27,9 @@ func (c *converter) checkTimes() error {
 				d, c.findLatestDirectory(), conflictAdvice)
 		}
 	}
+	if err := c.checkProcesses(); err != nil {
+		return err
+	}
 	if err := c.checkVoters(topology.StateTile); err != nil {
 		return fmt.Errorf("the cluster state: %w", err)
 	}
@@ -33,6 +39,24 @@ func (c *converter) checkTimes() error {
 		}
 	}
 	return nil
+}
+
+// checkProcesses refuses a directory whose node another has heard from in a later process.
+func (c *converter) checkProcesses() error {
+	if c.IsRollingCopy {
+		return nil
+	}
+	for _, d := range c.directories {
+		showsLaterProcess := func(other *directory) bool { return other.processes.HasLaterProcess(uint64(d.node), d.processes) }
+		if index := slices.IndexFunc(c.directories, showsLaterProcess); index >= 0 && c.compiled.NodesByID[d.node] != nil {
+			return newOutlivedError(c.directories[index], d, conflictAdvice+rollingCopyAdvice)
+		}
+	}
+	return nil
+}
+
+func newOutlivedError(later, earlier *directory, advice string) error {
+	return fmt.Errorf("%s shows that the node of %s has run since that was copied, or a clone of it; %s", later, earlier, advice)
 }
 
 // countMissedGaps returns the number of restarts of the cluster that the state in d precedes.
@@ -71,9 +95,9 @@ func (c *converter) checkVoters(id cell.TileID) error {
 		}
 		advice := conflictAdvice
 		if !hasMissedBranch {
-			advice += "; pass --rolling-copy if they were copied one machine at a time"
+			advice += rollingCopyAdvice
 		}
-		return fmt.Errorf("%s shows that the node of %s has run since that was copied, or a clone of it; %s", greatest.directory, other.directory, advice)
+		return newOutlivedError(greatest.directory, other.directory, advice)
 	}
 	// The replicas may have served before the controller heard of them, and no later copy of the log would show that.
 	if id != topology.StateTile && !slices.ContainsFunc(copies, func(copied tileCopy) bool { return c.countMissedGaps(copied.directory) == 0 }) {

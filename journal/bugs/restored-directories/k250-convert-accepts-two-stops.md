@@ -16,16 +16,22 @@
 **Cost.** The last rule also refuses a true stop: if a tile's three machines never returned after a restart, or were killed just after it. Starting the cluster on the directories ends that.
 In about 1,000 conversions after random kills, on clusters of four releases, it refused 3 and the other rules none. Of 168 mixes of two stops of formats 5 and 6, 167 were refused.
 
-**What stays open.** If the earlier machines share no log with the later ones, and no controller has recorded a restart in between, nothing shows that they have run again: their directories
-could as well be those of machines that stayed stopped. Formats 2 and 3 record no restart at all, and a run of about 0.1 s may end before the record; the first version of the test met that in 5 of 60 runs. To refuse every such group would refuse most ordinary stops, during which the controller changes.
+**Machines that share no log.** If the earlier machines share no log with the later ones, and no controller has recorded a restart in between, those rules see nothing.
+Formats 2 and 3 record no restart at all, and a run of about 0.1 s may end before the record; the first version of the test met that in 5 of 60 runs. A later independent test reached that window with two stops of the whole cluster.
 
-A later independent test reached that window with two stops of the whole cluster. Each remaining remedy has a cost, and none was built:
+From cluster version 7, each directory therefore has the file `process-history`, with the nonces of its own processes and of the last 16 that it has heard from at each peer. The command refuses a directory if another lists
+that one's last process, followed by a later one. Every node talks to the controller and to its tiles' neighbours, so this needs no shared log, no controller and no clock. A node stores its own nonce before it sends anything,
+so no true stop is refused. The file costs two fsyncs at a start, and two when a peer restarts, at most four times a second.
+
+**No fix.** Directories of earlier versions lack that file. And if none of the later nodes has heard from the earlier machines' next run, or has stored that, all directories are those of a cluster in which these machines stayed stopped.
+Each remaining remedy refuses or delays true stops, and none was built:
 
 | Option | Why not |
 |---|---|
+| Refuse groups that share no log, unless `--rolling-copy` is given | That is every cluster whose machines form triples. The flag would become a habit, and it turns other checks off |
 | Serve only after the restart is recorded | After a power cut, tiles would wait for the controller |
 | Refuse a tile's restart that follows the latest gap | A tile that is elected just after an ordinary restart's gap has the same header |
 | Compare the times of stops and starts | Needs a new stored time and synchronized clocks, and a crash records none |
 
-**Tests.** `test/snapshot_convert_times_test.go` and `TestCopyWithCommitsBeyondAnUnknownBranchHasForked`. `convert_accepts_earlier_group.py` is expected to fail,
-and so is `convert_accepts_unrecorded_restart.py`, which holds open the window that the Go test waits out.
+**Tests.** `test/snapshot_convert_times_test.go`, `TestCopyWithCommitsBeyondAnUnknownBranchHasForked`, `TestProcessHistoryShowsOnlyAProcessAfterTheLastOfTheDirectory`, `convert_accepts_unrecorded_restart.py`
+and `convert_accepts_earlier_group.py`. The last is expected to fail with directories of 0971154d.

@@ -1,0 +1,32 @@
+package storage_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
+)
+
+func TestProcessHistoryShowsOnlyAProcessAfterTheLastOfTheDirectory(t *testing.T) {
+	const node = 1
+	directory, err := os.OpenRoot(t.TempDir())
+	requireNoError(t, err)
+	defer directory.Close()
+	written := storage.ProcessHistory{}
+	for nonce := range uint64(20) {
+		written.Add(node, nonce)
+	}
+	// A late datagram changes no order.
+	written.Add(node, 18)
+	requireNoError(t, storage.WriteProcessHistory(directory, written.Encode()))
+	peer := storage.ReadProcessHistory(filepath.Join(directory.Name(), storage.ProcessHistoryName))
+	for lastNonce, expected := range map[uint64]bool{3: false, 4: true, 18: true, 19: false, 20: false} {
+		if actual := peer.HasLaterProcess(node, storage.ProcessHistory{node: {5, lastNonce}}); actual != expected {
+			t.Errorf("HasLaterProcess after the nonce %d is %t, expected %t", lastNonce, actual, expected)
+		}
+	}
+	if peer.HasLaterProcess(node, storage.ProcessHistory{}) {
+		t.Error("HasLaterProcess is true for a directory without a history")
+	}
+}

@@ -57,6 +57,8 @@ type Link struct {
 	Revision uint64
 	// MixesClasses lets a message leave in a datagram of a class with a higher priority.
 	MixesClasses bool
+	// IsPeerOutdated, unless nil, reports that node has last shown a release that supports only version.Lowest.
+	IsPeerOutdated func(node topology.NodeID) bool
 	// OnProcess, unless nil, reports a datagram with another nonce than its sender's previous one, or the first.
 	OnProcess func(node topology.NodeID, nonce uint64)
 

@@ -92,7 +92,7 @@ func New(config Config) *Node {
 	n.store.HistoryLimit, n.store.ScanCellCount = config.HistoryBytes, config.ScanCellCount
 	nonce := n.random.Uint64() | 1
 	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
-	if n.link.OnProcess = config.OnProcess; config.OnProcess != nil {
+	if n.link.OnProcess, n.link.IsPeerOutdated = config.OnProcess, config.IsPeerOutdated; config.OnProcess != nil {
 		config.OnProcess(local.Self.ID, nonce)
 	}
 	n.link.SlowRoundTrip = config.SlowRoundTrip

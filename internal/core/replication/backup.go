@@ -201,6 +201,10 @@ func (h *Host) handleQuery(from sender, body []byte) error {
 	if l.noteSender(from); query.Resignation.Number > l.resignation.Number {
 		l.resignation = query.Resignation
 	}
+	// The check begins with the first round, so that it has ended by the fence. The queries of other checks begin none.
+	if query.Round != diskCheckRound && !l.checkDisksFor(from) && query.Number != 0 {
+		return nil
+	}
 	if query.Number != 0 {
 		l.grantFence(from, &query)
 		answer := l.describe(&query).Append(nil)

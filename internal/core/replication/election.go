@@ -95,7 +95,7 @@ func (e *election) end() {
 	e.retryTimer.Stop()
 }
 
-// drawRound returns a random value other than 0 and leaderCheckRound.
+// drawRound returns a random value other than 0, leaderCheckRound and diskCheckRound.
 func (h *Host) drawRound() uint64 { return h.Random.Uint64() | 2 }
 
 func (e *election) beginRound() {
@@ -257,6 +257,8 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 	} else if l.owner != nil && answer.Fence.Number > l.header.Epoch.Number {
 		l.owner.isOutranked = true
 		l.owner.review()
+	} else if answer.Round == diskCheckRound && !l.diskCheck.isPassed {
+		l.diskCheck.ballot.SetVote(quorum.Vote{Process: from.getProcess(), Answer: answer})
 	} else if answer.Round == leaderCheckRound && l.leader.contact == from.contact && !answer.IsOwner {
 		l.loseLeader()
 	}

@@ -85,6 +85,7 @@ type Log struct {
 	// lostProcess is that node's entry in the header at the time.
 	lostProcess stored.Process
 	dataLoss    dataLoss
+	diskCheck   diskCheck
 	memory      logMemory
 	// failoverCause is why the replica has lost its leader since an epoch last committed.
 	failoverCause ChangeCause

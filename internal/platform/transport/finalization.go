@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // The transport carries version.Latch from node to node, and keeps the releases that lack its version away from a latched node.
@@ -76,4 +77,10 @@ func (e *endpoint) refuseOutdatedPeer(p *peer, sender *introduction, source neti
 			"peer", p.Name, "source", source)
 	}
 	return true
+}
+
+// IsPeerOutdated reports that the latest handshake of a peer has shown a release that supports only version.Lowest.
+func (t *Transport) IsPeerOutdated(id topology.NodeID) bool {
+	p := t.endpoint.getPeer(id)
+	return p != nil && p.introduction != nil && p.introduction.maxClusterVersion == version.Lowest
 }

@@ -3,12 +3,14 @@
 
 n2 is down while n0 and n1 acknowledge a write. Both return empty on the new release, and n2 on the previous one.
 
+--swapped: n0 and n1 return on the previous release, and n2 on the new one.
+--one-wipe: only n0 returns empty, so the tile must serve the write.
 --control: n2 returns on the new release too.
-Usage: previous_release_elects_beside_two_wipes.py SHEAF_BINARY FORMAT_5_BINARY [--control]"""
+Usage: previous_release_elects_beside_two_wipes.py SHEAF_BINARY FORMAT_5_BINARY [--swapped] [--one-wipe] [--control]"""
 import sys
 import time
 
-from cluster import BINARY, IS_CONTROL, Cluster, call_method, create_topology, create_triples, get_values, is_acknowledged, run_main, wait_until, write_values
+from cluster import BINARY, IS_CONTROL, Cluster, call_method, create_topology, create_triples, get_values, has_flag, is_acknowledged, run_main, wait_until, write_values
 
 def main() -> tuple[bool, str]:
     previous_binary = sys.argv[2]
@@ -19,12 +21,15 @@ def main() -> tuple[bool, str]:
     time.sleep(1)
     cluster.kill_nodes(2)
     assert wait_until(lambda: is_acknowledged(write_values(0, "east", "yard", train=1)), 20)
-    for index in (0, 1): cluster.wipe_node(index)
+    cluster.kill_nodes(0, 1)
+    for index in (0,) if has_flag("one-wipe") else (0, 1): cluster.wipe_node(index)
     for index in range(3):
-        cluster.binary = previous_binary if index == 2 and not IS_CONTROL else BINARY
+        cluster.binary = previous_binary if (index == 2) != has_flag("swapped") and not IS_CONTROL else BINARY
         cluster.start_node(index)
     response = wait_until(lambda: "code" not in (read := call_method(0, "ReadTile", tile="east")) and [read], 20)
-    if not response:
+    if has_flag("one-wipe"):
+        cluster.wait_until_settled()
+    elif not response:
         detail = call_method(0, "ReadTile", tile="east").get("message", "")
         assert "accept-data-loss" in detail, detail
         return False, "the tile waits"

@@ -1,0 +1,63 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/quorum"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// A candidate of 6f7d712 lacks the wait of data_loss.go. A replica that may have lost its disk therefore makes that check for it, and
+// grants no fence until then:
+//
+//	C -> A      Query           C is outdated, and A's header does not list A's disk
+//	A -> B, C   Query           with diskCheckRound
+//	B, C -> A   Answer          the quorum does not need A as a wiped voter, or has no second lost disk
+//	C -> A      Query(n)        A grants this fence and every later one
+//
+// A keeps that result. If B loses its disk later, B makes the same check, and finds that of A if no epoch has verified A since.
+
+// diskCheckRound is the round of those queries. No election draws it.
+const diskCheckRound = 4
+
+// diskCheck is the state of that check in one replica.
+type diskCheck struct {
+	ballot             quorum.Ballot
+	isPassed, isLogged bool
+}
+
+// checkDisksFor reports whether the replica may grant the fence of candidate, and otherwise asks the other replicas again.
+func (l *Log) checkDisksFor(candidate sender) (mayGrant bool) {
+	h, check := l.host, &l.diskCheck
+	isListed := !l.isEmpty() && !quorum.ListsOtherDisk(&l.header, h.self.Node, h.diskID)
+	if check.isPassed || isListed || l.dataLoss.isAccepted || h.Link.IsPeerOutdated == nil || !h.Link.IsPeerOutdated(candidate.node.ID) {
+		return true
+	}
+	own := quorum.Vote{Process: h.self, Answer: l.describe(&wire.Query{})}
+	check.ballot.Votes = slices.Insert(slices.DeleteFunc(check.ballot.Votes, func(v quorum.Vote) bool { return v.Node == own.Node }), 0, own)
+	greatest, header := check.ballot.FindGreatest()
+	if check.ballot.FindVote(candidate.node.ID) != nil {
+		lostNodes := check.ballot.ListLostDisks(&header)
+		isNeeded := slices.Contains(check.ballot.ListWiped(&header), own.Node)
+		if check.isPassed = !isNeeded || len(lostNodes) == 0 && len(check.ballot.ListMissing(&header)) == 0; check.isPassed {
+			check.ballot = quorum.Ballot{}
+			return true
+		}
+		if len(lostNodes) > 0 && !check.isLogged {
+			check.isLogged = true
+			h.Logger.Error("two replicas have lost their disks, and a node of an earlier release would go on without their writes; start them on their "+
+				"own disks, or upgrade that node and run "+acceptanceAdvice, "tile", l.getName(), "peer", candidate.node.Name)
+		}
+	}
+	nodes := append(l.listPlacement(), candidate.node.ID)
+	for _, member := range greatest.Log.Header.Members {
+		nodes = append(nodes, member.Node)
+	}
+	slices.Sort(nodes)
+	for _, node := range slices.Compact(nodes) {
+		if c := h.getContact(node); c != nil {
+			c.send((&wire.Query{Tile: l.tile, Round: diskCheckRound}).Append(nil))
+		}
+	}
+	return false
+}

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -19,6 +21,29 @@ const CopyMarkerName = "copy-marker"
 
 // copyMarkerFormat holds a CopyMarker's State, a fileIdentity, and the marker's other fields.
 const copyMarkerFormat = "%s %d %d %d %d %d\n"
+
+// A copy that overwrites the marker in place keeps its inode, but truncates it first. That frees the blocks beyond its end, which neither a
+// crash nor a change of the owner does. reservedLine follows copyMarkerFormat if the marker has had reservedBytes there.
+const (
+	reservedLine  = "reserved\n"
+	reservedBytes = 16 << 10
+)
+
+// reserveBlocks reports whether it has allocated reservedBytes, on a file system that is known to keep them.
+func reserveBlocks(file *os.File) bool {
+	var fileSystem unix.Statfs_t
+	if unix.Fstatfs(int(file.Fd()), &fileSystem) != nil {
+		return false
+	}
+	keepsBlocks := fileSystem.Type == unix.EXT4_SUPER_MAGIC || fileSystem.Type == unix.XFS_SUPER_MAGIC || fileSystem.Type == unix.TMPFS_MAGIC
+	return keepsBlocks && unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, reservedBytes, reservedBytes) == nil && hasReservedBlocks(file)
+}
+
+func hasReservedBlocks(file *os.File) bool {
+	const statBlockBytes = 512
+	var status unix.Stat_t
+	return unix.Fstat(int(file.Fd()), &status) == nil && status.Blocks*statBlockBytes >= reservedBytes
+}
 
 // unreadAccessTime precedes every modification time, so that the first read changes it also under relatime.
 var unreadAccessTime = time.Unix(1e9, 0)
@@ -103,8 +128,12 @@ func ReadCopyMarker(directory *os.Root) (marker CopyMarker, _ error) {
 	if err != nil {
 		return marker, fmt.Errorf("read the status of %s: %w", file.Name(), err)
 	}
+	content, err := io.ReadAll(file)
+	if err != nil || bytes.HasSuffix(content, []byte(reservedLine)) && !hasReservedBlocks(file) {
+		return CopyMarker{State: CopyDetected}, nil
+	}
 	var recorded fileIdentity
-	_, err = fmt.Fscanf(file, copyMarkerFormat, &marker.State, &recorded.birthTimeNanoseconds, &recorded.inode, &recorded.generation,
+	_, err = fmt.Sscanf(string(content), copyMarkerFormat, &marker.State, &recorded.birthTimeNanoseconds, &recorded.inode, &recorded.generation,
 		&marker.Revision, &marker.DiskID)
 	isValid := slices.Contains([]CopyState{CopyNone, CopyUnknown, CopyDetected, CopyUnconfirmed, CopyConfirmed}, marker.State)
 	if err != nil || !isValid || !recorded.isOfSameFile(actual) {
@@ -131,6 +160,9 @@ func WriteCopyMarker(directory *os.Root, marker CopyMarker) error {
 		if err == nil {
 			_, err = fmt.Fprintf(file, copyMarkerFormat, marker.State, identity.birthTimeNanoseconds, identity.inode, identity.generation,
 				marker.Revision, marker.DiskID)
+		}
+		if err == nil && reserveBlocks(file) {
+			_, err = file.WriteString(reservedLine)
 		}
 		_ = directory.Chtimes(CopyMarkerName+replacementSuffix, unreadAccessTime, time.Time{}) // If this fails, the marker counts as accessed.
 		return err

@@ -49,6 +49,19 @@ func TestCopyMarkerTellsACopyFromItsOriginal(t *testing.T) {
 			failOnError(t, os.WriteFile(markerPath, content, 0o600))
 			return path
 		}, CopyDetected},
+		// K348.
+		"overwritten in place with its present content": {func(t *testing.T, path, markerPath string) string {
+			content, err := os.ReadFile(markerPath)
+			failOnError(t, err)
+			probe, err := os.Create(filepath.Join(path, "probe"))
+			failOnError(t, err)
+			defer probe.Close()
+			if !reserveBlocks(probe) {
+				t.Skip("the file system keeps no blocks beyond the end of a file")
+			}
+			failOnError(t, os.WriteFile(markerPath, content, 0o600))
+			return path
+		}, CopyDetected},
 		"truncated": {func(t *testing.T, path, markerPath string) string {
 			failOnError(t, os.Truncate(markerPath, 0))
 			return path

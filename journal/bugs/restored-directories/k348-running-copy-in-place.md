@@ -17,9 +17,20 @@
 
 **Failed on the way.** A replaced node must not change its directory, and so replaces no marker.
 
-**Not fixed.** A node that crashes before the next replacement. That is 50 ms after the copy, or 10 s if this leaves no access time: `noatime`, `O_NOATIME`, or a file system's snapshot.
-A restore in place then lacks the writes of that time unnoticed. A restore into an empty directory is always noticed.
+**A crash before the next replacement.** That is 50 ms after the copy, or 10 s if this leaves no access time: `noatime`, `O_NOATIME`, or a file system's snapshot. The copy then has the present marker, so only the overwrite itself can show.
+The marker now has 16 KiB allocated beyond its end, and says so. `cp` truncates the file, which frees them. On loop devices with ext4 and XFS they outlasted `chown`, the recovery of a mounted image, and `e2fsck` or `xfs_repair`.
+Other file systems, apart from tmpfs, get none: one that dropped them would make each power cut a restore.
+
+**No fix found** for a restore that skips the unchanged marker, as `rsync` does. Each remaining sign also appears without a restore:
+
+| Sign | Also caused by |
+|---|---|
+| A segment's change time is after its modification time | `chown`, as by a container runtime, and a hard link |
+| A segment was modified before it was born | A wall clock that steps back |
+| The marker lists another inode for a segment | Nothing, but it misses `rsync --inplace`, and a segment that is newer than the marker, as under load |
+
+A restore into an empty directory is always noticed.
 
 **Cost.** Two fsyncs every 10 s and at a stop, and 20 calls of `stat` a second.
 
-**Tests.** `TestCopyOfARunningNodeIsNoticedAfterAnOverwriteInPlace`. `copy_without_access_time_loses_writes.py` is expected to fail.
+**Tests.** `TestCopyOfARunningNodeIsNoticedAfterAnOverwriteInPlace`. `TestCopyMarkerTellsACopyFromItsOriginal` has the overwrite. `copy_without_access_time_loses_writes.py` is expected to fail with `--skip-unchanged`.

@@ -3,14 +3,17 @@
 
 n2 is down while n0 and n1 acknowledge a write. n1 then returns empty, and n0 on the copy, whose marker is still valid.
 
+--skip-unchanged: the restore leaves the files that equal their copies, as rsync does.
 --control: the copy updates the access times, so n0 replaces its marker.
-Usage: copy_without_access_time_loses_writes.py SHEAF_BINARY [--control]"""
+Usage: copy_without_access_time_loses_writes.py SHEAF_BINARY [--skip-unchanged] [--control]"""
+import filecmp
 import os
 import signal
 import subprocess
 import time
 
-from cluster import IS_CONTROL, Cluster, call_method, create_directory, create_topology, create_triples, get_values, is_acknowledged, run_main, wait_until, write_values
+from cluster import (IS_CONTROL, Cluster, call_method, create_directory, create_topology, create_triples, get_values, has_flag, is_acknowledged,
+                     run_main, wait_until, write_values)
 
 
 def main() -> tuple[bool, str]:
@@ -34,6 +37,8 @@ def main() -> tuple[bool, str]:
     cluster.wipe_node(1)
     for name in set(os.listdir(directory)) - set(os.listdir(backup)):
         os.remove(f"{directory}/{name}")
+    for name in filecmp.cmpfiles(backup, directory, os.listdir(backup), shallow=False)[0] if has_flag("skip-unchanged") else ():
+        os.remove(f"{backup}/{name}")
     subprocess.run(["cp", "-a", f"{backup}/.", directory], check=True)
     for index in range(3):
         cluster.start_node(index)

@@ -19,7 +19,9 @@ Since the fix of [K158](k158-purge-loses-conflict.md), a key is purged only once
 Emptying it under its name was rejected, since an empty border reads as free. The refusal comes after 13 s, and `--dry-run` does not show it, because the controller must first learn which tiles are lost.
 The read is the server's, so the simulator still reaches the states that 0971154d has left.
 
-**Still open.** `--recreate-lost-logs` gives the tile its neighbours' cells, so the argument above applies: it is the way to keep a strip, and can revive a value. `recreated_log_revives_value.py` is expected to fail.
+**No fix for the rest.** `--recreate-lost-logs` and `accept-data-loss` keep the tile and its neighbours' cells, so the argument above applies: the remaining disks are those of an execution without the delete, which must keep the value.
+Dropping every shared value would lose acknowledged writes that still exist, and refusing both commands would leave no way to keep a strip. Waiting for a neighbour before a delete is acknowledged would break P8.
+Both commands are the operator's statement that acknowledged writes may be lost, and a delete is one. `recreated_log_revives_value.py` is expected to fail.
 
 **Cost.** A join of a strip that has a watermark agrees only after its cells are in the log, and one more exchange. A bound grows by up to 8 bytes, in peer protocol 4.
 

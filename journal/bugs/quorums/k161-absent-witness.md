@@ -10,6 +10,8 @@ Eight of nine machines run, but no controller is elected and nothing is repaired
 **Not fixed.** This is a cost of the fix for K11. A majority of the machines that are not new would not do instead of all: they need not be an earlier topology.
 If f and g of six machines added to a, b and c are confirmed, old copies on a, f and g are such a majority, but half of no topology.
 
+An untried fix would store the machines of the last topology in which all were confirmed, and accept a quorum of those. That is a new quorum rule and a new part of the cluster state, so it needs the ownership model first.
+
 **Mitigation.** `declare-lost` of the absent machine ends the wait. The status used to list the running new machines beside it, and gave no such advice. It now names only that one
 (`TestStatusNamesTheMachineThatAddedMachinesWaitFor`).
 

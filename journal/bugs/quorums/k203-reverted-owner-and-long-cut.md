@@ -23,4 +23,8 @@ No encoding changes. A failover sends the same messages as before.
 **What stays open.** The only replica with the write is absent, and the third has no evidence: the hypervisor has advanced the clock, the owner's snapshot is under about 1 s old, or the backup's under 20 s.
 The two replicas are then in a state that a pause also gives, in which they must serve.
 
+No threshold closes this. The third replica can only compare how far the two monotonic clocks have advanced since their last exchange, and a revert by some time equals a clock that has lost as much.
+The fault model permits a loss of a fifth of that interval, so for every interval some snapshots are within it. More frequent probes would lower the 20 s, at a cost for every idle pair of backups, but never to zero,
+and not during a cut. Below cluster version 6 the third replica may run 6f7d712, which neither sends nor compares a time.
+
 **Tests.** `reverted_owner_test.go` in the scenarios. `revert_with_memory` in `test/knownbugs` is expected to fail.

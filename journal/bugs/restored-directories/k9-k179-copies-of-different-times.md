@@ -13,7 +13,10 @@
   The record is an acceptance up to the timestamp 1, and needs [cluster version 7](../../decisions/cluster-version-7.md).
 
 **No fix.** Block-level images, and copies from a release without the marker, on hosts whose records were lost or rolled back too. The earlier arguments hold for them, and the scripts show both with `--image`.
-A cluster at version 5 has no such record, and keeps K179. At version 6 only the process that first owns the tile waits.
+A copy without a marker is, to the node, the directory that an earlier release has just left, which an upgrade must serve. File times cannot decide, since that directory may have been moved at any earlier date.
+
+A cluster at version 5 has no such record, and keeps K179. At version 6 only the process that first owns the tile waits. No fix can be complete there: any later owner may run the earlier release, so the log may hold
+nothing that this would misread, and it serves without the wait whatever the log holds. A mark outside the log would bind only owners on this release, and only on the machines that were restored.
 
 **Cost.** After a restore, one absent tile keeps the others of its strips waiting until it returns or `accept-data-loss` runs.
 

@@ -15,5 +15,6 @@ The loads are therefore sums of the same tile reports, and have none.
 **Cost.** Under the heaviest overwrites the spare can fill, as the survivor does.
 
 **Limit.** Where every machine lacks the reserve, a tile stays `blocked` if each candidate would become fuller than both of its survivors. `repair_without_reserve` in `test/knownbugs` is expected to fail.
+That is the refusal of K294 and K295: the replica would take space that the candidate's own tiles need for their writes, and so could stop healthy tiles to protect one that still serves. The status names what to add.
 
 **Test.** `TestRepairUsesAnEqualSpareWithoutTheReserve`.

@@ -481,12 +481,14 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k208-site-loss-after-addition](bugs/quorums/k208-site-loss-after-addition.md): K208: the cluster state waits for an added machine after the loss of a site
 - [k240-readded-node-is-confirmed](bugs/quorums/k240-readded-node-is-confirmed.md): K240: a deposed owner was confirmed after its node was removed and added again
 - [k245-temporary-voters-leave-together](bugs/quorums/k245-temporary-voters-leave-together.md): K245: both temporary voters left the placement together
+- [k246-moved-voter-is-excluded-first](bugs/quorums/k246-moved-voter-is-excluded-first.md): K246: a tile waited after a second failure during a move
 - [k270-group-outlives-site-change](bugs/quorums/k270-group-outlives-site-change.md): K270: a group of voters outlives a change of the sites
 - [k31-machine-swap](bugs/quorums/k31-machine-swap.md): K31: a swap of machines passed through two replicas
 - [k335-recreation-reverts-generation](bugs/quorums/k335-recreation-reverts-generation.md): K335: `--recreate-lost-logs` recreated an outdated cluster state
 - [k370-move-waits-for-a-site](bugs/quorums/k370-move-waits-for-a-site.md): K370: `move-tile` waits while a site is down
 - [k379-discarded-abort](bugs/quorums/k379-discarded-abort.md): K379: an aborted write takes effect at the same owner
 - [k44-failed-disk-not-excluded](bugs/quorums/k44-failed-disk-not-excluded.md): K44: a voter with a failed disk was never excluded
+- [k440-removal-beside-drained-machine](bugs/quorums/k440-removal-beside-drained-machine.md): K440: a removal waited while its site's other machine was drained
 - [k45-cut-link-and-restart](bugs/quorums/k45-cut-link-and-restart.md): K45: a cut link and a restart stopped a tile
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller
 - [k64-two-voters-on-one-machine](bugs/quorums/k64-two-voters-on-one-machine.md): K64: two voters on one machine
@@ -525,6 +527,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k351-power-cut-during-restore](bugs/restored-directories/k351-power-cut-during-restore.md): K351: a power cut early in a restore left tiles waiting
 - [k358-machines-without-a-notice](bugs/restored-directories/k358-machines-without-a-notice.md): K358: `--replace` notified only 32 machines
 - [k409-nodes-without-a-notice](bugs/restored-directories/k409-nodes-without-a-notice.md): K409: `--replace` notified one node of each machine
+- [k416-copy-from-before-a-move](bugs/restored-directories/k416-copy-from-before-a-move.md): K416: a copy from before a move left its tile waiting, with a false reason
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312
 - [k9-k179-copies-of-different-times](bugs/restored-directories/k9-k179-copies-of-different-times.md): K9 and K179: directories of different times passed for a right restore

@@ -290,3 +290,25 @@ func TestExpiryOfAnIDWithoutATimestampPermitsNoRenewalBehindAProxy(t *testing.T)
 		}
 	})
 }
+
+// K425. An earlier deciding tile with a reused name has advised the stamp.
+func TestDecidingTileExpiresAStampOfAnotherRange(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := startCluster(t)
+		_, err := c.west.applyEditsOfFirstGeneration(t, c.west.getFirstGeneration(t), 2, setBaseGeneration(1), blockDefinition{"exclusive", "yard"}.edit)
+		requireNoError(t, err)
+		request := newDispatcherRequest("west", 1, client.Put("block", "holder", "k", client.Text("train")))
+		request.ProducerId = "@1010595691356329:advised"
+		_, err = c.west.client.Write(t.Context(), request)
+		checkGRPCRefusal(t, err, connect.CodeOutOfRange, "use another ID")
+		if refusal, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
+			advice, ageMs := sheafv1.ParseExpiryHeaders(refusal.Meta())
+			if mark := refusal.Meta().Get(sheafv1.ForwardedClaimHeader); advice == 0 || ageMs != 0 || mark != "true" {
+				t.Errorf("the advice is %d with the age %d ms and the mark %q, expected a stamp with the age 0 and the mark", advice, ageMs, mark)
+			}
+		}
+		request.Writes = []*sheafv1.Write{newNoteWrite("k", "text")}
+		_, err = c.west.client.Write(t.Context(), request)
+		checkGRPCRefusal(t, err, connect.CodeInvalidArgument, "expected milliseconds")
+	})
+}

@@ -70,13 +70,20 @@ var admissionCodes = [...]Code{
 	producer.AdmissionInvalid: CodeInvalidArgument, producer.AdmissionFull: CodeResourceExhausted,
 }
 
+func isExclusiveWrite(write *Write) bool { return write != nil && write.Field.IsExclusive }
+
 // checkProducer refuses a new request that its producer may not make.
 func (t *ownedTile) checkProducer(request *WriteRequest) *Error {
 	now, wallClock := t.host.Clock.Now, t.host.Clock.Wall
 	admission, message := t.producers.CheckAdmission(request.Tile.Name, request.Producer, now, wallClock)
-	if admission == producer.AdmissionInvalid && request.Source != "" {
-		// The called tile, or an earlier deciding one, may have advised that issue time.
-		admission, message = producer.AdmissionExpired, message+"; use another ID for the claims of this strip"
+	if admission == producer.AdmissionInvalid && (request.Source != "" || isExclusiveWrite(findRoutedWrite(request))) {
+		// The called tile, or an earlier deciding one, may have advised that issue time. The mark lets the client choose a lower one.
+		refusal := NewRefusal(CodeOutOfRange, "%s; use another ID for the claims of this strip", message)
+		refusal.Expiry, refusal.IsForwardedClaim = t.producers.DescribeExpiry(now, wallClock), true
+		if request.Source == "" {
+			refusal.Expiry.AgeMs = 0 // An earlier deciding tile may have committed the request.
+		}
+		return refusal
 	}
 	if admission != producer.AdmissionGranted {
 		refusal := NewRefusal(admissionCodes[admission], "%s", message)

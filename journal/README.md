@@ -271,6 +271,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k420-expiry-age-spans-finalization](bugs/claims/k420-expiry-age-spans-finalization.md): K420: the age of an expiry permitted a new ID for a claim that had committed
 - [k421-isolated-tile-delays-refusal](bugs/claims/k421-isolated-tile-delays-refusal.md): K421: a tile without a backup refused a claim only after 1 s
 - [k423-refusal-ends-with-its-record](bugs/claims/k423-refusal-ends-with-its-record.md): K423, K424: a duplicate of an expired claim committed once the cause of its refusal had ended
+- [k425-advised-stamp-becomes-invalid](bugs/claims/k425-advised-stamp-becomes-invalid.md): K425: a client's claims failed for good after their strip got another deciding tile
 
 ### clients-and-watches
 

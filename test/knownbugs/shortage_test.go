@@ -73,10 +73,25 @@ func simulateSheddingToFullBackups(t *testing.T, hasTrigger bool) string {
 	return ""
 }
 
-// simulateReturnOfSlowSite expects redundancy within a minute of the return of a site with empty disks. The trigger is that each
-// node has the CPU time for only 125 datagrams a second, which suffices while all sites run.
+// simulateReturnOfSlowSite has the trigger that each node has the CPU time for only 40 datagrams a second from the outage on.
 func simulateReturnOfSlowSite(t *testing.T, hasTrigger bool) string {
-	const tileCount, packetCost, maxDuration = 600, 8 * time.Millisecond, time.Minute
+	if !hasTrigger {
+		return runReturnOfSite(t, 0, 0)
+	}
+	return runReturnOfSite(t, 0, 25*time.Millisecond)
+}
+
+// K460. Each node has the CPU time for 125 datagrams a second, which the failover exceeds for a while.
+func TestOverloadByAFailoverEnds(t *testing.T) {
+	t.Parallel()
+	if failure := runReturnOfSite(t, 8*time.Millisecond, 8*time.Millisecond); failure != "" {
+		t.Error(failure)
+	}
+}
+
+// runReturnOfSite expects redundancy within a minute of the return of a site with empty disks. packetCost must suffice while all sites run.
+func runReturnOfSite(t *testing.T, packetCost, outagePacketCost time.Duration) string {
+	const tileCount, maxDuration = 600, time.Minute
 	var entries []string
 	for index := range tileCount {
 		entries = append(entries, fmt.Sprintf("t%d@%c", index, 'a'+index%6))
@@ -87,10 +102,8 @@ func simulateReturnOfSlowSite(t *testing.T, hasTrigger bool) string {
 		c.commitWrite(textWrite{tile: tile, strip: tile, key: "train"})
 	}
 	c.RunFor(settleTime)
-	if hasTrigger {
-		for _, n := range c.Nodes {
-			n.PacketCost = packetCost
-		}
+	for _, n := range c.Nodes {
+		n.PacketCost = packetCost
 	}
 	c.RunFor(20 * time.Second)
 	if !c.isRedundant("a") {
@@ -98,6 +111,9 @@ func simulateReturnOfSlowSite(t *testing.T, hasTrigger bool) string {
 	}
 	c.commitWrite(textWrite{tile: "t0", strip: "t0", key: "train"})
 
+	for _, n := range c.Nodes {
+		n.PacketCost = outagePacketCost
+	}
 	c.crashNodes("cf")
 	c.RunFor(5 * time.Second)
 	for _, n := range c.listNodes("cf") {
@@ -105,7 +121,7 @@ func simulateReturnOfSlowSite(t *testing.T, hasTrigger bool) string {
 		n.Start()
 	}
 	for endTime := c.Now() + maxDuration; c.Now() < endTime; c.RunFor(time.Second) {
-		if c.isRedundant("a") {
+		if c.isRedundant("a") && c.isRedundant("d") {
 			return ""
 		}
 	}

@@ -81,7 +81,7 @@ type Link struct {
 	queueDelay     queueDelay
 	slowReplies    slowReplies
 
-	lag, lagRecordedAt time.Duration
+	lag, lagRecordedAt, lagBeganAt time.Duration
 
 	scratch, compressed, decompressed []byte
 	// skippedAppendCount is the number of further appends that compress does not try.

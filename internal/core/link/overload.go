@@ -12,11 +12,17 @@ const (
 	// A peer stays overloaded for overloadFactor times such a wait, since a full queue drops most of the evidence.
 	overloadFactor      = 4
 	maxOverloadDuration = 4 * time.Second
+	// A request and its reply may each meet a queue like this node's. lagTimeoutFactor leaves half as much again.
+	lagTimeoutFactor = 3
+	maxTimeoutLag    = time.Second
 )
 
 // RecordLag takes the time for which this node has left datagrams unread.
 func (l *Link) RecordLag(lag time.Duration) {
 	if lag >= MinOverloadDelay {
+		if l.lag == 0 || l.clock.Now-lag-l.lagRecordedAt >= MinOverloadDelay {
+			l.lagBeganAt = l.clock.Now
+		}
 		l.lag, l.lagRecordedAt = lag, l.clock.Now
 	}
 }
@@ -27,6 +33,12 @@ func (l *Link) GetLag() time.Duration {
 		return l.lag
 	}
 	return 0
+}
+
+// getLagTimeout returns the least timeout while this node's own queue lasts. A shorter one would repeat every request, and the
+// answers would keep the queue full. A single stall leaves no queue, and so counts only from its end.
+func (l *Link) getLagTimeout() time.Duration {
+	return lagTimeoutFactor * min(l.GetLag(), l.lagRecordedAt-l.lagBeganAt, maxTimeoutLag)
 }
 
 // GetOverloadDuration returns how long a node counts as overloaded after a datagram has waited there for queueDelay.

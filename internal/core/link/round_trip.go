@@ -31,7 +31,7 @@ func (l *Link) NewRoundTrip() RoundTrip { return RoundTrip{link: l} }
 // AddSample records one reply. A sample counts as at most twice the timeout, so that a peer's pause
 // does not slow the repair of losses afterwards, while a lasting increase is followed geometrically.
 func (r *RoundTrip) AddSample(sample time.Duration) {
-	now, limited := r.link.clock.Now, min(sample, 2*r.GetTimeout(0))
+	now, limited := r.link.clock.Now, min(sample, 2*r.getPathTimeout(0))
 	if r.SetPathDelay(min(r.pathDelay, sample)); r.mean == 0 {
 		r.mean, r.deviation, r.minimum, r.minimumAt = max(limited, 1), limited/2, limited, now
 		return
@@ -71,6 +71,11 @@ func (r *RoundTrip) GetExpected() time.Duration {
 
 // GetTimeout returns the retransmission timeout after missCount consecutive timeouts.
 func (r *RoundTrip) GetTimeout(missCount int) time.Duration {
+	return max(r.getPathTimeout(missCount), r.link.getLagTimeout())
+}
+
+// getPathTimeout disregards an overload of this node.
+func (r *RoundTrip) getPathTimeout(missCount int) time.Duration {
 	timeout := initialTimeout
 	if r.mean != 0 {
 		timeout = max(r.mean+max(4*r.deviation, r.mean/2), minTimeout)

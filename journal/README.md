@@ -448,6 +448,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k376-probes-after-a-heal](bugs/overload/k376-probes-after-a-heal.md): K376: an idle cluster exceeds the simulator's packet limit after network faults
 - [k403-slow-owner-fails-reads](bugs/overload/k403-slow-owner-fails-reads.md): K403, K410: A slow owner failed its requests, and kept its tiles beside idle backups
 - [k404-failed-write-counts-as-answer](bugs/overload/k404-failed-write-counts-as-answer.md): K404: failed writes kept forwarded reads waiting for an unreachable owner
+- [k460-timeouts-below-the-queue](bugs/overload/k460-timeouts-below-the-queue.md): K460: timeouts below a node's own queue sustained its overload
 
 ### purges
 

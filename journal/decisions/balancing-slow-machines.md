@@ -91,7 +91,7 @@ The controller's node spent 12% of its core on plans, and 6% on loading the neig
 ## Costs and limits
 
 - A relieved machine costs the cluster about 1,000 datagrams a second until its tiles return, which is nearly one node's traffic.
-- A target can end 6 points above its prediction. On two of seeds 1 to 6 of `TestSaturatedMachineShedsConnectedRegions` one is 82 to 83% busy, just over the test's 20% above the mean.
+- A target can end 6 points above its prediction. On three of seeds 1 to 12 of `TestSaturatedMachineShedsConnectedRegions` one is 82 to 83% busy, just over the test's 20% above the mean.
 - The busy limit cannot see a machine with much steal and little work, nor a slow disk.
 - The return is in the controller's memory, so tiles stay where they are after its failover. A busy pair that has gone to a stronger machine stays there too.
 - The rush hour passes before a round would begin; see [placement](placement.md#closed-groups-of-three-against-two-wider-placements).

@@ -21,6 +21,17 @@ On real processes, with three requests and retries for 10 s, as in the Go client
 **Not fixed.** A call without retries cannot succeed if the transfer alone outlasts its deadline. The tile's later writes wait behind the record, so their calls end with an unknown outcome too; `large_request_exceeds_commit_timeout.py` in `test/knownbugs` shows both.
 Sparing them needs a request that is logged in parts between other records, which was not built. A link that takes about 1 s for one append of 256 KiB still aborts the record.
 
+**A further attempt.** In the simulator, one request of 1.5 MB was sent eight times on each of twelve uplinks: 8, 4 and 2 Mbit/s, with queues of 20 ms to 1 s.
+
+| Variant | Commits with a queue up to 100 ms: 8, 4, 2 Mbit/s | With 300 ms or more |
+|---|---|---|
+| Unchanged | 16, 10 and 0 of 16 | 0 of 48 |
+| A transfer ends after ten timeouts instead of six | the same | 0 |
+| Windows of 32 fragments instead of 256 | 14, 7 and 0 | 0 |
+
+With a deep queue the owner mostly loses the tile, since its answers wait behind the fragments. A fix needs congestion control for all of a node's commit transfers together, which was not built.
+Refusing such a request at once was not built either. The link's rate shows only during a transfer, and a refusal would also stop the requests above, which commit with a retry.
+
 **Cost.** A large join within one node takes a commit for each 64 KiB. In the runs above, a small write behind a large one took up to 6.1 s with its retries, instead of 1.2 s. A write whose call has failed can commit seconds later, in the order of the log.
 
 **Tests.** `TestTileJoinsALargeStripOfItsOwnNodeOverASlowLink`, `TestAbortedCellsAreLoggedAgainInSteps`, `TestRequestCommitsWhileItsTransferProgresses` and `TestRequestIsAbortedOnceItsTransferStops`.

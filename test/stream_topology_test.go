@@ -55,6 +55,9 @@ func TestCLIChangesDropTheCursorOfARemovedTile(t *testing.T) {
 	readChanges().checkFailure(`"yard" has been removed`, "--drop-cursor")
 	checkEqual(t, "a=1", listKeysAndValues(readChanges("--drop-cursor", "yard").checkSuccess()))
 	checkEqual(t, "", readChanges().checkSuccess())
+	// K418.
+	readChanges("--drop-cursor", "west,central,east").checkFailure("would leave no cursor", "--allow-gaps")
+	checkEqual(t, "", readChanges().checkSuccess())
 	named := readChanges("west", "central", "east", "yard")
 	if named.checkFailure(`omit "yard"`); strings.Contains(named.stderr, "--drop-cursor") {
 		t.Errorf("the error is %q, expected no advice to drop a cursor that the file lacks", named.stderr)

@@ -100,7 +100,11 @@ func explainChangesError(ctx context.Context, err error, namedTiles []string, cu
 	if index := slices.IndexFunc(namedTiles, isInError); index >= 0 {
 		steps = append(steps, fmt.Sprintf("omit %q from the arguments", namedTiles[index]))
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Keys(cursors.content.Cursors)), isInError) {
+	switch cursorTiles := slices.Collect(maps.Keys(cursors.content.Cursors)); {
+	case !slices.ContainsFunc(cursorTiles, isInError):
+	case len(cursorTiles) == 1 && len(namedTiles) == 0:
+		steps = append(steps, "pass --allow-gaps")
+	default:
 		steps = append(steps, "pass --drop-cursor TILE, which still fails at any other gap")
 	}
 	if len(steps) == 0 {
@@ -141,10 +145,16 @@ func (f *cursorFile) load(request *sheafv1.StreamChangesRequest) error {
 		f.content.Cursors = map[string][]byte{}
 	}
 	// A tile that was added since the last run must not begin with its next change.
-	request.Cursors, request.FromNow = f.content.Cursors, request.FromNow && len(f.content.Cursors) == 0
+	hadCursors := len(f.content.Cursors) > 0
+	request.Cursors, request.FromNow = f.content.Cursors, request.FromNow && !hadCursors
 	for _, tile := range f.droppedTiles {
 		delete(f.content.Cursors, tile)
 		f.isUnsaved = true
+	}
+	// Only a cursor tells the nodes which tiles have been added since the last run.
+	if hadCursors && len(f.content.Cursors) == 0 && len(request.Tiles) == 0 && !request.AllowGaps {
+		return errors.New("--drop-cursor would leave no cursor, so the gaps of added tiles would not be noticed; pass --allow-gaps instead, " +
+			"which reports each gap")
 	}
 	return f.save()
 }

@@ -60,6 +60,8 @@ The wait for the copies has a price (K231): in seed 8830000015641 each replaced 
 In seed 7500000001252, polls for a watermark behind a frozen clock kept a budget of 100 packets a second busy, and the copy got the tenth of a paced catch-up.
 It now gets half, and that run is redundant 8 s after its faults instead of missing the minute.
 
+The wait itself has no fix within the promises: P15 needs the copy before the source is dropped, and P6 holds the copy to the budget. Replacing the voter first would end a move sooner, but not the wait for redundancy.
+
 With default budgets the minute holds at the city's load for a machine. This simulates 15 minutes of 3,600 writes a second on three nodes in three sites, and then wipes one:
 
 ```sh

@@ -11,6 +11,7 @@
 **Cost.** Each of the two limits may be exceeded by that quarter, and a source may hold five uncounted pages of 64 KiB.
 
 **What stays open.** A larger record still waits for the slow consumers, and at a relay so do the other tiles of its owner, since they share one call. The memory really is in use until the client has read the response.
-Ending a consumer that makes progress would keep a slow link from ever passing a large request, so that was not tried. `large_change_waits_for_slow_consumers.py` is expected to fail.
+Ending a consumer that makes progress would keep a slow link from ever passing a large request, so that was not tried. A further headroom only raises the number of slow consumers that block the others.
+A fix would encode a response from the retained log while it is sent, but a change is one message of Connect, which takes it whole. `large_change_waits_for_slow_consumers.py` is expected to fail.
 
 **Test.** `TestWaitingChangeDelaysNoOtherTileAndNoSmallerChange`.

@@ -11,6 +11,9 @@ something to which 0971154d gives no meaning or another one. The [latch](finaliz
 | Stored IDs of former members (K331) | In the lineage | Only a strip's founders may leave it. |
 | [Holders of claims](../bugs/claims/k308-takeover-waits-for-every-tile.md) (K308) | In the lineage, and two flags of a bound | A new deciding tile waits for every member. |
 | The list of late values (K341) | In an exchange | The list is not sent. |
+| Withdrawn tiles (K414) | A section of the cluster state | A tile that comes and goes during a stop of a consumer is not reported. |
+| Offsets of expired changes (K386) | In the entries of the retained log | A restarted owner may wait for an absent backup. |
+| Backlogs of deletes (K298) | A flag of an exchange | A full tile may never reach the deletes. |
 
 **Decision.** The latch holds a version. Each place that had two values has three: the peer protocol, the kind of a data packet, the manifest's format, and
 the suffix of the `Sheaf-Cluster` header. The values for 5 and 6 are the released ones. The last spare flag of the handshake says that a node supports 7,

@@ -41,6 +41,8 @@ type Endpoint struct {
 	Overlap *topology.LocalOverlap
 	// MessageCount counts the messages sent and received.
 	MessageCount uint64
+	// ExpectsDeletes is wire.Exchange.OmitsMostlyDeletes of the last message that has arrived.
+	ExpectsDeletes bool
 
 	engine    *Engine
 	tile      *Tile

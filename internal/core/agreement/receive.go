@@ -47,6 +47,7 @@ func (g *Engine) HandleExchange(received link.Message) (err error) {
 	if m.updates, err = section.DecodeCells(m.updates[:0], e.tile.section, message.Cells); err != nil {
 		return err
 	}
+	e.ExpectsDeletes = message.OmitsMostlyDeletes
 	m.stageCells(e, &message)
 	m.Exchange, m.endpoint, m.resetCount, m.receivedAt = message, e, e.resetCount, g.Clock.Now
 	m.Cells, m.Marks = nil, nil

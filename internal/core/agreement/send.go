@@ -160,6 +160,8 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		message.Version = 0
 	}
 	if message.IsPartial {
+		// The neighbour may have dropped the last message for lack of memory.
+		message.OmitsMostlyDeletes = e.missCount > 0 && g.Store.Local.ClusterVersion.Supports(version.DeleteBacklogs) && e.backlog.HasMostlyDeletes()
 		message.Energy, message.IsEnergyAmbiguous = e.backlog.GetEnergyWithout(cells[:backlogCellCount]), e.isEnergyAmbiguous()
 	} else if message.SenderTime = g.Clock.Now; e.received.HasReaders {
 		message.TakenAfter = e.getNeighbourTime()

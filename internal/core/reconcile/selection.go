@@ -55,6 +55,20 @@ func (b *Backlog) Select(cells []*section.Cell, quota Quota, now time.Duration) 
 	return cells
 }
 
+// HasMostlyDeletes reports that at least half of a sample of the set has no value.
+func (b *Backlog) HasMostlyDeletes() bool {
+	const sampleCount = 256
+	surplus := 0
+	for index := 0; index < len(b.entries); index += 1 + len(b.entries)/sampleCount {
+		if _, valueCount := b.entries[index].cell.MeasureValue(b.entries[index].cell.Register()); valueCount == 0 {
+			surplus++
+		} else {
+			surplus--
+		}
+	}
+	return surplus >= 0
+}
+
 type candidate struct {
 	index    int
 	priority float64

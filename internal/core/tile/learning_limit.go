@@ -9,7 +9,8 @@ import (
 // make its values larger than that, and the overlap is unsettled until the tile has moved or memory is free.
 //
 // Purges, and writes after a failover, need matching digests, and so every cell that the tile has dropped. Neither may wait for
-// memory that only a purge frees. The tile therefore counts a deleted key as freed at once, and may grow a little for a new owner.
+// memory that only a purge frees. The tile therefore counts a deleted key as freed at once, also while the delete is in a
+// neighbour's backlog, and may grow a little for a new owner.
 // Both take the part of the limit beyond memory.Ledger.IsOutOfMemory, and end with it. The delete of a key that the tile lacks takes
 // memory until its purge, and may exceed the limit only as far as a failover may.
 
@@ -67,6 +68,10 @@ func (t *ownedTile) lacksMemoryToLearn(source *agreement.Endpoint, changes []sec
 		return true
 	}
 	if growth.addedBytes == 0 {
+		return false
+	}
+	// The neighbour's deletes wait behind this message, and will free more than it takes.
+	if source != nil && source.ExpectsDeletes && t.FindVoterOutOfMemory() == nil && ledger.CanAllocate(growth.addedBytes, false) {
 		return false
 	}
 	// A full backup would have to take those cells, and they would keep the other from catching up.

@@ -105,6 +105,8 @@ var (
 	ExpiredOffsets = Feature{"the offsets of expired changes", 7}
 	// ProcessHistory is storage.ProcessHistory, which an earlier release would not keep current.
 	ProcessHistory = Feature{"the history of processes", 7}
+	// DeleteBacklogs is wire.Exchange.OmitsMostlyDeletes.
+	DeleteBacklogs = Feature{"the flag of a backlog of deletes", 7}
 	// TTLStarts is topology.Lineage.TTLStarts.
 	TTLStarts = Feature{"the starts of TTLs", 7}
 )

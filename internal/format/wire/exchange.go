@@ -35,19 +35,19 @@ func (e Envelope) Reverse() Envelope {
 	return Envelope{e.Receiver.Opposite(), e.ReceiverEpoch, e.SenderEpoch}
 }
 
-func (e Envelope) append(buffer []byte) []byte { return e.appendWithFlag(buffer, false) }
+func (e Envelope) append(buffer []byte) []byte { return e.appendWithFlags(buffer, false, false) }
 
-// appendWithFlag puts a flag of the message beside that of the envelope.
-func (e Envelope) appendWithFlag(buffer []byte, flag bool) []byte {
-	buffer = codec.AppendFlags(codec.AppendFixed(buffer, e.Receiver.Overlap), e.Receiver.IsCoordinator, flag)
+// appendWithFlags puts two flags of the message beside that of the envelope.
+func (e Envelope) appendWithFlags(buffer []byte, first, second bool) []byte {
+	buffer = codec.AppendFlags(codec.AppendFixed(buffer, e.Receiver.Overlap), e.Receiver.IsCoordinator, first, second)
 	return codec.AppendVarints(buffer, e.SenderEpoch, e.ReceiverEpoch)
 }
 
-func readEnvelope(d *codec.Decoder) Envelope { return readEnvelopeWithFlag(d, new(bool)) }
+func readEnvelope(d *codec.Decoder) Envelope { return readEnvelopeWithFlags(d, new(bool), new(bool)) }
 
-func readEnvelopeWithFlag(d *codec.Decoder, flag *bool) (envelope Envelope) {
+func readEnvelopeWithFlags(d *codec.Decoder, first, second *bool) (envelope Envelope) {
 	envelope.Receiver.Overlap = d.ReadFixed()
-	d.ReadFlags(&envelope.Receiver.IsCoordinator, flag)
+	d.ReadFlags(&envelope.Receiver.IsCoordinator, first, second)
 	envelope.SenderEpoch, envelope.ReceiverEpoch = d.ReadVarint(), d.ReadVarint()
 	return envelope
 }
@@ -78,6 +78,8 @@ type Exchange struct {
 	HasReaders bool
 	// IsPartial means that Cells omits some cells that the receiver may lack.
 	IsPartial bool
+	// OmitsMostlyDeletes means that those are mostly deletes. It follows a timeout, is in the Envelope, and needs version.DeleteBacklogs.
+	OmitsMostlyDeletes bool
 	// IsLeased means that the sender held its tile's lease when it took the view.
 	IsLeased bool
 	// IsDelayed means that the message waited for the sender's replicas or is not its first reply, so it does not time the link.
@@ -124,7 +126,7 @@ type Exchange struct {
 
 // Append appends the encoding of m.
 func (m *Exchange) Append(buffer []byte) []byte {
-	buffer = m.appendWithFlag(append(buffer, byte(TypeExchange)), len(m.LateValues) > 0)
+	buffer = m.appendWithFlags(append(buffer, byte(TypeExchange)), len(m.LateValues) > 0, m.OmitsMostlyDeletes)
 	buffer = codec.AppendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.IsLeased, m.IsDelayed, m.Ranges != nil, m.Bounds != nil)
 	buffer = codec.AppendFlags(buffer, m.AllowsLateReply, m.IsSuspended, m.IsEnergyAmbiguous, m.HasShortTimeout,
 		m.HasGap, m.LacksPrefix, len(m.Marks) > 0, m.HasStagedCells)
@@ -156,7 +158,8 @@ func (m *Exchange) Append(buffer []byte) []byte {
 // Decode reads a message without its type byte.
 func (m *Exchange) Decode(body []byte) error {
 	d, hasRanges, hasBounds, hasMarks, hasLateValues := codec.Decoder{Input: body}, false, false, false, false
-	*m = Exchange{Envelope: readEnvelopeWithFlag(&d, &hasLateValues)}
+	*m = Exchange{}
+	m.Envelope = readEnvelopeWithFlags(&d, &hasLateValues, &m.OmitsMostlyDeletes)
 	d.ReadFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &m.IsLeased, &m.IsDelayed, &hasRanges, &hasBounds)
 	d.ReadFlags(&m.AllowsLateReply, &m.IsSuspended, &m.IsEnergyAmbiguous, &m.HasShortTimeout, &m.HasGap, &m.LacksPrefix, &hasMarks,
 		&m.HasStagedCells)

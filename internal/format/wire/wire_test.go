@@ -71,7 +71,7 @@ func listEncodings() []encoding {
 		newEncoding(HealthAnswer{true, false, 7, 9, 30, 4, time.Millisecond}, func(m *HealthAnswer) []byte { return m.Append(nil)[1:] }),
 		newEncoding(MinEpoch{7, 9, 3, true}, func(m *MinEpoch) []byte { return m.Append(nil, TypeMinEpochAnswer)[1:] }),
 		newEncoding(Owner{7, 5, 3}, func(m *Owner) []byte { return m.Append(nil, TypeLocate)[1:] }),
-		newEncoding(Exchange{envelope, true, true, true, false, true, true, false, true, true, true, true, false, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 4, 2, 900, 2.5, time.Second, time.Millisecond, ranges, []Bound{{1, 2, 3, 4, 1, 0, 0, true, true, true, false, false, true}, {5, 6, 7, 8, 4, 3, 9, false, true, false, true, true, false}}, data[:2], []uint64{3, 4}, data}, encodeBody),
+		newEncoding(Exchange{envelope, true, true, true, false, true, true, true, false, true, true, true, true, false, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 4, 2, 900, 2.5, time.Second, time.Millisecond, ranges, []Bound{{1, 2, 3, 4, 1, 0, 0, true, true, true, false, false, true}, {5, 6, 7, 8, 4, 3, 9, false, true, false, true, true, false}}, data[:2], []uint64{3, 4}, data}, encodeBody),
 		newEncoding(Renewal{time.Second, 7, []RenewalEntry{{envelope, 1 << 42}, {envelope, 3}}}, encodeBody),
 		newEncoding(RenewalReply{7, 5, true}, encodeBody),
 		newEncoding(WriteNotice{envelope, 2}, encodeBody),

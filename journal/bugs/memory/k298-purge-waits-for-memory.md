@@ -17,6 +17,11 @@ Learning only a message's deletes: a view with a part of a message could be agre
 
 **Cost.** Each change of a cell updates two sums. A full node may exceed its limit by a tenth after a failover.
 
+**Deletes behind new keys.** The first script still failed in about half of its runs, with three equal nodes and no fault. The full tiles had learned none of the deletes: the neighbour's backlog began with the new keys, so each message was dropped and chosen again.
+After a timeout, a partial message now says whether a sample of the backlog is mostly deletes, from cluster version 7. The tile then learns within its node's whole limit. Six of six runs purged every key.
+Sending the deletes first was rejected, because a wide strip's stage holds acknowledged new keys that join with every later message. Raising the allowance to 110% changed nothing.
+With or without this fix, a node that recovered had a peak resident size of 172 to 189 MiB under a limit of 100.
+
 **Deletes of keys that the tile lacks** were always learned, although each creates a cell. In a simulation they took a node to 12 times its limit. They now stop where a failover does, at 117% in that run.
 In return, deleting all of those keys no longer ends the wait below by exceeding the limit, which had worked only on a machine with that memory to spare.
 

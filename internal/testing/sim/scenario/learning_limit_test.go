@@ -46,6 +46,22 @@ func (s uncheckedScenario) addShortKeys(firstKey, keyCount int) {
 	s.RunFor(settleTime)
 }
 
+// deleteKeys deletes keyCount keys from firstKey at the depot, in one request.
+func (s uncheckedScenario) deleteKeys(firstKey, keyCount int) {
+	owner, isDone := s.GetOwner("depot"), false
+	request := &node.WriteRequest{Tile: owner.Local.TilesByName["depot"], Done: func(_ node.WriteResults, err error) {
+		s.require(err == nil, fmt.Sprint("the deletes to commit, but they returned ", err))
+		isDone = true
+	}}
+	for index := range keyCount {
+		key := node.Key{Strip: request.Tile.StripsByName["line"], Field: owner.Local.FieldsByName["note"], Name: fmt.Sprint(firstKey + index)}
+		request.Writes = append(request.Writes, node.Write{Key: key, Value: cell.Deleted})
+	}
+	owner.Submit(func(machine *node.Node) { machine.Write(request) })
+	s.waitUntil("the deletes to end", func() bool { return isDone })
+	s.RunFor(50 * time.Millisecond)
+}
+
 func (s uncheckedScenario) isDepotAgreed() bool {
 	return s.readOverlap("depot", "depot-yard").Status == node.StatusAgreed
 }
@@ -66,6 +82,24 @@ func TestDeletesFreeATileThatLacksTheNewestKeys(t *testing.T) {
 		s.require(s.isDepotAgreed(), "the overlap to be agreed")
 		s.writeValue("yard/line/note/new", cell.NewText("written"))
 	})
+}
+
+// K298. The keys that the yard lacks fill several messages, which precede those with the deletes.
+func TestDeletesBehindABacklogOfNewKeysFreeAFullTile(t *testing.T) {
+	s := startTwoRegions(t, false)
+	const keyCount, lackingCount, batchSize = 60_000, 7000, 1000
+	s.addShortKeys(0, keyCount)
+	s.RunFor(stepTimeout)
+	s.fillRegion("xyz")
+	s.RunFor(settleTime)
+	s.addShortKeys(keyCount, lackingCount)
+	s.require(!s.isDepotAgreed(), "the yard to lack keys")
+	for key := 0; key < keyCount*7/10; key += batchSize {
+		s.deleteKeys(key, batchSize)
+	}
+	s.RunFor(time.Minute)
+	s.require(s.isDepotAgreed(), "the overlap to be agreed")
+	s.writeValue("yard/line/note/new", cell.NewText("written"))
 }
 
 // K298.

@@ -182,7 +182,9 @@ func (p *plan) reviewTemporaryReplicas(tile tileModel) bool {
 		}
 		// A change of the sites may have left it in one of its own, or beside the other.
 		isBeside := !p.canPlace(node, tile.Replicas) && p.findTemporaryReplica(tile, node) == node
-		return isDissolved || !isBeside || node.isRetiring || p.hasFailedForGood(tile, node)
+		// The owner names only one silent replica, so this one would hide a failed permanent one until its node's reports are overdue.
+		isSilent := tile.report.Silent == node.ID && p.Clock.Now-max(tile.report.silentSince, p.nodes[node.ID].receivedAt) >= p.RepairDelay
+		return isDissolved || !isBeside || node.isRetiring || isSilent || p.hasFailedForGood(tile, node)
 	})
 	if p.isEdited(tile.Tile) {
 		return true

@@ -214,3 +214,23 @@ func TestOwnerMayFailDuringAMoveWhileASiteIsDown(t *testing.T) {
 		r.requireWritable()
 	}
 }
+
+// K419: the owner named only its failed temporary replica, which hid the failed permanent one until its node's reports were overdue.
+func TestFailedTemporaryReplicaDelaysNoOther(t *testing.T) {
+	r, _ := startRingWithoutSite(t, 6)
+	tile := r.GetTileID("t0")
+	r.StartAll()
+	// The owner has left the groups, and the controller has not removed the temporary replicas yet.
+	r.require(r.RunUntil(stepTimeout, func() bool { return r.checker.CountStableVoters(tile) == 3 }), "three voters")
+	isTemporary := func(n *sim.Node) bool { return slices.Contains(r.State.Find(tile).TemporaryReplicas, n.ID) }
+	nodes := r.listSiteNodes("s1")
+	if !isTemporary(nodes[0]) {
+		slices.Reverse(nodes)
+	}
+	r.require(isTemporary(nodes[0]), "a temporary replica in site s1")
+	r.Network.Isolate(nodes[0])
+	r.RunFor(20 * time.Millisecond)
+	r.stopSite("s1")
+	hasFourVoters := func() bool { return r.checker.CountStableVoters(tile) == 4 }
+	r.require(r.PollUntil(repairDelay+10*time.Second, 50*time.Millisecond, hasFourVoters), "four voters within 10 s of the repair delay")
+}

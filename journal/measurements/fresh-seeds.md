@@ -23,3 +23,4 @@ The last four rows came from other runs.
 | 5274798890262 | An overlap waits for a third tile | K239 | Open |
 
 K211 appeared in none. Three variants that aimed wipes and old copies at the first round trips of two machines did not show it either, in 16,000 runs.
+Nor did the two-machine runs among 60,000 further seeds at df51215c, the commit that listed it. Its seed was not kept, so nothing shows either the bug or its end.

@@ -3,7 +3,6 @@ package controller
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -60,22 +59,24 @@ func RecordsRestoreAfter(state *clusterstate.State, revision uint64) bool {
 	return hasActionAfter(state, revision, directoryRestoreAction)
 }
 
-// CompareRestores orders two states of different histories by their latest restores of directories since the fork. It is positive if
-// only first has one, or has the later one, and 0 if neither has.
+// CompareRestores orders two states of different histories. It is positive if only first has a restore of directories since the fork,
+// and negative if only second has. Two such restores have no order, since only wall clocks could give one.
 func CompareRestores(first, second *clusterstate.State) int {
-	return findRestoreTime(first, second).Compare(findRestoreTime(second, first))
+	switch isFirstRestored := hasOwnRestore(first, second); {
+	case isFirstRestored == hasOwnRestore(second, first):
+		return 0
+	case isFirstRestored:
+		return 1
+	}
+	return -1
 }
 
-// findRestoreTime returns the time of the latest restore in state that other lacks, or the zero time.
-func findRestoreTime(state, other *clusterstate.State) time.Time {
-	for _, entry := range slices.Backward(state.AuditTrail) {
-		// The revision of a restore ends a gap.
+// hasOwnRestore reports that state has a restore that other lacks. The revision of a restore ends a gap.
+func hasOwnRestore(state, other *clusterstate.State) bool {
+	return slices.ContainsFunc(state.AuditTrail, func(entry *clusterstate.AuditEntry) bool {
 		endsAtEntry := func(gap clusterstate.Gap) bool { return gap.To == entry.Revision }
-		if entry.Action == directoryRestoreAction && !slices.ContainsFunc(other.Gaps, endsAtEntry) {
-			return entry.Time
-		}
-	}
-	return time.Time{}
+		return entry.Action == directoryRestoreAction && !slices.ContainsFunc(other.Gaps, endsAtEntry)
+	})
 }
 
 // RecordsLossAfter reports that the audit trail of state has an entry of MakeLossRecords after revision.

@@ -8,7 +8,7 @@
 // been serving clients, so it continues, and a process that starts later gives way:
 //
 //	this node      the peer       this node's directory is
-//	confirmed      any            served, unless the peer is confirmed in a history with a later restore of directories
+//	confirmed      any            served, unless only the history of the peer has a restore, and it has a controller
 //	unconfirmed    unconfirmed    disputed: no replica answers a read until a controller confirms the node
 //	unconfirmed    confirmed      refused: the node ignores its peers until it restarts
 //

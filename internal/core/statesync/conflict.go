@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"math"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
@@ -11,6 +12,9 @@ import (
 
 // conflictInterval is the least time between two wire.StateConflict messages that one peer's datagrams cause.
 const conflictInterval = 250 * time.Millisecond
+
+// verdictInterval is the least time between two reports to the controller that one discarded peer causes.
+const verdictInterval = time.Second
 
 // conflict records that a peer's state, at revision, is of another history than the node's; see clusterstate.Gap.
 type conflict struct {
@@ -46,7 +50,25 @@ func (s *Syncer) sendConflict(peer *link.Peer, refusal wire.StateConflict) {
 	if refusal.HasCurrentState = s.handler.HasCurrentState(); !s.state.ClusterVersion.Supports(version.RestoreOrder) {
 		refusal.IsSenderDiscarded, refusal.IsReceiverDiscarded = false, false
 	}
+	if refusal.IsReceiverDiscarded {
+		s.sendVerdict(peer, refusal.ReceiverRevision)
+		refusal.IsReceiverDiscarded = false
+	}
 	s.link.Send(peer, wire.ClassCommit, refusal.Append(nil))
+}
+
+// sendVerdict tells peer that it is discarded, once a controller has answered this node again. A node that has run on from an earlier
+// restore, through one that nothing has recorded, thus stops no other.
+func (s *Syncer) sendVerdict(peer *link.Peer, peerRevision uint64) {
+	if s.clock.Now < s.nextVerdictAt[peer.ID] {
+		return
+	}
+	s.nextVerdictAt[peer.ID] = math.MaxInt64
+	s.handler.ConfirmState(func() {
+		s.nextVerdictAt[peer.ID] = s.clock.Now + verdictInterval
+		verdict := wire.StateConflict{ReceiverRevision: peerRevision, HasCurrentState: true, IsReceiverDiscarded: true}
+		s.link.Send(peer, wire.ClassCommit, verdict.Append(nil))
+	})
 }
 
 // HandleConflict learns that a peer has refused the node's state. Only the node with the lower revision can find that out.

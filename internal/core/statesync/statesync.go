@@ -52,7 +52,7 @@ type Handler interface {
 	// ConfirmState calls done once the installed state is known to include every revision committed before this call.
 	ConfirmState(done func())
 	// HandleConflict reports a peer of another history. isPeerConfirmed is its HasCurrentState, or false if that is unknown.
-	// isDiscarded reports that the peer's history has the later restore.
+	// isDiscarded reports that only the peer's history has a restore, and that it has a controller.
 	HandleConflict(peer *link.Peer, isPeerConfirmed, isDiscarded bool)
 	// CompareRestores is controller.CompareRestores for the installed state and other.
 	CompareRestores(other *clusterstate.State) int
@@ -72,6 +72,8 @@ type Syncer struct {
 	local        *topology.Local
 	removedPeers map[topology.NodeID]*removedPeer
 	conflicts    map[topology.NodeID]*conflict
+	// nextVerdictAt belongs to sendVerdict.
+	nextVerdictAt map[topology.NodeID]time.Duration
 
 	// source is the peer being asked, and alternative the latest other one that showed a higher revision.
 	source, alternative *link.Peer
@@ -108,6 +110,7 @@ type transfer struct {
 func New(l *link.Link, clock *timer.Clock, handler Handler, round uint64) *Syncer {
 	s := &Syncer{link: l, clock: clock, handler: handler, round: round, notifier: notifier{link: l, clock: clock}}
 	s.removedPeers, s.conflicts = map[topology.NodeID]*removedPeer{}, map[topology.NodeID]*conflict{}
+	s.nextVerdictAt = map[topology.NodeID]time.Duration{}
 	clock.Init(&s.retryTimer, s.request)
 	clock.Init(&s.notifier.timer, s.notifier.repeat)
 	return s

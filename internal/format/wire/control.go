@@ -36,7 +36,7 @@ func (m *StateRequest) Decode(body []byte) error {
 type StateConflict struct {
 	ReceiverRevision uint64
 	HasCurrentState  bool
-	// One of these is set if the other node's history has the later restore of directories. They need version.RestoreOrder.
+	// One of these is set if only the other node's history has a restore of directories. They need version.RestoreOrder.
 	IsSenderDiscarded, IsReceiverDiscarded bool
 }
 

@@ -19,10 +19,10 @@ The same holds for a tile's replicas that run on through a restore of directorie
 
 **After the heal.** Such replicas also acknowledged writes after the partition had ended, for all 50 s that were tried. Both sides were confirmed, and
 [K136](k136-discarded-nodes-serve-after-heal.md) had found no order of the histories. The cluster state has since come to [record a restore](k286-restore-revives-tokens.md), which is the operator's choice of one.
-The node that has both states now compares their latest restores since the fork, and tells the other. A confirmed node stops if a confirmed peer has the later one.
+The node that has both states now looks for restores since the fork, and tells the other. A confirmed node stops if only its peer's history has one.
 
-- The peer must be confirmed, or one directory from a drill would stop a running cluster.
-- If both histories have a restore, the controllers' wall clocks decide. A wrong clock can stop the wrong side, which keeps its directories.
+- The peer must have just heard from its controller, or one directory from a drill would stop a running cluster.
+- If both histories have a restore, both go on. [Wall clocks must not decide](k442-clock-orders-two-restores.md), and nothing else orders two restores of one backup.
 - If the replicas of the cluster state are started on copies by mistake, and elect while they are cut off from all others, the others stop at the heal. Before, both sides served. The message names both remedies.
 - The two flags need cluster version 7, since an earlier release ignores them. A restore that nothing shows leaves no record, and so no order.
 

@@ -30,9 +30,7 @@ func TestReplicasThatHaveRunOnThroughARestoreStopAfterTheHeal(t *testing.T) {
 				s.require(strings.Contains(err.Error(), "while this node ran on"), fmt.Sprintf("%s to stop for the restore, but the cause is: %v", n, err))
 			}
 			images := s.takeImages()
-			if s.cutAllPower(); seed%2 == 1 {
-				s.restoreCopies(images, "abcdefxyz")
-			}
+			s.cutAllPower()
 			s.startAndSettle("abcdefxyz")
 			s.RunFor(settleTime)
 			s.restoreBehindPartition(images)
@@ -47,6 +45,31 @@ func TestReplicasThatHaveRunOnThroughARestoreStopAfterTheHeal(t *testing.T) {
 			s.startAndSettle("def")
 			s.requireRedundancy()
 			s.writeValue(eastLinePath, cell.NewText("restored"))
+		})
+	}
+}
+
+// K442: the wall clocks ordered two restores, so a node that had run on from the first stopped the cluster of the second.
+func TestNodeThatHasRunOnFromAnEarlierRestoreStopsNoOther(t *testing.T) {
+	for seed := range uint64(8) {
+		isRecorded := seed%2 == 0
+		t.Run(fmt.Sprintf("seed %d, recorded %t", seed, isRecorded), func(t *testing.T) {
+			s := startUnchecked(t, makeEastFile(1), seed)
+			images := s.takeImages()
+			s.restoreCopies(images, "abcdefxyz")
+			s.startAndSettle("abcdefxyz")
+			s.isolate(s.GetNode("f"))
+			for _, n := range s.listNodes("abcdexyz") {
+				if n.Machine.RollBack(images[n]); isRecorded {
+					n.Machine.RestoreCopy(images[n])
+				}
+				n.Machine.SetWallClock(-2*time.Minute, false)
+			}
+			s.startAndSettle("abcdexyz")
+			s.Network.Heal()
+			s.RunFor(15 * time.Second)
+			isRefused := func(n *sim.Node) bool { return !n.IsRunning() || n.StateMachine().DescribeRefusal() != "" }
+			s.require(s.Err() == nil && !slices.ContainsFunc(s.listNodes("abcdexyz"), isRefused), "the restored nodes to go on")
 		})
 	}
 }

@@ -489,6 +489,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k335-recreation-reverts-generation](bugs/quorums/k335-recreation-reverts-generation.md): K335: `--recreate-lost-logs` recreated an outdated cluster state
 - [k370-move-waits-for-a-site](bugs/quorums/k370-move-waits-for-a-site.md): K370: `move-tile` waits while a site is down
 - [k379-discarded-abort](bugs/quorums/k379-discarded-abort.md): K379: an aborted write takes effect at the same owner
+- [k419-failed-temporary-replica-hides-another](bugs/quorums/k419-failed-temporary-replica-hides-another.md): K419: a failed temporary replica delayed those of another site
 - [k44-failed-disk-not-excluded](bugs/quorums/k44-failed-disk-not-excluded.md): K44: a voter with a failed disk was never excluded
 - [k440-removal-beside-drained-machine](bugs/quorums/k440-removal-beside-drained-machine.md): K440: a removal waited while its site's other machine was drained
 - [k45-cut-link-and-restart](bugs/quorums/k45-cut-link-and-restart.md): K45: a cut link and a restart stopped a tile
@@ -530,6 +531,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k358-machines-without-a-notice](bugs/restored-directories/k358-machines-without-a-notice.md): K358: `--replace` notified only 32 machines
 - [k409-nodes-without-a-notice](bugs/restored-directories/k409-nodes-without-a-notice.md): K409: `--replace` notified one node of each machine
 - [k416-copy-from-before-a-move](bugs/restored-directories/k416-copy-from-before-a-move.md): K416: a copy from before a move left its tile waiting, with a false reason
+- [k442-clock-orders-two-restores](bugs/restored-directories/k442-clock-orders-two-restores.md): K442: one node that had run on stopped a restored cluster
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312
 - [k9-k179-copies-of-different-times](bugs/restored-directories/k9-k179-copies-of-different-times.md): K9 and K179: directories of different times passed for a right restore
@@ -638,6 +640,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k386-stream-waits-beyond-retention](bugs/streams/k386-stream-waits-beyond-retention.md): K386: a stream without a cursor waited beyond the retention
 - [k387-archiver-skips-paused-backup](bugs/streams/k387-archiver-skips-paused-backup.md): K387: the archiver skipped what only a paused backup retained
 - [k414-tile-added-and-removed-during-stop](bugs/streams/k414-tile-added-and-removed-during-stop.md): K414: a resumed stream lacked a tile that existed only during its stop
+- [k418-cursors-without-revision](bugs/streams/k418-cursors-without-revision.md): K418: a consumer without a revision missed the gap of an added tile
 
 ### tests
 
@@ -656,6 +659,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [kt6-checker-exemptions](bugs/tests/kt6-checker-exemptions.md): KT6: `sheaf verify` excused more than the promises do
 - [kt7-omitted-test-cases](bugs/tests/kt7-omitted-test-cases.md): KT7: two tests omitted a failing seed and the default setting
 - [kt9-energy-ratio-by-seed](bugs/tests/kt9-energy-ratio-by-seed.md): KT9: the test of gossip by energy passes at its seed, and not at all others
+- [kt9-wiped-site-limit-and-seed](bugs/tests/kt9-wiped-site-limit-and-seed.md): KT9: the test of a wiped site has a raised limit, and passes only at its seed
 - [masked-planted-bugs](bugs/tests/masked-planted-bugs.md): Six planted bugs no longer failed their scenarios
 - [one-way-failure-at-one-phase](bugs/tests/one-way-failure-at-one-phase.md): A one-way failure was tested at only one phase of the rounds
 - [ordering-in-server-and-client-tests](bugs/tests/ordering-in-server-and-client-tests.md): Tests of the server and the client assumed an order of events

@@ -33,12 +33,12 @@ TTLs still ended early (K222): in the simulator, a TTL of 120 s ended after 119.
 | Option | Result |
 |---|---|
 | A margin of a tenth of every TTL | Over 1 s late in a healthy cluster from a TTL of 9 s on. |
-| A backup's elapsed time as the witness | Not built. It needs a probe for each step, and fails when the time daemons of all machines slew at once, as after a step of their common server. |
+| A backup's elapsed time as the witness | Alone it fails when the time daemons of all machines slew at once, as after a step of their common server. It was [added later](../bugs/agreement/k450-fast-oscillator.md), for a fast oscillator. |
 | `CLOCK_MONOTONIC_RAW` instead of the monotonic clock | Not built. It has the oscillator's error, which the time daemon would have corrected: at 50 ppm a TTL of one day ends 4 s early. |
 | `CLOCK_MONOTONIC_RAW` as a second witness | Chosen. The tile subtracts what the monotonic clock has gained on it. That needs no message and no format change, and costs one system call for each step. |
 
 A minimum of the two clocks at each step would add up the errors of reading them, so the driver reports gains only in units of at least 1 ms.
-A slow oscillator makes an expiry late by its error. Early expiry now needs an oscillator that is fast and a wall clock that is just as fast, for long
+A slow oscillator makes an expiry late by its error. Early expiry then needed an oscillator that is fast and a wall clock that is just as fast, for long
 enough to use up 350 ms: an hour at 100 ppm without any time daemon.
 
 The same review found that a wall clock which had jumped forwards confirmed the whole step of a fast monotonic clock. It now confirms nothing of that step.

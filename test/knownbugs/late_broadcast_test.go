@@ -14,6 +14,8 @@ import (
 
 func init() {
 	simulationsByName["late_first_value"] = withControl(simulateLateFirstValue)
+	simulationsByName["clock_goes_back_in_outage"] = withControl(simulateClockGoingBackInOutage)
+	simulationsByName["fast_oscillators"] = withControl(simulateFastOscillators)
 	simulationsByName["unmeasured_clock"] = withControl(simulateUnmeasuredClock)
 }
 
@@ -75,6 +77,47 @@ func simulateRelayOfOldValue(t *testing.T, hasTrigger bool) string {
 	c.waitUntil("t3 to get the value", func() bool { return c.countSharedCells("t3") == 1 })
 	if c.isAgreedOnFreshValue() {
 		return fmt.Sprintf("t2-t3 is agreed on a value that is fresh at the age of %v, with a TTL of %v", c.Now()-writeTime, ttl)
+	}
+	return ""
+}
+
+// startJunctionWithValue returns a cluster in which t1 has just written a value with ttl. configure runs before that write.
+func startJunctionWithValue(t *testing.T, ttl time.Duration, configure func(simulatedCluster)) simulatedCluster {
+	file := makeFile(1, junctionGroups, junctionEntries...)
+	file.Fields[0].TTLMs = new(ttl.Milliseconds())
+	c := startClusterFrom(t, sim.NewOptions(1), file)
+	configure(c)
+	c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: "block", text: "free"})
+	return c
+}
+
+// simulateClockGoingBackInOutage stops every node for twice the TTL. The trigger is that the wall clocks lose that time.
+func simulateClockGoingBackInOutage(t *testing.T, hasTrigger bool) string {
+	const ttl = 20 * time.Second
+	c := startJunctionWithValue(t, ttl, func(simulatedCluster) {})
+	c.RunFor(time.Second)
+	c.crashNodes("abcdefghixyz")
+	c.RunFor(2 * ttl)
+	for index := 0; hasTrigger && index < len(c.Machines); index++ {
+		c.Machines[index].SetWallClock(-2*ttl, false)
+	}
+	c.restartNodes("abcdefghixyz")
+	if c.isAgreedOnFreshValue() {
+		return fmt.Sprintf("t2-t3 is agreed on a value that is fresh after an outage of %v, with a TTL of %v", 2*ttl, ttl)
+	}
+	return ""
+}
+
+// simulateFastOscillators runs the oscillator of t1's owner 1% fast. The trigger is that one of its backups has the same error.
+func simulateFastOscillators(t *testing.T, hasTrigger bool) string {
+	const ttl = 5 * time.Minute
+	c := startJunctionWithValue(t, ttl, func(c simulatedCluster) {
+		if c.GetNode("a").Machine.SetOscillatorRate(1.01); hasTrigger {
+			c.GetNode("b").Machine.SetOscillatorRate(1.01)
+		}
+	})
+	if c.RunFor(ttl - time.Second); !c.isAgreedOnFreshValue() {
+		return fmt.Sprintf("the value has expired 1 s before its TTL of %v", ttl)
 	}
 	return ""
 }

@@ -123,6 +123,11 @@ var readingMutations = []mutation{
 		"TestSlewOfBothClocksMakesAnExpiryNeitherEarlyNorLate",
 	},
 	{
+		"expiry-ignores-backups", "A fast oscillator expires a value early", expiryDirectory + "tracker.go",
+		"t.owner.TakeClockGain())", "0)",
+		"TestWrongOscillatorOfOneReplicaMakesAnExpiryNeitherEarlyNorLate",
+	},
+	{
 		"expiry-trusts-wall-jump", "A jump of the wall clock confirms a fast monotonic clock", expiryDirectory + "clock.go",
 		"wallMicroseconds = 0", "wallMicroseconds = uint64(monotonic.Microseconds())",
 		"TestWallClockThatKeepsJumpingDoesNotHideAFastMonotonicClock",

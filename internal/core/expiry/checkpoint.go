@@ -134,7 +134,7 @@ func (t *Tracker) PrepareHandover() {
 	if len(t.values) == 0 || t.owner.CheckWritable() != nil {
 		return
 	}
-	now := t.tileTime.advance(t.clock)
+	now := t.advanceTileTime()
 	for len(t.arriving) > 0 {
 		t.stampArrivals(now)
 	}
@@ -159,6 +159,6 @@ func (t *Tracker) RestateAges(c *section.Cell) {
 func (t *Tracker) LogRestatedAges() {
 	if restated := t.checkpoints.restated; len(restated) > 0 {
 		t.checkpoints.restated = nil
-		t.owner.AppendRecord(encodeAges(restated, t.tileTime.advance(t.clock)), func(error) {})
+		t.owner.AppendRecord(encodeAges(restated, t.advanceTileTime()), func(error) {})
 	}
 }

@@ -37,6 +37,8 @@ type Owner interface {
 	GetTTLStart(*topology.Field) uint64
 	// MeasureClockLead is that of replication.Host, for the owner of the tile that writes strip with origin.
 	MeasureClockLead(strip *section.Strip, origin cell.TileID, lag int64) (lead int64, measuredAt time.Duration)
+	// TakeClockGain is that of replication.Owner.
+	TakeClockGain() time.Duration
 	// LocateWriter checks which node owns that tile.
 	LocateWriter(strip *section.Strip, origin cell.TileID)
 	// ReportOverdueValue names the first cell for which a strip is not agreed.
@@ -188,7 +190,7 @@ func (t *Tracker) replaceValue(c *section.Cell, version cell.Version) {
 
 // advance takes one step.
 func (t *Tracker) advance() {
-	now := t.tileTime.advance(t.clock)
+	now := t.advanceTileTime()
 	t.stampArrivals(now)
 	hasAppended := false
 	if t.owner.CheckWritable() == nil {
@@ -205,12 +207,16 @@ func (t *Tracker) advance() {
 	case t.expiring != nil || t.lateArrivals != nil:
 		t.timer.Set(t.computeStepTime(0))
 	default:
-		next := t.checkpoints.dueAt
+		next := min(t.checkpoints.dueAt, now+maxGainInterval)
 		if len(t.deadlines) > 0 {
 			next = min(next, t.deadlines[0].deadline)
 		}
 		t.timer.Set(t.computeStepTime(next - now))
 	}
+}
+
+func (t *Tracker) advanceTileTime() time.Duration {
+	return t.tileTime.advance(t.clock, t.owner.TakeClockGain())
 }
 
 // releaseMemory drops what a map and a slice keep after their last element has left.

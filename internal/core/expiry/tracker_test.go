@@ -51,6 +51,8 @@ func (o *testOwner) MeasureClockLead(*section.Strip, cell.TileID, int64) (int64,
 	return 0, o.Clock.Now
 }
 
+func (o *testOwner) TakeClockGain() time.Duration { return 0 }
+
 func (o *testOwner) LocateWriter(*section.Strip, cell.TileID) {}
 
 func (o *testOwner) GetTTLStart(*topology.Field) uint64 { return 0 }

@@ -71,6 +71,7 @@ type backup struct {
 	memory       wire.ReplicaMemory
 	isSuspended  bool
 	announcement announcement
+	gain         backupGain
 
 	// isDue makes the next Flush send an append even if it is empty or the replica is the secondary.
 	// isBlocked and isLazy mark its membership in the lists of its contact.
@@ -115,7 +116,7 @@ func (o *Owner) newBackup(c *contact) *backup {
 	b := &backup{contact: c, owner: o, unansweredSince: o.host.Clock.Now}
 	b.markDue()
 	b.nonce, b.pacing.flow.HandleGrant = o.log.header.GetMember(c.node.ID).Nonce, o.log.markDirty
-	b.pacing.firstEnd = o.log.log.end
+	b.pacing.firstEnd, b.gain.seen = o.log.log.end, c.clockGain.total
 	if c.isLost {
 		b.progress = backupSilent
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// clockProbeInterval limits the probes that only measure a lead. It is maxClockLeadAge/2 on an overloaded path.
+	// clockProbeInterval limits the probes that only measure a lead or a clockGain. It is maxClockLeadAge/2 on an overloaded path.
 	clockProbeInterval = time.Second
 	// maxClockLeadAge bounds the time for which a lead outlasts the correction of a clock.
 	maxClockLeadAge = time.Minute
@@ -33,13 +33,7 @@ func (h *Host) MeasureClockLead(node topology.NodeID, lag int64) (lead int64, me
 	if c == nil {
 		return 0, now
 	}
-	interval := clockProbeInterval
-	if c.peer.IsPathOverloaded() {
-		interval = maxClockLeadAge / 2
-	}
-	if c.clockLead.probeTime == 0 || now-time.Duration(c.clockLead.probeTime) >= interval {
-		c.clockLead.probeTime = c.sendUntrackedProbe()
-	}
+	c.probeClockIfDue()
 	if c.clockLead.measuredAt == 0 || now-c.clockLead.confirmedAt > maxClockLeadAge {
 		return 0, 0
 	}
@@ -47,6 +41,16 @@ func (h *Host) MeasureClockLead(node topology.NodeID, lag int64) (lead int64, me
 		c.clockLead.confirmedAt = now
 	}
 	return c.clockLead.microseconds, c.clockLead.measuredAt
+}
+
+func (c *contact) probeClockIfDue() {
+	interval := clockProbeInterval
+	if c.peer.IsPathOverloaded() {
+		interval = maxClockLeadAge / 2
+	}
+	if c.clockLead.probeTime == 0 || c.host.Clock.Now-time.Duration(c.clockLead.probeTime) >= interval {
+		c.clockLead.probeTime = c.sendUntrackedProbe()
+	}
 }
 
 // recordClockLead assumes that the node read its clock when the probe left.

@@ -48,6 +48,7 @@ type contact struct {
 	wallClock   uint64
 	wallClockAt time.Duration
 	clockLead   clockLead
+	clockGain   clockGain
 	// baselineProbeTime is that of the last probe that was sent only to renew baseline.
 	baseline          baseline
 	baselineProbeTime uint64

@@ -56,6 +56,7 @@ func (s sender) handleProbeReply(body []byte) error {
 	}
 	s.observeClock(&reply)
 	s.recordClockLead(&reply)
+	s.recordClockGain(&reply)
 	if reply.RequestTime == s.baselineProbeTime || reply.RequestTime == s.clockLead.probeTime {
 		// Its grant would shift the heartbeat of this node away from those of the others.
 		return nil

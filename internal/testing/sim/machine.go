@@ -35,9 +35,11 @@ type Machine struct {
 	// lostTime and gainedTime are the results of measureExcessDrift at rateChangedAt.
 	lostTime, gainedTime time.Duration
 	// The wall clock follows clockRate while isSlewed is set. slewGain is the result of measureSlew at rateChangedAt.
-	isSlewed    bool
-	slewGain    time.Duration
-	transmitEnd time.Duration
+	isSlewed bool
+	// isOscillatorWrong hides that slew from measureSlew.
+	isOscillatorWrong bool
+	slewGain          time.Duration
+	transmitEnd       time.Duration
 	// HasHadWrongClock reports that one of the two clocks has ever differed from the true time.
 	HasHadWrongClock bool
 }
@@ -87,7 +89,12 @@ func (m *Machine) getPendingSlew() time.Duration {
 }
 
 // measureSlew implements node.Config.MeasureSlew.
-func (m *Machine) measureSlew() time.Duration { return m.slewGain + max(m.getPendingSlew(), 0) }
+func (m *Machine) measureSlew() time.Duration {
+	if m.isOscillatorWrong {
+		return m.slewGain
+	}
+	return m.slewGain + max(m.getPendingSlew(), 0)
+}
 
 // rebaseClocks moves rateChangedAt to the present, and changes no reading.
 func (m *Machine) rebaseClocks() {
@@ -105,6 +112,12 @@ func (m *Machine) SlewClocks(rate float64) {
 	m.rebaseClocks()
 	m.cluster.Tracef(m.Name, "wall clock follows the monotonic clock")
 	m.isSlewed = true
+}
+
+// SetOscillatorRate is SlewClocks for the oscillator too, as on a machine without a time daemon.
+func (m *Machine) SetOscillatorRate(rate float64) {
+	m.SlewClocks(rate)
+	m.isOscillatorWrong = true
 }
 
 // MaxSlew is the largest error of a monotonic clock's rate under which leases must hold.
@@ -126,7 +139,7 @@ func (m *Machine) SetClockRate(rate float64) {
 		m.tooFastUntil = m.cluster.now
 	}
 	m.rebaseClocks()
-	m.clockRate, m.isSlewed, m.HasHadWrongClock = rate, false, true
+	m.clockRate, m.isSlewed, m.isOscillatorWrong, m.HasHadWrongClock = rate, false, false, true
 	for _, n := range m.Nodes {
 		if n.process != nil {
 			n.process.scheduleTimer()

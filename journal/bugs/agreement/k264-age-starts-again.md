@@ -47,7 +47,20 @@ A timestamp over 400 ms in the future now shows such a clock, and the writer's l
 If the clock is corrected or the tile moves, the next values look late until a probe has been answered, and can stay so for their TTL if that probe went to the former owner.
 
 **Still open.** The first value of such a writer in a minute, and a value within a minute of the correction of a slow clock. A first value that is delayed by its clock's lead has the same bytes and arrival time as a timely one from a right clock.
-Only a probe of every writer can tell them apart, and each value of a writer that is out of reach would then unsettle its strip, with right clocks too. `late_first_value` in `test/knownbugs` is expected to fail.
+So has a value after an outage during which the wall clocks have gone back.
+
+**Why no rule ends it.** The remaining tiles get the same messages, disks and clock readings in both histories of each row.
+
+| Right clocks: P8 and the TTL require an agreed, fresh value | Wrong clocks: the value is beyond its TTL |
+|---|---|
+| The writer's tile is cut off just after its value has arrived. | Its clock stepped ahead by a TTL just before the write, and the network held the datagram for that long. |
+| All machines lose power for 5 s. | They lose it for a day, and their wall clocks lose all but 5 s of that. |
+
+No earlier probe shows a step that follows it, and no later one is answered. An age in the message omits the network, and a monotonic clock omits a power cut.
+A rule that is safe in the right column therefore unsettles the left one until each silent value has expired: every overlap of the strip, for a whole TTL, after each cut or restart in a cluster with right clocks.
+That is a loss of P8 for an ordinary fault, to cover a wrong clock together with a delay. Expiry itself stays safe in both columns, since it is never early.
+Probing every writer in advance would cover a constant lead, but no step. It costs a probe for each pair of nodes that share a strip, and was not built.
+`late_first_value` and `clock_goes_back_in_outage` in `test/knownbugs` are expected to fail.
 
 **Cost.** After an outage or a restore, a border with a silent value is unsettled for at most the lost time or the TTL.
 After a failover, a wall clock that is ahead of the writer's has the same effect. A value with a TTL takes 16 bytes more, and 8 more while it is unproved.

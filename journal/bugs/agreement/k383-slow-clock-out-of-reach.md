@@ -11,6 +11,9 @@
 **Rejected.** Keeping the lead for as long as the node is silent would hide a delay after any correction during the cut, which is a wrong answer.
 
 **Still open.** The receiver has no lead: it has never reached the node, or the writer has paused for a minute. It then cannot tell the clock from a delay, and stays unsettled, which is better than the wrong answer of K264.
-A neighbour could pass on its own measurement, which needs another field in the exchanges. That was not tried.
+Two remedies were weighed, and neither was built:
+
+- Trusting a neighbour that has not listed the value as late misses a delay on the last hop, and a relay forwards a broadcast before it has judged it. That is K264 with right clocks.
+- A probe that the neighbours forward to the writer would be as sound as a direct one. It needs a new message and a route through tiles, since the receiver does not know which node reaches the writer. It would end a wait that needs both a wrong clock and a cut link.
 
 **Tests.** `TestLeadOverASlowWriterClockOutlastsACutWhileItsValuesFitIt` and `TestCorrectedWriterClockEndsItsLeadDuringACut`. `unmeasured_clock` in `test/knownbugs` is expected to fail.

@@ -63,12 +63,12 @@ func TestSilentReadingExpiresBesideARefreshedOneUnderWrongClocks(t *testing.T) {
 }
 
 func TestSlewOfBothClocksMakesAnExpiryNeitherEarlyNorLate(t *testing.T) {
-	for _, slewedCount := range []int{1, 3} {
+	for _, slewedCount := range []int{1, 3, 5} {
 		for _, rate := range []float64{1.01, 1 + sim.MaxSlew} {
 			field := sensorField
 			field.TTLMs = new((6 * sensorTTL).Milliseconds())
 			s, a, b, c := startFieldLine(t, field, nil)
-			for _, n := range []*sim.Node{a, b, c}[:slewedCount] {
+			for _, n := range s.Nodes[:slewedCount] {
 				n.Machine.SlewClocks(rate)
 			}
 			write, deadline := s.commit(a, sensorKey), s.getExpiryDeadline()+5*sensorTTL
@@ -77,9 +77,30 @@ func TestSlewOfBothClocksMakesAnExpiryNeitherEarlyNorLate(t *testing.T) {
 	}
 }
 
+// K450. The backups of each tile are d and e.
+func TestWrongOscillatorOfOneReplicaMakesAnExpiryNeitherEarlyNorLate(t *testing.T) {
+	for _, name := range []string{"a", "d"} {
+		for _, rate := range []float64{1.01, 1 + sim.MaxSlew, 1 - sim.MaxSlew} {
+			if name == "a" && rate < 1 {
+				continue // A slow owner is late by its error.
+			}
+			field := sensorField
+			field.TTLMs = new((3 * sensorTTL).Milliseconds())
+			s, a, _, _ := startFieldLine(t, field, nil)
+			s.GetNode(name).Machine.SetOscillatorRate(rate)
+			s.RunFor(time.Minute)
+			write, deadline := s.commit(a, privateSensorKey), s.getExpiryDeadline()+2*sensorTTL
+			s.requireExpiredBy(deadline, write, a)
+		}
+	}
+}
+
 func TestWallClockThatKeepsJumpingDoesNotHideAFastMonotonicClock(t *testing.T) {
 	s, a, b, c := startFieldLine(t, sensorField, nil)
-	a.Machine.SetClockRate(1 + sim.MaxSlew)
+	// The backups' clocks must not show the error.
+	for _, name := range []string{"a", "d", "e"} {
+		s.GetNode(name).Machine.SetClockRate(1 + sim.MaxSlew)
+	}
 	write, deadline := s.commit(a, sensorKey), s.getExpiryDeadline()
 	for count := range sensorTTL / (100 * time.Millisecond) {
 		a.Machine.SetWallClock(count*time.Second, false)

@@ -95,7 +95,7 @@ func listVersionRows(status *sheafv1.GetClusterStatusResponse) (rows [][]string)
 		description += "; once no node is outdated, run 'sheaf cluster finalize-upgrade'"
 	}
 	if !version.Cluster(status.ClusterVersion).Supports(version.OrderedAgreement) {
-		description += "; until then, reads of an overlap with a third tile's write are unsettled"
+		description += "; until then, reads of an overlap with a written wide strip are unsettled"
 	}
 	rows = append(rows, []string{"cluster version", description})
 	if len(status.OutdatedNodes) > 0 {

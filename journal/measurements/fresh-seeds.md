@@ -22,5 +22,12 @@ The last four rows came from other runs.
 | 1349530001859 | A node exceeds its memory limit | One message was admitted whatever its size | Fixed |
 | 5274798890262 | An overlap waits for a third tile | K239 | Open |
 
+Two later seeds fail only at the commits that ran them:
+
+| Seed | Commit | Failure | Cause |
+|---|---|---|---|
+| 17995810251046 | a86d1bac | A value is fresh and agreed 2.6 s after its TTL | Its broadcast was withheld for 3.6 s for a missing prefix, and then counted as new. Since 090cf735, every value that joins long after its timestamp is unproved ([K264](../bugs/agreement/k264-age-starts-again.md)) |
+| 17995797770687 | 527505bd | An overlap waits for a third tile | Both sides hold writes of two tiles without an owner, and lack their prefixes. That is the gap of K207; the messages that opened it were not traced |
+
 K211 appeared in none. Three variants that aimed wipes and old copies at the first round trips of two machines did not show it either, in 16,000 runs.
 Nor did the two-machine runs among 60,000 further seeds at df51215c, the commit that listed it. Its seed was not kept, so nothing shows either the bug or its end.

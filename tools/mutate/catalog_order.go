@@ -25,8 +25,8 @@ var orderMutations = []mutation{
 		"TestFinalizationWaitsForTheProofsOfEarlierWrites",
 	},
 	{
-		"agree-without-marks", "A third tile's writes are agreed before the finalization", orderDirectory + "earlier_writes.go",
-		"o.shown.seen != 0 && !isOfOverlap", "false && !isOfOverlap",
+		"agree-without-marks", "Writes to a wide strip are agreed before the finalization", orderDirectory + "earlier_writes.go",
+		"return o.shown.seen != 0", "return false",
 		"TestPartOfARequestIsNotAgreedBeforeTheFinalization",
 	},
 	{

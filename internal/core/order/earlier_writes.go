@@ -9,7 +9,7 @@ import (
 )
 
 // Writes from before the finalization or from a snapshot have no sequence. Until the finalization begins, nothing shows whether
-// a tile holds a third tile's requests whole, so no view with such a write is reported as agreed. Afterwards the write is a gap
+// a view of a wide strip holds whole requests, so none with such a write is reported as agreed. Afterwards the write is a gap
 // until its origin's proof arrives.
 
 // Enforce makes gaps unsettle the tile's overlaps. It must run together with EnableWideStrips.
@@ -19,18 +19,15 @@ func (t *Tracker) Enforce() {
 	}
 }
 
-// HasUnorderedWrites reports that a round of overlap which began at beganAt may have agreed on a part of a third tile's requests.
+// HasUnorderedWrites reports that a round of overlap which began at beganAt may have agreed on a part of some tile's requests to a
+// wide strip. That includes the tile's own, which a neighbour can get by broadcasts and return in its reply.
 func (t *Tracker) HasUnorderedWrites(overlap *topology.LocalOverlap, beganAt time.Duration) bool {
 	if t.isEnforced && beganAt >= t.enforcedAt {
 		return false
 	}
 	return slices.ContainsFunc(overlap.Strips, func(strip *topology.LocalStrip) bool {
 		s := t.strips[strip.Index]
-		return s != nil && IsWide(s.cells) && slices.ContainsFunc(s.origins, func(o *originState) bool {
-			member := s.cells.FindOrigin(o.id)
-			isOfOverlap := o == s.own || member != nil && !member.IsFormer() && member.Tile == overlap.NeighbourID
-			return o.shown.seen != 0 && !isOfOverlap
-		})
+		return s != nil && IsWide(s.cells) && slices.ContainsFunc(s.origins, func(o *originState) bool { return o.shown.seen != 0 })
 	})
 }
 

@@ -47,7 +47,7 @@ A timestamp over 400 ms in the future now shows such a clock, and the writer's l
 If the clock is corrected or the tile moves, the next values look late until a probe has been answered, and can stay so for their TTL if that probe went to the former owner.
 
 **Still open.** The first value of such a writer in a minute, and a value within a minute of the correction of a slow clock. A first value that is delayed by its clock's lead has the same bytes and arrival time as a timely one from a right clock.
-So has a value after an outage during which the wall clocks have gone back.
+So has a value after an outage during which the wall clocks have gone back. By reading only, a measured lead also hides a delay if the timestamp did not come from the slow clock, because it was raised above another tile's write or the tile has moved.
 
 **Why no rule ends it.** The remaining tiles get the same messages, disks and clock readings in both histories of each row.
 

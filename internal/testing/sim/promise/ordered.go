@@ -67,16 +67,13 @@ func (c *Checker) isOrderedSince(start time.Duration) bool {
 }
 
 // IsUnsettledByUnorderedWrites reports that P3(d) permits the answer of a read of an overlap that began at start: the upgrade from
-// version.Lowest was not finalized, and a third tile has written one of the overlap's wide strips.
+// version.Lowest was not finalized, and one of the overlap's wide strips has been written.
 func (c *Checker) IsUnsettledByUnorderedWrites(read *Read, start time.Duration) bool {
 	if read.Err != nil || read.Reason != agreement.ReasonBacklog || c.isOrderedSince(start) {
 		return false
 	}
-	overlap := read.Overlap
-	return slices.ContainsFunc(c.listKeys(overlap.Strips), func(history *keyHistory) bool {
-		own, neighbour := history.getOrigin(overlap.Tile, overlap.Tile.ID), history.getOrigin(overlap.Tile, overlap.NeighbourID)
-		return overlap.Tile.StripsByName[trimQualifier(history.Strip)].IsWide() &&
-			slices.ContainsFunc(history.writes, func(write *Write) bool { return write.origin != own && write.origin != neighbour })
+	return slices.ContainsFunc(c.listKeys(read.Overlap.Strips), func(history *keyHistory) bool {
+		return read.Overlap.Tile.StripsByName[trimQualifier(history.Strip)].IsWide() && len(history.writes) > 0
 	})
 }
 

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
 // beginFinalizationWithoutWriter returns a command that waits, because t1 has written and then lost its links to t2 and t3.
@@ -31,16 +33,34 @@ func TestPartOfARequestIsNotAgreedBeforeTheFinalization(t *testing.T) {
 	s := startJunction(t, makeThreeTileFile(1), version.Lowest, useScarceBudgets)
 	s.checker.StartWatch("t2")
 	s.checker.StartWatch("t3")
-	s.commitKeys("t2", "line", "second", 1)
-	s.commitKeys("t3", "line", "third", 1)
-	s.requireAgreedCount(2)
+	s.requireAgreedCount(0)
 	s.cutOffFirstTile()
 	s.requireGap()
 	s.failOver()
 	s.requireGap()
 	s.requireConvergence()
 	s.finalizeUpgrade()
-	s.requireAgreedCount(partedKeyCount + 2)
+	s.requireAgreedCount(partedKeyCount)
+}
+
+// K266: the reply to a round that preceded both writes has only the second, from its broadcast.
+func TestOwnWriteIsNotAgreedWithoutAnEarlierOneBeforeTheFinalization(t *testing.T) {
+	s := startJunction(t, makeThreeTileFile(1), version.Lowest, nil)
+	s.requireAgreedCount(0)
+	reader, neighbour := s.GetNode("g"), s.GetNode("d")
+	round := intercept[wire.Exchange](s.scenario, reader, neighbour)
+	read := s.checker.ReadOverlap(promise.OverlapQuery{Tile: "t3", Overlap: "t2-t3", Timeout: time.Second}, nil)
+	s.waitUntil("the round to leave", round.hasMatched)
+	request := round.packets[0]
+	lost := intercept(s.scenario, reader, nil, isBroadcastOfWrites)
+	s.commitKeys("t3", "line", "first", 1)
+	s.waitUntil("the first broadcast to be lost", lost.hasMatched)
+	s.remove(lost)
+	s.commitKeys("t3", "line", "second", 1)
+	s.waitUntil("t2 to learn a write", func() bool { return s.countCells("t2") > 0 })
+	s.require(s.countCells("t2") == 1, "t2 to lack the first write")
+	s.Network.Deliver(request)
+	s.require(s.awaitRead(read).Status != node.StatusAgreed, "an unsettled read")
 }
 
 // K206: t2-t3 was unsettled from the finalization until t1 returned.

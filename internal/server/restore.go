@@ -90,6 +90,10 @@ func (s *restoreService) runStep(ctx context.Context, request *sheafv1.StepResto
 		},
 		PreviousAttempt: request.PreviousAttempt, BaseRevision: request.BaseRevision,
 	}
+	for _, earlier := range request.EarlierReplacedClusters {
+		step.Next.EarlierReplaced = append(step.Next.EarlierReplaced,
+			clusterstate.ReplacedCluster{Origin: earlier.Origin, PeerAddresses: earlier.PeerAddresses})
+	}
 	if _, err := s.getCommittedState(ctx); err != nil {
 		return err
 	}

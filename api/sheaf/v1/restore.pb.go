@@ -127,8 +127,10 @@ type StepRestoreRequest struct {
 	// The cluster whose nodes must stop serving, or 0, and where some of them may run. Only the last step has them.
 	ReplacedOrigin        uint64   `protobuf:"fixed64,8,opt,name=replaced_origin,json=replacedOrigin,proto3" json:"replaced_origin,omitempty"`
 	ReplacedPeerAddresses []string `protobuf:"bytes,9,rep,name=replaced_peer_addresses,json=replacedPeerAddresses,proto3" json:"replaced_peer_addresses,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The clusters that the saved one has replaced, the latest first. They count only beside replaced_origin.
+	EarlierReplacedClusters []*ReplacedCluster `protobuf:"bytes,10,rep,name=earlier_replaced_clusters,json=earlierReplacedClusters,proto3" json:"earlier_replaced_clusters,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *StepRestoreRequest) Reset() {
@@ -224,6 +226,66 @@ func (x *StepRestoreRequest) GetReplacedPeerAddresses() []string {
 	return nil
 }
 
+func (x *StepRestoreRequest) GetEarlierReplacedClusters() []*ReplacedCluster {
+	if x != nil {
+		return x.EarlierReplacedClusters
+	}
+	return nil
+}
+
+// ReplacedCluster is a cluster whose nodes must stop serving.
+type ReplacedCluster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	PeerAddresses []string               `protobuf:"bytes,2,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplacedCluster) Reset() {
+	*x = ReplacedCluster{}
+	mi := &file_sheaf_v1_restore_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedCluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedCluster) ProtoMessage() {}
+
+func (x *ReplacedCluster) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_restore_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedCluster.ProtoReflect.Descriptor instead.
+func (*ReplacedCluster) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_restore_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplacedCluster) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *ReplacedCluster) GetPeerAddresses() []string {
+	if x != nil {
+		return x.PeerAddresses
+	}
+	return nil
+}
+
 type StepRestoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Progress      *CommandProgress       `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
@@ -233,7 +295,7 @@ type StepRestoreResponse struct {
 
 func (x *StepRestoreResponse) Reset() {
 	*x = StepRestoreResponse{}
-	mi := &file_sheaf_v1_restore_proto_msgTypes[3]
+	mi := &file_sheaf_v1_restore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +307,7 @@ func (x *StepRestoreResponse) String() string {
 func (*StepRestoreResponse) ProtoMessage() {}
 
 func (x *StepRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_restore_proto_msgTypes[3]
+	mi := &file_sheaf_v1_restore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +320,7 @@ func (x *StepRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRestoreResponse.ProtoReflect.Descriptor instead.
 func (*StepRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_restore_proto_rawDescGZIP(), []int{3}
+	return file_sheaf_v1_restore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StepRestoreResponse) GetProgress() *CommandProgress {
@@ -282,7 +344,7 @@ type RestoreTileRequest struct {
 
 func (x *RestoreTileRequest) Reset() {
 	*x = RestoreTileRequest{}
-	mi := &file_sheaf_v1_restore_proto_msgTypes[4]
+	mi := &file_sheaf_v1_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +356,7 @@ func (x *RestoreTileRequest) String() string {
 func (*RestoreTileRequest) ProtoMessage() {}
 
 func (x *RestoreTileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_restore_proto_msgTypes[4]
+	mi := &file_sheaf_v1_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +369,7 @@ func (x *RestoreTileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTileRequest.ProtoReflect.Descriptor instead.
 func (*RestoreTileRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_restore_proto_rawDescGZIP(), []int{4}
+	return file_sheaf_v1_restore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreTileRequest) GetTileId() uint64 {
@@ -350,7 +412,7 @@ type RestorePart struct {
 
 func (x *RestorePart) Reset() {
 	*x = RestorePart{}
-	mi := &file_sheaf_v1_restore_proto_msgTypes[5]
+	mi := &file_sheaf_v1_restore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +424,7 @@ func (x *RestorePart) String() string {
 func (*RestorePart) ProtoMessage() {}
 
 func (x *RestorePart) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_restore_proto_msgTypes[5]
+	mi := &file_sheaf_v1_restore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +437,7 @@ func (x *RestorePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePart.ProtoReflect.Descriptor instead.
 func (*RestorePart) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_restore_proto_rawDescGZIP(), []int{5}
+	return file_sheaf_v1_restore_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestorePart) GetIndex() uint64 {
@@ -411,7 +473,7 @@ type RestoreTileResponse struct {
 
 func (x *RestoreTileResponse) Reset() {
 	*x = RestoreTileResponse{}
-	mi := &file_sheaf_v1_restore_proto_msgTypes[6]
+	mi := &file_sheaf_v1_restore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +485,7 @@ func (x *RestoreTileResponse) String() string {
 func (*RestoreTileResponse) ProtoMessage() {}
 
 func (x *RestoreTileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_restore_proto_msgTypes[6]
+	mi := &file_sheaf_v1_restore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +498,7 @@ func (x *RestoreTileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTileResponse.ProtoReflect.Descriptor instead.
 func (*RestoreTileResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_restore_proto_rawDescGZIP(), []int{6}
+	return file_sheaf_v1_restore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreTileResponse) GetIsClosed() bool {
@@ -461,7 +523,7 @@ const file_sheaf_v1_restore_proto_rawDesc = "" +
 	"\x17GetRestoreTargetRequest\x122\n" +
 	"\x15include_cluster_state\x18\x01 \x01(\bR\x13includeClusterState\"?\n" +
 	"\x18GetRestoreTargetResponse\x12#\n" +
-	"\rcluster_state\x18\x01 \x01(\fR\fclusterState\"\xd5\x02\n" +
+	"\rcluster_state\x18\x01 \x01(\fR\fclusterState\"\xac\x03\n" +
 	"\x12StepRestoreRequest\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\rR\x05phase\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12)\n" +
@@ -472,7 +534,12 @@ const file_sheaf_v1_restore_proto_rawDesc = "" +
 	"fileDigest\x12\x18\n" +
 	"\alineage\x18\a \x01(\fR\alineage\x12'\n" +
 	"\x0freplaced_origin\x18\b \x01(\x06R\x0ereplacedOrigin\x126\n" +
-	"\x17replaced_peer_addresses\x18\t \x03(\tR\x15replacedPeerAddresses\"L\n" +
+	"\x17replaced_peer_addresses\x18\t \x03(\tR\x15replacedPeerAddresses\x12U\n" +
+	"\x19earlier_replaced_clusters\x18\n" +
+	" \x03(\v2\x19.sheaf.v1.ReplacedClusterR\x17earlierReplacedClusters\"P\n" +
+	"\x0fReplacedCluster\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12%\n" +
+	"\x0epeer_addresses\x18\x02 \x03(\tR\rpeerAddresses\"L\n" +
 	"\x13StepRestoreResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\"\x8e\x01\n" +
 	"\x12RestoreTileRequest\x12\x17\n" +
@@ -505,31 +572,33 @@ func file_sheaf_v1_restore_proto_rawDescGZIP() []byte {
 	return file_sheaf_v1_restore_proto_rawDescData
 }
 
-var file_sheaf_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_sheaf_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_sheaf_v1_restore_proto_goTypes = []any{
 	(*GetRestoreTargetRequest)(nil),  // 0: sheaf.v1.GetRestoreTargetRequest
 	(*GetRestoreTargetResponse)(nil), // 1: sheaf.v1.GetRestoreTargetResponse
 	(*StepRestoreRequest)(nil),       // 2: sheaf.v1.StepRestoreRequest
-	(*StepRestoreResponse)(nil),      // 3: sheaf.v1.StepRestoreResponse
-	(*RestoreTileRequest)(nil),       // 4: sheaf.v1.RestoreTileRequest
-	(*RestorePart)(nil),              // 5: sheaf.v1.RestorePart
-	(*RestoreTileResponse)(nil),      // 6: sheaf.v1.RestoreTileResponse
-	(*CommandProgress)(nil),          // 7: sheaf.v1.CommandProgress
+	(*ReplacedCluster)(nil),          // 3: sheaf.v1.ReplacedCluster
+	(*StepRestoreResponse)(nil),      // 4: sheaf.v1.StepRestoreResponse
+	(*RestoreTileRequest)(nil),       // 5: sheaf.v1.RestoreTileRequest
+	(*RestorePart)(nil),              // 6: sheaf.v1.RestorePart
+	(*RestoreTileResponse)(nil),      // 7: sheaf.v1.RestoreTileResponse
+	(*CommandProgress)(nil),          // 8: sheaf.v1.CommandProgress
 }
 var file_sheaf_v1_restore_proto_depIdxs = []int32{
-	7, // 0: sheaf.v1.StepRestoreResponse.progress:type_name -> sheaf.v1.CommandProgress
-	5, // 1: sheaf.v1.RestoreTileRequest.part:type_name -> sheaf.v1.RestorePart
-	0, // 2: sheaf.v1.RestoreService.GetRestoreTarget:input_type -> sheaf.v1.GetRestoreTargetRequest
-	2, // 3: sheaf.v1.RestoreService.StepRestore:input_type -> sheaf.v1.StepRestoreRequest
-	4, // 4: sheaf.v1.RestoreService.RestoreTile:input_type -> sheaf.v1.RestoreTileRequest
-	1, // 5: sheaf.v1.RestoreService.GetRestoreTarget:output_type -> sheaf.v1.GetRestoreTargetResponse
-	3, // 6: sheaf.v1.RestoreService.StepRestore:output_type -> sheaf.v1.StepRestoreResponse
-	6, // 7: sheaf.v1.RestoreService.RestoreTile:output_type -> sheaf.v1.RestoreTileResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: sheaf.v1.StepRestoreRequest.earlier_replaced_clusters:type_name -> sheaf.v1.ReplacedCluster
+	8, // 1: sheaf.v1.StepRestoreResponse.progress:type_name -> sheaf.v1.CommandProgress
+	6, // 2: sheaf.v1.RestoreTileRequest.part:type_name -> sheaf.v1.RestorePart
+	0, // 3: sheaf.v1.RestoreService.GetRestoreTarget:input_type -> sheaf.v1.GetRestoreTargetRequest
+	2, // 4: sheaf.v1.RestoreService.StepRestore:input_type -> sheaf.v1.StepRestoreRequest
+	5, // 5: sheaf.v1.RestoreService.RestoreTile:input_type -> sheaf.v1.RestoreTileRequest
+	1, // 6: sheaf.v1.RestoreService.GetRestoreTarget:output_type -> sheaf.v1.GetRestoreTargetResponse
+	4, // 7: sheaf.v1.RestoreService.StepRestore:output_type -> sheaf.v1.StepRestoreResponse
+	7, // 8: sheaf.v1.RestoreService.RestoreTile:output_type -> sheaf.v1.RestoreTileResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_restore_proto_init() }
@@ -544,7 +613,7 @@ func file_sheaf_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_restore_proto_rawDesc), len(file_sheaf_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

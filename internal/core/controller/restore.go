@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -100,17 +101,26 @@ func (c *Controller) examineRestore(step *RestoreStep) (next *clusterstate.State
 }
 
 func checkReplacedCluster(state *clusterstate.State, next *clusterstate.Restore) error {
-	switch replaced := &next.Replaced; {
-	case replaced.Origin == 0:
-		return nil
-	case replaced.Origin == state.Origin:
-		return fmt.Errorf("the replaced cluster is %s, expected another than this one", topology.FormatIdentity(replaced.Origin))
-	case next.Phase != clusterstate.RestoreComplete || len(replaced.PeerAddresses) > clusterstate.MaxReplacedAddressCount:
-		return fmt.Errorf("the replaced cluster has %d addresses in phase %d, expected at most %d in phase %d",
-			len(replaced.PeerAddresses), next.Phase, clusterstate.MaxReplacedAddressCount, clusterstate.RestoreComplete)
-	default:
+	for _, replaced := range next.ListReplacedClusters() {
+		if replaced.Origin == state.Origin {
+			return fmt.Errorf("the replaced cluster is %s, expected another than this one", topology.FormatIdentity(replaced.Origin))
+		}
+		if next.Phase != clusterstate.RestoreComplete || len(replaced.PeerAddresses) > clusterstate.MaxReplacedAddressCount {
+			return fmt.Errorf("the replaced cluster has %d addresses in phase %d, expected at most %d in phase %d",
+				len(replaced.PeerAddresses), next.Phase, clusterstate.MaxReplacedAddressCount, clusterstate.RestoreComplete)
+		}
+	}
+	lacksOrigin := func(replaced clusterstate.ReplacedCluster) bool { return replaced.Origin == 0 }
+	switch count := len(next.EarlierReplaced); {
+	case count > clusterstate.MaxEarlierReplacedCount || count > 0 && lacksOrigin(next.Replaced) || slices.ContainsFunc(next.EarlierReplaced, lacksOrigin):
+		return fmt.Errorf("%d earlier clusters are replaced, expected at most %d, each with an origin and beside the replaced cluster",
+			count, clusterstate.MaxEarlierReplacedCount)
+	case count > 0:
+		return state.ClusterVersion.Require(version.ReplacementChains)
+	case next.Replaced.Origin != 0:
 		return state.ClusterVersion.Require(version.ClusterReplacement)
 	}
+	return nil
 }
 
 // fenceTiles keeps a node that lacks the revision next from owning a tile, once that tile has committed a record with it.

@@ -107,6 +107,8 @@ var (
 	ProcessHistory = Feature{"the history of processes", 7}
 	// DeleteBacklogs is wire.Exchange.OmitsMostlyDeletes.
 	DeleteBacklogs = Feature{"the flag of a backlog of deletes", 7}
+	// ReplacementChains is clusterstate.Restore.EarlierReplaced.
+	ReplacementChains = Feature{"the replacement of earlier clusters", 7}
 	// TTLStarts is topology.Lineage.TTLStarts.
 	TTLStarts = Feature{"the starts of TTLs", 7}
 )

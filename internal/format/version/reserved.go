@@ -49,6 +49,7 @@ var Reservations = []Reservation{
 	{SeparateConfirmations, [...]Range{{104, 107}, {49, 49}, {64, 64}, {36, 37}}, Range{180, 184}},
 	{BusyShares, [...]Range{{120, 120}, {1, 0}, {1, 0}, {1, 0}}, Range{1, 0}},
 	{CursorRevisions, [...]Range{{1, 0}, {1, 0}, {1, 0}, {38, 38}}, Range{1, 0}},
+	{ReplacementChains, [...]Range{{1, 0}, {1, 0}, {1, 0}, {39, 39}}, Range{1, 0}},
 	{OverloadNotices, [...]Range{{121, 122}, {1, 0}, {1, 0}, {1, 0}}, Range{1, 0}},
 	{LagNotices, [...]Range{{108, 109}, {1, 0}, {1, 0}, {1, 0}}, Range{185, 189}},
 	{Relays, [...]Range{{76, 80}, {36, 36}, {50, 50}, {23, 25}}, Range{135, 139}},

@@ -34,6 +34,8 @@ type Restore struct {
 	TileRevision uint64
 	// Replaced is set only with RestoreComplete, so that a restore which fails stops no other cluster.
 	Replaced ReplacedCluster
+	// EarlierReplaced holds those that the saved cluster has replaced, the latest first. It needs Replaced, and version.ReplacementChains.
+	EarlierReplaced []ReplacedCluster
 }
 
 // IsRestoring reports that no tile may serve clients. s may be nil.
@@ -72,7 +74,7 @@ func appendRestore(buffer []byte, s *State) []byte {
 func readRestore(d *codec.Decoder, s *State) {
 	s.Restore = Restore{
 		Phase: RestorePhase(d.ReadUint8()), Attempt: d.ReadFixed(), SourceOrigin: d.ReadFixed(), FileDigest: d.ReadFixed(),
-		TileRevision: d.ReadVarint(), Replaced: s.Restore.Replaced,
+		TileRevision: d.ReadVarint(), Replaced: s.Restore.Replaced, EarlierReplaced: s.Restore.EarlierReplaced,
 	}
 	if s.Restore.Phase > RestoreComplete {
 		d.Fail()

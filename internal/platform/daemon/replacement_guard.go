@@ -39,6 +39,8 @@ const (
 //	replaced node                                                                       stops its state machine, marks its directory
 //	replaced node                           -> some of its own peers                    notice, every passiveInterval
 //
+// The new cluster also notifies those that the saved cluster had replaced, each at the same rate.
+//
 // A replaced node keeps running, also after a restart, to refuse its clients with the reason and to tell the peers that return.
 // It never changes its store again. Nobody acknowledges a notice, so a node that is cut off serves until one arrives.
 // A node that starts cannot ask, since it knows no address of the new cluster, and so listens for a round of notices.
@@ -52,11 +54,17 @@ type replacementGuard struct {
 	replacement atomic.Pointer[transport.Replacement]
 	// These fields belong to run.
 	isMarked bool
-	lookups  map[string]*noticeLookup
-	// nextAddressIndex belongs to selectNextAddresses.
-	nextAddressIndex int
+	lookups  map[noticeLookupKey]*noticeLookup
+	// intervalCount is the number of times that selectNextAddresses has run.
+	intervalCount int
 	// listeningUntil is zero unless the node must wait for notices.
 	listeningUntil time.Time
+}
+
+// noticeLookupKey includes the origin, so that one cluster's notices do not read a lookup that another's have just begun.
+type noticeLookupKey struct {
+	origin   uint64
+	hostPort string
 }
 
 type noticeLookup struct {
@@ -67,7 +75,7 @@ type noticeLookup struct {
 func newReplacementGuard(loop *eventLoop, config *Config) *replacementGuard {
 	return &replacementGuard{
 		loop: loop, logger: config.Node.Logger, dataDirectory: config.DataDirectory, changes: wait.NewSignal(),
-		lookups: map[string]*noticeLookup{},
+		lookups: map[noticeLookupKey]*noticeLookup{},
 	}
 }
 
@@ -136,10 +144,10 @@ func (g *replacementGuard) run(ctx context.Context, endStreams func(cause error)
 			endStreams(errors.New(reason))
 		}
 		g.markDirectory()
-		var hostPorts []string
+		var receivers []clusterstate.ReplacedCluster
 		var delay time.Duration
-		g.loop.call(func() { hostPorts, delay = g.planNotices() })
-		g.sendNotices(ctx, hostPorts)
+		g.loop.call(func() { receivers, delay = g.planNotices() })
+		g.sendNotices(ctx, receivers)
 		var timeout <-chan time.Time
 		if delay != 0 {
 			timeout = time.After(delay)
@@ -166,61 +174,69 @@ func (g *replacementGuard) markDirectory() {
 }
 
 // planNotices runs in the loop. It returns the peer addresses that get a notice now, and the delay until the next call, or 0.
-func (g *replacementGuard) planNotices() (hostPorts []string, delay time.Duration) {
+func (g *replacementGuard) planNotices() (receivers []clusterstate.ReplacedCluster, delay time.Duration) {
 	state, local := g.loop.node.ClusterState(), g.loop.node.Topology()
 	switch {
 	case g.replacement.Load() != nil:
+		own := clusterstate.ReplacedCluster{Origin: local.Origin}
 		for _, index := range rand.Perm(len(local.Nodes)) {
-			if peer := local.Nodes[index]; peer != local.Self && len(hostPorts) < maxPassiveNoticeCount {
-				hostPorts = append(hostPorts, peer.PeerAddress)
+			if peer := local.Nodes[index]; peer != local.Self && len(own.PeerAddresses) < maxPassiveNoticeCount {
+				own.PeerAddresses = append(own.PeerAddresses, peer.PeerAddress)
 			}
 		}
-		return hostPorts, passiveInterval
+		return []clusterstate.ReplacedCluster{own}, passiveInterval
 	case state == nil || state.Restore.Phase == clusterstate.RestoreNone:
 		// The topology changes in each restore.
 		return nil, 0
 	case state.IsRestoring():
 		return nil, restorePollInterval
 	case local.IsPlaced(topology.StateTile):
-		return g.selectNextAddresses(state.Restore.Replaced.PeerAddresses), noticeInterval
+		return g.selectNextAddresses(state.Restore.ListReplacedClusters()), noticeInterval
 	default:
 		return nil, passiveInterval
 	}
 }
 
-// selectNextAddresses returns up to maxNoticeCount of hostPorts, beginning after those of the previous call.
-func (g *replacementGuard) selectNextAddresses(hostPorts []string) (selected []string) {
-	for range min(len(hostPorts), maxNoticeCount) {
-		selected = append(selected, hostPorts[g.nextAddressIndex%len(hostPorts)])
-		g.nextAddressIndex++
+// selectNextAddresses returns each cluster with up to maxNoticeCount of its addresses, beginning after those of the previous call.
+func (g *replacementGuard) selectNextAddresses(clusters []clusterstate.ReplacedCluster) (selected []clusterstate.ReplacedCluster) {
+	for _, cluster := range clusters {
+		part := clusterstate.ReplacedCluster{Origin: cluster.Origin}
+		for offset := range min(len(cluster.PeerAddresses), maxNoticeCount) {
+			part.PeerAddresses = append(part.PeerAddresses, cluster.PeerAddresses[(g.intervalCount*maxNoticeCount+offset)%len(cluster.PeerAddresses)])
+		}
+		selected = append(selected, part)
 	}
+	g.intervalCount++
 	return selected
 }
 
 // sendNotices waits for the lookups, none of which delays the notice to another address.
-func (g *replacementGuard) sendNotices(ctx context.Context, hostPorts []string) {
+func (g *replacementGuard) sendNotices(ctx context.Context, receivers []clusterstate.ReplacedCluster) {
 	ctx, cancel := context.WithTimeout(ctx, noticeLookupTimeout)
 	defer cancel()
 	var group sync.WaitGroup
 	defer group.Wait()
-	send := func(addresses []netip.AddrPort) {
-		g.loop.call(func() { g.loop.transport.SendReplacementNotice(addresses) })
-	}
-	var known []netip.AddrPort
-	for _, hostPort := range slices.Compact(slices.Sorted(slices.Values(hostPorts))) {
-		lookup := g.lookups[hostPort]
-		if lookup != nil && time.Now().Before(lookup.expiresAt) {
-			known = append(known, lookup.addresses...)
-			continue
+	for _, cluster := range receivers {
+		send := func(addresses []netip.AddrPort) {
+			g.loop.call(func() { g.loop.transport.SendReplacementNotice(cluster.Origin, addresses) })
 		}
-		lookup = &noticeLookup{expiresAt: time.Now().Add(noticeLookupLifetime)}
-		g.lookups[hostPort] = lookup
-		group.Go(func() {
-			lookup.addresses, _ = transport.ResolvePeerAddress(ctx, hostPort) // A failure leaves no address.
-			send(lookup.addresses)
-		})
-	}
-	if len(known) > 0 {
-		send(known)
+		var known []netip.AddrPort
+		for _, hostPort := range slices.Compact(slices.Sorted(slices.Values(cluster.PeerAddresses))) {
+			key := noticeLookupKey{cluster.Origin, hostPort}
+			lookup := g.lookups[key]
+			if lookup != nil && time.Now().Before(lookup.expiresAt) {
+				known = append(known, lookup.addresses...)
+				continue
+			}
+			lookup = &noticeLookup{expiresAt: time.Now().Add(noticeLookupLifetime)}
+			g.lookups[key] = lookup
+			group.Go(func() {
+				lookup.addresses, _ = transport.ResolvePeerAddress(ctx, hostPort) // A failure leaves no address.
+				send(lookup.addresses)
+			})
+		}
+		if len(known) > 0 {
+			send(known)
+		}
 	}
 }

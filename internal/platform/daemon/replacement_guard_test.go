@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 )
 
 func TestNoticesReachEveryAddressInTurn(t *testing.T) {
@@ -14,7 +16,8 @@ func TestNoticesReachEveryAddressInTurn(t *testing.T) {
 	}
 	guard := new(replacementGuard)
 	for range 3 {
-		selected = append(selected, guard.selectNextAddresses(hostPorts)...)
+		parts := guard.selectNextAddresses([]clusterstate.ReplacedCluster{{Origin: 1, PeerAddresses: hostPorts[:1]}, {Origin: 2, PeerAddresses: hostPorts}})
+		selected = append(selected, parts[1].PeerAddresses...)
 	}
 	if len(selected) != 3*maxNoticeCount || !slices.Equal(selected[:len(hostPorts)], hostPorts) {
 		t.Errorf("three intervals select %q, expected %d addresses that begin with %q", selected, 3*maxNoticeCount, hostPorts)

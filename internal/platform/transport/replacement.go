@@ -49,10 +49,11 @@ func (t *Transport) OnReplaced(handle func(Replacement)) { t.endpoint.onReplaced
 // SetReplaced has the effect of a notice that has arrived, except that it calls no handler.
 func (t *Transport) SetReplaced(replacement Replacement) { t.endpoint.ownReplacement = replacement }
 
-// SendReplacementNotice queues the notice that this node gives, if any, for the next Send. The caller limits its rate.
-func (t *Transport) SendReplacementNotice(destinations []netip.AddrPort) {
+// SendReplacementNotice queues a notice for the cluster of replacedOrigin for the next Send. A replaced node gives only that for its own
+// cluster. The caller limits the rate.
+func (t *Transport) SendReplacementNotice(replacedOrigin uint64, destinations []netip.AddrPort) {
 	for _, destination := range destinations {
-		t.endpoint.pushNotice(destination)
+		t.endpoint.pushNotice(replacedOrigin, destination)
 	}
 }
 
@@ -75,14 +76,14 @@ func (e *endpoint) getReplacedOrigin() uint64 {
 // sendNotice is pushNotice within noticesPerSecond.
 func (e *endpoint) sendNotice(destination netip.AddrPort) {
 	if e.noticeLimiter.AllowN(e.now, 1) {
-		e.pushNotice(destination)
+		e.pushNotice(e.getReplacedOrigin(), destination)
 	}
 }
 
-func (e *endpoint) pushNotice(destination netip.AddrPort) {
+func (e *endpoint) pushNotice(replacedOrigin uint64, destination netip.AddrPort) {
 	replacement := e.ownReplacement
 	if !e.isReplaced() {
-		replacement = Replacement{ReplacedOrigin: e.getReplacedOrigin(), NewOrigin: e.topology.Origin}
+		replacement = Replacement{ReplacedOrigin: replacedOrigin, NewOrigin: e.topology.Origin}
 	}
 	if replacement.ReplacedOrigin == 0 {
 		return

@@ -81,7 +81,7 @@ func TestNoticeNeedsTheClusterKey(t *testing.T) {
 func TestUnrequestedNoticeIsSentBeyondTheLimitOfAnswers(t *testing.T) {
 	n := newReplacementNetwork(t, replacedOrigin)
 	n.endpoints[0].noticeLimiter.SetBurst(0)
-	(&Transport{endpoint: n.endpoints[0]}).SendReplacementNotice([]netip.AddrPort{n.addresses[1]})
+	(&Transport{endpoint: n.endpoints[0]}).SendReplacementNotice(n.endpoints[0].getReplacedOrigin(), []netip.AddrPort{n.addresses[1]})
 	n.collectPackets(0)
 	n.expectNotice(true)
 }

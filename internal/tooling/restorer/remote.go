@@ -114,6 +114,10 @@ func (c *RemoteCluster) RunStep(ctx context.Context, step controller.RestoreStep
 		PreviousAttempt: step.PreviousAttempt, BaseRevision: step.BaseRevision,
 		ReplacedOrigin: step.Next.Replaced.Origin, ReplacedPeerAddresses: step.Next.Replaced.PeerAddresses,
 	}
+	for _, earlier := range step.Next.EarlierReplaced {
+		request.EarlierReplacedClusters = append(request.EarlierReplacedClusters,
+			&sheafv1.ReplacedCluster{Origin: earlier.Origin, PeerAddresses: earlier.PeerAddresses})
+	}
 	if lineage != nil {
 		if request.Lineage, err = clusterstate.CompressLineage(*lineage); err != nil {
 			return 0, err

@@ -285,6 +285,10 @@ func (r *run) runStep(ctx context.Context, phase clusterstate.RestorePhase, line
 	}
 	if phase == clusterstate.RestoreComplete && r.options.ReplacedOrigin != 0 {
 		step.Next.Replaced = clusterstate.NewReplacedCluster(r.options.ReplacedOrigin, r.source.Topology)
+		// Only the saved cluster has notified those that it had replaced. Below that version, a refusal here would leave the tiles closed.
+		if earlier := r.source.State.Restore.ListReplacedClusters(); r.state.ClusterVersion.Supports(version.ReplacementChains) {
+			step.Next.EarlierReplaced = earlier[:min(len(earlier), clusterstate.MaxEarlierReplacedCount)]
+		}
 	}
 	r.attempt = r.options.Attempt
 	return r.callController(ctx, func() (err error) {

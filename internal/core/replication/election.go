@@ -250,16 +250,17 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 		l.drop()
 		return nil
 	}
-	if l.owner != nil && max(answer.Log.Header.Epoch.Number, answer.MinEpoch) > l.header.Epoch.Number {
+	switch e := l.election; {
+	case l.owner != nil && max(answer.Log.Header.Epoch.Number, answer.MinEpoch) > l.header.Epoch.Number:
 		l.stepDown()
-	} else if e := l.election; e != nil && e.round == answer.Round && e.round != 0 {
+	case e != nil && e.round == answer.Round && e.round != 0:
 		e.handleAnswer(from, answer)
-	} else if l.owner != nil && answer.Fence.Number > l.header.Epoch.Number {
+	case l.owner != nil && answer.Fence.Number > l.header.Epoch.Number:
 		l.owner.isOutranked = true
 		l.owner.review()
-	} else if answer.Round == diskCheckRound && !l.diskCheck.isPassed {
+	case answer.Round == diskCheckRound && !l.diskCheck.isPassed:
 		l.diskCheck.ballot.SetVote(quorum.Vote{Process: from.getProcess(), Answer: answer})
-	} else if answer.Round == leaderCheckRound && l.leader.contact == from.contact && !answer.IsOwner {
+	case answer.Round == leaderCheckRound && l.leader.contact == from.contact && !answer.IsOwner:
 		l.loseLeader()
 	}
 	return nil

@@ -241,6 +241,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k383-slow-clock-out-of-reach](bugs/agreement/k383-slow-clock-out-of-reach.md): K383: a slow clock out of reach unsettled healthy strips
 - [k411-backlogs-unsettle-idle-overlap](bugs/agreement/k411-backlogs-unsettle-idle-overlap.md): K411: backlogs of watched overlaps unsettled an idle one
 - [k422-pause-looks-like-clock-offset](bugs/agreement/k422-pause-looks-like-clock-offset.md): K422: a pause made the node's wall clock lag for one iteration
+- [k450-fast-oscillator](bugs/agreement/k450-fast-oscillator.md): K450: a fast oscillator expired a value early
 - [k58-open-strip-of-absent-neighbour](bugs/agreement/k58-open-strip-of-absent-neighbour.md): K58: a third tile unsettled a healthy border after a failover
 - [k92-refusals-after-heal](bugs/agreement/k92-refusals-after-heal.md): K92: writes are still refused just after a heal
 - [relayed-cell-shown-early](bugs/agreement/relayed-cell-shown-early.md): A slow node showed a third tile's write before its commit
@@ -531,6 +532,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k358-machines-without-a-notice](bugs/restored-directories/k358-machines-without-a-notice.md): K358: `--replace` notified only 32 machines
 - [k409-nodes-without-a-notice](bugs/restored-directories/k409-nodes-without-a-notice.md): K409: `--replace` notified one node of each machine
 - [k416-copy-from-before-a-move](bugs/restored-directories/k416-copy-from-before-a-move.md): K416: a copy from before a move left its tile waiting, with a false reason
+- [k441-second-restore-forgets-replaced-cluster](bugs/restored-directories/k441-second-restore-forgets-replaced-cluster.md): K441: a second restore forgot the first replaced cluster
 - [k442-clock-orders-two-restores](bugs/restored-directories/k442-clock-orders-two-restores.md): K442: one node that had run on stopped a restored cluster
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312

@@ -55,6 +55,16 @@ func (v *View) Join(updates []Update) View {
 	return joined
 }
 
+// HasJoinedCells reports that Join has changed a cell of strip.
+func (v *View) HasJoinedCells(strip *Strip) bool {
+	for c := range v.overlay {
+		if c.Strip == strip {
+			return true
+		}
+	}
+	return false
+}
+
 // GetRegister returns the content of c in the view.
 func (v *View) GetRegister(c *Cell) cell.Register {
 	if register, isOverlaid := v.overlay[c]; isOverlaid {

@@ -87,7 +87,8 @@ func (c *coveredStrip) appendPresentMarks(marks []coverage.Mark) []coverage.Mark
 
 func (c *coveredStrip) summarizeAgreedView(version uint64, view *section.View, groups order.Groups) {
 	index := slices.IndexFunc(c.sent[:], func(sent sentSummary) bool { return sent.isValid && sent.sequence == view.Sequence })
-	if index < 0 {
+	// A neighbour that has not begun the finalization sends cells without marks.
+	if index < 0 || len(groups.Find(c.strip)) == 0 && view.HasJoinedCells(c.strip) {
 		return
 	}
 	c.agreed.marks = append(c.agreed.marks[:0], c.sent[index].marks...)

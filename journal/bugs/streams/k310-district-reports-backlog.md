@@ -36,6 +36,9 @@ With the first cause alone removed, expiring values kept the sites' overlaps wit
 An uncovered heartbeat is repeated, but an uncovered event with a border's cells is sent as unsettled, and agreed by a later round.
 Real processes ran only at a load average of 50 to 70 on 32 cores, where the proxy's delay reached 13 to 32 ms. They gave 1 to 54% of `BACKLOG` events at 14 ms, against 78% in one run before.
 
+**What failed on the way.** A reply without marks left the overlap's requirement at that of the sent view, which was a false proof (seed 17995987310641). The simulator also runs districts at cluster version 5, where the server refuses them.
+Such a round now falls back to the tile's present sequences, and [no such version is agreed](../agreement/k266-unfinalized-read-holds-part.md) any more.
+
 **Rejected.** The former wait of 50 ms raises the last row of the sites from 4 withdrawals to 11. A longer default timeout would weaken what `AGREED` means.
 
 **Cost.** A watched overlap of a district copies its tile's sequences with each message. A value of a wide strip is flagged about 100 ms later, and a node's tiles with such values take their steps together.

@@ -218,6 +218,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [regional-machines](measurements/regional-machines.md): The regional layout on separate machines
 - [reproductions](measurements/reproductions.md): The first reproductions, and the earlier releases, against this release
 - [roofline](measurements/roofline.md): The roofline of one large machine
+- [shedding-at-scale](measurements/shedding-at-scale.md): Does the shedding for waiting requests harm on real machines?
 - [site-kill](measurements/site-kill.md): A killed site in the regional layout on one host
 - [unhealthy-machines](measurements/unhealthy-machines.md): A slow disk and a lossy link
 - [verification](measurements/verification.md): Runs of `sheaf verify` and of the planted bugs

@@ -56,3 +56,19 @@ func TestBoundsProveExpiriesWithoutEqualDigests(t *testing.T) {
 		}
 	}
 }
+
+// K452: the summary of an agreed view can list fewer series than the tile's present cells, and in another order.
+func TestBoundIsReportedAgainAfterItsSeriesHasMoved(t *testing.T) {
+	first, second := Series{Origin: 1, Field: 1}, Series{Origin: 2, Field: 1}
+	present := []Bound{{first, 4}, {second, 9}}
+	var reporter Reporter
+	var state State
+	for _, bounds := range [][]Bound{present, {{second, 3}}, present} {
+		report := reporter.CreateReport("line", 1, nil)
+		reporter.AddBounds(&report, bounds)
+		state.Apply(report)
+	}
+	if actual := state.bounds.timestamps[second]; actual != 9 {
+		t.Errorf("the receiver has the bound %d, expected 9", actual)
+	}
+}

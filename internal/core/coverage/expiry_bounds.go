@@ -75,6 +75,8 @@ func (b *ExpiryBounds) getIndex(series Series) int {
 // index differs from that in the last call is reported again. Without any, the report proves nothing by bounds.
 func (r *Reporter) AddBounds(report *Report, bounds []Bound) {
 	report.HasBounds = len(bounds) > 0
+	// A series beyond the end may now be reported at another index, which would outdate its entry.
+	r.reportedBounds = r.reportedBounds[:min(len(r.reportedBounds), len(bounds))]
 	for index, bound := range bounds {
 		if index == len(r.reportedBounds) {
 			r.reportedBounds = append(r.reportedBounds, Bound{})

@@ -31,6 +31,8 @@ const (
 type Watch struct {
 	host *Host
 	tile *ownedTile
+	// awaitsOrder is set once an agreed outcome has been sent as unsettled for the writes from before the finalization.
+	awaitsOrder bool
 	// index is the position in tile.watches.
 	index         int
 	request       *WatchRequest
@@ -183,6 +185,12 @@ func (w *Watch) check() {
 	w.grantSinkAccess()
 	w.reportBlockedOverlaps()
 	w.reportOverdueValues()
+	if w.awaitsOrder && w.tile.sequences.IsEnforced() {
+		w.awaitsOrder = false
+		for _, subscription := range w.subscriptions {
+			subscription.RequestReport()
+		}
+	}
 	isHeartbeat, maxDelay := w.checkCount%w.checksPerHeartbeat == 0, min(w.request.Timeout, w.checkInterval)/heartbeatDelayDivisor
 	if isHeartbeat {
 		w.reportPacedOverlaps()
@@ -264,10 +272,11 @@ func (w *Watch) handleOutcome(watched *watchedOverlap, outcome *agreement.Outcom
 	event := WatchEvent{Digest: outcome.View.Digest.Low ^ watched.definition, Expiry: outcome.BeganAt + w.request.Timeout}
 	event.OverlapState = w.describeOutcome(watched, outcome)
 	watched.isOverdue = outcome.Version != 0 && w.tile.hasOverdueValue(outcome.BeganAt, watched.overlap.Strips...)
-	if watched.isOverdue || outcome.Version != 0 && w.tile.sequences.HasUnorderedWrites(watched.overlap, outcome.BeganAt) {
+	isUnordered := outcome.Version != 0 && w.tile.sequences.HasUnorderedWrites(watched.overlap, outcome.BeganAt)
+	if w.awaitsOrder = w.awaitsOrder || isUnordered; watched.isOverdue || isUnordered {
 		event.OverlapState = w.describeOutcome(watched, &agreement.Outcome{Reason: agreement.ReasonBacklog})
 	}
-	if shared, isShared := watched.subscription.(*agreement.Subscription); isShared {
+	if shared, isShared := watched.subscription.(*agreement.Subscription); isShared && watched.agreedDigest != 0 {
 		event.PreviousAgreedAt = shared.ConfirmedAt()
 	}
 	overlap, hasChanges := watched.overlap, previous != nil

@@ -644,6 +644,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k387-archiver-skips-paused-backup](bugs/streams/k387-archiver-skips-paused-backup.md): K387: the archiver skipped what only a paused backup retained
 - [k414-tile-added-and-removed-during-stop](bugs/streams/k414-tile-added-and-removed-during-stop.md): K414: a resumed stream lacked a tile that existed only during its stop
 - [k418-cursors-without-revision](bugs/streams/k418-cursors-without-revision.md): K418: a consumer without a revision missed the gap of an added tile
+- [k451-watch-stays-unsettled-after-finalization](bugs/streams/k451-watch-stays-unsettled-after-finalization.md): K451: an idle watch stayed unsettled after the finalization
+- [k452-moved-bound-is-not-reported](bugs/streams/k452-moved-bound-is-not-reported.md): K452: a district could keep an outdated bound of expired values
 
 ### tests
 

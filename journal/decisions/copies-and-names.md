@@ -40,7 +40,7 @@ The first version allowed the third only for two machines. The reproduction of K
 
 ## Cost
 
-A restart at a listed address sends the same packets as before. A node that is stopped and moved with its directory joins only after the `apply`, or once its peers have the new file.
+A restart at a listed address sends the same packets as before. A node that is stopped and moved with its directory joins only after the `apply`, or once its peers have the new file and [lack a controller](../bugs/identity-and-addresses/k443-copy-at-an-unapplied-address.md).
 A peer whose DNS record changes is accepted when the judge resolves the new one, and no longer at its first packet.
 A node that has missed the renumbering of all its peers and a restart of the whole cluster needs the new file, because they look like a renumbered copy.
 Its status advised `declare-lost` (K209). It now names the refused caller and asks for the file, but only while the node reaches no other machine, so that a copy cannot make a serving node unready.

@@ -127,7 +127,8 @@ func (d *daemon) getRefusalReason() string {
 			"if it runs on other hosts than before, start every machine with a later generation that has the new addresses", address)
 	case len(d.relocation.unmovedPeers) > 0:
 		return fmt.Sprintf("the topology file moves the node to %s, and no node that keeps its address has accepted that; "+
-			"apply the file, or start those nodes with it, or give new addresses also to those that cannot start", address)
+			"stop this node if it is a copy of a running one, and otherwise apply the file; without a controller, start those nodes "+
+			"with it, or give new addresses also to those that cannot start", address)
 	default:
 		return fmt.Sprintf("the topology file moves the node to %s, and no peer has accepted that; start every machine with the file", address)
 	}

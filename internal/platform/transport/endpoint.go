@@ -321,6 +321,7 @@ func (e *endpoint) receiveData(p *peer, h header, packet []byte, source netip.Ad
 	if source == p.sessions[len(p.sessions)-1].address {
 		p.silenceDeadline = time.Time{}
 	}
+	e.renewIntroduction(p)
 	return payload
 }
 

@@ -216,6 +216,12 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 	if e.refuseOutdatedPeer(p, &sender, source) || e.refuseOtherHistory(p, &sender) {
 		return
 	}
+	if e.isBarredFromFileAddress(p, &sender) {
+		// The dials return to the address of the cluster state, and get a fresh introduction at the file's.
+		e.reportUnlistedSender(p, source)
+		e.connect(p)
+		return
+	}
 	if !e.mayJoinThrough(p, &sender, source) {
 		// The listed peer may send from another address than the one at which it listens.
 		if e.counters.drop(dropOtherCluster, 1); p.hostPort != "" {
@@ -281,7 +287,7 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 		e.rejectHandshake(p, source, err)
 		return
 	}
-	if e.refuseOutdatedPeer(p, &sender, source) || e.refuseOtherHistory(p, &sender) {
+	if e.refuseOutdatedPeer(p, &sender, source) || e.refuseOtherHistory(p, &sender) || e.isBarredFromFileAddress(p, &sender) {
 		e.replaceInitiation(p)
 		return
 	}

@@ -22,6 +22,8 @@ import (
 // copy cannot be in. It is granted only after the listed address has been dialed for claimTimeout without an answer. It
 // ends when the holder answers, or when a new generation does not list the claimant's address.
 //
+// The address that only this node's file has for a silent peer is listed too, but a copy can be there; see isBarredFromFileAddress.
+//
 // Invariant: the sessions of a peer are all claims, or none is.
 
 const (
@@ -61,8 +63,29 @@ func (e *endpoint) sendResponse(p *peer, s *session, source netip.AddrPort) {
 // sendHeldResponses answers the initiations that have arrived before the peer's host name was resolved.
 func (e *endpoint) sendHeldResponses(p *peer) {
 	for _, s := range p.unconfirmedSessions {
-		e.outbox.pushHandshake(p.addresses.selectAddress(familyIPv4), s.response)
+		if !e.isBarredFromFileAddress(p, s.introduction) {
+			e.outbox.pushHandshake(p.addresses.selectAddress(familyIPv4), s.response)
+		}
 	}
+}
+
+// isBarredFromFileAddress reports that p is being dialed at an address that no applied generation has, and that sender may be a copy
+// whose original is only restarting. A cluster with a controller can apply the address, so it need not take that risk.
+func (e *endpoint) isBarredFromFileAddress(p *peer, sender *introduction) bool {
+	if p.hostPort == p.PeerAddress || e.conflicts == nil || !e.conflicts.HasCurrentState() {
+		return false
+	}
+	if !e.conflicts.HasController() || e.hasFewMachines() {
+		return e.hasOtherHistoryThan(sender)
+	}
+	// After the renumbering of a stopped cluster, no process has used the name since the restart.
+	isNameUnused := slices.ContainsFunc(e.conflicts.ClusterState().NodesBeforeGap, func(entry clusterstate.NodeBeforeGap) bool { return entry.Node == p.ID })
+	isAdmissible := isNameUnused || sender.isConfirmed || sender.Origin == 0 || sender.Generation > e.topology.Generation
+	return !isAdmissible || !e.sharesLatestGap(sender)
+}
+
+func (e *endpoint) hasOtherHistoryThan(sender *introduction) bool {
+	return e.conflicts != nil && e.conflicts.ClusterState().HasOtherHistoryThan(&sender.history)
 }
 
 // mayClaimName reports whether sender may get the name of p although it is not at the listed address, and where it is answered.
@@ -152,8 +175,8 @@ func (e *endpoint) reportUnlistedSender(p *peer, source netip.AddrPort) {
 	}
 	p.nextVersionErrorAt = e.now.Add(versionErrorInterval)
 	e.logger.Error("refused a process that uses a peer's name at another address; stop it if it runs on a copy, "+
-		"and if the peer has moved, apply its new address or restart this node with the file that has it",
-		"peer", p.Name, "source", source, "peer_address", p.hostPort)
+		"and if the peer has moved, apply its new address; without a controller, restart this node with the file that has it",
+		"peer", p.Name, "source", source, "peer_address", p.PeerAddress)
 }
 
 // explainMovedPeer covers a node that was down while its peers moved and restarted. They look like a renumbered copy with its own

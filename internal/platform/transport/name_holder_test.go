@@ -261,7 +261,7 @@ func TestHolderBehindAddressTranslationRestartsInOneHandshake(t *testing.T) {
 func TestStaleFileIsNotDialed(t *testing.T) {
 	for _, fileGeneration := range []uint64{testGeneration - 1, testGeneration + 1} {
 		c := newNameContest(t)
-		c.holder.isStopped = true
+		c.holder.isStopped, c.judge.recorder.hasController = true, false
 		listed := c.startProcess(1, otherAddress, testOrigin, testGeneration)
 		c.judge.fileNodes = topology.FileNodes{Generation: fileGeneration, NodesByID: newTestConfig(t, 0, judgeAddress, otherAddress).Topology.NodesByID}
 		if fileGeneration < testGeneration {
@@ -311,5 +311,62 @@ func TestRelocatedNodeIsAcceptedOnlyByAPeerThatHasNotMoved(t *testing.T) {
 		if actual := c.holder.isAccepted.Load(); actual != (unmovedPeer == c.judge.topology.Self.ID) {
 			t.Errorf("with the unmoved peer %d, the node is accepted: %t", unmovedPeer, actual)
 		}
+	}
+}
+
+// forkHistories gives the judge and p a gap each from the same revision.
+func (c *nameContest) forkHistories(p *testProcess) {
+	p.addGap()
+	state := c.judge.recorder.state
+	c.judge.recorder.state = &clusterstate.State{Revision: 7000, Gaps: append(slices.Clone(state.Gaps), clusterstate.Gap{From: state.Revision, To: 7000})}
+}
+
+// K443 and K444.
+func TestAddressOfAnUnappliedFileGivesNoCopyTheName(t *testing.T) {
+	markNameUnused := func(c *nameContest) {
+		c.judge.recorder.state.NodesBeforeGap = []clusterstate.NodeBeforeGap{{Node: c.holder.topology.Self.ID, GapCount: 1}}
+	}
+	for name, test := range map[string]struct {
+		prepare    func(c *nameContest, moved *testProcess)
+		isAdmitted bool
+	}{
+		"beside a controller":   {func(*nameContest, *testProcess) {}, false},
+		"with a gap of its own": {func(_ *nameContest, moved *testProcess) { moved.addGap(); moved.recorder.hasCurrentState = true }, false},
+		"of another history, without a controller": {func(c *nameContest, moved *testProcess) {
+			c.forkHistories(moved)
+			c.judge.recorder.hasController = false
+		}, false},
+		"of another history, with an unused name": {func(c *nameContest, moved *testProcess) { c.forkHistories(moved); markNameUnused(c) }, false},
+		"without a controller":                    {func(c *nameContest, _ *testProcess) { c.judge.recorder.hasController = false }, true},
+		"with an unused name":                     {func(c *nameContest, _ *testProcess) { markNameUnused(c) }, true},
+		"confirmed in the same history":           {func(_ *nameContest, moved *testProcess) { moved.recorder.hasCurrentState = true }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newNameContest(t)
+			c.holder.isStopped = true
+			moved := c.startProcess(1, otherAddress, testOrigin, testGeneration)
+			c.judge.fileNodes = topology.FileNodes{Generation: testGeneration + 1, NodesByID: newTestConfig(t, 0, judgeAddress, otherAddress).Topology.NodesByID}
+			if test.prepare(c, moved); test.isAdmitted {
+				c.expectName(moved)
+				return
+			}
+			c.expectName(nil)
+			c.holder.isStopped = false
+			c.expectName(c.holder)
+		})
+	}
+}
+
+// K443. A peer that is unconfirmed, or runs the previous release, gives such a node a session.
+func TestRelocatedNodeIsAcceptedOnlyInTheSameHistory(t *testing.T) {
+	c := newNameContest(t)
+	c.holder.isRelocated, c.holder.unmovedPeers = true, map[topology.NodeID]bool{c.judge.topology.Self.ID: true}
+	c.forkHistories(c.holder)
+	if c.expectName(c.holder); c.holder.isAccepted.Load() {
+		t.Error("a peer of another history has accepted the node")
+	}
+	c.judge.recorder.state = c.holder.recorder.state
+	if c.run(2 * introductionLifetime); !c.holder.isAccepted.Load() {
+		t.Error("the node is not accepted after its peer has taken its history")
 	}
 }

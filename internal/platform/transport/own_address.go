@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -14,6 +15,9 @@ import (
 // there, but its client port could pass calls and clients on to those addresses. A node therefore collects evidence that
 // it is the process which its peer_address leads to: it listens there, a packet to that address has come back to it, or a
 // peer has given it a session.
+
+// introductionLifetime is the least time between two sessions that renewIntroduction starts with one peer.
+const introductionLifetime = 500 * time.Millisecond
 
 // ownAddress holds that evidence.
 type ownAddress struct {
@@ -55,11 +59,18 @@ func (e *endpoint) recordOwnAddress() {
 }
 
 // recordAcceptance notes a session with p. If only some nodes have moved, those could be a copy of part of a running
-// cluster, so only one of the others counts.
+// cluster, so only one of the others counts, and only in the same history.
 func (e *endpoint) recordAcceptance(p *peer) {
 	e.isAtOwnAddress = true
-	if len(e.unmovedPeers) == 0 || e.unmovedPeers[p.ID] {
+	if len(e.unmovedPeers) == 0 || e.unmovedPeers[p.ID] && !e.hasOtherHistoryThan(p.introduction) {
 		e.isAccepted.Store(true)
+	}
+}
+
+// renewIntroduction runs for each datagram of p. A peer whose session has not counted may since have taken this node's history.
+func (e *endpoint) renewIntroduction(p *peer) {
+	if e.isRelocated && !e.isAccepted.Load() && e.unmovedPeers[p.ID] && e.now.Sub(p.sessions[len(p.sessions)-1].createdAt) >= introductionLifetime {
+		e.connect(p)
 	}
 }
 

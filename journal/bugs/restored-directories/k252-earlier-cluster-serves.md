@@ -23,7 +23,7 @@ The node that has both states now looks for restores since the fork, and tells t
 
 - The peer must have just heard from its controller, or one directory from a drill would stop a running cluster.
 - If both histories have a restore, both go on. [Wall clocks must not decide](k442-clock-orders-two-restores.md), and nothing else orders two restores of one backup.
-- If the replicas of the cluster state are started on copies by mistake, and elect while they are cut off from all others, the others stop at the heal. Before, both sides served. The message names both remedies.
+- If the replicas of the cluster state are started on copies by mistake, and elect while they are cut off from all others, the others stop at the heal. Before, both sides served. The message names both remedies. [K444](k444-stray-copy-stops-original.md) says why the fix stays.
 - The two flags need cluster version 7, since an earlier release ignores them. A restore that nothing shows leaves no record, and so no order.
 
 **Tests.** `TestReplacedNodesAcknowledgeNoWriteAfterTheirStart`, the refusal in `test/token_rotation_test.go`, `missed_restore_test.go` in the scenarios, and `group_runs_on_through_restore.py`.

@@ -33,6 +33,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -135,6 +136,8 @@ type nodeRecord struct {
 	// openCalls is in order of submission.
 	openCalls []*call
 	replicas  map[cell.TileID]*replicaState
+	// replayedHeaders holds the header on the disk of each tile for which the process has stored none.
+	replayedHeaders map[cell.TileID]stored.Header
 	// silentSince holds, for each node that is out of reach, the later of the start of that and its last reply.
 	silentSince map[*sim.Node]time.Duration
 	budgets
@@ -181,7 +184,9 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 
 func (c *Checker) getRecord(n *sim.Node) *nodeRecord {
 	if c.nodes[n] == nil {
-		c.nodes[n] = &nodeRecord{replicas: map[cell.TileID]*replicaState{}, silentSince: map[*sim.Node]time.Duration{}}
+		c.nodes[n] = &nodeRecord{
+			replicas: map[cell.TileID]*replicaState{}, replayedHeaders: map[cell.TileID]stored.Header{}, silentSince: map[*sim.Node]time.Duration{},
+		}
 	}
 	return c.nodes[n]
 }

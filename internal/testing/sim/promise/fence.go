@@ -34,6 +34,7 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 		state.servedOwnerEpoch = c.getTileHistory(entry.Tile).findOwnerEpochBefore(c.cluster.Now()).number
 	case stored.EntryInstall:
 		c.checkAdoption(n, entry, state)
+		delete(c.getRecord(n).replayedHeaders, entry.Tile)
 		c.checkVoterMachines(n, entry)
 		state.header, state.awaitsEpoch = entry.Header, state.awaitsEpoch && number < state.fence.Number
 		isBroken = number != 0 && state.awaitsEpoch && state.fence.Candidate.Node != n.ID
@@ -98,19 +99,38 @@ func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
 	}
 }
 
+// recordReplayedHeader keeps the last header of each tile that a starting process reads from its disk.
+func (c *Checker) recordReplayedHeader(n *sim.Node, entry *stored.Entry) {
+	if entry.Type == stored.EntryInstall {
+		c.getRecord(n).replayedHeaders[entry.Tile] = entry.Header
+	}
+}
+
+// listRunningHeaders returns the header of tile at each running holder, whether its process has stored or replayed that.
+func (c *Checker) listRunningHeaders(tile cell.TileID) (headers []stored.Header) {
+	for _, n := range c.getTileHistory(tile).holders {
+		record := c.getRecord(n)
+		if header, isReplayed := record.replayedHeaders[tile]; isReplayed && n.IsRunning() {
+			headers = append(headers, header)
+		} else if state := record.replicas[tile]; state != nil {
+			headers = append(headers, state.header)
+		}
+	}
+	return headers
+}
+
 // HasVerifiedMajority reports that the latest header at the running replicas of a tile lists two of their
 // processes in each of its sets of voters. P8 then has no exception.
 func (c *Checker) HasVerifiedMajority(tile cell.TileID) bool {
 	var latest stored.Header
-	for _, n := range c.getTileHistory(tile).holders {
-		if state := c.getRecord(n).replicas[tile]; state != nil && state.header.Epoch.Compare(latest.Epoch) > 0 {
-			latest = state.header
+	headers := c.listRunningHeaders(tile)
+	for _, header := range headers {
+		if header.Epoch.Compare(latest.Epoch) > 0 {
+			latest = header
 		}
 	}
-	for _, n := range c.getTileHistory(tile).holders {
-		if state := c.getRecord(n).replicas[tile]; state != nil {
-			latest.MergeHolders(&state.header)
-		}
+	for _, header := range headers {
+		latest.MergeHolders(&header)
 	}
 	isVerified := func(member stored.Member) bool {
 		n := c.cluster.GetNodeByID(member.Node)

@@ -47,6 +47,7 @@ func (c *Checker) mayHold(n *sim.Node, write *Write) bool {
 
 func (c *Checker) forgetDisk(n *sim.Node) {
 	c.wipes[n] = wipe{c.cluster.Now(), n.DiskLossCount}
+	clear(c.getRecord(n).replayedHeaders)
 	for _, write := range c.writes {
 		write.keptOn = slices.DeleteFunc(write.keptOn, func(holder *sim.Node) bool { return holder == n })
 	}

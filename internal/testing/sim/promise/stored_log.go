@@ -90,7 +90,10 @@ func (c *Checker) followLog(n *sim.Node, entry *stored.Entry) {
 
 // followReplay resets the logs to what a starting node reads, which may be an older disk.
 func (c *Checker) followReplay(n *sim.Node, block []byte) {
-	c.visitEntries(n, block, func(entry *stored.Entry) { c.followLog(n, entry) })
+	c.visitEntries(n, block, func(entry *stored.Entry) {
+		c.followLog(n, entry)
+		c.recordReplayedHeader(n, entry)
+	})
 }
 
 // resolveStagedData prepends to entry.Data the staged bytes that entry refers to.

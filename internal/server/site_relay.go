@@ -46,6 +46,38 @@ func (s *Server) hasDatagramWithin(ctx context.Context, source topology.NodeID, 
 	return hasDatagram
 }
 
+// beginCallRelaySurvey returns a function that adds to a survey's RequiredMachines the relays without which this node's calls would fail.
+func (s *Server) beginCallRelaySurvey(ctx context.Context, request *node.SurveyRequest) (finish func(*node.Survey)) {
+	if s.owners.Topology().Self.Site == "" {
+		return func(*node.Survey) {}
+	}
+	// A scrape of the metrics has no call.
+	var authorization string
+	if current, hasCall := ctx.Value(callContextKey{}).(*call); hasCall {
+		authorization = current.authorization
+	}
+	s.peers.BeginRecoveryProbes(authorization)
+	if request.MaxAge != 0 {
+		return func(*node.Survey) {}
+	}
+	relays := make(chan []peer.CallRelay, 1)
+	go func() {
+		probeContext, cancel := context.WithTimeout(ctx, request.Timeout)
+		defer cancel()
+		relays <- s.peers.SurveyCallRelays(probeContext, authorization)
+	}()
+	return func(result *node.Survey) {
+		for _, entry := range <-relays {
+			for _, name := range []string{entry.Relay.Machine, entry.Relay.Site} {
+				if result.RequiredMachines[name] == "" && (entry.Standby == nil || entry.Standby.IsIn(name)) {
+					result.RequiredMachines[name] = fmt.Sprintf("its calls reach node %q only through node %q; "+
+						"restore the TCP connections between the sites", entry.Target.Name, entry.Relay.Name)
+				}
+			}
+		}
+	}
+}
+
 // IsUnacknowledgedFor implements peer.AcknowledgedConnection.
 func (c *dialedConnection) IsUnacknowledgedFor(duration time.Duration) bool {
 	info := socket.GetTCPInfo(c.unbatched)

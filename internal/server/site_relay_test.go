@@ -184,6 +184,37 @@ func TestCallsCrossTheThirdSiteWhileOnlyConnectionsAreCut(t *testing.T) {
 	})
 }
 
+// K445 and K446.
+func TestOnlyRelayOfCallsIsRequiredUntilTheCutEnds(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		cluster := startClusterWithOptions(t, clusterOptions{hasSites: true, failsOver: true})
+		entry, owner, relay := cluster.east, cluster.west, cluster.central.local.Self
+		entry.cutsOnlyConnections.Store(true)
+		entry.unreachable.Store(owner)
+		entry.callJSON(t, "ReadTile", `{"tile": "west"}`)
+		time.Sleep(10 * time.Second)
+		checkAdvice := func(isRequired bool) {
+			t.Helper()
+			status, err := entry.client.GetNodeStatus(t.Context(), &sheafv1.GetNodeStatusRequest{})
+			requireNoError(t, err)
+			for _, name := range []string{relay.Machine, relay.Site} {
+				if reason := status.RequiredMachines[name]; strings.Contains(reason, "only through node") != isRequired {
+					t.Errorf("the reason for %q is %q, expected the relay to be required: %t", name, reason, isRequired)
+				}
+			}
+		}
+		checkAdvice(true)
+
+		// No call follows the heal.
+		entry.unreachable.Store(nil)
+		for range 2 {
+			time.Sleep(5 * time.Second)
+			entry.sendHTTP(t, "/metrics", "")
+		}
+		checkAdvice(false)
+	})
+}
+
 func TestLimitedTokenFindsARelayForItsCalls(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		c := &securedCluster{testCluster: startClusterWithOptions(t, clusterOptions{credentialsDirectory: t.TempDir(), hasSites: true}), t: t}

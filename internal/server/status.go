@@ -85,6 +85,7 @@ func (h healthChecker) Check(ctx context.Context, request *grpchealth.CheckReque
 func (s *Server) runSurvey(ctx context.Context, request *node.SurveyRequest) (node.Survey, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout+eventLoopTimeout, errEventLoopStalled)
 	defer cancel()
+	finishCallRelaySurvey := s.beginCallRelaySurvey(ctx, request)
 	result, err := callNode(ctx, s, func(n *node.Node, done func(node.Survey, error)) {
 		request.Done = func(result node.Survey) {
 			s.checkCaughtUp(n)
@@ -92,6 +93,9 @@ func (s *Server) runSurvey(ctx context.Context, request *node.SurveyRequest) (no
 		}
 		n.Survey(request)
 	})
+	if err == nil {
+		finishCallRelaySurvey(&result)
+	}
 	if result.IsRedundant && s.checkStorage != nil {
 		result.IsRedundant = s.checkStorage(ctx) == nil
 	}

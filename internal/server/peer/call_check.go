@@ -5,9 +5,10 @@ package peer
 //	F -> A        a call          A's host acknowledges neither its data nor a new connection, so F begins a check
 //	F -> A        ReadClock       a response ends the check, also a later one
 //	A -> F        any datagram    so A runs
-//	F -> R -> A   ReadClock       R is in a third site; its response leaves the present path one more presentPathDelay
+//	F -> R -> A   ReadClock       R is in a third site
+//	F -> A        ReadClock       again, since A may have restarted meanwhile; a response within presentPathDelay ends the check
 //	F -> R -> A   every call
-//	F -> A        ReadClock       beside a call, after the hold time; a response ends the use of R
+//	F -> A        ReadClock       beside a call or a survey, after the hold time; a response ends the use of R
 //
 // The host of a late or paused node still acknowledges, and a node that is down sends no datagram, so neither causes a relayed
 // probe. A probe has the token of the call that has caused it (journal/bugs/large-requests-and-slow-links/k311-link-drops-only-tcp.md).
@@ -148,7 +149,9 @@ func (c *Client) beginRecoveryProbe(target *topology.Peer, authorization string)
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
-		if c.probePath(ctx, target, authorization, path{relay: present.datagramRelay, number: present.number}) != http.StatusOK {
+		// On the direct path, the refusal of a probe without a token comes from target too.
+		status := c.probePath(ctx, target, authorization, path{relay: present.datagramRelay, number: present.number})
+		if status == 0 || status != http.StatusOK && present.datagramRelay != 0 {
 			return
 		}
 		c.Paths.mutex.Lock()
@@ -175,11 +178,12 @@ func (c *Client) findPath(target *topology.Peer, authorization string, present p
 	// The check ends with a response on the present path, and with a switch by the datagrams.
 	ctx, cancel := context.WithTimeout(present.lifetime, checkTimeout)
 	defer cancel()
-	go func() {
+	probePresentPath := func() {
 		if c.probePath(ctx, target, authorization, present) != 0 {
 			cancel()
 		}
-	}()
+	}
+	go probePresentPath()
 	for hasDatagram := false; !hasDatagram; hasDatagram = c.Paths.HasDatagramWithin(ctx, target.ID, time.Since(startTime)) {
 		if time.Since(startTime) >= datagramTimeout {
 			return 0, false
@@ -204,6 +208,7 @@ func (c *Client) findPath(target *topology.Peer, authorization string, present p
 	}
 	for range alternatives {
 		if result := <-results; result.status == http.StatusOK {
+			go probePresentPath()
 			return result.relay, wait.Sleep(ctx, max(presentPathDelay, time.Since(probeTime))) == nil
 		}
 	}
@@ -214,9 +219,7 @@ func (c *Client) findPath(target *topology.Peer, authorization string, present p
 // whole site share a connection. Every other check omits the drained nodes.
 func (c *Client) listAlternatives(target *topology.Peer, presentRelay topology.NodeID, attemptCount int) (relays []topology.NodeID) {
 	local := c.getTopology()
-	candidates := slices.DeleteFunc(slices.Clone(local.Nodes), func(node *topology.Peer) bool {
-		return node.Site == local.Self.Site || node.Site == target.Site || node.ID == presentRelay
-	})
+	candidates := slices.DeleteFunc(listThirdSiteNodes(local, target), func(node *topology.Peer) bool { return node.ID == presentRelay })
 	if undrained := slices.DeleteFunc(slices.Clone(candidates), local.IsDrained); len(undrained) > 0 && attemptCount%2 == 0 {
 		candidates = undrained
 	}
@@ -228,6 +231,10 @@ func (c *Client) listAlternatives(target *topology.Peer, presentRelay topology.N
 		relays = append(relays, 0)
 	}
 	return relays
+}
+
+func listThirdSiteNodes(local *topology.Local, target *topology.Peer) []*topology.Peer {
+	return slices.DeleteFunc(slices.Clone(local.Nodes), func(node *topology.Peer) bool { return node.Site == local.Self.Site || node.Site == target.Site })
 }
 
 // probePath returns the HTTP status of a call of ReadClock at target, which needs neither a role nor the event loop, or 0 without a response.

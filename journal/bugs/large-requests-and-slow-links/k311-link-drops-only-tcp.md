@@ -21,6 +21,6 @@ The check of a node's new `client_address` also went through a relay, which dial
 | A relay without a probe | A write for a dead owner would reach the relay, and get an unknown outcome instead of a refusal. |
 | Moving the datagrams too | Commits would take the longer path for no reason. |
 
-**Cost.** A switch ends the open calls to that node, so a write among them without a `sequence` has an unknown outcome. The advice to stop does not count such a relay, since no commit needs it. A cluster without sites has no relays.
+**Cost.** A switch ends the open calls to that node, so a write among them without a `sequence` has an unknown outcome. The advice to stop [counts such a relay](../status-and-commands/k446-stop-advice-ignores-relayed-calls.md). A cluster without sites has no relays.
 
 **Tests.** `TestCallsCrossTheThirdSiteWhileOnlyConnectionsAreCut`, and `tcp_only_cut_fails_forwarded_calls.py` in `test/knownbugs`.

@@ -29,4 +29,4 @@ Growth to 9 pods and the deletion of all pods followed, without load. Not run: t
 Datagrams kept a peer's last address, but each TCP connection looked its host up again. With the name server silent and the idle connections closed, a node reached none of the other five, while `/readyz` passed.
 
 Keeping the last address is not enough, because the first call to a node may come during the outage. The peer session's address would serve only for neighbours. Each node therefore resolves all hosts ahead of time, and then one a second.
-A dial waits 50 ms for a fresh answer, so a moved host is followed at once. A node that starts during the outage still resolves nothing.
+A dial waits 50 ms for a fresh answer, so a moved host is followed at once. A node that starts during the outage still resolves nothing ([K447](../bugs/identity-and-addresses/k447-start-during-dns-outage.md)).

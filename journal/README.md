@@ -368,6 +368,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k244-crash-of-the-creator](bugs/identity-and-addresses/k244-crash-of-the-creator.md): K244: no cluster formed after a crash of its creator
 - [k281-seed-of-another-cluster](bugs/identity-and-addresses/k281-seed-of-another-cluster.md): K281: a command wrote to another cluster of the same ID at a reused address
 - [k43-readded-node-exits](bugs/identity-and-addresses/k43-readded-node-exits.md): K43: a node that was added again exited as removed
+- [k443-copy-at-an-unapplied-address](bugs/identity-and-addresses/k443-copy-at-an-unapplied-address.md): K443: a copy at the address of an unapplied file acknowledged writes
+- [k447-start-during-dns-outage](bugs/identity-and-addresses/k447-start-during-dns-outage.md): K447: a node that starts during a DNS outage forwards no call
 - [k54-unreachable-after-renumbering](bugs/identity-and-addresses/k54-unreachable-after-renumbering.md): K54: nodes were out of reach after a change of addresses
 - [k55-nodes-verified-by-host](bugs/identity-and-addresses/k55-nodes-verified-by-host.md): K55: nodes verified each other by host
 - [machine-check](bugs/identity-and-addresses/machine-check.md): `--machine` was compared only with the state that a node started with
@@ -397,6 +399,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k265-expiry-late-on-slow-commits](bugs/large-requests-and-slow-links/k265-expiry-late-on-slow-commits.md): K265: expiry was late on slow commits
 - [k311-link-drops-only-tcp](bugs/large-requests-and-slow-links/k311-link-drops-only-tcp.md): K311: a link that dropped only TCP failed every forwarded call
 - [k377-stale-expiry-window](bugs/large-requests-and-slow-links/k377-stale-expiry-window.md): K377: a burst of expiries failed small writes on a link that had slowed
+- [k445-restart-relays-calls](bugs/large-requests-and-slow-links/k445-restart-relays-calls.md): K445: a quick restart switched calls to a relay
 - [k47-oversized-internal-records](bugs/large-requests-and-slow-links/k47-oversized-internal-records.md): K47: internal records that never committed
 - [k48-maintenance-loses-to-writes](bugs/large-requests-and-slow-links/k48-maintenance-loses-to-writes.md): K48: maintenance lost to sustained large writes
 - [k62-slow-transfers-aborted](bugs/large-requests-and-slow-links/k62-slow-transfers-aborted.md): K62: the Go client aborted transfers that were progressing
@@ -535,6 +538,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k416-copy-from-before-a-move](bugs/restored-directories/k416-copy-from-before-a-move.md): K416: a copy from before a move left its tile waiting, with a false reason
 - [k441-second-restore-forgets-replaced-cluster](bugs/restored-directories/k441-second-restore-forgets-replaced-cluster.md): K441: a second restore forgot the first replaced cluster
 - [k442-clock-orders-two-restores](bugs/restored-directories/k442-clock-orders-two-restores.md): K442: one node that had run on stopped a restored cluster
+- [k444-stray-copy-stops-original](bugs/restored-directories/k444-stray-copy-stops-original.md): K444: a stray restored copy stopped its original's nodes
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312
 - [k9-k179-copies-of-different-times](bugs/restored-directories/k9-k179-copies-of-different-times.md): K9 and K179: directories of different times passed for a right restore
@@ -596,6 +600,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k355-drain-waits-for-a-relay](bugs/status-and-commands/k355-drain-waits-for-a-relay.md): K355: a drain waited for a relay that another machine could replace
 - [k37-dashboard-omissions](bugs/status-and-commands/k37-dashboard-omissions.md): K37: the dashboard denied what exists, and showed old agreements without their age
 - [k417-drain-trusts-delayed-report](bugs/status-and-commands/k417-drain-trusts-delayed-report.md): K417: `cluster drain` approved a stop seconds after another replica had died
+- [k446-stop-advice-ignores-relayed-calls](bugs/status-and-commands/k446-stop-advice-ignores-relayed-calls.md): K446: the only relay of forwarded calls may stop
 - [machine-stop-during-failed-start](bugs/status-and-commands/machine-stop-during-failed-start.md): `sheaf machine` exited 1 if it was stopped while a node failed to start
 - [raw-control-characters](bugs/status-and-commands/raw-control-characters.md): K18: topology commands printed control characters raw
 - [silent-exit](bugs/status-and-commands/silent-exit.md): A node exited with no message
@@ -654,6 +659,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [disk-use-after-replica-lag](bugs/tests/disk-use-after-replica-lag.md): The test of bounded disk use failed on a busy host
 - [dropped-planted-bugs](bugs/tests/dropped-planted-bugs.md): KT4: three planted bugs had left the catalog
 - [expiry-deadline-during-a-stall](bugs/tests/expiry-deadline-during-a-stall.md): The verifier finds late expiries on a starved host
+- [k448-checker-lacks-replayed-headers](bugs/tests/k448-checker-lacks-replayed-headers.md): K448: the simulator's checker lacked the headers of a restarted process
 - [kt10-probe-excuses-known-bugs](bugs/tests/kt10-probe-excuses-known-bugs.md): KT10: the simulator excused two known bugs, and rescued restores
 - [kt11-refusal-judged-at-400-ms](bugs/tests/kt11-refusal-judged-at-400-ms.md): KT11: `sheaf verify` judged the refusal of 100 ms at 400 ms
 - [kt12-untraced-seeds](bugs/tests/kt12-untraced-seeds.md): KT12: six failed seeds had not been traced

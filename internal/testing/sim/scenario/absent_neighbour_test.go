@@ -76,7 +76,7 @@ func TestFailoverDoesNotWaitForANeighbourWithoutShortReadTimeouts(t *testing.T) 
 				written = s.commit(s.third, lineKey)
 				s.requireAgreed(s.checker.ReadOverlap(promise.OverlapQuery{Tile: "f", Overlap: "f-third", Timeout: time.Second}, nil), written)
 			}
-			s.Network.Intercept = s.applyRules
+			s.resumeRules()
 			intercept[wire.Exchange](s.scenario, s.third, nil)
 			s.f.Crash()
 			s.electFor("f", s.b1)

@@ -206,7 +206,7 @@ func TestSuccessorWaitsUntilExtendedLeaseHasEnded(t *testing.T) {
 	for range 100 {
 		s.commit(s.a, privateKey)
 	}
-	s.Network.Intercept = s.applyRules
+	s.resumeRules()
 	s.requireSuccessorAwaitsLease(140 * time.Millisecond)
 }
 

@@ -228,7 +228,16 @@ func intercept[M any](s *scenario, from, to *sim.Node, conditions ...func(*M) bo
 
 func (r *rule) hasMatched() bool { return len(r.packets) > 0 }
 
+// resumeRules ends the network's conditions, and passes every message through the rules again.
+func (s *scenario) resumeRules() {
+	s.Network.Conditions, s.Network.Intercept = s.Options.Network, s.applyRules
+}
+
+// applyRules delivers messages itself, so it fails a test that has set conditions which only the network applies.
 func (s *scenario) applyRules(packet *sim.Packet) bool {
+	if s.Network.Conditions != s.Options.Network || s.Network.GetPathDelay != nil || packet.From.LossProbability+packet.To.LossProbability > 0 {
+		s.t.Fatalf("at %v: rules ignore Network.Conditions, GetPathDelay and LossProbability; set hopDelay, or set Network.Intercept to nil", s.Now())
+	}
 	for _, part := range packet.Split() {
 		isIntercepted := false
 		for _, r := range s.rules {

@@ -12,16 +12,18 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
+var stripOpeningLatency = sim.Latency{Min: 10 * time.Millisecond}
+
 // openLineAtF opens the wide strip at f towards each writer, by reading and writing it on a network that is slow for a while.
 func (s line) openLineAtF(writers ...*sim.Node) {
 	s.t.Helper()
-	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 10 * time.Millisecond}
+	s.Network.Intercept, s.Network.Latency = nil, stripOpeningLatency
 	for _, writer := range slices.Repeat(writers, 20) {
 		s.checker.ReadTile(promise.TileQuery{Tile: "f", Keys: []promise.Key{lineKey}, Timeout: 100 * time.Millisecond}, nil)
 		s.awaitWrite(s.f, s.commit(writer, lineKey))
 	}
 	s.RunFor(200 * time.Millisecond)
-	s.Network.Intercept = s.applyRules
+	s.resumeRules()
 }
 
 // isShown reports whether the tile of n has write 100 ms from now.
@@ -165,6 +167,7 @@ func TestAbortedCellsAreLoggedAgainInSteps(t *testing.T) {
 	s.Hooks = sim.Hooks{}
 	unchecked := uncheckedScenario{s.scenario}
 	// A rule would end the latency that keeps the strip open.
+	s.Network.Latency = stripOpeningLatency
 	s.Network.Intercept = func(packet *sim.Packet) bool {
 		return packet.To == s.f && slices.ContainsFunc(packet.Split(), func(part *sim.Packet) bool { return part.MessageType() == wire.TypeAppendAck })
 	}

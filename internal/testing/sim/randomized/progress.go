@@ -2,6 +2,7 @@ package randomized
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -181,12 +182,24 @@ func (r *run) checkRecovery() {
 	r.checkPlacement()
 }
 
+// requireRedundancy allows progressTimeout. The verdict on a recurring fault lasts as long and prevents redundancy, so its end
+// gets healthReportTimeout to reach the surveys.
 func (r *run) requireRedundancy() {
-	r.waitUntilNone("progress: expected redundancy", func() string {
+	const healthReportTimeout = 2 * time.Second
+	isUnhealthy := func(n *sim.Node) bool { return n.IsRunning() && n.StateMachine().Health().Verdict != wire.Healthy }
+	deadline := r.cluster.Now() + progressTimeout
+	r.waitFor(progressTimeout+healthReportTimeout, "progress: expected redundancy", func() string {
 		if r.isRedundant {
 			return ""
 		}
-		return fmt.Sprint(r.unconfirmed, " do not report it; ", r.describeNodes())
+		if slices.ContainsFunc(r.listMembers(), isUnhealthy) {
+			deadline = max(deadline, r.cluster.Now()+healthReportTimeout)
+		}
+		waitReason := fmt.Sprint(r.unconfirmed, " do not report it; ", r.describeNodes())
+		if r.cluster.Now() >= deadline {
+			r.cluster.Failf("progress: expected redundancy within %v, but %s", progressTimeout, waitReason)
+		}
+		return waitReason
 	})
 }
 

@@ -498,6 +498,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k44-failed-disk-not-excluded](bugs/quorums/k44-failed-disk-not-excluded.md): K44: a voter with a failed disk was never excluded
 - [k440-removal-beside-drained-machine](bugs/quorums/k440-removal-beside-drained-machine.md): K440: a removal waited while its site's other machine was drained
 - [k45-cut-link-and-restart](bugs/quorums/k45-cut-link-and-restart.md): K45: a cut link and a restart stopped a tile
+- [k462-unverified-state-voter](bugs/quorums/k462-unverified-state-voter.md): K462: a voter that was never verified is no witness
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller
 - [k64-two-voters-on-one-machine](bugs/quorums/k64-two-voters-on-one-machine.md): K64: two voters on one machine
 - [k65-late-acknowledgements](bugs/quorums/k65-late-acknowledgements.md): K65: writes were accepted although no disk could commit them
@@ -539,6 +540,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k441-second-restore-forgets-replaced-cluster](bugs/restored-directories/k441-second-restore-forgets-replaced-cluster.md): K441: a second restore forgot the first replaced cluster
 - [k442-clock-orders-two-restores](bugs/restored-directories/k442-clock-orders-two-restores.md): K442: one node that had run on stopped a restored cluster
 - [k444-stray-copy-stops-original](bugs/restored-directories/k444-stray-copy-stops-original.md): K444: a stray restored copy stopped its original's nodes
+- [k461-restore-during-upgrade](bugs/restored-directories/k461-restore-during-upgrade.md): K461: a restore during an upgrade waits for an acceptance
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312
 - [k9-k179-copies-of-different-times](bugs/restored-directories/k9-k179-copies-of-different-times.md): K9 and K179: directories of different times passed for a right restore
@@ -675,7 +677,9 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [one-way-failure-at-one-phase](bugs/tests/one-way-failure-at-one-phase.md): A one-way failure was tested at only one phase of the rounds
 - [ordering-in-server-and-client-tests](bugs/tests/ordering-in-server-and-client-tests.md): Tests of the server and the client assumed an order of events
 - [redirected-write-test-answers-other-call](bugs/tests/redirected-write-test-answers-other-call.md): A test of a redirected write answered the wrong call
+- [redundancy-deadline-equals-cooldown](bugs/tests/redundancy-deadline-equals-cooldown.md): The deadline for redundancy equalled a documented cooldown
 - [retransmitted-write-after-convergence](bugs/tests/retransmitted-write-after-convergence.md): `sheaf verify` reported P2 for a write that TCP delivered late
+- [rules-ignore-network-conditions](bugs/tests/rules-ignore-network-conditions.md): Scenario rules ignored the network's conditions silently
 - [settled-status-under-load](bugs/tests/settled-status-under-load.md): An upgrade test waited for a settled cluster while it wrote
 - [tests-on-a-busy-host](bugs/tests/tests-on-a-busy-host.md): Real-time tests failed now and then
 - [unchecked-timed-reads](bugs/tests/unchecked-timed-reads.md): sheaf bench did not check its timed reads

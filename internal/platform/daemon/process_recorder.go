@@ -23,6 +23,7 @@ const processHistoryInterval = 250 * time.Millisecond
 // node has run since its directory was copied, even if it shares no log with the nodes of the later directories.
 type processRecorder struct {
 	logger      *slog.Logger
+	self        topology.NodeID
 	getTopology func() *topology.Local
 	// changes wakes run after a new process or a new cluster version.
 	changes wait.Signal
@@ -33,7 +34,7 @@ type processRecorder struct {
 
 func newProcessRecorder(config *Config, getTopology func() *topology.Local) *processRecorder {
 	return &processRecorder{
-		logger: config.Node.Logger, getTopology: getTopology, changes: wait.NewSignal(),
+		logger: config.Node.Logger, self: config.File.Local.Self.ID, getTopology: getTopology, changes: wait.NewSignal(),
 		history: storage.ReadProcessHistory(filepath.Join(config.DataDirectory, storage.ProcessHistoryName)),
 	}
 }
@@ -42,7 +43,7 @@ func newProcessRecorder(config *Config, getTopology func() *topology.Local) *pro
 func (r *processRecorder) addProcess(node topology.NodeID, nonce uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.history.Add(uint64(node), nonce) {
+	if r.history.Add(uint64(node), nonce, node == r.self) {
 		r.changes.Notify()
 	}
 }

@@ -14,27 +14,36 @@ const ProcessHistoryName = "process-history"
 
 const (
 	processFormat = "%016x %016x\n"
-	// maxProcessCount bounds the entries of one node.
-	maxProcessCount = 16
+	// maxProcessCount bounds the entries of a peer, and maxOwnProcessCount those of the directory's node. The latter are more, so that
+	// they still include what a peer has last heard long ago.
+	maxProcessCount, maxOwnProcessCount = 16, 1024
 )
 
 // ProcessHistory holds, by node ID, the nonces of the latest processes that a directory's node has heard from, in that order.
 // Under the node's own ID, the last is the last that has run on the directory.
 type ProcessHistory map[uint64][]uint64
 
-// Add reports whether nonce is new for node.
-func (h ProcessHistory) Add(node, nonce uint64) (isNew bool) {
+// Add reports whether nonce is new for node. isOwn says that node is that of the directory.
+func (h ProcessHistory) Add(node, nonce uint64, isOwn bool) (isNew bool) {
 	if slices.Contains(h[node], nonce) {
 		return false
 	}
-	h[node] = append(h[node][max(len(h[node])+1-maxProcessCount, 0):], nonce)
+	limit := maxProcessCount
+	if isOwn {
+		limit = maxOwnProcessCount
+	}
+	h[node] = append(h[node][max(len(h[node])+1-limit, 0):], nonce)
 	return true
 }
 
 // HasLaterProcess reports that h has a process of node after the last in own, which is the history in that node's directory.
+// A full list that shares no process with own may have dropped that one, and counts as later.
 func (h ProcessHistory) HasLaterProcess(node uint64, own ProcessHistory) bool {
 	if len(own[node]) == 0 {
 		return false
+	}
+	if len(h[node]) >= maxProcessCount && !slices.ContainsFunc(h[node], func(nonce uint64) bool { return slices.Contains(own[node], nonce) }) {
+		return true
 	}
 	index := slices.Index(h[node], own[node][len(own[node])-1])
 	return 0 <= index && index < len(h[node])-1
@@ -59,7 +68,7 @@ func ReadProcessHistory(path string) ProcessHistory {
 		if _, err := fmt.Sscanf(string(line), processFormat, &node, &nonce); err != nil {
 			return ProcessHistory{}
 		}
-		history.Add(node, nonce)
+		history[node] = append(history[node], nonce)
 	}
 	return history
 }

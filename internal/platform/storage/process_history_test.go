@@ -15,16 +15,26 @@ func TestProcessHistoryShowsOnlyAProcessAfterTheLastOfTheDirectory(t *testing.T)
 	defer directory.Close()
 	written := storage.ProcessHistory{}
 	for nonce := range uint64(20) {
-		written.Add(node, nonce)
+		written.Add(node, nonce, false)
 	}
 	// A late datagram changes no order.
-	written.Add(node, 18)
+	written.Add(node, 18, false)
 	requireNoError(t, storage.WriteProcessHistory(directory, written.Encode()))
 	peer := storage.ReadProcessHistory(filepath.Join(directory.Name(), storage.ProcessHistoryName))
 	for lastNonce, expected := range map[uint64]bool{3: false, 4: true, 18: true, 19: false, 20: false} {
 		if actual := peer.HasLaterProcess(node, storage.ProcessHistory{node: {5, lastNonce}}); actual != expected {
 			t.Errorf("HasLaterProcess after the nonce %d is %t, expected %t", lastNonce, actual, expected)
 		}
+	}
+	if !peer.HasLaterProcess(node, storage.ProcessHistory{node: {2, 3}}) {
+		t.Error("HasLaterProcess is false for a directory whose processes the peer has dropped")
+	}
+	own := storage.ProcessHistory{}
+	for nonce := range uint64(100) {
+		own.Add(node, nonce, true)
+	}
+	if peer.HasLaterProcess(node, own) {
+		t.Error("HasLaterProcess is true for a peer that has missed the last 80 processes")
 	}
 	if peer.HasLaterProcess(node, storage.ProcessHistory{}) {
 		t.Error("HasLaterProcess is true for a directory without a history")

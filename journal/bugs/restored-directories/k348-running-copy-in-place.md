@@ -20,6 +20,8 @@
 **A crash before the next replacement.** That is 50 ms after the copy, or 10 s if this leaves no access time: `noatime`, `O_NOATIME`, or a file system's snapshot. The copy then has the present marker, so only the overwrite itself can show.
 The marker now has 16 KiB allocated beyond its end, and says so. `cp` truncates the file, which frees them. On loop devices with ext4 and XFS they outlasted `chown`, the recovery of a mounted image, and `e2fsck` or `xfs_repair`.
 Other file systems, apart from tmpfs, get none: one that dropped them would make each power cut a restore.
+An independent model-run test found the overwrite still unnoticed on ext4 with `bigalloc` or without extents, and on XFS with blocks of 16 KiB: the marker's own block passes for the reserve, or nothing can be reserved.
+By the code, the same holds for a marker that is written on a nearly full disk. No fix was tried.
 
 **No fix found** for a restore that skips the unchanged marker, as `rsync` does. Each remaining sign also appears without a restore:
 

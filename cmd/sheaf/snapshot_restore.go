@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +27,7 @@ const (
 
 func newSnapshotRestoreCommand() *cobra.Command {
 	var source *restorer.Source
-	var replacedOrigin uint64
+	var replacedOrigins []uint64
 	var keepsEarlier bool
 	command := newControlCommand(&cobra.Command{
 		Use:   "restore FILE",
@@ -37,20 +39,24 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		Example: "  sheaf snapshot restore city.snapshot --topology new.json --replace 5d1c0b7e9a3f2c48",
 		Args:    checkArgumentCount(1),
 	}, nil, func(run *controlRun) (string, error) {
-		if replacedOrigin == 0 && !keepsEarlier {
+		if len(replacedOrigins) == 0 && !keepsEarlier {
 			if err := checkEarlierCluster(run, source); err != nil {
 				return "", err
 			}
 		}
-		return restoreSnapshot(run, source, replacedOrigin)
+		options, err := selectReplacedClusters(source, replacedOrigins, keepsEarlier)
+		if err != nil {
+			return "", err
+		}
+		return restoreSnapshot(run, source, options)
 	})
-	command.Flags().Func("replace", "`IDENTITY` of a cluster whose nodes then stop serving; it must have the same credentials",
-		func(text string) (err error) {
-			replacedOrigin, err = topology.ParseIdentity(text)
+	command.Flags().Func("replace", "`IDENTITY` of a cluster whose nodes then stop serving; it must have the same credentials; repeatable",
+		func(text string) error {
+			origin, err := topology.ParseIdentity(text)
+			replacedOrigins = append(replacedOrigins, origin)
 			return err
 		})
-	command.Flags().BoolVar(&keepsEarlier, "keep-earlier", false, "leave the snapshot's cluster alone; any of its machines that run go on acknowledging writes")
-	command.MarkFlagsMutuallyExclusive("replace", "keep-earlier")
+	command.Flags().BoolVar(&keepsEarlier, "keep-earlier", false, "stop no cluster that --replace does not name; its machines that run go on acknowledging writes")
 	connectAndRestore := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		defer limitGarbage()()
@@ -82,12 +88,42 @@ func checkEarlierCluster(run *controlRun, source *restorer.Source) error {
 		"are gone for good or this cluster is only a copy", topology.FormatIdentity(source.State.Origin))
 }
 
-func restoreSnapshot(run *controlRun, source *restorer.Source, replacedOrigin uint64) (summary string, err error) {
+// selectReplacedClusters returns the options that stop the named clusters. It refuses to guess whether one that the saved cluster had
+// replaced must stay stopped, since an operator may have put it back into service.
+func selectReplacedClusters(source *restorer.Source, namedOrigins []uint64, keepsEarlier bool) (options restorer.Options, _ error) {
+	if len(namedOrigins) == 0 {
+		return options, nil
+	}
+	otherOrigins := slices.Compact(slices.Sorted(slices.Values(namedOrigins)))
+	var missingFlags []string
+	for _, earlier := range source.ListEarlierClusters() {
+		if index := slices.Index(otherOrigins, earlier.Origin); index >= 0 {
+			otherOrigins = slices.Delete(otherOrigins, index, index+1)
+			options.EarlierReplacedOrigins = append(options.EarlierReplacedOrigins, earlier.Origin)
+		} else {
+			missingFlags = append(missingFlags, "--replace "+topology.FormatIdentity(earlier.Origin))
+		}
+	}
+	switch {
+	case len(otherOrigins) > 1:
+		return options, fmt.Errorf("nothing was restored: --replace names %d clusters that the snapshot's had not replaced, expected at most 1", len(otherOrigins))
+	case len(missingFlags) > 0 && !keepsEarlier:
+		return options, fmt.Errorf("nothing was restored: the snapshot's cluster had replaced others, whose machines would acknowledge writes "+
+			"if they return. Add %s to stop them too, or --keep-earlier if they are gone for good or in service again", strings.Join(missingFlags, " "))
+	case len(otherOrigins) == 1:
+		options.ReplacedOrigin = otherOrigins[0]
+	default:
+		options.ReplacedOrigin = options.EarlierReplacedOrigins[0]
+	}
+	return options, nil
+}
+
+// restoreSnapshot completes options, which is a result of selectReplacedClusters.
+func restoreSnapshot(run *controlRun, source *restorer.Source, options restorer.Options) (summary string, err error) {
 	var printedStage restorer.Stage
 	var printedAt time.Time
-	options := restorer.Options{
-		Attempt: rand.Uint64() | 1, Random: rand.Uint64(), ReplacedOrigin: replacedOrigin, WorkerCount: restoreWorkerCount,
-	}
+	options.Attempt, options.Random, options.WorkerCount = rand.Uint64()|1, rand.Uint64(), restoreWorkerCount
+	replacedOrigin := options.ReplacedOrigin
 	options.OnProgress = func(progress restorer.Progress) {
 		if progress.Stage != printedStage || time.Since(printedAt) >= restoreProgressInterval {
 			printedStage, printedAt = progress.Stage, time.Now()
@@ -110,6 +146,11 @@ func restoreSnapshot(run *controlRun, source *restorer.Source, replacedOrigin ui
 	}
 	if replacedOrigin != 0 && replacedOrigin != source.State.Origin {
 		summary += ", which is not the snapshot's"
+	}
+	for _, origin := range options.EarlierReplacedOrigins {
+		if origin != replacedOrigin {
+			summary += ", and cluster " + topology.FormatIdentity(origin)
+		}
 	}
 	if run.printsJSON {
 		run.handleProgress(&sheafv1.CommandProgress{Complete: true, Detail: summary})

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,12 +50,20 @@ type TransientError struct{ Err error }
 func (e TransientError) Error() string { return e.Err.Error() }
 func (e TransientError) Unwrap() error { return e.Err }
 
+// ListEarlierClusters returns the latest clusters that the saved one has replaced. Only that one has notified them.
+func (s *Source) ListEarlierClusters() []clusterstate.ReplacedCluster {
+	earlier := s.State.Restore.ListReplacedClusters()
+	return earlier[:min(len(earlier), clusterstate.MaxEarlierReplacedCount)]
+}
+
 // Options holds the settings of one restore.
 type Options struct {
 	// Attempt and Random must be random, and Attempt must not be 0.
 	Attempt, Random uint64
 	// ReplacedOrigin, unless 0, is that of the cluster whose nodes stop serving once the restore is complete.
 	ReplacedOrigin uint64
+	// EarlierReplacedOrigins selects those of Source.ListEarlierClusters that stop too. It counts only beside ReplacedOrigin.
+	EarlierReplacedOrigins []uint64
 	// WorkerCount is the number of tiles that are called at once. With 1, Restore starts no goroutine.
 	WorkerCount int
 	// PartBytes, unless 0, replaces defaultPartBytes.
@@ -128,6 +137,11 @@ func (r *run) examineCluster(ctx context.Context) (err error) {
 	// The records and the lineage of a snapshot may have any meaning of its version.
 	if err := r.state.ClusterVersion.Require(version.Feature{Name: "this snapshot", Since: r.source.State.ClusterVersion}); err != nil {
 		return err
+	}
+	if len(r.options.EarlierReplacedOrigins) > 0 {
+		if err := r.state.ClusterVersion.Require(version.ReplacementChains); err != nil {
+			return err
+		}
 	}
 	if r.state.Origin == r.source.State.Origin {
 		return fmt.Errorf("the snapshot is of this very cluster, %016x; %w", r.state.Origin, ErrHasWrites)
@@ -285,9 +299,10 @@ func (r *run) runStep(ctx context.Context, phase clusterstate.RestorePhase, line
 	}
 	if phase == clusterstate.RestoreComplete && r.options.ReplacedOrigin != 0 {
 		step.Next.Replaced = clusterstate.NewReplacedCluster(r.options.ReplacedOrigin, r.source.Topology)
-		// Only the saved cluster has notified those that it had replaced. Below that version, a refusal here would leave the tiles closed.
-		if earlier := r.source.State.Restore.ListReplacedClusters(); r.state.ClusterVersion.Supports(version.ReplacementChains) {
-			step.Next.EarlierReplaced = earlier[:min(len(earlier), clusterstate.MaxEarlierReplacedCount)]
+		for _, earlier := range r.source.ListEarlierClusters() {
+			if slices.Contains(r.options.EarlierReplacedOrigins, earlier.Origin) {
+				step.Next.EarlierReplaced = append(step.Next.EarlierReplaced, earlier)
+			}
 		}
 	}
 	r.attempt = r.options.Attempt

@@ -6,7 +6,7 @@
 
 **Cause.** The cluster state named one replaced cluster, and a restore did not take that from the snapshot. B's halted nodes announce only their own replacement.
 
-**Fix.** A restore with `--replace` also replaces the clusters that the saved one had replaced, up to the latest seven. Each gets its own round of notices, so a starting node listens no longer than before.
+**Fix.** A restore with `--replace` also replaces the clusters that the saved one had replaced, up to the latest seven, [if the command names them](k449-restore-stops-unnamed-cluster.md). Each gets its own round of notices, so a starting node listens no longer than before.
 The list is a section of the cluster state that needs version 7. A restore without the flag still affects no other cluster.
 
 **Cost.** Up to 640 more small datagrams a second for each earlier cluster, from each replica of the cluster state, and its addresses in each delta.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The machines of a replaced cluster serve indefinitely once its successor has been replaced too (P1).
 
-Cluster A is saved and killed, and restored as B with --replace A. B is saved, and restored as C with --replace B. A's machines then
+Cluster A is saved and killed, and restored as B with --replace A. B is saved, and restored as C with --replace for both. A's machines then
 start, on a healthy network and with the same key. Only C can notify them.
 
 --control: there is no second restore.
@@ -34,7 +34,7 @@ first.stop_nodes(signal.SIGKILL)
 present = create_cluster(3)
 present.require_command("snapshot", "restore", *restore_arguments)
 if not IS_CONTROL:
-    restore_arguments = save_snapshot(present)
+    restore_arguments = save_snapshot(present) + restore_arguments[1:]
     present = create_cluster(6)
     present.require_command("snapshot", "restore", *restore_arguments)
 time.sleep(2)

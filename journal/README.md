@@ -540,6 +540,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k441-second-restore-forgets-replaced-cluster](bugs/restored-directories/k441-second-restore-forgets-replaced-cluster.md): K441: a second restore forgot the first replaced cluster
 - [k442-clock-orders-two-restores](bugs/restored-directories/k442-clock-orders-two-restores.md): K442: one node that had run on stopped a restored cluster
 - [k444-stray-copy-stops-original](bugs/restored-directories/k444-stray-copy-stops-original.md): K444: a stray restored copy stopped its original's nodes
+- [k449-restore-stops-unnamed-cluster](bugs/restored-directories/k449-restore-stops-unnamed-cluster.md): K449: a restore stopped a cluster that the command did not name
 - [k461-restore-during-upgrade](bugs/restored-directories/k461-restore-during-upgrade.md): K461: a restore during an upgrade waits for an acceptance
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312

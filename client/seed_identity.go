@@ -5,7 +5,7 @@ package client
 //
 //	a majority of the seeds answers for a cluster that lists all    it is adopted at once
 //	the seeds that answer in time are of one cluster                it is adopted
-//	they are of several, and only one lists all                     that one is adopted
+//	otherwise                                                       the client fails
 
 import (
 	"context"
@@ -62,9 +62,6 @@ func (c *Client) chooseCluster(ctx context.Context) error {
 		} else if countsByOrigin[reply.origin] == 1 {
 			distinct = append(distinct, reply)
 		}
-	}
-	if complete := slices.DeleteFunc(slices.Clone(distinct), func(seed seedIdentity) bool { return !seed.listsAllSeeds }); len(complete) == 1 {
-		distinct = complete
 	}
 	if len(distinct) > 1 {
 		return newCodedError(connect.CodeFailedPrecondition, "the node at %s belongs to a cluster of origin %q, and the one at %s to another, of origin %q; "+

@@ -36,8 +36,10 @@ func TestClientJoinsNoMajorityThatLacksASeed(t *testing.T) {
 			t.Error("Connect succeeded although neither cluster lists every seed")
 		}
 		own.listStoppedNodes(foreign...)
-		if _, err := connectInMemory(t, config).Write(t.Context(), tileName, newWrite("k", 1)); err != nil || len(own.getHistory("k")) != 1 {
-			t.Errorf("the error is %v, and the other cluster has the values %v; expected neither", err, foreign[0].getHistory("k"))
+		// K453: the file's own cluster may be the one that was given up.
+		if store, err := client.Connect(t.Context(), config); err == nil {
+			store.Close()
+			t.Error("Connect succeeded although only a minority lists every seed")
 		}
 	})
 }

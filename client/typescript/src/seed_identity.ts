@@ -34,15 +34,15 @@ async function fetchIdentity(url: string, send: typeof fetch, signal: AbortSigna
 }
 
 /**
- * Returns the identity of a majority of the first seeds whose topology lists them all, or else the only one that has answered or that lists
- * them all, or undefined. It throws if that leaves several.
+ * Returns the identity of a majority of the first seeds whose topology lists them all, or else the only one that has answered, or undefined.
+ * It throws if that leaves several.
  */
 export async function chooseCluster(seeds: string[], send: typeof fetch, responseTimeoutMs: number): Promise<ClusterIdentity | undefined> {
   const [urls, controller] = [[...new Set(seeds)].slice(0, maxComparedSeedCount), new AbortController()];
   const timer = startTimer(() => controller.abort(), Math.min(comparisonTimeoutMs, responseTimeoutMs));
   const urlsByOrigin = new Map<string, string[]>();
   let [latest, chosen]: (ClusterIdentity | undefined)[] = [];
-  const completeClusters = new Map<string, ClusterIdentity>();
+  const completeOrigins = new Set<string>();
   const askSeed = async (url: string) => {
     const { identity, addresses } = (await fetchIdentity(url, send, controller.signal)) ?? {};
     if (!identity?.clusterOrigin) {
@@ -53,9 +53,9 @@ export async function chooseCluster(seeds: string[], send: typeof fetch, respons
     urlsByOrigin.set(identity.clusterOrigin, matchingUrls);
     latest = identity;
     if (urls.every((seed) => addresses?.includes(seed.replace(/^\w+:\/\/|\/$/g, "")))) {
-      completeClusters.set(identity.clusterOrigin, identity);
+      completeOrigins.add(identity.clusterOrigin);
     }
-    if (matchingUrls.length > urls.length / 2 && completeClusters.has(identity.clusterOrigin)) {
+    if (matchingUrls.length > urls.length / 2 && completeOrigins.has(identity.clusterOrigin)) {
       chosen = identity;
       controller.abort();
     }
@@ -63,7 +63,6 @@ export async function chooseCluster(seeds: string[], send: typeof fetch, respons
   // A replaced fetch may ignore the signal.
   await Promise.race([Promise.all(urls.map(askSeed)), new Promise((resolve) => controller.signal.addEventListener("abort", resolve))]);
   clearTimeout(timer);
-  chosen ??= completeClusters.size === 1 ? [...completeClusters.values()][0] : undefined;
   if (!chosen && urlsByOrigin.size > 1) {
     const descriptions = Array.from(urlsByOrigin, ([origin, [url]]) => `${url} has the origin "${origin}"`);
     const message = `the seeds belong to different clusters: ${descriptions.join(", ")}; name only addresses of the intended cluster`;

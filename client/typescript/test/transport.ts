@@ -270,7 +270,7 @@ for (const header of ["Sheaf-Cluster-Id", "Sheaf-Cluster-Origin"]) {
   });
 }
 
-test("a client joins the cluster that lists all of its seeds, and refuses seeds that leave a choice", async (t) => {
+test("a client joins the majority that lists all of its seeds, and refuses seeds that leave a choice", async (t) => {
   const appliedOrigins: string[] = [];
   let listingOrigins = ["own", "other"];
   const startNodeOf = (origin: string) =>
@@ -289,8 +289,8 @@ test("a client joins the cluster that lists all of its seeds, and refuses seeds 
   listingOrigins = [];
   await assert.rejects(new Client({ seeds }).write("west", []), { outcome: "refused", code: Code.FailedPrecondition });
   listingOrigins = ["other"];
-  await new Client({ seeds, responseTimeoutMs: hangTimeoutMs }).write("west", []);
-  assert.deepEqual(appliedOrigins, ["own", "other"]);
+  await assert.rejects(new Client({ seeds }).write("west", []), { outcome: "refused", code: Code.FailedPrecondition });
+  assert.deepEqual(appliedOrigins, ["own"]);
 });
 
 for (const reason of [sheaf.UnsettledReason.NODE_UNREACHABLE, sheaf.UnsettledReason.OWNER_UNCONFIRMED]) {

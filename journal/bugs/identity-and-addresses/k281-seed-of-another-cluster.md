@@ -10,7 +10,7 @@
 The TypeScript client does the same before its first request, if it has several seeds and no token.
 
 That still chose another cluster that had most of the addresses. A majority now decides only if its topology lists every seed that was asked. Otherwise the client waits for all answers,
-and of several clusters adopts only the one that lists them all.
+and fails if they are of several clusters ([K453](k453-minority-of-seeds-wins.md)).
 
 **No fix.** If only the other cluster answers, the client sees what it would see if its own had been created again, perhaps with fewer nodes than a stale file lists. If the other cluster lists every seed and has most of them,
 it sees what it would if a node of an abandoned cluster had run on beside the new one. It must connect in both cases. A file has no identity, so only credentials can tell.

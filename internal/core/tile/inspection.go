@@ -1,6 +1,7 @@
 package tile
 
 import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -48,4 +49,11 @@ func (h *Host) InspectLacksCells(strip *topology.LocalStrip) bool {
 func (h *Host) InspectIsStale(strip *topology.LocalStrip) bool {
 	t := h.getTile(strip.Tile)
 	return t != nil && t.strips[strip.Index].isStale
+}
+
+// InspectAwaitsNeighbour reports that an owned tile's log marks the wide strip as open towards the neighbour of overlap, with
+// which its new owner has not synchronized, for the simulator's checks.
+func (h *Host) InspectAwaitsNeighbour(strip *topology.LocalStrip, overlap *topology.LocalOverlap) bool {
+	t := h.getTile(strip.Tile)
+	return t != nil && len(strip.Members) >= gossip.MinWideStripSize && t.strips[strip.Index].isStale && t.mayLackCells(strip, overlap)
 }

@@ -27,7 +27,7 @@ Opening it only from a longer round trip fails as well. With both tiles writing 
 **Why it remains.** A read at b must include what c has acknowledged, and survive both failures only if a backup of b holds that. Even if c sent its cells straight to the backups, the path b, c, backup, b takes one and a half round trips,
 which exceeds the default timeout from 67 ms. The alternative, that c acknowledges a write only once b has committed it, makes c's writes depend on its neighbour.
 
-The simulator [no longer excuses it](../tests/kt10-probe-excuses-known-bugs.md), so about one fresh seed in 7,000 fails on it.
+The simulator [no longer excuses it](../tests/kt10-probe-excuses-known-bugs.md), so about one fresh seed in 5,000 is an expected failure.
 
 **Cost.** Up to four probes a second on each open overlap, on slow networks only. After a silence of 500 ms, the strip's next cell waits for its commit.
 On slow networks, a round of a busy wide strip that has only readers with long timeouts takes up to three round trips instead of one.

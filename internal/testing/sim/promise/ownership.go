@@ -153,6 +153,26 @@ func (c *Checker) findJoiningStrip(tileName, stripName string) *topology.LocalSt
 	return tile.StripsByName[stripName]
 }
 
+// AwaitsAbsentNeighbour reports that a tile of overlap has a new owner that has not yet synchronized one of the overlap's
+// strips, which is open towards a further neighbour that isAbsent selects. The overlap is then unsettled (K58).
+func (c *Checker) AwaitsAbsentNeighbour(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
+	for _, name := range []string{overlap.Tile.Name, overlap.Neighbour} {
+		if c.cluster.Topology.RoutesByTile[name] == nil {
+			continue
+		}
+		owner, tile := c.getTile(nil, name)
+		for _, strip := range c.listStaleStrips(owner, name) {
+			isAwaited := func(other *topology.LocalOverlap) bool {
+				return isAbsent(other.Neighbour) && owner.StateMachine().InspectTiles().InspectAwaitsNeighbour(tile.StripsByName[strip], other)
+			}
+			if slices.Contains(listStripNames(overlap.Strips), strip) && slices.ContainsFunc(tile.StripsByName[strip].Overlaps, isAwaited) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // recordHeldCells notes what the ending process of n could show, whether or not a client has read it.
 func (c *Checker) recordHeldCells(n *sim.Node) {
 	for _, tile := range n.Local.Tiles {

@@ -1,6 +1,7 @@
 package randomized
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +24,9 @@ const (
 	// retryDelay is a client's pause between two attempts.
 	retryDelay = 2 * time.Millisecond
 )
+
+// errK58 is a failure of P8 in which every waiting overlap shows that known bug.
+var errK58 = errors.New("P8, known bug K58")
 
 // service describes what clients require of the cluster (P8).
 type service struct {
@@ -48,6 +52,8 @@ type probe struct {
 	tile *topology.LocalTile
 	// waitReason describes the present step, and is "" after the last.
 	waitReason string
+	// showsK58 reports that the last read was unsettled in the way of that known bug.
+	showsK58 bool
 }
 
 // checkService requires that every tile acknowledges a write, and then agrees each of its overlaps.
@@ -68,7 +74,11 @@ func (r *run) checkService(required service) {
 		probes = slices.DeleteFunc(probes, func(p *probe) bool { return p.waitReason == "" })
 		return len(probes) == 0
 	}) && r.cluster.Err() == nil {
-		r.cluster.Failf("P8: %v after %v, %s %s; %s", required.timeout, start, probes[0].tile.Name, probes[0].waitReason, r.describeNodes())
+		failure := errors.New("P8")
+		if !slices.ContainsFunc(probes, func(p *probe) bool { return !p.showsK58 }) {
+			failure = errK58
+		}
+		r.cluster.Failf("%w: %v after %v, %s %s; %s", failure, required.timeout, start, probes[0].tile.Name, probes[0].waitReason, r.describeNodes())
 	}
 }
 
@@ -160,8 +170,10 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 		// Until the finalization begins, the round must still succeed, which ends the read before its timeout.
 		isUnordered := p.checker.IsUnsettledByUnorderedWrites(read, start) && (p.cluster.Now() < start+query.Timeout || query.Node.IsLatched())
 		if read.Status == node.StatusAgreed || isUnordered || slices.ContainsFunc(overlap.Strips, p.awaitsExemptCells) {
+			p.showsK58 = false
 			p.readOverlaps(overlaps[1:])
 		} else {
+			p.showsK58 = p.checker.AwaitsAbsentNeighbour(overlap, p.isExempt)
 			p.cluster.Schedule(retryDelay+p.timeout/1000, func() { p.readOverlaps(overlaps) })
 		}
 	})

@@ -99,6 +99,18 @@ func (f *releaseFixture) checkUpgradeUnderLoad(stop func(*releaseFixture)) {
 	load.stop()
 
 	f.startUpgradedNodes()
+	f.runControlCommand("status", "--wait").checkSuccess()
+	for _, node := range f.Nodes() {
+		// A node sets aside the files that it cannot read, and the other replicas would hide that.
+		checkEqual(t, 0, len(must(filepath.Glob(filepath.Join(node.DataDirectory(), "damaged-*")))(t)))
+	}
+	// The converted directories survive another crash, with the loss of another disk.
+	f.Nodes().Kill()
+	checkNoError(t, f.Nodes()[1:2].Wipe())
+	f.restart(f.Nodes().Names()...)
+	f.runControlCommand("status", "--wait").checkSuccess()
+
+	f.finalizeUpgrade()
 	actualCells := f.readSettledCells()
 	load.checkWrites(actualCells)
 	load.checkProducers(f.isConverted)
@@ -111,18 +123,6 @@ func (f *releaseFixture) checkUpgradeUnderLoad(stop func(*releaseFixture)) {
 		if actual := f.readAgreed(overlap.Tiles[1], overlap.Name).Version; actual <= versions[overlap.Name] {
 			t.Errorf("overlap %s has version %d, expected more than %d", overlap.Name, actual, versions[overlap.Name])
 		}
-	}
-	for _, node := range f.Nodes() {
-		// A node sets aside the files that it cannot read, and the other replicas would hide that.
-		checkEqual(t, 0, len(must(filepath.Glob(filepath.Join(node.DataDirectory(), "damaged-*")))(t)))
-	}
-
-	// The converted directories survive another crash, with the loss of another disk.
-	f.Nodes().Kill()
-	checkNoError(t, f.Nodes()[1:2].Wipe())
-	f.restart(f.Nodes().Names()...)
-	for tile, cells := range f.readSettledCells() {
-		checkSameCells(t, actualCells[tile], cells)
 	}
 	f.checkReleasedPrograms()
 	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addBranch(file, "after-upgrade") })).checkSuccess("is applied")

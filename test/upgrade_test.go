@@ -153,7 +153,7 @@ func checkPartialUpgrade(t *testing.T, f *releaseFixture) {
 	for tile, strip := range tiles {
 		f.checkKeys(tile, strip, keyCount)
 	}
-	checkInteger(t, indexCells(f.readAgreed("east", "central-east").Cells), "east-bridge/position/train", 7)
+	checkInteger(t, f.readLocalCells("east"), "east-bridge/position/train", 7)
 	checkEqual(t, true, f.readLocalCells("west")["west-depot/note/15"].GetValue().GetText() == text)
 
 	checkNoError(t, f.Nodes().Stop())
@@ -162,4 +162,16 @@ func checkPartialUpgrade(t *testing.T, f *releaseFixture) {
 	runProgram(t, f.releasePath, "node", "--topology", f.TopologyPath(), "--name", "n0", "--data-dir", directory, "--bootstrap").
 		checkFailure("unsupported format", "version 5")
 	checkEqual(t, expected, hashFiles(t, directory))
+
+	f.restart(f.Nodes().Names()...)
+	f.finalizeUpgrade()
+	checkInteger(t, indexCells(f.readAgreed("east", "central-east").Cells), "east-bridge/position/train", 7)
+}
+
+// finalizeUpgrade is the last step of the manual's procedure. Until then, no overlap with a written wide strip is agreed (K266).
+func (f *releaseFixture) finalizeUpgrade() {
+	f.t.Helper()
+	if !f.isConverted {
+		f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("version 7")
+	}
 }

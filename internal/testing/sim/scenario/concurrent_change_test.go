@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -33,7 +32,8 @@ func TestWaitingRemovalOfNodeDoesNotProlongInterruptedDeparture(t *testing.T) {
 		return addOverlaps(makeGroupFile(generation, "abcd", "t1@a", "t2@b", "t3@c"), "line", overlaps...)
 	}
 	s := startUnchecked(t, makeFileOfMembers(1, "t1-t2", "t2-t3"), 1)
-	s.Control(controller.Command{Drain: "d"})
+	// Only d can take the replicas of c.
+	s.GetNode("d").Crash()
 	s.RunFor(settleTime)
 	withoutNode := makeFileOfMembers(2, "t1-t2", "t2-t3")
 	withoutNode.Nodes = slices.Delete(withoutNode.Nodes, 2, 3)

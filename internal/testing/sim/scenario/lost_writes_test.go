@@ -91,6 +91,13 @@ func TestTileStopsIfANeighbourHoldsAWriteThatItsLogLacks(t *testing.T) {
 			s.requireStopForLostWrites()
 			s.require(len(s.acceptDataLoss("q")) == 0, "no acceptance for another tile")
 			s.require(slices.Equal(s.acceptDataLoss(), []string{"p"}), "only p to have waited")
+			if test.clusterVersion == version.Lowest {
+				// The tile serves at this version, but its wide strip is agreed only from the finalization on (K266).
+				s.RunFor(2 * settleTime)
+				s.requireShownValue(splitSharedPath, test.expectedShared)
+				s.writeValue("p/p/note/other", cell.NewText("unfinalized"))
+				s.finalizeUpgrade()
+			}
 			s.requireServiceAfterAcceptance(test.expectedShared)
 		})
 	}

@@ -49,6 +49,7 @@ func TestClientJoinsTheClusterOfMostSeeds(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		nodes, foreign := startFakeCluster(t, 2), startFakeNode(t)
 		nodes[0].listStoppedNodes(foreign)
+		foreign.listStoppedNodes(nodes...)
 		nodes[0].clusterOrigin.Store(new("a1"))
 		foreign.clusterOrigin.Store(new("b2"))
 		config := client.Config{Seeds: []string{foreign.address, nodes[0].address, nodes[1].address}}
@@ -62,7 +63,6 @@ func TestClientJoinsTheClusterOfMostSeeds(t *testing.T) {
 			t.Errorf("the error is %v, and the other cluster has the values %v; expected neither", err, foreign.getHistory("k"))
 		}
 
-		foreign.listStoppedNodes(nodes...)
 		config.Seeds = config.Seeds[:2]
 		store, err := client.Connect(t.Context(), config)
 		if err == nil {

@@ -228,10 +228,11 @@ func (p *plan) retire(tile tileModel) bool {
 	slices.SortStableFunc(retiring, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
 	for _, id := range retiring {
 		others := tile.listOthers(id)
-		// A drained machine may stop at any time, which a tile survives for one replica.
-		chooseTarget := p.chooseReplicaOrDrained
-		if slices.ContainsFunc(p.listNodes(others), func(node *nodeModel) bool { return !node.isRetiring && p.local.IsDrained(node.Peer) }) {
-			chooseTarget = p.chooseReplica
+		// A site may have no other machine. A drained one may stop at any time, which a tile survives for one replica.
+		isDrained := func(node *nodeModel) bool { return !node.isRetiring && p.local.IsDrained(node.Peer) }
+		chooseTarget := p.chooseReplica
+		if p.nodesByID[id].Site != "" && !slices.ContainsFunc(p.listNodes(others), isDrained) {
+			chooseTarget = p.chooseReplicaOrDrained
 		}
 		target := chooseTarget(replicaRequest{kept: others, near: tile.report.owner, size: tile.getReplicaSize()})
 		if goal := p.nodesByID[tile.Goal]; goal != nil && goal.Site != "" && tile.fitsOn(goal) && p.canPlace(goal, others) {

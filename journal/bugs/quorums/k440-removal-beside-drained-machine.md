@@ -6,7 +6,9 @@
 
 **Cause.** Only a [failed replica](k114-repair-beside-drained-machine.md) could move to a drained machine.
 
-**Fix.** So can that of a removed machine, if no other machine can take it and the tile keeps no other replica on a drained one. All drained machines can then still stop together.
+**Fix.** With sites, so can that of a removed machine, if no other machine can take it and the tile keeps no other replica on a drained one. All drained machines can then still stop together.
+
+**What failed.** The first fix applied without sites too. The manual promises the wait there, and two scenarios and the scripts of K56 rely on it.
 
 **Cost.** A drained machine can receive copies of logs.
 

@@ -121,7 +121,7 @@ type Checker struct {
 	siteHistory
 	commitOrder
 	// checkedDocument is the latest argument of compatibility.CheckDocument.
-	checkedDocument *clusterstate.Document
+	checkedDocument, checkedVersion6Document *clusterstate.Document
 	restoreHistory
 	// originsByTile lists the origins of all memberships that tiles with a name have had.
 	originsByTile map[string][]cell.TileID

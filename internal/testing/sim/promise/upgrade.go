@@ -49,10 +49,10 @@ func (c *Checker) checkStateCompatibility(n *sim.Node, state *clusterstate.State
 		return compatibility.CheckDocument(state.Document)
 	})
 	c.requireCompatibleAt(6, n, "installs", func() error {
-		if state.Document == c.checkedDocument {
+		if state.Document == c.checkedVersion6Document {
 			return nil
 		}
-		c.checkedDocument = state.Document
+		c.checkedVersion6Document = state.Document
 		return compatibility.CheckDocumentAtVersion6(state.Document)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -32,8 +33,7 @@ func TestWaitingRemovalOfNodeDoesNotProlongInterruptedDeparture(t *testing.T) {
 		return addOverlaps(makeGroupFile(generation, "abcd", "t1@a", "t2@b", "t3@c"), "line", overlaps...)
 	}
 	s := startUnchecked(t, makeFileOfMembers(1, "t1-t2", "t2-t3"), 1)
-	// Only d can take the replicas of c.
-	s.GetNode("d").Crash()
+	s.Control(controller.Command{Drain: "d"})
 	s.RunFor(settleTime)
 	withoutNode := makeFileOfMembers(2, "t1-t2", "t2-t3")
 	withoutNode.Nodes = slices.Delete(withoutNode.Nodes, 2, 3)

@@ -341,9 +341,7 @@ func TestRestoreIsRefusedWhileARemovalWaits(t *testing.T) {
 	file := saved.makeTargetFile()
 	file.Generation, file.Nodes = 2, makeGroupFile(2, "xyzw").Nodes
 	s.awaitOperation(s.beginApply(file))
-	// A tile's replicas may be on one drained machine, but not on two.
 	s.awaitOperation(s.Control(controller.Command{Drain: "w"}))
-	s.awaitOperation(s.Control(controller.Command{Drain: "z"}))
 	smaller := saved.makeTargetFile()
 	smaller.Generation, smaller.Nodes = 3, file.Nodes[1:]
 	for index := range smaller.Tiles {

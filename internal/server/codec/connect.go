@@ -110,7 +110,10 @@ func (JSON) Unmarshal(data []byte, message any) error {
 		request.Data = transcoded
 		return nil
 	}
-	err := unmarshalGenerated(protojson.Unmarshal, data, generated)
+	err := checkJSONCount(data, generated)
+	if err == nil {
+		err = unmarshalGenerated(protojson.Unmarshal, data, generated)
+	}
 	if err == nil {
 		request.Data, err = proto.MarshalOptions{}.MarshalAppend(request.Data[:0], generated)
 	}

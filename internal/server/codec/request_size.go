@@ -2,10 +2,12 @@ package codec
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
@@ -13,7 +15,7 @@ import (
 const (
 	// elementOverheadBytes is the memory of a decoded and resolved element of a list, beyond its encoded size.
 	elementOverheadBytes = 160
-	// maxElementCount limits the elements of a read or a watch. An empty one takes two bytes in the request.
+	// maxElementCount limits the elements of all lists of a request. An empty one takes two bytes in the request.
 	maxElementCount = 1 << 17
 	// tileIDsPerElement is the number of a district's tile IDs that take the memory of one element.
 	tileIDsPerElement = 8
@@ -33,45 +35,63 @@ func checkElementCount(count int) error {
 	return nil
 }
 
-func hasLists(message proto.Message) bool {
-	switch message.(type) {
-	case *sheafv1.ReadTileRequest, *sheafv1.WatchRequest, *sheafv1.StreamChangesRequest, *sheafv1.ForwardChangesRequest:
-		return true
-	default:
-		return false
-	}
+// mayExceedElementCount reports that data, in either encoding, must be counted before it is decoded into message. An element takes at
+// least two bytes. A part of a restore has as many records as the snapshot's, and responses come from other nodes.
+func mayExceedElementCount(data []byte, message proto.Message) bool {
+	_, isRestore := message.(*sheafv1.RestoreTileRequest)
+	return len(data) > 2*maxElementCount && !isRestore && strings.HasSuffix(string(message.ProtoReflect().Descriptor().Name()), "Request")
 }
 
 // checkJSONCount is checkEncodedCount for JSON.
 func checkJSONCount(data []byte, message proto.Message) error {
-	if !hasLists(message) || len(data) < maxElementCount {
+	if !mayExceedElementCount(data, message) {
 		return nil
 	}
-	const elementDepth = 2
+	// An object with more names and values than any message has is a map.
+	const maxMessageTokenCount = 128
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true))
 	for count := 0; ; {
-		if decoder.StackDepth() == elementDepth {
+		parent, tokenCount := decoder.StackIndex(decoder.StackDepth())
+		token, syntaxError := decoder.ReadToken()
+		if syntaxError != nil {
+			return nil //nolint:nilerr // The decoder reports malformed input.
+		}
+		if parent == '[' && token.Kind() != ']' || parent == '{' && tokenCount > maxMessageTokenCount && tokenCount%2 == 1 {
 			count++
 		}
-		if _, syntaxError := decoder.ReadToken(); syntaxError != nil || count > maxElementCount {
-			return checkElementCount(count) // The decoder reports malformed input.
+		if err := checkElementCount(count); err != nil {
+			return err
 		}
 	}
 }
 
-// checkEncodedCount refuses the wire format of a read or a watch that would grow too much in its decoder.
+// checkEncodedCount refuses the wire format of a request that would grow too much in its decoder.
 func checkEncodedCount(data []byte, message proto.Message) error {
-	if !hasLists(message) {
+	if !mayExceedElementCount(data, message) {
 		return nil
 	}
-	for count := 1; len(data) > 0; count++ {
-		_, _, size := protowire.ConsumeField(data)
-		if err := checkElementCount(count); size < 0 || err != nil {
-			return err // The decoder reports malformed input.
+	return checkElementCount(countEncodedElements(data, message.ProtoReflect().Descriptor()))
+}
+
+// countEncodedElements includes those of nested messages. A packed list counts as one. The decoder reports malformed input.
+func countEncodedElements(data []byte, descriptor protoreflect.MessageDescriptor) (count int) {
+	for len(data) > 0 && count <= maxElementCount {
+		number, wireType, size := protowire.ConsumeField(data)
+		if size < 0 {
+			break
+		}
+		field := descriptor.Fields().ByNumber(number)
+		if field != nil && field.Cardinality() == protoreflect.Repeated {
+			count++
+		}
+		if field != nil && field.Message() != nil && wireType == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(data)
+			nested, _ := protowire.ConsumeBytes(data[tagSize:])
+			count += countEncodedElements(nested, field.Message())
 		}
 		data = data[size:]
 	}
-	return nil
+	return count
 }
 
 // MeasureRequest approximates the memory of a decoded request and its copies, or refuses it for the length of its lists.

@@ -96,6 +96,20 @@ func TestRotationSkipsOnlyStoppedNodes(t *testing.T) {
 	runStep("prepare", "--skip-check").checkSuccess()
 }
 
+// K471.
+func TestRotationRefusesATopologyThatLacksARunningNode(t *testing.T) {
+	f := startSecuredFixture(t)
+	f.runScript(`sheaf credentials rotate prepare --topology city.json
+		for machine in m0 m1 m2; do sheaf credentials export --topology city.json --machine $machine --output-dir host-$machine; done
+		sed 's/"n2"/"former"/g' city.json > outdated.json`)
+	expected := hashFiles(t, f.getPath("credentials"))
+	for _, step := range []string{"switch", "finish"} {
+		f.runCommand("credentials", "rotate", step, "--topology", f.getPath("outdated.json"), "--credentials", f.getPath("credentials")).
+			checkFailure("nothing was changed", "--topology lacks", "n2")
+	}
+	checkEqual(t, expected, hashFiles(t, f.getPath("credentials")))
+}
+
 func TestRotationIsRefusedUntilThePreviousReleaseCannotReturn(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "credentials")
 	f := startRelease(t, format5Commit, localcluster.Options{CredentialsDirectory: directory})

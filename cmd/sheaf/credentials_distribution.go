@@ -27,6 +27,9 @@ const (
 	maxPortProbeCount                   = 256
 )
 
+// errIncompleteTopology keeps a step from leaving a node with a certificate of the old authority.
+var errIncompleteTopology = errors.New("--topology lacks some of the cluster's nodes")
+
 // distributionCheck precedes each step of a rotation. A running node that missed two steps would keep its old secrets, so only
 // stopped ones can be skipped.
 type distributionCheck struct {
@@ -49,7 +52,7 @@ func (c distributionCheck) waitForNodes(command *cobra.Command, flags *clientFla
 	for {
 		err := c.checkNodes(ctx, store)
 		_, isFinal := errors.AsType[*version.UnsupportedError](err)
-		if err == nil || isFinal || time.Now().After(deadline) || wait.Sleep(ctx, distributionPollInterval) != nil {
+		if err == nil || isFinal || errors.Is(err, errIncompleteTopology) || time.Now().After(deadline) || wait.Sleep(ctx, distributionPollInterval) != nil {
 			return err
 		}
 		if time.Now().After(nextProgressTime) {
@@ -67,6 +70,9 @@ func (c distributionCheck) checkNodes(ctx context.Context, store *client.Client)
 	// The version is 0 until the cluster has been created.
 	if actual := version.Cluster(status.ClusterVersion); c.needsFinalization && actual != 0 && !actual.Supports(version.CredentialRotation) {
 		return actual.Require(version.CredentialRotation)
+	}
+	if err := c.checkSubjects(status); err != nil {
+		return err
 	}
 	if err := c.checkUnreachableNodes(ctx, status.UnreachableNodes); err != nil {
 		return err
@@ -95,16 +101,27 @@ func (c distributionCheck) checkNodes(ctx context.Context, store *client.Client)
 	return nil
 }
 
+func (c distributionCheck) checkSubjects(status *sheafv1.GetClusterStatusResponse) error {
+	missing := slices.Clone(status.UnreachableNodes)
+	for _, node := range status.Nodes {
+		missing = append(missing, node.Node)
+	}
+	missing = slices.DeleteFunc(missing, func(name string) bool {
+		return slices.ContainsFunc(c.rotation.Subjects, func(subject credentials.Subject) bool { return subject.Name == name })
+	})
+	if len(missing) > 0 {
+		return fmt.Errorf("%w: %s; expected the output of 'sheaf topology get'", errIncompleteTopology, formatShortList(missing))
+	}
+	return nil
+}
+
 func (c distributionCheck) checkUnreachableNodes(ctx context.Context, names []string) error {
 	subjects := slices.DeleteFunc(slices.Clone(c.rotation.Subjects), func(subject credentials.Subject) bool { return !slices.Contains(names, subject.Name) })
 	if listening := listListeningNodes(ctx, subjects); len(listening) > 0 {
 		return fmt.Errorf("these nodes run, but do not answer or refuse the token: %s; give their machines their export and restart them, or stop them",
 			formatShortList(listening))
 	}
-	switch {
-	case len(subjects) < len(names):
-		return fmt.Errorf("--topology lacks some of the nodes %s; expected the output of 'sheaf topology get'", formatShortList(names))
-	case len(names) > 0 && !c.skipsStoppedNodes:
+	if len(names) > 0 && !c.skipsStoppedNodes {
 		return fmt.Errorf("these nodes do not answer: %s; start them, or pass --skip-check if they are stopped", formatShortList(names))
 	}
 	return ctx.Err()

@@ -327,10 +327,14 @@ func (s *Source) decodePage(polled *subscription) {
 	cursor, hasCursor := polled.decoder.GetCursor()
 	isFirst, isCaughtUp := polled.sentCursor == changes.Cursor{}, polled.decoder.IsCaughtUp() && !polled.hasSentCatchUp
 	// A cursor lasts as long as its reset point is retained, so one with the same reset point would gain the client nothing.
-	if !hasCursor || !isFirst && !isCaughtUp && len(encoded) == 0 && cursor.ResetOffset == polled.sentCursor.ResetOffset {
-		return
+	isUseful := cursor.ResetOffset != polled.sentCursor.ResetOffset
+	if isFirst {
+		// Without a cursor, a subscription whose oldest bytes are dropped begins again instead of failing the call.
+		isUseful = polled.decoder.Cursor != changes.Cursor{} || polled.decoder.IsFromNow
 	}
-	s.addPart(polled, encoded, cursor, isCaughtUp)
+	if hasCursor && (isUseful || isCaughtUp || len(encoded) > 0) {
+		s.addPart(polled, encoded, cursor, isCaughtUp)
+	}
 }
 
 func (s *Source) addPart(polled *subscription, encoded []byte, cursor changes.Cursor, isCaughtUp bool) {

@@ -28,6 +28,10 @@ In one pair of simultaneous runs on a busy host, 8 of 60 streams then failed, an
 That rule silently omitted a smaller surplus, and is deleted. Instead, a replica whose oldest segment a stream begins to read postpones that tile's drops for 4 s, up to twice its configured limit.
 With nodes that evicted after 2 to 3 s, on a busy host, 0 of 60 streams failed at intervals of over 4 s. Postponements do not add up, so of streams in quick succession 2 of 60 failed with `out_of_range`, against 0 of 60 with the rule.
 
+That is no regression against 0971154d. With nodes that evicted after 2 s, on a busy host, 10 of 150 such streams failed, and 8 of 150 on that release. Each had delivered changes of its tile, so P15 requires the error.
+A call could also fail before any change, because its first cursor followed a page with only a log rewrite. That cursor now waits for a change or the catch-up, and until then the subscription begins again
+(`TestStreamWithoutACursorGetsNoneBeforeAChangeOrItsCatchUp`).
+
 **A silent backup and no cursor.** An independent model-run test paused the only retaining backup for 6 s. A stream without a cursor gave 3 of 100 changes, and one with an added tile failed with `out_of_range`.
 Without `allowGaps`, the subscription now asks the owner to fail instead of skipping a silent replica, and the called node tries again. Both cases give all 100. Earlier releases neither set nor read that field.
 In return, such a stream waits during an outage if its owner has evicted changes. `TestStreamWaitsForTheOnlyReplicaThatRetainsItsCursor` had expected it to begin.

@@ -2,6 +2,9 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -215,6 +218,115 @@ func TestStreamReportsATileThatWasAddedAndRemovedWithoutItsCursor(t *testing.T) 
 		for _, informed := range []*changeLog{running, tolerant} {
 			delete(informed.cursors, "yard")
 			c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: informed.cursors}, red...).checkGaps(t, "yard")
+		}
+	})
+}
+
+// K414.
+func TestStreamReportsATileThatHadItsLabelOnlyDuringTheStop(t *testing.T) {
+	labelYard := func(line string) func(*topology.File) {
+		return func(file *topology.File) {
+			index := slices.IndexFunc(file.Tiles, func(tile topology.TileSpec) bool { return tile.Name == "yard" })
+			file.Tiles[index].Labels = map[string]string{"line": line}
+		}
+	}
+	for name, test := range map[string]struct {
+		edits     []func(*topology.File)
+		hasNoLoss bool
+	}{
+		"removed":                {edits: []func(*topology.File){removeYardTile}},
+		"unlabelled":             {edits: []func(*topology.File){labelYard("green")}},
+		"unlabelled and removed": {edits: []func(*topology.File){labelYard("green"), removeYardTile}},
+		"added again":            {edits: []func(*topology.File){removeYardTile, addYardTile}},
+		"labelled again":         {edits: []func(*topology.File){labelYard("green"), labelYard("red")}, hasNoLoss: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				c := &securedCluster{testCluster: startClusterWithOptions(t, clusterOptions{credentialsDirectory: t.TempDir(), hasSpare: true}), t: t}
+				c.admin = c.connect(client.Config{})
+				createToken := func(line string) []string {
+					return formatBearer(c.createToken(&sheafv1.Token{Name: line, Role: "read", Tiles: []string{"west"}, Labels: []string{"line=" + line}}))
+				}
+				red, blue := createToken("red"), createToken("blue")
+				editTopology(t, c.admin, func(file *topology.File) {
+					addYardTile(file)
+					labelYard("green")(file)
+				})
+				resumed := &sheafv1.StreamChangesRequest{Cursors: c.spare.readChanges(t, &sheafv1.StreamChangesRequest{}, red...).cursors}
+				editTopology(t, c.admin, labelYard("red"))
+				informed := c.spare.readChanges(t, resumed, red...)
+				writeYardNote(t, c.admin, "key", "")
+				for _, edit := range test.edits {
+					editTopology(t, c.admin, edit)
+				}
+				c.spare.readChanges(t, resumed, blue...).checkGaps(t, "yard")
+				if test.hasNoLoss {
+					c.spare.readChanges(t, resumed, red...).checkKeys(t, "yard", "key")
+					return
+				}
+				c.spare.checkChangesFail(t, resumed, connect.CodeOutOfRange, `"yard"`, red...)
+				tolerant := c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: resumed.Cursors, AllowGaps: true}, red...)
+				tolerant.checkGaps(t, "yard", sheafv1.Gap_GAP_TILE_REMOVED)
+				for _, log := range []*changeLog{informed, tolerant} {
+					delete(log.cursors, "yard")
+					c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: log.cursors}, red...).checkGaps(t, "yard")
+				}
+			})
+		})
+	}
+}
+
+// K472.
+func TestConsumerOfAnEmptyScopeResumesWithACursor(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := &securedCluster{testCluster: startClusterWithOptions(t, clusterOptions{credentialsDirectory: t.TempDir(), hasSpare: true}), t: t}
+		c.admin = c.connect(client.Config{})
+		red := formatBearer(c.createToken(&sheafv1.Token{Name: "red", Role: "read", Labels: []string{"line=red"}}))
+		cursors := c.spare.readChanges(t, &sheafv1.StreamChangesRequest{FromNow: true}, red...).cursors
+		// 'sheaf changes --from-now' makes this request.
+		resumed := &sheafv1.StreamChangesRequest{Cursors: cursors, FromNow: len(cursors) == 0}
+		editTopology(t, c.admin, addYardTile)
+		writeYardNote(t, c.admin, "key", "")
+		informed := c.spare.readChanges(t, resumed, red...)
+		informed.checkKeys(t, "yard", "key")
+		editTopology(t, c.admin, removeYardTile)
+		c.spare.checkChangesFail(t, resumed, connect.CodeOutOfRange, `"yard"`, red...)
+		tolerant := c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: cursors, AllowGaps: true}, red...)
+		tolerant.checkGaps(t, "yard", sheafv1.Gap_GAP_TILE_REMOVED)
+		for _, log := range []*changeLog{informed, tolerant} {
+			delete(log.cursors, "yard")
+			c.spare.readChanges(t, &sheafv1.StreamChangesRequest{Cursors: log.cursors}, red...).checkGaps(t, "yard")
+		}
+	})
+}
+
+// K315: the eviction of the bytes after such a cursor would fail a call that has delivered nothing.
+func TestStreamWithoutACursorGetsNoneBeforeAChangeOrItsCatchUp(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := startClusterWithOptions(t, clusterOptions{hasSpare: true, configure: func(config *node.Config) { config.ChangeRetentionBytes = 1 }})
+		consumer, errFirstPart := connectStore(t, c.spare), errors.New("the first part has arrived")
+		checkFirstPart := func(response *sheafv1.StreamChangesResponse) error {
+			if len(response.Tiles) == 0 {
+				return nil
+			}
+			if first := response.Tiles[0]; len(first.Changes) == 0 && !first.CaughtUp {
+				t.Errorf("the first part is %v, expected a change or the catch-up", first)
+			}
+			return errFirstPart
+		}
+		// The log's rewrites have more bytes than one page.
+		for round := range 10 {
+			var writes []*sheafv1.Write
+			for index := range 300 {
+				text := make([]byte, 500)
+				_, _ = rand.Read(text) // It never fails.
+				writes = append(writes, newNoteWrite(fmt.Sprint(index), hex.EncodeToString(text)))
+			}
+			c.west.commitWrites(t, writes...)
+			time.Sleep(5 * time.Second)
+			if err := consumer.StreamChanges(t.Context(), &sheafv1.StreamChangesRequest{Tiles: []string{"west"}}, checkFirstPart); !errors.Is(err, errFirstPart) {
+				t.Fatalf("the call of round %d ends with %v, expected a part", round, err)
+			}
 		}
 	})
 }

@@ -89,6 +89,7 @@ type StreamChangesRequest struct {
 	// A name outlasts GAP_TILE_REMOVED, and covers a tile that is added under it. To resume with that name, keep its last cursor.
 	Tiles []string `protobuf:"bytes,1,rep,name=tiles,proto3" json:"tiles,omitempty"`
 	// By tile, the last TileChanges.cursor that the consumer has processed. Each must be of a tile that the call covers.
+	// A call that covers no tile gets a cursor under the empty name, which the consumer stores like any other.
 	Cursors map[string][]byte `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A tile without a cursor begins with its next change, instead of its oldest retained one. Nothing that is written after the first
 	// response is left out: a tile that is added later begins with its first change. That response waits for every tile's owner, and the

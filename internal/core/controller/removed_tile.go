@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -29,25 +30,20 @@ import (
 func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *clusterstate.Change, lost abandonment) {
 	lost.record(next, c.listUnfencedTiles(abandonment{}))
 	next.RemovedTiles = slices.DeleteFunc(c.listUnfencedTiles(lost), func(tile clusterstate.RemovedTile) bool { return change.TileNames[tile.Name] })
-	var withdrawn []clusterstate.WithdrawnTile
+	removedNames := map[cell.TileID]string{}
 	for placement := range c.state.Placements.Values() {
 		if next.Find(placement.Tile) != nil {
 			continue
 		}
-		route := c.Host.Topology().GetRoute(placement.Tile)
-		name, holders := route.Tile, lost.omitNodes(c.listHolders(placement))
+		name, holders := c.Host.Topology().GetRoute(placement.Tile).Tile, lost.omitNodes(c.listHolders(placement))
 		// An added tile serves only after the revision that confirms its log, and this one will never get that.
 		if hasNeverServed := placement.IsNew && placement.AttemptRevision != 0; !hasNeverServed {
 			next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{Name: name, Revision: next.Revision, Holders: holders})
 		}
-		if placement.CreatedRevision != 0 {
-			withdrawn = append(withdrawn, clusterstate.WithdrawnTile{
-				Name: name, CreatedRevision: placement.CreatedRevision, RemovedRevision: next.Revision, Labels: route.Labels,
-			})
-		}
+		removedNames[placement.Tile] = name
 		next.RetireRecreation(name, placement)
 	}
-	next.AddWithdrawnTiles(withdrawn)
+	next.RecordWithdrawals(c.state, change, removedNames)
 }
 
 // listUnfencedTiles returns the removed tiles that two nodes may still serve, other than the lost ones.

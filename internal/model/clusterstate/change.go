@@ -51,6 +51,9 @@ type Change struct {
 	ReversePatch []byte
 	addsFields   bool
 	addedNodes   []topology.NodeID
+	// addsLabels and labelLosses are those of the topology.Difference.
+	addsLabels  bool
+	labelLosses []topology.LabelLoss
 }
 
 // definitionBatchSize bounds the tiles that are defined at once, with about 100 kB each.
@@ -197,6 +200,7 @@ func PrepareComparedChange(state *State, comparison *indexed.Comparison, permiss
 	change.addedNodes = slices.DeleteFunc(listNodeIDs(next.Nodes), func(node topology.NodeID) bool { return previous.NodesByID[node] != nil })
 	change.addsFields, change.Departure, change.AbandonsWrites = difference.AddsFields, departure, permissions.AbandonsWrites
 	change.RemovedOffsets, change.RemovedNames, change.AddedNames = findRemovedOffsets(previous, next), difference.RemovedNames, difference.AddedNames
+	change.addsLabels, change.labelLosses = difference.AddsLabels, difference.LabelLosses
 	if permissions.AbandonsWrites {
 		change.DepartingStrips = previous.IndexDepartingStrips(next, departure)
 	}

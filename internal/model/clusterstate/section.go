@@ -50,7 +50,7 @@ func (t *sectionTable[T]) register(tag SectionTag, appendBody func([]byte, *T) [
 // inheritIncrementalFields prepares next for the sections of a delta that begins at from and is applied to s.
 func (s *State) inheritIncrementalFields(next *State, from uint64) {
 	if from > 0 {
-		next.Tokens, next.AuditTrail, next.WithdrawnTiles = s.Tokens, s.AuditTrail, s.WithdrawnTiles
+		next.Tokens, next.AuditTrail, next.Withdrawals = s.Tokens, s.AuditTrail, s.Withdrawals
 	}
 }
 

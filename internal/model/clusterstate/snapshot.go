@@ -4,6 +4,6 @@ package clusterstate
 // cluster's own, since those of a snapshot would revive every token that was revoked since. No cursor outlasts a restore either.
 func (s *State) OmitAccessData() *State {
 	saved := *s
-	saved.Tokens, saved.AuditTrail, saved.WithdrawnTiles = nil, nil, nil
+	saved.Tokens, saved.AuditTrail, saved.Withdrawals = nil, nil, Withdrawals{}
 	return &saved
 }

@@ -50,8 +50,8 @@ type State struct {
 	// Tokens needs version.NamedTokens.
 	Tokens     *access.Set
 	AuditTrail AuditTrail
-	// WithdrawnTiles is in order of CreatedRevision, and needs version.CursorRevisions.
-	WithdrawnTiles []WithdrawnTile
+	// Withdrawals needs version.CursorRevisions.
+	Withdrawals Withdrawals
 }
 
 // Placement says where one tile runs. topology.Route documents the fields that it shares.

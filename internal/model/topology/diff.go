@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 // Difference says what one generation of a topology changes in the previous one.
@@ -26,6 +28,32 @@ type Difference struct {
 	// RemovedNames and AddedNames hold the strips that tiles lose and gain. Under AllTiles, they hold the fields, and
 	// AddedNames also the strips that begin empty.
 	RemovedNames, AddedNames NamesByTile `json:"-"`
+	// AddsLabels is set if an existing tile gains a label. LabelLosses includes the removed tiles.
+	AddsLabels  bool        `json:"-"`
+	LabelLosses []LabelLoss `json:"-"`
+}
+
+// LabelLoss holds the labels that a tile loses. Another value counts as another label.
+type LabelLoss struct {
+	ID     cell.TileID
+	Tile   string
+	Labels map[string]string
+}
+
+// subtractLabels returns those of labels that others lacks.
+func subtractLabels(labels, others map[string]string) map[string]string {
+	remaining := maps.Clone(labels)
+	maps.DeleteFunc(remaining, func(name, text string) bool {
+		otherText, exists := others[name]
+		return exists && otherText == text
+	})
+	return remaining
+}
+
+func (d *differ) addLabelLoss(tile *Route, labels map[string]string) {
+	if len(labels) > 0 {
+		d.LabelLosses = append(d.LabelLosses, LabelLoss{tile.ID, tile.Tile, labels})
+	}
 }
 
 // AllTiles is the key of a NamesByTile that stands for every tile.
@@ -207,6 +235,7 @@ func (d *differ) compareTiles() {
 			continue
 		case next == nil:
 			d.addDeletion("tile %q is removed, which drops the strips that no other tile keeps", name)
+			d.addLabelLoss(previous, previous.Labels)
 			continue
 		case previous.PinnedNode != next.PinnedNode && next.PinnedNode != 0:
 			d.addChange("tile %q is pinned to node %q", name, next.Node.Name)
@@ -218,6 +247,8 @@ func (d *differ) compareTiles() {
 		}
 		if !maps.Equal(previous.Labels, next.Labels) {
 			d.addChange("tile %q: labels change from %q to %q", name, previous.Labels, next.Labels)
+			d.addLabelLoss(previous, subtractLabels(previous.Labels, next.Labels))
+			d.AddsLabels = d.AddsLabels || len(subtractLabels(next.Labels, previous.Labels)) > 0
 		}
 		for _, strip := range listNames(previousStrips[name], nextStrips[name]) {
 			if !nextStrips[name][strip] {

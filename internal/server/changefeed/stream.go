@@ -72,6 +72,8 @@ type Stream struct {
 	documentRevision, changeCount uint64
 	// coveredRevision is that of the cursors that the client is sent. It follows documentRevision while unbegunTiles is empty.
 	coveredRevision uint64
+	// scopeCursorRevision is that of the last cursor of noTileName.
+	scopeCursorRevision uint64
 	// unbegunTiles holds the tiles that may have entered the call since coveredRevision, and have had no cursor yet.
 	unbegunTiles map[*streamTile]struct{}
 	// namedTiles is Request.Tiles without repetitions.
@@ -327,6 +329,7 @@ func (s *Stream) review(ctx context.Context) error {
 	if err := s.checkTopologyIsCurrent(ctx); err != nil {
 		return err
 	}
+	s.renewScopeCursor()
 	now, searchCount := time.Now(), 0
 	for t := range s.waiting {
 		view := t.entry.View.Load()

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -19,6 +20,9 @@ import (
 // streamTileBytes is the memory of a streamTile, with its entry in the table of owners.
 const streamTileBytes = 768
 
+// noTileName is that of the gap for withdrawn tiles which the cluster state no longer lists, and of the cursor of a call without tiles.
+const noTileName = ""
+
 // selectTiles resolves the request's tiles and cursors.
 func (s *Stream) selectTiles(ctx context.Context) error {
 	request, local := s.Request, s.Owners.Topology()
@@ -28,6 +32,9 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 		isNamed[name] = true
 	}
 	cursorTiles := slices.Sorted(maps.Keys(request.Cursors))
+	if ownerCursor, revision := splitCursor(request.Cursors[noTileName]); revision > 0 && len(ownerCursor) == 0 {
+		s.coveredRevision, s.scopeCursorRevision, cursorTiles = revision, revision, cursorTiles[1:]
+	}
 	for _, name := range cursorTiles {
 		ownerCursor, revision := splitCursor(request.Cursors[name])
 		s.coveredRevision = max(s.coveredRevision, revision)
@@ -70,7 +77,7 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 	// The cursors of named tiles have no revision.
 	if isResumed && len(s.namedTiles) == 0 {
 		hasCursor := func(name string) bool { return request.Cursors[name] != nil }
-		if err := s.reportWithdrawnTiles(ctx, s.coveredRevision, hasCursor); err != nil {
+		if err := s.reportWithdrawnTiles(ctx, local, s.coveredRevision, hasCursor); err != nil {
 			return err
 		}
 	}
@@ -96,6 +103,7 @@ func (s *Stream) followTopology(ctx context.Context) error {
 		return nil
 	}
 	s.documentRevision = local.DocumentRevision
+	isRemoved := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(s.tiles)) {
 		t := s.tiles[name]
 		if local.GetRoute(t.entry.Route.Load().ID) != nil {
@@ -109,12 +117,14 @@ func (s *Stream) followTopology(ctx context.Context) error {
 		delete(s.waiting, t)
 		delete(s.unbegunTiles, t)
 		s.ReleaseTile(name)
+		isRemoved[name] = true
 		if err := s.reportRemoval(name); err != nil {
 			return err
 		}
 	}
-	// The node may have skipped a generation.
-	if err := s.reportWithdrawnTiles(ctx, previousRevision, func(string) bool { return false }); err != nil {
+	// The node may have skipped a generation. A tile of the call that has only lost a label ends it by AuthorizeTiles.
+	hasCursor := func(name string) bool { return s.tiles[name] != nil || isRemoved[name] }
+	if err := s.reportWithdrawnTiles(ctx, local, previousRevision, hasCursor); err != nil {
 		return err
 	}
 	routes := s.listMissingRoutes(local)
@@ -138,31 +148,56 @@ func (s *Stream) requireBeginnings(routes []*topology.Route, revision uint64) {
 	}
 }
 
-// reportWithdrawnTiles reports the removal of each tile that the request covers, and that was both added and removed after revision.
-// For a tile with hasCursor, that cursor shows the removal.
-func (s *Stream) reportWithdrawnTiles(ctx context.Context, revision uint64, hasCursor func(name string) bool) error {
-	if revision >= s.documentRevision || !s.Owners.Topology().ClusterVersion.Supports(version.CursorRevisions) {
+// reportWithdrawnTiles reports as removed each tile that may have entered the call after revision, and that has left it by local.
+// For a tile with hasCursor, that cursor shows it.
+func (s *Stream) reportWithdrawnTiles(ctx context.Context, local *topology.Local, revision uint64, hasCursor func(name string) bool) error {
+	if revision >= local.DocumentRevision || !local.ClusterVersion.Supports(version.CursorRevisions) {
 		return nil
 	}
 	state, err := s.GetClusterState(ctx)
 	if err != nil {
 		return err
 	}
-	// The list may then lack a tile of the token's scope.
-	isIncomplete := len(state.WithdrawnTiles) == clusterstate.MaxWithdrawnTileCount && state.WithdrawnTiles[0].CreatedRevision > revision
-	for _, tile := range state.WithdrawnTiles {
-		_, isNamed := slices.BinarySearch(s.namedTiles, tile.Name)
-		isCovered := isNamed || len(s.namedTiles) == 0 && (isIncomplete || s.IsInScope(&topology.Route{Tile: tile.Name, Labels: tile.Labels}))
-		switch {
-		case !isCovered || tile.CreatedRevision <= revision || tile.RemovedRevision > s.documentRevision || hasCursor(tile.Name):
-		case !s.Request.AllowGaps:
-			return newError(connect.CodeOutOfRange, "tile %.80q was added after the stream began, and has been removed with its changes; "+
-				"to go on without them, set allowGaps for one call", tile.Name)
-		default:
-			s.output = codec.AppendTileChanges(s.output, tile.Name, &sheafv1.ForwardedChanges{Gap: sheafv1.Gap_GAP_TILE_REMOVED})
+	lists := [][]clusterstate.WithdrawnTile{state.Withdrawals.Removed}
+	if s.HasLabelScope && len(s.namedTiles) == 0 {
+		lists = append(lists, state.Withdrawals.Unlabelled)
+	}
+	var names []string
+	for _, tiles := range lists {
+		if len(s.namedTiles) == 0 && clusterstate.MayLackWithdrawnTile(tiles, revision) {
+			names = append(names, noTileName)
+		}
+		for _, tile := range tiles {
+			if tile.EntryRevision > revision && !hasCursor(tile.Name) && s.hasLeftCall(local, tile) {
+				names = append(names, tile.Name)
+			}
 		}
 	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if !s.Request.AllowGaps {
+			subject := fmt.Sprintf("tile %.80q", name)
+			if name == noTileName {
+				subject = fmt.Sprintf("one of over %d tiles", clusterstate.MaxWithdrawnTileCount)
+			}
+			return newError(connect.CodeOutOfRange, "%s may have been added or labelled after the stream began, and has been removed or has "+
+				"lost the label since; to go on without its changes, set allowGaps for one call", subject)
+		}
+		s.output = codec.AppendTileChanges(s.output, name, &sheafv1.ForwardedChanges{Gap: sheafv1.Gap_GAP_TILE_REMOVED})
+	}
 	return nil
+}
+
+// hasLeftCall reports that the request has covered tile, and does not cover it in local. A successor under its name is another tile.
+func (s *Stream) hasLeftCall(local *topology.Local, tile clusterstate.WithdrawnTile) bool {
+	if tile.ExitRevision > local.DocumentRevision {
+		return false
+	}
+	if len(s.namedTiles) > 0 {
+		return slices.Contains(s.namedTiles, tile.Name)
+	}
+	route := local.GetRouteByName(tile.Name)
+	isStillCovered := route != nil && route.CreatedRevision < tile.ExitRevision && s.IsInScope(route)
+	return !isStillCovered && s.IsInScope(&topology.Route{Tile: tile.Name, Labels: tile.Labels})
 }
 
 func (s *Stream) recordFeedRevision(revision uint64) {

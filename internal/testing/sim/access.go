@@ -20,7 +20,7 @@ type revisionID struct {
 type accessSections struct {
 	tokens *access.Set
 	trail  clusterstate.AuditTrail
-	tiles  []clusterstate.WithdrawnTile
+	tiles  clusterstate.Withdrawals
 }
 
 // checkAccessSections requires that all nodes have the same sections at one revision, by whichever deltas they reached it.
@@ -29,7 +29,7 @@ func (c *Cluster) checkAccessSections(n *Node, state *clusterstate.State) {
 		return
 	}
 	id := revisionID{state.Origin, state.Revision, state.ControllerEpoch, state.Controller}
-	actual := accessSections{state.Tokens, state.AuditTrail, state.WithdrawnTiles}
+	actual := accessSections{state.Tokens, state.AuditTrail, state.Withdrawals}
 	if expected, isKnown := c.accessSections[id]; !isKnown {
 		c.accessSections[id] = actual
 	} else if !reflect.DeepEqual(actual, expected) {

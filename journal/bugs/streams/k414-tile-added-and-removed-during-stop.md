@@ -8,13 +8,18 @@
 
 **Fix.** From cluster version 7 the cluster state lists the removed tiles that an apply had added (`clusterstate/withdrawn_tiles.go`). A call fails with `out_of_range`, or reports `GAP_TILE_REMOVED` with `allowGaps`,
 for each one in its token's scope that is younger than its cursors' revision. A running call does so too if its node has skipped a generation.
-The list keeps the 1,024 that were added last. If all are younger than the cursors, they count for every scope.
+The list keeps the 1,024 that were added last. If all are younger than the cursors, every call of all tiles fails, or gets a gap without a tile's name.
 
 Only the added tile's own cursor had carried the new revision while the others were idle, so `--drop-cursor` would have led to this error. A call now sends all cursors again once the tiles that entered it have theirs.
 
+**Labels.** A second independent test showed that an existing tile could gain a token's label, be written and be removed, silently. Losing the label again did the same.
+One rule now covers both: a tile that may have entered the scope after the cursors, and is not in it now, counts as removed. A second list holds the tiles that have lost a label which some token selects.
+A revision of entry for each label of each tile would grow with the topology, so the state has only that of the last gain of any label. Without even that, `--drop-cursor` would have failed after any two applies.
+
 **Cost.** An incremental section in the cluster state, and one part without changes for each tile after an apply that adds some.
+A consumer that drops the cursor of a labelled tile needs `allowGaps` once, if another tile gained a label during the same stop.
 
 **Still open.** Below version 7 a cursor has no revision, and 0971154d refuses both a wrapped cursor and the section. Failing on any removal that ever happened would end every consumer for good.
-A token's scope is judged by the tile's last labels, so a label that a tile gains and loses during the stop is not reported; the token may no longer read that tile.
+A label that no token selects when its tile loses it is not recorded, so a token that is created later is not told.
 
-**Tests.** `TestStreamReportsATileThatWasAddedAndRemovedWithoutItsCursor`, and `resumed_stream_omits_temporary_tile.py`, which is expected to fail at version 6.
+**Tests.** `TestStreamReportsATileThatWasAddedAndRemovedWithoutItsCursor`, `TestStreamReportsATileThatHadItsLabelOnlyDuringTheStop`, and `resumed_stream_omits_temporary_tile.py`, which is expected to fail at version 6.

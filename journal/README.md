@@ -370,6 +370,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k43-readded-node-exits](bugs/identity-and-addresses/k43-readded-node-exits.md): K43: a node that was added again exited as removed
 - [k443-copy-at-an-unapplied-address](bugs/identity-and-addresses/k443-copy-at-an-unapplied-address.md): K443: a copy at the address of an unapplied file acknowledged writes
 - [k447-start-during-dns-outage](bugs/identity-and-addresses/k447-start-during-dns-outage.md): K447: a node that starts during a DNS outage forwards no call
+- [k453-minority-of-seeds-wins](bugs/identity-and-addresses/k453-minority-of-seeds-wins.md): K453: a minority of the seeds overrode the majority
 - [k54-unreachable-after-renumbering](bugs/identity-and-addresses/k54-unreachable-after-renumbering.md): K54: nodes were out of reach after a change of addresses
 - [k55-nodes-verified-by-host](bugs/identity-and-addresses/k55-nodes-verified-by-host.md): K55: nodes verified each other by host
 - [machine-check](bugs/identity-and-addresses/machine-check.md): `--machine` was compared only with the state that a node started with
@@ -435,6 +436,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k361-k362-full-last-backup](bugs/memory/k361-k362-full-last-backup.md): K361 and K362: a full backup took further records while the other caught up
 - [k38-repeated-key-broadcast](bugs/memory/k38-repeated-key-broadcast.md): K38: a request that repeated one key allocated 1.4 GB
 - [k381-late-values-grow-the-heap](bugs/memory/k381-late-values-grow-the-heap.md): K381: late values took memory for each past write
+- [k470-lists-decoded-before-counted](bugs/memory/k470-lists-decoded-before-counted.md): K470: most requests' lists were decoded before they were counted
 - [k51-replica-views](bugs/memory/k51-replica-views.md): K51: reads at a backup kept a copy of the tile each
 - [k51-uncounted-client-memory](bugs/memory/k51-uncounted-client-memory.md): K51: clients held memory outside every limit
 - [k52-state-above-memory-limit](bugs/memory/k52-state-above-memory-limit.md): K52: a node whose state exceeded its memory limit was killed
@@ -654,6 +656,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k418-cursors-without-revision](bugs/streams/k418-cursors-without-revision.md): K418: a consumer without a revision missed the gap of an added tile
 - [k451-watch-stays-unsettled-after-finalization](bugs/streams/k451-watch-stays-unsettled-after-finalization.md): K451: an idle watch stayed unsettled after the finalization
 - [k452-moved-bound-is-not-reported](bugs/streams/k452-moved-bound-is-not-reported.md): K452: a district could keep an outdated bound of expired values
+- [k472-empty-scope-has-no-cursor](bugs/streams/k472-empty-scope-has-no-cursor.md): K472: the consumer of an empty scope resumed like a new one
 
 ### tests
 
@@ -696,6 +699,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k336-go-client-keeps-replaced-token](bugs/tokens-and-credentials/k336-go-client-keeps-replaced-token.md): The Go client kept a token that had been replaced (K336)
 - [k338-stalled-token-function](bugs/tokens-and-credentials/k338-stalled-token-function.md): A stalled token function blocked the TypeScript client (K338)
 - [k413-multiplexed-read-outlasts-label](bugs/tokens-and-credentials/k413-multiplexed-read-outlasts-label.md): K413: a multiplexed read returned values from after its tile had left the token's scope
+- [k471-rotation-omits-added-node](bugs/tokens-and-credentials/k471-rotation-omits-added-node.md): K471: a rotation with an outdated topology file cut off a node
 
 ### topology-changes
 

@@ -34,6 +34,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"failure_during_move":         withControl(simulateFailureDuringMove),
 	"added_ttl":                   withControl(simulateAddedTTL),
 	"retry_at_added_tile":         withControl(simulateRetryAtAddedTile),
+	"duplicate_of_expired_write":  withControl(simulateDuplicateOfExpiredWrite),
 	"large_write_to_silent_node":  simulateLargeWriteToSilentNode,
 }
 

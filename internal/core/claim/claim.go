@@ -14,7 +14,8 @@
 // The deciding tile changes only when it leaves the strip, which stops its writes and passes its cells to a neighbour. That need
 // not be the successor, which therefore takes over only once it holds a view of each of topology.Strip.ClaimHolders, and logs that it has.
 //
-// The successor lacks the receipts, so it must recognize every request that may be a retry, and refuse it as expired:
+// The successor lacks the receipts. The called tile refuses a retry by its Route. For a claim without one, the successor must recognize
+// every request that may be a retry, and refuse it as expired:
 //
 //   - FormatProducer keeps the sequences of claims apart from all that the tile counts for another strip, term or called tile.
 //   - A claim's timestamp is no earlier than its producer's issue time. The strip's cells and watermark therefore bound the issue

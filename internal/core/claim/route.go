@@ -24,11 +24,11 @@ func ComputeRoute(strip *topology.LocalStrip) Route {
 	return Route(xxh3.HashStringSeed(strip.FindDecider().Name, strip.TakeoverCount)<<32 | uint64(uint32(strip.ID)))
 }
 
-// IsRecognizedOn reports that the present deciding tile of strip has the receipts of r, or refuses producerID after a takeover.
-// It tells the age of an ID without an issue time only by its wall clock, which is no proof.
-func (r Route) IsRecognizedOn(strip *topology.LocalStrip, producerID string) bool {
+// IsRecognizedOn reports that the present deciding tile of strip has the receipts of r, and repeats its refusals. A takeover never
+// qualifies: its bound lacks the claims of a removed field, and exempts the producers that the successor knows from a removed strip.
+func (r Route) IsRecognizedOn(strip *topology.LocalStrip) bool {
 	present := ComputeRoute(strip)
-	return r>>32 == present>>32 || strip.TakeoverCount > 0 && uint32(r) == uint32(present) && producer.HasIssueTime(producerID)
+	return r == present || r>>32 == present>>32 && strip.TakeoverCount == 0
 }
 
 // FormatRouteProducer returns the name under which a called tile logs the routes of the claims of producerID that begin with a write of

@@ -57,7 +57,7 @@ func (t *ownedTile) findSharedRouteExpiry(request *WriteRequest, strip *topology
 			prefix = claim.FormatSharedPrefix(write.Strip.Name, write.Field.Name)
 		}
 		route, isSameField := claim.ParseSharedName(name, prefix)
-		return isSameField && !slices.Contains(ignoredRoutes, route) && (strip == nil || !route.IsRecognizedOn(strip, request.Producer))
+		return isSameField && !slices.Contains(ignoredRoutes, route) && (strip == nil || !route.IsRecognizedOn(strip))
 	})
 }
 
@@ -100,7 +100,7 @@ func (t *ownedTile) logAndRefuseExpiredRoute(request *WriteRequest, strip *topol
 
 func newReroutedError(request *WriteRequest) *Error {
 	refusal := NewRefusal(CodeOutOfRange, "producer %q: the outcome of sequence %d is no longer known, because another tile may have counted it, "+
-		"before a change of its strip or field; read the keys, and continue with a new sequence", request.Producer, request.Sequence)
+		"before a change of its strip, field or deciding tile; read the keys, and continue with a new sequence", request.Producer, request.Sequence)
 	refusal.IsForwardedClaim = true
 	return refusal
 }
@@ -125,6 +125,35 @@ func (t *ownedTile) refuseFormerClaim(request *WriteRequest) bool {
 		t.refuseWriteIfConfirmed(request, newReroutedError(request))
 	}
 	return true
+}
+
+// refuseClaimOfRemovedLog takes a request that this tile would count among its own. It reports whether an earlier log under the tile's
+// name may have forwarded it as a claim, and refuses it then. Its stamp may be in the tile's own range, which the deciding tile had too.
+func (t *ownedTile) refuseClaimOfRemovedLog(request *WriteRequest) bool {
+	h := t.host
+	if !t.producers.IsInRetryWindow(h.Clock.Now) || !h.Installed.Local.ClusterVersion.Supports(version.ClaimRoutes) {
+		return false
+	}
+	write := findRoutedWrite(request)
+	if write == nil || request.Refusal != nil || !producer.HasIssueTime(request.Producer) || t.producers.Find(request.Producer) != nil {
+		return false
+	}
+	mayHaveBeenExclusive := write.Field.IsExclusive || write.Field.Revision != 0
+	if !mayHaveBeenExclusive || !slices.ContainsFunc(request.Writes, mayReuseName) {
+		return false
+	}
+	expiry := t.producers.ConvertToOwnExpiry(t.findRemovedLogExpiry(request), request.Producer, h.Clock.Now, h.Clock.Wall)
+	if expiry == (producer.Expiry{}) {
+		return false
+	}
+	t.refuseWriteIfConfirmed(request, newExpiredRouteError(request, expiry))
+	return true
+}
+
+func (t *ownedTile) findRemovedLogExpiry(request *WriteRequest) producer.Expiry {
+	h := t.host
+	clientClock := h.Clock.Wall + uint64(maxClientClockLead.Microseconds())
+	return t.producers.FindRemovedLogExpiry(request.Producer, h.Clock.Now, h.finalizedAt, clientClock)
 }
 
 // hasOwnReceipt reports that the request is committed or pending under its producer's own name.
@@ -157,10 +186,15 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 	if !logsRoutes && ownStatus == producer.StatusSkipped {
 		isUncertain = false // Without routes, that is the status of every claim that an ordinary request has followed.
 	}
-	isRerouted := status != producer.StatusNew && status != producer.StatusDropped && !claim.Route(logged.Digest).IsRecognizedOn(strip, request.Producer)
+	isRerouted := status != producer.StatusNew && status != producer.StatusDropped && !claim.Route(logged.Digest).IsRecognizedOn(strip)
 	mayBeRerouted := slices.ContainsFunc(request.Writes, mayReuseName) || strip.TakeoverCount > 0 && !producer.HasIssueTime(request.Producer)
 	if isRerouted || isUncertain && mayBeRerouted {
-		t.refuseWriteIfConfirmed(request, newReroutedError(request))
+		refusal := newReroutedError(request)
+		if isRerouted && strip.TakeoverCount > 0 {
+			// A client whose attempts were all refused during the departure may send the claim again under a new ID.
+			refusal.Expiry = producer.NewUncertainExpiry(request.Producer)
+		}
+		t.refuseWriteIfConfirmed(request, refusal)
 		return false
 	}
 	if status != producer.StatusNew || !logsRoutes {
@@ -190,8 +224,7 @@ func (t *ownedTile) refuseExpiredClaim(request *WriteRequest, strip *topology.Lo
 	h, hasRoutes := t.host, t.producers.Find(formatRouteProducer(request)) != nil
 	var forgotten, removedLog producer.Expiry
 	if mayBeRerouted && !hasRoutes && t.producers.Find(request.Producer) == nil {
-		clientClock := h.Clock.Wall + uint64(maxClientClockLead.Microseconds())
-		removedLog = t.producers.FindRemovedLogExpiry(request.Producer, h.Clock.Now, h.finalizedAt, clientClock)
+		removedLog = t.findRemovedLogExpiry(request)
 		forgotten = t.producers.FindForgottenExpiry(request.Producer, h.Clock.Now, h.finalizedAt)
 	}
 	temporary := removedLog.Join(t.findSharedRouteExpiry(request, strip, refusedRoute))

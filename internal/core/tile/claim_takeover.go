@@ -51,6 +51,11 @@ func (t *ownedTile) startTakeover() {
 	t.advanceTakeover()
 }
 
+// computeTakeoverAgeMs returns the least age of a claim that an earlier deciding tile may have committed.
+func (t *ownedTile) computeTakeoverAgeMs() uint64 {
+	return uint64((t.host.Clock.Now - t.takeover.startedAt).Milliseconds())
+}
+
 // recordLostClaims must precede advanceTakeover if the log may have lost committed requests.
 func (t *ownedTile) recordLostClaims() {
 	if t.takeover.loss = t.makeLostClaimsRecord(); t.takeover.loss != nil {

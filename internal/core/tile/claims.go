@@ -47,7 +47,7 @@ func (t *ownedTile) routeWrite(request *WriteRequest) {
 	case request.Source != "":
 		separateClaim(request, strip)
 	case strip == nil || claim.IsDecider(strip) && strip.TakeoverCount == 0:
-		if t.refuseFormerClaim(request) {
+		if t.refuseFormerClaim(request) || t.refuseClaimOfRemovedLog(request) {
 			return
 		}
 	case !t.recordClaimRoute(request, strip):
@@ -199,7 +199,7 @@ func (t *ownedTile) checkClaimProducer(request *WriteRequest, strip *topology.Lo
 	}
 	refusal := NewRefusal(CodeOutOfRange, "producer %q has expired for the claims of strip %q, which has a new deciding tile; "+
 		"use a new ID with a stamp above %d", request.Producer, strip.Name, issueTime)
-	expiry := producer.Expiry{MinIssueTime: issueTime + 1, AgeMs: uint64((clock.Now - t.takeover.startedAt).Milliseconds())}
+	expiry := producer.Expiry{MinIssueTime: issueTime + 1, AgeMs: t.computeTakeoverAgeMs()}
 	refusal.Expiry = expiry.LimitAge(request.Producer)
 	return refusal
 }

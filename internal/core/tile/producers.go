@@ -80,15 +80,16 @@ func (t *ownedTile) checkProducer(request *WriteRequest) *Error {
 		// The called tile, or an earlier deciding one, may have advised that issue time. The mark lets the client choose a lower one.
 		refusal := NewRefusal(CodeOutOfRange, "%s; use another ID for the claims of this strip", message)
 		refusal.Expiry, refusal.IsForwardedClaim = t.producers.DescribeExpiry(now, wallClock), true
-		if request.Source == "" {
-			refusal.Expiry.AgeMs = 0 // An earlier deciding tile may have committed the request.
-		}
+		refusal.Expiry.AgeMs = 0 // An earlier deciding tile may have committed the request, and a later one may admit a duplicate.
 		return refusal
 	}
 	if admission != producer.AdmissionGranted {
 		refusal := NewRefusal(admissionCodes[admission], "%s", message)
 		if admission == producer.AdmissionExpired {
 			refusal.Expiry = t.producers.DescribeExpiry(now, wallClock).LimitAge(request.Producer)
+		}
+		if request.Source != "" {
+			refusal.Expiry.AgeMs = min(refusal.Expiry.AgeMs, t.computeTakeoverAgeMs())
 		}
 		return refusal
 	}

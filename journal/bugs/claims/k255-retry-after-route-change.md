@@ -15,7 +15,7 @@ then committed a second time, over a later claim. With the field merely removed,
 | The called tile logs where each sequence goes (chosen) | No clock and no new encoding: the route is a receipt of a pseudo-producer. |
 
 **Fix** (`core/tile/claim_routes.go`). The called tile answers from its own receipts first. It commits the route before it forwards a claim,
-and refuses with `out_of_range` an attempt whose route differs. A takeover passes for an ID with a timestamp, which the successor refuses itself.
+and refuses with `out_of_range` an attempt whose route differs. That includes a takeover; see [K426](k426-retry-passes-a-takeover.md).
 
 Routes need [cluster version 7](../../decisions/cluster-version-7.md), since 0971154d would count them among its producers without a timestamp.
 

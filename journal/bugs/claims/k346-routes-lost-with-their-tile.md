@@ -13,7 +13,8 @@ name therefore refuses such claims of IDs without a timestamp, and of those stam
 
 **Cost.** In those 10 minutes each new ID is refused once, as it is for the tile's ordinary writes. The bound was at first the definition itself, which accepted correct clocks at once and missed every fast one.
 
-**Not covered.** An ID that is stamped more than 10 minutes ahead.
+**Not covered.** An ID that is stamped more than 10 minutes ahead. A correct clock can get one: a takeover adds its margin to the stamp that this fix advises.
+
 | Option | Result |
 |---|---|
 | The deciding tile refuses an ID that is over 10 minutes ahead of its replicas' clocks | Built. With those replicas an hour behind, a correct client could claim nothing, against P8. The stamps that this fix advises lie at that limit too. |

@@ -6,7 +6,7 @@
 
 **Cause.** A stamp above a tile's range is invalid. That became an expiry, which makes a client renew its ID, only for a forwarded claim.
 
-**Fix.** It is an expiry for every write of an exclusive field, with the mark that lets a client lower its stamp. Its age is 0 at the called tile, which cannot know what an earlier deciding tile has committed.
+**Fix.** It is an expiry for every write of an exclusive field, with the mark that lets a client lower its stamp. Its age is 0, since the tile cannot know what an earlier deciding tile has committed.
 
 **Cost.** A claim whose stamp is in microseconds gets `out_of_range` with the same message, instead of `invalid_argument`.
 

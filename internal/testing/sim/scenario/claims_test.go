@@ -34,7 +34,13 @@ type claim struct {
 // tryClaim forwards c as the API server does, and returns the version of the grant.
 func (s uncheckedScenario) tryClaim(c claim) (granted cell.Version, err error) {
 	s.t.Helper()
-	for tile, source := c.tile, ""; ; {
+	return s.tryClaimAt(c, c.tile, "")
+}
+
+// tryClaimAt takes the source of a claim that has been forwarded to tile, or "".
+func (s uncheckedScenario) tryClaimAt(c claim, tile, source string) (granted cell.Version, err error) {
+	s.t.Helper()
+	for {
 		owner, isDone := s.GetOwner(tile), false
 		key := resolveKey(owner, strings.Join([]string{tile, c.strip, claimField.Name, c.key}, "/"))
 		write := node.Write{Key: key, Value: cell.NewText(c.tile), HasPrecondition: true, Precondition: c.precondition}
@@ -70,6 +76,23 @@ func (s uncheckedScenario) requireRefusedClaim(c claim, code node.Code, text str
 	_, err := s.tryClaim(c)
 	s.requireRefusalCode(err, code)
 	s.require(strings.Contains(err.Error(), text), fmt.Sprintf("a refusal with %q, but it is: %v", text, err))
+}
+
+// requireExpiryAfterTakeover requires that the called tile expires c by its route, and that the successor does so without one.
+// It returns the successor's refusal.
+func (s uncheckedScenario) requireExpiryAfterTakeover(c claim) *node.Error {
+	s.t.Helper()
+	requireExpiry := func(tile, source, text string) *node.Error {
+		_, err := s.tryClaimAt(c, tile, source)
+		s.requireRefusalCode(err, node.CodeOutOfRange)
+		refusal, _ := errors.AsType[*node.Error](err)
+		s.require(strings.Contains(err.Error(), text), fmt.Sprintf("a refusal with %q, but it is: %v", text, err))
+		s.require(refusal.IsForwardedClaim && refusal.Expiry.MinIssueTime != 0, "an expiry that concerns only the producer of claims")
+		return refusal
+	}
+	requireExpiry(c.tile, "", "another tile may have counted it")
+	successor := s.GetOwner(c.tile).Local.TilesByName[c.tile].StripsByName[c.strip].FindDecider()
+	return requireExpiry(successor.Name, c.tile, "new deciding tile")
 }
 
 func (s uncheckedScenario) resetClaims() {
@@ -145,7 +168,7 @@ func TestSuccessorDecidesOnlyWithTheClaimsOfTheDepartedTile(t *testing.T) {
 	s.RunFor(5 * settleTime)
 	s.requireRefusedClaim(rival, node.CodeFailedPrecondition, "precondition")
 	// The retry must not be told that its precondition has failed.
-	s.requireRefusedClaim(winner, node.CodeOutOfRange, "new deciding tile")
+	s.requireExpiryAfterTakeover(winner)
 
 	s.restartInTurn("b")
 	rival.precondition = []cell.Version{first}
@@ -174,14 +197,22 @@ func TestSuccessorRecognizesEveryRetry(t *testing.T) {
 			s.commitSequence(c, otherSequence)
 			s.requireGrant(c)
 			s.applyFile(addClaimField(makeWestFile(2)))
-			s.requireRefusedClaim(c, node.CodeOutOfRange, "new deciding tile")
-
-			_, err := s.tryClaim(c)
-			refusal, _ := errors.AsType[*node.Error](err)
-			s.require(refusal.IsForwardedClaim, "a refusal that concerns only the producer of claims")
+			refusal := s.requireExpiryAfterTakeover(c)
 			s.requireGrant(claim{tile: "north", strip: "line", key: "other", producer: fmt.Sprintf("@%d:gateway", refusal.Expiry.MinIssueTime)})
 		}
 	}
+}
+
+// K481. The refused claim has no cell, so the successor's bound does not cover its stamp.
+func TestRefusalOfAForwardedClaimOutlastsATakeover(t *testing.T) {
+	s := startUnchecked(t, addClaimField(makeEastFile(1)), 1)
+	s.requireGrant(claim{tile: "east", strip: "line", key: "k"})
+	loser := claim{tile: "west", strip: "line", key: "k", producer: futureClaimant}
+	s.requireRefusedClaim(loser, node.CodeFailedPrecondition, "precondition")
+	s.writeValue("east/line/holder/k", cell.Deleted)
+	s.applyFile(addClaimField(makeWestFile(2)))
+	s.RunFor(2 * time.Minute)
+	s.requireRefusedClaim(loser, node.CodeOutOfRange, "no longer known")
 }
 
 func TestFutureProducerDelaysNoOtherPurgeAfterATakeover(t *testing.T) {
@@ -207,7 +238,7 @@ func TestFutureProducerDelaysNoOtherPurgeAfterATakeover(t *testing.T) {
 		}
 	}
 	s.applyFile(file)
-	s.requireRefusedClaim(c, node.CodeOutOfRange, "new deciding tile")
+	s.requireExpiryAfterTakeover(c)
 }
 
 func TestDecidingTileAdvisesAnIssueTimeOfItsOwnRange(t *testing.T) {
@@ -234,7 +265,7 @@ func TestRestoredClusterRecognizesTheRetryOfAClaim(t *testing.T) {
 		s.require(s.restoreWithHook(saved, nil) == nil, "the restore to succeed")
 		s.resetClaims()
 		if hasLeft {
-			s.requireRefusedClaim(c, node.CodeOutOfRange, "new deciding tile")
+			s.requireExpiryAfterTakeover(c)
 		} else {
 			s.require(s.requireGrant(c) == granted, "the first result")
 		}

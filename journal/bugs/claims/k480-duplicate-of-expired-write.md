@@ -1,0 +1,19 @@
+# K480: the duplicate of an expired write commits as a forwarded claim
+
+**Found by** an independent model-run test as a lead, and by `TestRandomRetriesCommitAtMostOnce` in 3 of 24 seeds. It is open.
+
+**Symptom.** A tile with a reused name refused a stamp below its floor, and the client sent the write again under a new ID. Applies then gave the strip another
+deciding tile, or made the field exclusive. A duplicate of the first attempt was forwarded, and committed.
+
+**Cause.** The floor refuses only the requests that the tile counts itself. It cannot apply to forwarded claims, whose stamps are in the deciding tile's range.
+
+**Narrowed.** Within the tile's retry window, the bound of [K346](k346-routes-lost-with-their-tile.md) refuses the duplicate. If the field is exclusive or was added later,
+a stamp beyond that bound now gets the age 0. What is left is a duplicate that arrives after the window, or one of another field with a stamp beyond the bound.
+
+| Option, none built | Objection |
+|---|---|
+| The age 0 for each stamp below the floor | Each new client behind a browser or proxy would have an unknown first write at such a tile, for good. |
+| Log the refusal as a shared route | It costs a commit, and one stamp from a wrong clock would expire all producers of that field. |
+| A new retry window with each definition of the tile | Its advice is 10 minutes ahead, which makes K346 more likely. It is the one left to try. |
+
+**Test.** `duplicate_of_expired_write` in `test/knownbugs` is expected to fail.

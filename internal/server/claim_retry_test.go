@@ -1,9 +1,15 @@
 package server
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
@@ -60,4 +66,64 @@ func (r *retryRun) commitClaim(tile string) {
 	if r.sendNewRequest(tile, operation, 4); operation.version == nil {
 		r.t.Fatalf("the claim has not committed: %q", operation.history)
 	}
+}
+
+// writeAsOrdinaryProducers adds count entries to the called tile's own table.
+func (f *routeFixture) writeAsOrdinaryProducers(count int) {
+	for range count {
+		time.Sleep(2 * time.Millisecond)
+		request := newDispatcherRequest("yard", 1, client.Put("sidings", "note", "k", client.Text("text")))
+		request.ProducerId = fmt.Sprintf("@%d:ordinary", time.Now().UnixMilli())
+		_, err := f.east.client.Write(f.t.Context(), request)
+		requireNoError(f.t, err)
+	}
+}
+
+// K482. The producer has the route of a sequence below or above the one that the tile counts itself.
+func TestForgottenWriteOfAProducerWithRoutesDoesNotCommitAgain(t *testing.T) {
+	for _, routedSequence := range []uint64{1, 3} {
+		t.Run(fmt.Sprint(routedSequence), func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				f, producerID := startRouteFixture(t), fmt.Sprintf("@%d:gateway", time.Now().UnixMilli())
+				writeSequence := func(sequence uint64) error {
+					request := newDispatcherRequest("yard", sequence, client.Put("block", "holder", "k", client.Text("train")))
+					request.ProducerId = producerID
+					_, err := f.east.client.Write(t.Context(), request)
+					return err
+				}
+				for index, fieldKind := range []string{"exclusive", "ordinary", "exclusive"} {
+					f.applyBlock("", "central", true)
+					f.applyBlock(fieldKind, "central", true)
+					if sequence := uint64(index + 1); sequence == 2 || sequence == routedSequence {
+						requireNoError(t, writeSequence(sequence))
+					}
+				}
+				f.writeAsOrdinaryProducers(2 * routeFixtureProducerCount)
+				checkGRPCRefusal(t, writeSequence(2), connect.CodeOutOfRange, "no longer know")
+			})
+		})
+	}
+}
+
+// K483. The tile's watermark passes the stamp after the claim, with a producer that was last used before it.
+func TestExpiryAgeCoversAClaimOfASharedRoute(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startRouteFixture(t)
+		f.applyBlock("exclusive", "central", true)
+		f.writeAsNewProducers(routeFixtureProducerCount)
+		producerID := fmt.Sprintf("@%d:shared", time.Now().UnixMilli())
+		f.writeAsOrdinaryProducers(routeFixtureProducerCount)
+		time.Sleep(5 * time.Second)
+		sentAt := time.Now()
+		_, err := f.writeHolder(producerID)
+		requireNoError(t, err)
+		f.writeAsOrdinaryProducers(1)
+		time.Sleep(100 * time.Millisecond)
+		_, err = f.writeHolder(producerID)
+		if refusal, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
+			if _, ageMs := sheafv1.ParseExpiryHeaders(refusal.Meta()); int64(ageMs) > time.Since(sentAt).Milliseconds() {
+				t.Errorf("the expiry has the age %d ms, which permits a new ID for a claim that committed %v ago", ageMs, time.Since(sentAt))
+			}
+		}
+	})
 }

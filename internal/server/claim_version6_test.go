@@ -53,13 +53,7 @@ func TestExpiryAgeCoversAClaimFromBeforeTheFinalization(t *testing.T) {
 		f := startRouteFixtureAtVersion6(t)
 		f.applyBlock("exclusive", "central", true)
 		producerID := fmt.Sprintf("@%d:claims", time.Now().UnixMilli())
-		for range 2 * routeFixtureProducerCount {
-			time.Sleep(2 * time.Millisecond)
-			request := newDispatcherRequest("yard", 1, client.Put("sidings", "note", "k", client.Text("text")))
-			request.ProducerId = fmt.Sprintf("@%d:gateway", time.Now().UnixMilli())
-			_, err := f.east.client.Write(t.Context(), request)
-			requireNoError(t, err)
-		}
+		f.writeAsOrdinaryProducers(2 * routeFixtureProducerCount)
 		time.Sleep(time.Minute)
 		sentAt := time.Now()
 		_, err := f.writeHolder(producerID)

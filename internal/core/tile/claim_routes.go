@@ -156,6 +156,14 @@ func (t *ownedTile) findRemovedLogExpiry(request *WriteRequest) producer.Expiry 
 	return t.producers.FindRemovedLogExpiry(request.Producer, h.Clock.Now, h.finalizedAt, clientClock)
 }
 
+// findForgottenExpiry returns the zero value unless the tile may have counted request among its own, and forgotten its producer.
+func (t *ownedTile) findForgottenExpiry(request *WriteRequest) producer.Expiry {
+	if t.producers.Find(request.Producer) != nil {
+		return producer.Expiry{}
+	}
+	return t.producers.FindForgottenExpiry(request.Producer, t.host.Clock.Now, t.host.finalizedAt)
+}
+
 // hasOwnReceipt reports that the request is committed or pending under its producer's own name.
 func (t *ownedTile) hasOwnReceipt(request *WriteRequest) bool {
 	status, receipt := t.producers.Find(request.Producer).FindNextReceipt(request.Sequence)
@@ -181,7 +189,11 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 	status, logged := t.producers.Find(name).FindNextReceipt(request.Sequence)
 	ownStatus, _, _ := t.producers.Find(request.Producer).Classify(request.Sequence)
 	// The tile may have dropped the receipt of an ordinary request, or have ruled that request out with a later one.
-	isUncertain := status == producer.StatusDropped || ownStatus != producer.StatusNew && (status == producer.StatusNew || logged.Sequence != request.Sequence)
+	lacksRoute := status == producer.StatusNew || logged.Sequence != request.Sequence
+	isUncertain := status == producer.StatusDropped || lacksRoute && ownStatus != producer.StatusNew
+	if lacksRoute && status != producer.StatusNew && t.findForgottenExpiry(request) != (producer.Expiry{}) {
+		isUncertain = true
+	}
 	logsRoutes := t.host.Installed.Local.ClusterVersion.Supports(version.ClaimRoutes)
 	if !logsRoutes && ownStatus == producer.StatusSkipped {
 		isUncertain = false // Without routes, that is the status of every claim that an ordinary request has followed.
@@ -225,23 +237,26 @@ func (t *ownedTile) refuseExpiredClaim(request *WriteRequest, strip *topology.Lo
 	var forgotten, removedLog producer.Expiry
 	if mayBeRerouted && !hasRoutes && t.producers.Find(request.Producer) == nil {
 		removedLog = t.findRemovedLogExpiry(request)
-		forgotten = t.producers.FindForgottenExpiry(request.Producer, h.Clock.Now, h.finalizedAt)
+	}
+	if mayBeRerouted {
+		forgotten = t.findForgottenExpiry(request) // Routes say nothing of the sequences that the tile has counted itself.
 	}
 	temporary := removedLog.Join(t.findSharedRouteExpiry(request, strip, refusedRoute))
 	if temporary == (producer.Expiry{}) && !hasRoutes {
 		// Only refusedRoute can remain. No request has committed under it, and its causes have lasted for the retention.
 		if temporary = t.findSharedRouteExpiry(request, strip); temporary != (producer.Expiry{}) {
 			temporary.AgeMs = uint64(min(h.ProducerRetention, h.Clock.Now-h.finalizedAt).Milliseconds())
-			// The present shared route may have admitted the producer before refusedRoute covered it.
-			temporary = temporary.Join(t.findSharedRouteExpiry(request, nil, refusedRoute))
 		}
 	}
-	switch expiry := forgotten.Join(temporary); {
-	case expiry == producer.Expiry{}:
+	expiry := forgotten.Join(temporary)
+	if expiry == (producer.Expiry{}) {
 		return false
-	case temporary != producer.Expiry{} && producer.HasIssueTime(request.Producer):
+	}
+	// The present shared route may have admitted the request before its producer expired.
+	expiry = expiry.Join(t.findSharedRouteExpiry(request, nil, refusedRoute))
+	if temporary != (producer.Expiry{}) && producer.HasIssueTime(request.Producer) {
 		t.logAndRefuseExpiredRoute(request, strip, expiry)
-	default:
+	} else {
 		t.refuseWriteIfConfirmed(request, newExpiredRouteError(request, expiry))
 	}
 	return true

@@ -127,3 +127,21 @@ func TestExpiryAgeCoversAClaimOfASharedRoute(t *testing.T) {
 		}
 	})
 }
+
+// K484. The field may become exclusive again, and the shared route then admits a duplicate.
+func TestSharedRouteExpiresAnOrdinaryWriteWithTheAge0(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startRouteFixture(t)
+		f.applyBlock("exclusive", "central", true)
+		f.writeAsNewProducers(2 * routeFixtureProducerCount)
+		f.applyBlock("", "central", true)
+		f.applyBlock("ordinary", "central", true)
+		_, err := f.writeHolder("@1:late")
+		checkGRPCRefusal(t, err, connect.CodeOutOfRange, "has expired")
+		if refusal, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
+			if _, ageMs := sheafv1.ParseExpiryHeaders(refusal.Meta()); ageMs != 0 {
+				t.Errorf("the expiry has the age %d ms, expected 0", ageMs)
+			}
+		}
+	})
+}

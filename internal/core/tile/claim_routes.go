@@ -120,6 +120,7 @@ func (t *ownedTile) refuseFormerClaim(request *WriteRequest) bool {
 		markErrorsAsForwarded(request)
 		t.refuseWriteIfConfirmed(request, request.Refusal)
 	case status == producer.StatusNew:
+		expiry.AgeMs = 0 // The refusal is not logged, and ends once the shared route is forgotten or present again.
 		t.refuseWriteIfConfirmed(request, newExpiredRouteError(request, expiry))
 	default:
 		t.refuseWriteIfConfirmed(request, newReroutedError(request))

@@ -79,16 +79,16 @@ func (s uncheckedScenario) requireRefusedClaim(c claim, code node.Code, text str
 }
 
 // requireExpiryAfterTakeover requires that the called tile expires c by its route, and that the successor does so without one.
-// It returns the successor's refusal.
-func (s uncheckedScenario) requireExpiryAfterTakeover(c claim) *node.Error {
+// It returns the successor's advice.
+func (s uncheckedScenario) requireExpiryAfterTakeover(c claim) (minIssueTime uint64) {
 	s.t.Helper()
-	requireExpiry := func(tile, source, text string) *node.Error {
+	requireExpiry := func(tile, source, text string) uint64 {
 		_, err := s.tryClaimAt(c, tile, source)
 		s.requireRefusalCode(err, node.CodeOutOfRange)
 		refusal, _ := errors.AsType[*node.Error](err)
 		s.require(strings.Contains(err.Error(), text), fmt.Sprintf("a refusal with %q, but it is: %v", text, err))
 		s.require(refusal.IsForwardedClaim && refusal.Expiry.MinIssueTime != 0, "an expiry that concerns only the producer of claims")
-		return refusal
+		return refusal.Expiry.MinIssueTime
 	}
 	requireExpiry(c.tile, "", "another tile may have counted it")
 	successor := s.GetOwner(c.tile).Local.TilesByName[c.tile].StripsByName[c.strip].FindDecider()
@@ -197,8 +197,8 @@ func TestSuccessorRecognizesEveryRetry(t *testing.T) {
 			s.commitSequence(c, otherSequence)
 			s.requireGrant(c)
 			s.applyFile(addClaimField(makeWestFile(2)))
-			refusal := s.requireExpiryAfterTakeover(c)
-			s.requireGrant(claim{tile: "north", strip: "line", key: "other", producer: fmt.Sprintf("@%d:gateway", refusal.Expiry.MinIssueTime)})
+			minIssueTime := s.requireExpiryAfterTakeover(c)
+			s.requireGrant(claim{tile: "north", strip: "line", key: "other", producer: fmt.Sprintf("@%d:gateway", minIssueTime)})
 		}
 	}
 }

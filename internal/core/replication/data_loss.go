@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -96,8 +97,18 @@ func (l *Log) reportsDataLoss() bool {
 
 func (l *Log) describeDataLoss() string {
 	return fmt.Sprintf("%s have lost their disks or run on copies of them, so acknowledged writes may be missing, or another replica may be of "+
-		"another history; start them on their own disks, or restore every machine from one backup, or go on with the latest remaining copy by running %s",
-		l.host.describeNodes(l.dataLoss.nodes), acceptanceAdvice)
+		"another history; start them on their own disks, or restore every machine from one backup, or go on with the latest remaining copy by running %s%s",
+		l.host.describeNodes(l.dataLoss.nodes), acceptanceAdvice, l.host.describeRestoreDuringUpgrade())
+}
+
+// describeRestoreDuringUpgrade returns the end of a wait reason that names acceptanceAdvice, or "". An earlier release shows no copy, so
+// its restored directory passes for an original.
+func (h *Host) describeRestoreDuringUpgrade() string {
+	if h.isStateRestored == nil || h.Topology.ClusterVersion == version.Highest {
+		return ""
+	}
+	return "; if every machine was restored from one backup during an upgrade, first restart any outdated node with this release, and " +
+		"that command then keeps all of the backup"
 }
 
 // AcceptDataLoss lets the selected logs elect an owner although two of their voters have lost their disks. It returns the

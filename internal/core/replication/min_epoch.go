@@ -138,7 +138,7 @@ func (e *election) checkMinEpoch() {
 		e.waitReason = "a replica has lost its disk, so most machines must confirm from their own disks that the cluster state has not moved; start them"
 		if e.log.awaitsAcceptance() {
 			e.waitReason = "two replicas have lost their disks, so most machines must confirm from their own disks that the cluster state has not " +
-				"moved; start them, and if all run, go on with the remaining copy by running " + acceptanceAdvice
+				"moved; start them, and if all run, go on with the remaining copy by running " + acceptanceAdvice + e.log.host.describeRestoreDuringUpgrade()
 		}
 		e.selectMachines(&header)
 	}

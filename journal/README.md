@@ -274,6 +274,12 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k421-isolated-tile-delays-refusal](bugs/claims/k421-isolated-tile-delays-refusal.md): K421: a tile without a backup refused a claim only after 1 s
 - [k423-refusal-ends-with-its-record](bugs/claims/k423-refusal-ends-with-its-record.md): K423, K424: a duplicate of an expired claim committed once the cause of its refusal had ended
 - [k425-advised-stamp-becomes-invalid](bugs/claims/k425-advised-stamp-becomes-invalid.md): K425: a client's claims failed for good after their strip got another deciding tile
+- [k426-retry-passes-a-takeover](bugs/claims/k426-retry-passes-a-takeover.md): K426, K428, K481: a retry passed the bound of a takeover
+- [k427-expiry-age-spans-takeover](bugs/claims/k427-expiry-age-spans-takeover.md): K427: after a takeover, the age of an expiry permitted a new ID for a committed claim
+- [k429-added-tile-admits-forwarded-stamp](bugs/claims/k429-added-tile-admits-forwarded-stamp.md): K429: a tile that was added again committed a claim that its predecessor had forwarded
+- [k480-duplicate-of-expired-write](bugs/claims/k480-duplicate-of-expired-write.md): K480: the duplicate of an expired write commits as a forwarded claim
+- [k482-forgotten-producer-with-routes](bugs/claims/k482-forgotten-producer-with-routes.md): K482, K483: a claim committed twice after the called tile had forgotten producers
+- [k484-shared-route-returns](bugs/claims/k484-shared-route-returns.md): K484: the duplicate of an expired write committed once its shared route was present again
 
 ### clients-and-watches
 
@@ -437,6 +443,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k38-repeated-key-broadcast](bugs/memory/k38-repeated-key-broadcast.md): K38: a request that repeated one key allocated 1.4 GB
 - [k381-late-values-grow-the-heap](bugs/memory/k381-late-values-grow-the-heap.md): K381: late values took memory for each past write
 - [k470-lists-decoded-before-counted](bugs/memory/k470-lists-decoded-before-counted.md): K470: most requests' lists were decoded before they were counted
+- [k474-archiver-holds-whole-overlap](bugs/memory/k474-archiver-holds-whole-overlap.md): K474: the archiver and a replay hold a whole overlap
+- [k475-full-node-learns-beyond-limit](bugs/memory/k475-full-node-learns-beyond-limit.md): K475: a full node exceeds its limit before a purge
 - [k51-replica-views](bugs/memory/k51-replica-views.md): K51: reads at a backup kept a copy of the tile each
 - [k51-uncounted-client-memory](bugs/memory/k51-uncounted-client-memory.md): K51: clients held memory outside every limit
 - [k52-state-above-memory-limit](bugs/memory/k52-state-above-memory-limit.md): K52: a node whose state exceeded its memory limit was killed
@@ -606,6 +614,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k37-dashboard-omissions](bugs/status-and-commands/k37-dashboard-omissions.md): K37: the dashboard denied what exists, and showed old agreements without their age
 - [k417-drain-trusts-delayed-report](bugs/status-and-commands/k417-drain-trusts-delayed-report.md): K417: `cluster drain` approved a stop seconds after another replica had died
 - [k446-stop-advice-ignores-relayed-calls](bugs/status-and-commands/k446-stop-advice-ignores-relayed-calls.md): K446: the only relay of forwarded calls may stop
+- [k476-status-overloads-large-nodes](bugs/status-and-commands/k476-status-overloads-large-nodes.md): K476: a status of nodes with thousands of tiles times out, and causes failovers
 - [machine-stop-during-failed-start](bugs/status-and-commands/machine-stop-during-failed-start.md): `sheaf machine` exited 1 if it was stopped while a node failed to start
 - [raw-control-characters](bugs/status-and-commands/raw-control-characters.md): K18: topology commands printed control characters raw
 - [silent-exit](bugs/status-and-commands/silent-exit.md): A node exited with no message
@@ -620,6 +629,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k294-replicas-fill-disks](bugs/storage/k294-replicas-fill-disks.md): K294 and K322: the controller fills disks
 - [k304-retained-changes-fill-disk](bugs/storage/k304-retained-changes-fill-disk.md): K304: retained changes keep a disk full
 - [k353-repair-blocked-although-it-fits](bugs/storage/k353-repair-blocked-although-it-fits.md): K353: a repair onto an empty, equal spare was blocked
+- [k473-checkpoint-needs-second-copy](bugs/storage/k473-checkpoint-needs-second-copy.md): K473: overwrites fill a disk that has no space for a checkpoint
 - [late-direct-write](bugs/storage/late-direct-write.md): K1: a killed node's direct write overwrote its successor's records
 - [parent-without-fsync](bugs/storage/parent-without-fsync.md): A parent directory without fsync kept a node from starting
 - [self-filled-disk](bugs/storage/self-filled-disk.md): K46: a node filled its disk for good with its own files

@@ -68,17 +68,13 @@ type BackupState = replication.BackupState
 type survey struct {
 	request  *SurveyRequest
 	check    replication.Check
-	beganAt  time.Duration
 	overlaps tile.OverlapSurvey
 	deadline timer.Timer
 }
 
 // Survey submits a survey.
 func (n *Node) Survey(request *SurveyRequest) {
-	s := &survey{request: request, check: n.host.BeginCheck(request.MaxAge), beganAt: n.clock.Now}
-	if request.MaxAge == 0 {
-		n.router.ProbeStandbyRelays()
-	}
+	s := &survey{request: request, check: n.host.BeginCheck(request.MaxAge)}
 	s.overlaps.IsSelected = request.IsSelected
 	n.clock.Init(&s.deadline, func() {})
 	s.deadline.SetAfter(request.Timeout)
@@ -90,13 +86,9 @@ func (n *Node) Survey(request *SurveyRequest) {
 	}
 }
 
-func (n *Node) awaitsEvidence(s *survey) bool {
-	return n.host.IsChecking(s.check) || s.request.MaxAge == 0 && n.router.AwaitsStandbyRelays(s.beganAt)
-}
-
 func (n *Node) advanceSurveys() {
 	n.surveys = slices.DeleteFunc(n.surveys, func(s *survey) bool {
-		if n.err == nil && (!s.overlaps.IsComplete() || s.deadline.IsArmed() && n.awaitsEvidence(s)) {
+		if n.err == nil && (!s.overlaps.IsComplete() || s.deadline.IsArmed() && n.host.IsChecking(s.check)) {
 			return false
 		}
 		s.deadline.Stop()
@@ -106,9 +98,7 @@ func (n *Node) advanceSurveys() {
 		result.ReturnedNodes = n.abandonment.ListReturnedNodes()
 		result.UnansweringNodes = n.engine.ListUnansweringNodes()
 		result.Relays = n.router.Statistics()
-		result.RequiredMachines = n.host.ListRequiredMachines(s.check, func(voter topology.NodeID) *topology.Peer {
-			return n.router.FindStandbyRelay(voter, s.beganAt)
-		})
+		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
 		if n.controller != nil && s.request.MaxAge == 0 {
 			n.controller.AddRequiredMachines(result.RequiredMachines, n.memory.HasLimit())
 		}

@@ -18,13 +18,14 @@ type VoterView struct {
 	MayHaveGroups bool
 	// Relays holds the relay of each voter that the replica does not reach directly.
 	Relays map[topology.NodeID]*topology.Peer
-	// FindStandbyRelay, unless nil, returns a second relay that is shown to reach a voter, or nil.
-	FindStandbyRelay func(topology.NodeID) *topology.Peer
 }
 
 // CanServeWithout reports whether the log stays writable once the nodes that isStopped selects have stopped.
+// A voter behind a stopped relay counts as stopped, since no other relay is known to reach it.
 func (v *VoterView) CanServeWithout(isStopped func(*topology.Peer) bool) bool {
-	isLost := func(voter *topology.Peer) bool { return isStopped(voter) || v.isCutOff(voter, isStopped) }
+	isLost := func(voter *topology.Peer) bool {
+		return isStopped(voter) || v.Relays[voter.ID] != nil && isStopped(v.Relays[voter.ID])
+	}
 	if len(v.Groups) == 0 && !v.MayHaveGroups {
 		return CanCommitWithout(v.Usable, isLost)
 	}
@@ -35,18 +36,6 @@ func (v *VoterView) CanServeWithout(isStopped func(*topology.Peer) bool) bool {
 	return 2*len(remaining) > v.VoterCount && topology.CountFailureDomains(remaining) >= 2 && !isOneGroup
 }
 
-// isCutOff reports that the relay of voter is stopped, and that no running one is known to reach it.
-func (v *VoterView) isCutOff(voter *topology.Peer, isStopped func(*topology.Peer) bool) bool {
-	if relay := v.Relays[voter.ID]; relay == nil || !isStopped(relay) {
-		return false
-	}
-	if v.FindStandbyRelay == nil {
-		return true
-	}
-	standby := v.FindStandbyRelay(voter.ID)
-	return standby == nil || isStopped(standby)
-}
-
 // FindRequiredRelay returns a stopped relay without which the log fails CanServeWithout, if that is the only cause, and otherwise nil.
 func (v *VoterView) FindRequiredRelay(isStopped func(*topology.Peer) bool) *topology.Peer {
 	direct := *v
@@ -54,8 +43,8 @@ func (v *VoterView) FindRequiredRelay(isStopped func(*topology.Peer) bool) *topo
 		return nil
 	}
 	for _, voter := range v.Usable {
-		if v.isCutOff(voter, isStopped) {
-			return v.Relays[voter.ID]
+		if relay := v.Relays[voter.ID]; relay != nil && isStopped(relay) {
+			return relay
 		}
 	}
 	return nil

@@ -58,7 +58,6 @@ type path struct {
 
 	check          check
 	lossComparison lossComparison
-	standby        standbyRelay
 
 	// The recovery probes from answeredSince to answeredUntil have been answered, except the one before lostAt.
 	answeredSince, answeredUntil, lostAt time.Duration
@@ -185,7 +184,6 @@ func (p *path) handleReply(relay topology.NodeID, probe wire.PathProbe) {
 		if relay == 0 {
 			p.recordRecoveryReply(sentAt)
 		} else {
-			p.recordStandbyReply(relay, sentAt)
 			p.leaveDrainedRelay(relay, sentAt)
 		}
 	case wire.ProbeForAdoption:

@@ -81,8 +81,7 @@ func (l *Log) listOtherVoters() []*contact {
 }
 
 // ListRequiredMachines returns the machines and sites without which a log that the node owns or backs up would stop, each with one such log and the reason.
-// findStandbyRelay returns a second relay that is shown to reach a voter, or nil.
-func (h *Host) ListRequiredMachines(check Check, findStandbyRelay func(topology.NodeID) *topology.Peer) map[string]string {
+func (h *Host) ListRequiredMachines(check Check) map[string]string {
 	reasons := map[string]string{}
 	for _, l := range h.logs {
 		var voters, replicas []*topology.Peer
@@ -92,7 +91,7 @@ func (h *Host) ListRequiredMachines(check Check, findStandbyRelay func(topology.
 		case l.leader.contact != nil && l.isVoter() && check.ends != nil:
 			voters, replicas = l.listReachableVoters(check)
 		}
-		view := quorum.VoterView{Usable: voters, VoterCount: l.header.CountVoters(), Groups: quorum.ListGroups(&l.header), FindStandbyRelay: findStandbyRelay}
+		view := quorum.VoterView{Usable: voters, VoterCount: l.header.CountVoters(), Groups: quorum.ListGroups(&l.header)}
 		for _, voter := range voters {
 			if relay := h.findRelay(voter.ID); relay != nil {
 				view.AddRelay(voter.ID, relay)

@@ -9,6 +9,6 @@
 **Fix.** `quorum.VoterView` is the one rule for surveys and drains. A voter behind a stopped relay counts as stopped. Owners report their relayed
 paths at the end of a report, where the previous release ignores them.
 
-**Cost.** While a link is cut, a machine that relays is refused until another relay has answered ([K355](k355-drain-waits-for-a-relay.md)).
+**Cost.** While a link is cut, a machine that relays is refused until it is drained ([K355](k355-drain-waits-for-a-relay.md)).
 
 **Tests.** `TestOnlyRelayIsRequired` and `TestCanServeWithoutCountsGroupsAndRelays`.

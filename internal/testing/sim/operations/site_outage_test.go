@@ -28,33 +28,6 @@ func TestOnlyRelayIsRequired(t *testing.T) {
 	r.requireWritable()
 }
 
-// K355
-func TestRelayMayStopWhileAnotherOfItsSiteAnswers(t *testing.T) {
-	for _, index := range []int{4, 5} {
-		r := &distantRing{ring: startRing(t, addSites(makeRingFile(1, 6, 6), 3), nil)}
-		r.Network.GetPathDelay = getSiteDelay
-		r.cutLink("s0", "s1")
-		r.RunFor(5 * time.Second)
-		r.requireStopAdvice(true, "s2")
-		r.Nodes[index].Machine.LosePower()
-		r.RunFor(time.Second)
-		r.requireWritable()
-	}
-}
-
-// The other machine of the site runs, but its relayed datagrams are lost.
-func TestRelayIsRequiredWhileNoOtherAnswers(t *testing.T) {
-	r := &distantRing{ring: startRing(t, addSites(makeRingFile(1, 6, 6), 3), nil)}
-	r.cutLink("s0", "s1")
-	r.RunFor(5 * time.Second)
-	r.requireStopAdvice(true, "s2")
-	r.Network.Intercept = func(packet *sim.Packet) bool {
-		return packet.From == r.Nodes[5] && packet.MessageType() == wire.TypeRelayDelivery
-	}
-	r.RunFor(5 * time.Second)
-	r.requireStopAdvice(true, "m4", "s2")
-}
-
 func TestDrainedRelayIsReplacedWithinItsSite(t *testing.T) {
 	r := &distantRing{ring: startRing(t, addSites(makeRingFile(1, 6, 6), 3), nil)}
 	r.cutLink("s0", "s1")

@@ -20,7 +20,7 @@ const (
 // RecordLag takes the time for which this node has left datagrams unread.
 func (l *Link) RecordLag(lag time.Duration) {
 	if lag >= MinOverloadDelay {
-		if l.lag == 0 || l.clock.Now-lag-l.lagRecordedAt >= MinOverloadDelay {
+		if l.GetLag() == 0 {
 			l.lagBeganAt = l.clock.Now
 		}
 		l.lag, l.lagRecordedAt = lag, l.clock.Now
@@ -36,7 +36,7 @@ func (l *Link) GetLag() time.Duration {
 }
 
 // getLagTimeout returns the least timeout while this node's own queue lasts. A shorter one would repeat every request, and the
-// answers would keep the queue full. A single stall leaves no queue, and so counts only from its end.
+// answers would keep the queue full. A stall leaves no queue, however often it recurs, so only the time since the last one counts.
 func (l *Link) getLagTimeout() time.Duration {
 	return lagTimeoutFactor * min(l.GetLag(), l.lagRecordedAt-l.lagBeganAt, maxTimeoutLag)
 }

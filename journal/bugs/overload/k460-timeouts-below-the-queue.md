@@ -7,7 +7,7 @@ They stayed full for the two minutes of the run, without any client. Tiles had n
 
 **Cause.** No retransmission timeout exceeded 500 ms, and a round trip through two such queues took 2 s. Every append and query was sent four times, and an election began its next round before the answers to the last had arrived.
 
-**Fix.** While a node's own lag lasts, each of its timeouts is at least three times that lag, up to 3 s; see `link.Link.getLagTimeout`. The lag counts only as far as it has lasted, so a single pause lengthens no timeout.
+**Fix.** While a node's own lag lasts, each of its timeouts is at least three times that lag, up to 3 s; see `link.Link.getLagTimeout`. The lag counts only as far as it has lasted, so [pauses](k490-pauses-count-as-a-queue.md) lengthen no timeout.
 
 | In the simulator, after the site's return | Seeds | Queues empty and tiles back |
 |---|---|---|

@@ -68,6 +68,28 @@ func TestUnreadWriteStreamIsCountedAndEvicted(t *testing.T) {
 	})
 }
 
+// The event loop stands still, so the request stays in the pipeline and the stream has no response to count.
+func TestPendingWriteOfAStreamIsCountedUntilItsResult(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		const requestBytes = 20 << 10
+		west := startCluster(t).west
+		memory, resume := west.server.limits.responseBytes, west.pauseEventLoop(t)
+		defer resume()
+		connection := west.dialRawConnection(t)
+		requireNoError(t, connection.startCall("POST", sheafv1connect.SheafServiceWriteStreamProcedure, "Content-Type", "application/grpc"))
+		connection.sendMessage(t, newWestRequest(newNoteWrite("k", strings.Repeat("t", requestBytes))), false)
+		time.Sleep(10 * time.Millisecond)
+		if actual := memory.Usage.Load(); actual < requestBytes {
+			t.Errorf("%s is %d while the request is pending, expected at least %d", memory.Name, actual, requestBytes)
+		}
+		resume()
+		time.Sleep(time.Second)
+		if actual := memory.Usage.Load(); actual >= requestBytes {
+			t.Errorf("%s is %d after the commit, expected less than %d", memory.Name, actual, requestBytes)
+		}
+	})
+}
+
 func TestUnfinishedSmallRequestIsCountedAndEvicted(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		west := startCluster(t).west

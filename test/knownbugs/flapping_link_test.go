@@ -3,6 +3,7 @@
 package knownbugs
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/relay"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
+
+func init() { simulationsByName["shortest_outages"] = withControl(simulateShortestOutages) }
 
 // startFlappingLink returns three sites, whose link between a and b is down and up in turn, for durations drawn from the two ranges.
 func startFlappingLink(t *testing.T, seed uint64, down, up sim.Latency) simulatedCluster {
@@ -46,16 +49,32 @@ func TestFlappingLinkStaysBypassed(t *testing.T) {
 // K241. Such a link passes each check, and a short comparison falls between two of its outages.
 func TestLinkWithShortOutagesIsBypassed(t *testing.T) {
 	t.Parallel()
+	if failure := runShortOutages(t, 90*time.Millisecond, 110*time.Millisecond); failure != "" {
+		t.Error(failure)
+	}
+}
+
+// simulateShortestOutages has the trigger that the outages last at most 70 ms.
+func simulateShortestOutages(t *testing.T, hasTrigger bool) string {
+	if !hasTrigger {
+		return runShortOutages(t, 110*time.Millisecond)
+	}
+	return runShortOutages(t, 30*time.Millisecond, 50*time.Millisecond, 70*time.Millisecond)
+}
+
+// runShortOutages expects a relay within 2 s for a link that is down for each of outageDurations, two or three times a second.
+func runShortOutages(t *testing.T, outageDurations ...time.Duration) string {
 	const bypassTimeout = 2 * time.Second
-	for _, down := range []time.Duration{90 * time.Millisecond, 110 * time.Millisecond} {
+	for _, down := range outageDurations {
 		for _, up := range []time.Duration{320 * time.Millisecond, 400 * time.Millisecond, 450 * time.Millisecond} {
 			c, hasRelay := startFlappingLink(t, 1, sim.Latency{Min: down}, sim.Latency{Min: up}), false
 			c.GetNode("a").Submit(func(machine *node.Node) { machine.ObservePaths(func(relay.Change) { hasRelay = true }) })
 			for startTime := c.Now(); !hasRelay; c.RunFor(50 * time.Millisecond) {
 				if c.readOverlap("west", "west-east"); c.Now()-startTime > bypassTimeout {
-					t.Fatalf("down %v, up %v: the link has no relay after %v", down, up, bypassTimeout)
+					return fmt.Sprintf("down %v, up %v: the link has no relay after %v", down, up, bypassTimeout)
 				}
 			}
 		}
 	}
+	return ""
 }

@@ -10,12 +10,15 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 func init() {
 	simulationsByName["repair_without_reserve"] = withControl(simulateRepairWithoutReserve)
 	simulationsByName["shedding_to_full_backups"] = withControl(simulateSheddingToFullBackups)
 	simulationsByName["return_of_slow_site"] = withControl(simulateReturnOfSlowSite)
+	simulationsByName["slow_owner_at_version_6"] = withControl(simulateSlowOwnerAtVersion6)
+	simulationsByName["owner_with_whole_core"] = withControl(simulateOwnerWithWholeCore)
 }
 
 // simulateRepairWithoutReserve expects the repair of a log of 1 MB where every disk has 8 MiB, which lacks the reserve for two such
@@ -73,24 +76,60 @@ func simulateSheddingToFullBackups(t *testing.T, hasTrigger bool) string {
 	return ""
 }
 
-// simulateReturnOfSlowSite has the trigger that each node has the CPU time for only 40 datagrams a second from the outage on.
+// simulateSlowOwnerAtVersion6 has the trigger that the cluster is at version 6.
+func simulateSlowOwnerAtVersion6(t *testing.T, hasTrigger bool) string {
+	return runOwnerWithDelayedRequests(t, makeVersionOptions(hasTrigger), 40)
+}
+
+// simulateOwnerWithWholeCore has the trigger that the owner is saturated with a whole core, instead of with 0.4.
+func simulateOwnerWithWholeCore(t *testing.T, hasTrigger bool) string {
+	if !hasTrigger {
+		return runOwnerWithDelayedRequests(t, sim.NewOptions(1), 40)
+	}
+	return runOwnerWithDelayedRequests(t, sim.NewOptions(1), 100)
+}
+
+// runOwnerWithDelayedRequests expects an owner whose requests wait, and which uses cpuPercent of a core, to hand a tile to its idle backups.
+func runOwnerWithDelayedRequests(t *testing.T, options sim.Options, cpuPercent time.Duration) string {
+	const requestDelay, step, maxDuration, idlePercent = 500 * time.Millisecond, 50 * time.Millisecond, 10 * time.Second, 5
+	tiles := []string{"t0", "t1", "t2", "t3"}
+	c := startClusterWith(t, options, "abc", "t0@a", "t1@a", "t2@a", "t3@a")
+	owner := c.GetNode("a")
+	for elapsed := step; elapsed <= maxDuration; elapsed += step {
+		if elapsed%time.Second == 0 {
+			for index, percent := range []time.Duration{cpuPercent, idlePercent, idlePercent} {
+				usage := controller.Usage{CoreCount: 1, CPUTime: elapsed * percent / 100}
+				c.Nodes[index].Submit(func(machine *node.Node) { machine.SetUsage(usage) })
+			}
+		}
+		owner.Submit(func(machine *node.Node) { machine.ReportRequestDelay(requestDelay) })
+		c.RunFor(step)
+		if slices.ContainsFunc(tiles, func(tile string) bool { return owner.GetOwnerEpoch(tile) == 0 }) {
+			return ""
+		}
+	}
+	return fmt.Sprintf("the owner has kept all tiles for %v, while its requests have waited %v each", maxDuration, requestDelay)
+}
+
+// simulateReturnOfSlowSite has the trigger that each node has the CPU time for only 100 datagrams a second, which
+// suffices while all sites run.
 func simulateReturnOfSlowSite(t *testing.T, hasTrigger bool) string {
 	if !hasTrigger {
-		return runReturnOfSite(t, 0, 0)
+		return runReturnOfSite(t, 0)
 	}
-	return runReturnOfSite(t, 0, 25*time.Millisecond)
+	return runReturnOfSite(t, 10*time.Millisecond)
 }
 
 // K460. Each node has the CPU time for 125 datagrams a second, which the failover exceeds for a while.
 func TestOverloadByAFailoverEnds(t *testing.T) {
 	t.Parallel()
-	if failure := runReturnOfSite(t, 8*time.Millisecond, 8*time.Millisecond); failure != "" {
+	if failure := runReturnOfSite(t, 8*time.Millisecond); failure != "" {
 		t.Error(failure)
 	}
 }
 
 // runReturnOfSite expects redundancy within a minute of the return of a site with empty disks. packetCost must suffice while all sites run.
-func runReturnOfSite(t *testing.T, packetCost, outagePacketCost time.Duration) string {
+func runReturnOfSite(t *testing.T, packetCost time.Duration) string {
 	const tileCount, maxDuration = 600, time.Minute
 	var entries []string
 	for index := range tileCount {
@@ -111,9 +150,6 @@ func runReturnOfSite(t *testing.T, packetCost, outagePacketCost time.Duration) s
 	}
 	c.commitWrite(textWrite{tile: "t0", strip: "t0", key: "train"})
 
-	for _, n := range c.Nodes {
-		n.PacketCost = outagePacketCost
-	}
 	c.crashNodes("cf")
 	c.RunFor(5 * time.Second)
 	for _, n := range c.listNodes("cf") {

@@ -17,10 +17,10 @@
 | The same: the first relay after over 2 s | 22 | 7, at most 3.3 s |
 | Random phases of up to 420 ms: a read above 100 ms, from 2 to 8 s | 5 of 400 runs | 1 of 1,600, of 102 ms on the relay |
 
-The seven are outages of at most 70 ms, two to four times a second, which is a loss of 5 to 15%. Outages that short can also fall between the recovery probes, so such a link is tried again at growing intervals.
+**What stays open.** The seven are outages of at most 70 ms, two to four times a second, which is a loss of 5 to 15%. Outages that short can also fall between the recovery probes, so such a link is tried again at growing intervals.
 
 **Rejected.** Denser recovery probes would add to the idle traffic of [K376](k376-probes-after-a-heal.md).
 
 **Cost.** A link that has flapped or lost packets keeps its relay up to 4 s longer. The budget of the probes is unchanged, but a lossy network uses more of it.
 
-**Tests.** `TestFlappingLinkStaysBypassed` and `TestLinkWithShortOutagesIsBypassed` in `test/knownbugs`.
+**Tests.** `TestFlappingLinkStaysBypassed` and `TestLinkWithShortOutagesIsBypassed` in `test/knownbugs`, where `shortest_outages` is expected to fail.

@@ -33,6 +33,8 @@ The first tiles left after about 3 s.
 | Shedding in every overload | In a rush hour on 216 machines, saturated processes got 0.3 to 0.5 cores and the others 0.27. The factor of three excludes that case. |
 
 **Cost.** An overloaded node sends up to eight notices every 300 ms. A node that gets under 0.8 cores may hand tiles over during a bulk load. A tile whose load no node can carry moves to a backup and back, at growing intervals (K293).
-The notices need cluster version 7. A node that is saturated with a whole core, or beside busy backups, is still left to the balancer.
+
+**What stays open.** The notices need cluster version 7. A node that is saturated with a whole core, or beside busy backups, is still left to the balancer.
+`slow_owner_at_version_6` and `owner_with_whole_core` in `test/knownbugs` are expected to fail.
 
 **Tests.** `TestOwnerWhoseRequestsWaitHandsItsTileOver`, and `operations/cpu_shortage_test.go`. They replace a script that needed four idle cores.

@@ -18,6 +18,6 @@ They stayed full for the two minutes of the run, without any client. Tiles had n
 
 **Cost.** A node that lags by 200 ms or more repeats a lost datagram after three times its lag instead of at most 500 ms, and probes a silent node less often. Its timers can outlast the overload by 3 s, and that of such a probe by 6 s.
 
-**What is left of KT2.** With the CPU time for 40 datagrams a second, the same repair still takes over a minute; `return_of_slow_site` in `test/knownbugs` is expected to fail. An expiry is a commit, so it is late on a node that commits late.
+**What is left of KT2.** With the CPU time for 100 datagrams a second, the same repair still takes over a minute; `return_of_slow_site` in `test/knownbugs` is expected to fail. An expiry is a commit, so it is late on a node that commits late.
 
 **Test.** `TestOverloadByAFailoverEnds` in `test/knownbugs`.

@@ -11,4 +11,6 @@ The owner had handed the tile to its backup, and the replicas were unchanged. In
 
 **Cost.** Such a move has three voters for a moment; see [K246](k246-moved-voter-is-excluded-first.md).
 
+**What stays open.** A move to the temporary replica itself is undone ([K492](k492-move-to-temporary-replica-is-undone.md)).
+
 **Tests.** `TestTileMovesToAThirdMachineWhileASiteIsDown` and `TestMachineIsRemovedWhileAnotherSiteIsDown`.

@@ -17,6 +17,7 @@ They stayed full for the two minutes of the run, without any client. Tiles had n
 | Three times the lag | 4 | within 60 s on all |
 
 **Cost.** A node that lags by 200 ms or more repeats a lost datagram after three times its lag instead of at most 500 ms, and probes a silent node less often. Its timers can outlast the overload by 3 s, and that of such a probe by 6 s.
+While its lag lasts, it gives each better candidate of an election three such timeouts, up to 9 s.
 
 **What is left of KT2.** With the CPU time for 100 datagrams a second, the same repair still takes over a minute; `return_of_slow_site` in `test/knownbugs` is expected to fail. An expiry is a commit, so it is late on a node that commits late.
 

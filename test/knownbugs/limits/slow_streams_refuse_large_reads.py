@@ -7,8 +7,7 @@ import threading
 import time
 from http.client import HTTPException
 
-from cluster import SERVICE, Cluster, build_topology, build_write, encode_envelope, encode_field, run_script
-from common.calls import CallError
+from cluster import SERVICE, CallError, Cluster, build_topology, build_write, encode_envelope, encode_field, run_script
 
 MEMORY_LIMIT_MIB, STREAM_COUNT, REQUESTS_PER_STREAM, CELL_COUNT = 256, 6, 100_000, 1000
 PART_BYTES, PART_INTERVAL_S, READ_COUNT, READ_INTERVAL_S = 32 << 10, 0.05, 100, 0.1

@@ -464,6 +464,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k403-slow-owner-fails-reads](bugs/overload/k403-slow-owner-fails-reads.md): K403, K410: A slow owner failed its requests, and kept its tiles beside idle backups
 - [k404-failed-write-counts-as-answer](bugs/overload/k404-failed-write-counts-as-answer.md): K404: failed writes kept forwarded reads waiting for an unreachable owner
 - [k460-timeouts-below-the-queue](bugs/overload/k460-timeouts-below-the-queue.md): K460: timeouts below a node's own queue sustained its overload
+- [k490-pauses-count-as-a-queue](bugs/overload/k490-pauses-count-as-a-queue.md): K490: two pauses counted as a standing queue
 
 ### purges
 
@@ -509,6 +510,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k440-removal-beside-drained-machine](bugs/quorums/k440-removal-beside-drained-machine.md): K440: a removal waited while its site's other machine was drained
 - [k45-cut-link-and-restart](bugs/quorums/k45-cut-link-and-restart.md): K45: a cut link and a restart stopped a tile
 - [k462-unverified-state-voter](bugs/quorums/k462-unverified-state-voter.md): K462: a voter that was never verified is no witness
+- [k492-move-to-temporary-replica-is-undone](bugs/quorums/k492-move-to-temporary-replica-is-undone.md): K492: a move to a tile's temporary replica is undone
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller
 - [k64-two-voters-on-one-machine](bugs/quorums/k64-two-voters-on-one-machine.md): K64: two voters on one machine
 - [k65-late-acknowledgements](bugs/quorums/k65-late-acknowledgements.md): K65: writes were accepted although no disk could commit them
@@ -586,6 +588,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k344-backlog-outruns-stall-estimate](bugs/retries/k344-backlog-outruns-stall-estimate.md): K344, K345: a write that had waited inside the host still started late
 - [k345-bulk-load-is-refused](bugs/retries/k345-bulk-load-is-refused.md): K345's fix: a healthy node refused a bulk load
 - [k4-abandoned-write-overwrote-batch](bugs/retries/k4-abandoned-write-overwrote-batch.md): K4: an abandoned write overwrote a later batch
+- [k493-backlogs-refuse-large-reads](bugs/retries/k493-backlogs-refuse-large-reads.md): K493: the backlogs of slow streams refuse other clients' large reads
 - [k76-grpc-retry-policies](bugs/retries/k76-grpc-retry-policies.md): K76: gRPC retry policies never applied
 - [k83-disable-retries-reordered-writes](bugs/retries/k83-disable-retries-reordered-writes.md): K83: with DisableRetries, an earlier write overwrote a later one
 - [k84-proxy-repeated-go-write](bugs/retries/k84-proxy-repeated-go-write.md): K84: a proxy's repetition applied a Go write twice
@@ -615,6 +618,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k417-drain-trusts-delayed-report](bugs/status-and-commands/k417-drain-trusts-delayed-report.md): K417: `cluster drain` approved a stop seconds after another replica had died
 - [k446-stop-advice-ignores-relayed-calls](bugs/status-and-commands/k446-stop-advice-ignores-relayed-calls.md): K446: the only relay of forwarded calls may stop
 - [k476-status-overloads-large-nodes](bugs/status-and-commands/k476-status-overloads-large-nodes.md): K476: a status of nodes with thousands of tiles times out, and causes failovers
+- [k491-stop-approved-on-one-probe](bugs/status-and-commands/k491-stop-approved-on-one-probe.md): K491: a relay's stop was approved on one probe through a lossy one
 - [machine-stop-during-failed-start](bugs/status-and-commands/machine-stop-during-failed-start.md): `sheaf machine` exited 1 if it was stopped while a node failed to start
 - [raw-control-characters](bugs/status-and-commands/raw-control-characters.md): K18: topology commands printed control characters raw
 - [silent-exit](bugs/status-and-commands/silent-exit.md): A node exited with no message

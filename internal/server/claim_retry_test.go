@@ -37,9 +37,6 @@ func TestRetryCommitsOnceAcrossAChangeOfTheDecidingTile(t *testing.T) {
 		"K429 called tile is added again and decides": {0, []retryLayout{
 			define("bcd", ""), define("cd", ""), define("bcd", "bc"), claim, define("bd", ""), define("bcd", "cd"),
 		}},
-		"K429 field becomes ordinary": {0, []retryLayout{
-			define("bcd", ""), define("cd", ""), define("bcd", "bc"), claim, {"bd", "", ""}, {"bcd", "bc", "ordinary"},
-		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			memnet.RunOnFakeClock(t, func(t *testing.T) {

@@ -312,3 +312,18 @@ func TestDecidingTileExpiresAStampOfAnotherRange(t *testing.T) {
 		checkGRPCRefusal(t, err, connect.CodeInvalidArgument, "expected milliseconds")
 	})
 }
+
+// K485. The mark would make a client send the field's writes under a second producer, without an order to its other writes.
+func TestAddedTileExpiresAnOrdinaryWriteWithoutTheMarkOfAClaim(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		f := startRouteFixture(t)
+		f.applyBlock("ordinary", "central", true)
+		f.applyBlock("ordinary", "", false)
+		f.applyBlock("ordinary", "east", true)
+		_, err := f.writeHolder(fmt.Sprintf("@%d:gateway", time.Now().UnixMilli()))
+		checkGRPCRefusal(t, err, connect.CodeOutOfRange, "has expired")
+		if refusal, isRefusal := errors.AsType[*connect.Error](err); isRefusal && refusal.Meta().Get(sheafv1.ForwardedClaimHeader) != "" {
+			t.Errorf("the refusal has the header %s, expected none", sheafv1.ForwardedClaimHeader)
+		}
+	})
+}

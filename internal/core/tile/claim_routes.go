@@ -139,8 +139,8 @@ func (t *ownedTile) refuseClaimOfRemovedLog(request *WriteRequest) bool {
 	if write == nil || request.Refusal != nil || !producer.HasIssueTime(request.Producer) || t.producers.Find(request.Producer) != nil {
 		return false
 	}
-	mayHaveBeenExclusive := write.Field.IsExclusive || write.Field.Revision != 0
-	if !mayHaveBeenExclusive || !slices.ContainsFunc(request.Writes, mayReuseName) {
+	// A client orders its ordinary writes by one producer, and an expiry of only some of them would end that order.
+	if !write.Field.IsExclusive || !slices.ContainsFunc(request.Writes, mayReuseName) {
 		return false
 	}
 	expiry := t.producers.ConvertToOwnExpiry(t.findRemovedLogExpiry(request), request.Producer, h.Clock.Now, h.Clock.Wall)

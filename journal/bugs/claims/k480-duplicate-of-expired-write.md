@@ -7,8 +7,9 @@ deciding tile, or made the field exclusive. A duplicate of the first attempt was
 
 **Cause.** The floor refuses only the requests that the tile counts itself. It cannot apply to forwarded claims, whose stamps are in the deciding tile's range.
 
-**Narrowed.** Within the tile's retry window, the bound of [K346](k346-routes-lost-with-their-tile.md) refuses the duplicate. If the field is exclusive or was added later,
-a stamp beyond that bound now gets the age 0. What is left is a duplicate that arrives after the window, or one of another field with a stamp beyond the bound.
+**Narrowed.** Within the tile's retry window, the bound of [K346](k346-routes-lost-with-their-tile.md) refuses the duplicate. If the field is exclusive,
+a stamp beyond that bound now gets the age 0. What is left is a duplicate that arrives after the window, or one of an ordinary field with a stamp beyond the bound. Covering those [lost ordinary writes](k485-expiry-splits-ordinary-writes.md).
+The random test meets this in about one seed of 150, such as 22.
 
 | Option, none built | Objection |
 |---|---|

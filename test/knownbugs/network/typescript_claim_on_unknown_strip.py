@@ -3,12 +3,15 @@
 It needs 'npm ci' in client/typescript. With --control the write is to a field that is not exclusive.
 """
 
+import os
 import subprocess
-from pathlib import Path
+import sys
 
 from network_cluster import CLIENT_PORT, IS_CONTROL, Cluster, build_topology, run_script, wait_until
 
-CLIENT_DIRECTORY = Path(__file__).resolve().parents[3] / "client/typescript"
+sys.path.append(os.path.join(os.path.dirname(__file__), os.pardir))
+from common.typescript import bundle_program
+
 FIELDS = [{"name": "holder", "type": "text", "exclusive": True}, {"name": "note", "type": "text"}]
 SOURCE = """
 import { Client, WriteFailure, createPut } from "./src/index.ts";
@@ -25,8 +28,7 @@ def check_outcome() -> tuple[bool, str]:
     cluster = Cluster(build_topology(3, {"a": 0, "b": 1}, {"ab": ("a", "b", ["border"])}, FIELDS))
     assert wait_until(cluster.is_redundant, 30)
     program = f"{cluster.directory}/claim.mjs"
-    bundler = [CLIENT_DIRECTORY / "node_modules/.bin/esbuild", "--bundle", "--loader=ts", "--platform=node", "--format=esm", "--log-level=error", f"--outfile={program}"]
-    subprocess.run(bundler, input=SOURCE, text=True, cwd=CLIENT_DIRECTORY, check=True)
+    bundle_program(SOURCE, program)
     output = subprocess.check_output(["node", program, f"http://127.0.0.1:{CLIENT_PORT}", "note" if IS_CONTROL else "holder"], text=True, timeout=60).strip()
     assert "not_found" in output, output
     outcome, message = output.split(" ", 1)

@@ -280,6 +280,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k480-duplicate-of-expired-write](bugs/claims/k480-duplicate-of-expired-write.md): K480: the duplicate of an expired write commits as a forwarded claim
 - [k482-forgotten-producer-with-routes](bugs/claims/k482-forgotten-producer-with-routes.md): K482, K483: a claim committed twice after the called tile had forgotten producers
 - [k484-shared-route-returns](bugs/claims/k484-shared-route-returns.md): K484: the duplicate of an expired write committed once its shared route was present again
+- [k485-expiry-splits-ordinary-writes](bugs/claims/k485-expiry-splits-ordinary-writes.md): K485: a TypeScript client's ordinary write replaced its later, acknowledged one
+- [k486-claim-stamp-refuses-ordinary-writes](bugs/claims/k486-claim-stamp-refuses-ordinary-writes.md): K486: a TypeScript client keeps a claim's stamp for a field that has become ordinary
 
 ### clients-and-watches
 

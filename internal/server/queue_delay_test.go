@@ -73,7 +73,7 @@ func TestOwnerWhoseRequestsWaitHandsItsTileOver(t *testing.T) {
 						member.Submit(func(n *node.Node) { n.SetUsage(controller.Usage{CoreCount: 1, CPUTime: step * delay * percent / 100}) })
 					}
 					resume := west.pauseEventLoop(t)
-					synctest.Wait() // A request in the paused iteration would be admitted at that iteration's node time.
+					synctest.Wait()                           // A request in the paused iteration would be admitted at that iteration's node time.
 					calls.Go(func() { sendRequest(t, west) }) // Only its wait matters.
 					time.Sleep(delay)
 					resume()

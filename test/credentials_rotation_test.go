@@ -113,6 +113,13 @@ func TestRotationRefusesATopologyThatLacksARunningNode(t *testing.T) {
 func TestRotationIsRefusedUntilThePreviousReleaseCannotReturn(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "credentials")
 	f := startRelease(t, format5Commit, localcluster.Options{CredentialsDirectory: directory})
+	// That release records its cluster on the host a moment after the creation. Without a record, a stopped cluster needs --identity.
+	waitUntil(t, func() error {
+		if paths := must(filepath.Glob(filepath.Join(f.options.DataDirectory, "state", "sheaf", "origin-*")))(t); len(paths) < len(f.Nodes()) {
+			return fmt.Errorf("the host's records are %v, expected one for each node", paths)
+		}
+		return nil
+	})
 	f.installWorkingTree()
 	f.restart(f.Nodes().Names()...)
 	f.runControlCommand("status", "--wait").checkSuccess()

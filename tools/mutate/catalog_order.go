@@ -42,7 +42,7 @@ var orderMutations = []mutation{
 	{
 		"renew-version-with-gap", "A watch renews a version from before the finalization that has a gap", agreementDirectory + "renewal.go",
 		" || e.hasGap() {", " {",
-		"TestFinalizationEndsTheAgreementOnAPartOfARequest",
+		"TestWatchRenewsNoVersionWithAGapAfterTheLatch",
 	},
 	{
 		"ignore-senders-seen", "A gained write does not raise seen to its sender's", orderDirectory + "strip.go",

@@ -31,8 +31,9 @@ def start_node(cluster: Cluster, index: int, is_upgraded: bool) -> None:
 
 
 def follow_advice(cluster: Cluster) -> tuple[bool, str]:
-    if not wait_until(lambda: "during an upgrade" in cluster.run_command("status", must_succeed=False).stdout, 20):
-        return True, "the status does not name a restore during an upgrade"
+    # No tile waits if a node of 6f7d712 wins every election.
+    if not wait_until(lambda: "during an upgrade" in cluster.run_command("status", must_succeed=False).stdout or is_backup_served(), 20):
+        return True, "the tiles do not serve the backup, and the status does not name a restore during an upgrade"
     cluster.stop_nodes(2)
     cluster.start_node(2)
     if wait_until(is_backup_served, 5): return False, "all tiles serve the backup after the last node's upgrade"

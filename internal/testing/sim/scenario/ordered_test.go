@@ -229,6 +229,27 @@ func TestFinalizationEndsTheAgreementOnAPartOfARequest(t *testing.T) {
 	s.healAndRequireAgreedCount(partedKeyCount + 1)
 }
 
+// The rounds before the latch have numbered a view with a part of the request.
+func TestWatchRenewsNoVersionWithAGapAfterTheLatch(t *testing.T) {
+	s := startJunction(t, makeThreeTileFile(1), version.Lowest, useScarceBudgets)
+	s.cutOffFirstTile()
+	s.checker.StartWatch("t2")
+	s.checker.StartWatch("t3")
+	gossip := s.cutGossip("a")
+	s.Network.Heal()
+	s.RunFor(settleTime)
+	// Only renewals can now serve the watches.
+	exchanges := s.cutGossip("dg")
+	operation := s.FinalizeUpgrade()
+	s.RunFor(settleTime)
+	s.require(s.GetNode("d").IsLatched() && s.GetNode("g").IsLatched(), "the finalization to have begun")
+	s.require(gossip.hasMatched() && s.countCells("t2") < partedKeyCount, "t2 to lack a part of the request")
+	s.remove(exchanges)
+	s.remove(gossip)
+	s.awaitOperation(operation)
+	s.healAndRequireAgreedCount(partedKeyCount)
+}
+
 func TestCellsOfAMemberThatLeftBeforeTheFinalizationAreAgreed(t *testing.T) {
 	s := startJunction(t, makeOverlapsFile(1, "t1-t2", "t2-t3", "t3-t4"), version.Lowest, nil)
 	s.commitKeys("t4", "line", "left", 2)

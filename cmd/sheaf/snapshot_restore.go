@@ -96,7 +96,13 @@ func selectReplacedClusters(source *restorer.Source, namedOrigins []uint64, keep
 	}
 	otherOrigins := slices.Compact(slices.Sorted(slices.Values(namedOrigins)))
 	var missingFlags []string
+	// An origin can have several entries, with different addresses.
+	visitedOrigins := map[uint64]bool{}
 	for _, earlier := range source.ListEarlierClusters() {
+		if visitedOrigins[earlier.Origin] {
+			continue
+		}
+		visitedOrigins[earlier.Origin] = true
 		if index := slices.Index(otherOrigins, earlier.Origin); index >= 0 {
 			otherOrigins = slices.Delete(otherOrigins, index, index+1)
 			options.EarlierReplacedOrigins = append(options.EarlierReplacedOrigins, earlier.Origin)

@@ -16,7 +16,7 @@ const (
 	processFormat = "%016x %016x\n"
 	// maxProcessCount bounds the entries of a peer, and maxOwnProcessCount those of the directory's node. The latter are more, so that
 	// they still include what a peer has last heard long ago.
-	maxProcessCount, maxOwnProcessCount = 16, 1024
+	maxProcessCount, maxOwnProcessCount = 256, 1024
 )
 
 // ProcessHistory holds, by node ID, the nonces of the latest processes that a directory's node has heard from, in that order.

@@ -14,14 +14,14 @@ func TestProcessHistoryShowsOnlyAProcessAfterTheLastOfTheDirectory(t *testing.T)
 	requireNoError(t, err)
 	defer directory.Close()
 	written := storage.ProcessHistory{}
-	for nonce := range uint64(20) {
+	for nonce := range uint64(260) {
 		written.Add(node, nonce, false)
 	}
 	// A late datagram changes no order.
-	written.Add(node, 18, false)
+	written.Add(node, 258, false)
 	requireNoError(t, storage.WriteProcessHistory(directory, written.Encode()))
 	peer := storage.ReadProcessHistory(filepath.Join(directory.Name(), storage.ProcessHistoryName))
-	for lastNonce, expected := range map[uint64]bool{3: false, 4: true, 18: true, 19: false, 20: false} {
+	for lastNonce, expected := range map[uint64]bool{3: false, 4: true, 258: true, 259: false, 260: false} {
 		if actual := peer.HasLaterProcess(node, storage.ProcessHistory{node: {5, lastNonce}}); actual != expected {
 			t.Errorf("HasLaterProcess after the nonce %d is %t, expected %t", lastNonce, actual, expected)
 		}
@@ -30,11 +30,11 @@ func TestProcessHistoryShowsOnlyAProcessAfterTheLastOfTheDirectory(t *testing.T)
 		t.Error("HasLaterProcess is false for a directory whose processes the peer has dropped")
 	}
 	own := storage.ProcessHistory{}
-	for nonce := range uint64(100) {
+	for nonce := range uint64(1000) {
 		own.Add(node, nonce, true)
 	}
 	if peer.HasLaterProcess(node, own) {
-		t.Error("HasLaterProcess is true for a peer that has missed the last 80 processes")
+		t.Error("HasLaterProcess is true for a peer that has missed the last 740 processes")
 	}
 	if peer.HasLaterProcess(node, storage.ProcessHistory{}) {
 		t.Error("HasLaterProcess is true for a directory without a history")

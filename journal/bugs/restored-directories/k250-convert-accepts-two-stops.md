@@ -19,12 +19,12 @@ In about 1,000 conversions after random kills, on clusters of four releases, it 
 **Machines that share no log.** If the earlier machines share no log with the later ones, and no controller has recorded a restart in between, those rules see nothing.
 Formats 2 and 3 record no restart at all, and a run of about 0.1 s may end before the record; the first version of the test met that in 5 of 60 runs. A later independent test reached that window with two stops of the whole cluster.
 
-From cluster version 7, each directory therefore has the file `process-history`, with the nonces of its own processes and of the last 16 that it has heard from at each peer. The command refuses a directory if another lists
+From cluster version 7, each directory therefore has the file `process-history`, with the nonces of its own processes and of the last 256 that it has heard from at each peer. The command refuses a directory if another lists
 that one's last process, followed by a later one. Every node talks to the controller and to its tiles' neighbours, so this needs no shared log, no controller and no clock. A node stores its own nonce before it sends anything,
 so that refuses no true stop. The file costs two fsyncs at a start, and two when a peer restarts, at most four times a second.
 
-An independent model-run test then had earlier directories accepted after 16 restarts, since the peers had dropped their last process. A full list that shares no process with the directory's own now counts as later,
-and a directory keeps 1,024 of its own. That refuses a true stop only if a node has lost its file or disk, or restarted that often, and a peer that had heard 16 of its processes has heard none since. `--rolling-copy` then overrides it.
+An independent model-run test then had earlier directories accepted after 16 restarts, the length of a list at the time, since the peers had dropped their last process. A full list that shares no process with the directory's own now counts as later,
+and a directory keeps 1,024 of its own. That refuses a true stop only if a node has lost its file or disk, or restarted that often, and a peer that had heard 256 of its processes has heard none since ([K501](k501-convert-refuses-stop-after-replacement.md)).
 
 **No fix.** Directories of earlier versions lack that file. And if none of the later nodes has heard from the earlier machines' next run, or has stored that, all directories are those of a cluster in which these machines stayed stopped.
 Each remaining remedy refuses or delays true stops, and none was built:

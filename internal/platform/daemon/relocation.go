@@ -128,7 +128,7 @@ func (d *daemon) getRefusalReason() string {
 	case len(d.relocation.unmovedPeers) > 0:
 		return fmt.Sprintf("the topology file moves the node to %s, and no node that keeps its address has accepted that; "+
 			"stop this node if it is a copy of a running one, and otherwise apply the file; without a controller, start those nodes "+
-			"with it, or give new addresses also to those that cannot start", address)
+			"with it and wait 30 s, or give new addresses also to those that cannot start", address)
 	default:
 		return fmt.Sprintf("the topology file moves the node to %s, and no peer has accepted that; start every machine with the file", address)
 	}

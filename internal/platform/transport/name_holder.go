@@ -80,7 +80,8 @@ func (e *endpoint) isBarredFromFileAddress(p *peer, sender *introduction) bool {
 	}
 	// After the renumbering of a stopped cluster, no process has used the name since the restart.
 	isNameUnused := slices.ContainsFunc(e.conflicts.ClusterState().NodesBeforeGap, func(entry clusterstate.NodeBeforeGap) bool { return entry.Node == p.ID })
-	isAdmissible := isNameUnused || sender.isConfirmed || sender.Origin == 0 || sender.Generation > e.topology.Generation
+	// An empty process waits for the apply too, because it would confirm the copies at its file's other addresses.
+	isAdmissible := isNameUnused || sender.isConfirmed || sender.Origin != 0 && sender.Generation > e.topology.Generation
 	return !isAdmissible || !e.sharesLatestGap(sender)
 }
 

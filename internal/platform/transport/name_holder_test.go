@@ -357,6 +357,20 @@ func TestAddressOfAnUnappliedFileGivesNoCopyTheName(t *testing.T) {
 	}
 }
 
+// K500.
+func TestEmptyNodeAtAnUnappliedAddressIsAdmittedOnlyWithoutAController(t *testing.T) {
+	for _, hasController := range []bool{true, false} {
+		c := newNameContest(t)
+		c.holder.isStopped, c.judge.recorder.hasController = true, hasController
+		expected := c.startProcess(1, otherAddress, 0, testGeneration+1)
+		c.judge.fileNodes = topology.FileNodes{Generation: testGeneration + 1, NodesByID: newTestConfig(t, 0, judgeAddress, otherAddress).Topology.NodesByID}
+		if hasController {
+			expected = nil
+		}
+		c.expectName(expected)
+	}
+}
+
 // K443. A peer that is unconfirmed, or runs the previous release, gives such a node a session.
 func TestRelocatedNodeIsAcceptedOnlyInTheSameHistory(t *testing.T) {
 	c := newNameContest(t)

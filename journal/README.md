@@ -379,6 +379,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k443-copy-at-an-unapplied-address](bugs/identity-and-addresses/k443-copy-at-an-unapplied-address.md): K443: a copy at the address of an unapplied file acknowledged writes
 - [k447-start-during-dns-outage](bugs/identity-and-addresses/k447-start-during-dns-outage.md): K447: a node that starts during a DNS outage forwards no call
 - [k453-minority-of-seeds-wins](bugs/identity-and-addresses/k453-minority-of-seeds-wins.md): K453: a minority of the seeds overrode the majority
+- [k500-empty-node-confirms-moved-copies](bugs/identity-and-addresses/k500-empty-node-confirms-moved-copies.md): K500: an empty node at an unapplied address acknowledged writes with copies of its backups
 - [k54-unreachable-after-renumbering](bugs/identity-and-addresses/k54-unreachable-after-renumbering.md): K54: nodes were out of reach after a change of addresses
 - [k55-nodes-verified-by-host](bugs/identity-and-addresses/k55-nodes-verified-by-host.md): K55: nodes verified each other by host
 - [machine-check](bugs/identity-and-addresses/machine-check.md): `--machine` was compared only with the state that a node started with
@@ -556,6 +557,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k444-stray-copy-stops-original](bugs/restored-directories/k444-stray-copy-stops-original.md): K444: a stray restored copy stopped its original's nodes
 - [k449-restore-stops-unnamed-cluster](bugs/restored-directories/k449-restore-stops-unnamed-cluster.md): K449: a restore stopped a cluster that the command did not name
 - [k461-restore-during-upgrade](bugs/restored-directories/k461-restore-during-upgrade.md): K461: a restore during an upgrade waits for an acceptance
+- [k501-convert-refuses-stop-after-replacement](bugs/restored-directories/k501-convert-refuses-stop-after-replacement.md): K501: `snapshot convert` refuses a true stop after a node's disk was replaced
+- [k502-restore-demands-given-flag](bugs/restored-directories/k502-restore-demands-given-flag.md): K502: `snapshot restore` asked for a `--replace` that it had been given
 - [k60-restore-from-rolling-backup](bugs/restored-directories/k60-restore-from-rolling-backup.md): K60: a cluster restored from a rolling backup had no working controller
 - [k9-discarded-copy-at-upgrade](bugs/restored-directories/k9-discarded-copy-at-upgrade.md): K9: a discarded copy won at the upgrade from 94a9312
 - [k9-k179-copies-of-different-times](bugs/restored-directories/k9-k179-copies-of-different-times.md): K9 and K179: directories of different times passed for a right restore

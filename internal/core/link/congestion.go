@@ -40,7 +40,7 @@ const (
 	slowStartFlightCount = 8
 	// minDelayTolerance keeps the jitter of a fast network from counting as a queue.
 	minDelayTolerance = time.Millisecond
-	// windowIdleTimeout is the time without a flight after which the window starts again.
+	// windowIdleTimeout is the time without a flight or a bypass after which the window starts again.
 	windowIdleTimeout = time.Second
 	// unusedGrantTimeout ends a flight that has sent no probe, because its flows wait for a budget.
 	unusedGrantTimeout = time.Millisecond
@@ -79,6 +79,8 @@ type Window struct {
 	// readyAt is the time from which the next flight may leave.
 	readyAt time.Duration
 	timer   timer.Timer
+	// bypassedAt is the last time at which a flow sent repair outside the window.
+	bypassedAt time.Duration
 
 	// The remaining fields describe the present flight.
 	reservedBytes, consumedBytes int
@@ -130,8 +132,20 @@ func (w *Window) isOpen() bool {
 	return hasRoom && len(w.awaitedPeers) == 0 && w.readyAt <= w.link.clock.Now
 }
 
+func (w *Window) isIdle() bool {
+	return w.link.clock.Now-max(w.readyAt, w.bypassedAt) > windowIdleTimeout
+}
+
+// RecordBypass postpones the idle timeout, because a flow sends outside the window between two of its flights.
+// With a distant peer that can outlast windowIdleTimeout, and each flight would then have the initial window.
+func (w *Window) RecordBypass() {
+	if !w.isIdle() {
+		w.bypassedAt = w.link.clock.Now
+	}
+}
+
 func (w *Window) grant(flow *Flow) {
-	if w.link.clock.Now-w.readyAt > windowIdleTimeout {
+	if w.isIdle() {
 		w.reset()
 	}
 	flow.grantedBytes = max(w.sizeBytes-w.reservedBytes, MinGrantBytes)

@@ -309,6 +309,7 @@ func (b *backup) sendRecords() {
 		}
 		if isUnbudgeted && size > 0 {
 			b.lagLimit.unbudgetedSentAt = b.host.Clock.Now
+			b.host.Link.Window.RecordBypass()
 		}
 		b.sendAppend(min(size, maxAppendSize), isCatchUp)
 	}

@@ -69,7 +69,9 @@ func (b *backup) enforceLagLimit() {
 		// The excess leaves at excessRateFactor times the rate at which it has grown. After a stall on a congested link,
 		// one append with all of it would queue in front of the commits of every tile.
 		excessBytes, growthDuration := float64(l.unbudgetedEnd-b.next), max(now-l.withinLimitAt, 1)
-		share := min(excessRateFactor*b.roundTrip.GetExpected().Seconds()/growthDuration.Seconds(), 1)
+		// The estimator takes no sample during a catch-up, so it can be below the path delay.
+		roundTrip := max(b.roundTrip.GetExpected(), b.roundTrip.PathDelay())
+		share := min(excessRateFactor*roundTrip.Seconds()/growthDuration.Seconds(), 1)
 		l.unbudgetedAppendBytes, l.unbudgetedInterval = uint64(share*excessBytes), 0
 		if l.unbudgetedAppendBytes < maxLazyBytes {
 			// An append of maxLazyBytes in each round trip would exceed that rate, and fill a slow link.

@@ -26,15 +26,21 @@ func startOutage(t *testing.T, duration time.Duration) (s *star, backup *sim.Nod
 	return s, backup
 }
 
-// requireRedundancyBetween requires that the hub first reports redundancy between earliest and latest.
-func (s *star) requireRedundancyBetween(earliest, latest time.Duration) {
-	s.t.Helper()
-	startedAt, isRedundant := s.Now(), false
-	request := &node.SurveyRequest{Timeout: citysim.ReadTimeout, Done: func(survey node.Survey) { isRedundant = survey.IsRedundant }}
-	s.PollUntil(latest, 2*citysim.ReadTimeout, func() bool {
+// waitForRedundancy returns whether the hub reports redundancy within timeout. surveyTimeout must exceed the round trip to each backup.
+func (s *star) waitForRedundancy(timeout, surveyTimeout time.Duration) (isRedundant bool) {
+	request := &node.SurveyRequest{Timeout: surveyTimeout, Done: func(survey node.Survey) { isRedundant = survey.IsRedundant }}
+	s.PollUntil(timeout, 2*surveyTimeout, func() bool {
 		s.hub.Node.Submit(func(n *node.Node) { n.Survey(request) })
 		return isRedundant
 	})
+	return isRedundant
+}
+
+// requireRedundancyBetween requires that the hub first reports redundancy between earliest and latest.
+func (s *star) requireRedundancyBetween(earliest, latest time.Duration) {
+	s.t.Helper()
+	startedAt := s.Now()
+	isRedundant := s.waitForRedundancy(latest, citysim.ReadTimeout)
 	if elapsed := s.Now() - startedAt; !isRedundant || elapsed < earliest {
 		s.t.Errorf("redundancy is %t after %v, expected it from %v to %v; simulator error: %v", isRedundant, elapsed, earliest, latest, s.Err())
 	}
@@ -98,4 +104,35 @@ func TestExcessOverTheLagLimitLeavesInNoBurst(t *testing.T) {
 	}
 	s.Network.Intercept = nil
 	s.requireRedundancyBetween(0, 10*time.Second)
+}
+
+// With a distant backup, the excess over the lag limit takes more than a second between two budgeted appends.
+// The congestion window must grow nevertheless.
+func TestDistantCatchUpEndsAfterReachingTheLagLimit(t *testing.T) {
+	const outage, timeout = 5 * time.Second, 40 * time.Second
+	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			t.Parallel()
+			s := startStar(t, 1, func(config *node.Config) { config.FailureTimeout, config.DisableBalancing = 3*time.Second, true })
+			backup := s.GetNode("backup1")
+			// With few keys, a log rewrite would trim the lag.
+			s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 5000, s.drawPosition)
+			s.RunFor(time.Second)
+			s.Network.Intercept = func(packet *sim.Packet) (isTaken bool) {
+				if isTaken = packet.From == backup || packet.To == backup; isTaken {
+					s.Schedule(roundTrip/2, func() { s.Network.Deliver(packet) })
+				}
+				return isTaken
+			}
+			s.repeatAction(100*time.Millisecond, func() { s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 50, s.drawPosition) })
+			// The smoothed round trip is still below roundTrip when the outage begins.
+			s.RunFor(2 * time.Second)
+			s.Network.Isolate(backup)
+			s.RunFor(outage)
+			s.Network.Heal()
+			if !s.waitForRedundancy(timeout, time.Second) {
+				t.Errorf("no redundancy within %v after an outage of %v; simulator error: %v", timeout, outage, s.Err())
+			}
+		})
+	}
 }

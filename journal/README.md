@@ -412,6 +412,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k445-restart-relays-calls](bugs/large-requests-and-slow-links/k445-restart-relays-calls.md): K445: a quick restart switched calls to a relay
 - [k47-oversized-internal-records](bugs/large-requests-and-slow-links/k47-oversized-internal-records.md): K47: internal records that never committed
 - [k48-maintenance-loses-to-writes](bugs/large-requests-and-slow-links/k48-maintenance-loses-to-writes.md): K48: maintenance lost to sustained large writes
+- [k494-distant-catch-up-resets-window](bugs/large-requests-and-slow-links/k494-distant-catch-up-resets-window.md): K494: a distant backup's catch-up restarted the congestion window in every turn
 - [k62-slow-transfers-aborted](bugs/large-requests-and-slow-links/k62-slow-transfers-aborted.md): K62: the Go client aborted transfers that were progressing
 - [k63-forwarding-deadlines](bugs/large-requests-and-slow-links/k63-forwarding-deadlines.md): K63: forwarded reads and large writes outlasted their deadlines
 - [k66-calls-expire-in-the-connection](bugs/large-requests-and-slow-links/k66-calls-expire-in-the-connection.md): K66, again: Go writes left their connection after their context and RetryTimeout had ended

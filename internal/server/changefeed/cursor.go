@@ -2,10 +2,14 @@ package changefeed
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+
+	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
@@ -14,11 +18,16 @@ import (
 // consumer has been sent a cursor of every tile that entered its scope from its first call up to that revision.
 //
 //	| wrappedCursorFormat: 1 | revision: 8, big-endian | changes.Cursor |
+//
+// The cursor of noTileName has the cluster's origin, as 8 big-endian bytes, in place of a changes.Cursor.
 
 const (
 	// wrappedCursorFormat differs from the first byte of a changes.Cursor.
 	wrappedCursorFormat = 2
 	cursorPrefixBytes   = 1 + 8
+	originBytes         = 8
+	// creationRevision is that of a cluster's first topology.
+	creationRevision = 1
 )
 
 // addCoveredRevision returns the client's form of an owner's cursor.
@@ -29,8 +38,53 @@ func (s *Stream) addCoveredRevision(ownerCursor []byte) []byte {
 	if len(s.namedTiles) > 0 || !s.Owners.Topology().ClusterVersion.Supports(version.CursorRevisions) {
 		return ownerCursor
 	}
+	return wrapCursor(ownerCursor, s.coveredRevision)
+}
+
+func wrapCursor(ownerCursor []byte, revision uint64) []byte {
 	wrapped := append(make([]byte, 0, cursorPrefixBytes+len(ownerCursor)), wrappedCursorFormat)
-	return append(binary.BigEndian.AppendUint64(wrapped, s.coveredRevision), ownerCursor...)
+	return append(binary.BigEndian.AppendUint64(wrapped, revision), ownerCursor...)
+}
+
+func encodeOrigin(local *topology.Local) []byte {
+	return binary.BigEndian.AppendUint64(nil, local.Origin)
+}
+
+// hasOtherHistory reports that the cluster of local has another origin, has not reached revision, or has skipped it at a restore of directories.
+func (s *Stream) hasOtherHistory(ctx context.Context, local *topology.Local, origin []byte, revision uint64) (bool, error) {
+	if !bytes.Equal(origin, encodeOrigin(local)) || revision > local.DocumentRevision {
+		return true, nil
+	}
+	if revision == local.DocumentRevision {
+		return false, nil
+	}
+	state, err := s.GetClusterState(ctx)
+	return err == nil && state.FindGap(revision) != nil, err
+}
+
+// resumeScopeCursor takes the parts of the request's cursor of noTileName, which a call of named tiles does not use.
+func (s *Stream) resumeScopeCursor(ctx context.Context, local *topology.Local, origin []byte, revision uint64) error {
+	if len(s.namedTiles) > 0 {
+		return nil
+	}
+	isInvalid, err := s.hasOtherHistory(ctx, local, origin, revision)
+	if err != nil {
+		return err
+	}
+	if isInvalid {
+		if err := s.ConfirmNotFound(ctx, local, noTileName, newError(connect.CodeNotFound, "the node lacks the cursor's topology")); err != nil {
+			return err
+		}
+		if !s.Request.AllowGaps {
+			return newError(connect.CodeFailedPrecondition, "the cursor under the empty name is of another cluster or of the predecessor "+
+				"of a restore; to go on without the changes since, set allowGaps for one call")
+		}
+		revision = creationRevision
+		part := &sheafv1.ForwardedChanges{Gap: sheafv1.Gap_GAP_OTHER_HISTORY, Cursor: wrapCursor(encodeOrigin(local), revision)}
+		s.output = codec.AppendTileChanges(s.output, noTileName, part)
+	}
+	s.coveredRevision, s.scopeCursorRevision = revision, revision
+	return nil
 }
 
 // renewCursors sends each cursor again that lacks the present revision. Otherwise that revision would be lost with the cursor of the tile
@@ -52,13 +106,13 @@ func (s *Stream) renewCursors() error {
 	return nil
 }
 
-// renewScopeCursor sends a call without tiles a cursor that has only the revision. Its consumer would otherwise resume like a new one,
+// renewScopeCursor sends a call without tiles a cursor that has only the revision and the origin. Its consumer would otherwise resume like a new one,
 // which is owed nothing of the tiles that have entered the scope since. A consumer that has this cursor keeps it, so it stays current.
 func (s *Stream) renewScopeCursor() {
 	if len(s.tiles) > 0 && s.scopeCursorRevision == 0 || s.scopeCursorRevision >= s.documentRevision {
 		return
 	}
-	if cursor := s.addCoveredRevision(nil); cursor != nil && s.coveredRevision > s.scopeCursorRevision {
+	if cursor := s.addCoveredRevision(encodeOrigin(s.Owners.Topology())); len(cursor) > originBytes && s.coveredRevision > s.scopeCursorRevision {
 		s.output = codec.AppendTileChanges(s.output, noTileName, &sheafv1.ForwardedChanges{Cursor: cursor})
 		s.scopeCursorRevision = s.coveredRevision
 	}

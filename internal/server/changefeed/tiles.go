@@ -32,8 +32,11 @@ func (s *Stream) selectTiles(ctx context.Context) error {
 		isNamed[name] = true
 	}
 	cursorTiles := slices.Sorted(maps.Keys(request.Cursors))
-	if ownerCursor, revision := splitCursor(request.Cursors[noTileName]); revision > 0 && len(ownerCursor) == 0 {
-		s.coveredRevision, s.scopeCursorRevision, cursorTiles = revision, revision, cursorTiles[1:]
+	if origin, revision := splitCursor(request.Cursors[noTileName]); revision > 0 && len(origin) == originBytes {
+		if err := s.resumeScopeCursor(ctx, local, origin, revision); err != nil {
+			return err
+		}
+		cursorTiles = cursorTiles[1:]
 	}
 	for _, name := range cursorTiles {
 		ownerCursor, revision := splitCursor(request.Cursors[name])

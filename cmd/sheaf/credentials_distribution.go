@@ -27,8 +27,8 @@ const (
 	maxPortProbeCount                   = 256
 )
 
-// errIncompleteTopology keeps a step from leaving a node with a certificate of the old authority.
-var errIncompleteTopology = errors.New("--topology lacks some of the cluster's nodes")
+// errIncompleteTopology keeps a step from leaving a node with a certificate of the old authority, or without its host.
+var errIncompleteTopology = errors.New("--topology lacks some of the cluster's nodes, or their present hosts")
 
 // distributionCheck precedes each step of a rotation. A running node that missed two steps would keep its old secrets, so only
 // stopped ones can be skipped.
@@ -71,7 +71,11 @@ func (c distributionCheck) checkNodes(ctx context.Context, store *client.Client)
 	if actual := version.Cluster(status.ClusterVersion); c.needsFinalization && actual != 0 && !actual.Supports(version.CredentialRotation) {
 		return actual.Require(version.CredentialRotation)
 	}
-	if err := c.checkSubjects(status); err != nil {
+	outline, err := store.GetTopologyOutline(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.checkSubjects(status, outline.Nodes); err != nil {
 		return err
 	}
 	if err := c.checkUnreachableNodes(ctx, status.UnreachableNodes); err != nil {
@@ -101,13 +105,20 @@ func (c distributionCheck) checkNodes(ctx context.Context, store *client.Client)
 	return nil
 }
 
-func (c distributionCheck) checkSubjects(status *sheafv1.GetClusterStatusResponse) error {
+func (c distributionCheck) checkSubjects(status *sheafv1.GetClusterStatusResponse, routes []*sheafv1.NodeRoute) error {
 	missing := slices.Clone(status.UnreachableNodes)
 	for _, node := range status.Nodes {
 		missing = append(missing, node.Node)
 	}
+	clientAddresses := map[string]string{}
+	for _, route := range routes {
+		clientAddresses[route.Name] = route.ClientAddress
+	}
 	missing = slices.DeleteFunc(missing, func(name string) bool {
-		return slices.ContainsFunc(c.rotation.Subjects, func(subject credentials.Subject) bool { return subject.Name == name })
+		address, hasRoute := clientAddresses[name]
+		return slices.ContainsFunc(c.rotation.Subjects, func(subject credentials.Subject) bool {
+			return subject.Name == name && (!hasRoute || subject.HasSameHost(address))
+		})
 	})
 	if len(missing) > 0 {
 		return fmt.Errorf("%w: %s; expected the output of 'sheaf topology get'", errIncompleteTopology, formatShortList(missing))

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/access"
@@ -146,6 +147,13 @@ func (s Subject) getHost() (string, error) {
 		host = ip.WithZone("").String()
 	}
 	return host, err
+}
+
+// HasSameHost reports whether a certificate for s lists the host of clientAddress.
+func (s Subject) HasSameHost(clientAddress string) bool {
+	host, err := s.getHost()
+	otherHost, otherErr := Subject{ClientAddress: clientAddress}.getHost()
+	return err == nil && otherErr == nil && strings.EqualFold(host, otherHost)
 }
 
 func (a *authority) ensureNode(nodeDirectory string, subject Subject) (isIssued bool, err error) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -18,10 +19,14 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/socket"
+	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
 // relayBufferBytes is the part of a relayed response that is copied at a time.
 const relayBufferBytes = 8 << 10
+
+// relayTargetTimeout is the time without a datagram after which the target of relayed calls counts as silent.
+const relayTargetTimeout = 5 * time.Second
 
 // followPaths makes the calls to other nodes take the paths of the datagrams; see peer/relay.go.
 func (s *Server) followPaths() {
@@ -46,7 +51,7 @@ func (s *Server) hasDatagramWithin(ctx context.Context, source topology.NodeID, 
 	return hasDatagram
 }
 
-// beginCallRelaySurvey returns a function that adds to a survey's RequiredMachines the relays without which this node's calls would fail.
+// beginCallRelaySurvey returns a function that adds to a survey's RequiredMachines the relays that carry this node's calls.
 func (s *Server) beginCallRelaySurvey(ctx context.Context, request *node.SurveyRequest) (finish func(*node.Survey)) {
 	if s.owners.Topology().Self.Site == "" {
 		return func(*node.Survey) {}
@@ -60,22 +65,32 @@ func (s *Server) beginCallRelaySurvey(ctx context.Context, request *node.SurveyR
 	if request.MaxAge != 0 {
 		return func(*node.Survey) {}
 	}
-	relays := make(chan []peer.CallRelay, 1)
-	go func() {
-		probeContext, cancel := context.WithTimeout(ctx, request.Timeout)
-		defer cancel()
-		relays <- s.peers.SurveyCallRelays(probeContext, authorization)
-	}()
 	return func(result *node.Survey) {
-		for _, entry := range <-relays {
+		for _, entry := range s.listRequiredCallRelays(ctx) {
 			for _, name := range []string{entry.Relay.Machine, entry.Relay.Site} {
-				if result.RequiredMachines[name] == "" && (entry.Standby == nil || entry.Standby.IsIn(name)) {
+				if result.RequiredMachines[name] == "" {
 					result.RequiredMachines[name] = fmt.Sprintf("its calls reach node %q only through node %q; "+
 						"restore the TCP connections between the sites", entry.Target.Name, entry.Relay.Name)
 				}
 			}
 		}
 	}
+}
+
+// listRequiredCallRelays omits the relay to a target that is silent and has no replica. No call needs it, and no probe can end its use.
+func (s *Server) listRequiredCallRelays(ctx context.Context) []peer.CallRelay {
+	relays := s.peers.ListCallRelays()
+	if len(relays) == 0 {
+		return nil
+	}
+	var targetNames []string
+	for _, entry := range relays {
+		targetNames = append(targetNames, entry.Target.Name)
+	}
+	vacantNames := survey.SelectVacant(s.owners.Topology(), targetNames)
+	return slices.DeleteFunc(relays, func(entry peer.CallRelay) bool {
+		return slices.Contains(vacantNames, entry.Target.Name) && !s.hasDatagramWithin(ctx, entry.Target.ID, relayTargetTimeout)
+	})
 }
 
 // IsUnacknowledgedFor implements peer.AcknowledgedConnection.

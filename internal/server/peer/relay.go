@@ -57,8 +57,6 @@ type path struct {
 type pathState struct {
 	path
 	schedule checkSchedule
-	// standbyAttemptCount selects the relay that findStandbyRelay probes.
-	standbyAttemptCount int
 }
 
 func (p *Paths) get(node topology.NodeID) path {

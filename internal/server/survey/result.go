@@ -31,13 +31,13 @@ func newWaveResult(local *topology.Local, report *sheafv1.SubtreeReport) *waveRe
 		}
 	}
 	if len(report.UnreachableNodes) > 0 {
-		r.vacantNodes = selectVacant(local, report.UnreachableNodes)
+		r.vacantNodes = SelectVacant(local, report.UnreachableNodes)
 	}
 	return r
 }
 
-// selectVacant returns those of nodes, in order, on which local places no replica of a tile or of the cluster state.
-func selectVacant(local *topology.Local, nodes []string) []string {
+// SelectVacant returns those of nodes, in order, on which local places no replica of a tile or of the cluster state.
+func SelectVacant(local *topology.Local, nodes []string) []string {
 	isNeeded := map[string]bool{}
 	for _, route := range local.ListAllRoutes() {
 		for _, replica := range route.Replicas {

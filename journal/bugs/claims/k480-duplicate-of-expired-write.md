@@ -9,6 +9,8 @@ deciding tile, or made the field exclusive. A duplicate of the first attempt was
 
 **Narrowed.** Within the tile's retry window, the bound of [K346](k346-routes-lost-with-their-tile.md) refuses the duplicate. If the field is exclusive,
 a stamp beyond that bound now gets the age 0. What is left is a duplicate that arrives after the window, or one of an ordinary field with a stamp beyond the bound. Covering those [lost ordinary writes](k485-expiry-splits-ordinary-writes.md).
+An independent model-run test found a third trigger: `refuseExpiredClaim` skips the bound for a producer that has routes, so its duplicate commits
+within seconds even if the stamp is within the bound. No fix of that was tried.
 The random test meets this in about one seed of 150, such as 22.
 
 | Option, none built | Objection |
@@ -17,4 +19,4 @@ The random test meets this in about one seed of 150, such as 22.
 | Log the refusal as a shared route | It costs a commit, and one stamp from a wrong clock would expire all producers of that field. |
 | A new retry window with each definition of the tile | Its advice is 10 minutes ahead, which makes K346 more likely. It is the one left to try. |
 
-**Test.** `duplicate_of_expired_write` in `test/knownbugs` is expected to fail.
+**Test.** `duplicate_of_expired_write` and `routed_producer_passes_own_expiry.py` in `test/knownbugs` are expected to fail.

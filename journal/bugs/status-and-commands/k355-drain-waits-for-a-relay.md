@@ -10,7 +10,8 @@
 The probe is that for the recovery of the direct path, which the previous release answers too.
 
 **What stays open.** Without a drain, `--can-stop` and `--can-restart` still refuse the relay, and now advise the drain. No probe has shown another path then, and to assume one is K268.
-`can_restart_refuses_replaceable_relay.py` is expected to fail.
+The relay of a TCP-only cut is refused too, and a drain does not move its calls.
+`can_restart_refuses_replaceable_relay.py` and `only_relay_of_calls_may_stop.py --second-machine` are expected to fail.
 
 **Undone.** To approve the stop once a second relay had answered a probe caused [K491](k491-stop-approved-on-one-probe.md).
 

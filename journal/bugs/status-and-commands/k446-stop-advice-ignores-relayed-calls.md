@@ -6,11 +6,14 @@
 
 **Cause.** The advice knew only the relays of datagrams ([K268](k268-stop-advice-ignores-relays.md)).
 
-**Fix.** A survey lists the machine and site of each relay of calls as required, unless a relay outside it carries a probe within the survey (`server/peer/required_relay.go`).
+**Fix.** A survey lists the machine and site of each relay of calls as required (`server/site_relay.go`), unless its target is gone ([K506](k506-dead-target-keeps-relay-required.md)).
 
-**Cost.** While calls are relayed, a survey sends one probe for each relay and site, and waits up to its timeout. The first survey after the heal may still refuse.
+**Undone.** The stop was approved if another relay answered one probe. That is the evidence which caused [K491](k491-stop-approved-on-one-probe.md), so it was deleted without a reproduction.
+
+**Cost.** A relay of calls is refused although another could take over ([K355](k355-drain-waits-for-a-relay.md)). The first survey after the heal may still refuse.
 
 **What stays open.** A node learns of the cut only from a call. To know earlier, every node would have to dial every other site in each survey, and would take a slow handshake for a cut.
 `drain` is judged by the controller, whose reports lack the paths of calls. Neither was built.
 
 **Tests.** `TestOnlyRelayOfCallsIsRequiredUntilTheCutEnds`, and `only_relay_of_calls_may_stop.py`, which is expected to fail with `--idle` and with `--drain`.
+With `--idle` it passed in about half of its runs, when the command picked a surveyor whose calls crossed the cut. The command now reaches only the relay.

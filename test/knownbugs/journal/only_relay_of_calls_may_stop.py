@@ -3,9 +3,12 @@
 
 --idle: no call crosses the link before the advice.
 --drain: the advice is that of 'sheaf cluster drain'.
---control: the third site has a second machine.
-Usage: only_relay_of_calls_may_stop.py SHEAF_BINARY [--control] [--idle] [--drain]"""
-from cluster import IS_CONTROL, Cluster, create_node, create_topology, describe_response, has_flag, is_acknowledged, partition_pairs, run_main, wait_until, write_values
+--second-machine: the third site has one that could take over, and the relay is refused all the same (K355).
+--control: there is no cut.
+Usage: only_relay_of_calls_may_stop.py SHEAF_BINARY [--control] [--idle] [--drain] [--second-machine]"""
+import os
+
+from cluster import IS_CONTROL, Cluster, create_node, create_topology, describe_response, has_flag, is_acknowledged, partition_pairs, run_main, run_nft, wait_until, write_values
 
 
 def find_failure() -> str:
@@ -16,19 +19,35 @@ def find_failure() -> str:
     return ""
 
 
+def check_replaceable_relay(cluster: Cluster) -> tuple[bool, str]:
+    for machine in ("m0", "m3"):
+        advice = cluster.run_command("status", "--wait", "--can-restart", machine, "--timeout", "15s", node=0, must_succeed=False)
+        if advice.returncode != 0:
+            assert "only through node" in advice.stdout, f"{machine} is refused for another cause: {advice.stdout}"
+            return True, f"--can-restart refuses the relay {machine}"
+    return False, "--can-restart approves m0 and m3"
+
+
 def main() -> tuple[bool, str]:
-    # A survey's calls begin at n0, so they do not cross the cut.
-    nodes = [{**create_node(index), "site": f"site-{index % 3}"} for index in range(4 if IS_CONTROL else 3)]
+    nodes = [{**create_node(index), "site": f"site-{index % 3}"} for index in range(4 if has_flag("second-machine") else 3)]
     # A failover on a busy host would take the tile from behind the cut.
     cluster = Cluster(create_topology(nodes, [{"name": "east", "node": "n1", "private_strips": ["yard"]}]), "--failure-timeout", "1s").bootstrap_nodes()
-    partition_pairs([([1], [2])], protocols="tcp")
+    if not IS_CONTROL:
+        partition_pairs([([1], [2])], protocols="tcp")
     if not has_flag("idle"):
         assert wait_until(lambda: is_acknowledged(write_values(2, "east", "yard", train=1)), 20), "the calls take no relay"
+    if has_flag("second-machine"):
+        return check_replaceable_relay(cluster)
+    if has_flag("idle"):
+        # The command may pick any node for a survey, and only the calls of n0 do not cross the cut.
+        run_nft("add table inet command\nadd chain inet command out { type filter hook output priority 0; }\n"
+                f"add rule inet command out meta skgid {os.getgid()} tcp dport {{ 8001, 8002 }} reject with tcp reset\n")
     command = ("cluster", "drain", "m0") if has_flag("drain") else ("status", "--wait", "--can-restart", "m0")
     advice = cluster.run_command(*command, "--timeout", "15s" if IS_CONTROL else "4s", node=0, must_succeed=False)
     if advice.returncode != 0:
         assert "only through node" in advice.stdout, f"m0 is refused for another cause: {advice.stdout}"
         return IS_CONTROL, "the stop of m0 is refused"
+    run_nft("add table inet command\ndelete table inet command\n")
     cluster.stop_nodes(0)
     if wait_until(lambda: not find_failure(), 15):
         return False, "n1 and n2 acknowledge writes after the approved stop"

@@ -625,6 +625,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k446-stop-advice-ignores-relayed-calls](bugs/status-and-commands/k446-stop-advice-ignores-relayed-calls.md): K446: the only relay of forwarded calls may stop
 - [k476-status-overloads-large-nodes](bugs/status-and-commands/k476-status-overloads-large-nodes.md): K476: a status of nodes with thousands of tiles times out, and causes failovers
 - [k491-stop-approved-on-one-probe](bugs/status-and-commands/k491-stop-approved-on-one-probe.md): K491: a relay's stop was approved on one probe through a lossy one
+- [k506-dead-target-keeps-relay-required](bugs/status-and-commands/k506-dead-target-keeps-relay-required.md): K506: a dead node kept the relay of its calls required
 - [machine-stop-during-failed-start](bugs/status-and-commands/machine-stop-during-failed-start.md): `sheaf machine` exited 1 if it was stopped while a node failed to start
 - [raw-control-characters](bugs/status-and-commands/raw-control-characters.md): K18: topology commands printed control characters raw
 - [silent-exit](bugs/status-and-commands/silent-exit.md): A node exited with no message
@@ -677,6 +678,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k451-watch-stays-unsettled-after-finalization](bugs/streams/k451-watch-stays-unsettled-after-finalization.md): K451: an idle watch stayed unsettled after the finalization
 - [k452-moved-bound-is-not-reported](bugs/streams/k452-moved-bound-is-not-reported.md): K452: a district could keep an outdated bound of expired values
 - [k472-empty-scope-has-no-cursor](bugs/streams/k472-empty-scope-has-no-cursor.md): K472: the consumer of an empty scope resumed like a new one
+- [k505-scope-cursor-outlasts-restore](bugs/streams/k505-scope-cursor-outlasts-restore.md): K505: the cursor under the empty name outlasted a restore
 
 ### tests
 
@@ -720,6 +722,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k338-stalled-token-function](bugs/tokens-and-credentials/k338-stalled-token-function.md): A stalled token function blocked the TypeScript client (K338)
 - [k413-multiplexed-read-outlasts-label](bugs/tokens-and-credentials/k413-multiplexed-read-outlasts-label.md): K413: a multiplexed read returned values from after its tile had left the token's scope
 - [k471-rotation-omits-added-node](bugs/tokens-and-credentials/k471-rotation-omits-added-node.md): K471: a rotation with an outdated topology file cut off a node
+- [k507-rotation-drops-host](bugs/tokens-and-credentials/k507-rotation-drops-host.md): K507: a rotation with an outdated topology file dropped a node's host
 
 ### topology-changes
 

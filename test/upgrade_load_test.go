@@ -104,6 +104,14 @@ func (f *releaseFixture) checkUpgradeUnderLoad(stop func(*releaseFixture)) {
 		// A node sets aside the files that it cannot read, and the other replicas would hide that.
 		checkEqual(t, 0, len(must(filepath.Glob(filepath.Join(node.DataDirectory(), "damaged-*")))(t)))
 	}
+	load.checkProducers(f.isConverted)
+	if !f.isConverted {
+		f.runReleasedCommand("status", "--wait").checkSuccess()
+	}
+	cellsBeforeCrash := map[string]map[string]*sheafv1.Cell{}
+	for _, tile := range f.topology.Tiles {
+		cellsBeforeCrash[tile.Name] = f.readLocalCells(tile.Name)
+	}
 	// The converted directories survive another crash, with the loss of another disk.
 	f.Nodes().Kill()
 	checkNoError(t, f.Nodes()[1:2].Wipe())
@@ -113,6 +121,13 @@ func (f *releaseFixture) checkUpgradeUnderLoad(stop func(*releaseFixture)) {
 	f.finalizeUpgrade()
 	actualCells := f.readSettledCells()
 	load.checkWrites(actualCells)
+	for tile, cells := range cellsBeforeCrash {
+		for key, cell := range cells {
+			if !proto.Equal(cell.GetVersion(), actualCells[tile][key].GetVersion()) {
+				t.Fatalf("tile %s had {%v} before the crash, and has {%v}", tile, cell, actualCells[tile][key])
+			}
+		}
+	}
 	load.checkProducers(f.isConverted)
 	for tile, cells := range actualCells {
 		earlier := maps.Clone(cells)

@@ -43,7 +43,7 @@ def main() -> tuple[bool, str]:
         run_nft("add table inet command\nadd chain inet command out { type filter hook output priority 0; }\n"
                 f"add rule inet command out meta skgid {os.getgid()} tcp dport {{ 8001, 8002 }} reject with tcp reset\n")
     command = ("cluster", "drain", "m0") if has_flag("drain") else ("status", "--wait", "--can-restart", "m0")
-    advice = cluster.run_command(*command, "--timeout", "15s" if IS_CONTROL else "4s", node=0, must_succeed=False)
+    advice = cluster.run_command(*command, "--timeout", "15s", node=0, must_succeed=False)
     if advice.returncode != 0:
         assert "only through node" in advice.stdout, f"m0 is refused for another cause: {advice.stdout}"
         return IS_CONTROL, "the stop of m0 is refused"

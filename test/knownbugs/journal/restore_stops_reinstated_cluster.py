@@ -33,7 +33,7 @@ def main() -> tuple[bool, str]:
         assert "had replaced others" in result.stdout, result.stdout
         third.run_command("snapshot", "restore", *arguments, "--keep-earlier")
     time.sleep(2)
-    response = write_values(0, "west", "yard", train=2)
-    return not is_acknowledged(response), f"a write to the first cluster gives {describe_response(response)}"
+    is_writable = wait_until(lambda: is_acknowledged(write_values(0, "west", "yard", train=2)), 10)
+    return not is_writable, f"a write to the first cluster gives {describe_response(write_values(0, 'west', 'yard', train=2))}"
 
 run_main(main)

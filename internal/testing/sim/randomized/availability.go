@@ -52,8 +52,8 @@ type probe struct {
 	tile *topology.LocalTile
 	// waitReason describes the present step, and is "" after the last.
 	waitReason string
-	// showsK58 reports that the last read was unsettled in the way of that known bug.
-	showsK58 bool
+	// showsK58Until is the time until which the last read, which was unsettled in the way of that known bug, describes the wait.
+	showsK58Until time.Duration
 }
 
 // checkService requires that every tile acknowledges a write, and then agrees each of its overlaps.
@@ -75,7 +75,7 @@ func (r *run) checkService(required service) {
 		return len(probes) == 0
 	}) && r.cluster.Err() == nil {
 		failure := errors.New("P8")
-		if !slices.ContainsFunc(probes, func(p *probe) bool { return !p.showsK58 }) {
+		if !slices.ContainsFunc(probes, func(p *probe) bool { return r.cluster.Now() >= p.showsK58Until }) {
 			failure = errK58
 		}
 		r.cluster.Failf("%w: %v after %v, %s %s; %s", failure, required.timeout, start, probes[0].tile.Name, probes[0].waitReason, r.describeNodes())
@@ -167,13 +167,15 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 	}
 	start := p.cluster.Now()
 	p.checker.ReadOverlap(query, func(read *promise.Read) {
+		p.showsK58Until = 0
 		// Until the finalization begins, the round must still succeed, which ends the read before its timeout.
 		isUnordered := p.checker.IsUnsettledByUnorderedWrites(read, start) && (p.cluster.Now() < start+query.Timeout || query.Node.IsLatched())
 		if read.Status == node.StatusAgreed || isUnordered || slices.ContainsFunc(overlap.Strips, p.awaitsExemptCells) {
-			p.showsK58 = false
 			p.readOverlaps(overlaps[1:])
 		} else {
-			p.showsK58 = p.checker.AwaitsAbsentNeighbour(overlap, p.isExempt)
+			if p.checker.AwaitsAbsentNeighbour(overlap, p.isExempt) {
+				p.showsK58Until = p.cluster.Now() + 2*query.Timeout
+			}
 			p.cluster.Schedule(retryDelay+p.timeout/1000, func() { p.readOverlaps(overlaps) })
 		}
 	})

@@ -101,21 +101,6 @@ func (t *Table) FindForgottenExpiry(producerID string, now, finalizedAt time.Dur
 	return newRouteExpiry(producerID, topology.ConvertToClockTime(t.watermark), now-max(t.lastUnknownRequestTime, finalizedAt))
 }
 
-// ConvertToOwnExpiry takes a result of FindRemovedLogExpiry for a request that the table would count itself. It moves the advice to the
-// table's range. The age is 0 unless both removedLog and the floor refuse producerID, since a duplicate may take another route.
-func (t *Table) ConvertToOwnExpiry(removedLog Expiry, producerID string, now time.Duration, wallClock uint64) Expiry {
-	isInRemovedLog, isBelowFloor := removedLog != Expiry{}, parseIssueTime(producerID) <= t.floor
-	if !isInRemovedLog && !isBelowFloor {
-		return Expiry{}
-	}
-	expiry := t.DescribeExpiry(now, wallClock)
-	expiry.MinIssueTime = max(expiry.MinIssueTime, topology.ConvertToIssueTimeBound(t.floor, topology.ConvertToClockTime(removedLog.MinIssueTime)))
-	if !isInRemovedLog || !isBelowFloor {
-		expiry.AgeMs = 0
-	}
-	return expiry
-}
-
 // NewUncertainExpiry returns an expiry with the age 0 that any later ID passes, or the zero value if producerID has no issue time.
 func NewUncertainExpiry(producerID string) Expiry {
 	return newRouteExpiry(producerID, GetClockTime(producerID), 0)

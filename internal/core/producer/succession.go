@@ -50,9 +50,6 @@ func (s *succession) isInRetryWindow(now time.Duration) bool {
 	return !s.isWindowEndLogged && now < s.retryWindowEnd
 }
 
-// IsInRetryWindow reports that a request to an earlier log under the tile's name may still be retried.
-func (t *Table) IsInRetryWindow(now time.Duration) bool { return t.isInRetryWindow(now) }
-
 // IsWindowEndDue reports that the caller should log a stored.RecordRetryWindowEnd, and pass it to LoadRecord once it has committed.
 // Otherwise each restart would begin the window again.
 func (t *Table) IsWindowEndDue(now time.Duration) bool {

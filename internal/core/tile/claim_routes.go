@@ -128,29 +128,6 @@ func (t *ownedTile) refuseFormerClaim(request *WriteRequest) bool {
 	return true
 }
 
-// refuseClaimOfRemovedLog takes a request that this tile would count among its own. It reports whether an earlier log under the tile's
-// name may have forwarded it as a claim, and refuses it then. Its stamp may be in the tile's own range, which the deciding tile had too.
-func (t *ownedTile) refuseClaimOfRemovedLog(request *WriteRequest) bool {
-	h := t.host
-	if !t.producers.IsInRetryWindow(h.Clock.Now) || !h.Installed.Local.ClusterVersion.Supports(version.ClaimRoutes) {
-		return false
-	}
-	write := findRoutedWrite(request)
-	if write == nil || request.Refusal != nil || !producer.HasIssueTime(request.Producer) || t.producers.Find(request.Producer) != nil {
-		return false
-	}
-	// A client orders its ordinary writes by one producer, and an expiry of only some of them would end that order.
-	if !write.Field.IsExclusive || !slices.ContainsFunc(request.Writes, mayReuseName) {
-		return false
-	}
-	expiry := t.producers.ConvertToOwnExpiry(t.findRemovedLogExpiry(request), request.Producer, h.Clock.Now, h.Clock.Wall)
-	if expiry == (producer.Expiry{}) {
-		return false
-	}
-	t.refuseWriteIfConfirmed(request, newExpiredRouteError(request, expiry))
-	return true
-}
-
 func (t *ownedTile) findRemovedLogExpiry(request *WriteRequest) producer.Expiry {
 	h := t.host
 	clientClock := h.Clock.Wall + uint64(maxClientClockLead.Microseconds())

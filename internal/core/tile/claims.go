@@ -47,7 +47,7 @@ func (t *ownedTile) routeWrite(request *WriteRequest) {
 	case request.Source != "":
 		separateClaim(request, strip)
 	case strip == nil || claim.IsDecider(strip) && strip.TakeoverCount == 0:
-		if t.refuseFormerClaim(request) || t.refuseClaimOfRemovedLog(request) {
+		if t.refuseFormerClaim(request) {
 			return
 		}
 	case !t.recordClaimRoute(request, strip):

@@ -7,11 +7,11 @@ deciding tile, or made the field exclusive. A duplicate of the first attempt was
 
 **Cause.** The floor refuses only the requests that the tile counts itself. It cannot apply to forwarded claims, whose stamps are in the deciding tile's range.
 
-**Narrowed.** Within the tile's retry window, the bound of [K346](k346-routes-lost-with-their-tile.md) refuses the duplicate. If the field is exclusive,
-a stamp beyond that bound now gets the age 0. What is left is a duplicate that arrives after the window, or one of an ordinary field with a stamp beyond the bound. Covering those [lost ordinary writes](k485-expiry-splits-ordinary-writes.md).
+**Narrowed.** Within the tile's retry window, the bound of [K346](k346-routes-lost-with-their-tile.md) refuses the duplicate.
+What is left is a duplicate that arrives after the window, or one with a stamp beyond the bound. The age 0 for such a stamp was deleted with the fix of [K429](k429-added-tile-admits-forwarded-stamp.md).
 An independent model-run test found a third trigger: `refuseExpiredClaim` skips the bound for a producer that has routes, so its duplicate commits
 within seconds even if the stamp is within the bound. No fix of that was tried.
-The random test meets this in about one seed of 150, such as 22.
+With that age 0, the random test met this in about one seed of 150, such as 22.
 
 | Option, none built | Objection |
 |---|---|

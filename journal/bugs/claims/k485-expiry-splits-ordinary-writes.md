@@ -6,10 +6,10 @@
 
 **Cause.** The tile expired the writes of any field that was added later, with the mark of a forwarded claim. The client took the field for exclusive, and gave it a second producer with no order to the first.
 
-**Fix.** That expiry applies only to exclusive fields again.
+**Fix.** That expiry was first restricted to exclusive fields, which left [K487](k487-claim-passes-own-expiry.md) and [K488](k488-former-claim-field-splits-producer.md). It is now deleted.
 
 **Rejected.** Without the mark, a client takes the expiry for the end of its whole ID, although the tile would still admit that ID's delayed writes of other fields.
 
-**Cost.** K429 stays open for a field that becomes ordinary, which needs two reused tile names, a reused strip and a reused field.
+**Cost.** K429 stays open.
 
 **Test.** `TestAddedTileExpiresAnOrdinaryWriteWithoutTheMarkOfAClaim`. The finder's script passes on real processes in both forms.

@@ -38,5 +38,5 @@ The seed has still not run on an idle host, so these runs neither confirm nor re
 
 ## In the simulator
 
-`return_of_slow_site` in `test/knownbugs` is expected to fail. Six nodes with 600 tiles have the CPU time for 125 datagrams a second each, and are redundant. One site returns with empty disks, and redundancy misses its minute, without any client's load.
+`return_of_slow_site` in `test/knownbugs` is expected to fail. Six nodes with 600 tiles have the CPU time for 100 datagrams a second each, and are redundant. One site returns with empty disks, and redundancy misses its minute, without any client's load.
 With 200 datagrams a second it took 20 s, and with 143 over 2 minutes. The case does not show the late expiry, nor that the runs above have the same cause.

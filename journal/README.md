@@ -276,12 +276,14 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k425-advised-stamp-becomes-invalid](bugs/claims/k425-advised-stamp-becomes-invalid.md): K425: a client's claims failed for good after their strip got another deciding tile
 - [k426-retry-passes-a-takeover](bugs/claims/k426-retry-passes-a-takeover.md): K426, K428, K481: a retry passed the bound of a takeover
 - [k427-expiry-age-spans-takeover](bugs/claims/k427-expiry-age-spans-takeover.md): K427: after a takeover, the age of an expiry permitted a new ID for a committed claim
-- [k429-added-tile-admits-forwarded-stamp](bugs/claims/k429-added-tile-admits-forwarded-stamp.md): K429: a tile that was added again committed a claim that its predecessor had forwarded
+- [k429-added-tile-admits-forwarded-stamp](bugs/claims/k429-added-tile-admits-forwarded-stamp.md): K429: a tile that was added again commits a claim that its predecessor had forwarded
 - [k480-duplicate-of-expired-write](bugs/claims/k480-duplicate-of-expired-write.md): K480: the duplicate of an expired write commits as a forwarded claim
 - [k482-forgotten-producer-with-routes](bugs/claims/k482-forgotten-producer-with-routes.md): K482, K483: a claim committed twice after the called tile had forgotten producers
 - [k484-shared-route-returns](bugs/claims/k484-shared-route-returns.md): K484: the duplicate of an expired write committed once its shared route was present again
 - [k485-expiry-splits-ordinary-writes](bugs/claims/k485-expiry-splits-ordinary-writes.md): K485: a TypeScript client's ordinary write replaced its later, acknowledged one
 - [k486-claim-stamp-refuses-ordinary-writes](bugs/claims/k486-claim-stamp-refuses-ordinary-writes.md): K486: a TypeScript client keeps a claim's stamp for a field that has become ordinary
+- [k487-claim-passes-own-expiry](bugs/claims/k487-claim-passes-own-expiry.md): K487: a TypeScript client's delayed claim replaced its later, acknowledged one
+- [k488-former-claim-field-splits-producer](bugs/claims/k488-former-claim-field-splits-producer.md): K488: a TypeScript client's delayed ordinary write replaced its later, acknowledged one
 
 ### clients-and-watches
 

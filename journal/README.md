@@ -471,6 +471,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k404-failed-write-counts-as-answer](bugs/overload/k404-failed-write-counts-as-answer.md): K404: failed writes kept forwarded reads waiting for an unreachable owner
 - [k460-timeouts-below-the-queue](bugs/overload/k460-timeouts-below-the-queue.md): K460: timeouts below a node's own queue sustained its overload
 - [k490-pauses-count-as-a-queue](bugs/overload/k490-pauses-count-as-a-queue.md): K490: two pauses counted as a standing queue
+- [k495-saturated-successor](bugs/overload/k495-saturated-successor.md): K495: the node that takes over the busiest tiles of a lost site stays saturated
 
 ### purges
 

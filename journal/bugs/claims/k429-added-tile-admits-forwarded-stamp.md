@@ -15,3 +15,4 @@ Each needs one reused tile name, where K429 needs two and a reused strip, so the
 
 **Test.** Expected to fail: `readded_tile_admits_stamp_of_former_decider.py` in both forms, one case of `TestRetryCommitsOnceAcrossAChangeOfTheDecidingTile`,
 and seed 4 of `TestRandomRetriesCommitAtMostOnce`. The two Go tests require exactly one such commit, and check everything else.
+Of its seeds 1000 to 1059, two meet this bug (1005 and 1021) and one meets K480 (1010).

@@ -284,6 +284,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k486-claim-stamp-refuses-ordinary-writes](bugs/claims/k486-claim-stamp-refuses-ordinary-writes.md): K486: a TypeScript client keeps a claim's stamp for a field that has become ordinary
 - [k487-claim-passes-own-expiry](bugs/claims/k487-claim-passes-own-expiry.md): K487: a TypeScript client's delayed claim replaced its later, acknowledged one
 - [k488-former-claim-field-splits-producer](bugs/claims/k488-former-claim-field-splits-producer.md): K488: a TypeScript client's delayed ordinary write replaced its later, acknowledged one
+- [k489-forwarded-claim-field-splits-producer](bugs/claims/k489-forwarded-claim-field-splits-producer.md): K489: a TypeScript client's delayed write of a former exclusive field replaces a later one
 
 ### clients-and-watches
 

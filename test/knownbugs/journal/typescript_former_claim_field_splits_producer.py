@@ -6,18 +6,20 @@ is then removed, and added again as an ordinary one. A request with it and anoth
 A proxy delays such a request until the client has given up.
 
 --control: the added tile has a new name.
-Usage: typescript_former_claim_field_splits_producer.py SHEAF_BINARY [--control]
+--forwarded: another tile, which is added with it, decides the strip and expires the claim (K489).
+Usage: typescript_former_claim_field_splits_producer.py SHEAF_BINARY [--control] [--forwarded]
 It needs 'npm ci' in client/typescript."""
 import json
 import subprocess
 import sys
 from pathlib import Path
 
-from cluster import IS_CONTROL, Cluster, create_topology, create_triples, run_main, start_process
+from cluster import IS_CONTROL, Cluster, create_overlap, create_topology, create_triples, run_main, start_process
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 from common.typescript import bundle_program
 
+IS_FORWARDED = "--forwarded" in sys.argv
 PROGRAM = """
 import http from "node:http";
 import { Client, createPut } from "./src/index.ts";
@@ -53,8 +55,13 @@ process.exit(0);
 
 
 def create_generation(generation: int, tile: str | None, is_exclusive: bool | None = True) -> dict:
-    tiles = [{"name": name, "node": "n0", "private_strips": [strip]} for name, strip in (("east", "yard"), (tile, "track")) if name]
-    topology = create_topology(create_triples(3), tiles, generation=generation)
+    if IS_FORWARDED and tile:
+        # The deciding tile is first by name. It is added with the called tile, so both have the same range of issue times.
+        names = ["east", f"deciding-{tile}", tile]
+        tiles, overlaps = [{"name": name, "node": "n0", "private_strips": [f"{name}-yard"]} for name in names], [create_overlap(*names[1:], "track")]
+    else:
+        tiles, overlaps = [{"name": name, "node": "n0", "private_strips": [strip]} for name, strip in (("east", "east-yard"), (tile, "track")) if name], []
+    topology = create_topology(create_triples(3), tiles, overlaps, generation)
     if is_exclusive is not None:
         topology["fields"].append({"name": "block", "type": "integer", "exclusive": is_exclusive})
     return topology

@@ -14,3 +14,6 @@ Its first tile left 32 s after the failover in each of the bad runs, so the shed
 **To try.** A profile of that node's flush in both builds. The changes nearest to it are the summaries in `tile/watch_coverage.go`, the timeouts of [K460](k460-timeouts-below-the-queue.md), and the shedding's conditions in [K403](k403-slow-owner-fails-reads.md).
 
 **Test.** None yet. `tools/measure-sites.sh ./sheaf kill` is the workload.
+
+**Question for 54 machines.** Is it a regression? Alternate 847c05bd and ee58b97b on one set of machines, and profile the survivors while the site is down.
+One host cannot answer, since its cores are faster and no tunnel shares them.

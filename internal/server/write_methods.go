@@ -108,6 +108,7 @@ func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStre
 	current, connection := getCall(ctx), stream.Conn()
 	pipeline := s.newWritePipeline(ctx, current.mayForward())
 	pipeline.memory = s.limits.responseBytes.NewAccount(current.writer.progress.Load, current.writer.interrupt)
+	pipeline.memory.IsBacklog = true
 	pipeline.confirmsNotFound, pipeline.authorization = true, current.authorization
 	defer pipeline.memory.Close()
 	if err := current.reserveBytes(readAheadBytes); err != nil {

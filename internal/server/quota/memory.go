@@ -23,6 +23,9 @@ const (
 	maxSmallBytes, headroomDivisor = 64 << 10, 4
 	// WaitAndHold admits up to maxHeadroomHoldBytes to such a headroom, which larger holds cannot take.
 	maxHeadroomHoldBytes = 2 << 20
+	// Backlogs take at most 1/backlogDivisor of the capacity from Reserve. They may still grow until the memory is used up, because a
+	// stream that stopped earlier would start the requests late that have arrived.
+	backlogDivisor = 2
 	// progressBytes is the part of a response whose transfer counts as progress.
 	progressBytes = 64 << 10
 	// pollInterval is the delay between two attempts of an account that waits for memory.
@@ -36,6 +39,8 @@ type Memory struct {
 	encoded *Limit
 	// headroom is the part that WaitAndHold has admitted beyond the capacity.
 	headroom *Limit
+	// backlogUsage is the part of the usage that accounts with IsBacklog hold.
+	backlogUsage atomic.Int64
 	// remainingScanCount is above 0 while the goroutine of evictStalledAccounts runs.
 	remainingScanCount atomic.Int32
 
@@ -56,6 +61,8 @@ func NewMemory(name string, capacity int64) *Memory {
 type Account struct {
 	// Weight is what each held byte costs. It is 1 unless it is set before the first use.
 	Weight int
+	// IsBacklog marks an account that grows by Add for as long as the memory is not used up. It is set like Weight.
+	IsBacklog bool
 	// Group is equal for the accounts that hold the same content, or 0 if that may be any; see turns.go. It is set like Weight.
 	Group  uint64
 	memory *Memory
@@ -89,6 +96,7 @@ func (a *Account) Reserve(size int) error {
 	if reservedBytes+size <= maxSmallBytes {
 		capacity += capacity / headroomDivisor
 	}
+	capacity += max(a.memory.backlogUsage.Load()-a.memory.Capacity/backlogDivisor, 0)
 	if err := a.memory.extendWithin(capacity, a.Weight*reservedBytes, a.Weight*size); err != nil {
 		a.memory.reportContention()
 		return err
@@ -104,8 +112,16 @@ func (a *Account) Add(size int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if !a.isClosed {
-		a.setReservedBytes(a.reservedBytes + size)
-		a.memory.Usage.Add(int64(a.Weight * size))
+		a.addBytes(size)
+	}
+}
+
+// addBytes needs the account's mutex.
+func (a *Account) addBytes(size int) {
+	a.setReservedBytes(a.reservedBytes + size)
+	a.memory.Usage.Add(int64(a.Weight * size))
+	if a.IsBacklog {
+		a.memory.backlogUsage.Add(int64(a.Weight * size))
 	}
 }
 
@@ -191,8 +207,7 @@ func (a *Account) Close() {
 		return
 	}
 	a.mutex.Lock()
-	a.memory.Release(a.Weight * a.reservedBytes)
-	a.setReservedBytes(0)
+	a.addBytes(-a.reservedBytes)
 	a.isClosed = true
 	a.mutex.Unlock()
 	a.memory.mutex.Lock()

@@ -72,3 +72,26 @@ func TestOneCallerMayExceedAnOtherwiseUnusedLimit(t *testing.T) {
 		t.Errorf("error %v and usage %d, expected that only the first caller exceeds the capacity", err, limit.Usage.Load())
 	}
 }
+
+// K493.
+func TestBacklogsLeaveHalfOfTheCapacityToReservations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 4 << 20
+		memory := NewMemory("test", capacity)
+		defer time.Sleep(time.Minute) // The scan for stalled accounts must end.
+		backlog, reader := memory.NewAccount(new(Progress).Load, nil), memory.NewAccount(new(Progress).Load, nil)
+		other := memory.NewAccount(new(Progress).Load, nil)
+		backlog.IsBacklog = true
+		backlog.Add(capacity + capacity/8)
+		if err := reader.Reserve(capacity / 2); err != nil || !backlog.CheckExhausted() {
+			t.Errorf("half of the capacity is refused with %v, expected nil and that the backlog waits", err)
+		}
+		if other.Reserve(capacity/8) == nil {
+			t.Error("more than half of the capacity is admitted beside the backlog, expected a refusal")
+		}
+		backlog.Close()
+		if other.Reserve(capacity/2+1) == nil || other.Reserve(capacity/2) != nil {
+			t.Errorf("the usage is %d after the backlog has closed, expected the capacity of %d", memory.Usage.Load(), capacity)
+		}
+	})
+}

@@ -28,6 +28,6 @@ The third goroutine of a stream showed no cost: `BenchmarkWriteStream` took 12.4
 
 **Cost.** As in 0971154d, a request behind others that the node commits slowly can start more than 1.9 s after its arrival. Its sender gets responses meanwhile,
 and cannot tell this wait from one in its own send buffer. A sender that gives up on it must cancel the stream or use a `sequence`; that is the open part of K247.
-The backlogs of slow readers can [use up the memory for responses](k493-backlogs-refuse-large-reads.md).
+The backlogs of slow readers take [half of the memory for responses](k493-backlogs-refuse-large-reads.md) from reads.
 
 **Tests.** `TestFlowControlRefusesNoWrite`, `TestSlowReaderOfResponsesHasNoWriteRefused`, `TestStalledResponsesDelayNoWriteThatHasArrived`, `stream_on_slow_link_is_refused.py`, `slow_reader_delays_write.py`, `TestResponseBacklogWaitsAtItsBounds`, `TestRequestCountsTheLongestPauseOfItsWait`. `test/knownbugs/network/stream_backlog_delays_write.py` shows the open part.

@@ -598,7 +598,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k344-backlog-outruns-stall-estimate](bugs/retries/k344-backlog-outruns-stall-estimate.md): K344, K345: a write that had waited inside the host still started late
 - [k345-bulk-load-is-refused](bugs/retries/k345-bulk-load-is-refused.md): K345's fix: a healthy node refused a bulk load
 - [k4-abandoned-write-overwrote-batch](bugs/retries/k4-abandoned-write-overwrote-batch.md): K4: an abandoned write overwrote a later batch
-- [k493-backlogs-refuse-large-reads](bugs/retries/k493-backlogs-refuse-large-reads.md): K493: the backlogs of slow streams refuse other clients' large reads
+- [k493-backlogs-refuse-large-reads](bugs/retries/k493-backlogs-refuse-large-reads.md): K493: the backlogs of slow streams refused other clients' large reads
 - [k76-grpc-retry-policies](bugs/retries/k76-grpc-retry-policies.md): K76: gRPC retry policies never applied
 - [k83-disable-retries-reordered-writes](bugs/retries/k83-disable-retries-reordered-writes.md): K83: with DisableRetries, an earlier write overwrote a later one
 - [k84-proxy-repeated-go-write](bugs/retries/k84-proxy-repeated-go-write.md): K84: a proxy's repetition applied a Go write twice

@@ -49,10 +49,12 @@ func (t *routeTable) findClaimStrip(writes []*sheafv1.Write) (strip string) {
 }
 
 // fieldRoutes holds, for each field written at one tile, whether its claims have writers of their own. Two writers do not order
-// their requests, so a field that was written before the client knew it to be exclusive stays with the tile's ordinary writer.
+// their requests, so a field that was written while the client did not know it to be exclusive stays with the tile's ordinary writer.
 type fieldRoutes struct {
 	mutex             sync.Mutex
 	isSeparateByField map[string]bool
+	// formerlySeparateFields lists those that have moved to the ordinary writer, because they were removed.
+	formerlySeparateFields []string
 }
 
 // routeClaim takes a request with the tile's ordinary writer. It replaces that, or sets isSharedClaim, if writes are a claim.
@@ -84,14 +86,44 @@ func (c *Client) routeClaim(request *writeRequest, writes []*sheafv1.Write) erro
 	request.isSharedClaim = sharedField != ""
 	isSeparate := strip != "" && !request.isSharedClaim
 	for _, write := range writes {
-		if _, isRouted := routes.isSeparateByField[write.GetField()]; !isRouted && !write.GetCheckOnly() {
-			routes.isSeparateByField[write.GetField()] = isSeparate
+		wasSeparate, isRouted := routes.isSeparateByField[write.GetField()]
+		if write.GetCheckOnly() || isRouted && wasSeparate == isSeparate {
+			continue
+		}
+		routes.isSeparateByField[write.GetField()] = isSeparate
+		if wasSeparate {
+			routes.formerlySeparateFields = append(routes.formerlySeparateFields, write.GetField())
 		}
 	}
 	if isSeparate {
 		request.writer = c.getClaimWriter(request.writer.route, strip)
+		return nil
+	}
+	for index := 0; len(routes.formerlySeparateFields) > 0 && index < len(writes); index++ {
+		write := writes[index]
+		mayBeClaim := slices.Contains(routes.formerlySeparateFields, write.GetField()) && table.mayBeExclusiveChange(write)
+		if mayBeClaim && c.getClaimWriter(request.writer.route, write.Strip).mayWriteKey(hashKey(write)) {
+			return newCodedError(connect.CodeAborted, "a claim of key %q from before the removal of field %q has an unknown outcome, "+
+				"and could still overwrite this request; connect a new client", write.Key, write.Field)
+		}
 	}
 	return nil
+}
+
+// mayWriteKey reports that an unfinished or abandoned request of w may still write the key with keyHash.
+func (w *tileWriter) mayWriteKey(keyHash uint64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	pin := w.producers.pins[keyHash]
+	waiting := slices.Concat(w.queued.list(), w.bypass.deferred, w.refusingStrips.held)
+	hasKey := func(request *writeRequest) bool { return slices.Contains(request.keyHashes, keyHash) }
+	return pin.requestCount > 0 || pin.hasOpenAttempt() || slices.ContainsFunc(waiting, hasKey)
+}
+
+// mayBeExclusiveChange reports that write changes a field which the topology does not show to be ordinary.
+func (t *routeTable) mayBeExclusiveChange(write *sheafv1.Write) bool {
+	isOrdinary := func(field *sheafv1.FieldDefinition) bool { return field.Name == write.GetField() && !field.Exclusive }
+	return !write.GetCheckOnly() && !slices.ContainsFunc(t.topology.GetFields(), isOrdinary)
 }
 
 // mayBeSharedClaim reports a request of the tile's ordinary writer with a field that the client's topology does not show to be ordinary.
@@ -101,12 +133,8 @@ func (r *writeRequest) mayBeSharedClaim() bool {
 		return false
 	}
 	router := r.writer.client.router
-	fields := router.table.Load().topology.GetFields()
 	var message sheafv1.WriteRequest
-	r.isCountedByFences = proto.Unmarshal(r.body, &message) == nil && !slices.ContainsFunc(message.Writes, func(write *sheafv1.Write) bool {
-		isOrdinary := func(field *sheafv1.FieldDefinition) bool { return field.Name == write.Field && !field.Exclusive }
-		return !write.CheckOnly && !slices.ContainsFunc(fields, isOrdinary)
-	})
+	r.isCountedByFences = proto.Unmarshal(r.body, &message) == nil && !slices.ContainsFunc(message.Writes, router.table.Load().mayBeExclusiveChange)
 	if !r.isCountedByFences {
 		router.requestRefresh()
 	}

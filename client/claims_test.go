@@ -91,6 +91,47 @@ func TestClaimIsRefusedIfItsFieldsHaveDifferentWriters(t *testing.T) {
 	})
 }
 
+// K511. The second write goes to the tile's ordinary writer.
+func TestClaimsKeepTheirOrderWhenAnExclusiveFieldIsAddedAgain(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeNode(t)
+		node.acceptsUpgrades.Store(true)
+		store := node.connect(t, client.Config{})
+		node.declareExclusiveFields(t, store, "position")
+		if _, err := store.Write(t.Context(), tileName, newWrite("other", 1)); err != nil {
+			t.Fatal(err)
+		}
+		node.declareExclusiveFields(t, store)
+		deliver := node.abandonWrites(t, store, listWrites(1))
+		node.declareExclusiveFields(t, store, "position")
+		for _, write := range listWrites(2) {
+			if _, err := store.Write(t.Context(), tileName, write); err != nil {
+				t.Fatal(err)
+			}
+		}
+		deliver()
+		node.checkHistories(t, listWrites(2))
+	})
+}
+
+// K511. The client cannot tell whether a field that its topology lacks is exclusive again.
+func TestRequestIsRefusedIfAClaimFromBeforeTheRemovalOfItsFieldMayOverwriteIt(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeNode(t)
+		store := node.connect(t, client.Config{})
+		node.declareExclusiveFields(t, store, "position")
+		node.abandonWrites(t, store, []*sheafv1.Write{newWrite("abandoned", 1)})
+		for _, exclusiveFields := range [][]string{nil, {"position"}} {
+			node.declareExclusiveFields(t, store, exclusiveFields...)
+			if _, err := store.Write(t.Context(), tileName, newWrite("other", 2)); err != nil {
+				t.Fatal(err)
+			}
+			_, err := store.Write(t.Context(), tileName, newWrite("abandoned", 2))
+			checkWriteError(t, err, client.ErrRefused, connect.CodeAborted)
+		}
+	})
+}
+
 func (n *fakeNode) checkHistories(t *testing.T, writes []*sheafv1.Write) {
 	t.Helper()
 	for _, write := range writes {
@@ -152,6 +193,26 @@ func TestOtherRequestFencesNoClaimOfAFieldThatIsNotKnownToBeExclusive(t *testing
 		}
 		deliver()
 		node.checkHistories(t, listWrites(2))
+	})
+}
+
+// K513. No answer has shown that the abandoned request is a claim, which the deciding tile still accepts under the expired ID.
+func TestExpiryAtTheCalledTileFencesNoClaimOfAFieldThatIsNotKnownToBeExclusive(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeNode(t)
+		store := node.connect(t, client.Config{})
+		node.update(func() { node.forwardedField = "position" })
+		deliver := node.abandonWrites(t, store, []*sheafv1.Write{newWrite("block", 1)})
+		node.update(func() { node.watermark = uint64(time.Now().UnixMilli()) })
+		if _, err := store.Write(t.Context(), tileName, client.Put("strip", "note", "note", client.Integer(1))); err != nil {
+			t.Fatal(err)
+		}
+		node.update(func() { node.watermark = 0 })
+		if _, err := store.Write(t.Context(), tileName, newWrite("block", 2)); err != nil {
+			t.Fatal(err)
+		}
+		deliver()
+		node.checkHistories(t, []*sheafv1.Write{newWrite("block", 2)})
 	})
 }
 

@@ -42,6 +42,15 @@ func parseExpiry(err error) (refusal expiry, isExpiry bool) {
 	return expiry{minIssueTime: watermark + 1, ageMs: ageMs}, true
 }
 
+// invalidStampPattern matches the refusal of an ordinary request whose ID has an issue time above the tile's range.
+var invalidStampPattern = regexp.MustCompile(`has the stamp \d+, expected milliseconds since 1970$`)
+
+// isInvalidStampRefusal reports that the called tile refuses every ordinary request of the ID, as it does after an expiry.
+func isInvalidStampRefusal(err error) bool {
+	coded, isCoded := errors.AsType[*connect.Error](err)
+	return isCoded && coded.Code() == connect.CodeInvalidArgument && invalidStampPattern.MatchString(coded.Message())
+}
+
 // mayCover reports that a request sent since callTime may have committed under the refused ID.
 func (e expiry) mayCover(callTime time.Time) bool {
 	elapsed := time.Since(callTime)

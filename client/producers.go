@@ -31,11 +31,9 @@ const (
 
 // producer issues the sequences of one producer ID on one tile.
 type producer struct {
-	// id is replaced only while the window is empty. isExpired reports that the tile refuses it for good.
-	id        string
-	isExpired bool
-	// isRetired replaces isExpired if claims and other requests may have shared id. Two tiles count those, and one may still apply
-	// abandoned attempts. The producer then keeps its id for the keys that are pinned to it, and gets no others.
+	// id is replaced only while the pool has no pins.
+	id string
+	// isRetired reports that a tile refuses id for good; see retireProducer.
 	isRetired bool
 	// isDraining holds back its keys until the window is empty.
 	isDraining bool
@@ -109,7 +107,7 @@ func (p *producerPool) isSpreading() bool {
 // assignSequence takes the result of chooseProducer.
 func (p *producerPool) assignSequence(request *writeRequest, producer *producer) {
 	// A pin may stand for an abandoned attempt, which only a later commit with the same ID rules out.
-	if producer.getWindowLength() == 0 && (producer.isExpired || len(p.pins) == 0 && time.Since(producer.idleSince) > maxProducerIdleTime) {
+	if producer.getWindowLength() == 0 && len(p.pins) == 0 && time.Since(producer.idleSince) > maxProducerIdleTime {
 		p.issueID(producer)
 	}
 	producer.issueSequence(request)
@@ -133,7 +131,7 @@ func (p *producerPool) assignSequence(request *writeRequest, producer *producer)
 }
 
 func (p *producer) issueSequence(request *writeRequest) {
-	request.producer, request.sequence = p, p.nextSequence
+	request.producer, request.sequence, request.hasExpiredID = p, p.nextSequence, false
 	p.unfinished[request.sequence%producerWindow] = request
 	p.nextSequence++
 }
@@ -240,35 +238,33 @@ func (p *producerPool) chooseProducer(request *writeRequest) *producer {
 func (p *producerPool) issueID(producer *producer) {
 	now := time.Now()
 	issueTime := max(uint64(max(now.UnixMilli(), 1)), p.minIssueTime)
-	producer.id, producer.isExpired, producer.idleSince, p.minIssueTime = fmt.Sprintf("@%d:%s", issueTime, p.idPrefix), false, now, issueTime+1
+	producer.id, producer.idleSince, p.minIssueTime = fmt.Sprintf("@%d:%s", issueTime, p.idPrefix), now, issueTime+1
 }
 
 // recordExpiry reports whether err says that the tile has forgotten the request's producer.
 func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
 	refusal, isExpiry := parseExpiry(err)
-	if !isExpiry {
+	hasStampOfDecidingTile := p.hasSharedClaims && isInvalidStampRefusal(err)
+	if !isExpiry && !hasStampOfDecidingTile {
 		return false
 	}
-	if isForwardedClaim(err) {
-		// A new deciding tile may have a lower range of issue times, so another prefix keeps the IDs distinct.
+	if isForwardedClaim(err) || hasStampOfDecidingTile {
+		// The refusing tile may have a lower range of issue times, so another prefix keeps the IDs distinct.
 		p.idPrefix, p.minIssueTime = drawProducerPrefix(), 0
 	}
 	expired := request.producer
 	if p.minIssueTime = max(p.minIssueTime, refusal.minIssueTime); !request.isCountedElsewhere {
 		expired.fencedSequence = expired.nextSequence - 1
 	}
-	if p.hasSharedClaims {
-		p.retireProducer(request)
-	} else {
-		expired.isExpired = true
-	}
+	p.retireProducer(request)
 	return true
 }
 
 // retireProducer follows the expiry of the producer of request, which rules out only the abandoned attempts for that request's keys.
+// Any other may be a claim, which another tile counts. The producer therefore keeps its ID for the keys that are pinned to it, and gets no others.
 func (p *producerPool) retireProducer(request *writeRequest) {
 	retired := request.producer
-	retired.isRetired = true
+	retired.isRetired, request.hasExpiredID = true, true
 	p.producers = slices.DeleteFunc(p.producers, func(other *producer) bool { return other == retired })
 	for _, hash := range request.keyHashes {
 		pin := p.pins[hash]
@@ -303,7 +299,7 @@ func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) 
 	for _, hash := range request.keyHashes {
 		pin := p.pins[hash]
 		pin.requestCount--
-		if isUnknown {
+		if isUnknown && !request.hasExpiredID {
 			pin.unknownSequence = max(pin.unknownSequence, request.sequence)
 		} else if isCommitted && request.sequence > pin.unknownSequence {
 			pin.unknownSequence = 0

@@ -17,6 +17,10 @@ const maxRequestBytes = 4 << 20
 
 var keyHashSeed = maphash.MakeSeed()
 
+func hashKey(write *sheafv1.Write) uint64 {
+	return maphash.Comparable(keyHashSeed, [3]string{write.GetStrip(), write.GetField(), write.GetKey()})
+}
+
 // WriteCallback receives the result of each write of a request, or an error that matches ErrRefused
 // or ErrUnknownOutcome. It must not block, since it delays the other responses of the same node. It
 // may call WriteAsync.
@@ -109,6 +113,8 @@ type writeRequest struct {
 	// producer is nil while the request has no sequence.
 	producer *producer
 	sequence uint64
+	// hasExpiredID reports that the tile which counts the request has refused the ID of producer, and so applies no further attempt.
+	hasExpiredID bool
 	// predecessors holds, for each key, the latest request that had a sequence when this one took its own.
 	// One that fails is replaced by its own predecessors.
 	predecessors      []*writeRequest
@@ -184,9 +190,8 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 		request.keyHashes = make([]uint64, 0, len(writes))
 	}
 	for _, write := range writes {
-		key := [3]string{write.GetStrip(), write.GetField(), write.GetKey()}
 		if !write.GetCheckOnly() {
-			request.keyHashes = append(request.keyHashes, maphash.Comparable(keyHashSeed, key))
+			request.keyHashes = append(request.keyHashes, hashKey(write))
 		}
 		if !slices.Contains(request.strips, write.GetStrip()) {
 			request.strips = append(request.strips, write.GetStrip())

@@ -275,7 +275,7 @@ func (r *writeRequest) mayBeRefusedForOneMember() bool {
 
 // separateMembers follows a refusal that may concern only one member, and reports whether the request or its members will be retried.
 func (r *writeRequest) separateMembers() bool {
-	isUndecidable := r.withdrawal != nil || r.fenceError != nil || r.producer.isExpired || r.producer.isRetired
+	isUndecidable := r.withdrawal != nil || r.fenceError != nil || r.producer.isRetired
 	if r.members == nil || r.mayHaveCommitted && isUndecidable {
 		return false
 	}

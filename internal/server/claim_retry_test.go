@@ -69,6 +69,38 @@ func (r *retryRun) commitClaim(tile string) {
 	}
 }
 
+// K512. A client that has written a field before its definition sends its claims and other requests under the same IDs.
+// Tile a has a reused name, and decides.
+func TestStampOfADecidingTileRefusesNoOrdinaryWriteOfAGoClient(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		r := startRetryRun(t, 1, func(*node.Config) {})
+		for _, layout := range []retryLayout{{"ac", "", ""}, {"c", "", ""}, {"ac", "ac", ""}} {
+			r.applyLayout(layout)
+		}
+		store, claim := connectStore(t, r.west), client.Put("block", "holder", "k", client.Text("train"))
+		_, err := store.Write(t.Context(), "c", claim)
+		if connect.CodeOf(err) != connect.CodeNotFound {
+			t.Fatalf("the write of an undefined field returned %v, expected not_found", err)
+		}
+		r.applyLayout(retryLayout{"ac", "ac", "exclusive"})
+		for range 3 {
+			for _, write := range []*sheafv1.Write{claim, client.Put("block", "note", "k", client.Text("text"))} {
+				_, err = store.Write(t.Context(), "c", write)
+				requireNoError(t, err)
+			}
+		}
+		const pipelinedCount = 200
+		failures := make(chan error, pipelinedCount)
+		for index := range pipelinedCount {
+			write := client.Put("block", []string{"holder", "note"}[index%2], fmt.Sprint(index%7), client.Text("text"))
+			store.WriteAsync(t.Context(), "c", []*sheafv1.Write{write}, func(_ []*sheafv1.WriteResult, err error) { failures <- err })
+		}
+		for range pipelinedCount {
+			requireNoError(t, <-failures)
+		}
+	})
+}
+
 // writeAsOrdinaryProducers adds count entries to the called tile's own table.
 func (f *routeFixture) writeAsOrdinaryProducers(count int) {
 	for range count {

@@ -87,6 +87,11 @@ function isForwardedClaim(error: ConnectError): boolean {
   return error.metadata.get("Sheaf-Forwarded-Claim") === "true";
 }
 
+/** Reports whether error may say that request, which has an exclusiveStrip, is no claim. For checks alone, the deciding tile says so. */
+function mayRefuseAsNoClaim(request: WriteRequest, error: ConnectError): boolean {
+  return error.code === Code.InvalidArgument && (!isForwardedClaim(error) || listChanges(request).length === 0);
+}
+
 /** Reports whether error is the final refusal of a producer, none of whose requests of the last elapsedMs can have committed. */
 function isConclusiveExpiry(error: ConnectError, elapsedMs: number): boolean {
   // The margin allows for clocks with different rates.
@@ -104,12 +109,23 @@ class WriteAttempts {
   #completion: Promise<unknown> = Promise.resolve();
   /** The state of the request's withdrawal, which overrides what its attempts have shown. */
   withdrawal: "none" | "started" | "committed" = "none";
+  /** A result of readClockMs that precedes the first attempt under the present ID. */
+  startTime = readClockMs();
 
   get mayHaveCommitted(): boolean {
     if (this.withdrawal !== "none") {
       return this.withdrawal === "started";
     }
     return this.#unrefusedCount > 0 || (this.#hasInconclusiveRefusal && !this.#hasConclusiveRefusal);
+  }
+
+  /** Precedes the attempts under another ID, once none of the earlier ones can commit. */
+  reset(): void {
+    this.#unrefusedCount = 0;
+    this.#hasInconclusiveRefusal = false;
+    this.#hasConclusiveRefusal = false;
+    this.withdrawal = "none";
+    this.startTime = readClockMs();
   }
 
   sendAttempt(service: Service, request: WriteRequest, options: CallOptions): Promise<WriteResponse> {
@@ -140,13 +156,19 @@ class WriteAttempts {
  * Takes the failure of request. After a failed precondition or an unknown name, a copy that a browser or a proxy has sent may still be in transit,
  * and commit once the key matches or the name exists. It may also have committed before the name was removed.
  * The same sequence without writes rules that out, or finds that the copy has committed.
+ *
+ * isOrdinary reports that the request is known to be no claim. The tile may still expire its ID for a field that was exclusive, with the
+ * mark of a claim. That expiry rules out no request of another field, but the withdrawal does.
  */
-async function withdrawRequest(request: WriteRequest, cause: unknown, attempts: WriteAttempts, send: (message: WriteRequest) => Promise<WriteResponse>): Promise<WriteResponse> {
+async function withdrawRequest(request: WriteRequest, cause: unknown, isOrdinary: boolean, attempts: WriteAttempts, send: (message: WriteRequest) => Promise<WriteResponse>): Promise<WriteResponse> {
   const error = ConnectError.from(cause);
   const { code } = error;
   const hasFailedPrecondition = code === Code.FailedPrecondition && request.writes.some((write) => write.precondition);
   // The called tile cannot rule out a forwarded claim. Its deciding tile has committed a failed precondition, which has that effect.
-  if (isForwardedClaim(error) || (!hasFailedPrecondition && !(code === Code.NotFound && attempts.mayHaveCommitted))) {
+  const needsWithdrawal = isForwardedClaim(error)
+    ? isOrdinary && parseExpiry(error) !== undefined
+    : hasFailedPrecondition || (code === Code.NotFound && attempts.mayHaveCommitted);
+  if (!needsWithdrawal) {
     throw cause;
   }
   attempts.withdrawal = "started";
@@ -155,6 +177,10 @@ async function withdrawRequest(request: WriteRequest, cause: unknown, attempts: 
   } catch (failure) {
     if (ConnectError.from(failure).code === Code.AlreadyExists) {
       return send(request);
+    }
+    // The expiry of the whole ID rules out every copy too.
+    if (isOrdinary && isConclusiveExpiry(ConnectError.from(failure), readClockMs() - attempts.startTime)) {
+      attempts.withdrawal = "committed";
     }
     throw failure;
   }
@@ -183,6 +209,8 @@ class Producer {
 
   constructor(
     minIssueTime = 0n,
+    /** Unless it is "", the tile refuses each request of this ID that is no claim on that strip. */
+    readonly exclusiveStrip = "",
     private readonly name = drawProducerName(),
   ) {
     this.#issueTime = findHighest(BigInt(Date.now()), minIssueTime);
@@ -199,16 +227,27 @@ class Producer {
   assignSequence(request: WriteRequest): void {
     request.producerId = `@${this.#issueTime}:${this.name}`;
     request.sequence = ++this.#sequence;
+    request.exclusiveStrip = this.exclusiveStrip;
     this.idleSince = undefined;
   }
 
   createSuccessor(minIssueTime: bigint): Producer {
-    return new Producer(findHighest(minIssueTime, this.#issueTime + 1n), this.name);
+    return new Producer(findHighest(minIssueTime, this.#issueTime + 1n), this.exclusiveStrip, this.name);
+  }
+
+  /** Reports whether a request of unknown outcome may still write a field of changes. */
+  mayOverwrite(changes: Write[]): boolean {
+    return changes.some(({ strip, field }) => this.#openFields.get(strip)?.has(field));
   }
 
   /** Reports whether changes need this ID to rule out an earlier request on their strip. */
   isRequiredFor(changes: Write[]): boolean {
     return changes.some(({ strip }) => this.#openFields.has(strip)) && !changes.some((write) => this.#expiredFields.has(formatField(write)));
+  }
+
+  /** Follows a commit or an expiry at the tile that counts all requests of this ID. */
+  clearOpenAttempts(): void {
+    this.#openFields.clear();
   }
 
   recordOutcome(changes: Write[], outcome: "committed" | "expired" | "unknown"): void {
@@ -234,6 +273,12 @@ function listChanges({ writes }: WriteRequest): Write[] {
   return writes.filter((write) => !write.checkOnly);
 }
 
+/** Returns the writes that make request a claim if one of them has an exclusive field. */
+function listClaimCandidates(request: WriteRequest): Write[] {
+  const changes = listChanges(request);
+  return changes.length > 0 ? changes : request.writes;
+}
+
 /**
  * Sends the requests of one tile one at a time, with one producer. The tile never applies a sequence below a
  * committed one, so a request that failed with an unknown outcome cannot overtake a later one.
@@ -241,6 +286,9 @@ function listChanges({ writes }: WriteRequest): Write[] {
  * The deciding tile of a claim counts its sequence instead. Once that tile refuses the producer as expired, the strip's claims get
  * one of their own, since a new ID would end the order of the other requests. Likewise, an ID that only the called tile refuses
  * stays in use for the claims that must rule out one of its attempts.
+ *
+ * An exclusive field may be removed, and added again as an ordinary one. The requests of a producer of claims therefore have an
+ * exclusiveStrip, so that none commits as an ordinary request. After that refusal, the request is sent again under the other producers.
  */
 export class TileWriter {
   /** The session of the last committed request, or "". */
@@ -279,50 +327,87 @@ export class TileWriter {
     }
   }
 
-  async #sendRequest(request: WriteRequest, attempts: WriteAttempts, deadline: number, signal: AbortSignal | undefined): Promise<WriteResult[]> {
-    const producer = this.#chooseProducer(request);
+  async #sendRequest(request: WriteRequest, attempts: WriteAttempts, deadline: number, signal: AbortSignal | undefined, mayBeClaim = true): Promise<WriteResult[]> {
+    const producer = this.#chooseProducer(request, mayBeClaim);
+    const isOrdinary = !mayBeClaim && listChanges(request).length > 0;
+    for (const claimProducer of this.#claimProducers.values()) {
+      if (claimProducer !== producer && claimProducer.mayOverwrite(listChanges(request))) {
+        await this.#sendFence(claimProducer, deadline, signal);
+        claimProducer.clearOpenAttempts();
+      }
+    }
     producer.assignSequence(request);
     try {
       const send = (message: WriteRequest) => this.router.callWithRetries(this.tile, (service, options) => attempts.sendAttempt(service, message, options), { signal, deadline });
-      const response = await send(request).catch((cause: unknown) => withdrawRequest(request, cause, attempts, send));
+      const response = await send(request).catch((cause: unknown) => withdrawRequest(request, cause, isOrdinary, attempts, send));
       this.session = response.session || this.session;
       producer.idleSince = Date.now();
       producer.recordOutcome(listChanges(request), "committed");
+      if (!mayBeClaim) {
+        listClaimCandidates(request).forEach(({ field }) => this.#exclusiveFields.delete(field));
+      }
       return response.results;
     } catch (cause) {
       const error = ConnectError.from(cause);
       const expiry = parseExpiry(error);
+      if (producer.exclusiveStrip !== "" && mayRefuseAsNoClaim(request, error) && !attempts.mayHaveCommitted) {
+        return this.#sendRequest(request, attempts, deadline, signal, false);
+      }
       if (expiry === undefined) {
         producer.recordOutcome(attempts.mayHaveCommitted ? listChanges(request) : [], "unknown");
         throw cause;
       }
       producer.recordOutcome(listChanges(request), "expired");
-      if (isForwardedClaim(error)) {
+      const isClaimExpiry = isForwardedClaim(error) && !isOrdinary;
+      if (isClaimExpiry) {
         this.#separateClaims(request, producer, expiry.minIssueTime);
       } else {
-        this.#replaceProducer(producer, producer.createSuccessor(expiry.minIssueTime));
+        const successor = producer.createSuccessor(expiry.minIssueTime);
+        if (isForwardedClaim(error)) {
+          // If the field is exclusive again, its deciding tile may have advised an ID that is invalid for all other requests.
+          await this.#sendFence(successor, deadline, signal);
+        }
+        this.#replaceProducer(producer, successor);
       }
       // A new ID would apply the request twice if an earlier attempt has committed.
-      if (attempts.mayHaveCommitted || performance.now() >= deadline) {
+      if (attempts.mayHaveCommitted || performance.now() >= deadline || (isClaimExpiry && !mayBeClaim)) {
         throw cause;
       }
-      return this.#sendRequest(request, attempts, deadline, signal);
+      attempts.reset();
+      return this.#sendRequest(request, attempts, deadline, signal, mayBeClaim);
     }
   }
 
-  #chooseProducer(request: WriteRequest): Producer {
+  /** Sends a request without writes. It returns once the tile that counts it has committed it, or has expired producer. */
+  async #sendFence(producer: Producer, deadline: number, signal: AbortSignal | undefined): Promise<void> {
+    const fence = copyRequest(WriteRequestSchema, { tile: this.tile });
+    producer.assignSequence(fence);
+    try {
+      await this.router.callWithRetries(this.tile, (service, options) => service.write(fence, options), { signal, deadline });
+    } catch (cause) {
+      if (parseExpiry(ConnectError.from(cause)) === undefined) {
+        throw cause;
+      }
+    }
+    producer.idleSince = Date.now();
+  }
+
+  #chooseProducer(request: WriteRequest, mayBeClaim: boolean): Producer {
     const changes = listChanges(request);
     this.#formerProducers = this.#formerProducers.filter((producer) => producer.hasOpenAttempts);
-    // Checks alone have no effect to order, so any producer that the deciding tile accepts will do.
-    const claim = changes.length === 0 ? request.writes[0] : changes.find((write) => this.#exclusiveFields.has(write.field));
+    const claim = mayBeClaim ? listClaimCandidates(request).find((write) => this.#exclusiveFields.has(write.field)) : undefined;
     const present = (claim && this.#claimProducers.get(claim.strip)) ?? this.#producer;
-    const chosen = [...this.#formerProducers, present, this.#producer].find((producer) => producer.isRequiredFor(changes)) ?? present;
+    // Only a producer of claims can be fenced, since only its counting tile is known.
+    const chosen =
+      [...this.#formerProducers, this.#producer].find((producer) => producer.mayOverwrite(changes)) ??
+      [...this.#formerProducers, present, this.#producer].find((producer) => producer.isRequiredFor(changes)) ??
+      present;
     return chosen.isIdle ? this.#replaceProducer(chosen, chosen.createSuccessor(0n)) : chosen;
   }
 
   /** Puts successor wherever producer is in use, and returns it. */
   #replaceProducer(producer: Producer, successor: Producer): Producer {
-    if (!this.#formerProducers.includes(producer)) {
+    if (producer.exclusiveStrip === "" && !this.#formerProducers.includes(producer)) {
       this.#formerProducers.push(producer);
     }
     if (producer === this.#producer) {
@@ -339,12 +424,12 @@ export class TileWriter {
   /** Makes #chooseProducer find another producer than expired, which the request's deciding tile has refused. */
   #separateClaims(request: WriteRequest, expired: Producer, minIssueTime: bigint): void {
     const strip = request.writes[0]?.strip ?? "";
-    for (const write of listChanges(request)) {
+    for (const write of listClaimCandidates(request)) {
       this.#exclusiveFields.add(write.field);
     }
     // The strip's present producer may have an open attempt. A new one has a new name, since the issue time may have to fall.
     if ((this.#claimProducers.get(strip) ?? expired) === expired) {
-      this.#claimProducers.set(strip, new Producer(minIssueTime));
+      this.#claimProducers.set(strip, new Producer(minIssueTime, strip));
     }
   }
 }

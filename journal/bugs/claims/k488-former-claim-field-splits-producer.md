@@ -8,6 +8,6 @@
 
 **Fix.** The fix of K429 is deleted, so a tile does not expire the claims that it decides itself in that way.
 
-**What stays open.** The expiry of a forwarded claim has the same effect: [K489](k489-forwarded-claim-field-splits-producer.md).
+**Elsewhere.** The expiry of a forwarded claim had the same effect: [K489](k489-forwarded-claim-field-splits-producer.md).
 
 **Test.** `typescript_former_claim_field_splits_producer.py` in `test/knownbugs/journal`. No independent test has tried the deletion.

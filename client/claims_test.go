@@ -216,6 +216,29 @@ func TestExpiryAtTheCalledTileFencesNoClaimOfAFieldThatIsNotKnownToBeExclusive(t
 	})
 }
 
+// K514. A tile expires an ID for the ordinary requests that begin with a formerly exclusive field, with the mark of a claim.
+func TestExpiryForOneFieldFencesNoAbandonedWriteOfAnother(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeNode(t)
+		store := node.connect(t, client.Config{})
+		deliver := node.abandonWrites(t, store, []*sheafv1.Write{newWrite("train", 1)})
+		node.update(func() {
+			node.forwardedField = "holder"
+			node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+				if len(node.expiredClaimants) == 0 {
+					node.expiredClaimants = []string{request.ProducerId}
+				}
+				return faultNone
+			}
+		})
+		if _, err := store.Write(t.Context(), tileName, client.Put("strip", "holder", "block", client.Integer(1)), newWrite("train", 2)); err != nil {
+			t.Fatal(err)
+		}
+		deliver()
+		node.checkHistories(t, []*sheafv1.Write{newWrite("train", 2)})
+	})
+}
+
 func TestClaimIsRefusedIfItsAbandonedAttemptsHaveDifferentProducers(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		node := startFakeNode(t)

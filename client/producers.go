@@ -267,9 +267,11 @@ func (p *producerPool) retireProducer(request *writeRequest) {
 	retired.isRetired, request.hasExpiredID = true, true
 	p.producers = slices.DeleteFunc(p.producers, func(other *producer) bool { return other == retired })
 	for _, hash := range request.keyHashes {
-		pin := p.pins[hash]
-		pin.unknownSequence = 0
-		p.pins[hash] = pin
+		// An expiry with the mark of a claim may concern only the request's first field; see fenceRetiredProducer.
+		if pin := p.pins[hash]; !pin.hasOpenAttempt() {
+			pin.unknownSequence = 0
+			p.pins[hash] = pin
+		}
 	}
 }
 

@@ -181,6 +181,18 @@ func (w *tileWriter) sendFences(request *writeRequest) error {
 	return nil
 }
 
+// fenceRetiredProducer follows an expiry of request that has left an open attempt for one of its keys. The request is retried
+// under the same ID until the fence has committed, and its next expiry then frees the keys.
+func (w *tileWriter) fenceRetiredProducer(request *writeRequest) {
+	hasOpenAttempt := func(hash uint64) bool { return w.producers.pins[hash].hasOpenAttempt() }
+	if w.target != w.route.target.Load() || !slices.ContainsFunc(request.keyHashes, hasOpenAttempt) {
+		return
+	}
+	if fence := request.newFence(); request.producer.assignFence(fence) {
+		w.startAttempt(fence)
+	}
+}
+
 // releaseHeld returns the requests that wait for a strip to the queue, in call order.
 func (w *tileWriter) releaseHeld() {
 	if len(w.refusingStrips.held) > 0 {
@@ -266,6 +278,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		if w.producers.recordExpiry(request, err) {
 			// A new ID would apply the request twice if an earlier attempt has committed.
 			isFinished = request.mayHaveCommitted
+			w.fenceRetiredProducer(request)
 		}
 		if isFinished {
 			isFinished = !request.separateMembers()

@@ -79,8 +79,8 @@ func (s uncheckedScenario) requireRefusedClaim(c claim, code node.Code, text str
 }
 
 // requireExpiryAfterTakeover requires that the called tile expires c by its route, and that the successor does so without one.
-// It returns the successor's advice.
-func (s uncheckedScenario) requireExpiryAfterTakeover(c claim) (minIssueTime uint64) {
+// It returns the advice of each.
+func (s uncheckedScenario) requireExpiryAfterTakeover(c claim) (calledAdvice, successorAdvice uint64) {
 	s.t.Helper()
 	requireExpiry := func(tile, source, text string) uint64 {
 		_, err := s.tryClaimAt(c, tile, source)
@@ -90,9 +90,9 @@ func (s uncheckedScenario) requireExpiryAfterTakeover(c claim) (minIssueTime uin
 		s.require(refusal.IsForwardedClaim && refusal.Expiry.MinIssueTime != 0, "an expiry that concerns only the producer of claims")
 		return refusal.Expiry.MinIssueTime
 	}
-	requireExpiry(c.tile, "", "another tile may have counted it")
+	calledAdvice = requireExpiry(c.tile, "", "another tile may have counted it")
 	successor := s.GetOwner(c.tile).Local.TilesByName[c.tile].StripsByName[c.strip].FindDecider()
-	return requireExpiry(successor.Name, c.tile, "new deciding tile")
+	return calledAdvice, requireExpiry(successor.Name, c.tile, "new deciding tile")
 }
 
 func (s uncheckedScenario) resetClaims() {
@@ -197,8 +197,18 @@ func TestSuccessorRecognizesEveryRetry(t *testing.T) {
 			s.commitSequence(c, otherSequence)
 			s.requireGrant(c)
 			s.applyFile(addClaimField(makeWestFile(2)))
-			minIssueTime := s.requireExpiryAfterTakeover(c)
-			s.requireGrant(claim{tile: "north", strip: "line", key: "other", producer: fmt.Sprintf("@%d:gateway", minIssueTime)})
+			calledAdvice, successorAdvice := s.requireExpiryAfterTakeover(c)
+			// A client sees only the called tile's answers. Its advice must pass that tile, and can fail only the successor's bound.
+			renewed := claim{tile: "north", strip: "line", key: "other", producer: fmt.Sprintf("@%d:gateway", calledAdvice)}
+			if calledAdvice < successorAdvice {
+				_, err := s.tryClaim(renewed)
+				s.requireRefusalCode(err, node.CodeOutOfRange)
+				refusal, _ := errors.AsType[*node.Error](err)
+				s.require(strings.Contains(err.Error(), "new deciding tile"), fmt.Sprintf("the successor's refusal, but it is: %v", err))
+				s.require(refusal.IsForwardedClaim && refusal.Expiry.MinIssueTime == successorAdvice, "the successor's advice for the producer of claims")
+				renewed.producer = fmt.Sprintf("@%d:gateway", refusal.Expiry.MinIssueTime)
+			}
+			s.requireGrant(renewed)
 		}
 	}
 }

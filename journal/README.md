@@ -281,10 +281,15 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k482-forgotten-producer-with-routes](bugs/claims/k482-forgotten-producer-with-routes.md): K482, K483: a claim committed twice after the called tile had forgotten producers
 - [k484-shared-route-returns](bugs/claims/k484-shared-route-returns.md): K484: the duplicate of an expired write committed once its shared route was present again
 - [k485-expiry-splits-ordinary-writes](bugs/claims/k485-expiry-splits-ordinary-writes.md): K485: a TypeScript client's ordinary write replaced its later, acknowledged one
-- [k486-claim-stamp-refuses-ordinary-writes](bugs/claims/k486-claim-stamp-refuses-ordinary-writes.md): K486: a TypeScript client keeps a claim's stamp for a field that has become ordinary
+- [k486-claim-stamp-refuses-ordinary-writes](bugs/claims/k486-claim-stamp-refuses-ordinary-writes.md): K486: a TypeScript client kept a claim's stamp for a field that had become ordinary
 - [k487-claim-passes-own-expiry](bugs/claims/k487-claim-passes-own-expiry.md): K487: a TypeScript client's delayed claim replaced its later, acknowledged one
 - [k488-former-claim-field-splits-producer](bugs/claims/k488-former-claim-field-splits-producer.md): K488: a TypeScript client's delayed ordinary write replaced its later, acknowledged one
-- [k489-forwarded-claim-field-splits-producer](bugs/claims/k489-forwarded-claim-field-splits-producer.md): K489: a TypeScript client's delayed write of a former exclusive field replaces a later one
+- [k489-forwarded-claim-field-splits-producer](bugs/claims/k489-forwarded-claim-field-splits-producer.md): K489: a TypeScript client's delayed write of a former exclusive field replaced a later one
+- [k510-claim-of-two-fields-splits-producer](bugs/claims/k510-claim-of-two-fields-splits-producer.md): K510: a TypeScript client's abandoned claim of two fields had no order to a later claim of one
+- [k511-readded-field-has-two-writers](bugs/claims/k511-readded-field-has-two-writers.md): K511: a Go client's abandoned write replaced a later claim after its field was added again
+- [k512-shared-stamp-refuses-ordinary-writes](bugs/claims/k512-shared-stamp-refuses-ordinary-writes.md): K512: a deciding tile's stamp made a Go client's ordinary writes fail for good
+- [k513-expiry-fences-unknown-claim](bugs/claims/k513-expiry-fences-unknown-claim.md): K513: a Go client took an expiry at the called tile for the end of an abandoned claim
+- [k514-expiry-of-one-field-fences-another](bugs/claims/k514-expiry-of-one-field-fences-another.md): K514: a Go client took an expiry for one field for the end of an abandoned write of another
 
 ### clients-and-watches
 

@@ -46,10 +46,17 @@ func TestClientJoinsNoMajorityThatLacksASeed(t *testing.T) {
 
 // The first seed is of another cluster with the same cluster_id, and answers first.
 func TestClientJoinsTheClusterOfMostSeeds(t *testing.T) {
+	t.Run("both list every seed", func(t *testing.T) { checkJoinOfMostSeeds(t, true) })
+	t.Run("only the majority lists every seed", func(t *testing.T) { checkJoinOfMostSeeds(t, false) })
+}
+
+func checkJoinOfMostSeeds(t *testing.T, isListedByForeignNode bool) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {
 		nodes, foreign := startFakeCluster(t, 2), startFakeNode(t)
 		nodes[0].listStoppedNodes(foreign)
-		foreign.listStoppedNodes(nodes...)
+		if isListedByForeignNode {
+			foreign.listStoppedNodes(nodes...)
+		}
 		nodes[0].clusterOrigin.Store(new("a1"))
 		foreign.clusterOrigin.Store(new("b2"))
 		config := client.Config{Seeds: []string{foreign.address, nodes[0].address, nodes[1].address}}

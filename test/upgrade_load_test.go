@@ -38,6 +38,8 @@ func TestUpgradeOfALoadedClusterKeepsEveryAcknowledgedWrite(t *testing.T) {
 			f.changeCluster()
 			return f
 		},
+		"format 5": func(t *testing.T) *releaseFixture { return startReleasedCity(t, format5Commit) },
+		"format 6": func(t *testing.T) *releaseFixture { return startReleasedCity(t, clustertest.Format6Commit) },
 	}
 	stops := map[string]func(*releaseFixture){
 		"stopped": func(f *releaseFixture) { checkNoError(f.t, f.Nodes().Stop()) },
@@ -59,6 +61,9 @@ func TestUpgradeOfALoadedClusterKeepsEveryAcknowledgedWrite(t *testing.T) {
 		for stopName, stop := range stops {
 			if originName == "format 1" && stopName == "killed with a lost disk" {
 				continue // Format 1 is always converted.
+			}
+			if (originName == "format 5" || originName == "format 6") && stopName == "killed before and during the migration" {
+				continue // These need no migration.
 			}
 			t.Run(originName+", "+stopName, func(t *testing.T) { start(t).checkUpgradeUnderLoad(stop) })
 		}
@@ -99,50 +104,116 @@ func (f *releaseFixture) checkUpgradeUnderLoad(stop func(*releaseFixture)) {
 	load.stop()
 
 	f.startUpgradedNodes()
-	f.runControlCommand("status", "--wait").checkSuccess()
-	for _, node := range f.Nodes() {
-		// A node sets aside the files that it cannot read, and the other replicas would hide that.
-		checkEqual(t, 0, len(must(filepath.Glob(filepath.Join(node.DataDirectory(), "damaged-*")))(t)))
-	}
-	load.checkProducers(f.isConverted)
-	if !f.isConverted {
-		f.runReleasedCommand("status", "--wait").checkSuccess()
-	}
-	cellsBeforeCrash := map[string]map[string]*sheafv1.Cell{}
-	for _, tile := range f.topology.Tiles {
-		cellsBeforeCrash[tile.Name] = f.readLocalCells(tile.Name)
-	}
-	// The converted directories survive another crash, with the loss of another disk.
-	f.Nodes().Kill()
-	checkNoError(t, f.Nodes()[1:2].Wipe())
-	f.restart(f.Nodes().Names()...)
-	f.runControlCommand("status", "--wait").checkSuccess()
-
-	f.finalizeUpgrade()
-	actualCells := f.readSettledCells()
+	actualCells := f.readUpgradedCells()
 	load.checkWrites(actualCells)
-	for tile, cells := range cellsBeforeCrash {
-		for key, cell := range cells {
-			if !proto.Equal(cell.GetVersion(), actualCells[tile][key].GetVersion()) {
-				t.Fatalf("tile %s had {%v} before the crash, and has {%v}", tile, cell, actualCells[tile][key])
-			}
-		}
-	}
 	load.checkProducers(f.isConverted)
 	for tile, cells := range actualCells {
 		earlier := maps.Clone(cells)
 		maps.DeleteFunc(earlier, func(_ string, cell *sheafv1.Cell) bool { return strings.HasPrefix(cell.Key, recordedKeyPrefix) })
 		checkSameCells(t, expectedCells[tile], earlier)
 	}
-	for _, overlap := range f.topology.Overlaps[:len(versions)] {
-		if actual := f.readAgreed(overlap.Tiles[1], overlap.Name).Version; actual <= versions[overlap.Name] {
-			t.Errorf("overlap %s has version %d, expected more than %d", overlap.Name, actual, versions[overlap.Name])
+	checkVersions := func() {
+		for _, overlap := range f.topology.Overlaps[:len(versions)] {
+			if f.awaitsFinalization(overlap.Name) {
+				continue
+			}
+			if actual := f.readAgreed(overlap.Tiles[1], overlap.Name).Version; actual <= versions[overlap.Name] {
+				t.Errorf("overlap %s has version %d, expected more than %d", overlap.Name, actual, versions[overlap.Name])
+			}
 		}
 	}
+	checkVersions()
+	for _, node := range f.Nodes() {
+		// A node sets aside the files that it cannot read, and the other replicas would hide that.
+		checkEqual(t, 0, len(must(filepath.Glob(filepath.Join(node.DataDirectory(), "damaged-*")))(t)))
+	}
+
+	// The converted directories survive another crash, with the loss of another disk.
+	f.Nodes().Kill()
+	checkNoError(t, f.Nodes()[1:2].Wipe())
+	f.restart(f.Nodes().Names()...)
+	for tile, cells := range f.readUpgradedCells() {
+		checkSameCells(t, actualCells[tile], cells)
+	}
 	f.checkReleasedPrograms()
+	if !f.isConverted {
+		f.finalizeUpgrade()
+		checkVersions()
+		load.checkProducers(false)
+		// The release's programs have written only their own keys.
+		isReleasedKey := func(_ string, cell *sheafv1.Cell) bool {
+			return strings.HasPrefix(cell.Key, "bench-") || cell.Key == releasedKey
+		}
+		for tile, cells := range f.readSettledCells() {
+			maps.DeleteFunc(cells, isReleasedKey)
+			maps.DeleteFunc(actualCells[tile], isReleasedKey)
+			checkSameCells(t, actualCells[tile], cells)
+		}
+		f.checkReleasedPrograms()
+	}
 	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addBranch(file, "after-upgrade") })).checkSuccess("is applied")
 	f.write("after-upgrade", newPositionWrite(f.listStrips("after-upgrade")[0], "train", 1))
 }
+
+func (f *releaseFixture) listOverlapStrips(overlap string) []topology.StripSpec {
+	return f.topology.Overlaps[slices.IndexFunc(f.topology.Overlaps, func(spec topology.OverlapSpec) bool { return spec.Name == overlap })].Strips
+}
+
+// awaitsFinalization reports that overlap must be unsettled, because it has a wide strip at cluster version 5 (K266).
+// The release's bench has written every strip.
+func (f *releaseFixture) awaitsFinalization(overlap string) bool {
+	if f.isConverted || f.isFinalized || f.commit == clustertest.Format6Commit {
+		return false
+	}
+	return slices.ContainsFunc(f.listOverlapStrips(overlap), func(strip topology.StripSpec) bool {
+		memberCount := 0
+		for _, tile := range f.topology.Tiles {
+			if slices.Contains(f.listStrips(tile.Name), strip.Name) {
+				memberCount++
+			}
+		}
+		return memberCount > 2
+	})
+}
+
+// readUpgradedCells is readSettledCells, except that each overlap which awaits the finalization must be unsettled. It requires
+// the same of the cells of such an overlap, and returns them as settled, for comparisons.
+func (f *releaseFixture) readUpgradedCells() map[string]map[string]*sheafv1.Cell {
+	f.t.Helper()
+	f.runControlCommand("status", "--wait").checkSuccess()
+	cellsByTile := map[string]map[string]*sheafv1.Cell{}
+	for _, tile := range f.topology.Tiles {
+		var response *sheafv1.ReadTileResponse
+		var unsettledStrips []string
+		waitUntil(f.t, func() error {
+			response = must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile.Name, TimeoutMs: readTimeoutMs}))(f.t)
+			for _, overlap := range response.Overlaps {
+				isExpected := overlap.Status == agreed
+				if f.awaitsFinalization(overlap.Overlap) {
+					checkEqual(f.t, sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, overlap.Status)
+					isExpected = overlap.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_BACKLOG
+					for _, strip := range f.listOverlapStrips(overlap.Overlap) {
+						unsettledStrips = append(unsettledStrips, strip.Name)
+					}
+				}
+				if !isExpected {
+					return fmt.Errorf("tile %s has the unsettled overlap {%v}", tile.Name, overlap)
+				}
+			}
+			return nil
+		})
+		for _, cell := range response.Cells {
+			if slices.Contains(unsettledStrips, cell.Strip) {
+				checkEqual(f.t, false, cell.Settled)
+				cell.Settled = true
+			}
+		}
+		cellsByTile[tile.Name] = indexCells(response.Cells)
+	}
+	return cellsByTile
+}
+
+const releasedKey = "from-release"
 
 // checkReleasedPrograms runs the previous release's clients against the upgraded nodes.
 func (f *releaseFixture) checkReleasedPrograms() {
@@ -156,12 +227,16 @@ func (f *releaseFixture) checkReleasedPrograms() {
 			f.runControlCommand("cluster", "move-tile", tile.Name, tile.Node).checkSuccess()
 		}
 	}
-	f.runReleasedBench()
-	overlap := f.topology.Overlaps[0]
+	overlaps := slices.DeleteFunc(slices.Clone(f.topology.Overlaps), func(spec topology.OverlapSpec) bool { return f.awaitsFinalization(spec.Name) })
+	// The bench begins only when every overlap is agreed.
+	if len(overlaps) == len(f.topology.Overlaps) {
+		f.runReleasedBench()
+	}
+	overlap := overlaps[0]
 	writer, reader, strip := overlap.Tiles[0], overlap.Tiles[1], overlap.Strips[0].Name
-	f.runReleasedCommand("put", writer, strip, "position", "from-release", "7").checkSuccess("@" + writer)
-	f.runReleasedCommand("get", reader, "--overlap", overlap.Name, "--require-agreed", "--timeout", "5s").checkSuccess("from-release")
-	f.runReleasedCommand("delete", reader, strip, "position", "from-release").checkSuccess("@" + writer)
+	f.runReleasedCommand("put", writer, strip, "position", releasedKey, "7").checkSuccess("@" + writer)
+	f.runReleasedCommand("get", reader, "--overlap", overlap.Name, "--require-agreed", "--timeout", "5s").checkSuccess(releasedKey)
+	f.runReleasedCommand("delete", reader, strip, "position", releasedKey).checkSuccess("@" + writer)
 	f.runReleasedCommand("status", "--wait").checkSuccess()
 }
 

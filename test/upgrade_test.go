@@ -31,6 +31,7 @@ type releaseFixture struct {
 	commit, releasePath string
 	// isConverted makes the upgrade go through a snapshot, as that from format 1 always does.
 	isConverted bool
+	isFinalized bool
 }
 
 // startRelease starts the nodes through a symbolic link, so that a later start can use another executable.
@@ -70,7 +71,7 @@ func (f *releaseFixture) startUpgradedNodes() {
 		f.convertAndRestore()
 		return
 	}
-	if storage.HoldsStore(f.Nodes()[0].DataDirectory()) {
+	if storage.HoldsStore(f.Nodes()[0].DataDirectory()) || f.commit != format2Commit && f.commit != format3Commit {
 		f.restart(f.Nodes().Names()...)
 		return
 	}
@@ -174,4 +175,5 @@ func (f *releaseFixture) finalizeUpgrade() {
 	if !f.isConverted {
 		f.runControlCommand("cluster", "finalize-upgrade").checkSuccess("version 7")
 	}
+	f.isFinalized = true
 }

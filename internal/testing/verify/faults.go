@@ -128,6 +128,9 @@ func validateFaultNames(names []string) error {
 
 // injector faults a local cluster and records what it did.
 type injector struct {
+	// isPreviousVersion5 reports that Options.PreviousBinaryPath is 6f7d712.
+	isPreviousVersion5 bool
+
 	options *Options
 	cluster *localcluster.Cluster
 	history *history.Writer
@@ -204,6 +207,7 @@ func (i *injector) listFaultKinds() (kinds []localcluster.FaultKind) {
 // run injects faults until ctx ends, and leaves every node started and the network healed.
 func (i *injector) run(ctx context.Context) {
 	var group sync.WaitGroup
+	i.recordReleases()
 	if i.isSelected(faultDegraded) {
 		i.baseConditions = localcluster.Conditions{LossProbability: degradedLossProbability}
 		i.cluster.Network().SetConditions(i.baseConditions)

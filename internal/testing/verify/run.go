@@ -224,6 +224,11 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 	if err := r.injector.cluster.Nodes().Restart(startContext); err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
+	if r.header.IsUnfinalized {
+		if err := r.injector.detectVersion5(startContext); err != nil {
+			return err
+		}
+	}
 	if r.options.Load.BusiestWritesPerSecond > 0 {
 		r.header.BusiestOverlap = selectBusiestOverlap(file)
 	}

@@ -32,6 +32,26 @@ func mixReleases(cluster *localcluster.Cluster, options *Options) {
 	}
 }
 
+// detectVersion5 must follow the first start.
+func (i *injector) detectVersion5(ctx context.Context) error {
+	return i.runCommand(ctx, "the previous release is known", func(ctx context.Context, operator *client.Client) error {
+		status, err := operator.GetNodeStatus(ctx, i.listPreviousReleaseNodes()[0].ClientAddress())
+		i.isPreviousVersion5 = status.GetMaxClusterVersion() == 0
+		return err
+	}, func() bool { return true })
+}
+
+func (i *injector) listPreviousReleaseNodes() localcluster.Group {
+	return slices.DeleteFunc(slices.Clone(i.cluster.Nodes()), func(node *localcluster.Node) bool { return node.BinaryPath() != i.options.PreviousBinaryPath })
+}
+
+// recordReleases must run before a node starts the previous release, and after one has left it.
+func (i *injector) recordReleases() {
+	if i.isPreviousVersion5 {
+		i.history.AppendEvent(history.Event{Releases: &history.Releases{Version5Nodes: i.listPreviousReleaseNodes().Names()}})
+	}
+}
+
 // runUpgrade finalizes even if another fault has delayed it beyond the end of ctx.
 func (i *injector) runUpgrade(ctx context.Context) {
 	random, startTime := newRandom(i.options.Seed, streamUpgrade), time.Now()
@@ -57,6 +77,11 @@ func (i *injector) changeRelease(ctx context.Context, current *injection) error 
 		path = i.options.BinaryPath
 	}
 	machine.SetBinaryPath(path)
+	if path == i.options.PreviousBinaryPath {
+		i.recordReleases()
+	} else {
+		defer i.recordReleases()
+	}
 	if current.random.IntN(2) == 0 {
 		return i.crashNodes(ctx, current, machine, 0, maxRestartDelay, nil)
 	}
@@ -74,13 +99,10 @@ func (i *injector) finalizeUpgrade(ctx context.Context, current *injection) erro
 		if err != nil {
 			return err
 		}
+		i.recordReleases()
 	}
-	err := i.runCommand(ctx, "the upgrade is finalized", func(ctx context.Context, operator *client.Client) error {
+	return i.runCommand(ctx, "the upgrade is finalized", func(ctx context.Context, operator *client.Client) error {
 		_, err := operator.FinalizeUpgrade(ctx, nil)
 		return err
 	}, func() bool { return true })
-	if err == nil {
-		i.history.AppendEvent(history.Event{IsFinalized: true})
-	}
-	return err
 }

@@ -45,8 +45,8 @@ type checker struct {
 	phase       history.Phase
 	purgeTiming purgeTiming
 	refusals    refusalCounts
-	// finalizedAt is 0 unless the history has an event with IsFinalized.
-	finalizedAt time.Duration
+	// releaseEvents holds the records with Event.Releases.
+	releaseEvents []*history.Record
 
 	ownersByEpoch     map[tileEpoch]string
 	requestsBySession map[tileSession]*request
@@ -131,8 +131,9 @@ func (c *checker) indexRecord(record *history.Record) {
 	case history.KindNodeStatus:
 		c.indexOwnedTiles(record)
 	case history.KindEvent:
-		c.noteFinalization(record)
 		switch event := record.Event; {
+		case event.Releases != nil:
+			c.releaseEvents = append(c.releaseEvents, record)
 		case event.Fault != nil:
 			c.environment.addFault(record)
 			if len(event.Fault.SlewedClocks)+len(event.Fault.FrozenClocks) > 0 {

@@ -13,6 +13,14 @@ func TestOrdered(t *testing.T) {
 	writeTwice := func(s *scenario) (earlier, later *testWrite) {
 		return s.write(east, lineKey, 1), s.write(east, nextLineKey, 2)
 	}
+	readDuringUpgrade := func(s *scenario, version5NodeLists ...[]string) {
+		s.header.IsUnfinalized = true
+		for _, nodes := range version5NodeLists {
+			s.addEvent(history.Event{Releases: &history.Releases{Version5Nodes: nodes}})
+		}
+		_, later := writeTwice(s)
+		s.readOverlap(west, 1, newCell(later))
+	}
 	runCases(t, []ruleCase{
 		{"a version has only the earlier write of a third tile", nil, func(s *scenario) {
 			earlier, _ := writeTwice(s)
@@ -55,17 +63,9 @@ func TestOrdered(t *testing.T) {
 			settled.Settled = true
 			s.readTile(west, []*sheafv1.OverlapState{newState("wc", 1)}, settled)
 		}},
-		{"the upgrade is not finalized", nil, func(s *scenario) {
-			s.header.IsUnfinalized = true
-			_, later := writeTwice(s)
-			s.readOverlap(west, 1, newCell(later))
-		}},
-		{"the upgrade has been finalized", ordered, func(s *scenario) {
-			s.header.IsUnfinalized = true
-			s.addEvent(history.Event{IsFinalized: true})
-			s.now += 2 * versionRetention
-			_, later := writeTwice(s)
-			s.readOverlap(west, 1, newCell(later))
-		}},
+		{"the upgrade is not finalized", ordered, func(s *scenario) { readDuringUpgrade(s) }},
+		{"another node runs 6f7d712", ordered, func(s *scenario) { readDuringUpgrade(s, []string{central}) }},
+		{"the owner has been upgraded", ordered, func(s *scenario) { readDuringUpgrade(s, []string{west, central}, []string{central}) }},
+		{"the owner has gone back to 6f7d712", nil, func(s *scenario) { readDuringUpgrade(s, nil, []string{west}) }},
 	})
 }

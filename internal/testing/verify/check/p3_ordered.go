@@ -3,7 +3,6 @@ package check
 import (
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
 )
 
@@ -13,15 +12,26 @@ type stripWriter struct {
 	tile  *model.Tile
 }
 
-// isOrdered reports that P3(d) holds for r: the cluster was finalized before any version that it can return was agreed.
-func (c *checker) isOrdered(r *read) bool {
-	return !c.header.IsUnfinalized || c.finalizedAt != 0 && r.start > c.finalizedAt+2*versionRetention
+// mayComeFromVersion5 reports that the owner which answered r may have run 6f7d712. P3(d) is no promise of that release.
+func (c *checker) mayComeFromVersion5(r *read) bool {
+	owner := r.record.Owner
+	if owner == "" && r.record.NeverForward {
+		owner = r.record.Node
+	}
+	for index, event := range c.releaseEvents {
+		nodes := event.Event.Releases.Version5Nodes
+		hasBegun, hasEnded := index == 0 || event.End <= r.record.End, index+1 < len(c.releaseEvents) && c.releaseEvents[index+1].End < r.start
+		if hasBegun && !hasEnded && len(nodes) > 0 && (owner == "" || slices.Contains(nodes, owner)) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkOrdered applies P3(d) to the writes that r lists for agreedKeys. All of r.keys must show the rest of their requests, and
 // the requests to the same strip that their tiles had acknowledged before they were sent.
 func (c *checker) checkOrdered(r *read, agreedKeys []*key) {
-	if !c.isOrdered(r) {
+	if c.mayComeFromVersion5(r) {
 		return
 	}
 	var latestWrites []*write
@@ -77,11 +87,4 @@ func (c *checker) checkOrderedEvent(r *read, overlap *model.Overlap) {
 	whole := *r
 	whole.keys = c.listKeys(slices.DeleteFunc(slices.Clone(overlap.Strips), func(strip *model.Strip) bool { return len(strip.Tiles) <= 2 }))
 	c.checkOrdered(&whole, slices.DeleteFunc(slices.Clone(r.keys), func(k *key) bool { return len(k.strip.Tiles) <= 2 }))
-}
-
-// noteFinalization records the end of the first event that reports it.
-func (c *checker) noteFinalization(record *history.Record) {
-	if record.Event.IsFinalized && c.finalizedAt == 0 {
-		c.finalizedAt = record.End
-	}
 }

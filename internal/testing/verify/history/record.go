@@ -71,7 +71,7 @@ type Header struct {
 	PurgeDelay time.Duration `json:"purge_delay,omitempty"`
 	// ExternalFaults means that the cluster may have suffered faults that the history does not list.
 	ExternalFaults bool `json:"external_faults"`
-	// IsUnfinalized means that the cluster's upgrade was not finalized at the start, so that P3(d) holds only after Event.IsFinalized.
+	// IsUnfinalized means that the cluster's upgrade was not finalized at the start, so that the run uses no feature that needs the finalization.
 	IsUnfinalized bool `json:"is_unfinalized,omitempty"`
 }
 
@@ -139,10 +139,16 @@ type Event struct {
 	Skipped *SkippedFault `json:"skipped,omitempty"`
 	// RecoveryFailure describes a cluster that did not recover from a fault, or a node that exited by itself.
 	RecoveryFailure string `json:"stuck,omitempty"`
-	// IsFinalized means that 'sheaf cluster finalize-upgrade' has succeeded.
-	IsFinalized bool `json:"is_finalized,omitempty"`
+	// Releases replaces the previous such event. The first also describes the time before it.
+	Releases *Releases `json:"releases,omitempty"`
 	// Disagreements is the outcome of the search for a planted bias.
 	Disagreements *Verdict `json:"disagreements,omitempty"`
+}
+
+// Releases describes the executables of a cluster that is being upgraded.
+type Releases struct {
+	// Version5Nodes lists the nodes that may run 6f7d712, which predates P3(d).
+	Version5Nodes []string `json:"version_5_nodes"`
 }
 
 // Verdict is the outcome of a check that the run itself has made.

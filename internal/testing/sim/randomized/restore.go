@@ -168,11 +168,16 @@ func (r *run) runRestoreCommand(deadline time.Duration, allowsRival bool) bool {
 	if errors.Is(err, restorer.ErrOtherTopology) && r.layout.generation == 1 {
 		r.cluster.Failf("P14: the snapshot's own topology is refused: %w", err)
 	}
-	if errors.Is(err, restorer.ErrHasWrites) && !r.checker.MayHaveWrites() {
+	// An apply may have deleted restored cells, so a repeated restore must then be refused (K271).
+	if errors.Is(err, restorer.ErrHasWrites) && !r.checker.MayHaveWrites() && !isAppliedSinceRestore(r.cluster.State) {
 		r.cluster.Failf("P14: a cluster that has refused every write is refused: %w", err)
 	}
 	// A rival may have been interrupted after this command has seen the write.
 	return !r.cluster.State.IsRestoring()
+}
+
+func isAppliedSinceRestore(state *clusterstate.State) bool {
+	return state.Restore.Phase == clusterstate.RestoreComplete && state.Document.Generation > 1 && state.Document.Revision > state.Restore.TileRevision
 }
 
 // runAfterRestore is an ordinary run, in which the saved cluster's producers also repeat their requests.

@@ -24,10 +24,22 @@ Opening it only from a longer round trip fails as well. With both tiles writing 
 | 24 ms | 99 | 0 |
 | 30 ms | 70 | 0 |
 
+Sealing a wide strip after 500 ms without a cell, instead of 30 s, lets seed 771360 pass. It leaves the wait on every strip that is being written, and each burst then begins with a commit.
+With bursts of 300 ms every 2.3 s, a default watch had these events:
+
+| Round trip | Agreed; unsettled, at 30 s | At 500 ms |
+|---|---|---|
+| 30 ms | 370; 0 | 338; 0 |
+| 50 ms | 251; 76 | 221; 92 |
+| 70 ms | 195; 82 | 135; 118 |
+
+That is a cost without any fault, for a part of a wait that needs two, so it was not kept.
+
 **Why it remains.** A read at b must include what c has acknowledged, and survive both failures only if a backup of b holds that. Even if c sent its cells straight to the backups, the path b, c, backup, b takes one and a half round trips,
 which exceeds the default timeout from 67 ms. The alternative, that c acknowledges a write only once b has committed it, makes c's writes depend on its neighbour.
 
-The simulator [no longer excuses it](../tests/kt10-probe-excuses-known-bugs.md), so about one fresh seed in 5,000 is an expected failure.
+The simulator [no longer excuses it](../tests/kt10-probe-excuses-known-bugs.md), so about one fresh seed in 5,000 fails. In seed 771360, four machines lose power while the line is open. A fifth is wiped, so two of its tiles get no owner.
+That seed is an expected failure in `test/knownbugs`.
 
 **Cost.** Up to four probes a second on each open overlap, on slow networks only. After a silence of 500 ms, the strip's next cell waits for its commit.
 On slow networks, a round of a busy wide strip that has only readers with long timeouts takes up to three round trips instead of one.

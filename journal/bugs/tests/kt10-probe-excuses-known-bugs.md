@@ -8,8 +8,8 @@ The simulated operator also ended a drain when a restore hung, and replaced fore
 **Cause.** Each clause was added after a seed had failed.
 
 **Fix.** Both excuses are deleted, and a seed that meets either bug fails. None of about 60,000 met K122, and 10 met K58.
-Any change of the code draws the fixed seeds anew, so a quarter of all changes would fail the suite for K58. That failure is therefore named, and `TestSeeds` logs it as an expected one, up to a bounded rate.
-Such a seed skips its later checks.
+The message of such a failure names K58, and `TestSeeds` fails on it like on any other. It first logged those up to a bounded rate, which was an excuse too.
+The price is that a change of the code can draw the fixed seeds anew, and that a quarter of such draws meet K58.
 The restore no longer ends a drain: the product refuses a restore during an apply, and the operator follows that refusal's advice.
 
 **Kept.** A tile that has joined a strip, and can get its cells only through a tile that P8 exempts, need not be agreed: no reachable tile has those cells.

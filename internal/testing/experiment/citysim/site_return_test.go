@@ -98,17 +98,33 @@ func TestRoundsWithinASiteDoNotTimeOutWithoutTheNearestSite(t *testing.T) {
 	}
 }
 
-// The long failure timeout stands for a successor that loads its tiles slowly.
+const maxSlowFailoverDuration = 2500 * time.Millisecond
+
 func TestSlowFailoverOnBusyCoresIsNotFollowedByAPacedRepair(t *testing.T) {
 	t.Parallel()
-	m := startSiteTimeline(t, siteLayout{seed: 1, tilesPerNode: 80, nodeCount: 6, batchLatency: 25 * time.Millisecond, failureTimeout: time.Second})
+	if actual := measureSlowFailover(t, 1); actual > maxSlowFailoverDuration {
+		t.Errorf("the slowest write was acknowledged after %v, expected at most %v", actual, maxSlowFailoverDuration)
+	}
+}
+
+// KT9: about one seed in twelve exceeds the limit. This is an expected failure like those of test/knownbugs.
+func TestExpectedFailureOfASlowFailover(t *testing.T) {
+	t.Parallel()
+	if actual := measureSlowFailover(t, 6); actual > maxSlowFailoverDuration {
+		t.Logf("expected failure: the slowest write was acknowledged after %v, expected at most %v", actual, maxSlowFailoverDuration)
+	} else {
+		t.Log("unexpected pass, by chance or after a fix")
+	}
+}
+
+// measureSlowFailover returns the slowest acknowledgement. The long failure timeout stands for a successor that loads its tiles slowly.
+func measureSlowFailover(t *testing.T, seed uint64) time.Duration {
+	m := startSiteTimeline(t, siteLayout{seed: seed, tilesPerNode: 80, nodeCount: 6, batchLatency: 25 * time.Millisecond, failureTimeout: time.Second})
 	startStalls(m.city)
 	m.runSeconds(t, 1)
 	siteFaults["cut"](m, m.listSiteNodes("s0"))
 	m.runSeconds(t, 5)
-	if limit := 2500 * time.Millisecond; m.slowestAcknowledgement > limit {
-		t.Errorf("the slowest write was acknowledged after %v, expected at most %v", m.slowestAcknowledgement, limit)
-	}
+	return m.slowestAcknowledgement
 }
 
 // runSiteOutage returns the merged seconds before and during the outage of site s0, and each second after it.

@@ -1,7 +1,6 @@
 package randomized
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -17,8 +16,6 @@ const (
 	SeedsPerPackage = 850
 	// maxFailureCount ends a long run early, since further failures probably repeat these.
 	maxFailureCount = 20
-	// About one seed in 5,000 fails on errK58. That is an expected failure for up to two seeds, and one more in each seedsPerExpectedFailure.
-	seedsPerExpectedFailure = 2000
 	// traceTailLineCount is the part of the first failure's trace that CheckSeeds prints.
 	traceTailLineCount = 60
 )
@@ -38,7 +35,7 @@ func recordTrace(seed uint64) (string, Result) {
 func CheckSeeds(t *testing.T, firstSeed, seedCount uint64, isSitesOnly bool, handleResult func(Result)) {
 	// The live heap is a few megabytes, so the default would collect several times in each run.
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
-	var next, failureCount, expectedFailureCount atomic.Uint64
+	var next, failureCount atomic.Uint64
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -49,9 +46,7 @@ func CheckSeeds(t *testing.T, firstSeed, seedCount uint64, isSitesOnly bool, han
 					continue
 				}
 				result, err := Run(seed, nil)
-				if errors.Is(err, errK58) && expectedFailureCount.Add(1) <= 2+seedCount/seedsPerExpectedFailure {
-					t.Log("expected failure of " + describeFailure(seed, err))
-				} else if err != nil {
+				if err != nil {
 					t.Error(describeFailure(seed, err))
 					if failureCount.Add(1) == 1 {
 						trace, _ := recordTrace(seed)

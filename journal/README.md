@@ -703,6 +703,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [kt13-port-collision](bugs/tests/kt13-port-collision.md): KT13: a port collision failed CI, and its fix has no test
 - [kt2-recovery-under-starvation](bugs/tests/kt2-recovery-under-starvation.md): `sheaf verify` seed 52103 does not recover while its CPU is saturated
 - [kt3-forwarding-races](bugs/tests/kt3-forwarding-races.md): KT3: two data races in forwarding
+- [kt30-checks-moved-behind-the-finalization](bugs/tests/kt30-checks-moved-behind-the-finalization.md): KT30: upgrade tests checked less before the finalization
+- [kt31-checker-rejects-a-correct-refusal](bugs/tests/kt31-checker-rejects-a-correct-refusal.md): KT31: the simulator took a correct refusal of a restore for a violation
 - [kt5-operator-removes-dead-machines](bugs/tests/kt5-operator-removes-dead-machines.md): KT5: the simulator removes dead machines for the product
 - [kt6-checker-exemptions](bugs/tests/kt6-checker-exemptions.md): KT6: `sheaf verify` excused more than the promises do
 - [kt7-omitted-test-cases](bugs/tests/kt7-omitted-test-cases.md): KT7: two tests omitted a failing seed and the default setting

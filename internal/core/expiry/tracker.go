@@ -143,6 +143,9 @@ func (t *Tracker) Stop() {
 }
 
 func (t *Tracker) handleChange(c *section.Cell, previous cell.Register) {
+	if c.Field.TTL == 0 {
+		return
+	}
 	c.Register().VisitExpiringChanges(previous, func(version cell.Version) {
 		t.replaceValue(c, version)
 		if t.owner == nil || version.Timestamp == 0 {

@@ -29,7 +29,7 @@ func (n *Node) AcceptDataLoss(tiles []string) (accepted, unrecorded []string) {
 		}
 		return true
 	}
-	accepted = append(n.host.AcceptDataLoss(isSelected), n.tiles.AcceptDataLoss(isSelected)...)
+	accepted = append(n.host.AcceptDataLoss(isSelected, n.installed.State.GetOwnerEpochLimit()), n.tiles.AcceptDataLoss(isSelected)...)
 	return accepted, unrecorded
 }
 

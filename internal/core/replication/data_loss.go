@@ -113,11 +113,15 @@ func (h *Host) describeRestoreDuringUpgrade() string {
 
 // AcceptDataLoss lets the selected logs elect an owner although two of their voters have lost their disks. It returns the
 // names of those that were waiting for that, and has no effect on any other. It calls isSelected only for a log that waits.
-func (h *Host) AcceptDataLoss(isSelected func(name string) bool) (names []string) {
+// The lost replicas may have had later epochs, whose versions clients hold, so a tile's next epoch is at least ownerEpochLimit.
+func (h *Host) AcceptDataLoss(isSelected func(name string) bool, ownerEpochLimit uint64) (names []string) {
 	for _, l := range h.logs {
 		if l.awaitsAcceptance() && isSelected(l.getName()) {
 			h.Logger.Warn("an operator has accepted that acknowledged writes may be lost", "tile", l.getName(), "epoch", l.dataLoss.epochNumber)
 			l.dataLoss.isAccepted = true
+			if l.tile != topology.StateTile {
+				l.minNumber = max(l.minNumber, ownerEpochLimit)
+			}
 			names = append(names, l.getName())
 			// Only a new owner epoch gets the records of the loss.
 			if l.owner != nil {

@@ -56,7 +56,7 @@ type Tile struct {
 	OnGarbage func()
 	// OnReadingChange, unless nil, runs when Join has changed a cell whose field has SupersedesOwn.
 	OnReadingChange func(c *Cell, previous cell.Register)
-	// OnExpiringChange, unless nil, runs after each change of a cell whose field has a TTL.
+	// OnExpiringChange, unless nil, runs after each change of a cell whose field has a TTL, or that has an expired value.
 	OnExpiringChange func(c *Cell, previous cell.Register)
 	// Ages, unless nil, follows the values that can expire.
 	Ages Ages
@@ -144,13 +144,15 @@ func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 	if !replacesSingleValue {
 		c.QueueIfGarbage()
 	}
-	if c.Field.TTL != 0 || strip.ExpiryDigest != 0 {
+	// A value that has expired keeps its flag when the field's TTL is removed.
+	concernsExpiry := c.Field.TTL != 0 || register.HasExpiredValue()
+	if concernsExpiry || strip.ExpiryDigest != 0 {
 		strip.ExpiryDigest += c.hashExpiredValues(register) - c.hashExpiredValues(previous)
 	}
 	if strip.expiryBounds != nil {
 		strip.expiryBounds.addCell(c)
 	}
-	if c.Field.TTL != 0 && strip.Section.OnExpiringChange != nil {
+	if concernsExpiry && strip.Section.OnExpiringChange != nil {
 		strip.Section.OnExpiringChange(c, previous)
 	}
 	if strip.Section.recent != nil {

@@ -3,6 +3,16 @@ package cell
 // CanExpire reports that the entry is a value which has not expired.
 func (e Entry) CanExpire() bool { return e.Value.Kind > KindDeleted && !e.IsExpired }
 
+// HasExpiredValue reports that some entry has the flag.
+func (r Register) HasExpiredValue() bool {
+	for ; len(r) > 0; r = r[r.firstSize():] {
+		if r[16]&flagExpired != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Expire returns r with the flag on each value that can expire and is selected.
 func (r Register) Expire(isSelected func(Version) bool) Register {
 	buffer := make([]byte, 0, len(r))

@@ -112,12 +112,6 @@ func (s line) recreateTileC() {
 		n.Stop()
 	}
 	s.StartAll()
-	// The other tiles have lost both backups.
-	s.Schedule(time.Second, func() {
-		for _, n := range []*sim.Node{s.f, s.third} {
-			n.Submit(func(machine *node.Node) { machine.AcceptDataLoss(nil) })
-		}
-	})
 }
 
 // The controller misses the first recreation, so the second log begins at an owner epoch which the neighbour has seen, or has seen surpassed.
@@ -133,7 +127,10 @@ func TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
 		"lower owner epoch with locates": {1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startLine(t, "m-f", noLogRewrites)
+			// The other tiles lose one backup each. An acceptance of their loss would raise their owner epochs too.
+			file := makeLineFile("m-f")
+			file.Nodes[1].Backups, file.Nodes[2].Backups = []string{"b1", "third"}, []string{"b2", "f"}
+			s := startLineFile(t, file, noLogRewrites)
 			for range 10 {
 				s.commit(s.f, lineKey)
 			}

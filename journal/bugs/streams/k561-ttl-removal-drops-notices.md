@@ -1,0 +1,14 @@
+# K561: removing a field's TTL dropped expiries from the change stream
+
+**Found by** an independent model-run test of the core, on real processes.
+
+**Symptom.** An apply removed `ttl_ms` while values expired. 3 to 13 cells stayed flagged, and the stream had neither their expiry nor a gap.
+
+**Cause.** A notice is logged 20 ms after its flag. The apply reloaded the tile in between, and the load looked for missing notices only in fields with a TTL.
+
+**Fix.** The store reports each change that leaves an expired value, whatever its field's TTL.
+The same condition had kept such values out of a reloaded strip's `ExpiryDigest`, by which a district's watch compares the flags of two copies. That was seen only by reading.
+
+**Cost.** One test of a flag for each entry of a changed cell.
+
+**Test.** `ttl_removal_drops_expiry_notices.py`.

@@ -524,6 +524,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k45-cut-link-and-restart](bugs/quorums/k45-cut-link-and-restart.md): K45: a cut link and a restart stopped a tile
 - [k462-unverified-state-voter](bugs/quorums/k462-unverified-state-voter.md): K462: a voter that was never verified is no witness
 - [k492-move-to-temporary-replica-is-undone](bugs/quorums/k492-move-to-temporary-replica-is-undone.md): K492: a move to a tile's temporary replica is undone
+- [k560-accepted-loss-reuses-versions](bugs/quorums/k560-accepted-loss-reuses-versions.md): K560: an overlap's versions repeated after `accept-data-loss`
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller
 - [k64-two-voters-on-one-machine](bugs/quorums/k64-two-voters-on-one-machine.md): K64: two voters on one machine
 - [k65-late-acknowledgements](bugs/quorums/k65-late-acknowledgements.md): K65: writes were accepted although no disk could commit them
@@ -688,6 +689,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k452-moved-bound-is-not-reported](bugs/streams/k452-moved-bound-is-not-reported.md): K452: a district could keep an outdated bound of expired values
 - [k472-empty-scope-has-no-cursor](bugs/streams/k472-empty-scope-has-no-cursor.md): K472: the consumer of an empty scope resumed like a new one
 - [k505-scope-cursor-outlasts-restore](bugs/streams/k505-scope-cursor-outlasts-restore.md): K505: the cursor under the empty name outlasted a restore
+- [k561-ttl-removal-drops-notices](bugs/streams/k561-ttl-removal-drops-notices.md): K561: removing a field's TTL dropped expiries from the change stream
 
 ### tests
 

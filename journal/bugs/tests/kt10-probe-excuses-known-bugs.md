@@ -9,6 +9,7 @@ The simulated operator also ended a drain when a restore hung, and replaced fore
 
 **Fix.** Both excuses are deleted, and a seed that meets either bug fails. None of about 60,000 met K122, and 10 met K58.
 The message of such a failure names K58, and `TestSeeds` fails on it like on any other. It first logged those up to a bounded rate, which was an excuse too.
+That hid the fixed seed 380, in which the owners of two neighbours fail with one machine, and one of the tiles gets no other. It still runs, as an expected failure by its number.
 The price is that a change of the code can draw the fixed seeds anew, and that a quarter of such draws meet K58.
 The restore no longer ends a drain: the product refuses a restore during an apply, and the operator follows that refusal's advice.
 

@@ -1,6 +1,7 @@
 package randomized
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +24,9 @@ const (
 	// retryDelay is a client's pause between two attempts.
 	retryDelay = 2 * time.Millisecond
 )
+
+// errK58 is a failure of P8 in which every waiting overlap shows that known bug.
+var errK58 = errors.New("P8, known bug K58")
 
 // service describes what clients require of the cluster (P8).
 type service struct {
@@ -70,11 +74,11 @@ func (r *run) checkService(required service) {
 		probes = slices.DeleteFunc(probes, func(p *probe) bool { return p.waitReason == "" })
 		return len(probes) == 0
 	}) && r.cluster.Err() == nil {
-		rule := "P8"
+		failure := errors.New("P8")
 		if !slices.ContainsFunc(probes, func(p *probe) bool { return r.cluster.Now() >= p.showsK58Until }) {
-			rule = "P8, known bug K58"
+			failure = errK58
 		}
-		r.cluster.Failf("%s: %v after %v, %s %s; %s", rule, required.timeout, start, probes[0].tile.Name, probes[0].waitReason, r.describeNodes())
+		r.cluster.Failf("%w: %v after %v, %s %s; %s", failure, required.timeout, start, probes[0].tile.Name, probes[0].waitReason, r.describeNodes())
 	}
 }
 

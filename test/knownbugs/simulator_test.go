@@ -30,6 +30,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"third_tile_after_failover":   withControl(simulateThirdTileAfterFailover),
 	"move_of_retained_changes":    withControl(simulateMoveOfRetainedChanges),
 	"return_of_site":              withControl(simulateReturnOfSite),
+	"catch_up_on_slow_link":       withControl(simulateCatchUpOnSlowLink),
 	"refusals_on_one_key":         simulateRefusalsOnOneKey,
 	"failure_during_move":         withControl(simulateFailureDuringMove),
 	"added_ttl":                   withControl(simulateAddedTTL),
@@ -55,6 +56,22 @@ func simulateHealOnCappedLinks(t *testing.T) string {
 		if failedCount := outcome.Summarize().FailedWriteCount; failedCount > 0 {
 			return fmt.Sprintf("seed %d: %d writes failed after the heal", scenario.Seed, failedCount)
 		}
+	}
+	return ""
+}
+
+func simulateCatchUpOnSlowLink(t *testing.T, hasTrigger bool) string {
+	const timeout = 2 * time.Minute
+	scenario := storm.SlowLinkScenario{RoundTrip: 50 * time.Millisecond, BytesPerSecond: 10_000_000}
+	if hasTrigger {
+		scenario.BytesPerSecond = 400_000
+	}
+	isRedundant, err := scenario.Simulate(timeout)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !isRedundant {
+		return fmt.Sprintf("redundancy is not restored %v after the return", timeout)
 	}
 	return ""
 }

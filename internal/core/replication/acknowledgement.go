@@ -37,6 +37,7 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 		b.roundTrip.AddSample(h.Clock.Now - time.Duration(ack.RequestTime))
 		b.recordCommitTimeout()
 	}
+	b.recordCatchUpLatency(h.Clock.Now - time.Duration(ack.RequestTime))
 	b.lastAckAt = h.Clock.Now
 	from.observeGrant(ack.Grant)
 	from.endBatches(ack.RequestTime)

@@ -14,6 +14,9 @@ const lagSlackDivisor = 4
 // excessRateFactor is the rate at which an excess leaves, over that at which it has grown. A log rewrite can double the latter.
 const excessRateFactor = 1.5
 
+// queuedRoundTripFactor is the latency of an append, in round trips, from which the link counts as full.
+const queuedRoundTripFactor = 2
+
 // maxUnbudgetedInterval bounds lagLimit.unbudgetedInterval, because the budgeted appends wait behind the excess.
 const maxUnbudgetedInterval = 50 * time.Millisecond
 
@@ -28,6 +31,8 @@ type lagLimit struct {
 	unbudgetedAppendBytes uint64
 	// unbudgetedInterval is the least time from one of them, at unbudgetedSentAt, to the next, while the catch-up is paced.
 	unbudgetedInterval, unbudgetedSentAt time.Duration
+	// minBudgetedBytes keeps the next budgeted append at the rate of the excess; see getMinBudgetedBytes.
+	minBudgetedBytes uint64
 	// withinLimitAt is the last time at which the lag had no excess, apart from the unbudgeted bytes.
 	withinLimitAt time.Duration
 }
@@ -57,7 +62,7 @@ func (l *lagLimit) recordBudgetedAppend(from, to, logEnd uint64) {
 	if !l.isReached {
 		decrease, ceiling = decrease/lagSlackDivisor, ceiling+ceiling/lagSlackDivisor
 	}
-	l.maxBytes, l.budgetedEnd = min(l.maxBytes-min(decrease, l.maxBytes), ceiling), to
+	l.maxBytes, l.budgetedEnd, l.minBudgetedBytes = min(l.maxBytes-min(decrease, l.maxBytes), ceiling), to, 0
 }
 
 // enforceLagLimit exempts the excess over the limit from the budget. It waits until the budgeted appends are
@@ -69,18 +74,39 @@ func (b *backup) enforceLagLimit() {
 		// The excess leaves at excessRateFactor times the rate at which it has grown. After a stall on a congested link,
 		// one append with all of it would queue in front of the commits of every tile.
 		excessBytes, growthDuration := float64(l.unbudgetedEnd-b.next), max(now-l.withinLimitAt, 1)
-		// The estimator takes no sample during a catch-up, so it can be below the path delay.
-		roundTrip := max(b.roundTrip.GetExpected(), b.roundTrip.PathDelay())
-		share := min(excessRateFactor*roundTrip.Seconds()/growthDuration.Seconds(), 1)
+		share := min(excessRateFactor*b.estimateRoundTrip().Seconds()/growthDuration.Seconds(), 1)
 		l.unbudgetedAppendBytes, l.unbudgetedInterval = uint64(share*excessBytes), 0
 		if l.unbudgetedAppendBytes < maxLazyBytes {
 			// An append of maxLazyBytes in each round trip would exceed that rate, and fill a slow link.
 			l.unbudgetedAppendBytes = maxLazyBytes
 			l.unbudgetedInterval = min(time.Duration(maxLazyBytes/excessBytes*float64(growthDuration)/excessRateFactor), maxUnbudgetedInterval)
 		}
+		l.minBudgetedBytes = min(uint64((excessRateFactor-1)*excessBytes), l.unbudgetedAppendBytes)
 	}
 	if end-max(b.next, l.unbudgetedEnd) <= l.maxBytes {
 		l.withinLimitAt = now
+	}
+}
+
+// estimateRoundTrip allows for an estimator below the path delay, since it takes no sample during a catch-up.
+func (b *backup) estimateRoundTrip() time.Duration {
+	return max(b.roundTrip.GetExpected(), b.roundTrip.PathDelay())
+}
+
+// getMinBudgetedBytes returns what a catch-up that has outlasted its schedule may send within the budget, whatever the congestion
+// window grants. A flight may queue for only 1 ms, and the excess leaves it one round trip in three, so the limit of a distant backup
+// would hardly fall. The result is at most one append of the excess, which the link has just carried without a queue.
+func (b *backup) getMinBudgetedBytes() uint64 {
+	if b.pacing.endAt != 0 {
+		return 0
+	}
+	return b.lagLimit.minBudgetedBytes
+}
+
+// recordCatchUpLatency leaves the next budgeted append to the congestion window if an acknowledgement's latency shows a queue.
+func (b *backup) recordCatchUpLatency(latency time.Duration) {
+	if b.lagLimit.minBudgetedBytes > 0 && latency > queuedRoundTripFactor*b.estimateRoundTrip() {
+		b.lagLimit.minBudgetedBytes = 0
 	}
 }
 

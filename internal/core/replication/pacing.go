@@ -167,8 +167,12 @@ func (b *backup) advancePacing() (withheldBytes uint64) {
 func (b *backup) acquireWindow(dueBytes uint64) uint64 {
 	window, flow, byteCount := &b.host.Link.Window, &b.pacing.flow, int(min(dueBytes, uint64(b.host.Link.GetCatchUpSize())))
 	canSend := b.timeoutCount < silenceMissCount && len(b.inFlight) == 0 && !b.transfer.IsActive()
-	if !canSend || dueBytes < pacedAppendBytes || !window.Request(flow, byteCount) {
+	if !canSend || dueBytes < pacedAppendBytes {
 		return 0
 	}
-	return max(uint64(window.Consume(flow, byteCount, b.peer, wire.ClassGossip, &b.roundTrip)), pacedAppendBytes)
+	minBytes := min(b.getMinBudgetedBytes(), uint64(byteCount))
+	if !window.Request(flow, byteCount) {
+		return minBytes
+	}
+	return max(uint64(window.Consume(flow, byteCount, b.peer, wire.ClassGossip, &b.roundTrip)), pacedAppendBytes, minBytes)
 }

@@ -26,21 +26,11 @@ func startOutage(t *testing.T, duration time.Duration) (s *star, backup *sim.Nod
 	return s, backup
 }
 
-// waitForRedundancy returns whether the hub reports redundancy within timeout. surveyTimeout must exceed the round trip to each backup.
-func (s *star) waitForRedundancy(timeout, surveyTimeout time.Duration) (isRedundant bool) {
-	request := &node.SurveyRequest{Timeout: surveyTimeout, Done: func(survey node.Survey) { isRedundant = survey.IsRedundant }}
-	s.PollUntil(timeout, 2*surveyTimeout, func() bool {
-		s.hub.Node.Submit(func(n *node.Node) { n.Survey(request) })
-		return isRedundant
-	})
-	return isRedundant
-}
-
 // requireRedundancyBetween requires that the hub first reports redundancy between earliest and latest.
 func (s *star) requireRedundancyBetween(earliest, latest time.Duration) {
 	s.t.Helper()
 	startedAt := s.Now()
-	isRedundant := s.waitForRedundancy(latest, citysim.ReadTimeout)
+	isRedundant := waitForRedundancy(s.Cluster, s.hub.Node, latest, citysim.ReadTimeout)
 	if elapsed := s.Now() - startedAt; !isRedundant || elapsed < earliest {
 		s.t.Errorf("redundancy is %t after %v, expected it from %v to %v; simulator error: %v", isRedundant, elapsed, earliest, latest, s.Err())
 	}
@@ -130,9 +120,17 @@ func TestDistantCatchUpEndsAfterReachingTheLagLimit(t *testing.T) {
 			s.Network.Isolate(backup)
 			s.RunFor(outage)
 			s.Network.Heal()
-			if !s.waitForRedundancy(timeout, time.Second) {
+			if !waitForRedundancy(s.Cluster, s.hub.Node, timeout, time.Second) {
 				t.Errorf("no redundancy within %v after an outage of %v; simulator error: %v", timeout, outage, s.Err())
 			}
 		})
+	}
+}
+
+// K530. The link has room, but the congestion window permits only 1 ms of it in each turn.
+func TestDistantCatchUpOfABusyLogEndsWithinAMinute(t *testing.T) {
+	t.Parallel()
+	if isRedundant, err := (SlowLinkScenario{RoundTrip: 100 * time.Millisecond, BytesPerSecond: 10_000_000}).Simulate(time.Minute); !isRedundant || err != nil {
+		t.Errorf("redundancy is %t after a minute, expected true; simulator error: %v", isRedundant, err)
 	}
 }

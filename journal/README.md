@@ -421,6 +421,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k47-oversized-internal-records](bugs/large-requests-and-slow-links/k47-oversized-internal-records.md): K47: internal records that never committed
 - [k48-maintenance-loses-to-writes](bugs/large-requests-and-slow-links/k48-maintenance-loses-to-writes.md): K48: maintenance lost to sustained large writes
 - [k494-distant-catch-up-resets-window](bugs/large-requests-and-slow-links/k494-distant-catch-up-resets-window.md): K494: a distant backup's catch-up restarted the congestion window in every turn
+- [k530-k531-catch-up-behind-slow-link](bugs/large-requests-and-slow-links/k530-k531-catch-up-behind-slow-link.md): K530 and K531: a catch-up under writes did not end behind a distant or slow link
 - [k62-slow-transfers-aborted](bugs/large-requests-and-slow-links/k62-slow-transfers-aborted.md): K62: the Go client aborted transfers that were progressing
 - [k63-forwarding-deadlines](bugs/large-requests-and-slow-links/k63-forwarding-deadlines.md): K63: forwarded reads and large writes outlasted their deadlines
 - [k66-calls-expire-in-the-connection](bugs/large-requests-and-slow-links/k66-calls-expire-in-the-connection.md): K66, again: Go writes left their connection after their context and RetryTimeout had ended

@@ -11,15 +11,14 @@ import (
 )
 
 // simulateCrossingBranch places a train of the track from J to E where that crosses the straight segment from J to N.
-// The control gives the train its stop_id.
+// The static feed has no shapes. The control gives the train its stop_id.
 func simulateCrossingBranch(t *testing.T, hasTrigger bool) string {
 	files := fstest.MapFS{}
 	for name, text := range map[string]string{
 		"stops.txt":      "stop_id,stop_lat,stop_lon\nJ,1,0\nN,1.008,0\nE,1.01,0.014\n",
 		"routes.txt":     "route_id,route_type\nA,2\n",
-		"trips.txt":      "route_id,trip_id,shape_id\nA,north,\nA,east,bend\n",
+		"trips.txt":      "route_id,trip_id\nA,north\nA,east\n",
 		"stop_times.txt": "trip_id,stop_id,stop_sequence\nnorth,J,1\nnorth,N,2\neast,J,1\neast,E,2\n",
-		"shapes.txt":     "shape_id,shape_pt_lat,shape_pt_lon,shape_pt_sequence\nbend,1,0,1\nbend,1.004,-0.002,2\nbend,1.006,0,3\nbend,1.01,0.014,4\n",
 	} {
 		files[name] = &fstest.MapFile{Data: []byte(text)}
 	}

@@ -96,10 +96,10 @@ func (c candidate) computePosition() int64 {
 	return int64(math.Round(c.distance / max(c.measureChord(), math.SmallestNonzeroFloat64) * float64(c.extents[c.side])))
 }
 
-// isEquivalent reports whether the two have one tile, and about one position unless either lies beyond that tile.
+// isEquivalent reports whether the two have one tile, and about one position unless either lies at or beyond that tile.
 func (c candidate) isEquivalent(other candidate) bool {
 	isClose := math.Abs(float64(c.computePosition()-other.computePosition())) <= minCorridorMetres*centimetresPerMetre
-	return c.getTile() == other.getTile() && (isClose || c.distance <= 0 || other.distance <= 0)
+	return c.getTile() == other.getTile() && (isClose || min(c.distance, other.distance) < minSegmentLength)
 }
 
 func (s *lineSegment) measureChord() float64 { return s.ends[0].computeDistance(s.ends[1].point) }
@@ -212,8 +212,9 @@ func chooseBranch(candidates []candidate, stopSections, tripSections []int) (can
 	}
 	nearest := branches[0]
 	for _, other := range branches[1:] {
+		// A track that is long enough to pass the location may do so, however near the segment of another is.
 		isClearlyNearest := nearest.offset <= maxTrackErrorMetres && other.offset > nearest.offset+maxTrackErrorMetres
-		if !isClearlyNearest && (other.isReachable || !nearest.isReachable) && !nearest.isEquivalent(other) {
+		if (other.isReachable || !nearest.isReachable && !isClearlyNearest) && !nearest.isEquivalent(other) {
 			return candidate{}, ErrAmbiguousBranch
 		}
 	}

@@ -52,13 +52,26 @@ func TestLocateKeepsAVehicleOnItsBranch(t *testing.T) {
 		{TripID: "east", Longitude: 0.002, Latitude: 1.006}:   "J",
 		{TripID: "north", Longitude: 0.002, Latitude: 1.006}:  "N1",
 		{Longitude: 0.002, Latitude: 1.006}:                   "",
-		{StopID: "N2", Longitude: 0.0001, Latitude: 1.006}:    "N1",
-		{Longitude: 0.0001, Latitude: 1.006}:                  "N1",
+		{StopID: "N1", Longitude: 0.0001, Latitude: 1.006}:    "N1",
+		{StopID: "N2", Longitude: 0.0001, Latitude: 1.006}:    "",
+		{Longitude: 0.0001, Latitude: 1.006}:                  "",
+		{Longitude: 0.0001, Latitude: 1.008}:                  "N1",
+		{Longitude: 0.0001, Latitude: 1.015}:                  "N2",
 		{TripID: "north", Longitude: 0.0135, Latitude: 1.010}: "E",
 	} {
 		if actual, err := locateVehicle(t, file, schedule, vehicle); actual.Tile != expectedTile || errors.Is(err, ErrAmbiguousBranch) != (expectedTile == "") {
 			t.Errorf("Locate returned %+v and error %v for %+v, expected tile %q", actual, err, vehicle, expectedTile)
 		}
+	}
+}
+
+func TestLocateSkipsAVehicleWhereItsTrackCrossesAnotherSegment(t *testing.T) {
+	file, _ := importFork(t, Options{}, "bend,1.006,0.002,2", "bend,1.004,-0.002,2", "bend,1.01,0.004,3", "bend,1.006,0,3")
+	if actual, err := locateVehicle(t, file, Schedule{}, Vehicle{Latitude: 1.006}); !errors.Is(err, ErrAmbiguousBranch) {
+		t.Errorf("Locate returned %+v and error %v, expected ErrAmbiguousBranch", actual, err)
+	}
+	if actual, err := locateVehicle(t, file, Schedule{}, Vehicle{StopID: "E", Latitude: 1.006}); actual.Tile != "J" {
+		t.Errorf("with a stop_id, Locate returned %+v and error %v, expected tile \"J\"", actual, err)
 	}
 }
 

@@ -24,7 +24,20 @@ A merged tile whose stations have one name lists it twice, so that its label sho
 
 **Cost.** Those skipped points. With 60 merged tiles, about 31% of New York's points and 12% of Barcelona's are skipped, against 3% and 1% before.
 
-**What stays open.** The topology has no shapes. Without a scheduled trip, a train whose track crosses the straight segment of another branch looks exactly like a train on that branch. Skipping both would drop every train on a straight track beside a curved one.
+**The remaining guess.** A vehicle within 50 m of one segment still went there, although another branch's track was long enough to pass the same point. It is now skipped as ambiguous.
+These are points every 50 m, once for each route and pair of stops. "Wrong" is now any tile that is not on the way between the two stops.
+
+| Network | The vehicle has | Wrong, before and after | Skipped, before and after |
+|---|---|---|---|
+| New York, 36,019 points | coordinates | 128, 0 | 539, 981 |
+| | and a `stop_id` | 51, 0 | 218, 390 |
+| | and a trip in `--schedule` | 0, 0 | 1, 15 |
+| Barcelona FGC, 25,519 points | coordinates | 0, 0 | 66, 147 |
+
+With 2,000 tiles, four points of New York are on the next section of their own trip, as before. The cost is that a train on a straight track beside a curved one needs its next stop or its trip.
+
+**What stays open.** Without shapes, the import takes each track for straight, so a train on a curved one looks exactly like a train on a segment that it crosses. Only a track's length can tell
+that it may pass there. Skipping every point in the corridor of two branches would drop the stations near each junction.
 A tile of an earlier import whose merged stations all have one name is recognised only with `--schedule`.
 
-**Test.** `TestLocateKeepsAVehicleOnItsBranch`, `TestLocateMeasuresMergedStationsFromTheirTile`, `TestLocateMeasuresBeyondATerminus` and `TestLocateFindsThePartsOfARouteWithAndWithoutItsID`.
+**Test.** `TestLocateKeepsAVehicleOnItsBranch`, `TestLocateSkipsAVehicleWhereItsTrackCrossesAnotherSegment`, `TestLocateMeasuresMergedStationsFromTheirTile`, `TestLocateMeasuresBeyondATerminus` and `TestLocateFindsThePartsOfARouteWithAndWithoutItsID`. `crossing_branch` in `test/knownbugs` is expected to fail.

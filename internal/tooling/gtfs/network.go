@@ -138,6 +138,16 @@ func (n *Network) ListLines() map[string]string {
 	return tilesByStrip
 }
 
+// ListTiles returns those of the line strip.
+func (n *Network) ListTiles(strip string) (tiles []string) {
+	for member := range n.lineMembers {
+		if member[0] == strip {
+			tiles = append(tiles, member[1])
+		}
+	}
+	return tiles
+}
+
 // HasTile reports that tile is on the line strip.
 func (n *Network) HasTile(strip, tile string) bool { return n.lineMembers[[2]string{strip, tile}] }
 

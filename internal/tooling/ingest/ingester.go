@@ -166,7 +166,8 @@ func (i *Ingester) writeObservations(ctx context.Context, observations map[strin
 				Value: &sheafv1.Value{Kind: &sheafv1.Value_Integer{Integer: observed.Position}},
 			}
 			if i.hasOrphanedReading(v, observed.Strip) {
-				_ = i.addPrecondition(ctx, observed.Tile, write) // After a failed read, the next observation supersedes that reading.
+				// After a failed read, or at a tile that lacks that reading so far, a later observation supersedes it.
+				write.Precondition, _ = i.readOrphanPrecondition(ctx, holder{observed.Tile, observed.Strip}, key)
 			}
 			writes[observed.Tile] = append(writes[observed.Tile], write)
 		}
@@ -182,9 +183,7 @@ func (i *Ingester) writeObservations(ctx context.Context, observations map[strin
 			return
 		}
 		v.latest = observed
-		if write.Precondition != nil {
-			i.forgetOrphanedReadings(v, write.Strip)
-		}
+		i.forgetSupersededOrphans(write)
 		report.WrittenCount++
 		if observed.IsAtStop {
 			report.AtStopCount++
@@ -223,6 +222,8 @@ func (i *Ingester) mayBeOtherVehicle(v *vehicle, strip string) bool {
 // deleteReadings deletes each listed vehicle's readings except the latest, and that too if it has left.
 func (i *Ingester) deleteReadings(ctx context.Context, report *Report) (firstError error) {
 	writes := map[string][]*sheafv1.Write{}
+	// Each orphaned reading of an unavailable strip would delay the round by the client's RetryTimeout.
+	failedStrips := map[string]bool{}
 	for key, v := range i.vehicles {
 		if !v.isListed {
 			continue
@@ -238,9 +239,10 @@ func (i *Ingester) deleteReadings(ctx context.Context, report *Report) (firstErr
 			case held == holder{v.latest.Tile, v.latest.Strip}, i.mayBeOtherVehicle(v, held.strip):
 			case held.strip == v.latest.Strip && !i.hasOwnReadings:
 				delete(v.holders, held)
-			case held.strip == v.latest.Strip && i.isOrphaned(held):
+			case (held.strip == v.latest.Strip || failedStrips[held.strip]) && i.isOrphaned(held):
 			case i.isOrphaned(held):
-				if err := i.deleteOrphanedReadings(ctx, key, held.strip, report); err != nil {
+				if err := i.deleteOrphanedReading(ctx, key, held, report); err != nil {
+					failedStrips[held.strip] = true
 					firstError = cmp.Or(firstError, fmt.Errorf("delete vehicle %q of the former tile %q: %w", key, held.tile, err))
 				}
 			default:

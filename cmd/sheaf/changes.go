@@ -120,9 +120,11 @@ type cursorFile struct {
 	output *os.File
 	// droppedTiles lists those whose cursors load deletes.
 	droppedTiles []string
-	content      sheafv1.StreamChangesRequest
-	isUnsaved    bool
-	savedAt      time.Time
+	// hasNamedTiles keeps the cursor of a removed tile, with which the next run covers a tile that is added under its name.
+	hasNamedTiles bool
+	content       sheafv1.StreamChangesRequest
+	isUnsaved     bool
+	savedAt       time.Time
 }
 
 // load sets the cursors of request. It creates a missing file, so that a wrong path fails before anything is printed.
@@ -133,6 +135,7 @@ func (f *cursorFile) load(request *sheafv1.StreamChangesRequest) error {
 	if f.path == "" {
 		return nil
 	}
+	f.hasNamedTiles = len(request.Tiles) > 0
 	data, err := os.ReadFile(f.path)
 	if err == nil && len(data) > 0 {
 		err = protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &f.content)
@@ -151,6 +154,11 @@ func (f *cursorFile) load(request *sheafv1.StreamChangesRequest) error {
 		delete(f.content.Cursors, tile)
 		f.isUnsaved = true
 	}
+	for tile := range f.content.Cursors {
+		if f.hasNamedTiles && tile != "" && !slices.Contains(request.Tiles, tile) {
+			return fmt.Errorf("--cursor-file %s has a cursor of tile %q, which the arguments lack; name that tile, or pass --drop-cursor %s", f.path, tile, tile)
+		}
+	}
 	// Only a cursor tells the nodes which tiles have been added since the last run.
 	if hadCursors && len(f.content.Cursors) == 0 && len(request.Tiles) == 0 && !request.AllowGaps {
 		return errors.New("--drop-cursor would leave no cursor, so the gaps of added tiles would not be noticed; pass --allow-gaps instead, " +
@@ -166,8 +174,10 @@ func (f *cursorFile) advance(response *sheafv1.StreamChangesResponse) error {
 	}
 	previousCount := len(f.content.Cursors)
 	for _, part := range response.Tiles {
-		f.content.Cursors[part.Tile], f.isUnsaved = part.Cursor, true
-		if part.Gap == sheafv1.Gap_GAP_TILE_REMOVED {
+		f.isUnsaved = true
+		if part.Gap != sheafv1.Gap_GAP_TILE_REMOVED {
+			f.content.Cursors[part.Tile] = part.Cursor
+		} else if !f.hasNamedTiles {
 			delete(f.content.Cursors, part.Tile)
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,5 +28,27 @@ func TestCursorsAreNotSavedUnlessTheOutputIsSynced(t *testing.T) {
 	_ = cursors.save() // The command repeats this at its exit.
 	if content, err := os.ReadFile(cursors.path); err != nil || strings.Contains(string(content), "west") {
 		t.Errorf("the cursor file is %q with error %v, expected no cursor", content, err)
+	}
+}
+
+func TestCursorOfARemovedTileIsKeptOnlyIfTheTileIsNamed(t *testing.T) {
+	for _, tiles := range [][]string{nil, {"depot"}} {
+		cursors := cursorFile{path: filepath.Join(t.TempDir(), "cursors.json")}
+		err := errors.Join(
+			cursors.load(&sheafv1.StreamChangesRequest{Tiles: tiles}),
+			cursors.advance(&sheafv1.StreamChangesResponse{Tiles: []*sheafv1.TileChanges{{Tile: "depot", Cursor: []byte("cursor")}}}),
+			cursors.advance(&sheafv1.StreamChangesResponse{Tiles: []*sheafv1.TileChanges{{Tile: "depot", Gap: sheafv1.Gap_GAP_TILE_REMOVED}}}),
+			cursors.save())
+		resumed := &sheafv1.StreamChangesRequest{Tiles: tiles, FromNow: true}
+		if err := errors.Join(err, (&cursorFile{path: cursors.path}).load(resumed)); err != nil {
+			t.Fatal(err)
+		}
+		if isResumed := string(resumed.Cursors["depot"]) == "cursor" && !resumed.FromNow; isResumed != (tiles != nil) {
+			t.Errorf("the next request for the tiles %q is {%v}, expected the cursor only for a named tile", tiles, resumed)
+		}
+		err = (&cursorFile{path: cursors.path}).load(&sheafv1.StreamChangesRequest{Tiles: []string{"west"}})
+		if tiles != nil && (err == nil || !strings.Contains(err.Error(), "--drop-cursor depot")) {
+			t.Errorf("a request without that tile has the error %v, expected the advice to drop its cursor", err)
+		}
 	}
 }

@@ -67,6 +67,8 @@ type Ingester struct {
 	// backgroundReads, unless nil, has the results that loadOtherLines has not taken yet. hasWaitedForReads is set by its first call.
 	backgroundReads   <-chan stripRead
 	hasWaitedForReads bool
+
+	lateWrites *lateWrites
 }
 
 // holder is a tile's part of a strip.
@@ -92,7 +94,7 @@ type vehicle struct {
 // New returns an Ingester that has made no call yet.
 func New(store *client.Client, options Options) *Ingester {
 	return &Ingester{
-		store: store, options: options, feeds: make([]feedState, len(options.Sources)),
+		store: store, options: options, feeds: make([]feedState, len(options.Sources)), lateWrites: newLateWrites(options.computeCallTimeout()),
 		vehicles: map[string]*vehicle{}, loadedStrips: map[string]bool{}, deniedStrips: map[string]bool{},
 	}
 }
@@ -153,6 +155,8 @@ func (i *Ingester) RunRound(ctx context.Context) (*Report, error) {
 
 func (i *Ingester) writeObservations(ctx context.Context, observations map[string]observation, report *Report) (firstError error) {
 	writes := map[string][]*sheafv1.Write{}
+	readContext, cancel := context.WithTimeout(ctx, i.options.computeCallTimeout())
+	defer cancel()
 	for key, observed := range observations {
 		switch v := i.vehicles[key]; {
 		case observed.timeMs != 0 && observed.timeMs < v.latest.timeMs:
@@ -167,7 +171,7 @@ func (i *Ingester) writeObservations(ctx context.Context, observations map[strin
 			}
 			if i.hasOrphanedReading(v, observed.Strip) {
 				// After a failed read, or at a tile that lacks that reading so far, a later observation supersedes it.
-				write.Precondition, _ = i.readOrphanPrecondition(ctx, holder{observed.Tile, observed.Strip}, key)
+				write.Precondition, _ = i.readOrphanPrecondition(readContext, holder{observed.Tile, observed.Strip}, key)
 			}
 			writes[observed.Tile] = append(writes[observed.Tile], write)
 		}
@@ -222,7 +226,7 @@ func (i *Ingester) mayBeOtherVehicle(v *vehicle, strip string) bool {
 // deleteReadings deletes each listed vehicle's readings except the latest, and that too if it has left.
 func (i *Ingester) deleteReadings(ctx context.Context, report *Report) (firstError error) {
 	writes := map[string][]*sheafv1.Write{}
-	// Each orphaned reading of an unavailable strip would delay the round by the client's RetryTimeout.
+	// Each orphaned reading of an unavailable strip would delay the round by a timeout.
 	failedStrips := map[string]bool{}
 	for key, v := range i.vehicles {
 		if !v.isListed {
@@ -269,7 +273,10 @@ func (i *Ingester) sendWrites(ctx context.Context, writes map[string][]*sheafv1.
 	var mutex sync.Mutex
 	var sendBatch func(tile string, batch []*sheafv1.Write)
 	sendBatch = func(tile string, batch []*sheafv1.Write) {
-		_, err := i.store.Write(ctx, tile, batch...)
+		err := i.lateWrites.runWrite(tile, func() error {
+			_, err := i.store.Write(ctx, tile, batch...)
+			return err
+		})
 		// A request is atomic, so one later observation of another writer, or one removed strip, refuses all of it.
 		if code := connect.CodeOf(err); len(batch) > 1 && (code == connect.CodeFailedPrecondition || code == connect.CodeNotFound) {
 			sendBatch(tile, batch[:len(batch)/2])

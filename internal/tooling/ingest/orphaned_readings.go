@@ -91,6 +91,8 @@ func (i *Ingester) findOrphanedReading(ctx context.Context, strip, key string) (
 
 // deleteOrphanedReading deletes every reading of key at a tile that holds an orphaned one. It forgets held if no tile does.
 func (i *Ingester) deleteOrphanedReading(ctx context.Context, key string, held holder, report *Report) error {
+	ctx, cancel := context.WithTimeout(ctx, i.options.computeCallTimeout())
+	defer cancel()
 	read := i.findOrphanedReading(ctx, held.strip, key)
 	if read.err != nil {
 		return read.err

@@ -30,6 +30,9 @@ func (i *Ingester) loadListedLines(ctx context.Context, listings []*listing) (fi
 			tilesByStrip[l.observed.Strip] = l.observed.Tile
 		}
 	}
+	// loadOtherLines takes over a strip that is slower.
+	ctx, cancel := context.WithTimeout(ctx, i.options.computeCallTimeout())
+	defer cancel()
 	for read := range i.startReads(ctx, tilesByStrip) {
 		firstError = cmp.Or(firstError, i.applyRead(read))
 	}

@@ -69,6 +69,10 @@ func TestIngestDeletesOrphanedReadingsAtATileThatHoldsThem(t *testing.T) {
 	isRefusing.Store(false)
 	waitUntil(t, func() error {
 		_, err := ingester.RunRound(f.ctx)
+		// The tile has the reading that the altered read hides. One that really lags would accept the delete, and keep the reading.
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			t.Fatalf("a delete has gone to the tile that lacks the reading: %v", err)
+		}
 		return err
 	})
 	f.waitForSpurReadings()

@@ -1,6 +1,6 @@
 # K540: `ingest` sought a removed tile's reading at one tile only
 
-**Found by** an independent model-run test of the fix of [K415](k415-reading-of-removed-tile.md), as a lead. A test with altered reads confirmed it.
+**Found by** an independent model-run test of the fix of [K415](k415-reading-of-removed-tile.md), as a lead. A test with altered reads showed deletes at a tile that lacks the reading; that it then stays follows from the code.
 
 **Symptom.** A train's reading outlasted its station's tile. If the random tile that `ingest` then asked did not have that reading yet, it stayed for good. If that tile was unavailable or outside a
 limited token's scope, the round failed, after up to 10 s for each such train.

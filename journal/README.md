@@ -407,6 +407,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k357-failed-feed-loses-train](bugs/ingest/k357-failed-feed-loses-train.md): K357: `ingest` deleted the train of a feed that had failed
 - [k375-restart-keeps-train](bugs/ingest/k375-restart-keeps-train.md): K375: after a restart, `ingest` keeps a train that has ended on a route without a line
 - [k415-reading-of-removed-tile](bugs/ingest/k415-reading-of-removed-tile.md): K415: `ingest` left a train for good at a removed station
+- [k540-orphan-deleted-at-one-tile](bugs/ingest/k540-orphan-deleted-at-one-tile.md): K540: `ingest` sought a removed tile's reading at one tile only
+- [k542-unavailable-tile-delays-others](bugs/ingest/k542-unavailable-tile-delays-others.md): K542: one unavailable tile delayed the trains of all others
 
 ### large-requests-and-slow-links
 
@@ -690,6 +692,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k452-moved-bound-is-not-reported](bugs/streams/k452-moved-bound-is-not-reported.md): K452: a district could keep an outdated bound of expired values
 - [k472-empty-scope-has-no-cursor](bugs/streams/k472-empty-scope-has-no-cursor.md): K472: the consumer of an empty scope resumed like a new one
 - [k505-scope-cursor-outlasts-restore](bugs/streams/k505-scope-cursor-outlasts-restore.md): K505: the cursor under the empty name outlasted a restore
+- [k541-cursor-of-named-tile-deleted](bugs/streams/k541-cursor-of-named-tile-deleted.md): K541: `sheaf changes` deleted the cursor of a named tile at its removal
 - [k561-ttl-removal-drops-notices](bugs/streams/k561-ttl-removal-drops-notices.md): K561: removing a field's TTL dropped expiries from the change stream
 
 ### tests

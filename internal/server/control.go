@@ -128,16 +128,6 @@ func (s *Server) moveTile(ctx context.Context, request *sheafv1.MoveTileRequest,
 
 var errEmptyMachine = &node.Error{Code: node.CodeInvalidArgument, IsRefused: true, Message: "machine is empty"}
 
-func (s *Server) drainMachine(ctx context.Context, request *sheafv1.DrainRequest, send func(*sheafv1.DrainResponse) error) error {
-	if request.Machine == "" {
-		return errEmptyMachine
-	}
-	command := controller.Command{Drain: request.Machine, Record: s.newAuditRecord(ctx, "cluster drain", request.Machine)}
-	return s.runCommand(ctx, command, func(progress *sheafv1.CommandProgress) error {
-		return send(&sheafv1.DrainResponse{Progress: progress})
-	})
-}
-
 func (s *Server) undrainMachine(ctx context.Context, request *sheafv1.UndrainRequest, send func(*sheafv1.UndrainResponse) error) error {
 	if request.Machine == "" {
 		return errEmptyMachine

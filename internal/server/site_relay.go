@@ -28,6 +28,9 @@ const relayBufferBytes = 8 << 10
 // relayTargetTimeout is the time without a datagram after which the target of relayed calls counts as silent.
 const relayTargetTimeout = 5 * time.Second
 
+// callRelayAdvice ends the reason of a required relay of calls, which replaces any other reason because a drain looks for it.
+const callRelayAdvice = "restore the TCP connections between the sites, unless a drain finds another relay"
+
 // followPaths makes the calls to other nodes take the paths of the datagrams; see peer/relay.go.
 func (s *Server) followPaths() {
 	paths := s.peers.Paths
@@ -68,10 +71,7 @@ func (s *Server) beginCallRelaySurvey(ctx context.Context, request *node.SurveyR
 	return func(result *node.Survey) {
 		for _, entry := range s.listRequiredCallRelays(ctx) {
 			for _, name := range []string{entry.Relay.Machine, entry.Relay.Site} {
-				if result.RequiredMachines[name] == "" {
-					result.RequiredMachines[name] = fmt.Sprintf("its calls reach node %q only through node %q; "+
-						"restore the TCP connections between the sites", entry.Target.Name, entry.Relay.Name)
-				}
+				result.RequiredMachines[name] = fmt.Sprintf("its calls reach node %q only through node %q; %s", entry.Target.Name, entry.Relay.Name, callRelayAdvice)
 			}
 		}
 	}

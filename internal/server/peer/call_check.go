@@ -9,6 +9,7 @@ package peer
 //	F -> A        ReadClock       again, since A may have restarted meanwhile; a response within presentPathDelay ends the check
 //	F -> R -> A   every call
 //	F -> A        ReadClock       beside a call or a survey, after the hold time; a response ends the use of R
+//	F -> S -> A   ReadClock       beside that probe if R is drained; a response moves the calls to S
 //
 // The host of a late or paused node still acknowledges, and a node that is down sends no datagram, so neither causes a relayed
 // probe. A probe has the token of the call that has caused it (journal/bugs/large-requests-and-slow-links/k311-link-drops-only-tcp.md).
@@ -146,6 +147,10 @@ func (c *Client) beginRecoveryProbe(target *topology.Peer, authorization string)
 		return
 	}
 	schedule.nextRecoveryTime = time.Now().Add(probeTimeout)
+	if local := c.getTopology(); local.NodesByID[present.relay] != nil && local.IsDrained(local.NodesByID[present.relay]) {
+		schedule.attemptCount++
+		go c.replaceDrainedRelay(target, authorization, present, schedule.attemptCount)
+	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
@@ -162,6 +167,27 @@ func (c *Client) beginRecoveryProbe(target *topology.Peer, authorization string)
 			state.switchTo(present.datagramRelay, false)
 		}
 	}()
+}
+
+// replaceDrainedRelay probes one relay that is not drained, and moves the later calls to target there if it carries the probe.
+func (c *Client) replaceDrainedRelay(target *topology.Peer, authorization string, present path, attemptCount int) {
+	local := c.getTopology()
+	candidates := slices.DeleteFunc(listThirdSiteNodes(local, target), local.IsDrained)
+	if len(candidates) == 0 {
+		return
+	}
+	relay := candidates[(uint64(local.Self.ID)>>1+uint64(attemptCount))%uint64(len(candidates))]
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	if c.probePath(ctx, target, authorization, path{relay: relay.ID, number: present.number}) != http.StatusOK {
+		return
+	}
+	c.Paths.mutex.Lock()
+	defer c.Paths.mutex.Unlock()
+	if state := c.Paths.getLocked(target.ID); state.number == present.number {
+		c.Paths.Logger.Info("the relay of the calls to a node is drained, so they take another", "peer", target.Name, "relay", relay.Name)
+		state.switchTo(relay.ID, false)
+	}
 }
 
 // getNodeName returns "" for 0 and for a removed node.

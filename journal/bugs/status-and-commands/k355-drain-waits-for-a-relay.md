@@ -8,11 +8,12 @@
 
 **Fix.** A path whose relay is drained probes the other candidates, one every 250 ms, and takes the first that answers. The drain ends once the owners have reported their new paths.
 The probe is that for the recovery of the direct path, which the previous release answers too.
+The calls of a TCP-only cut leave a drained relay in the same way, with one probe every 2 s ([K446](k446-stop-advice-ignores-relayed-calls.md)).
 
 **What stays open.** Without a drain, `--can-stop` and `--can-restart` still refuse the relay, and now advise the drain. No probe has shown another path then, and to assume one is K268.
-The relay of a TCP-only cut is refused too, and a drain does not move its calls.
+The relay of a TCP-only cut is refused too.
 `can_restart_refuses_replaceable_relay.py` and `only_relay_of_calls_may_stop.py --second-machine` are expected to fail.
 
 **Undone.** To approve the stop once a second relay had answered a probe caused [K491](k491-stop-approved-on-one-probe.md).
 
-**Test.** `TestDrainedRelayIsReplacedWithinItsSite`.
+**Tests.** `TestDrainedRelayIsReplacedWithinItsSite`, and `only_relay_of_calls_may_stop.py --drain --second-machine`.

@@ -18,7 +18,8 @@ A temporary assertion found them equal to the compiled result in 300 seeds and t
 It also still compiles the outline and decodes its changed overlaps first, which pauses a small node's tiles for that long. Storing appends before that would change what an election must know about a replica's revision.
 
 **Still open.** Adding a strip to all 60,000 overlaps stopped the small node's tile for 1.1 to 3.1 s in three of six runs on a busy host, and failed 1 to 64 writes. The others paused for 0.3 to 0.5 s. With small backups it paused for 0.1 s.
-Renaming all overlaps, which redefines no tile, paused it for 0.2 s, so the time probably goes to `FindEndedStrips`, which decodes both versions of each changed overlap.
+Renaming all overlaps, which redefines no tile, paused it for 0.2 s, and a profile confirms that the time goes to `FindEndedStrips`, which decodes both versions of each changed overlap.
+It took 0.76 s of CPU time, of which JSON had 0.46, so even a scanner for the names alone would only halve the pause.
 A revision of the last loss of a strip, in the cluster state, would let additions skip that, but not removals. It was not built, since a missed end of a strip would let a tile accept writes to it.
 
 **Tests.** `TestEndedStripsAreFoundWithoutCompilingATile`. `apply_waits_for_large_backups.py` is expected to fail.

@@ -4,11 +4,12 @@
 --idle: no call crosses the link before the advice.
 --drain: the advice is that of 'sheaf cluster drain'.
 --second-machine: the third site has one that could take over, and the relay is refused all the same (K355).
+    With --drain, each of the two is drained in turn, which must end, and leave no call on it.
 --control: there is no cut.
 Usage: only_relay_of_calls_may_stop.py SHEAF_BINARY [--control] [--idle] [--drain] [--second-machine]"""
 import os
 
-from cluster import IS_CONTROL, Cluster, create_node, create_topology, describe_response, has_flag, is_acknowledged, partition_pairs, run_main, run_nft, wait_until, write_values
+from cluster import IS_CONTROL, Cluster, call_method, create_node, create_topology, describe_response, has_flag, is_acknowledged, partition_pairs, run_main, run_nft, wait_until, write_values
 
 
 def find_failure() -> str:
@@ -28,6 +29,18 @@ def check_replaceable_relay(cluster: Cluster) -> tuple[bool, str]:
     return False, "--can-restart approves m0 and m3"
 
 
+def check_drained_relay(cluster: Cluster) -> tuple[bool, str]:
+    for machine in ("m0", "m3"):
+        drain = cluster.run_command("cluster", "drain", machine, "--timeout", "30s", node=0, must_succeed=False)
+        if drain.returncode != 0:
+            return True, f"the drain of {machine} does not end: {drain.stdout.splitlines()[-1]}"
+        if "its calls reach" in (reason := call_method(2, "GetNodeStatus").get("requiredMachines", {}).get(machine, "")):
+            return True, f"after the drain of {machine}, n2 reports that {reason}"
+        cluster.run_command("cluster", "undrain", machine, node=0)
+    failure = find_failure()
+    return bool(failure), failure or "both drains have moved the calls"
+
+
 def main() -> tuple[bool, str]:
     nodes = [{**create_node(index), "site": f"site-{index % 3}"} for index in range(4 if has_flag("second-machine") else 3)]
     # A failover on a busy host would take the tile from behind the cut.
@@ -37,7 +50,7 @@ def main() -> tuple[bool, str]:
     if not has_flag("idle"):
         assert wait_until(lambda: is_acknowledged(write_values(2, "east", "yard", train=1)), 20), "the calls take no relay"
     if has_flag("second-machine"):
-        return check_replaceable_relay(cluster)
+        return check_drained_relay(cluster) if has_flag("drain") else check_replaceable_relay(cluster)
     if has_flag("idle"):
         # The command may pick any node for a survey, and only the calls of n0 do not cross the cut.
         run_nft("add table inet command\nadd chain inet command out { type filter hook output priority 0; }\n"

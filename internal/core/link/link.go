@@ -59,6 +59,8 @@ type Link struct {
 	MixesClasses bool
 	// IsPeerOutdated, unless nil, reports that node has last shown a release that supports only version.Lowest.
 	IsPeerOutdated func(node topology.NodeID) bool
+	// IsPeerOnOldCopy, unless nil, reports that node has last shown a rolled-back directory, and a release that keeps its disk ID then.
+	IsPeerOnOldCopy func(node topology.NodeID) bool
 	// OnProcess, unless nil, reports a datagram with another nonce than its sender's previous one, or the first.
 	OnProcess func(node topology.NodeID, nonce uint64)
 

@@ -50,8 +50,8 @@ type Config struct {
 	OnTopologyChange func(*topology.Local)
 	// OnProcess, unless nil, reports the nonce of this process, and that of each other from which a datagram arrives. It has the same restrictions.
 	OnProcess func(node topology.NodeID, nonce uint64)
-	// IsPeerOutdated is that of link.Link.
-	IsPeerOutdated func(topology.NodeID) bool
+	// IsPeerOutdated and IsPeerOnOldCopy are those of link.Link.
+	IsPeerOutdated, IsPeerOnOldCopy func(topology.NodeID) bool
 	// OnFirstState, unless nil, runs when an empty node has created or fetched its first cluster state, before it queues that for its
 	// disk. It may block, because the node serves nothing yet, and must not call the node.
 	OnFirstState func(origin uint64)

@@ -95,7 +95,7 @@ func New(config Config) *Node {
 	if n.link.OnProcess, n.link.IsPeerOutdated = config.OnProcess, config.IsPeerOutdated; config.OnProcess != nil {
 		config.OnProcess(local.Self.ID, nonce)
 	}
-	n.link.SlowRoundTrip = config.SlowRoundTrip
+	n.link.SlowRoundTrip, n.link.IsPeerOnOldCopy = config.SlowRoundTrip, config.IsPeerOnOldCopy
 	n.router = relay.New(relay.Options{Link: n.link, Clock: &n.clock, Logger: config.Logger, Nonce: nonce})
 	n.setBudgets()
 	n.disk = groupcommit.NewWriter(&n.clock)

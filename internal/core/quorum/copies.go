@@ -17,10 +17,14 @@ func ListsOtherDisk(header *stored.Header, node topology.NodeID, diskID uint64) 
 	return member.Nonce != 0 && member.DiskID != diskID
 }
 
-// HasOriginal reports that a node answers from the disk that header or its own header lists for it.
-func (b *Ballot) HasOriginal(header *stored.Header) bool {
+// HasOriginal reports that a node answers from the disk that header or its own header lists for it. isOnOldCopy, unless nil,
+// selects the nodes that keep their disk ID on a copy. Those count only once a header lists their process.
+func (b *Ballot) HasOriginal(header *stored.Header, isOnOldCopy func(topology.NodeID) bool) bool {
 	return slices.ContainsFunc(b.Votes, func(v Vote) bool {
-		isListed := func(member stored.Member) bool { return member.Nonce != 0 && member.DiskID == v.DiskID }
+		needsProcess := isOnOldCopy != nil && isOnOldCopy(v.Node)
+		isListed := func(member stored.Member) bool {
+			return member.Nonce != 0 && member.DiskID == v.DiskID && (!needsProcess || member.Nonce == v.Nonce)
+		}
 		return isListed(header.GetMember(v.Node)) || isListed(v.Log.Header.GetMember(v.Node))
 	})
 }

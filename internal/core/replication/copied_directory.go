@@ -16,6 +16,7 @@ import (
 //	copy   copy or empty    copy      is a restore, and its epoch begins with the records of LossRestore
 //
 // A tile is restored only after the cluster state. The last row of any other tile waits for an acceptance too.
+// A node of 0971154d keeps its disk ID on a copy. It is no original if its handshake says that its host's record shows the rollback.
 
 // MarkAsCopy reports that the process runs on a copy of its directory. isStateRestored reports whether the cluster state has been
 // restored since the copy was taken.
@@ -41,7 +42,7 @@ func (e *election) mayBeRestore() bool {
 // cluster has fenced or removed has renewed its disk ID too.
 func (e *election) detectRestore(header *stored.Header) bool {
 	l, h := e.log, e.log.host
-	if h.isStateRestored == nil || l.isEmpty() || e.HasOriginal(header) {
+	if h.isStateRestored == nil || l.isEmpty() || e.HasOriginal(header, h.Link.IsPeerOnOldCopy) {
 		return false
 	}
 	return l.tile == topology.StateTile || h.isStateRestored()

@@ -289,6 +289,7 @@ func (d *daemon) loadNode(ctx context.Context) (disk *diskWriter, err error) {
 	d.config.Node.Expectation, d.config.Node.OnFirstState = d.identityGuard.getExpectation(), d.identityGuard.recordFirstState
 	d.config.Node.WriteAbandonedLogs, d.config.beforeConversion = d.writeAbandonedLogs, d.identityGuard.recordConversion
 	d.config.Node.IsPeerOutdated = func(id topology.NodeID) bool { return d.loop.transport.IsPeerOutdated(id) }
+	d.config.Node.IsPeerOnOldCopy = func(id topology.NodeID) bool { return d.loop.transport.IsPeerOnOldCopy(id) }
 	d.config.Node.CoreCount = d.loop.usage.usage.CoreCount
 	d.config.Node.RunInParallel = func(task func()) { go task() }
 	d.loop.node = node.New(d.config.Node)

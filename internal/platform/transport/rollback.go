@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // If a restore leaves one directory out, its later topology and logs spread to the restored nodes like any that they have missed, and
@@ -58,6 +60,12 @@ func (e *endpoint) noteRolledBackPeer(p *peer) {
 		e.conflicts.HandleRolledBackPeers()
 	}
 	e.rolledBackPeerName, e.rolledBackDomain = p.Name, p.Domain()
+}
+
+// IsPeerOnOldCopy reports that the latest handshake of a peer has shown it rolled back, and a release that draws no new disk ID then.
+func (t *Transport) IsPeerOnOldCopy(id topology.NodeID) bool {
+	p := t.endpoint.getPeer(id)
+	return p != nil && p.introduction != nil && p.introduction.isRolledBack && !p.introduction.maxClusterVersion.Supports(version.RestoredLogs)
 }
 
 // refuseOtherHistory reports whether the handshake with sender must fail.

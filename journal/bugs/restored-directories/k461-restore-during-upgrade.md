@@ -4,10 +4,14 @@
 
 **Symptom.** Two machines ran this release, and one 6f7d712 or 0971154d. All were stopped, copied and restored. No tile got an owner until `accept-data-loss --all`. On 0971154d alone they serve.
 
-**Cause.** An earlier release does not notice a copy, so its directory passes for an original beside two lost disks.
+**Cause.** An earlier release keeps its disk ID on a copy, so its directory passes for an original beside two lost disks.
 
-**Not fixed.** Suppose that a and b are copied while they run, commit without c, and return on those copies, while c merely restarts. Every answer then equals that of a restore, and c's
+**Fix for 0971154d.** That release compares its directory with its host's record, and says in each handshake that it is rolled back. An election no longer counts such a peer as an original, until a header lists its process.
+This is the evidence on which this release draws a new disk ID, so it admits no case that three upgraded nodes would refuse. It covers a restore on the same hosts after the cluster has run again, and needs no new message.
+
+**No fix** without that evidence: 6f7d712, a new host, or no run since the backup. Suppose that a and b are copied while they run, commit without c, and return on those copies, while c merely restarts. Every answer then equals that of a restore, and c's
 release sends nothing else. Ignoring an outdated original would undo those commits silently, which is the loss of [K253](k253-old-copy-beside-empty-disk.md).
+A mark that a and b had stopped before the copy would prove nothing lost only while c is a voter. A stop excludes the first node that leaves, and a and b can then restart and commit without it.
 
 **Mitigation.** The manual and the changelog say to restore with this release on every machine. On a copy and before the finalization, the status says so too, and that the acceptance keeps all of the backup.
 These are the results on three processes, with the backup's values in every tile afterwards:
@@ -16,10 +20,10 @@ These are the results on three processes, with the backup's values in every tile
 |---|---|---|---|
 | 6f7d712 | yes | serves | serves |
 | 6f7d712 | no | serves | not tried |
-| 0971154d | yes | serves | serves |
+| 0971154d | yes | serves, as it does on both releases | serves |
 | 0971154d | no | needs the acceptance: the host's record fits the unmarked directory | not tried |
 
-Upgrading a node of 0971154d after it has started on its copy needed the acceptance too. With six machines, the cluster state can have one detected copy, and is then repaired instead of
+With six machines, the cluster state can have one detected copy, and is then repaired instead of
 restored. Only tiles with several copies wait, and revoked tokens return, as with an undetected image (K9).
 
-**Tests.** `restore_during_upgrade_waits.py` is expected to fail. With `--follow-advice` it requires the status's advice and follows it.
+**Tests.** `restore_during_upgrade_waits.py`, which is expected to fail with `--no-restart`. With `--follow-advice` it requires the status's advice and follows it.

@@ -2,7 +2,7 @@
 """K461: a restore of directories during an upgrade leaves tiles without an owner (P13, backup.md).
 
 n0 and n1 run the new release, and n2 the earlier one. All stop, are copied, run on, and are restored from those copies.
-Only n0 and n1 notice a copy, so n2 passes for an original beside two lost disks.
+Only n0 and n1 draw a new disk ID, so n2 passes for an original beside two lost disks unless its handshake shows the rollback.
 
 --control: n2 has been upgraded too.
 --follow-advice: passes if the status names the remedy, and that remedy brings back the backup's values.

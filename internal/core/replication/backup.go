@@ -202,7 +202,7 @@ func (h *Host) handleQuery(from sender, body []byte) error {
 		l.resignation = query.Resignation
 	}
 	// The check begins with the first round, so that it has ended by the fence. The queries of other checks begin none.
-	if query.Round != diskCheckRound && !l.checkDisksFor(from) && query.Number != 0 {
+	if query.Round != diskCheckRound && !l.checkDisksFor(from, query.Number) && query.Number != 0 {
 		return nil
 	}
 	if query.Number != 0 {

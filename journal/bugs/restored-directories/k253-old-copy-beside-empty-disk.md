@@ -13,9 +13,11 @@
 **During an upgrade.** A candidate on 6f7d712 has no such wait, and two empty nodes granted its fence. A replica whose header does not list its disk now asks the other replicas itself, and grants such a candidate no fence
 unless the answers show at most one lost disk (`replication/outdated_candidate.go`). The check begins with the candidate's first query, and is made once, so the repair of one disk takes at most one more election.
 
-**Not fixed.** Both empty nodes run 6f7d712. The third would have to make the check in every election of such a peer, since a query does not show its sender's disk, and that would delay each failover of an ordinary upgrade.
-`previous_release_elects_beside_two_wipes.py --swapped` is expected to fail.
+If both empty nodes run 6f7d712, only the third can refuse. It makes the same check before each fence of a candidate whose process its header does not list, so an ordinary failover has no further query.
+It also reports the loss itself, since that candidate's attempts can keep it from an election of its own. With all three on 6f7d712, no code of this release takes part.
 
-**Cost.** Two of a tile's directories that are moved between file systems together, with their markers, need the acceptance.
+**Failed on the way.** Refusing every wiped candidate of that release stopped a tile after one wipe. The preferred node ranks first, and its attempts blocked both others for ever.
 
-**Tests.** `TestCopyBesideAnEmptyDiskWaitsForTheOperator`, `TestCopiesOfOneTileInACurrentClusterWaitForTheOperator`, and that script without a flag and with `--one-wipe`.
+**Cost.** Two of a tile's directories that are moved between file systems together, with their markers, need the acceptance. A restarted candidate of 6f7d712 repeats its request for a fence once.
+
+**Tests.** `TestCopyBesideAnEmptyDiskWaitsForTheOperator`, `TestCopiesOfOneTileInACurrentClusterWaitForTheOperator`, and `previous_release_elects_beside_two_wipes.py` with and without `--swapped` and `--one-wipe`.

@@ -3,7 +3,7 @@
 
 n2 is down while n0 and n1 acknowledge a write. Both return empty on the new release, and n2 on the previous one.
 
---swapped: n0 and n1 return on the previous release, and n2 on the new one.
+--swapped: n0 and n1 return on the previous release, and n2 on the new one, which must also end the wait on an acceptance.
 --one-wipe: only n0 returns empty, so the tile must serve the write.
 --control: n2 returns on the new release too.
 Usage: previous_release_elects_beside_two_wipes.py SHEAF_BINARY FORMAT_5_BINARY [--swapped] [--one-wipe] [--control]"""
@@ -30,9 +30,12 @@ def main() -> tuple[bool, str]:
     if has_flag("one-wipe"):
         cluster.wait_until_settled()
     elif not response:
-        detail = call_method(0, "ReadTile", tile="east").get("message", "")
+        detail = cluster.run_command("status", node=2, must_succeed=False).stdout if has_flag("swapped") else call_method(0, "ReadTile", tile="east").get("message", "")
         assert "accept-data-loss" in detail, detail
-        return False, "the tile waits"
+        if not has_flag("swapped"): return False, "the tile waits"
+        acceptance = cluster.run_command("cluster", "accept-data-loss", "--all", node=2, must_succeed=False).stdout
+        is_served = wait_until(lambda: get_values(call_method(2, "ReadTile", tile="east")) == {"train": 0}, 20)
+        return not is_served, f"the tile waits, and {'serves' if is_served else 'does not serve'} after the acceptance: {' '.join(acceptance.split())}"
     return get_values(response[0]) != {"train": 1}, f"the tile serves {get_values(response[0])}"
 
 run_main(main)

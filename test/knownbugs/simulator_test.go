@@ -32,7 +32,6 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"return_of_site":              withControl(simulateReturnOfSite),
 	"catch_up_on_slow_link":       withControl(simulateCatchUpOnSlowLink),
 	"refusals_on_one_key":         simulateRefusalsOnOneKey,
-	"failure_during_move":         withControl(simulateFailureDuringMove),
 	"added_ttl":                   withControl(simulateAddedTTL),
 	"retry_at_added_tile":         withControl(simulateRetryAtAddedTile),
 	"duplicate_of_expired_write":  withControl(simulateDuplicateOfExpiredWrite),

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -56,28 +55,6 @@ func simulateReturnOfSite(t *testing.T, hasTrigger bool) string {
 	}
 	if duration := c.Now() - startTime; duration > 2*outage {
 		return fmt.Sprintf("redundancy took %v after an outage of %v", duration, outage)
-	}
-	return ""
-}
-
-// simulateFailureDuringMove expects a tile to survive the failure of its temporary replica on d while a third site is down.
-// The trigger is that a move to another machine of that site has just excluded the outgoing voter.
-func simulateFailureDuringMove(t *testing.T, hasTrigger bool) string {
-	for delay := 200 * time.Millisecond; delay < time.Second; delay += 40 * time.Millisecond {
-		c := startSites(t, 1, "abc def ghi", "depot@a")
-		c.crashNodes("cfi")
-		// The tile gets temporary replicas on d and e.
-		if c.RunFor(75 * time.Second); hasTrigger {
-			c.Control(controller.Command{MoveTile: c.GetTileID("depot"), ToNode: c.GetNode("g").ID})
-		}
-		c.RunFor(delay)
-		c.crashNodes("d")
-		c.RunFor(stepTimeout)
-		if err := c.tryWrite(textWrite{tile: "depot", strip: "depot", key: "train"}); err != nil {
-			return fmt.Sprintf("after a failure %v into the move, a write returns: %v", delay, err)
-		} else if !hasTrigger {
-			break
-		}
 	}
 	return ""
 }

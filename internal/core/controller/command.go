@@ -200,6 +200,7 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 		return nil, "", fmt.Errorf("the tile or the node is %w", ErrUnknownName)
 	}
 	p, placement, report := c.newNodePlan(), c.state.Find(route.ID), c.getCurrentReport(route.ID)
+	tile := tileModel{placement, report}
 	switch target := p.nodesByID[node.ID]; {
 	case report != nil && report.owner == node.ID && placement.Replicas[0] == node.ID && cmp.Or(placement.Goal, node.ID) == node.ID:
 		return nil, "", nil
@@ -209,15 +210,20 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 		return nil, "", fmt.Errorf("%w: node %q is drained or is being removed", ErrImpossible, node.Name)
 	case !p.canEverMove(placement, target):
 		return nil, "", fmt.Errorf("%w: %s", ErrImpossible, clusterstate.ThirdMachineAdvice)
+	case report != nil && !slices.Contains(placement.Replicas, node.ID) && p.defersMoveOf(tile, p.findColocatedReplica(tile, target.machine)):
+		if placement.Goal == node.ID {
+			return nil, fmt.Sprintf("waiting to move tile %q: %s", route.Tile, deferredMoveReason), nil
+		}
+		return nil, "", fmt.Errorf("%w: %s; repeat the command then, or move tile %q to one of its backups", ErrImpossible, deferredMoveReason, route.Tile)
 	case !target.isAlive:
 		return nil, fmt.Sprintf("waiting for node %q to report to the controller", node.Name), nil
 	case !target.isEligible:
 		return nil, fmt.Sprintf("waiting for node %q, which is unhealthy (%v)", node.Name, c.nodes[node.ID].Health), nil
 	case placement.Goal == node.ID && placement.SkipsReturnDelay:
 		return nil, fmt.Sprintf("waiting for node %q to copy the log of tile %q and take it over", node.Name, route.Tile), nil
-	case report != nil && (tileModel{placement, report}).lacksDiskSpaceOn(target):
+	case report != nil && tile.lacksDiskSpaceOn(target):
 		return nil, fmt.Sprintf("waiting for node %q, whose disk lacks the space for tile %q and its checkpoints; free some", node.Name, route.Tile), nil
-	case !target.acceptsTiles() || report != nil && !(tileModel{placement, report}).fitsOn(target):
+	case !target.acceptsTiles() || report != nil && !tile.fitsOn(target):
 		return nil, fmt.Sprintf("waiting for node %q, whose memory limit leaves no room for tile %q", node.Name, route.Tile), nil
 	}
 	placement = p.edit(route.ID)

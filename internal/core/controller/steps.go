@@ -227,6 +227,14 @@ func (p *plan) retire(tile tileModel) bool {
 	// with two replicas can replace neither.
 	slices.SortStableFunc(retiring, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
 	for _, id := range retiring {
+		if p.defersMoveOf(tile, id) {
+			// A replica that has failed comes first, and its own shortage is the one to report.
+			if id != retiring[0] {
+				break
+			}
+			p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q is being removed, but %s; wait for that, or stop the node", p.nodesByID[id].Name, deferredMoveReason), 0)
+			return true
+		}
 		others := tile.listOthers(id)
 		// A site may have no other machine. A drained one may stop at any time, which a tile survives for one replica.
 		isDrained := func(node *nodeModel) bool { return !node.isRetiring && p.local.IsDrained(node.Peer) }
@@ -303,6 +311,9 @@ func (p *plan) replaceDrained(tile tileModel) bool {
 	slices.SortStableFunc(drained, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
 	// A replica in a site that is wholly drained has no target.
 	for _, removed := range drained {
+		if p.defersMoveOf(tile, removed) {
+			continue
+		}
 		if target := p.chooseReplica(tile.requestInsteadOf(removed)); target != nil {
 			return p.replace(tile, removed, target)
 		}
@@ -349,6 +360,10 @@ func (p *plan) approachGoal(tile tileModel) {
 	if !p.canEverMove(tile.Placement, goal) {
 		p.note(tile.Tile, kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, clusterstate.ThirdMachineAdvice), 0)
 		p.endMove(tile)
+		return
+	}
+	if !slices.Contains(tile.Replicas, goal.ID) && p.defersMoveOf(tile, p.chooseReplaced(tile, goal)) {
+		p.note(tile.Tile, kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, deferredMoveReason), 0)
 		return
 	}
 	if p.lacksCapacityForMove(tile, goal) {

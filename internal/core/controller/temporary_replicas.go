@@ -223,6 +223,16 @@ func (p *plan) removeTemporaryReplicas(tile tileModel, isRemoved func(*nodeModel
 	}
 }
 
+// deferredMoveReason explains defersMoveOf.
+const deferredMoveReason = "a running replica does not move while its tile has temporary ones, which end once the third site is back"
+
+// defersMoveOf reports that the replica must stay until the temporary one of its site has ended, unless it fails. No change leads from
+// four voters to four others, or exchanges the roles in a group, so the tile would depend on that temporary replica during the move.
+func (p *plan) defersMoveOf(tile tileModel, replica topology.NodeID) bool {
+	node := p.nodesByID[replica]
+	return node != nil && (node.isAlive || tile.isReady(replica)) && p.findTemporaryReplica(tile, node) != nil
+}
+
 // countKeptTemporaryReplicas counts, for invariant 1, the ready ones that stay in a site whose other replica does not count.
 func (p *plan) countKeptTemporaryReplicas(tile tileModel, removed topology.NodeID, added *nodeModel) (count int) {
 	for _, node := range p.listNodes(tile.Replicas) {

@@ -9,8 +9,11 @@ which was the one that had moved. Every voter that stays must answer a change, s
 
 **Fix.** A voter that is not ready is excluded before any other.
 
-**What stays open.** No change leads from four voters to four others, since [the model found that unsafe](../../decisions/temporary-replicas.md). A move to a third machine therefore excludes the outgoing voter once the new replica has the log,
-and adds that in the next epoch. In between, for 80 ms at a round trip of 14 ms, the site has one voter, and the tile waits if that fails. Closing this needs marks of temporary voters for each of a change's two sets.
-Refusing such moves would bring back [K370](k370-move-waits-for-a-site.md). The sweep found no wait in a move to one of the four voters.
+**A second cause.** No change leads from four voters to four others, since [the model found that unsafe](../../decisions/temporary-replicas.md). A move to a third machine therefore excluded the outgoing voter once the new replica had the log,
+and added that in the next epoch. In between, for 80 ms at a round trip of 14 ms, the site had one voter, and the tile waited if that failed. Closing that window needs marks of temporary voters for each of a change's two sets.
 
-**Tests.** `TestOwnerMayFailDuringAMoveWhileASiteIsDown`. `failure_during_move` in `test/knownbugs` is expected to fail.
+**Its fix.** The controller moves no running replica that has a temporary one in its site. `move-tile` is refused, and a pin, a drain, a removal or a move that has begun waits for the third site. A failed replica is still repaired.
+
+**Cost.** During the outage a tile moves only among its permanent replicas, and a machine must stop before it can be removed. [K370](k370-move-waits-for-a-site.md) had the same waits without a reason or a remedy.
+
+**Tests.** `TestMoveWithinASiteIsRefusedWhileAnotherIsDown`, `TestAnyVoterMayFailDuringAMoveThatPrecedesTheTemporaryReplicas` and `TestMachineIsRemovedWhileAnotherSiteIsDownOnceItStops`.

@@ -7,10 +7,9 @@ The owner had handed the tile to its backup, and the replicas were unchanged. In
 
 **Cause**, from the code. `plan.replace` requires two ready voters that stay. `countKeptTemporaryReplicas` counts no temporary replica in the site of the added node, and none in a site whose other replica already counts. That leaves one.
 
-**Fix.** A temporary replica counts unless the new replica is on its own machine, the only case in which it ends. The removal of a machine had the same wait.
+**First fix.** A temporary replica counts unless the new replica is on its own machine, the only case in which it ends. The removal of a machine had the same wait. A repair and the removal of a stopped machine rely on that count.
 
-**Cost.** Such a move has three voters for a moment; see [K246](k246-moved-voter-is-excluded-first.md).
+**Fix.** Such a move had three voters for a moment ([K246](k246-moved-voter-is-excluded-first.md)), and one to the temporary replica was undone ([K492](k492-move-to-temporary-replica-is-undone.md)).
+`move-tile` therefore refuses both at once, and a removal names its wait and the remedy.
 
-**What stays open.** A move to the temporary replica itself is undone ([K492](k492-move-to-temporary-replica-is-undone.md)).
-
-**Tests.** `TestTileMovesToAThirdMachineWhileASiteIsDown` and `TestMachineIsRemovedWhileAnotherSiteIsDown`.
+**Tests.** Those of K246.

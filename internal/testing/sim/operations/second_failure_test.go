@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -176,43 +177,52 @@ func TestWriteIsAbortedOnceNoAnsweringBackupMayCommit(t *testing.T) {
 	}
 }
 
-// beginMoveWithinSite moves the named tile of site s0 to the machine of that site which has no replica. It returns that node once it is placed.
-func (r *ring) beginMoveWithinSite(name string) (target *sim.Node, move *sim.Operation) {
-	r.t.Helper()
-	tile := r.GetTileID(name)
-	isPlaced := func(n *sim.Node) bool { return slices.Contains(r.State.Find(tile).ListAllReplicas(), n.ID) }
-	target = slices.DeleteFunc(r.listSiteNodes("s0"), isPlaced)[0]
-	move = r.Control(controller.Command{MoveTile: tile, ToNode: target.ID})
-	r.require(r.RunUntil(stepTimeout, func() bool { return isPlaced(target) }), "a replica on %s", target)
-	return target, move
-}
-
-// K370: the move waited for the third site.
-func TestTileMovesToAThirdMachineWhileASiteIsDown(t *testing.T) {
+// K246, K370 and K492: such a move made the tile depend on one temporary replica, waited without a reason, or was undone.
+func TestMoveWithinASiteIsRefusedWhileAnotherIsDown(t *testing.T) {
 	r, _ := startRingWithoutSite(t, 9)
-	target, move := r.beginMoveWithinSite("t0")
-	r.require(r.await(move) == nil && r.GetOwner("t0") == target, "%s to own the tile", target)
-	r.awaitVoterCount(4)
+	tile, owner := r.GetTileID("t0"), r.GetOwner("t0")
+	before := r.State.Find(tile).ListAllReplicas()
+	targets := slices.DeleteFunc(r.listSiteNodes("s0"), func(n *sim.Node) bool { return n == owner })
+	for _, target := range targets {
+		err := r.await(r.Control(controller.Command{MoveTile: tile, ToNode: target.ID}))
+		r.require(err != nil && strings.Contains(err.Error(), "third site"), "a refusal of the move to %s, but it returns %v", target, err)
+	}
+	r.require(slices.Equal(r.State.Find(tile).ListAllReplicas(), before) && r.GetOwner("t0") == owner, "the same replicas and owner")
+	backups := slices.DeleteFunc(r.listSiteNodes("s1"), func(n *sim.Node) bool { return !slices.Contains(r.State.Find(tile).Replicas, n.ID) })
+	r.move("t0", backups[0])
 	r.requireAvailable(maxMovePause)
 	r.StartAll()
 	r.require(r.PollUntil(70*time.Second, time.Second, func() bool { return r.countTemporaryReplicas() == 0 }), "no temporary replicas")
+	r.move("t0", targets[0])
 	r.requireConvergence()
 }
 
-// K246: the new owner tried to exclude the voter that had moved, which needed an answer from the failed one.
-func TestOwnerMayFailDuringAMoveWhileASiteIsDown(t *testing.T) {
-	// The tile decides which temporary replica is elected.
-	for _, tile := range []string{"t0", "t1", "t2"} {
-		r, _ := startRingWithoutSite(t, 9)
-		target, _ := r.beginMoveWithinSite(tile)
-		// The new replica gets the log only from the next owner.
-		r.Network.Isolate(target)
-		r.RunFor(50 * time.Millisecond)
-		r.GetOwner(tile).Machine.LosePower()
-		r.Network.Heal()
-		r.RunFor(5 * time.Second)
-		r.requireWritable()
+// K246: the tile waited for a voter that failed during the changes of voters.
+func TestAnyVoterMayFailDuringAMoveThatPrecedesTheTemporaryReplicas(t *testing.T) {
+	r := startRing(t, addSites(makeRingFile(1, 9, 9), 3), func(options *sim.Options) {
+		options.Configure = func(config *node.Config) { config.RepairDelay, config.DisableBalancing = repairDelay, true }
+	})
+	tile := r.GetTileID("t0")
+	replicas := slices.Sorted(slices.Values(r.State.Find(tile).Replicas))
+	target := slices.DeleteFunc(r.listSiteNodes("s0"), func(n *sim.Node) bool { return slices.Contains(replicas, n.ID) })[0]
+	r.stopSite("s2")
+	r.RunFor(time.Second)
+	move := r.Control(controller.Command{MoveTile: tile, ToNode: target.ID})
+	r.awaitVoterCount(4)
+	r.RunFor(5 * time.Second)
+	r.require(slices.Equal(slices.Sorted(slices.Values(r.State.Find(tile).Replicas)), replicas), "the same permanent replicas")
+	r.require(strings.Contains(move.Progress.Detail, "third site"), "the move to name its wait, but it says %q", move.Progress.Detail)
+	for _, n := range slices.Concat(r.listSiteNodes("s0"), r.listSiteNodes("s1")) {
+		n.Machine.LosePower()
+		r.RunFor(3 * time.Second)
+		r.requireAvailable(maxFailoverPause)
+		n.Start()
+		r.awaitVoterCount(4)
 	}
+	r.StartAll()
+	r.require(r.PollUntil(90*time.Second, time.Second, func() bool { return move.IsDone }), "the move to end after the site's return")
+	r.require(move.Err == nil && r.GetOwner("t0") == target, "%s to own the tile", target)
+	r.requireConvergence()
 }
 
 // K419: the owner named only its failed temporary replica, which hid the failed permanent one until its node's reports were overdue.

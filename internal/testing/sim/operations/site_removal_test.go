@@ -2,6 +2,7 @@ package operations
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,9 +33,18 @@ func TestMachineIsRemovedBesideTheDrainedMachineOfItsSite(t *testing.T) {
 	r.requireWritable()
 }
 
-// K370: the temporary replica in the site of the removed machine did not count, so its tiles had too few voters to replace it.
-func TestMachineIsRemovedWhileAnotherSiteIsDown(t *testing.T) {
+// K246 and K370: the removal made tiles depend on one temporary replica, or waited without a reason.
+func TestMachineIsRemovedWhileAnotherSiteIsDownOnceItStops(t *testing.T) {
 	r, _ := startRingWithoutSite(t, 9)
-	r.apply(makeSiteFileWithout(9, "n1"), false)
+	removed := r.GetNode("n1")
+	next, err := topology.Compile(makeSiteFileWithout(9, removed.Name))
+	r.require(err == nil, "a valid file, but: %v", err)
+	removal, err := r.Apply(next, false)
+	r.require(err == nil, "the file to be accepted, but: %v", err)
+	r.RunFor(10 * time.Second)
+	namesNextStep := func(activity controller.Activity) bool { return strings.Contains(activity.Detail, "or stop the node") }
+	r.require(!removal.IsDone && slices.ContainsFunc(removal.Progress.Activities, namesNextStep), "a wait with its remedy, but it is %+v", removal.Progress)
+	removed.Machine.LosePower()
+	r.require(r.await(removal) == nil, "the removal to complete")
 	r.requireAvailable(maxFailoverPause)
 }

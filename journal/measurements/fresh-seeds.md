@@ -30,4 +30,4 @@ Two later seeds fail only at the commits that ran them:
 | 17995797770687 | 527505bd | An overlap waits for a third tile | Both sides hold writes of two tiles without an owner, and lack their prefixes. That is the gap of K207; the messages that opened it were not traced |
 
 K211 appeared in none. Three variants that aimed wipes and old copies at the first round trips of two machines did not show it either, in 16,000 runs.
-Nor did the two-machine runs among 60,000 further seeds at df51215c, the commit that listed it. Its seed was not kept, so nothing shows either the bug or its end.
+Nor did the two-machine runs among 60,000 further seeds at df51215c, the commit that listed it. Its seed was not kept. [A directed simulation](../bugs/restored-directories/k211-copy-with-an-unsynced-epoch.md) shows it.

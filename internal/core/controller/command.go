@@ -256,7 +256,7 @@ func (c *Controller) examineChange(command Command) (next *clusterstate.State, d
 	if detail == "" && err == nil {
 		detail, err = c.examineUnfencedTiles(change, lost)
 	}
-	if detail = cmp.Or(detail, c.describeReusedNames(change)); detail != "" || err != nil {
+	if detail = cmp.Or(detail, c.describeReusedNames(change), c.describeMissingWitness(change)); detail != "" || err != nil {
 		return nil, detail, err
 	}
 	next = c.state.BeginRevision()
@@ -304,6 +304,21 @@ func (c *Controller) examineChange(command Command) (next *clusterstate.State, d
 		}
 	}
 	return next, "", nil
+}
+
+// describeMissingWitness returns what a change that adds a node waits for, or "". A new machine raises the number of witnesses that the
+// cluster state needs after a lost disk, and is none at first. Nor is a voter without a disk ID, until it answers or is excluded.
+func (c *Controller) describeMissingWitness(change *clusterstate.Change) string {
+	voter := c.owner.FindMemberWithoutDiskID()
+	if voter == nil {
+		return ""
+	}
+	for id := range change.Nodes {
+		if c.Host.Topology().NodesByID[id] == nil {
+			return fmt.Sprintf("node %q has not joined the cluster state's replicas yet; nodes are added once it has, or has been excluded", voter.Name)
+		}
+	}
+	return ""
 }
 
 func (c *Controller) countRetiringReplicas(change *clusterstate.Change, retiring []topology.NodeID) (count int) {

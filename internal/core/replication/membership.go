@@ -78,6 +78,16 @@ func (o *Owner) needsEpoch() bool {
 		!slices.ContainsFunc(o.backups, (*backup).isUnheard)
 }
 
+// FindMemberWithoutDiskID returns a member that has missed every epoch since the log's creation, and so looks wiped, or nil.
+func (o *Owner) FindMemberWithoutDiskID() *topology.Peer {
+	for _, member := range o.log.header.Members {
+		if member.Nonce == 0 {
+			return o.host.Topology.NodesByID[member.Node]
+		}
+	}
+	return nil
+}
+
 // isUnheard reports that the replica has neither answered this owner nor fallen silent.
 func (b *backup) isUnheard() bool {
 	return b.ackedRequestTime == 0 && b.progress != backupSilent && !b.isSilent()

@@ -8,7 +8,11 @@
 The absent voter then looks wiped, which starts the minimum epoch check and takes its machine from the witnesses. The wiped machine is none either, and the added one counts only after all others, as in [K161](k161-absent-witness.md).
 Two witnesses remain, of the three required. Verifying or excluding the voter, which takes about 2 s, ends the exposure.
 
-**Not fixed.** No fix was built. Counting that voter is unsafe by itself: its omission makes up for a witness on an old copy. The unconfirmed machine does not prove that there is no such copy,
-since it may have been replaced long ago and return empty only now. Another rule needs an ownership model with unverified voters and added machines.
+**Fix.** An apply that adds a node waits until the cluster state's header has no member without a disk ID. Without the added machine, the witnesses suffice.
 
-**Test.** `unverified_state_voter` in `test/knownbugs` is expected to fail. It also requires that `--trust-local-disk` ends the wait.
+**Rejected.** Counting that voter is unsafe by itself: its omission makes up for a witness on an old copy. The unconfirmed machine does not prove that there is no such copy,
+since it may have been replaced long ago and return empty only now.
+
+**Cost.** Such an apply takes about 2 s longer, and only just after a creation that a replica has missed.
+
+**Test.** `TestMachineIsAddedOnlyOnceNoStateVoterLacksADiskID`.

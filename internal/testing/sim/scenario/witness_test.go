@@ -9,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 func (s uncheckedScenario) declareLost(machine string) {
@@ -101,4 +102,23 @@ func (s uncheckedScenario) requireReleaseByDeclaration(machine string) {
 	s.require(s.hasOwner("depot"), "an owner after the declaration")
 	s.requireShownValue(depotPath, "kept")
 	s.require(strings.Contains(detail, strconv.Quote(machine)) && strings.Contains(detail, "declare-lost"), "the advice to start or declare "+machine+", but it was: "+detail)
+}
+
+// K462: b looked wiped, c was wiped and e was new, so the cluster state had too few witnesses although all machines ran.
+func TestMachineIsAddedOnlyOnceNoStateVoterLacksADiskID(t *testing.T) {
+	s := uncheckedScenario{newScenario(t, makeGroupFile(1, "abcd", "depot@d"), 1, nil)}
+	s.Hooks, s.Options.Trace = sim.Hooks{}, nil
+	s.StartAll()
+	s.waitUntil("the creation of the cluster", func() bool { return s.GetNode("d").StateMachine().ClusterState() != nil })
+	s.GetNode("b").Crash()
+	addition := s.beginApply(makeGroupFile(2, "abcde", "depot@d"))
+	s.GetNode("e").Crash()
+	s.awaitOperation(addition)
+	s.waitUntil("generation 2", func() bool { return s.GetNode("d").Local.Generation == 2 })
+	s.RunFor(100 * time.Millisecond)
+	s.cutAllPower()
+	s.GetNode("c").Machine.Wipe()
+	s.startAndSettle("abcde")
+	s.requireRedundancy()
+	s.writeValue(depotPath, cell.NewText("kept"))
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 )
 
@@ -30,17 +29,13 @@ func (c simulatedCluster) writeLargeCells(tile, strip string, cellCount int) {
 	}
 }
 
-// simulateRemovalDuringMove expects a name to be reusable once all replicas but f know of the removal. The trigger is the move to x.
-func simulateRemovalDuringMove(t *testing.T, hasTrigger bool) string {
+// simulateRemovalDuringRestart expects a name to be reusable once all replicas but f know of the removal. The trigger is a restart of e.
+func simulateRemovalDuringRestart(t *testing.T, hasTrigger bool) string {
 	const groups = "abc def xyz"
 	c := startCluster(t, groups, "other@a", "depot@d")
-	c.writeLargeCells("depot", "depot", 200)
-	if tile, target := c.GetTileID("depot"), c.GetNode("x"); hasTrigger {
-		move := c.Control(controller.Command{MoveTile: tile, ToNode: target.ID})
-		c.waitUntil("a replica on x", func() bool { return slices.Contains(target.StateMachine().InspectReplicas(), tile) })
-		move.Cancel()
+	if c.crashNodes("f"); hasTrigger {
+		c.restartNodes("e")
 	}
-	c.crashNodes("f")
 	c.awaitOperation(c.beginApply(makeTopology(t, 2, groups, "other@a")))
 	c.RunFor(settleTime)
 	addition := c.beginApply(makeTopology(t, 3, groups, "other@a", "depot@b"))

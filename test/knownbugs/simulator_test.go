@@ -14,7 +14,7 @@ import (
 // simulationsByName holds the cases that are no scripts. Each returns a description of its failure, or "" if it passes.
 var simulationsByName = map[string]func(t *testing.T) string{
 	"heal_on_capped_links":        simulateHealOnCappedLinks,
-	"removal_during_move":         withControl(simulateRemovalDuringMove),
+	"removal_during_restart":      withControl(simulateRemovalDuringRestart),
 	"new_owner_cut_off":           withControl(simulateNewOwnerCutOff),
 	"absent_witness":              withControl(simulateAbsentWitness),
 	"restarts_without_controller": withControl(simulateRestartsWithoutController),

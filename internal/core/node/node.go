@@ -107,7 +107,7 @@ func New(config Config) *Node {
 		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups, CoreCount: config.CoreCount,
 		Memory: &n.memory.Ledger, TestRefusal: n.testRefusal, RunInParallel: config.RunInParallel,
 		ChangeRetention: config.ChangeRetention, ChangeRetentionBytes: config.ChangeRetentionBytes,
-		HasLostState: n.hasLostState,
+		HasLostState: n.hasLostState, HasCurrentState: func() bool { return n.reporter != nil && n.HasCurrentState() },
 	})
 	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))
 	n.engine = agreement.NewEngine(agreement.Options{

@@ -94,6 +94,8 @@ type Options struct {
 	RecreateLostLogs, TrustLocalDisk, SendToBothBackups bool
 	// HasLostState, unless nil, reports that the cluster state has been restored, or has lost its log, since the process started.
 	HasLostState func() bool
+	// HasCurrentState, unless nil, reports that a controller has confirmed the node's cluster state since the process started.
+	HasCurrentState func() bool
 }
 
 // Counters counts events since the node started.

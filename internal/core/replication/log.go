@@ -91,6 +91,8 @@ type Log struct {
 	failoverCause ChangeCause
 	// hasHadOwner reports that this process has known an owner of the tile.
 	hasHadOwner bool
+	// hasSeenPlacement reports that the node has become a replica while this process ran, so no header can list another of its processes.
+	hasSeenPlacement bool
 	// arrivalDeadline is arrivalTimeout after the tile came to prefer this node, or 0 if it has done so since the start.
 	arrivalDeadline time.Duration
 }

@@ -32,13 +32,16 @@ func (h *Host) ForgetRemovedTiles() {
 
 // recordPairedVoters notes the result of listPairedVoters.
 // It records nothing unless an owner has listed this process in the header, since another copy of the disk may have a later one.
-// A replica that is still copying the log has that header only in staged.
+// A replica that is still copying the log has that header only in staged. One that this process has seen placed is paired with none
+// until a header lists it.
 func (l *Log) recordPairedVoters(tileName string) {
 	header, self := &l.header, l.host.self
 	if header.GetMember(self.Node).Process != self && l.staged != nil {
 		header = &l.staged.header
 	}
-	if !l.hasHadOwner || header.GetMember(self.Node).Process != self {
+	member := header.GetMember(self.Node)
+	isListed, isNew := l.hasHadOwner && member.Process == self, l.hasSeenPlacement && member.Node == 0
+	if !isListed && !isNew {
 		return
 	}
 	if l.host.pairedVoters == nil {

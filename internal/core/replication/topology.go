@@ -41,6 +41,10 @@ func (h *Host) SetTopology(local *topology.Local) {
 		if previous.DocumentRevision != local.DocumentRevision {
 			l.recordLabelGain(old)
 		}
+		// An old copy replays the revisions that have placed it, and a former replica may still be a voter.
+		if l.isPlaced && old != nil && old.RemovalRevision == 0 && !previous.IsPlaced(l.tile) && h.HasCurrentState != nil && h.HasCurrentState() {
+			l.hasSeenPlacement = true
+		}
 		if old != nil && l.route == nil {
 			l.recordPairedVoters(old.Tile)
 		}

@@ -9,10 +9,13 @@
 **Fix.** The owner of two voters adds the third before the copy, so the first append carries a header that lists the new replica's process. The replica now uses that staged header,
 under the conditions that [apply to an installed one](../restored-directories/k129-old-copy-revives-removed-tile.md).
 
-**Limit.** A replica that no header has listed yet still reports all holders, because it cannot tell its disk from a replaced one. That lasts until its first append in a repair,
-and until it becomes a voter in a move.
+**A move.** A new replica that no header lists yet reported all holders too, because it could not tell its disk from a replaced one. It can if its process has seen the placement: a controller had confirmed its state,
+and that state had no replica of the tile on it, not even an unreleased one. Every later header can list only this process, so it is paired with none until one does.
+
+**No fix** for the rest. A replica that has restarted since the tile last had an owner may run on an old copy, while its own disk is one of two voters with the absent node. If the absent node is one of two voters,
+an old copy of the other gives it a quorum. In both cases a reused name [loses acknowledged writes](../restored-directories/k129-old-copy-revives-removed-tile.md). Deferring the removal would only move the wait, and stop the rest of that apply too.
 
 An added tile that is removed before the controller has confirmed its log has never served, so it reserves no name (seed 7500000019944, `TestTileThatHasNeverServedReservesNoName`).
 
-**Test.** `TestRemovalDuringARepairReservesNoName`.
-The case `removal_during_move` in `test/knownbugs` shows the limit, and is expected to fail.
+**Tests.** `TestRemovalDuringARepairReservesNoName`, `TestRemovalDuringAMoveReservesNoName` and `TestNameStaysReservedIfAnOldCopyReplaysItsPlacement`.
+The case `removal_during_restart` in `test/knownbugs` is expected to fail.

@@ -3,12 +3,14 @@ package scenario
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 // The replacement of f is still copying the log. f counts as a holder until its release, within 1 s of the start of the repair.
@@ -32,6 +34,41 @@ func TestRemovalDuringARepairReservesNoName(t *testing.T) {
 			s.writeValue("depot/depot/note/k", cell.NewText("kept"))
 		})
 	}
+}
+
+// K144: x, which no header lists yet, counted as paired with f.
+func TestRemovalDuringAMoveReservesNoName(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(), 1)
+	tile, target := s.GetTileID("depot"), s.GetNode("x")
+	intercept[wire.Append](s.scenario, nil, target)
+	move := s.beginTileMove("depot", target.Name)
+	s.waitUntil("a replica on x", func() bool { return target.Local.IsPlaced(tile) })
+	move.Cancel()
+	s.GetNode("f").Crash()
+	s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+	s.applyFile(makeGroupFile(3, "abc def xyz", "other@a", "depot@b"))
+	s.writeValue("depot/depot/note/k", cell.NewText("kept"))
+}
+
+// x fetches its placement again after it has returned on an old copy, and so cannot know that its own disk is one of two voters.
+func TestNameStaysReservedIfAnOldCopyReplaysItsPlacement(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(), 1)
+	target := s.GetNode("a")
+	image := target.Machine.TakeImage()
+	s.awaitOperation(s.beginTileMove("depot", target.Name))
+	s.RunFor(settleTime)
+	others := slices.DeleteFunc(s.ListReplicas("depot"), func(n *sim.Node) bool { return n == target })
+	s.isolate(others[0])
+	s.RunFor(2 * settleTime)
+	others[1].Crash()
+	target.Machine.RollBack(image)
+	s.Network.Heal()
+	s.startAndSettle(target.Name)
+	s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+	addition := s.beginApply(makeGroupFile(3, "abc def xyz", "other@a", "depot@b"))
+	s.RunFor(stepTimeout)
+	s.require(!addition.IsDone, "the name to stay reserved")
+	s.require(slices.Contains(s.State.RemovedTiles[0].Holders, target.ID), "the old copy to remain a holder")
 }
 
 // The log of the added tile waits for d, which never starts. Without a header, e and f cannot rule out that they are paired with it.

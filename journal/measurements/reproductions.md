@@ -16,7 +16,7 @@ Model-run tests wrote 156 cases for 95 bugs between K1 and K194, when those bugs
 
 ## Cases that do not pass
 
-A script in the last column is in `test/knownbugs/journal`, passes, and fails at 94a9312.
+A script in the last column is in `test/knownbugs/journal`, and passes. Apart from those of K13, each was seen to fail at 94a9312.
 
 | Bug | Why | Checked by |
 |---|---|---|
@@ -27,6 +27,7 @@ A script in the last column is in `test/knownbugs/journal`, passes, and fails at
 | K7 and K39, two each | A node no longer converts stored format 1. | `test/snapshot_convert_test.go` |
 | K12 | `--abandon-writes` needs `declare-lost`. | `TestForcedRemovalNeedsADeclarationAndKeepsLaterWrites` |
 | K12, reused name | `apply` waits for the nodes that may serve the tile. | `reused_tile_keeps_write.py` |
+| K13, all three | A second cluster at the same addresses needs its own `XDG_STATE_HOME` (K242). With that, all three pass. | `empty_node_keeps_its_cluster.py`, `foreign_directories_serve_nothing.py` |
 | K43, both | The file [has no base](../decisions/missing-base.md), and reverts a removal. | `readded_node_keeps_running.py` |
 | K73 | The cut must hit a window of 1 s, and mostly misses it, as at 6f7d712. | The script passed in both runs that hit it. |
 | K179 | The tile waits for `accept-data-loss`. | `rolling_copy_stops_tile.py` |

@@ -36,5 +36,5 @@ Each remaining remedy refuses or delays true stops, and none was built:
 | Refuse a tile's restart that follows the latest gap | A tile that is elected just after an ordinary restart's gap has the same header |
 | Compare the times of stops and starts | Needs a new stored time and synchronized clocks, and a crash records none |
 
-**Tests.** `test/snapshot_convert_times_test.go`, `TestCopyWithCommitsBeyondAnUnknownBranchHasForked`, `TestProcessHistoryShowsOnlyAProcessAfterTheLastOfTheDirectory`, `convert_accepts_unrecorded_restart.py`
+**Tests.** `test/snapshot_convert_times_test.go`, `TestCopyWithCommitsBeyondAnUnknownBranchHasForked`, `TestProcessHistoryShowsOnlyAProcessAfterTheLastOfTheDirectory`, `convert_refuses_clone.py`, `convert_accepts_unrecorded_restart.py`
 and `convert_accepts_earlier_group.py`. The last is expected to fail with directories of 0971154d.

@@ -12,7 +12,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-func init() { simulationsByName["copy_with_unsynced_epoch"] = withControl(simulateCopyWithUnsyncedEpoch) }
+func init() {
+	simulationsByName["copy_with_unsynced_epoch"] = withControl(simulateCopyWithUnsyncedEpoch)
+}
 
 // simulateCopyWithUnsyncedEpoch expects a tile of two machines to serve after a has returned on an old copy. The copy is from the
 // election that follows a wipe of b. The trigger is that it precedes a power loss, which drops its last, unsynced append.
@@ -26,7 +28,7 @@ func simulateCopyWithUnsyncedEpoch(t *testing.T, hasTrigger bool) string {
 		c.GetNode("b").Machine.Wipe()
 		c.GetNode("b").Start()
 		isFencing := false
-		c.Hooks.OnReceive = func(packet *sim.Packet) {
+		c.OnReceive = func(packet *sim.Packet) {
 			for _, part := range packet.Split() {
 				query, isQuery := part.DecodeMessage().(*wire.Query)
 				isFencing = isFencing || isQuery && query.Tile == c.GetTileID("depot") && query.Number != 0

@@ -199,12 +199,19 @@ func TestMoveWithinASiteIsRefusedWhileAnotherIsDown(t *testing.T) {
 
 // K246: the tile waited for a voter that failed during the changes of voters.
 func TestAnyVoterMayFailDuringAMoveThatPrecedesTheTemporaryReplicas(t *testing.T) {
+	// One of the two targets gets the temporary replica.
+	for targetIndex := range 2 {
+		t.Run(fmt.Sprint(targetIndex), func(t *testing.T) { failVotersDuringDeferredMove(t, targetIndex) })
+	}
+}
+
+func failVotersDuringDeferredMove(t *testing.T, targetIndex int) {
 	r := startRing(t, addSites(makeRingFile(1, 9, 9), 3), func(options *sim.Options) {
 		options.Configure = func(config *node.Config) { config.RepairDelay, config.DisableBalancing = repairDelay, true }
 	})
 	tile := r.GetTileID("t0")
 	replicas := slices.Sorted(slices.Values(r.State.Find(tile).Replicas))
-	target := slices.DeleteFunc(r.listSiteNodes("s0"), func(n *sim.Node) bool { return slices.Contains(replicas, n.ID) })[0]
+	target := slices.DeleteFunc(r.listSiteNodes("s0"), func(n *sim.Node) bool { return slices.Contains(replicas, n.ID) })[targetIndex]
 	r.stopSite("s2")
 	r.RunFor(time.Second)
 	move := r.Control(controller.Command{MoveTile: tile, ToNode: target.ID})
@@ -212,7 +219,8 @@ func TestAnyVoterMayFailDuringAMoveThatPrecedesTheTemporaryReplicas(t *testing.T
 	r.RunFor(5 * time.Second)
 	r.require(slices.Equal(slices.Sorted(slices.Values(r.State.Find(tile).Replicas)), replicas), "the same permanent replicas")
 	r.require(strings.Contains(move.Progress.Detail, "third site"), "the move to name its wait, but it says %q", move.Progress.Detail)
-	for _, n := range slices.Concat(r.listSiteNodes("s0"), r.listSiteNodes("s1")) {
+	// A failure of the target would cancel the move.
+	for _, n := range slices.DeleteFunc(slices.Concat(r.listSiteNodes("s0"), r.listSiteNodes("s1")), func(n *sim.Node) bool { return n == target }) {
 		n.Machine.LosePower()
 		r.RunFor(3 * time.Second)
 		r.requireAvailable(maxFailoverPause)
@@ -221,7 +229,7 @@ func TestAnyVoterMayFailDuringAMoveThatPrecedesTheTemporaryReplicas(t *testing.T
 	}
 	r.StartAll()
 	r.require(r.PollUntil(90*time.Second, time.Second, func() bool { return move.IsDone }), "the move to end after the site's return")
-	r.require(move.Err == nil && r.GetOwner("t0") == target, "%s to own the tile", target)
+	r.require(move.Err == nil && r.GetOwner("t0") == target, "%s to own the tile, but the move returns %v", target, move.Err)
 	r.requireConvergence()
 }
 

@@ -8,6 +8,8 @@
 
 **Fix for 0971154d.** That release compares its directory with its host's record, and says in each handshake that it is rolled back. An election no longer counts such a peer as an original, until a header lists its process.
 This is the evidence on which this release draws a new disk ID, so it admits no case that three upgraded nodes would refuse. It covers a restore on the same hosts after the cluster has run again, and needs no new message.
+On real processes, three machines with one or two on 0971154d, and six with one in each triple, served the backup and then went back to that release. One that was left out of the restore still made the tiles wait.
+With two of the cluster state's replicas on 0971154d, no restore was recorded, and the tiles with two upgraded replicas waited.
 
 **No fix** without that evidence: 6f7d712, a new host, or no run since the backup. Suppose that a and b are copied while they run, commit without c, and return on those copies, while c merely restarts. Every answer then equals that of a restore, and c's
 release sends nothing else. Ignoring an outdated original would undo those commits silently, which is the loss of [K253](k253-old-copy-beside-empty-disk.md).

@@ -150,6 +150,10 @@ func (o *Owner) continueHandover() {
 // an unknown outcome. A node that is stopping, unhealthy or overloaded must not wait (journal/decisions/slow-handover.md).
 func (o *Owner) mayAwaitCommits() bool {
 	h := o.host
+	// Only an exclusion lets the tile commit then, and none begins during a handover.
+	if slices.ContainsFunc(o.backups, func(b *backup) bool { return b.isOnlyPartnerOfFour() && b.isSilent() }) {
+		return false
+	}
 	return o.pending.Len() > 0 && o.canCommit() && !h.isLeaving && !o.hasFault() && !o.hasWorstDisk() &&
 		(!o.isShedding || h.Link.GetLag() == 0) && h.Clock.Now < o.log.handoverBeganAt+commitTimeout
 }

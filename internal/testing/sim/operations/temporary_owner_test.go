@@ -95,6 +95,21 @@ func TestTemporaryOwnerSurvivesTheLossOfItsOnlyPartner(t *testing.T) {
 	}
 }
 
+// K550: the handover waited for a commit, and so kept the owner from excluding the partner.
+func TestTemporaryOwnerSurvivesTheLossOfItsOnlyPartnerDuringAHandover(t *testing.T) {
+	r, _ := startRingWithoutSite(t, 6)
+	voters := r.awaitTemporaryOwner()
+	r.require(r.RunUntil(10*time.Second, func() bool { return r.GetOwner(voters.tile) != voters.owner }), "a handover")
+	handedOverAt := r.Now()
+
+	// The same seed begins the handover at the same time.
+	r, _ = startRingWithoutSite(t, 6)
+	voters = r.awaitTemporaryOwner()
+	r.RunFor(handedOverAt - r.Now() - 50*time.Millisecond)
+	voters.permanent.Machine.LosePower()
+	r.requireAcknowledgement(voters.tile, maxFailoverPause/2)
+}
+
 func TestTemporaryOwnerYieldsToAPermanentReplica(t *testing.T) {
 	r, _ := startRingWithoutSite(t, 6)
 	r.awaitTemporaryOwner()

@@ -56,7 +56,7 @@ The simulator's heap grew by 360 kB for each tile, its three logs included. At 2
 
 - **Marks were a prefix that the log's compressor did not know,** so it left each marked record whole. Together with marks that
   were echoed back, the traffic of a small city rose by 6.5%. Both are fixed.
-- **A strip of two tiles that became wide** waited for its absent first member, although the second held all of its writes. Hence rule 6. That needs a whole view in the owner epoch that ends, so an owner which had just restarted still waited (K239, seed 5274798890262). A fix would have to log that proof for every strip of two tiles.
+- **A strip of two tiles that became wide** waited for its absent first member, although the second held all of its writes. Hence rule 6. That needs a whole view in the owner epoch that ends, so an owner which had just restarted still waited (K239, seed 5274798890262). A sealed strip now [logs that proof](../bugs/agreement/k239-successor-lacks-proof-of-border.md).
 - **Two sides with a gap answered each other's rounds in a loop.** A gap now permits one round for each new read.
 - **Hints opened gaps.** A relay made them from an exchange, so they proved nothing, and its failure left healthy overlaps
   unsettled. The writer now makes the hint. Forwarding it only if its cells were new cost three rounds for each hop, because a watch's round overtakes it, so it has a serial.

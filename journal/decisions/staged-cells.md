@@ -22,6 +22,9 @@ uniform one's, against 0.44 before. A message that a contended budget has select
 **What remains** is K207 for such a message, for a backlog above the stage, and for contended keys, whose collector merges parts of requests. The bound exists because one record logs the stage, and the
 clients' writes wait behind it.
 
+**Without the bound,** `new_owner_cut_off` in `test/knownbugs` passes. But with a backlog of 2 MB on links of 500 kB/s, a write to the receiver's private strip then took 9.7 s, against P5's 2 s. With the bound none took over 1 s, although 27 failed
+in 40 s. Logging a proved stage in parts would need the hidden cells of `tile/bulk_learning.go` for wide strips, and memory for a whole backlog on each overlap. That was not built.
+
 **A cause that is not this one.** A rare seed ends without a controller ([K227](../bugs/identity-and-addresses/k227-founders-join-foreign-cluster.md), which has a later diagnosis). Two of six machines were cut off from the creation on, and a third lost its replica of the cluster state.
 The three others are no majority, and an empty machine cannot show that it never had a disk.
 

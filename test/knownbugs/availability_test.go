@@ -12,11 +12,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-// simulateThirdTileAfterFailover adds t3 to the strip of t1 and t2 while t1 is cut off. The trigger is a failover of t2 just before.
+// simulateThirdTileAfterFailover adds t3 to the strip of t1 and t2 while t1 is cut off. The trigger is a failover of t2 just before,
+// while its strip is open.
 func simulateThirdTileAfterFailover(t *testing.T, hasTrigger bool) string {
 	c := startCluster(t, junctionGroups, "t1@a", "t2@d", "t3@g", "t1-t2")
 	c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: "block"})
-	c.RunFor(time.Minute)
+	c.RunFor(time.Second)
 	c.cutOffFirstTile()
 	if hasTrigger {
 		c.restartNodes("d")

@@ -165,4 +165,9 @@ var orderMutations = []mutation{
 		"t.prepareWideStrips()", "",
 		"TestBorderThatBecomesWideIsUnsettledOnlyWithAPartOfARequest",
 	},
+	{
+		"logged-view-outlives-a-part", "The logged proof of a whole view covers a part of a later request", tileDirectory + "content.go",
+		"c.checkWholeView(update)", "",
+		"TestLoggedViewDoesNotProveAPartOfALaterRequest",
+	},
 }

@@ -24,7 +24,8 @@
 //  5. A tile that holds a view of every member raises the complete of a former member to its seen, since no more can arrive.
 //     Only abandoned writes can be missing then.
 //  6. When a strip of two tiles becomes wide, each gives the prefix that it holds of the other a sequence of its own, below
-//     the origin's. The new members can then agree with it while the other is out of reach.
+//     the origin's. The new members can then agree with it while the other is out of reach. The log has
+//     the proof of that prefix while the strip is sealed; see tile/whole_views.go.
 //
 // Showing a broadcast that overtook another would be safe, but if its origin were then cut off, the gap would unsettle every
 // overlap of the strip. It is withheld instead (withheld.go). For a junction A - B - C, on which A's first broadcast to C is lost:

@@ -113,6 +113,7 @@ func (c *tileContent) loadPart(records []byte, maxBytes int) (rest []byte, err e
 			c.observeRecord(&record, updates)
 		}
 		for _, update := range updates {
+			c.checkWholeView(update)
 			c.host.Store.Load(update)
 		}
 		c.loadRecord(&record)

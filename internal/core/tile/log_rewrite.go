@@ -174,7 +174,12 @@ func (s *logRewriter) takeStep() {
 		if maxBytes := max(remaining, minRewriteStep); s.cursor.producer < len(s.producers) {
 			s.appendReceipts(s.producers[s.cursor.producer], maxBytes)
 		} else {
+			firstStrip := s.cursor.strip
 			s.appendCells(maxBytes)
+			// A proof must follow the last cells of its strip.
+			for _, strip := range t.section.Strips[firstStrip:s.cursor.strip] {
+				t.logWholeView(strip)
+			}
 		}
 	}
 	s.stepOffset, s.isStepPending = t.getLogEnd(), true

@@ -39,6 +39,8 @@ type stripLogging struct {
 	learnedAt   time.Duration
 	// unloggedCount counts the strip's cells in learnedLog.unlogged.
 	unloggedCount int
+	// wholeViewOrigin is the neighbour of which the loaded log has a whole view, or 0; see whole_views.go.
+	wholeViewOrigin cell.TileID
 }
 
 // isMarkedOpen reports that the log may mark strip as open towards the neighbour of overlap.
@@ -98,6 +100,7 @@ func (t *ownedTile) mayOpen(strip *section.Strip) bool {
 
 func (t *ownedTile) sealStrip(strip *section.Strip) {
 	t.appendMarker(strip, stored.Record{Type: stored.RecordSeal}, stripSealed)
+	t.logWholeView(strip)
 }
 
 func (t *ownedTile) appendMarker(strip *section.Strip, marker stored.Record, state stripState) {

@@ -23,6 +23,7 @@ var recordHandlers = [math.MaxUint8 + 1]func(*tileContent, *stored.Record){
 	stored.RecordOpen:           forStrip((*tileContent).loadMarker),
 	stored.RecordOpenTowards:    forStrip((*tileContent).loadMarker),
 	stored.RecordSeal:           forStrip((*tileContent).loadMarker),
+	stored.RecordWholeView:      forStrip((*tileContent).loadWholeView),
 	stored.RecordWatermark:      forStrip((*tileContent).loadWatermark),
 	stored.RecordJoin:           forStrip((*tileContent).loadWatermark),
 }

@@ -1,8 +1,6 @@
 package tile
 
 import (
-	"slices"
-
 	"github.com/sarnhold-transit/sheafstore/internal/core/order"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -13,6 +11,7 @@ func (t *ownedTile) startSequences() {
 	t.sequences.MaxStagedBytes = t.host.MaxStagedBytes
 	t.sequences.Start(orderOwner{t}, t.host.Clock)
 	t.followClusterVersion()
+	t.applyLoggedViews()
 	if t.host.Logs.GetLog(t.section.ID).IsDataLossAccepted() {
 		t.sequences.CoverLostWrites()
 	}
@@ -55,23 +54,6 @@ func (h *Host) HasProvedWrites() bool {
 		}
 	}
 	return true
-}
-
-// prepareWideStrips runs before the owner epoch ends. Its successor may get a definition in which a strip of two tiles has more.
-func (t *ownedTile) prepareWideStrips() {
-	local := t.host.Installed.Local
-	next := local.TilesByID[t.section.ID]
-	if next == nil || !t.isOutdated() || !t.host.usesMarks() {
-		return
-	}
-	lacksWholeView := func(index int32) bool { return !t.endpoints.Endpoints[index].HoldsWholeView() }
-	for _, strip := range t.section.Strips {
-		successor := next.StripsByName[strip.Name]
-		becomesWide := len(strip.Members) == 2 && successor != nil && len(successor.Members) > 2
-		if becomesWide && !slices.ContainsFunc(strip.OverlapIndexes, lacksWholeView) {
-			t.sequences.RecordWholeView(strip, strip.Members[1-strip.MemberIndex].Origin)
-		}
-	}
 }
 
 // orderOwner implements order.Owner.

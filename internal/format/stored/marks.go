@@ -17,6 +17,12 @@ import (
 //	| type: 1 | (count: v | Strip: id | (Origin: id | markVarintCount x v) ...) ... | 0: 1 | the Compressor's output for Record ...
 const RecordMarks RecordType = 13
 
+// RecordWholeView states that the records before it hold a prefix of the writes to Strip of the origin Neighbour, in whole requests.
+// It needs version.WholeViews.
+//
+//	| RecordWholeView: 1 | Strip: 8 | Neighbour: 8 |
+const RecordWholeView RecordType = 14
+
 const markVarintCount = 4
 
 // AppendMarks appends the prefix of a record with marks, or nothing if marks is empty. Each strip must have a mark.

@@ -111,7 +111,7 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = codec.AppendVarints(buffer, r.Time)
 	case RecordClaimsLost:
 		buffer = codec.AppendVarints(buffer, r.Revision)
-	case RecordOpenTowards:
+	case RecordOpenTowards, RecordWholeView:
 		buffer = codec.AppendFixed(codec.AppendFixed(buffer, r.Strip), r.Neighbour)
 	case RecordOpen, RecordSeal:
 		buffer = codec.AppendFixed(buffer, r.Strip)
@@ -151,7 +151,7 @@ func (r *Record) Decode(frame []byte) error {
 		r.Time = d.ReadVarint()
 	case RecordClaimsLost:
 		r.Revision = d.ReadVarint()
-	case RecordOpenTowards:
+	case RecordOpenTowards, RecordWholeView:
 		r.Strip, r.Neighbour = topology.StripID(d.ReadFixed()), cell.TileID(d.ReadFixed())
 	case RecordOpen, RecordSeal:
 		r.Strip = topology.StripID(d.ReadFixed())

@@ -85,6 +85,8 @@ var (
 	NeighbourRuns = Feature{"the division of tiles by their overlaps", 7}
 	// FormerStoredIDs is topology.FormerMember.StoredID.
 	FormerStoredIDs = Feature{"the stored IDs of former members", 7}
+	// WholeViews is stored.RecordWholeView.
+	WholeViews = Feature{"the proofs of whole views", 7}
 	// ClaimRoutes is the receipts of producer.RoutePrefix, by which a called tile refuses a retry that another tile would count.
 	ClaimRoutes = Feature{"the routes of claims", 7}
 	// ClaimHolders is topology.StripLineage.ClaimHolders, with the flags of wire.Bound that ask for their cells.

@@ -19,6 +19,8 @@ func CheckRecordAtVersion6(record *stored.Record) error {
 	switch {
 	case record.Type == stored.RecordLossAccepted && record.Time <= maxRestoreMarkTime:
 		return fmt.Errorf("the accepted loss has time %d, which marks a restored log", record.Time)
+	case record.Type == stored.RecordWholeView:
+		return fmt.Errorf("the record type %d proves a whole view", record.Type)
 	case record.Type == stored.RecordReceipts && strings.HasPrefix(record.Producer, producer.RoutePrefix):
 		return fmt.Errorf("producer %q holds the routes of claims", record.Producer)
 	}

@@ -260,16 +260,19 @@ func TestCellsOfAMemberThatLeftBeforeTheFinalizationAreAgreed(t *testing.T) {
 }
 
 func TestBorderThatBecomesWideIsUnsettledOnlyWithAPartOfARequest(t *testing.T) {
-	t.Run("whole", func(t *testing.T) {
-		s := startJunction(t, makeOverlapsFile(1, "t1-t2"), version.Highest, nil)
-		s.commitKeys("t1", "line", "whole", 2)
-		s.RunFor(time.Second)
-		s.isolate(s.listNodes("abc")...)
-		s.RunFor(settleTime)
-		s.beginApply(makeThreeTileFile(2))
-		s.RunFor(3 * settleTime)
-		s.requireAgreedCount(2)
-	})
+	// At cluster version 6, only the owner has the proof.
+	for _, clusterVersion := range []version.Cluster{6, version.Highest} {
+		t.Run(fmt.Sprint("whole at version ", clusterVersion), func(t *testing.T) {
+			s := startJunction(t, makeOverlapsFile(1, "t1-t2"), clusterVersion, nil)
+			s.commitKeys("t1", "line", "whole", 2)
+			s.RunFor(time.Second)
+			s.isolate(s.listNodes("abc")...)
+			s.RunFor(settleTime)
+			s.beginApply(makeThreeTileFile(2))
+			s.RunFor(3 * settleTime)
+			s.requireAgreedCount(2)
+		})
+	}
 	t.Run("part", func(t *testing.T) {
 		s := startJunction(t, makeOverlapsFile(1, "t1-t2"), version.Highest, useScarceBudgets)
 		s.cutOffFirstTile()

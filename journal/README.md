@@ -232,6 +232,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k145-concurrent-handovers](bugs/agreement/k145-concurrent-handovers.md): K145: two handovers at once delay their overlap's agreement
 - [k150-move-refuses-writes](bugs/agreement/k150-move-refuses-writes.md): K150: a planned move refuses writes to a border with many unlogged cells
 - [k152-busy-strip-keeps-others-open](bugs/agreement/k152-busy-strip-keeps-others-open.md): K152: one busy strip kept a tile's other strips open
+- [k239-successor-lacks-proof-of-border](bugs/agreement/k239-successor-lacks-proof-of-border.md): K239: a border that got a third tile after a failover waited for an absent tile
 - [k264-age-starts-again](bugs/agreement/k264-age-starts-again.md): K264: a value's age started again, and it stayed fresh and agreed
 - [k266-unfinalized-read-holds-part](bugs/agreement/k266-unfinalized-read-holds-part.md): K266: before the finalization, an agreed read of a wide strip held a part of a request
 - [k284-future-observation](bugs/agreement/k284-future-observation.md): K284: one reading from the future blocked its key
@@ -527,6 +528,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k45-cut-link-and-restart](bugs/quorums/k45-cut-link-and-restart.md): K45: a cut link and a restart stopped a tile
 - [k462-unverified-state-voter](bugs/quorums/k462-unverified-state-voter.md): K462: a voter that was never verified is no witness
 - [k492-move-to-temporary-replica-is-undone](bugs/quorums/k492-move-to-temporary-replica-is-undone.md): K492: a move to a tile's temporary replica is undone
+- [k550-handover-delays-exclusion](bugs/quorums/k550-handover-delays-exclusion.md): K550: a temporary owner's handover waited for its failed partner
 - [k560-accepted-loss-reuses-versions](bugs/quorums/k560-accepted-loss-reuses-versions.md): K560: an overlap's versions repeated after `accept-data-loss`
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller
 - [k64-two-voters-on-one-machine](bugs/quorums/k64-two-voters-on-one-machine.md): K64: two voters on one machine
@@ -552,6 +554,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k167-owner-replaces-excluded-log](bugs/restored-directories/k167-owner-replaces-excluded-log.md): K167: an owner that ran on through a restore replaced the log of a replica that it had excluded
 - [k174-discarded-owner-refills-voter](bugs/restored-directories/k174-discarded-owner-refills-voter.md): K174: an owner that ran on through a restore refills an emptied voter
 - [k179-split-request](bugs/restored-directories/k179-split-request.md): K179: directories from different times restored a part of a request
+- [k211-copy-with-an-unsynced-epoch](bugs/restored-directories/k211-copy-with-an-unsynced-epoch.md): K211: an old copy of the same history counted as another
 - [k228-wiped-site-taken-for-restore](bugs/restored-directories/k228-wiped-site-taken-for-restore.md): K228: a wiped site passed for a restored backup
 - [k250-convert-accepts-two-stops](bugs/restored-directories/k250-convert-accepts-two-stops.md): `snapshot convert` accepted directories of two stops, and a clone's (K250)
 - [k252-earlier-cluster-serves](bugs/restored-directories/k252-earlier-cluster-serves.md): K252: old machines acknowledged writes after a snapshot restore

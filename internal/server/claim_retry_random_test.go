@@ -5,7 +5,7 @@ package server
 //   - A called tile, producer and sequence commit at most once, together with the new IDs that docs/develop/api.md permits for them.
 //   - The age of an expiry never exceeds that of a request that has committed under the refused ID.
 //
-// The workload omits the triggers of K255 and K346, for which the invariant is known to fail. seedOfK429 is expected to fail.
+// The workload omits the triggers of K255 and K346, for which the invariant is known to fail.
 
 import (
 	"errors"
@@ -34,7 +34,6 @@ var (
 const (
 	retryTileNames = "abcd"
 	retryStepCount = 24
-	seedOfK429     = 4
 )
 
 // retryLayout has one letter for each added tile, and for each member of the strip "block". fieldKind is as in blockDefinition.
@@ -91,18 +90,6 @@ type retryRun struct {
 	requests  []*retryRequest
 	// finalizedAt is in the future until the finalization.
 	finalizedAt time.Time
-	// isK429Pending requires one second commit, by the called tile, of a claim that another tile has committed.
-	isK429Pending bool
-}
-
-// expectK429 makes the run an expected failure. It fails once the open bug no longer shows.
-func (r *retryRun) expectK429() {
-	r.isK429Pending = true
-	r.t.Cleanup(func() {
-		if r.isK429Pending {
-			r.t.Error("K429 did not show: remove this expected failure, and its line in the known issues")
-		}
-	})
 }
 
 func (r *retryRun) chooseTile(names string) string { return string(names[r.random.IntN(len(names))]) }
@@ -198,11 +185,7 @@ func (r *retryRun) deliverRequest(request *retryRequest) (advice uint64, permits
 		actual, expected := response.Results[0].Version, request.version
 		hasOtherOrigin := actual.GetOrigin() != "" && expected.GetOrigin() != "" && actual.Origin != expected.Origin
 		if expected != nil && (!request.hasCommitted || hasOtherOrigin || actual.GetTimestamp() != expected.Timestamp) {
-			if !r.isK429Pending || !hasOtherOrigin || actual.Origin != request.message.Tile {
-				r.t.Fatalf("the operation has committed twice:\n%s", strings.Join(request.history, "\n"))
-			}
-			r.isK429Pending = false
-			r.t.Logf("expected failure, K429:\n%s", strings.Join(request.history, "\n"))
+			r.t.Fatalf("the operation has committed twice:\n%s", strings.Join(request.history, "\n"))
 		}
 		request.version, request.hasCommitted = actual, true
 	}
@@ -272,9 +255,6 @@ func TestRandomRetriesCommitAtMostOnce(t *testing.T) {
 				})
 				if startsAtVersion6 {
 					r.finalizedAt = time.Now().Add(time.Hour)
-				}
-				if seed == seedOfK429 {
-					r.expectK429()
 				}
 				r.applyLayout(retryLayout{retryTileNames, retryTileNames, "exclusive"})
 				for range retryStepCount {

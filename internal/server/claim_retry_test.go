@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -42,9 +41,6 @@ func TestRetryCommitsOnceAcrossAChangeOfTheDecidingTile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			memnet.RunOnFakeClock(t, func(t *testing.T) {
 				r := startRetryRun(t, 1, func(*node.Config) {})
-				if strings.HasPrefix(name, "K429") {
-					r.expectK429()
-				}
 				r.startProducer("c", 0, test.clockLead)
 				for _, step := range test.steps {
 					if step == claim {

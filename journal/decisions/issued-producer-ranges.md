@@ -10,7 +10,7 @@ after an upgrade, and that of the recreating node. The third bound, a report at 
 | Log | Its floor comes from |
 |---|---|
 | The first tile of a name | 0: it admits the stamps of clocks |
-| A successor | the lineage, which the removal raises by one range |
+| A successor | the lineage: [a range that no tile has had](../bugs/claims/k429-added-tile-admits-forwarded-stamp.md) |
 | Any tile that is added after a generation of stored format 2 or 3 | the lineage: range 1 |
 | A recreated log | its placement, which the controller raises by one range on request, before the log exists |
 

@@ -92,3 +92,24 @@ func simulateDuplicateOfExpiredWrite(t *testing.T, hasTrigger bool) string {
 	c.applyFile(addClaimField(makeFile(5, junctionGroups, entries...), true))
 	return c.describeRetry(producer)
 }
+
+// simulateRetryAtRecreatedTile forwards a claim of t3 to t1, whose name is reused, and recreates the log of t3. The field then becomes
+// an ordinary one. The trigger is the recreation, which gives t3 the range of issue times that t1 has.
+func simulateRetryAtRecreatedTile(t *testing.T, hasTrigger bool) string {
+	c := startClusterFrom(t, sim.NewOptions(1), makeFile(1, junctionGroups, "t1@a", "t2@d", "t3@g"))
+	c.applyFile(makeFile(2, junctionGroups, "t2@d", "t3@g"))
+	c.applyFile(addClaimField(makeFile(3, junctionGroups, junctionEntries...), true))
+	producer := fmt.Sprintf("@%d:gateway", topology.ComputeIssueTimeLimit(0)+uint64((c.Now()-sim.ConvertTimestamp(0)).Milliseconds()))
+	c.requireNoError(c.tryClaim("t3", producer))
+	if hasTrigger {
+		for _, n := range c.listNodes("ghi") {
+			n.Machine.Wipe()
+		}
+		c.Options.Configure = func(config *node.Config) { config.RecreateLostLogs = true }
+		c.StartAll()
+		c.RunFor(5 * settleTime)
+	}
+	c.applyFile(makeFile(4, junctionGroups, junctionEntries...))
+	c.applyFile(addClaimField(makeFile(5, junctionGroups, junctionEntries...), false))
+	return c.describeRetry(producer)
+}

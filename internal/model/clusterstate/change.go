@@ -177,6 +177,7 @@ func PrepareComparedChange(state *State, comparison *indexed.Comparison, permiss
 		KeepsClaimHolders:  state.ClusterVersion.Supports(version.ClaimHolders),
 		KeepsTTLStarts:     state.ClusterVersion.Supports(version.TTLStarts),
 		FollowsAbandonment: state.Losses.AbandonmentRevision > state.ClaimsReset.Revision,
+		MaxRecreationFloor: state.findMaxRecreationFloor(),
 	}
 	next, departure, err := previous.DeriveSuccessor(comparison.Next, succession)
 	if err != nil {

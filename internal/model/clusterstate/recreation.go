@@ -31,6 +31,13 @@ func readRecreation(d *codec.Decoder, p *Placement) {
 	p.Recreation = Recreation{Token: d.ReadFixed(), IssueTimeFloor: d.ReadVarint()}
 }
 
+func (s *State) findMaxRecreationFloor() (floor uint64) {
+	for placement := range s.Placements.Values() {
+		floor = max(floor, placement.Recreation.IssueTimeFloor)
+	}
+	return floor
+}
+
 // RetireRecreation follows ApplyChange, which has removed the tile with tileName and placement. The document's lineage
 // does not know of recreations, so this puts the range of the tile's successor above that of its latest log.
 func (s *State) RetireRecreation(tileName string, placement *Placement) {

@@ -99,7 +99,7 @@ func (s *State) DeriveRestoredLineage(target *topology.Topology, sourceState *St
 	sourceOffset := sourceState.Document.OwnerEpochOffset + sourceState.GetOwnerEpochLimit()
 	succession := topology.Succession{
 		Revision: s.Document.Revision + 1, OwnerEpochOffset: max(ownOffset, sourceOffset+skip), Time: uint64(max(now.UnixMilli(), 1)),
-		KeepsTTLStarts: s.ClusterVersion.Supports(version.TTLStarts),
+		KeepsTTLStarts: s.ClusterVersion.Supports(version.TTLStarts), MaxRecreationFloor: sourceState.findMaxRecreationFloor(),
 	}
 	revisionOffset := max(target.Lineage.RevisionOffset, source.Lineage.RevisionOffset+sourceState.Document.Revision) + skip
 	lineage := target.DeriveRestoredLineage(source, memberships, succession, revisionOffset)

@@ -13,6 +13,9 @@ import (
 //	0 ... clocks ... MaxClockIssueTime ... | range 1: the second log | range 2: the third log | ...
 //
 // A range is named by its floor, which is the limit of the one before. The tile's refusal gives a client an issue time above it.
+//
+// A forwarded claim has an issue time in the range of its deciding tile. A tile that is added under a used name therefore gets a range
+// that no log of any tile has had.
 
 const (
 	// MaxClockIssueTime is the highest issue time that a producer can take from its clock. It is in the year 33658.
@@ -52,7 +55,8 @@ func computeIssueTimeOffset(floor uint64) uint64 {
 }
 
 // deriveReuseTimes returns the Lineage.ReuseTimes of next. If hasUnknownRemovals, any name may have been used.
-func (t *Topology) deriveReuseTimes(next *Topology, hasUnknownRemovals bool) map[cell.TileID]uint64 {
+// maxRecreationFloor is that of the Succession.
+func (t *Topology) deriveReuseTimes(next *Topology, hasUnknownRemovals bool, maxRecreationFloor uint64) map[cell.TileID]uint64 {
 	floors := map[cell.TileID]uint64{}
 	maps.Copy(floors, t.Lineage.ReuseTimes)
 	for name := range t.RoutesByTile {
@@ -60,12 +64,28 @@ func (t *Topology) deriveReuseTimes(next *Topology, hasUnknownRemovals bool) map
 			floors[id] = ComputeIssueTimeLimit(floors[id])
 		}
 	}
+	unusedFloor := max(t.findUnusedFloor(), ComputeIssueTimeLimit(maxRecreationFloor))
 	for name := range next.RoutesByTile {
 		id := NewTileID(name)
-		if floor, wasRemoved := floors[id]; t.RoutesByTile[name] == nil && (wasRemoved || hasUnknownRemovals) {
-			// An earlier release has left no entry, or one inside the range of the clocks.
-			floors[id] = max(floor, ComputeIssueTimeLimit(0))
+		switch _, wasRemoved := floors[id]; {
+		case t.RoutesByTile[name] != nil:
+		case wasRemoved:
+			floors[id] = unusedFloor
+		case hasUnknownRemovals:
+			floors[id] = ComputeIssueTimeLimit(0) // The releases that left no entry had no claims.
 		}
 	}
 	return floors
+}
+
+// findUnusedFloor returns a bound of the issue times that the tiles of the lineage have admitted, apart from their recreated logs.
+func (t *Topology) findUnusedFloor() (unusedFloor uint64) {
+	// The entry of a removed tile is above its last range.
+	for _, floor := range t.Lineage.ReuseTimes {
+		unusedFloor = max(unusedFloor, floor)
+	}
+	for name := range t.RoutesByTile {
+		unusedFloor = max(unusedFloor, ComputeIssueTimeLimit(t.Lineage.ReuseTimes[NewTileID(name)]))
+	}
+	return unusedFloor
 }

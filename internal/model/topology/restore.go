@@ -125,7 +125,7 @@ func (t *Topology) DeriveRestoredLineage(source *Topology, memberships RestoreMe
 	restoreDeciders(source, memberships, &lineage)
 	// The receipts of the source's producers refer to the rest.
 	lineage.RemovedOrigins = source.Lineage.RemovedOrigins
-	lineage.ReuseTimes = source.deriveReuseTimes(t, source.Lineage.UnknownRemovals != nil)
+	lineage.ReuseTimes = source.deriveReuseTimes(t, source.Lineage.UnknownRemovals != nil, succession.MaxRecreationFloor)
 	// A start of the target says nothing about the age of the source's values, and would keep them fresh beyond their TTL.
 	// A TTL that the source lacked counts from the restore, as it would from an apply.
 	lineage.TTLStarts = source.deriveTTLStarts(t, succession)

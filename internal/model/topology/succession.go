@@ -17,6 +17,8 @@ type Succession struct {
 	OwnerEpochOffset uint64
 	// Time is the wall clock in Unix milliseconds.
 	Time uint64
+	// MaxRecreationFloor is the highest floor of issue times that the recreated log of a present tile has, or 0.
+	MaxRecreationFloor uint64
 	// MayLoseClaims reports that the generation may go on without a complete Departure.
 	MayLoseClaims bool
 	// FollowsAbandonment reports that a generation has gone on without a lost tile since the claims were last reset.
@@ -75,7 +77,7 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 		Format3Names: t.Lineage.deriveFormat3Names(), ChangeHistory: t.deriveChangeHistory(next.File), UnknownRemovals: t.Lineage.deriveUnknownRemovals(succession),
 	}
 	t.inheritIgnoredLineage(&lineage)
-	lineage.ReuseTimes = t.deriveReuseTimes(next, lineage.UnknownRemovals != nil)
+	lineage.ReuseTimes = t.deriveReuseTimes(next, lineage.UnknownRemovals != nil, succession.MaxRecreationFloor)
 	for name := range next.RoutesByTile {
 		inheritEntry(lineage.Tiles, t.Lineage.Tiles, NewTileID(name), t.RoutesByTile[name] != nil, succession.Revision)
 	}

@@ -44,23 +44,24 @@ func TestRetryCommitsOnceAcrossAChangeOfTheDecidingTile(t *testing.T) {
 				r.startProducer("c", 0, test.clockLead)
 				for _, step := range test.steps {
 					if step == claim {
-						r.commitClaim("c")
+						r.commitClaim()
 					} else if r.applyLayout(step); r.layout != step {
 						t.Fatalf("the layout is %+v, expected %+v", r.layout, step)
 					}
 				}
 				time.Sleep(time.Second)
 				r.deliverRequest(r.requests[len(r.requests)-1])
-				r.commitClaim("c")
+				r.commitClaim()
 			})
 		})
 	}
 }
 
-func (r *retryRun) commitClaim(tile string) {
+// commitClaim calls tile c.
+func (r *retryRun) commitClaim() {
 	time.Sleep(3 * time.Second)
 	operation := &retryOperation{}
-	if r.sendNewRequest(tile, operation, 4); operation.version == nil {
+	if r.sendNewRequest("c", operation, 4); operation.version == nil {
 		r.t.Fatalf("the claim has not committed: %q", operation.history)
 	}
 }
@@ -95,6 +96,37 @@ func TestStampOfADecidingTileRefusesNoOrdinaryWriteOfAGoClient(t *testing.T) {
 			requireNoError(t, <-failures)
 		}
 	})
+}
+
+// K480. The bound of the removed log covers neither a stamp that is far ahead, nor one that comes after its window.
+func TestDuplicateOfAnExpiredWriteIsNotForwardedAsAClaim(t *testing.T) {
+	for name, test := range map[string]struct{ clockLead, delay time.Duration }{
+		"stamp ahead": {15 * time.Minute, 0}, "after the window": {0, 2 * addedTileRetention},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				r := startRetryRun(t, 1, func(config *node.Config) { config.ProducerRetention = addedTileRetention })
+				for _, layout := range []retryLayout{{"ac", "", ""}, {"a", "", ""}, {"ac", "ac", "ordinary"}} {
+					r.applyLayout(layout)
+				}
+				time.Sleep(test.delay)
+				r.startProducer("c", 0, test.clockLead)
+				expired := r.producers["c"]
+				r.commitClaim()
+				if len(r.requests) != 2 {
+					t.Fatalf("the write took %d requests, expected an expiry and a renewal", len(r.requests))
+				}
+				requireNoError(t, connectStore(t, r.west).MoveTile(t.Context(), "c", "n2", nil))
+				r.applyLayout(retryLayout{"ac", "ac", ""})
+				r.applyLayout(retryLayout{"ac", "ac", "exclusive"})
+				r.deliverRequest(r.requests[0])
+				r.producers["c"] = expired
+				if r.commitClaim(); r.producers["c"] != expired {
+					t.Error("the next sequence of the expired ID needed a new ID, expected it to be forwarded")
+				}
+			})
+		})
+	}
 }
 
 // writeAsOrdinaryProducers adds count entries to the called tile's own table.

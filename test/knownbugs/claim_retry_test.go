@@ -74,25 +74,6 @@ func simulateRetryAtAddedTile(t *testing.T, hasTrigger bool) string {
 	return c.describeRetry(producer)
 }
 
-// simulateDuplicateOfExpiredWrite lets the added tile t3 expire a write of an ordinary field, with an age that permits a new ID. The field
-// then becomes exclusive, and a duplicate of that attempt arrives. The trigger is that the tile's retry window has ended by then.
-func simulateDuplicateOfExpiredWrite(t *testing.T, hasTrigger bool) string {
-	entries := []string{"t1@a", "t2@d", "t3@g", "t2-t3"}
-	c := startClusterFrom(t, sim.NewOptions(1), makeFile(1, junctionGroups, entries...))
-	c.applyFile(makeFile(2, junctionGroups, "t1@a", "t2@d"))
-	c.applyFile(addClaimField(makeFile(3, junctionGroups, entries...), false))
-	if hasTrigger {
-		c.RunFor(11 * time.Minute)
-	}
-	producer := fmt.Sprintf("@%d:gateway", (c.Now() - sim.ConvertTimestamp(0)).Milliseconds())
-	if refusal, _ := errors.AsType[*node.Error](c.tryClaim("t3", producer)); refusal == nil || refusal.Expiry.AgeMs == 0 {
-		return ""
-	}
-	c.applyFile(makeFile(4, junctionGroups, entries...))
-	c.applyFile(addClaimField(makeFile(5, junctionGroups, entries...), true))
-	return c.describeRetry(producer)
-}
-
 // simulateRetryAtRecreatedTile forwards a claim of t3 to t1, whose name is reused, and recreates the log of t3. The field then becomes
 // an ordinary one. The trigger is the recreation, which gives t3 the range of issue times that t1 has.
 func simulateRetryAtRecreatedTile(t *testing.T, hasTrigger bool) string {

@@ -35,7 +35,6 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"added_ttl":                   withControl(simulateAddedTTL),
 	"retry_at_added_tile":         withControl(simulateRetryAtAddedTile),
 	"retry_at_recreated_tile":     withControl(simulateRetryAtRecreatedTile),
-	"duplicate_of_expired_write":  withControl(simulateDuplicateOfExpiredWrite),
 	"large_write_to_silent_node":  simulateLargeWriteToSilentNode,
 }
 

@@ -187,7 +187,7 @@ func (t *Table) BeginForgetting(now time.Duration, wallClock uint64) *stored.Rec
 			forget(p)
 		}
 	}
-	for _, queue := range [...]*list.List{&t.undated, &t.routes} {
+	for _, queue := range [...]*list.List{&t.undated, &t.routes, &t.refusals} {
 		for p := getOldest(queue); p != nil; p = getOldest(queue) {
 			isFew := queue.Len() <= min(fewUndatedCount, maxCount)
 			if idleTime := now - p.usedAt; idleTime < retention || isFew && idleTime < undatedRetentionFactor*retention {

@@ -17,6 +17,10 @@ const RoutePrefix = "claim routes "
 // no room. Its highest sequence is at least the GetClockTime of each.
 const SharedRoutePrefix = RoutePrefix + "shared "
 
+// RefusalPrefix begins the name of a pseudo-producer whose highest sequence is the last that the tile has refused of an ID at or below
+// its floor. These have limits of their own too, and do not count for HasRoutes.
+const RefusalPrefix = RoutePrefix + "refused "
+
 // sharedRouteRefreshInterval is by how much the last use of a shared route may follow its last receipt.
 const sharedRouteRefreshInterval = time.Second
 
@@ -29,7 +33,21 @@ func IsRouteName(name string) bool { return strings.HasPrefix(name, RoutePrefix)
 // HasIssueTime reports whether name has the form "@MILLISECONDS:NAME".
 func HasIssueTime(name string) bool { return parseIssueTime(name) != 0 }
 
-// HasRoutes reports whether the table has a name with RoutePrefix.
+// IsBelowFloor reports that the ID name has an issue time that only an earlier log can have admitted.
+func (t *Table) IsBelowFloor(name string) bool {
+	return HasIssueTime(name) && parseIssueTime(name) <= t.floor
+}
+
+// HasRefusal reports that the log has a refusal of the ID name at or above sequence.
+func (t *Table) HasRefusal(name string, sequence uint64) bool {
+	if t.floor == 0 {
+		return false
+	}
+	status, _, _ := t.Find(RefusalPrefix + name).Classify(sequence)
+	return status != StatusNew
+}
+
+// HasRoutes reports whether the table has the route of a claim.
 func (t *Table) HasRoutes() bool { return t.routes.Len()+t.sharedRoutes.Len() > 0 }
 
 // MustShareRoute reports that the table has no room for routeName, which would hold the routes of producerID.

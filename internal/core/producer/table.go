@@ -34,8 +34,8 @@ type Table struct {
 	limits                   Limits
 	byName                   map[string]*Producer
 	// dated and undated hold the producers with and without an issue time that are not being forgotten, least recently used first.
-	// routes holds those with RoutePrefix instead of undated, apart from those in sharedRoutes.
-	dated, undated, routes, sharedRoutes list.List
+	// routes holds those with RoutePrefix instead of undated, apart from those in sharedRoutes and refusals.
+	dated, undated, routes, sharedRoutes, refusals list.List
 	// watermark is committed. forgetting is the RecordForget that has not committed yet, or nil.
 	watermark  uint64
 	forgetting *forgetting
@@ -65,6 +65,8 @@ func (t *Table) getList(name string, issueTime uint64) *list.List {
 		return &t.dated
 	case strings.HasPrefix(name, SharedRoutePrefix):
 		return &t.sharedRoutes
+	case strings.HasPrefix(name, RefusalPrefix):
+		return &t.refusals
 	case IsRouteName(name):
 		return &t.routes
 	}
@@ -114,7 +116,7 @@ func (t *Table) Finish(pending *Pending, isCommitted bool) {
 // ListProducers includes those whose RecordForget may still be aborted.
 func (t *Table) ListProducers() []*Producer {
 	producers := make([]*Producer, 0, len(t.byName))
-	for _, queue := range []*list.List{&t.dated, &t.undated, &t.routes, &t.sharedRoutes} {
+	for _, queue := range []*list.List{&t.dated, &t.undated, &t.routes, &t.sharedRoutes, &t.refusals} {
 		for element := queue.Front(); element != nil; element = element.Next() {
 			producers = append(producers, element.Value.(*Producer))
 		}

@@ -178,7 +178,7 @@ func (t *ownedTile) recordClaimRoute(request *WriteRequest, strip *topology.Loca
 	}
 	isRerouted := status != producer.StatusNew && status != producer.StatusDropped && !claim.Route(logged.Digest).IsRecognizedOn(strip)
 	mayBeRerouted := slices.ContainsFunc(request.Writes, mayReuseName) || strip.TakeoverCount > 0 && !producer.HasIssueTime(request.Producer)
-	if isRerouted || isUncertain && mayBeRerouted {
+	if isRerouted || isUncertain && mayBeRerouted || lacksRoute && t.producers.HasRefusal(request.Producer, request.Sequence) {
 		refusal := newReroutedError(request)
 		if isRerouted && strip.TakeoverCount > 0 {
 			// A client whose attempts were all refused during the departure may send the claim again under a new ID.

@@ -63,7 +63,12 @@ func (t *ownedTile) write(request *WriteRequest) {
 		t.appendWrite(request)
 		return
 	}
-	if t.host.counters.RefusedRequestCount++; err.Code != CodeFailedPrecondition {
+	t.host.counters.RefusedRequestCount++
+	if t.needsLoggedRefusal(request, err) {
+		t.logAndRefuseSequence(request, err)
+		return
+	}
+	if err.Code != CodeFailedPrecondition {
 		request.Done("", err)
 		return
 	}

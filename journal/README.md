@@ -278,7 +278,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k426-retry-passes-a-takeover](bugs/claims/k426-retry-passes-a-takeover.md): K426, K428, K481: a retry passed the bound of a takeover
 - [k427-expiry-age-spans-takeover](bugs/claims/k427-expiry-age-spans-takeover.md): K427: after a takeover, the age of an expiry permitted a new ID for a committed claim
 - [k429-added-tile-admits-forwarded-stamp](bugs/claims/k429-added-tile-admits-forwarded-stamp.md): K429: a tile that was added again commits a claim that its predecessor had forwarded
-- [k480-duplicate-of-expired-write](bugs/claims/k480-duplicate-of-expired-write.md): K480: the duplicate of an expired write commits as a forwarded claim
+- [k480-duplicate-of-expired-write](bugs/claims/k480-duplicate-of-expired-write.md): K480: the duplicate of an expired write committed as a forwarded claim
 - [k482-forgotten-producer-with-routes](bugs/claims/k482-forgotten-producer-with-routes.md): K482, K483: a claim committed twice after the called tile had forgotten producers
 - [k484-shared-route-returns](bugs/claims/k484-shared-route-returns.md): K484: the duplicate of an expired write committed once its shared route was present again
 - [k485-expiry-splits-ordinary-writes](bugs/claims/k485-expiry-splits-ordinary-writes.md): K485: a TypeScript client's ordinary write replaced its later, acknowledged one

@@ -119,8 +119,8 @@ spec:
             - {name: run, mountPath: /run/sheaf}
             - {name: config, mountPath: /etc/sheaf/config, readOnly: true}
             - {name: credentials, mountPath: /etc/sheaf/credentials, readOnly: true}
-        # The Secret has the keys of all nodes, so only this container mounts it, and passes on those of its pod. It listens on no port.
-        # A subPath would not follow the updates of a rotation.
+        # All pods mount one Secret, so a node's own keys are on its volume. publish.sh writes them through this container, which joins
+        # them with the Secret's files. It listens on no port.
         - name: credentials
           image: sheafstore:0.7.0
           command:
@@ -130,18 +130,18 @@ spec:
               trap "exit 0" TERM
               cd "$SHEAF_CREDENTIALS"
               mkdir -p "nodes/$POD_NAME"
-              copy_file() { cat "$SECRET_DIRECTORY/$1" > .next && mv -f .next "$2"; }
+              copy_file() { cat "$1" > .next && mv -f .next "$2"; }
               copy_files() {
                 for name in tls.key tls.crt peer.key peer.crt; do
-                  copy_file "$POD_NAME.$name" "nodes/$POD_NAME/$name" || return
+                  copy_file "$KEY_DIRECTORY/$name" "nodes/$POD_NAME/$name" || return
                 done
                 # The node waits for the last.
                 for name in cluster.key read.sha256 write.sha256 admin.sha256 ca.crt; do
-                  copy_file "$name" "$name" || return
+                  copy_file "$SECRET_DIRECTORY/$name" "$name" || return
                 done
               }
               while true; do
-                copy_files || echo "the Secret lacks a file of $POD_NAME; run publish.sh"
+                copy_files || echo "$POD_NAME lacks a file of its credentials; run publish.sh"
                 sleep 1
               done
           env:
@@ -150,11 +150,13 @@ spec:
                 fieldRef: {fieldPath: metadata.name}
             - {name: SHEAF_CREDENTIALS, value: /etc/sheaf/credentials}
             - {name: SECRET_DIRECTORY, value: /etc/sheaf/secret}
+            - {name: KEY_DIRECTORY, value: /var/lib/sheaf/keys}
           resources:
             requests: {cpu: 20m, memory: 32Mi}
             limits: {memory: 32Mi}
           securityContext: *restricted
           volumeMounts:
+            - {name: data, mountPath: /var/lib/sheaf}
             - {name: credentials, mountPath: /etc/sheaf/credentials}
             - {name: secret, mountPath: /etc/sheaf/secret, readOnly: true}
       volumes:
@@ -164,7 +166,7 @@ spec:
         - name: config
           configMap: {name: sheaf}
         - name: secret
-          secret: {secretName: sheaf, defaultMode: 0440}
+          secret: {secretName: sheaf-shared, defaultMode: 0440}
   volumeClaimTemplates:
     - metadata:
         name: data

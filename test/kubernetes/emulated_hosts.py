@@ -1,4 +1,4 @@
-"""Imitates the kubelets, the pod network and the DNS of a cluster whose control plane is real."""
+"""Imitates the kubelets with their exec, the pod network and the DNS of a cluster whose control plane is real."""
 
 import base64
 import http.client
@@ -140,6 +140,10 @@ class EmulatedPod:
         with open(self.hosts.directory / f"{self.name}.log", "ab") as log:
             arguments = [*self.prefix.split(), "unshare", "--mount", "sh", "-ec", script, "sh", *container["command"]]
             self.processes[container["name"]] = subprocess.Popen(arguments, env=self.list_environment(container), stdout=log, stderr=log)
+        environment = " ".join(f"{name}={value}" for name, value in self.list_environment(container).items())
+        (self.hosts.directory / f"exec-{self.name}-{container['name']}").write_text(
+            f"exec env -i {environment} nsenter --target {self.processes[container['name']].pid} --mount --root --wd "
+            f"--setuid {context['runAsUser']} --setgid {context['runAsGroup']} \"$@\"")
         self.hosts.name_server.addresses[f"{self.name}.sheaf.default.svc"] = self.address
 
     def run_probe(self, name: str) -> bool:
@@ -184,6 +188,11 @@ class EmulatedHosts:
 
     def __init__(self, directory: Path, executable: str) -> None:
         self.directory, self.executable = directory, shutil.copy(executable, directory / "sheaf")
+        # This kubectl imitates 'exec --stdin POD --container NAME -- COMMAND', which needs a kubelet.
+        (directory / "kubectl").write_text(f"""#!/bin/sh
+            [ "$1" = exec ] || exec {shutil.which("kubectl")} "$@"
+            script={directory}/exec-$3-$5; shift 6; exec sh "$script" "$@"\n""")
+        (directory / "kubectl").chmod(0o755)
         (directory / "resolv.conf").write_text(f"nameserver {BRIDGE_ADDRESS}\n")
         run_shell(f"""mount --bind {directory}/resolv.conf /etc/resolv.conf; ip link set lo up
             ip link add bridge0 address 02:00:00:00:00:01 type bridge; ip address add {BRIDGE_ADDRESS}/24 dev bridge0; ip link set bridge0 up""")

@@ -95,16 +95,10 @@ func readFiles(directory string) map[string]string {
 
 func TestNodeGetsOnlyItsOwnKeysAndTheirUpdates(t *testing.T) {
 	pod := readPod(t)
-	for _, volume := range pod.Volumes {
-		for _, mount := range pod.Containers[0].VolumeMounts {
-			if mount.Name == volume.Name && volume.Secret != nil {
-				t.Fatalf("the node's container mounts the Secret %q", volume.Secret.SecretName)
-			}
-		}
-	}
-	secretDirectory, credentialsDirectory, script := t.TempDir(), t.TempDir(), pod.Containers[1].Command
+	secretDirectory, keyDirectory, credentialsDirectory, script := t.TempDir(), t.TempDir(), t.TempDir(), pod.Containers[1].Command
 	sidecar := exec.Command(script[0], script[1:]...)
-	sidecar.Env = append(os.Environ(), "POD_NAME=sheaf-1", "SHEAF_CREDENTIALS="+credentialsDirectory, "SECRET_DIRECTORY="+secretDirectory)
+	sidecar.Env = append(os.Environ(), "POD_NAME=sheaf-1", "SHEAF_CREDENTIALS="+credentialsDirectory, "SECRET_DIRECTORY="+secretDirectory,
+		"KEY_DIRECTORY="+keyDirectory)
 	if err := sidecar.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -115,18 +109,17 @@ func TestNodeGetsOnlyItsOwnKeysAndTheirUpdates(t *testing.T) {
 		}
 	}()
 	for _, step := range []string{"created", "rotated"} {
-		expected, keys := map[string]string{}, []string{"ca.crt", "cluster.key", "read.sha256", "write.sha256", "admin.sha256"}
-		for _, key := range keys {
-			expected[key] = step + " " + key
-		}
-		for _, name := range []string{"tls.key", "tls.crt", "peer.key", "peer.crt"} {
-			keys, expected["nodes/sheaf-1/"+name] = append(keys, "sheaf-1."+name, "sheaf-10."+name), step+" sheaf-1."+name
-		}
-		for _, key := range keys {
-			if err := os.WriteFile(filepath.Join(secretDirectory, key), []byte(step+" "+key), 0o600); err != nil {
-				t.Fatal(err)
+		expected := map[string]string{}
+		writeFiles := func(directory, expectedPrefix string, names ...string) {
+			for _, name := range names {
+				expected[expectedPrefix+name] = step + " " + name
+				if err := os.WriteFile(filepath.Join(directory, name), []byte(step+" "+name), 0o600); err != nil {
+					t.Fatal(err)
+				}
 			}
 		}
+		writeFiles(secretDirectory, "", "ca.crt", "cluster.key", "read.sha256", "write.sha256", "admin.sha256")
+		writeFiles(keyDirectory, "nodes/sheaf-1/", "tls.key", "tls.crt", "peer.key", "peer.crt")
 		for deadline := time.Now().Add(time.Minute); !reflect.DeepEqual(readFiles(credentialsDirectory), expected); time.Sleep(20 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("the node has the files %v, expected %v", readFiles(credentialsDirectory), expected)

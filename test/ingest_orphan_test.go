@@ -47,7 +47,7 @@ func TestIngestDeletesOrphanedReadingsAtATileThatHoldsThem(t *testing.T) {
 			case !isRead || len(read.Keys) == 0 || read.Tile == holdingTile && !isRefusing.Load():
 				return next(ctx, request)
 			case read.Tile == holdingTile:
-				return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("injected failure"))
+				return nil, connect.NewWireError(connect.CodeInvalidArgument, errors.New("injected failure"))
 			}
 			return connect.NewResponse(new(sheafv1.ReadTileResponse)), nil
 		}

@@ -54,6 +54,8 @@ These are the slowest valid writes on a fake clock, with a commit latency of 30 
 At a commit latency of 5 ms and 2,000 writes/s, refusals added at most 110 ms to an outage of 500 ms.
 Isolating only the member that the refusal names would take a round for each such member, which is worse from 1% on. A real fix lets the node commit a merge without its refused members,
 and pass a refused predecessor. That changes the stored results and the meaning of `afterSequences`, and was not built.
+The client could predict a wrong type from its topology, and send that request as it sends one with a precondition, which no other names. That was not built either:
+it adds a lookup to every write, and misses the refusal that a right program meets, an outdated `observedAtMs`.
 
 ## Costs
 

@@ -12,6 +12,7 @@
 
 **What is left.** The window starts at 16 KiB and grows eightfold with each round trip, up to 4 MiB. At 100 ms, 100,000 values that were due together were 3.4 s late behind the proxy of `test/knownbugs`. Their strip is then unsettled.
 The idle latency is the least of an owner epoch, so a round trip that rises by 100 ms later still counts as a lack of bandwidth.
+Measuring it again with a small record was rejected by reasoning. On a link of low bandwidth, one that waits behind a client's request looks like a longer round trip, and the window then grows eightfold and fails writes, as in [K377](k377-stale-expiry-window.md).
 
 **Cost.** If a link loses its bandwidth during a burst, up to 4 MiB of expiries may be ahead of a client's write, in place of 256 KiB.
 

@@ -35,7 +35,7 @@ Both send the same bytes at the same times, so the node must refuse both or star
 |---|---|
 | Refuse it after 1.5 s | Built. A healthy node [refused a quarter of a bulk load](k345-bulk-load-is-refused.md) that 0971154d commits. |
 | Shrink the window, so that less waits in the node | Not built. The same write then waits in the client, and starts just as late. Each new stream also brings a whole window, and one over HTTP/1.1 has none. |
-| Refuse it only if its key was written meanwhile | Not built. A neighbour's write has only a wall-clock timestamp, and streams that share keys would refuse each other. |
+| Refuse it only if its key was written meanwhile | Not built. A neighbour's write has only a wall-clock timestamp, and streams that share keys would refuse each other. So would one stream's own writes of a key, unless each cell stored which stream wrote it. |
 
 A sender that gives up on a write must therefore cancel its stream, or use a `sequence` or a precondition.
 

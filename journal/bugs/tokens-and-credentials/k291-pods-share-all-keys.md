@@ -21,4 +21,5 @@ keep theirs during the rollout. The copy goes through the sidecar, because a nod
 **Cost.** A pod with a new volume waits for `publish.sh`, and so does one that was stopped during a rotation. The operator needs `pods/exec`. A snapshot of a volume holds that node's keys, but not the cluster key.
 The sidecar takes 32 MiB for each pod.
 
-**Tests.** `kubernetes_host_holds_all_keys.py` runs `publish.sh`, and `TestNodeGetsOnlyItsOwnKeysAndTheirUpdates` the sidecar's script. `rehearse.py` passed, with an imitation of `kubectl exec`; no real kubelet has run it.
+**Tests.** `kubernetes_host_holds_all_keys.py` runs `publish.sh`, and `TestNodeGetsOnlyItsOwnKeysAndTheirUpdates` the sidecar's script. `rehearse.py` passed, and so did a variant that replaced 0971154d's manifest under load, with no failed write.
+Both imitate `kubectl exec`; no real kubelet has run it.

@@ -30,22 +30,25 @@ func (g Group) Start(ctx context.Context, extraFlags ...string) error {
 	slots := make(chan struct{}, runtime.GOMAXPROCS(0))
 	for _, node := range g {
 		slots <- struct{}{}
-		tasks.Go(func() error {
-			releaseSlot := sync.OnceFunc(func() { <-slots })
-			defer releaseSlot()
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			node.operationMutex.Lock()
-			err := node.start(ctx, extraFlags)
-			node.operationMutex.Unlock()
-			if err != nil {
-				return err
-			}
-			return node.waitUntilListening(ctx, releaseSlot)
-		})
+		tasks.Go(func() error { return node.startInSlot(ctx, extraFlags, slots) })
 	}
 	return tasks.Wait()
+}
+
+// startInSlot returns once the node listens. It releases the caller's entry of slots as soon as the node has loaded or failed.
+func (n *Node) startInSlot(ctx context.Context, extraFlags []string, slots <-chan struct{}) error {
+	releaseSlot := sync.OnceFunc(func() { <-slots })
+	defer releaseSlot()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	n.operationMutex.Lock()
+	err := n.start(ctx, extraFlags)
+	n.operationMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return n.waitUntilListening(ctx, releaseSlot)
 }
 
 // WaitUntilReady waits until /readyz of each node has answered 200. It fails at once if one exits.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -192,20 +193,24 @@ func (m *machine) addStoredNodes(entries []topology.NodeSpec) []topology.NodeSpe
 // If none can, the cause is shared, such as missing credentials, and the command should fail.
 func (m *machine) startNodes(ctx context.Context) error {
 	nodes := m.nodes.Nodes()
-	var errs []error
-	var remaining Group
-	for _, node := range nodes {
-		if err := (Group{node}).Start(ctx); err != nil && ctx.Err() == nil {
-			errs = append(errs, err)
-		}
-		if !m.supervisor.logIfRetired(node) {
-			remaining = append(remaining, node)
-		}
+	errs := make([]error, len(nodes))
+	// One node loads at a time, which bounds the machine's memory. Their waits between loading and listening overlap.
+	slots := make(chan struct{}, 1)
+	var tasks sync.WaitGroup
+	for index, node := range nodes {
+		slots <- struct{}{}
+		tasks.Go(func() {
+			if err := node.startInSlot(ctx, nil, slots); ctx.Err() == nil {
+				errs[index] = err
+			}
+		})
 	}
+	tasks.Wait()
+	remaining := slices.DeleteFunc(nodes, m.supervisor.logIfRetired)
 	if len(remaining) == 0 {
 		return m.newNoNodeError()
 	}
-	if len(errs) == len(nodes) {
+	if !slices.Contains(errs, nil) {
 		return errors.Join(errs...)
 	}
 	m.supervisor.Supervise(ctx, remaining)

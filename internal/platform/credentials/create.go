@@ -36,6 +36,7 @@ type Subject struct {
 // Create writes whatever directory lacks for the given nodes, and returns the names of the nodes
 // that received a certificate. It never replaces a key or a token. It reissues a TLS certificate,
 // for the same key, when the node's host has changed. That keeps the earlier hosts, at which a cluster may still run.
+// It refuses to certify keys of another authority, which a rotation may have revoked after a theft.
 func Create(directory, clusterID string, subjects []Subject) (issuedNames []string, err error) {
 	if directory == "" {
 		return nil, errors.New("the output directory is empty, expected a path")
@@ -43,6 +44,12 @@ func Create(directory, clusterID string, subjects []Subject) (issuedNames []stri
 	issuer, err := ensureAuthority(directory, clusterID)
 	if err != nil {
 		return nil, fmt.Errorf("prepare the certificate authority: %w", err)
+	}
+	for _, subject := range subjects {
+		if nodeDirectory := getNodeDirectory(directory, subject.Name); hasKeysOfOtherAuthority(nodeDirectory, issuer.certificate) {
+			return nil, fmt.Errorf("the keys of node %q are of another authority, and may have been revoked; repeat 'sheaf credentials rotate switch' "+
+				"if a rotation is in progress, or else delete %s and repeat this command", subject.Name, nodeDirectory)
+		}
 	}
 	for role := access.RoleRead; role < access.RoleCount; role++ {
 		if err := ensureToken(directory, role); err != nil {
@@ -59,6 +66,12 @@ func Create(directory, clusterID string, subjects []Subject) (issuedNames []stri
 		}
 	}
 	return issuedNames, nil
+}
+
+// hasKeysOfOtherAuthority reports whether nodeDirectory has a TLS certificate that issuer has not signed.
+func hasKeysOfOtherAuthority(nodeDirectory string, issuer *x509.Certificate) bool {
+	certificates, err := readCertificates(filepath.Join(nodeDirectory, tlsCertificateFile))
+	return err == nil && certificates[0].CheckSignatureFrom(issuer) != nil
 }
 
 type authority struct {

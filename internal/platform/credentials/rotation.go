@@ -211,7 +211,7 @@ func (a *authority) replaceNodeKeys(nodeDirectory string, subject Subject) error
 	return err
 }
 
-// Finish drops the secrets that Switch has replaced.
+// Finish drops the secrets that Switch has replaced, and with the old authority the keys of removed nodes.
 func (r Rotation) Finish() error {
 	check := func(secret rotatedSecret, lists secretLists) error {
 		isInUse := secret.privateFile == "" || len(lists.others) > 0 || !isMissing(r.getPath(secret.privateFile))
@@ -226,6 +226,9 @@ func (r Rotation) Finish() error {
 	err := r.visitPendingSecrets(check, func(secret rotatedSecret, lists secretLists) error {
 		if secret.listFile != authorityCertificateFile {
 			return writeFile(r.getPath(secret.listFile), lists.next)
+		}
+		if err := r.deleteRevokedNodeKeys(); err != nil {
+			return err
 		}
 		foreign, err := encodeForeignCertificates(r.getPath(secret.listFile), r.ClusterID)
 		if err != nil {
@@ -252,6 +255,37 @@ func (r Rotation) checkNodesAreReissued() error {
 		if identity.readKeyPair(getNodeDirectory(r.Directory, subject.Name), subject.Name) != nil {
 			return fmt.Errorf("node %q has no certificate of the new authority; repeat 'sheaf credentials rotate switch'", subject.Name)
 		}
+	}
+	return nil
+}
+
+// deleteRevokedNodeKeys deletes the files that the old authority has issued to nodes other than Subjects, so that a node which is
+// added under such a name gets new keys.
+func (r Rotation) deleteRevokedNodeKeys() error {
+	authorities, err := readAuthorityCertificates(r.getPath(nextDirectory), r.ClusterID)
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(r.getPath(nodesDirectory))
+	if err != nil {
+		return err
+	}
+	isSubjectDirectory := map[string]bool{}
+	for _, subject := range r.Subjects {
+		isSubjectDirectory[getNodeDirectory(r.Directory, subject.Name)] = true
+	}
+	for _, entry := range entries {
+		nodeDirectory := filepath.Join(r.Directory, nodesDirectory, entry.Name())
+		if isSubjectDirectory[nodeDirectory] || !hasKeysOfOtherAuthority(nodeDirectory, authorities[0]) {
+			continue
+		}
+		// The TLS certificate is last, so that a repeat after a crash finds the rest.
+		for _, file := range []string{peerKeyFile, tlsKeyFile, peerCertificateFile, tlsCertificateFile} {
+			if err := os.RemoveAll(filepath.Join(nodeDirectory, file)); err != nil {
+				return err
+			}
+		}
+		_ = os.Remove(nodeDirectory) // It stays if it holds other files.
 	}
 	return nil
 }

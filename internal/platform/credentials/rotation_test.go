@@ -86,6 +86,34 @@ func TestRotationRefusesStepsOutOfOrder(t *testing.T) {
 	checkRefusal(rotation.Finish, `node "n1" has no certificate of the new authority`)
 }
 
+func TestNodeThatIsAddedAgainAfterRotationGetsNewKeys(t *testing.T) {
+	directory := createDirectory(t)
+	before := readFiles(t, directory)
+	rotation := Rotation{Directory: directory, ClusterID: testClusterID, Subjects: testSubjects[:1]}
+	requireNoError(t, rotation.Prepare(AllSecrets))
+	requireNoError(t, rotation.Switch())
+	if _, err := Create(directory, testClusterID, testSubjects); err == nil || !strings.Contains(err.Error(), `node "n1" are of another authority`) {
+		t.Errorf("Create returned %v after the switch, expected a refusal of the keys of n1", err)
+	}
+	pendingSubject := Subject{"n2", "10.0.0.3:8000"}
+	_, err := Create(directory, testClusterID, []Subject{pendingSubject})
+	requireNoError(t, err)
+	requireNoError(t, rotation.Finish())
+	if _, err := LoadNode(directory, testClusterID, pendingSubject.Name); err != nil {
+		t.Errorf("the files that the new authority has issued to a node outside the topology are unusable: %v", err)
+	}
+
+	_, err = Create(directory, testClusterID, testSubjects)
+	requireNoError(t, err)
+	loadParty(t, directory)
+	after := readFiles(t, directory)
+	for _, path := range []string{"nodes/n1/peer.key", "nodes/n1/tls.key"} {
+		if after[path] == before[path] {
+			t.Errorf("%s has its content from before the rotation, expected a new key", path)
+		}
+	}
+}
+
 func TestRotationGivesAnAdminTokenWithoutTheAuthorityKey(t *testing.T) {
 	directory := copySubset(t, createDirectory(t), "ca.crt", "cluster.key", "read.", "write.", "nodes/")
 	rotation := Rotation{Directory: directory, ClusterID: testClusterID, Subjects: testSubjects}

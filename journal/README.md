@@ -642,6 +642,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k476-status-overloads-large-nodes](bugs/status-and-commands/k476-status-overloads-large-nodes.md): K476: a status of nodes with thousands of tiles times out, and causes failovers
 - [k491-stop-approved-on-one-probe](bugs/status-and-commands/k491-stop-approved-on-one-probe.md): K491: a relay's stop was approved on one probe through a lossy one
 - [k506-dead-target-keeps-relay-required](bugs/status-and-commands/k506-dead-target-keeps-relay-required.md): K506: a dead node kept the relay of its calls required
+- [k570-machine-starts-nodes-serially](bugs/status-and-commands/k570-machine-starts-nodes-serially.md): `sheaf machine` added up its nodes' delays at a start (K570)
 - [machine-stop-during-failed-start](bugs/status-and-commands/machine-stop-during-failed-start.md): `sheaf machine` exited 1 if it was stopped while a node failed to start
 - [raw-control-characters](bugs/status-and-commands/raw-control-characters.md): K18: topology commands printed control characters raw
 - [silent-exit](bugs/status-and-commands/silent-exit.md): A node exited with no message
@@ -743,6 +744,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k413-multiplexed-read-outlasts-label](bugs/tokens-and-credentials/k413-multiplexed-read-outlasts-label.md): K413: a multiplexed read returned values from after its tile had left the token's scope
 - [k471-rotation-omits-added-node](bugs/tokens-and-credentials/k471-rotation-omits-added-node.md): K471: a rotation with an outdated topology file cut off a node
 - [k507-rotation-drops-host](bugs/tokens-and-credentials/k507-rotation-drops-host.md): K507: a rotation with an outdated topology file dropped a node's host
+- [k571-added-node-gets-revoked-keys](bugs/tokens-and-credentials/k571-added-node-gets-revoked-keys.md): A node that was added again got a stolen machine's keys (K571)
 
 ### topology-changes
 

@@ -67,6 +67,8 @@ type Ingester struct {
 	// backgroundReads, unless nil, has the results that loadOtherLines has not taken yet. hasWaitedForReads is set by its first call.
 	backgroundReads   <-chan stripRead
 	hasWaitedForReads bool
+	// startTime is that of New, and rereadTime that of the last background reads of all strips.
+	startTime, rereadTime time.Time
 
 	lateWrites *lateWrites
 }
@@ -95,7 +97,7 @@ type vehicle struct {
 func New(store *client.Client, options Options) *Ingester {
 	return &Ingester{
 		store: store, options: options, feeds: make([]feedState, len(options.Sources)), lateWrites: newLateWrites(options.computeCallTimeout()),
-		vehicles: map[string]*vehicle{}, loadedStrips: map[string]bool{}, deniedStrips: map[string]bool{},
+		vehicles: map[string]*vehicle{}, loadedStrips: map[string]bool{}, deniedStrips: map[string]bool{}, startTime: time.Now(), rereadTime: time.Now(),
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/gtfs"
 )
 
+// rereadInterval is the time between two reads of a loaded strip. The tile of the first may have lacked readings of an earlier run, as in a partition.
+const rereadInterval = 10 * time.Second
+
 // stripRead holds what earlier runs have left on a strip, or err.
 type stripRead struct {
 	strip string
@@ -26,7 +29,7 @@ type stripRead struct {
 func (i *Ingester) loadListedLines(ctx context.Context, listings []*listing) (firstError error) {
 	tilesByStrip := map[string]string{}
 	for _, l := range listings {
-		if l.err == nil {
+		if l.err == nil && !i.loadedStrips[l.observed.Strip] {
 			tilesByStrip[l.observed.Strip] = l.observed.Tile
 		}
 	}
@@ -43,9 +46,7 @@ func (i *Ingester) loadListedLines(ctx context.Context, listings []*listing) (fi
 // unavailable, so only the first round waits, for at most maxRoundDelay, and a failed read is repeated without an error.
 func (i *Ingester) loadOtherLines(ctx context.Context) {
 	if i.backgroundReads == nil {
-		tilesByStrip := i.network.ListLines()
-		maps.DeleteFunc(tilesByStrip, func(strip, _ string) bool { return i.deniedStrips[strip] })
-		i.backgroundReads = i.startReads(ctx, tilesByStrip)
+		i.backgroundReads = i.startReads(ctx, i.selectBackgroundReads())
 	}
 	delay := maxRoundDelay
 	if i.hasWaitedForReads {
@@ -66,9 +67,24 @@ func (i *Ingester) loadOtherLines(ctx context.Context) {
 	}
 }
 
-// startReads reads the strips that are not loaded yet, and closes the channel after the last result.
+// selectBackgroundReads returns a tile for each strip that is not loaded, and once in rereadInterval for the others too.
+func (i *Ingester) selectBackgroundReads() (tilesByStrip map[string]string) {
+	isRereadDue := time.Since(i.rereadTime) >= rereadInterval
+	tilesByStrip = i.network.ListLines()
+	maps.DeleteFunc(tilesByStrip, func(strip, _ string) bool { return i.deniedStrips[strip] || i.loadedStrips[strip] && !isRereadDue })
+	if isRereadDue {
+		i.rereadTime = time.Now()
+		for _, v := range i.vehicles {
+			if v.isListed && i.deniedStrips[v.latest.Strip] {
+				tilesByStrip[v.latest.Strip] = v.latest.Tile
+			}
+		}
+	}
+	return tilesByStrip
+}
+
+// startReads closes the channel after the last result.
 func (i *Ingester) startReads(ctx context.Context, tilesByStrip map[string]string) <-chan stripRead {
-	maps.DeleteFunc(tilesByStrip, func(strip, _ string) bool { return i.loadedStrips[strip] })
 	reads := make(chan stripRead, len(tilesByStrip))
 	go func() {
 		defer close(reads)
@@ -94,24 +110,40 @@ func (i *Ingester) applyRead(read stripRead) error {
 		i.deniedStrips[read.strip] = true
 		return nil
 	}
-	// A background read may precede this process's writes to a strip that loadListedLines has loaded since.
-	if read.err != nil || i.loadedStrips[read.strip] {
+	if read.err != nil {
 		return read.err
+	}
+	addReading := i.addStoredReading
+	if i.loadedStrips[read.strip] {
+		addReading = i.addMissedReading
 	}
 	i.loadedStrips[read.strip] = true
 	for _, stored := range read.cells {
-		i.addStoredReading(stored, stored.Deleted, stored.Version, stored.ObservedAtMs)
+		if stored.Field != generate.FieldPosition {
+			continue
+		}
+		if !stored.Deleted {
+			addReading(stored, stored.Version, stored.ObservedAtMs)
+		}
 		for _, other := range stored.Conflicts {
-			i.addStoredReading(stored, other.Deleted, other.Version, other.ObservedAtMs)
+			if !other.Deleted {
+				addReading(stored, other.Version, other.ObservedAtMs)
+			}
 		}
 	}
 	return nil
 }
 
-func (i *Ingester) addStoredReading(stored *sheafv1.Cell, isDeleted bool, version *sheafv1.Version, timeMs uint64) {
-	if isDeleted || stored.Field != generate.FieldPosition {
-		return
+// addMissedReading takes only an outdated reading from before this run. The read may precede this run's writes, and must not
+// make it delete those of another program that is running.
+func (i *Ingester) addMissedReading(stored *sheafv1.Cell, version *sheafv1.Version, timeMs uint64) {
+	isOfEarlierRun := version.GetTimestamp() <= uint64(i.startTime.Add(maxClockSkew).UnixMicro())
+	if v := i.vehicles[stored.Key]; v != nil && v.latest.Tile != "" && isOfEarlierRun && timeMs <= v.latest.timeMs {
+		v.holders[holder{version.GetOrigin(), stored.Strip}] = true
 	}
+}
+
+func (i *Ingester) addStoredReading(stored *sheafv1.Cell, version *sheafv1.Version, timeMs uint64) {
 	v := i.getVehicle(stored.Key)
 	v.holders[holder{version.GetOrigin(), stored.Strip}] = true
 	// A timestamp from the future would block the vehicle for good.

@@ -410,6 +410,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k415-reading-of-removed-tile](bugs/ingest/k415-reading-of-removed-tile.md): K415: `ingest` left a train for good at a removed station
 - [k540-orphan-deleted-at-one-tile](bugs/ingest/k540-orphan-deleted-at-one-tile.md): K540: `ingest` sought a removed tile's reading at one tile only
 - [k542-unavailable-tile-delays-others](bugs/ingest/k542-unavailable-tile-delays-others.md): K542: one unavailable tile delayed the trains of all others
+- [k543-reading-across-partition](bugs/ingest/k543-reading-across-partition.md): K543: after a restart in a partition, `ingest` left a train at its previous tile
 
 ### large-requests-and-slow-links
 

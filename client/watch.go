@@ -93,7 +93,7 @@ func (c *Client) WatchWithMaxAge(
 			err = w.receiveEvents(ctx, called, 0)
 		}
 		if errors.Is(err, errNoOwner) {
-			continue // The overlaps that are agreed stay so until they expire.
+			continue // The overlaps that are agreed stay so until they expire, or a strip is replaced.
 		}
 		if stopError := cmp.Or(w.getHandlerError(), c.checkContext(ctx)); stopError != nil {
 			return stopError
@@ -131,6 +131,8 @@ type watch struct {
 	handle       func(event *sheafv1.WatchEvent, getAge func() time.Duration) error
 	handlerError error
 	overlaps     map[subject]*watchedOverlap
+	// earlierOverlaps holds the overlaps whose last event is from an earlier stream.
+	earlierOverlaps map[subject]bool
 	// nextExpiry is no later than the expiry of any overlap, or zero if none has one. expiryTimer outlasts the streams.
 	nextExpiry  time.Time
 	expiryTimer *time.Timer
@@ -227,6 +229,7 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 	}
 
 	w.updateResumeDigests()
+	w.recordEarlierOverlaps()
 	// The request leaves only once it has a connection, and over HTTP/1.1 each stream opens its own.
 	var requestTime atomic.Pointer[time.Time]
 	recordRequestTime := func(httptrace.GotConnInfo) {

@@ -20,6 +20,9 @@ func (w *watch) deliverEvents(events []*sheafv1.WatchEvent, arrivalTime time.Tim
 			w.callHandler(event, w.getResponseAge)
 			continue
 		}
+		if delete(w.earlierOverlaps, getSubject(event)); event.Strip != "" && event.Snapshot {
+			w.withdrawEarlierOverlaps()
+		}
 		overlap, now, expiry := w.getOverlap(getSubject(event)), w.readClock(), arrivalTime.Add(w.silenceTimeout)
 		*overlap, w.hasEvents = watchedOverlap{tile: event.Tile, digest: event.Digest}, true
 		switch {
@@ -39,6 +42,29 @@ func (w *watch) deliverEvents(events []*sheafv1.WatchEvent, arrivalTime time.Tim
 	}
 	w.setExpiryTimer()
 	return w.handlerError
+}
+
+// recordEarlierOverlaps precedes each stream.
+func (w *watch) recordEarlierOverlaps() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.earlierOverlaps = map[subject]bool{}
+	for key, overlap := range w.overlaps {
+		if key.overlap != "" && !overlap.expiry.IsZero() {
+			w.earlierOverlaps[key] = true
+		}
+	}
+}
+
+// withdrawEarlierOverlaps precedes the snapshot of a strip, which may lack cells that their agreement covers. A node withdraws
+// only the overlaps of its own stream. The caller holds the mutex.
+func (w *watch) withdrawEarlierOverlaps() {
+	for _, key := range slices.SortedFunc(maps.Keys(w.earlierOverlaps), compareSubjects) {
+		if !w.overlaps[key].expiry.IsZero() {
+			w.reportUnsettled(key, sheafv1.UnsettledReason_UNSETTLED_REASON_BACKLOG)
+		}
+	}
+	clear(w.earlierOverlaps)
 }
 
 // findEarliestExpiry returns zero if no overlap is agreed. The caller holds the mutex.

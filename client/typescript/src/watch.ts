@@ -205,6 +205,7 @@ export class Watch {
     let hasOwner = false;
     let hasStarted = false;
     this.#districtReach.startStream();
+    const earlierOverlaps = [...this.#overlaps.values()].filter(({ overlap }) => overlap);
     try {
       const service = router.createAttempt(tile, url, { intervalMs: this.#heartbeatIntervalMs, serverTimeoutMs: this.#maxAgeMs, onRedirect: closeStream });
       const responses = service.watch(this.#createResumeRequest(), { signal: controller.signal, onHeader: (headers) => clock.recordHeaders(headers) })[Symbol.asyncIterator]();
@@ -237,6 +238,9 @@ export class Watch {
         lateSince = isLate ? Math.min(lateSince, readClockMs()) : Infinity;
         const expiryTime = readClockMs() + this.#silenceTimeoutMs;
         for (const event of events) {
+          if (event.strip && event.snapshot) {
+            yield* this.#withdrawOverlaps(earlierOverlaps.splice(0));
+          }
           const isAgreed = event.status === OverlapStatus.AGREED;
           const isStale = isAgreed && (clock.ageMs > this.#maxAgeMs || readClockMs() >= expiryTime);
           const isUnreachable = event.reason === UnsettledReason.NODE_UNREACHABLE;
@@ -293,6 +297,18 @@ export class Watch {
         yield this.#recordUnsettled(state, reason);
       } else {
         this.#nextExpiryTime = Math.min(this.#nextExpiryTime, state.expiryTime);
+      }
+    }
+  }
+
+  /**
+   * Unsettles those of states that are still the latest, and agreed. The snapshot of a strip may lack cells that their agreement
+   * covers, and a node withdraws only the overlaps of its own stream.
+   */
+  *#withdrawOverlaps(states: SubjectState[]): Generator<WatchEvent, void> {
+    for (const state of states) {
+      if (state.expiryTime !== Infinity && this.#overlaps.get(formatSubject(state)) === state) {
+        yield this.#recordUnsettled(state, UnsettledReason.BACKLOG);
       }
     }
   }

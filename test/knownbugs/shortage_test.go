@@ -17,6 +17,7 @@ func init() {
 	simulationsByName["repair_without_reserve"] = withControl(simulateRepairWithoutReserve)
 	simulationsByName["shedding_to_full_backups"] = withControl(simulateSheddingToFullBackups)
 	simulationsByName["return_of_slow_site"] = withControl(simulateReturnOfSlowSite)
+	simulationsByName["saturated_successor"] = withControl(simulateSaturatedSuccessor)
 	simulationsByName["slow_owner_at_version_6"] = withControl(simulateSlowOwnerAtVersion6)
 	simulationsByName["owner_with_whole_core"] = withControl(simulateOwnerWithWholeCore)
 }
@@ -74,6 +75,26 @@ func simulateSheddingToFullBackups(t *testing.T, hasTrigger bool) string {
 		return fmt.Sprintf("%d of %d writes to the tile of b failed or took over %v", lateCount, writeCount, maxLatency)
 	}
 	return ""
+}
+
+// simulateSaturatedSuccessor expects node b, which lags, to hand a tile to the idle c. The trigger is that the third site is down.
+func simulateSaturatedSuccessor(t *testing.T, hasTrigger bool) string {
+	const lag, step, maxDuration = 300 * time.Millisecond, 20 * time.Millisecond, 20 * time.Second
+	tiles := []string{"t0", "t1", "t2", "t3"}
+	c := startSites(t, 1, "abc def", "t0@b", "t1@b", "t2@b", "t3@b")
+	if hasTrigger {
+		c.crashNodes("ad")
+	}
+	c.RunFor(settleTime)
+	owner := c.GetNode("b")
+	owner.InputLag = lag
+	for endTime := c.Now() + maxDuration; c.Now() < endTime; c.RunFor(step) {
+		owner.Submit(func(machine *node.Node) { machine.ReportLag(lag) })
+		if slices.ContainsFunc(tiles, func(tile string) bool { return owner.GetOwnerEpoch(tile) == 0 }) {
+			return ""
+		}
+	}
+	return fmt.Sprintf("b has kept all tiles for %v with a lag of %v", maxDuration, lag)
 }
 
 // simulateSlowOwnerAtVersion6 has the trigger that the cluster is at version 6.

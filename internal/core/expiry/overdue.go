@@ -64,7 +64,11 @@ func (s *unprovedStrip) Pop() any {
 // computeOverdueTime takes the lead of this node's wall clock over the one that gave v its timestamp, in microseconds.
 func (t *Tracker) computeOverdueTime(v *heldValue, clockLead int64) uint64 {
 	field, writeTime := v.cell.Field, uint64(max(int64(v.timestamp)+clockLead, 0))
-	return max(writeTime, t.owner.GetTTLStart(field)) + uint64((field.TTL + maxDelay).Microseconds())
+	// A start in the future comes from a wrong clock, and may be later than any value that was written since the apply.
+	if ttlStart := t.owner.GetTTLStart(field); ttlStart <= t.clock.Wall+uint64(maxDelay.Microseconds()) {
+		writeTime = max(writeTime, ttlStart)
+	}
+	return writeTime + uint64((field.TTL + maxDelay).Microseconds())
 }
 
 func (t *Tracker) markUnproved(v *heldValue) { t.limitOverdueTime(v, t.computeOverdueTime(v, 0)) }

@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -31,6 +32,23 @@ type succession struct {
 // issue times up to floor, and during the retry window those without one.
 func ListRecreationRecords(floor uint64) []stored.Record {
 	return []stored.Record{{Type: stored.RecordForget, Watermark: floor}, {Type: stored.RecordProducersLost}}
+}
+
+// ListLossRecords returns the records with which a log that may lack receipts expires all issue times up to wallClock's. It keeps the
+// other producers, since it would admit them again as new ones.
+func (t *Table) ListLossRecords(wallClock uint64) []stored.Record {
+	watermark := max(t.watermark, topology.ConvertToIssueTime(t.floor, wallClock/1000))
+	var names []string
+	for element := t.dated.Front(); element != nil; element = element.Next() {
+		if p := element.Value.(*Producer); p.issueTime <= watermark {
+			names = append(names, p.name)
+		}
+	}
+	records := []stored.Record{{Type: stored.RecordForget, Watermark: watermark}}
+	for chunk := range slices.Chunk(names, maxForgetCount) {
+		records = append(records, stored.Record{Type: stored.RecordForget, Watermark: watermark, Forgotten: chunk})
+	}
+	return records
 }
 
 // SucceedRemovedTile refuses the producers of earlier logs, whose issue times are at most floor. The last of those logs ended

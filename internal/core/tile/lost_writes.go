@@ -82,6 +82,11 @@ func (t *ownedTile) MakeLossRecords(loss replication.Loss) (records []byte, _ er
 	if record := t.makeLostClaimsRecord(); record != nil {
 		records = codec.AppendBytes(records, record.Append(nil))
 	}
+	if loss == replication.LossAccepted {
+		for _, record := range t.producers.ListLossRecords(t.host.Clock.Wall) {
+			records = codec.AppendBytes(records, record.Append(nil))
+		}
+	}
 	return records, nil
 }
 

@@ -115,7 +115,8 @@ func (t *ownedTile) getAcceptedRegister(c *section.Cell) cell.Register {
 // makeDelta returns the change of c by write, its timestamp, and a register whose live entries it supersedes.
 func (t *ownedTile) makeDelta(c *section.Cell, write *Write, request *WriteRequest) (delta cell.Register, timestamp uint64, superseded cell.Register) {
 	h, previous := t.host, t.getAcceptedRegister(c)
-	timestamp = previous.ComputeNextTimestamp(max(h.Clock.Wall, t.purger.GetMinTimestamp(c.Strip), t.computeMinClaimTimestamp(request, c)))
+	// A lost write up to the accepted timestamp may still return from a neighbour.
+	timestamp = previous.ComputeNextTimestamp(max(h.Clock.Wall, t.lost.acceptedTimestamp+1, t.purger.GetMinTimestamp(c.Strip), t.computeMinClaimTimestamp(request, c)))
 	written := cell.Entry{Version: cell.Version{Origin: c.Strip.Origin, Timestamp: timestamp}, Value: write.Value}
 	written.ObservedAtMs = write.ObservedAtMs
 	if source := request.Source; source != "" {

@@ -189,3 +189,21 @@ func TestHandoverKeepsTheAgesOfManyRecentValues(t *testing.T) {
 		}
 	}
 }
+
+// K563: the apply's time, a day ahead, excused every value until then.
+func TestFastClockAtTheApplyOfATTLExcusesNoLaterValue(t *testing.T) {
+	field := sensorField
+	field.TTLMs = nil
+	s := startUnchecked(t, makeFieldLineFile(field), 1)
+	// A simulated apply has the true time.
+	for _, machine := range s.Machines {
+		machine.SetWallClock(-24*time.Hour, false)
+	}
+	next := makeFieldLineFile(sensorField)
+	next.Generation++
+	s.applyFile(next)
+	s.writeValue("a/line/sensor/block", cell.NewInteger(1))
+	s.RunFor(time.Second)
+	s.cutPower(3 * sensorTTL)
+	s.require(!s.readKey("b/line/sensor/block").Cells[0].IsSettled, "an unsettled value after an outage beyond its TTL")
+}

@@ -1,0 +1,78 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+const acceptedLossPath = "p/line/note/key"
+
+// startBeforeLoss returns the border of p, which is on a, b and c, and q. The state's replicas are x, y and z.
+func startBeforeLoss(t *testing.T) uncheckedScenario {
+	s := startUnchecked(t, addOverlaps(makeGroupFile(1, "xyz abc", "p@a", "q@x"), "line", "p-q"), 1)
+	s.writeValue(acceptedLossPath, cell.NewText("old"))
+	s.RunFor(settleTime)
+	return s
+}
+
+// loseRequests runs submit while c gets no append, and then accepts the loss of the disks of a and b.
+func (s uncheckedScenario) loseRequests(submit func()) {
+	s.t.Helper()
+	withheld := intercept[wire.Append](s.scenario, nil, s.GetNode("c"))
+	submit()
+	s.GetNode("a").Crash()
+	s.GetNode("b").Crash()
+	s.remove(withheld)
+	s.wipeAndStart("ab")
+	s.require(len(s.acceptDataLoss("p")) == 1, "the acceptance to concern p")
+	s.RunFor(2 * settleTime)
+}
+
+// K562: the write returned from q without its receipt, so its retry replaced a later one.
+func TestRetryAfterAnAcceptedLossIsRefused(t *testing.T) {
+	for name, isKnown := range map[string]bool{"unknown producer": false, "known producer": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startBeforeLoss(t)
+			submit := func(sequence uint64) error {
+				writes := []node.Write{s.makeWrite(acceptedLossPath, "free")}
+				_, err := s.submitRequest(node.WriteRequest{Producer: presentClaimant, Sequence: sequence, Writes: writes})
+				return err
+			}
+			if isKnown {
+				s.require(submit(1) == nil, "the first request to be acknowledged")
+				s.RunFor(settleTime)
+			}
+			s.loseRequests(func() {
+				s.require(submit(2) == nil, "the request to be acknowledged")
+				s.RunFor(100 * time.Millisecond)
+				s.writeValue("q/line/note/key", cell.NewText("occupied"))
+			})
+			s.requireRefusalCode(submit(2), node.CodeOutOfRange)
+			s.requireShownValue(acceptedLossPath, "occupied")
+		})
+	}
+}
+
+// K564: the write had a timestamp below that of the lost one, which then returned from q.
+func TestWriteAfterAnAcceptedLossOutlastsTheLostOne(t *testing.T) {
+	s := startBeforeLoss(t)
+	var partition *rule
+	s.loseRequests(func() {
+		s.writeValue(acceptedLossPath, cell.NewText("lost"))
+		s.RunFor(100 * time.Millisecond)
+		s.requireShownValue("q/line/note/key", "lost")
+		partition = s.cutGossip("x")
+	})
+	for _, n := range s.listNodes("abc") {
+		n.Machine.SetWallClock(-time.Hour, false)
+	}
+	s.writeValue(acceptedLossPath, cell.NewText("later"))
+	s.remove(partition)
+	s.RunFor(2 * settleTime)
+	s.requireShownValue(acceptedLossPath, "later")
+	s.requireShownValue("q/line/note/key", "later")
+}

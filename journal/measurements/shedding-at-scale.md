@@ -16,7 +16,7 @@ A site was killed from second 10 to 30 of 80. The hosts were contended: the medi
 
 No run had a wrong value.
 
-**Answer.** No storm of handovers appeared, and the rush hour is no worse. The lost site was worse in both runs, which is [K495](../bugs/overload/k495-saturated-successor.md).
+**Answer.** No storm of handovers appeared, and the rush hour is no worse. The lost site was worse in both runs, which is [K495](../bugs/overload/k495-saturated-successor.md). Six later runs showed it in both builds.
 
 **A failed first attempt.** On another set of machines the schedule left the generators too little time to start, so most runs lacked shards. One lost site of each build was complete, neither with a failed write.
 There 1d2dda1b was the better: 391 ms at the p99 while the site was lost, against 1,778 ms.

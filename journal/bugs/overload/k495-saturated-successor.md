@@ -1,19 +1,25 @@
-# K495: the node that takes over the busiest tiles of a lost site stays saturated
+# K495: a node that takes over the tiles of a lost site stays saturated
 
-**Found by** [a measurement on 54 one-core machines](../../measurements/shedding-at-scale.md). It is open, and not traced.
+**Found by** [a measurement on 54 one-core machines](../../measurements/shedding-at-scale.md). It is open.
 
-**Symptom.** One node took over 40 tiles, among them both sides of an overlap with 4,700 writes a second. It stayed saturated until they returned, 35 to 40 s later.
-In one run 0.54% of all writes failed, nearly all on that overlap. In the other none failed, and that overlap's p99 was 12 s.
+**Symptom.** One to three survivors stayed saturated until their extra tiles returned, 25 to 40 s later. Up to 0.54% of all writes failed, and the p99 reached 11 s.
 
-**Whether it is a regression** is not known. It showed in two of three runs at 1d2dda1b or 06ea41d9, and in none of three at 847c05bd.
-In the four comparable runs the same node took those tiles. A write cost 237 and 240 µs of CPU time, against 233 and 235, and that machine had about a tenth of its core left, so chance may decide.
+**It is no regression.** The first runs suggested one: two of three with the newer build, and none of three with 847c05bd. The question for another 54 machines was whether that repeats, and what such a node computes.
+One host cannot answer it, since its cores are faster and no tunnel shares them. These runs followed a rush hour each, in the order new, old, old, new, new, old.
 
-**What the logs show.** That node logged 32 and 34 stalls of its event loop, against 3 and 3. They lasted 100 to 300 ms, mostly in the flush, with a process at under half a core.
-Its first tile left 32 s after the failover in each of the bad runs, so the shedding did not relieve it.
+| Site killed for 20 s | ee58b97b | 847c05bd |
+|---|---|---|
+| Failed writes, of 5.2 million | 1,839, 0, 0 | 0, 524, 0 |
+| Write-to-agreed p99, ms | 4,915, 549, 424 | 774, 4,325, 918 |
+| The floor's p99, ms | 51, 58, 52 | 60, 59, 50 |
+| CPU time for a write, µs | 229, 224, 228 | 227, 226, 229 |
+| The rush hour's p99, ms, without a failed write | 553, 852, 268 | 565, 391, 508 |
 
-**To try.** A profile of that node's flush in both builds. The changes nearest to it are the summaries in `tile/watch_coverage.go`, the timeouts of [K460](k460-timeouts-below-the-queue.md), and the shedding's conditions in [K403](k403-slow-owner-fails-reads.md).
+**Cause.** The same machines were the last in both builds. They lost 14 to 16% of their core to steal and a third to the tunnel, so the process got 0.38 cores for half as many tiles again.
+The profile of three such nodes is flat: 69% in the event loop, of which no step exceeds an eighth. The flush is long only because it has many heartbeats and exchanges.
+A node [sheds a tile](k293-slow-owner.md) only to two backups with room, and one of them is down.
 
-**Test.** None yet. `tools/measure-sites.sh ./sheaf kill` is the workload.
+**Why it is open.** With a site down, the only successor is the other survivor, which has just taken over the same number of tiles. Handing tiles to it is the trial that failed 9% of the writes on 216 machines instead of 1.9%.
+Relief needs a new replica elsewhere, whose copy costs the saturated node more at first, or less CPU time for each watched overlap.
 
-**Question for 54 machines.** Is it a regression? Alternate 847c05bd and ee58b97b on one set of machines, and profile the survivors while the site is down.
-One host cannot answer, since its cores are faster and no tunnel shares them.
+**Test.** `saturated_successor` in `test/knownbugs` is expected to fail.

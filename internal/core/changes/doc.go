@@ -23,5 +23,6 @@
 //  1. A cursor is issued only after an active lease has committed, so every later owner retains the bytes after it.
 //  2. A cursor covers at least one record. Its checksum then shows whether the log is of the same history, after any number of
 //     elections. The lease's LogID tells apart logs that share no history: those of other clusters, restores and recreated tiles.
+//     An accepted loss draws a new one too.
 //  3. Only an owner that was confirmed after the reader began judges a cursor. A deposed one lacks the end of the log.
 package changes

@@ -137,6 +137,16 @@ func (l *Lease) makeRecord() *stored.Record {
 	return &stored.Record{Type: stored.RecordChangeLease, Time: l.clock.Wall, Lease: l.appended}
 }
 
+// ListLossRecords returns the records with which a loaded log that may lack changes ends every earlier cursor.
+func (l *Lease) ListLossRecords(random *rand.Rand, wallClock uint64) []stored.Record {
+	next := l.committed
+	if next.LogID == 0 {
+		return nil
+	}
+	next.LogID = random.Uint64() | 1
+	return []stored.Record{{Type: stored.RecordChangeLease, Time: wallClock, Lease: next}}
+}
+
 // Restate logs the lease for a log rewrite, if the log has ever had one. An abort that removes a pending lease removes this too.
 func (l *Lease) Restate() {
 	if l.appended.LogID != 0 {

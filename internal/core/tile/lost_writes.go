@@ -83,7 +83,8 @@ func (t *ownedTile) MakeLossRecords(loss replication.Loss) (records []byte, _ er
 		records = codec.AppendBytes(records, record.Append(nil))
 	}
 	if loss == replication.LossAccepted {
-		for _, record := range t.producers.ListLossRecords(t.host.Clock.Wall) {
+		wallClock := t.host.Clock.Wall
+		for _, record := range append(t.producers.ListLossRecords(wallClock), t.changes.lease.ListLossRecords(t.host.Random, wallClock)...) {
 			records = codec.AppendBytes(records, record.Append(nil))
 		}
 	}

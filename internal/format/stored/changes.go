@@ -18,7 +18,7 @@ const (
 
 // ChangeLease is the content of a RecordChangeLease.
 type ChangeLease struct {
-	// LogID is drawn at the log's first lease, and never 0.
+	// LogID is drawn at the log's first lease and at each accepted loss, and never 0.
 	LogID    uint64
 	IsActive bool
 	// Start was the start of the log when the lease began. No replica needs what precedes it.

@@ -244,6 +244,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k411-backlogs-unsettle-idle-overlap](bugs/agreement/k411-backlogs-unsettle-idle-overlap.md): K411: backlogs of watched overlaps unsettled an idle one
 - [k422-pause-looks-like-clock-offset](bugs/agreement/k422-pause-looks-like-clock-offset.md): K422: a pause made the node's wall clock lag for one iteration
 - [k450-fast-oscillator](bugs/agreement/k450-fast-oscillator.md): K450: a fast oscillator expired a value early
+- [k563-future-ttl-start](bugs/agreement/k563-future-ttl-start.md): K563: a fast clock during one apply hid overdue values for a day
 - [k58-open-strip-of-absent-neighbour](bugs/agreement/k58-open-strip-of-absent-neighbour.md): K58: a third tile unsettled a healthy border after a failover
 - [k92-refusals-after-heal](bugs/agreement/k92-refusals-after-heal.md): K92: writes are still refused just after a heal
 - [relayed-cell-shown-early](bugs/agreement/relayed-cell-shown-early.md): A slow node showed a third tile's write before its commit
@@ -291,6 +292,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k512-shared-stamp-refuses-ordinary-writes](bugs/claims/k512-shared-stamp-refuses-ordinary-writes.md): K512: a deciding tile's stamp made a Go client's ordinary writes fail for good
 - [k513-expiry-fences-unknown-claim](bugs/claims/k513-expiry-fences-unknown-claim.md): K513: a Go client took an expiry at the called tile for the end of an abandoned claim
 - [k514-expiry-of-one-field-fences-another](bugs/claims/k514-expiry-of-one-field-fences-another.md): K514: a Go client took an expiry for one field for the end of an abandoned write of another
+- [k565-token-falls-after-reset](bugs/claims/k565-token-falls-after-reset.md): K565: a fencing token falls after a lost log and `reset-claims`
 
 ### clients-and-watches
 
@@ -314,6 +316,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k359-probes-of-blocked-seeds](bugs/clients-and-watches/k359-probes-of-blocked-seeds.md): K359: the TypeScript client's detour around blocked ports took 6 s instead of 2
 - [k402-refused-write-looked-like-backlog](bugs/clients-and-watches/k402-refused-write-looked-like-backlog.md): K402: One refused write delayed the Go client's writes to the tile's other strips
 - [k412-peeked-bytes-close-window](bugs/clients-and-watches/k412-peeked-bytes-close-window.md): K412: the Go client deadlocked its connection during a large response
+- [k566-moved-district-keeps-agreement](bugs/clients-and-watches/k566-moved-district-keeps-agreement.md): K566: a district's overlap stayed agreed while its wide strip went back
 - [k61-clients-kept-isolated-node](bugs/clients-and-watches/k61-clients-kept-isolated-node.md): K61: clients stayed at a node that was cut off
 - [k67-refusing-strip-blocked-others](bugs/clients-and-watches/k67-refusing-strip-blocked-others.md): K67: a refusing strip held up a Go client's other strips
 - [k86-paused-go-watch](bugs/clients-and-watches/k86-paused-go-watch.md): K86: a Go client that was paused while its watch opened agreed on old events
@@ -482,7 +485,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k404-failed-write-counts-as-answer](bugs/overload/k404-failed-write-counts-as-answer.md): K404: failed writes kept forwarded reads waiting for an unreachable owner
 - [k460-timeouts-below-the-queue](bugs/overload/k460-timeouts-below-the-queue.md): K460: timeouts below a node's own queue sustained its overload
 - [k490-pauses-count-as-a-queue](bugs/overload/k490-pauses-count-as-a-queue.md): K490: two pauses counted as a standing queue
-- [k495-saturated-successor](bugs/overload/k495-saturated-successor.md): K495: the node that takes over the busiest tiles of a lost site stays saturated
+- [k495-saturated-successor](bugs/overload/k495-saturated-successor.md): K495: a node that takes over the tiles of a lost site stays saturated
 
 ### purges
 
@@ -531,6 +534,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k492-move-to-temporary-replica-is-undone](bugs/quorums/k492-move-to-temporary-replica-is-undone.md): K492: a move to a tile's temporary replica is undone
 - [k550-handover-delays-exclusion](bugs/quorums/k550-handover-delays-exclusion.md): K550: a temporary owner's handover waited for its failed partner
 - [k560-accepted-loss-reuses-versions](bugs/quorums/k560-accepted-loss-reuses-versions.md): K560: an overlap's versions repeated after `accept-data-loss`
+- [k564-lost-write-replaces-later-one](bugs/quorums/k564-lost-write-replaces-later-one.md): K564: a write that was given up replaced a later, acknowledged one
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller
 - [k64-two-voters-on-one-machine](bugs/quorums/k64-two-voters-on-one-machine.md): K64: two voters on one machine
 - [k65-late-acknowledgements](bugs/quorums/k65-late-acknowledgements.md): K65: writes were accepted although no disk could commit them
@@ -612,6 +616,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k345-bulk-load-is-refused](bugs/retries/k345-bulk-load-is-refused.md): K345's fix: a healthy node refused a bulk load
 - [k4-abandoned-write-overwrote-batch](bugs/retries/k4-abandoned-write-overwrote-batch.md): K4: an abandoned write overwrote a later batch
 - [k493-backlogs-refuse-large-reads](bugs/retries/k493-backlogs-refuse-large-reads.md): K493: the backlogs of slow streams refused other clients' large reads
+- [k562-retry-after-accepted-loss](bugs/retries/k562-retry-after-accepted-loss.md): K562: a retry committed twice after `accept-data-loss`
 - [k76-grpc-retry-policies](bugs/retries/k76-grpc-retry-policies.md): K76: gRPC retry policies never applied
 - [k83-disable-retries-reordered-writes](bugs/retries/k83-disable-retries-reordered-writes.md): K83: with DisableRetries, an earlier write overwrote a later one
 - [k84-proxy-repeated-go-write](bugs/retries/k84-proxy-repeated-go-write.md): K84: a proxy's repetition applied a Go write twice
@@ -699,6 +704,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k505-scope-cursor-outlasts-restore](bugs/streams/k505-scope-cursor-outlasts-restore.md): K505: the cursor under the empty name outlasted a restore
 - [k541-cursor-of-named-tile-deleted](bugs/streams/k541-cursor-of-named-tile-deleted.md): K541: `sheaf changes` deleted the cursor of a named tile at its removal
 - [k561-ttl-removal-drops-notices](bugs/streams/k561-ttl-removal-drops-notices.md): K561: removing a field's TTL dropped expiries from the change stream
+- [k567-accepted-loss-hides-gap](bugs/streams/k567-accepted-loss-hides-gap.md): K567: a stream passed an accepted loss without a gap
 
 ### tests
 

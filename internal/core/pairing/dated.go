@@ -103,7 +103,7 @@ func (s *Sampler) pairDated(current border, state *cellState, compared [2]*dated
 		time: min(compared[0].arrivalTime, compared[1].arrivalTime), skew: lead.Abs(), isDated: true,
 		difference: current.computeDifference([2]cell.Value{compared[0].value, compared[1].value}),
 	}}
-	match.drift, match.hasDrift = state.computeDrift(lead)
+	state.setDrift(&match.pair, lead)
 	compared[0].match, compared[1].match = match, match
 	s.addPair(current, match.pair)
 }

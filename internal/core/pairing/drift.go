@@ -7,8 +7,19 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
-func (c *cellState) computeDrift(lead time.Duration) (drift float64, isKnown bool) {
-	return min(max(c.velocity*lead.Seconds(), -maxDifference), maxDifference), c.hasVelocity
+// An undated reading may be older than its write, which looks like a bias if the values move one way. Its pair allows for a delay of
+// assumedDelay, or of assumedDelayIntervalCount intervals between two readings if that is less. A verdict needs twice that motion.
+const assumedDelay, assumedDelayIntervalCount = 500 * time.Millisecond, 2
+
+// setDrift takes a pair that is in no series.
+func (c *cellState) setDrift(added *pair, lead time.Duration) {
+	computeMotion := func(duration time.Duration) float64 {
+		return min(max(c.velocity*duration.Seconds(), -maxDifference), maxDifference)
+	}
+	added.drift, added.hasDrift = computeMotion(lead), c.hasVelocity
+	if !added.isDated {
+		added.delayDrift = computeMotion(min(c.interval, assumedDelay/assumedDelayIntervalCount) * assumedDelayIntervalCount)
+	}
 }
 
 // updateVelocity uses the successive readings of one tile, whose times come from one clock.
@@ -28,7 +39,7 @@ func (c *cellState) updateVelocity(current border, before, after readings) {
 			change = math.Remainder(change, float64(modulus))
 		}
 		// A later reading of the neighbour increases the lead, and one of this tile decreases it.
-		c.velocity, c.hasVelocity = float64(2*side-1)*change/interval.Seconds(), true
+		c.velocity, c.interval, c.hasVelocity = float64(2*side-1)*change/interval.Seconds(), interval, true
 	}
 }
 
@@ -44,7 +55,7 @@ func computeInterval(earlier, later cell.Entry) time.Duration {
 func (s *Sampler) completeDrift(current border, state *cellState, added *pair, lead time.Duration) {
 	if state.hasVelocity && !added.hasDrift {
 		s.removePair(current, *added)
-		added.drift, added.hasDrift = state.computeDrift(lead)
+		state.setDrift(added, lead)
 		s.addPair(current, *added)
 	}
 }

@@ -41,7 +41,7 @@ const maxDifference = 1e50
 const maxObservationSkewMs = 1000
 
 // The memory of an entry of Sampler.cells, of one of Sampler.series, of a bucket, and of a datedReading with its pair.
-const cellStateBytes, seriesBytes, bucketBytes, datedReadingBytes = 192, 64, 104, 128
+const cellStateBytes, seriesBytes, bucketBytes, datedReadingBytes = 208, 64, 120, 136
 
 // IsMeasured reports whether the readings of field are paired.
 func IsMeasured(field *topology.Field) bool {
@@ -85,8 +85,9 @@ type cellState struct {
 	lead time.Duration
 	// isSkewUnknown lets any later reading replace last, which has a reading whose timestamp is in the future.
 	isSkewUnknown bool
-	// velocity is what each second of lead adds to a difference, if hasVelocity.
+	// velocity is what each second of lead adds to a difference, if hasVelocity. interval is between the two readings that gave it.
 	velocity    float64
+	interval    time.Duration
 	hasVelocity bool
 	// dated is set while both readings have a time of observation.
 	dated *datedState
@@ -235,7 +236,7 @@ func (s *Sampler) pairReadings(current border, state *cellState, compared readin
 		difference: current.computeDifference(compared.getValues()),
 	}
 	state.lead, state.isPaired = times[1]-computeDelay(compared[1])-times[0]+computeDelay(compared[0]), [2]bool{true, true}
-	state.last.drift, state.last.hasDrift = state.computeDrift(state.lead)
+	state.setDrift(&state.last, state.lead)
 	s.addPair(current, state.last)
 }
 

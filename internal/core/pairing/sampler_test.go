@@ -267,6 +267,39 @@ func TestDriftAccountsForMotionBetweenReadings(t *testing.T) {
 	}
 }
 
+func TestUndatedReadingsThatMoveOneWayMayDifferByADelay(t *testing.T) {
+	const intervalMs = 250
+	for _, test := range []struct {
+		centimetresPerMs          []int64
+		difference, expectedDrift int64
+		isDated                   bool
+	}{
+		{[]int64{2, 2}, 1000, 1000, false},
+		{[]int64{-2, -2}, 5000, 1000, false},
+		{[]int64{2, 2}, 0, 0, false},
+		{[]int64{2, -2}, 1000, 0, false},
+		{[]int64{0, 0}, 1000, 0, false},
+		{[]int64{2, 2}, 1000, 0, true},
+	} {
+		for _, name := range []string{"west", "central"} {
+			s := newSampledSide(t, name)
+			for nowMs := int64(0); nowMs < 10*intervalMs; nowMs += intervalMs {
+				if test.isDated {
+					s.freshness.ObservedAtMs = uint64(startWall/1000 + nowMs)
+				}
+				for key, speed := range test.centimetresPerMs {
+					s.report(west, string(rune('a'+key)), speed*nowMs)
+					s.report(central, string(rune('a'+key)), speed*nowMs+test.difference)
+				}
+				s.advanceTime(intervalMs * time.Millisecond)
+			}
+			if summary := s.Summarize(time.Minute)[0]; math.Abs(summary.Drift-float64(test.expectedDrift)) > 1 {
+				t.Errorf("%+v: the pairs at %s are %+v, expected the drift %d", test, name, summary.Statistics, test.expectedDrift)
+			}
+		}
+	}
+}
+
 func TestDatedReadingsWithoutAVelocityMayDifferByMotionAlone(t *testing.T) {
 	for skewMs, expectedDrift := range map[int64]float64{0: 0, 10: 0, 11: 1000, 40: 1000, 500: 1000} {
 		s := newSampledSide(t, "west")

@@ -25,9 +25,9 @@ type pair struct {
 	difference float64
 	// opposite is computeOpposite of difference, in a field with a modulus.
 	opposite float64
-	// drift is what the cell's velocity adds to difference during skew, if hasDrift.
-	drift    float64
-	hasDrift bool
+	// drift is what the cell's velocity adds to difference during skew, and delayDrift what it may add during an unstated delay, if hasDrift.
+	drift, delayDrift float64
+	hasDrift          bool
 	// isDated reports that skew is between stated times of observation.
 	isDated bool
 	// isLoaded reports that both readings precede the sampler, which has missed the earlier ones that give the velocity.
@@ -51,10 +51,20 @@ func (s sums) computeMeanAndVariance(count float64) (mean, variance float64) {
 	return mean, variance
 }
 
+// estimateDrift returns the size of the mean of count drifts, as far as the variance of their pairs' differences allows it.
+func (s sums) estimateDrift(count, differenceVariance float64) float64 {
+	mean, variance := s.computeMeanAndVariance(count)
+	// Drifts that vary widely would make the differences vary as much. If they do not, the values jump between reports.
+	if variance > max(mean*mean, differenceVariance) {
+		mean *= math.Sqrt(differenceVariance / variance)
+	}
+	return math.Abs(mean)
+}
+
 // moments sums pairs.
 type moments struct {
-	count, skewSum, driftCount float64
-	differences, drifts        sums
+	count, skewSum, driftCount       float64
+	differences, drifts, delayDrifts sums
 	// distinctCount counts the dated or loaded pairs that exceed maxSimultaneousSkew and have no drift.
 	// distinctSum is the sum of their differences.
 	distinctCount, distinctSum float64
@@ -74,6 +84,7 @@ func (m *moments) addPair(added pair, factor float64) {
 	if added.hasDrift {
 		m.driftCount += factor
 		m.drifts.addValue(added.drift, factor)
+		m.delayDrifts.addValue(added.delayDrift, factor)
 	} else if (added.isDated || added.isLoaded) && added.skew > maxSimultaneousSkew {
 		m.distinctCount += factor
 		m.distinctSum += factor * added.difference
@@ -86,6 +97,7 @@ func (m *moments) addMoments(other moments) {
 	m.differences.addSums(other.differences)
 	m.opposites.addSums(other.opposites)
 	m.drifts.addSums(other.drifts)
+	m.delayDrifts.addSums(other.delayDrifts)
 }
 
 type bucket struct {
@@ -147,7 +159,7 @@ type Statistics struct {
 	Count          uint64
 	Mean, Variance float64
 	MeanSkew       time.Duration
-	// Drift estimates how much of Mean comes from the motion during the skews. It is not negative.
+	// Drift estimates how much of Mean may come from the motion during the skews and unstated delays. It is not negative.
 	Drift float64
 }
 
@@ -168,12 +180,9 @@ func (s series) summarizeSince(start time.Duration, modulus float64) Statistics 
 		statistics.Mean, statistics.Variance = computeOpposite(mean, modulus), variance
 	}
 	if total.driftCount > 0 {
-		mean, variance := total.drifts.computeMeanAndVariance(total.driftCount)
-		statistics.Drift = math.Abs(mean)
-		// Drifts that vary widely would make the differences vary as much. If they do not, the values jump between reports.
-		if variance > max(mean*mean, statistics.Variance) {
-			statistics.Drift *= math.Sqrt(statistics.Variance / variance)
-		}
+		// A delay is only possible, so it accounts for no more than Mean.
+		delayDrift := min(total.delayDrifts.estimateDrift(total.driftCount, statistics.Variance), math.Abs(statistics.Mean))
+		statistics.Drift = max(total.drifts.estimateDrift(total.driftCount, statistics.Variance), delayDrift)
 	}
 	if total.distinctCount > total.driftCount {
 		// Differences near half the modulus cancel in distinctSum, but not in Mean.

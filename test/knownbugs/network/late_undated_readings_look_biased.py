@@ -3,14 +3,16 @@
 
 Five tiles in a ring report the exact position of a train at 20 m/s, four times a second. The reports of t2 are 500 ms old.
 
---control: the reports state observedAtMs.
-Usage: late_undated_readings_look_biased.py SHEAF_BINARY [--control]"""
+--control: the reports state observedAtMs. --long: those of t2 are 2 s old.
+Usage: late_undated_readings_look_biased.py SHEAF_BINARY [--control] [--long]"""
+import sys
 import time
 
 from network_cluster import IS_CONTROL, Cluster, build_topology, build_write, run_script
 
 TILES, DELAYED_TILE = [f"t{index}" for index in range(5)], "t2"
-REPORT_INTERVAL_MS, REPORT_COUNT, DELAY_MS, CENTIMETRES_PER_MS = 250, 24, 500, 2
+REPORT_INTERVAL_MS, REPORT_COUNT, CENTIMETRES_PER_MS = 250, 24, 2
+DELAY_MS = 2000 if "--long" in sys.argv else 500
 
 
 def check_verdict() -> tuple[bool, str]:

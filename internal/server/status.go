@@ -102,6 +102,9 @@ func (s *Server) runSurvey(ctx context.Context, request *node.SurveyRequest) (no
 	if result.IsMemoryExhausted() {
 		markMemoryExhausted(&result, s.owners.Topology())
 	}
+	if s.isDiskNearlyFull != nil && s.isDiskNearlyFull() {
+		markDiskNearlyFull(&result, s.owners.Topology())
+	}
 	return result, err
 }
 

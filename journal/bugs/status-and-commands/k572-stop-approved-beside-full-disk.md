@@ -1,0 +1,14 @@
+# `--can-stop` approved a machine beside a full disk (K572)
+
+**Found by** an independent model-run test of the operator's tools. 0971154d has the bug too.
+
+**Symptom.** Another program filled the disk of one machine of three. 15 s later `--can-stop` approved a second machine, and after that stop the tile refused writes within a second.
+
+**Cause.** A node becomes `full_disk` only when a write waits for space. Until it has used up its allocated segments, it is a healthy, current replica, and the checks ignored the space that it measures every second.
+
+**Fix.** A node with less free space than its last checkpoint and one segment of 16 MiB says so in its status. If it has a tile's replica, it fails `--can-stop` and `--can-restart` for every other machine and site, as a node at its memory limit does.
+Its health and `redundancy restored` are unchanged, since its copies are complete and a failover would gain nothing yet.
+
+**Cost.** The checks also refuse a machine that shares no tile with that node, and can refuse for the duration of a checkpoint on a disk with little more than the recommended size. They reserve nothing: a disk can still fill after an approval.
+
+**Test.** `stop_approved_beside_full_disk.py`.

@@ -15,4 +15,7 @@ In the simulator, at round trips of 30 ms, no key is listed for 45 s on a line o
 **What is left.** At the end of a line of 1,000 tiles, all 20 deletes take over 45 s. A purge must hear from every tile, and a bound is valid only over the tree's overlaps, so no constant limit holds for every length and round trip.
 Without the second pass, a purge can lose a conflict, which is worse.
 
+**Failed attempt.** A long strip asked for its target once a delete was half a delay old, so that the passes overlap the rest of the delay. In the simulator, a delete at the end of 1,000 tiles was listed for 45 s instead of 55, and 7 of the 20 were still late.
+On 40 tiles it was listed for only 15 s, below the promised 20, so the purge would need a wait of its own. An earlier target is ruled out, since a tile commits no cutoff younger than half a delay, which would raise its writes' timestamps. It was not kept.
+
 **Tests.** `TestDeletesOnALongStripAreListedForOneToAboutTwoDelays`. The simulation `purge_on_long_strip` is expected to fail.

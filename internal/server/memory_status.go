@@ -19,13 +19,18 @@ func markMemoryExhausted(result *node.Survey, local *topology.Local) {
 	for index := range result.Tiles {
 		result.Tiles[index].IsWritable = false
 	}
+	requireOtherMachines(result, local, memoryLimitDetail)
+}
+
+// requireOtherMachines gives reason to each machine and site but the node's own, unless it has one.
+func requireOtherMachines(result *node.Survey, local *topology.Local, reason string) {
 	reasons := map[string]string{}
 	for _, peer := range local.Nodes {
 		if peer.Machine != local.Self.Machine {
-			reasons[peer.Machine] = memoryLimitDetail
+			reasons[peer.Machine] = reason
 		}
 		if peer.Site != local.Self.Site {
-			reasons[peer.Site] = memoryLimitDetail
+			reasons[peer.Site] = reason
 		}
 	}
 	maps.Copy(reasons, result.RequiredMachines)

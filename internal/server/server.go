@@ -71,6 +71,8 @@ type Config struct {
 	TryAddresses func(peerAddress, clientAddress string, probeToken uint64) (hasReceivedProbe bool, err error)
 	// CheckStorage, unless nil, returns nil only if a restart would find the files that the node has written.
 	CheckStorage func(context.Context) error
+	// IsDiskNearlyFull, unless nil, reports that the node's writes may soon wait for free space. It must not block.
+	IsDiskNearlyFull func() bool
 	// ListAbandonedFiles, unless nil, returns the value of GetNodeStatusResponse.AbandonedFiles.
 	ListAbandonedFiles func() []string
 	// GetIsolationReason, unless nil, returns why the node exchanges no datagrams with its peers, or "".
@@ -112,6 +114,7 @@ type Server struct {
 	tryAddresses       func(peerAddress, clientAddress string, probeToken uint64) (bool, error)
 	processID          uint64
 	checkStorage       func(context.Context) error
+	isDiskNearlyFull   func() bool
 	listAbandonedFiles func() []string
 	getIsolationReason func() string
 	getRefusalReason   func() string
@@ -171,6 +174,7 @@ func New(config Config) *Server {
 		beginSurvey:        config.BeginSurvey,
 		processID:          rand.Uint64(),
 		checkStorage:       config.CheckStorage,
+		isDiskNearlyFull:   config.IsDiskNearlyFull,
 		listAbandonedFiles: config.ListAbandonedFiles,
 		getIsolationReason: config.GetIsolationReason,
 		getRefusalReason:   config.GetRefusalReason,

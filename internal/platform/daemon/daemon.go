@@ -196,6 +196,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		Dial:               d.resolver.Dial,
 		TryAddresses:       d.tryAddresses,
 		CheckStorage:       disk.checkStorage,
+		IsDiskNearlyFull:   disk.isNearlyFull.Load,
 		ListAbandonedFiles: d.listAbandonedFiles,
 		GetIsolationReason: d.getIsolationReason,
 		GetRefusalReason:   d.getRefusalReason,

@@ -58,6 +58,8 @@ type diskWriter struct {
 	retentionFreeBytes uint64
 	// isCheckpointPostponed lasts from a failed attempt in the background until any checkpoint is stored.
 	isCheckpointPostponed atomic.Bool
+	// isNearlyFull holds the result of the last measureSpace.
+	isNearlyFull atomic.Bool
 	// recaptureCheckpoint returns node.Node.RecaptureCheckpoint, or nil if the node has stopped.
 	recaptureCheckpoint func() iter.Seq[[]byte]
 	// checkRequests receives the channels on which callers of checkStorage expect a result.

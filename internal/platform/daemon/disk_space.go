@@ -13,13 +13,17 @@ import (
 // statBlockBytes is the unit of st_blocks.
 const statBlockBytes = 512
 
-// measureSpace passes the space of the data directory to the metrics and the node. Both keep their values after a failure,
+// reservedSegmentBytes is the size of the store's largest segment.
+const reservedSegmentBytes = 16 << 20
+
+// measureSpace passes the space of the data directory to the metrics, the status and the node. They keep their values after a failure,
 // which CheckFiles reports.
 func (w *diskWriter) measureSpace(dataDirectory string) {
 	space, capacityBytes, err := readDiskSpace(dataDirectory)
 	if err != nil {
 		return
 	}
+	w.isNearlyFull.Store(!w.store.HasCheckpointSpace(reservedSegmentBytes))
 	w.loop.metrics.diskCapacityBytes.Set(float64(capacityBytes))
 	w.loop.metrics.diskFreeBytes.Set(float64(space.FreeBytes))
 	// A file system without a size, such as ramfs, reports no blocks.

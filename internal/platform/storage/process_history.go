@@ -37,13 +37,18 @@ func (h ProcessHistory) Add(node, nonce uint64, isOwn bool) (isNew bool) {
 }
 
 // HasLaterProcess reports that h has a process of node after the last in own, which is the history in that node's directory.
-// A full list that shares no process with own may have dropped that one, and counts as later.
-func (h ProcessHistory) HasLaterProcess(node uint64, own ProcessHistory) bool {
+// A full list that shares no process with own may have dropped that one, and counts as later, unless one of witnesses has
+// its last process before one of own.
+func (h ProcessHistory) HasLaterProcess(node uint64, own ProcessHistory, witnesses ...ProcessHistory) bool {
 	if len(own[node]) == 0 {
 		return false
 	}
-	if len(h[node]) >= maxProcessCount && !slices.ContainsFunc(h[node], func(nonce uint64) bool { return slices.Contains(own[node], nonce) }) {
-		return true
+	isOwn := func(nonce uint64) bool { return slices.Contains(own[node], nonce) }
+	if len(h[node]) >= maxProcessCount && !slices.ContainsFunc(h[node], isOwn) {
+		return !slices.ContainsFunc(witnesses, func(witness ProcessHistory) bool {
+			index := slices.Index(witness[node], h[node][len(h[node])-1])
+			return index >= 0 && slices.ContainsFunc(witness[node][index+1:], isOwn)
+		})
 	}
 	index := slices.Index(h[node], own[node][len(own[node])-1])
 	return 0 <= index && index < len(h[node])-1

@@ -40,3 +40,24 @@ func TestProcessHistoryShowsOnlyAProcessAfterTheLastOfTheDirectory(t *testing.T)
 		t.Error("HasLaterProcess is true for a directory without a history")
 	}
 }
+
+func TestFullProcessListIsEarlierOnlyIfAWitnessHasItsLastProcessBeforeTheDirectory(t *testing.T) {
+	const node, lastNonce, ownNonce = 1, 255, 1000
+	peer, own := storage.ProcessHistory{}, storage.ProcessHistory{node: {ownNonce}}
+	for nonce := range uint64(lastNonce + 1) {
+		peer.Add(node, nonce, false)
+	}
+	for _, test := range []struct {
+		witnessNonces []uint64
+		expected      bool
+	}{
+		{[]uint64{lastNonce, ownNonce}, false},
+		{[]uint64{ownNonce, lastNonce}, true},
+		{[]uint64{lastNonce - 1, ownNonce}, true},
+		{[]uint64{lastNonce, ownNonce + 1}, true},
+	} {
+		if actual := peer.HasLaterProcess(node, own, peer, own, storage.ProcessHistory{node: test.witnessNonces}); actual != test.expected {
+			t.Errorf("HasLaterProcess with a witness of %v is %t, expected %t", test.witnessNonces, actual, test.expected)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
 const rollingCopyAdvice = "; pass --rolling-copy if they were copied one machine at a time"
@@ -46,8 +47,14 @@ func (c *converter) checkProcesses() error {
 	if c.IsRollingCopy {
 		return nil
 	}
+	var histories []storage.ProcessHistory
 	for _, d := range c.directories {
-		showsLaterProcess := func(other *directory) bool { return other.processes.HasLaterProcess(uint64(d.node), d.processes) }
+		histories = append(histories, d.processes)
+	}
+	for _, d := range c.directories {
+		showsLaterProcess := func(other *directory) bool {
+			return other.processes.HasLaterProcess(uint64(d.node), d.processes, histories...)
+		}
 		if index := slices.IndexFunc(c.directories, showsLaterProcess); index >= 0 && c.compiled.NodesByID[d.node] != nil {
 			return newOutlivedError(c.directories[index], d, conflictAdvice+rollingCopyAdvice)
 		}

@@ -24,7 +24,7 @@ that one's last process, followed by a later one. Every node talks to the contro
 so that refuses no true stop. The file costs two fsyncs at a start, and two when a peer restarts, at most four times a second.
 
 An independent model-run test then had earlier directories accepted after 16 restarts, the length of a list at the time, since the peers had dropped their last process. A full list that shares no process with the directory's own now counts as later,
-and a directory keeps 1,024 of its own. That refuses a true stop only if a node has lost its file or disk, or restarted that often, and a peer that had heard 256 of its processes has heard none since ([K501](k501-convert-refuses-stop-after-replacement.md)).
+and a directory keeps 1,024 of its own. That refuses a true stop only if a node has lost its file or disk, or restarted that often, and a peer that had heard 256 of its processes has heard none since, and no other directory shows their order ([K501](k501-convert-refuses-stop-after-replacement.md)).
 
 **No fix.** Directories of earlier versions lack that file. And if none of the later nodes has heard from the earlier machines' next run, or has stored that, all directories are those of a cluster in which these machines stayed stopped.
 Each remaining remedy refuses or delays true stops, and none was built:

@@ -9,6 +9,12 @@
 **Narrowed.** A list holds 256 processes, so the refusal needs that many restarts. `--rolling-copy` overrides it. The rule stays, since without it the command would accept an earlier directory, and the snapshot would lack writes.
 Lists without a limit would be exact, but would grow with each start of a crashing node.
 
+A full list also no longer counts as later if another directory lists its last process before one of the node's own. All that the peer has heard then precedes that directory's run, so the list is no evidence against it.
+The node's fellow replicas normally hear both, which settles a replaced disk. What is left needs every such witness to have missed or dropped the peer's last process, which takes 255 further restarts.
+
+**No complete fix.** Nonces have no order, so with bounded lists and no witness, a newer directory and one whose processes the peer has dropped look the same. A filter of the dropped nonces would only move the bound.
+
 **Cost.** The file `process-history` can reach 8.7 kB for each peer, instead of 0.5 kB.
 
-**Tests.** `convert_refuses_stop_after_replacement.py`, which is expected to fail with `--full-list`. That option writes the earlier processes into the peer's file, since so many restarts take minutes.
+**Tests.** `convert_refuses_stop_after_replacement.py`, which passes with `--full-list` and is expected to fail if `--later-restarts` is added. These options write the processes into the files, since so many restarts take minutes.
+`TestFullProcessListIsEarlierOnlyIfAWitnessHasItsLastProcessBeforeTheDirectory` covers the witness.

@@ -6,8 +6,9 @@ hears the new process, so its list shares no nonce with the new directory. HasLa
 
 --peer-down: the overlap stays, and a backup of the neighbour is stopped before the replacement.
 --full-list: that peer's process-history gets the entries of 256 restarts, instead of real ones, which would take minutes.
---control: n6 restarts only 8 times.
-Usage: convert_refuses_stop_after_replacement.py SHEAF_BINARY [--control] [--peer-down] [--full-list]"""
+--later-restarts: with --peer-down, the other directories get the entries of 255 restarts of n6 on its new disk, which displace all of its earlier processes.
+--control: n6 restarts only 8 times, and --full-list adds no entries.
+Usage: convert_refuses_stop_after_replacement.py SHEAF_BINARY [--control] [--peer-down] [--full-list] [--later-restarts]"""
 import subprocess
 import time
 from pathlib import Path
@@ -21,6 +22,16 @@ def prepend_processes(path: Path, process_count: int) -> None:
     content = path.read_text()
     node_ids = sorted({line.split()[0] for line in content.splitlines()})
     path.write_text("".join(f"{node_id} {nonce + 1:016x}\n" for node_id in node_ids for nonce in range(process_count)) + content)
+
+
+def add_later_processes(paths: list[Path], last_line: str, process_count: int) -> None:
+    """Gives each process-history that has last_line process_count more nonces of that node, and keeps only those and last_line's."""
+    node_id = last_line.split()[0]
+    later_lines = [f"{node_id} {(1 << 32) + index:016x}\n" for index in range(process_count)]
+    for path in paths:
+        lines = path.read_text().splitlines(keepends=True)
+        if last_line in lines:
+            path.write_text("".join([line for line in lines if line == last_line or not line.startswith(node_id)] + later_lines))
 
 
 def main() -> tuple[bool, str]:
@@ -45,7 +56,13 @@ def main() -> tuple[bool, str]:
     time.sleep(3)
     cluster.stop_nodes(*range(node_count))
     directories = [cluster.get_data_directory(index) for index in range(node_count)]
-    if has_flag("full-list"):
+    if has_flag("later-restarts"):
+        paths = [Path(directory, "process-history") for directory in directories]
+        # Of the nodes that both files list, only n6 has a process that the stopped peer lacks.
+        peer_content = paths[5].read_text()
+        last_line, = (line for line in paths[6].read_text().splitlines(keepends=True) if line.split()[0] in peer_content and line not in peer_content)
+        add_later_processes(paths, last_line, 255)
+    if has_flag("full-list") and not IS_CONTROL:
         prepend_processes(Path(directories[5 if has_flag("peer-down") else neighbour], "process-history"), 256)
     result = subprocess.run([BINARY, "snapshot", "convert", "--topology", cluster.path, "--output", f"{cluster.directory}/snapshot", *directories], capture_output=True, text=True)
     assert result.returncode == 0 or "has run since" in result.stderr, result.stderr

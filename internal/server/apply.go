@@ -15,6 +15,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/indexed"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -43,6 +44,10 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 	if err != nil {
 		return err
 	}
+	unroutedRetryTime, err := s.getUnroutedRetryTime(ctx)
+	if err != nil {
+		return err
+	}
 	var change *clusterstate.Change
 	var nodes []*topology.Peer
 	var difference *sheafv1.TopologyDifference
@@ -50,7 +55,7 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 		comparison, err := s.compareFile(state.Document, request, budget)
 		if err == nil {
 			nodes = comparison.Next.Nodes
-			change, difference, err = s.prepareChange(state, comparison, request)
+			change, difference, err = s.prepareChange(state, comparison, request, unroutedRetryTime)
 		}
 		return err
 	})
@@ -123,7 +128,9 @@ func convertPreparationError(err error) error {
 }
 
 // prepareChange returns no change if the difference has refusals.
-func (s *Server) prepareChange(state *clusterstate.State, comparison *indexed.Comparison, request *sheafv1.ApplyTopologyRequest) (*clusterstate.Change, *sheafv1.TopologyDifference, error) {
+func (s *Server) prepareChange(
+	state *clusterstate.State, comparison *indexed.Comparison, request *sheafv1.ApplyTopologyRequest, unroutedRetryTime time.Duration,
+) (*clusterstate.Change, *sheafv1.TopologyDifference, error) {
 	change, difference, err := clusterstate.PrepareComparedChange(state, comparison, clusterstate.Permissions{DeletesData: request.DeleteData, AbandonsWrites: request.AbandonWrites}, time.Now())
 	if err != nil {
 		return nil, nil, convertPreparationError(err)
@@ -133,6 +140,9 @@ func (s *Server) prepareChange(state *clusterstate.State, comparison *indexed.Co
 			difference.Refusals = append(difference.Refusals, err.Error())
 		}
 		refusals := topology.ListVersionRefusals(comparison.Previous, comparison.Next, state.ClusterVersion)
+		if state.ClusterVersion.Supports(version.ClaimRoutes) {
+			refusals = append(refusals, topology.ListUnroutedRetryRefusals(comparison.Previous, comparison.Next, unroutedRetryTime)...)
+		}
 		difference.Refusals = append(difference.Refusals, refusals...)
 	}
 	next := comparison.Next

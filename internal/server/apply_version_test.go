@@ -65,7 +65,10 @@ func TestUnsafeApplyIsRefusedUntilTheFinalization(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			memnet.RunOnFakeClock(t, func(t *testing.T) {
-				f, lastIndex := startRouteFixtureAtVersion6(t), len(test.generations)-1
+				c := startClusterWithOptions(t, clusterOptions{configure: func(config *node.Config) {
+					config.InitialClusterVersion, config.ProducerRetention = 6, addedTileRetention
+				}})
+				f, lastIndex := &routeFixture{c, t, c.west.getFirstGeneration(t), 1}, len(test.generations)-1
 				applyGeneration := func(index int) error {
 					_, err := f.west.applyEditsOfFirstGeneration(t, f.firstFile, uint64(index+2), setBaseGeneration(uint64(index+1)), test.generations[index])
 					return err
@@ -80,6 +83,14 @@ func TestUnsafeApplyIsRefusedUntilTheFinalization(t *testing.T) {
 						t.Fatalf("the error is %v, expected a refusal with %q that names the finalization", err, test.expectedRefusal)
 					}
 					f.finalizeUpgrade()
+					if strings.Contains(err.Error(), "could commit twice") {
+						for _, expected := range []string{"repeat the command in 29s", "repeat the command in 14s"} {
+							if err = applyGeneration(lastIndex); connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), expected) {
+								t.Fatalf("after the finalization the error is %v, expected a refusal with %q", err, expected)
+							}
+							time.Sleep(addedTileRetention / 2)
+						}
+					}
 				}
 				requireNoError(t, applyGeneration(lastIndex))
 			})

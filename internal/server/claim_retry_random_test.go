@@ -5,7 +5,7 @@ package server
 //   - A called tile, producer and sequence commit at most once, together with the new IDs that docs/develop/api.md permits for them.
 //   - The age of an expiry never exceeds that of a request that has committed under the refused ID.
 //
-// The workload omits the triggers of K255 and K346, for which the invariant is known to fail.
+// The workload omits the trigger of K346, for which the invariant is known to fail.
 
 import (
 	"errors"
@@ -34,6 +34,8 @@ var (
 const (
 	retryTileNames = "abcd"
 	retryStepCount = 24
+	// upgradeRetention is that of the runs that wait for it after the finalization. It exceeds the time of all steps.
+	upgradeRetention = 3 * time.Minute
 )
 
 // retryLayout has one letter for each added tile, and for each member of the strip "block". fieldKind is as in blockDefinition.
@@ -88,7 +90,7 @@ type retryRun struct {
 	layout    retryLayout
 	producers map[string]*retryProducer
 	requests  []*retryRequest
-	// finalizedAt is in the future until the finalization.
+	// finalizedAt is in the future until the finalization, and zero once that no longer restricts the applies.
 	finalizedAt time.Time
 }
 
@@ -128,11 +130,9 @@ func (r *retryRun) applyLayout(next retryLayout) {
 	if r.t.Logf("apply %+v: %v", next, err); err != nil {
 		return
 	}
-	isFinalized := !time.Now().Before(r.finalizedAt)
 	r.requests = slices.DeleteFunc(r.requests, func(request *retryRequest) bool {
 		isAdded := strings.Contains(next.tiles, request.message.Tile) && !strings.Contains(r.layout.tiles, request.message.Tile)
-		isK346 := isAdded && topology.ConvertToClockTime(request.stamp) > uint64(time.Now().Add(10*time.Minute-5*time.Second).UnixMilli())
-		return isK346 || isFinalized && request.sentAt.Before(r.finalizedAt)
+		return isAdded && topology.ConvertToClockTime(request.stamp) > uint64(time.Now().Add(10*time.Minute-5*time.Second).UnixMilli())
 	})
 	r.layout, r.generation = next, r.generation+1
 	time.Sleep(time.Duration(100+r.random.IntN(900)) * time.Millisecond)
@@ -228,6 +228,10 @@ func (r *retryRun) changeOwners() {
 		r.t.Log("finalize")
 		r.finalizeUpgrade()
 		r.finalizedAt = time.Now()
+	case choice < 8 && !r.finalizedAt.IsZero() && time.Now().After(r.finalizedAt):
+		r.t.Log("wait until the retries from before the finalization have ended")
+		time.Sleep(upgradeRetention)
+		r.finalizedAt, r.requests = time.Time{}, nil
 	}
 }
 
@@ -250,7 +254,7 @@ func TestRandomRetriesCommitAtMostOnce(t *testing.T) {
 						config.MaxProducerCount = routeFixtureProducerCount
 					}
 					if startsAtVersion6 {
-						config.InitialClusterVersion = 6
+						config.InitialClusterVersion, config.ProducerRetention = 6, upgradeRetention
 					}
 				})
 				if startsAtVersion6 {

@@ -23,24 +23,22 @@ func makeVersionOptions(isVersion6 bool) sim.Options {
 	return options
 }
 
-// simulateRetryAfterFieldChange finalizes the upgrade after a claim, removes its field, and adds that again as an ordinary one.
+// simulateRetryAfterFieldChange removes the field of a claim, and adds it again as an ordinary one.
 func simulateRetryAfterFieldChange(t *testing.T, hasTrigger bool) string {
 	makeGeneration := func(generation uint64) *topology.File {
 		return makeFile(generation, junctionGroups, junctionEntries...)
 	}
 	c := startClusterFrom(t, makeVersionOptions(hasTrigger), addClaimField(makeGeneration(1), true))
 	c.requireNoError(c.tryClaim("t3", "first"))
-	c.awaitOperation(c.FinalizeUpgrade())
 	c.applyFile(makeGeneration(2))
 	c.applyFile(addClaimField(makeGeneration(3), false))
 	return c.describeRetry("first")
 }
 
-// simulateRetryAfterClockStep finalizes the upgrade after a claim, takes the deciding tile off the strip, and steps every wall clock by an hour.
+// simulateRetryAfterClockStep takes the deciding tile of a claim off the strip, and steps every wall clock by an hour.
 func simulateRetryAfterClockStep(t *testing.T, hasTrigger bool) string {
 	c := startClusterFrom(t, makeVersionOptions(hasTrigger), addClaimField(makeFile(1, junctionGroups, junctionEntries...), true))
 	c.requireNoError(c.tryClaim("t3", "first"))
-	c.awaitOperation(c.FinalizeUpgrade())
 	c.applyFile(addClaimField(makeFile(2, junctionGroups, "t1@a", "t2@d", "t3@g", "t2-t3"), true))
 	for _, machine := range c.Machines {
 		machine.SetWallClock(time.Hour, false)

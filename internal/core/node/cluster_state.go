@@ -3,6 +3,7 @@ package node
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/abandonment"
 
@@ -49,6 +50,11 @@ func (n *Node) Topology() *topology.Local { return n.installed.Local }
 
 // ClusterState returns the installed state, or nil.
 func (n *Node) ClusterState() *clusterstate.State { return n.installed.State }
+
+// ComputeUnroutedRetryTime is that of tile.Host.
+func (n *Node) ComputeUnroutedRetryTime(finalizationTime time.Time) time.Duration {
+	return n.tiles.ComputeUnroutedRetryTime(finalizationTime)
+}
 
 func captureState(state *clusterstate.State) iter.Seq[*stored.Entry] {
 	return func(yield func(*stored.Entry) bool) {

@@ -7,6 +7,7 @@ package tile
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/claim"
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
@@ -23,8 +24,21 @@ const refusedRoute claim.Route = 0
 // RecordFinalizationTime takes the cluster version that the node had before its present topology.
 func (h *Host) RecordFinalizationTime(previous version.Cluster) {
 	if !previous.Supports(version.ClaimRoutes) && h.Installed.Local.ClusterVersion.Supports(version.ClaimRoutes) {
-		h.finalizedAt = h.Clock.Now
+		h.finalizedAt, h.hasSeenFinalization = h.Clock.Now, previous.Supports(version.Claims)
 	}
+}
+
+// ComputeUnroutedRetryTime returns for how long a claim that has no route may still be retried. finalizationTime is the wall time of the
+// finalization, or the zero value if there was none. Only a process that has started since depends on it, for at most the retention.
+func (h *Host) ComputeUnroutedRetryTime(finalizationTime time.Time) time.Duration {
+	if !h.Installed.Local.ClusterVersion.Supports(version.ClaimRoutes) {
+		return h.ProducerRetention
+	}
+	age := h.Clock.Now - h.finalizedAt
+	if !h.hasSeenFinalization {
+		age = max(age, time.UnixMicro(int64(h.Clock.Wall)).Sub(finalizationTime))
+	}
+	return max(h.ProducerRetention-age, 0)
 }
 
 // formatRouteProducer returns "" for a request that has no sequence or changes no key, whose repetition needs no route.

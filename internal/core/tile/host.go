@@ -77,7 +77,9 @@ type Host struct {
 	// definitionTimes holds the node time since which the node has had a definition of each tile with a reused name.
 	definitionTimes map[cell.TileID]time.Duration
 	// finalizedAt is the node time at which this process first had a cluster version with version.ClaimRoutes.
-	finalizedAt time.Duration
+	// hasSeenFinalization reports that it had one with version.Claims before, and so did not start after the finalization.
+	finalizedAt         time.Duration
+	hasSeenFinalization bool
 	// acceptedLosses holds lostWrites.acceptedTimestamp for the later owner epochs of this process.
 	acceptedLosses map[cell.TileID]uint64
 	// isLatched follows the version.Latch.

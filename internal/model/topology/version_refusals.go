@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 )
@@ -15,8 +16,7 @@ import (
 func ListVersionRefusals(previous, next *Topology, clusterVersion version.Cluster) []string {
 	refusals := ListAddedTTLRefusals(previous, next, clusterVersion)
 	if err := clusterVersion.Require(version.ClaimRoutes); err != nil {
-		changes := slices.Concat(listRemovedExclusiveFields(previous, next), listReusedClaimTiles(previous, next), listEndedDeciders(previous, next))
-		for _, change := range changes {
+		for _, change := range listRouteChanges(previous, next) {
 			refusals = append(refusals, fmt.Sprintf("%s, so a retried claim could commit twice: %v", change, err))
 		}
 	}
@@ -26,6 +26,24 @@ func ListVersionRefusals(previous, next *Topology, clusterVersion version.Cluste
 		}
 	}
 	return refusals
+}
+
+// ListUnroutedRetryRefusals follows ListVersionRefusals after the finalization. The claims from before it have no route,
+// and may be retried for another retryTime.
+func ListUnroutedRetryRefusals(previous, next *Topology, retryTime time.Duration) (refusals []string) {
+	if retryTime <= 0 {
+		return nil
+	}
+	for _, change := range listRouteChanges(previous, next) {
+		refusals = append(refusals, fmt.Sprintf("%s, so the retry of a claim from before the finalization of the upgrade could commit twice; "+
+			"repeat the command in %v, when such retries have ended", change, (retryTime+time.Second).Truncate(time.Second)))
+	}
+	return refusals
+}
+
+// listRouteChanges finds the changes after which another tile may count the retry of a claim.
+func listRouteChanges(previous, next *Topology) []string {
+	return slices.Concat(listRemovedExclusiveFields(previous, next), listReusedClaimTiles(previous, next), listEndedDeciders(previous, next))
 }
 
 // ListAddedTTLRefusals is the part of ListVersionRefusals that also concerns a restore, whose snapshot has the topology previous.

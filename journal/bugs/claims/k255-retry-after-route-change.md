@@ -24,6 +24,7 @@ producers without a timestamp, and refuses further ones until some have been idl
 
 **Not covered.** Routes are forgotten like IDs without a timestamp, so the guarantee lasts 10 idle minutes, and 24 hours below 1,024 of them.
 
-**Below version 7** an attempt has no route, so [`apply` refuses](../../decisions/applies-before-finalization.md) the changes that would give it another. That record says what is left.
+**Below version 7** an attempt has no route, so [`apply` refuses](../../decisions/applies-before-finalization.md) the changes that would give it another, until 10 minutes after the finalization. That record says what is left.
+No later release can stop an apply by a controller of 0971154d.
 
-**Tests.** `TestRetryDoesNotCommitAgainAfterItsRouteHasChanged`, `TestUnsafeApplyIsRefusedUntilTheFinalization`. `retry_after_field_change` in `test/knownbugs` is expected to fail.
+**Tests.** `TestRetryDoesNotCommitAgainAfterItsRouteHasChanged`, `TestUnsafeApplyIsRefusedUntilTheFinalization`, `route_changes_after_finalization.py`. `retry_after_field_change` in `test/knownbugs` is expected to fail.

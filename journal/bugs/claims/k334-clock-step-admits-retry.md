@@ -15,6 +15,6 @@ A monotonic window at the successor was rejected. It would begin again with ever
 **Cost.** Such a retry gets `out_of_range` without `Sheaf-Min-Producer-Stamp`. A new sequence gets the former answer.
 
 **Not covered.** A first attempt that was forwarded before cluster version 7 has no route, and still depends on the successor's clock.
-[`apply` refuses](../../decisions/applies-before-finalization.md) the takeover until the finalization, which leaves the retries that span it.
+[`apply` refuses](../../decisions/applies-before-finalization.md) the takeover until 10 minutes after the finalization, which leaves the applies of 0971154d.
 
 **Test.** `TestClockStepAfterATakeoverAdmitsNoRetry`.

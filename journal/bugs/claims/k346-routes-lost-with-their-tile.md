@@ -20,6 +20,7 @@ name therefore refuses such claims of IDs without a timestamp, and of those stam
 | The deciding tile refuses an ID that is over 10 minutes ahead of its replicas' clocks | Built. With those replicas an hour behind, a correct client could claim nothing, against P8. The stamps that this fix advises lie at that limit too. |
 | The added tile accepts only stamps close to its advice | Not built. A takeover advises higher ones, and a clock can still be ahead by just that much. |
 | The removed tile reports its highest stamp | A forced removal has no report. |
-| The added tile requires its own range of stamps, and the deciding tile translates them | Not built. It needs no client's clock, but changes the names of receipts and both tiles' advice, also across the finalization. It is the one left to try. |
+| The added tile requires its own range of stamps, and the deciding tile translates them | Not built. It needs no client's clock, but changes the names of receipts and both tiles' advice, also across the finalization. Worked out on paper: the translation removes the protection that the deciding tile's own floor gives after a recreation, so a retry that is refused today could commit. It would first need [ranges that no recreation repeats](k429-added-tile-admits-forwarded-stamp.md). |
+| `apply` refuses a tile's name for 10 minutes after its removal | Not built. The controller cannot learn whether a lost tile had such a claim, so every cluster with an exclusive field would wait. |
 
 **Tests.** `TestClaimDoesNotCommitAgainAtATileThatWasAddedAgain`, `TestForgottenProducerDoesNotCommitAgainAsAClaim`.

@@ -13,4 +13,7 @@ does not stop a late copy after a rejoin. `refused` could therefore be false, wh
 A second design was rejected on paper: at version 7 the tile could log a route that refuses every later copy, and then answer conclusively. Misspelled names would fill the table of routes,
 which refuses valid claims. The retry of a claim that came just before its tile joined the strip would also lose its sequence.
 
+A third was too: the tile could answer conclusively if it has no route for the sequence, and let the withdrawal refuse later copies. A withdrawal names no strip or field, so it cannot find the route of a copy
+that was forwarded just before it.
+
 **Test.** `test/knownbugs/network/typescript_claim_on_unknown_strip.py`, an expected failure.

@@ -20,6 +20,7 @@ A revision of entry for each label of each tile would grow with the topology, so
 A consumer that drops the cursor of a labelled tile needs `allowGaps` once, if another tile gained a label during the same stop.
 
 **Still open.** Below version 7 a cursor has no revision, and 0971154d refuses both a wrapped cursor and the section. Failing on any removal that ever happened would end every consumer for good.
+Refusing such applies until the finalization was not built: it would cover every tile that an apply has ever added, and a controller of 0971154d would still accept them.
 A label that no token selects when its tile loses it is not recorded, so a token that is created later is not told.
 
 **Tests.** `TestStreamReportsATileThatWasAddedAndRemovedWithoutItsCursor`, `TestStreamReportsATileThatHadItsLabelOnlyDuringTheStop`, and `resumed_stream_omits_temporary_tile.py`, which is expected to fail at version 6.

@@ -15,10 +15,18 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
+const roundsPerMebibyte = 4
+
 // overwriteText writes mebibyteCount MiB to the same 16 keys of west-depot, and returns the last text.
 func (f *fixture) overwriteText(mebibyteCount int) (text string) {
 	f.t.Helper()
-	for round := range 4 * mebibyteCount {
+	return f.overwriteRounds(0, roundsPerMebibyte*mebibyteCount)
+}
+
+// overwriteRounds is overwriteText for roundCount requests, each with the text of its number.
+func (f *fixture) overwriteRounds(firstRound, roundCount int) (text string) {
+	f.t.Helper()
+	for round := firstRound; round < firstRound+roundCount; round++ {
 		text = strings.Repeat(fmt.Sprintf("%8d", round), 2<<10)
 		var writes []*sheafv1.Write
 		for key := range 16 {
@@ -95,10 +103,14 @@ func TestDataDirectoryInUseOrForeignIsRefused(t *testing.T) {
 }
 
 func TestDiskUseStaysBoundedUnderOverwrites(t *testing.T) {
-	const writtenMebibytes, maxDirectoryBytes = 128, 48 << 20
+	const writtenMebibytes, stepMebibytes, maxDirectoryBytes = 128, 2, 48 << 20
 	f := startFixture(serialTest{t}, localcluster.Options{})
-	text := f.overwriteText(writtenMebibytes)
-	f.waitUntilRedundant()
+	var text string
+	// A replica that lags by more than a step may add 16 MiB to each log, and four times that to each directory.
+	for step := range writtenMebibytes / stepMebibytes {
+		text = f.overwriteRounds(step*stepMebibytes*roundsPerMebibyte, stepMebibytes*roundsPerMebibyte)
+		f.waitUntilRedundant()
+	}
 	for _, node := range f.Nodes() {
 		var size int64
 		for _, entry := range must(os.ReadDir(node.DataDirectory()))(t) {

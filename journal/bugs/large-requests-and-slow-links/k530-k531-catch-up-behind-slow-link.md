@@ -23,6 +23,8 @@ An acknowledgement that took over two round trips cancels that.
 | Ten tiles, 800 kB/s | 28, 28 | 36, 32 | 46, 56 | over 150 in both |
 | Two tiles, 400 kB/s | 70, 70 | over 150 in both | over 150 in both | over 150 in both |
 
+On real processes, one tile at 10 MB/s and 100 ms took 52 and 54 s, and over 100 s in both runs without the fix.
+
 **Cost.** A late catch-up keeps a link at 1.5 times the growth of its log, where it reached that rate only in bursts. On links that overflow anyway, the time changed by up to a fifth in either direction.
 
 **Failed attempt at K531.** Each append of the excess grew with the measured round trip, up to twofold. One tile at 800 kB/s and 20 ms then took 94 s instead of over 150. But ten tiles at 400 kB/s and 2 ms went from 68 s to over 150, and the link dropped 210 MB instead of 4.

@@ -7,10 +7,13 @@
 **Cause.** A lagging replica reproduces it. With one node paused during the last 8 to 77 MiB of writes, 2 of 16 runs failed with 57 and 58 MB.
 The node above the limit was the other backup, whose checkpoint had 11 to 16 MB instead of 0.8 MB. Redundancy had been restored and no checkpoint file was incomplete, so waiting for either does not help.
 
-**Fix.** The test runs apart from the parallel tests of its package, which makes such a lag less likely. It measures once, as soon as redundancy is restored.
+The node is within its documented bounds: a lagging replica may add 16 MiB to a log, and a disk holds up to four checkpoints. The test's limit assumed that no replica lags, and nothing ensured that (KT13).
+
+**Fix.** The test waits for redundancy after each 2 MiB, so no replica can lag further. It writes the same bytes, has the same limit, and measures once, right after the last step.
+With a backup paused for 16 MiB of writes, the largest directory had up to 45 MiB in 12 runs. With the steps, and pauses of 0.5 or 1.5 s, it had at most 20 MiB in 13.
 
 **Rejected.** Polling for up to 60 s until the size is within the limit also accepts a node that frees its space late.
 
-**Cost.** About 3.5 s of serial test time. A replica that other processes stall near the end of the writes can still fail the test.
+**Cost.** About 3.5 s of serial test time.
 
-**Test.** It passed 50 of 50 runs, and 30 of 30 with three clusters on two cores.
+**Test.** `TestDiskUseStaysBoundedUnderOverwrites`.

@@ -9,4 +9,4 @@
 **What failed.** A test allocated 25,600 ports in eight threads, and bound each at once. With the fix undone, it passed 50 of 50 runs: with an idle poller, with a blocked one, and with a busy one.
 It was not kept, since it cannot fail. The cause is therefore unproved.
 
-[The test of disk use](disk-use-after-replica-lag.md), the other part of KT13, is unchanged.
+[The test of disk use](disk-use-after-replica-lag.md), the other part of KT13, is fixed.

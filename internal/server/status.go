@@ -83,8 +83,13 @@ func (h healthChecker) Check(ctx context.Context, request *grpchealth.CheckReque
 }
 
 func (s *Server) runSurvey(ctx context.Context, request *node.SurveyRequest) (node.Survey, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout+eventLoopTimeout, errEventLoopStalled)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// A node with many overlaps takes seconds for all of them, so only a pause in its steps counts as a stall.
+	stallTimeout := request.Timeout + eventLoopTimeout
+	stallTimer := time.AfterFunc(stallTimeout, func() { cancel(errEventLoopStalled) })
+	defer stallTimer.Stop()
+	request.OnStep = func() { stallTimer.Reset(stallTimeout) }
 	finishCallRelaySurvey := s.beginCallRelaySurvey(ctx, request)
 	result, err := callNode(ctx, s, func(n *node.Node, done func(node.Survey, error)) {
 		request.Done = func(result node.Survey) {

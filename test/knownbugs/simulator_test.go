@@ -31,6 +31,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"move_of_retained_changes":    withControl(simulateMoveOfRetainedChanges),
 	"return_of_site":              withControl(simulateReturnOfSite),
 	"catch_up_on_slow_link":       withControl(simulateCatchUpOnSlowLink),
+	"survey_on_slow_cores":        withControl(simulateSurveyOnSlowCores),
 	"refusals_on_one_key":         simulateRefusalsOnOneKey,
 	"added_ttl":                   withControl(simulateAddedTTL),
 	"retry_at_added_tile":         withControl(simulateRetryAtAddedTile),

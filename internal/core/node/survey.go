@@ -24,6 +24,8 @@ type SurveyRequest struct {
 	IsSelected func(*topology.LocalOverlap) bool
 	// MaxAge, unless 0, reuses backup acknowledgements up to this old.
 	MaxAge time.Duration
+	// OnStep, unless nil, runs when further reads have begun. Timeout counts from then for those.
+	OnStep func()
 	Done   func(Survey)
 }
 
@@ -75,7 +77,7 @@ type survey struct {
 // Survey submits a survey.
 func (n *Node) Survey(request *SurveyRequest) {
 	s := &survey{request: request, check: n.host.BeginCheck(request.MaxAge)}
-	s.overlaps.IsSelected = request.IsSelected
+	s.overlaps.IsSelected, s.overlaps.OnStep = request.IsSelected, request.OnStep
 	n.clock.Init(&s.deadline, func() {})
 	s.deadline.SetAfter(request.Timeout)
 	n.surveys = append(n.surveys, s)

@@ -81,18 +81,24 @@ func (h *Host) AppendReports(reports []wire.TileReport) []wire.TileReport {
 type OverlapSurvey struct {
 	// Overlaps is complete once IsComplete is true.
 	Overlaps []OverlapState
-	// pendingCount tiles are being read, and unread ones will be.
+	// pendingCount tiles are being read, and unread ones will be. reads holds those of the former that count against the window.
 	pendingCount int
+	reads        []*pendingRead
 	unread       []*topology.LocalTile
 	stepTimer    timer.Timer
+	steppedAt    time.Duration
+	// OnStep, unless nil, runs when further reads have begun.
+	OnStep func()
 	// IsSelected, unless nil, limits the survey to some overlaps.
 	IsSelected func(*topology.LocalOverlap) bool
 }
 
 const (
-	// One step of a survey begins about surveyStepCount reads, which take the event loop 40 ms. That exceeds the overlaps of 80 tiles.
-	surveyStepCount = 4096
-	surveyStepPause = time.Millisecond
+	// A survey keeps about surveyWindowCount reads pending, so that none times out in a queue of the others. Beginning them takes the
+	// event loop 40 ms. That exceeds the overlaps of 80 tiles.
+	surveyWindowCount = 4096
+	// A step waits until half of the window is free. After maxSurveyStepPause the pending reads count as those of a silent neighbour.
+	surveyStepPause, maxSurveyStepPause = time.Millisecond, 200 * time.Millisecond
 )
 
 // IsComplete reports that every read has ended.
@@ -101,9 +107,17 @@ func (s *OverlapSurvey) IsComplete() bool { return s.pendingCount+len(s.unread) 
 // SurveyOverlaps begins the reads of survey. Each has timeout from its own beginning.
 func (h *Host) SurveyOverlaps(survey *OverlapSurvey, timeout time.Duration) {
 	takeStep := func() {
-		for readCount := 0; len(survey.unread) > 0 && readCount < surveyStepCount; survey.unread = survey.unread[1:] {
-			if t := h.tiles[survey.unread[0].ID]; t != nil {
-				readCount += survey.readOverlaps(t, timeout)
+		if h.Clock.Now-survey.steppedAt >= maxSurveyStepPause {
+			survey.reads = nil
+		}
+		if readCount := survey.countPendingReads(); readCount <= surveyWindowCount/2 {
+			for ; len(survey.unread) > 0 && readCount < surveyWindowCount; survey.unread = survey.unread[1:] {
+				if t := h.tiles[survey.unread[0].ID]; t != nil {
+					readCount += survey.readOverlaps(t, timeout)
+				}
+			}
+			if survey.steppedAt = h.Clock.Now; survey.OnStep != nil {
+				survey.OnStep()
 			}
 		}
 		if len(survey.unread) > 0 {
@@ -115,6 +129,14 @@ func (h *Host) SurveyOverlaps(survey *OverlapSurvey, timeout time.Duration) {
 	takeStep()
 }
 
+func (s *OverlapSurvey) countPendingReads() (readCount int) {
+	s.reads = slices.DeleteFunc(s.reads, func(r *pendingRead) bool {
+		readCount += r.pendingCount
+		return r.pendingCount == 0
+	})
+	return readCount
+}
+
 func (s *OverlapSurvey) readOverlaps(t *ownedTile, timeout time.Duration) (readCount int) {
 	endpoints := t.endpoints.Endpoints
 	if s.IsSelected != nil {
@@ -124,7 +146,7 @@ func (s *OverlapSurvey) readOverlaps(t *ownedTile, timeout time.Duration) (readC
 		}
 	}
 	r, outcomes := &pendingRead{omitsCells: true}, make([]agreement.Outcome, len(endpoints))
-	s.pendingCount++
+	s.pendingCount, s.reads = s.pendingCount+1, append(s.reads, r)
 	r.begin(t, Consistency{AllowsStale: true}, timeout, func() {
 		for index := 0; t.isActive && index < len(outcomes); index++ {
 			state := r.describeRound(endpoints[index], &outcomes[index])

@@ -645,7 +645,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k37-dashboard-omissions](bugs/status-and-commands/k37-dashboard-omissions.md): K37: the dashboard denied what exists, and showed old agreements without their age
 - [k417-drain-trusts-delayed-report](bugs/status-and-commands/k417-drain-trusts-delayed-report.md): K417: `cluster drain` approved a stop seconds after another replica had died
 - [k446-stop-advice-ignores-relayed-calls](bugs/status-and-commands/k446-stop-advice-ignores-relayed-calls.md): K446: the only relay of forwarded calls may stop
-- [k476-status-overloads-large-nodes](bugs/status-and-commands/k476-status-overloads-large-nodes.md): K476: a status of nodes with thousands of tiles times out, and causes failovers
+- [k476-status-overloads-large-nodes](bugs/status-and-commands/k476-status-overloads-large-nodes.md): K476: a status of nodes with thousands of tiles timed out, and caused failovers
 - [k491-stop-approved-on-one-probe](bugs/status-and-commands/k491-stop-approved-on-one-probe.md): K491: a relay's stop was approved on one probe through a lossy one
 - [k506-dead-target-keeps-relay-required](bugs/status-and-commands/k506-dead-target-keeps-relay-required.md): K506: a dead node kept the relay of its calls required
 - [k570-machine-starts-nodes-serially](bugs/status-and-commands/k570-machine-starts-nodes-serially.md): `sheaf machine` added up its nodes' delays at a start (K570)

@@ -347,6 +347,30 @@ func TestStreamOfAllTilesEndsAtANodeThatMissesATopology(t *testing.T) {
 	})
 }
 
+// K515. The call's only feed is that of the outdated node itself.
+func TestStreamOfATokenDoesNotCatchUpAtANodeThatMissesATopology(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		var delay topologyDelay
+		options := clusterOptions{credentialsDirectory: t.TempDir(), hasSpare: true, configure: delay.configureNode}
+		c := &securedCluster{testCluster: startClusterWithOptions(t, options), t: t}
+		c.admin = c.connect(client.Config{})
+		bearer := formatBearer(c.createToken(&sheafv1.Token{Name: "red", Role: "read", Tiles: []string{"east"}, Labels: []string{"line=red"}}))
+		_, err := c.admin.Write(t.Context(), "east", client.Put(c.east.local.TilesByName["east"].Strips[0].Name, "note", "key", client.Text("text")))
+		requireNoError(t, err)
+		finishApply := delay.applyDuringDelay(t, c.testCluster, c.admin, addYardTile)
+		log, result := newChangeLog(), make(chan error, 1)
+		go func() {
+			result <- log.receiveChanges(t.Context(), c.east.newChangeService(bearer...), &sheafv1.StreamChangesRequest{}, false)
+		}()
+		time.Sleep(5 * time.Second)
+		log.checkKeys(t, "east", "key")
+		finishApply()
+		if err := <-result; err != nil || !log.hasCursor("yard") {
+			t.Errorf("the call has ended with %v, expected it to catch up on the added tile too", err)
+		}
+	})
+}
+
 func TestStreamFollowsANamedTileThatIsAddedAgain(t *testing.T) {
 	for _, reconnects := range []bool{false, true} {
 		t.Run(fmt.Sprint("reconnects=", reconnects), func(t *testing.T) {

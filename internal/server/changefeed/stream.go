@@ -83,6 +83,9 @@ type Stream struct {
 	outdatedAt   time.Time
 	// confirmedAt is when ConfirmNotFound last ran for a call without tiles.
 	confirmedAt time.Time
+	// confirmation is nil unless the call waits for confirmTopology, which began at unconfirmedSince.
+	confirmation     chan struct{}
+	unconfirmedSince time.Time
 	// hasCaughtUp reports that a response has had no behind tile.
 	hasCaughtUp bool
 
@@ -139,6 +142,7 @@ func Run(ctx context.Context, config Config) error {
 	err := s.selectTiles(ctx)
 	if err == nil {
 		s.beginStart()
+		s.confirmTopology(ctx)
 		err = s.review(ctx)
 	}
 	ticker := time.NewTicker(reviewInterval)
@@ -151,6 +155,8 @@ func Run(ctx context.Context, config Config) error {
 			err = s.handleEvents(event)
 		case <-ticker.C:
 			err = s.review(ctx)
+		case <-s.confirmation:
+			err = s.endConfirmation(ctx)
 		}
 		if s.start != nil && ctx.Err() == nil {
 			err = cmp.Or(err, s.advanceStart())
@@ -167,12 +173,15 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (s *Stream) sendResponse() error {
-	behindCount := s.behindCount
-	if !s.hasCaughtUp && s.mayLackTiles() {
+	behindCount, unreachableCount := s.behindCount, s.unreachableCount
+	if !s.hasCaughtUp && (s.confirmation != nil || s.mayLackTiles()) {
 		behindCount = max(behindCount, 1)
 	}
+	if s.confirmation != nil && time.Since(s.unconfirmedSince) > maxOutdatedDuration {
+		unreachableCount = max(unreachableCount, 1) // The clients then try another node.
+	}
 	s.hasCaughtUp = s.hasCaughtUp || behindCount == 0
-	err := s.Send(codec.AppendTileCounts(s.output, len(s.tiles), behindCount, s.unreachableCount))
+	err := s.Send(codec.AppendTileCounts(s.output, len(s.tiles), behindCount, unreachableCount))
 	s.output, s.sentAt = s.output[:0], time.Now()
 	if cap(s.output) > 4*responseBytes {
 		s.output = nil

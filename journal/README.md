@@ -703,6 +703,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k452-moved-bound-is-not-reported](bugs/streams/k452-moved-bound-is-not-reported.md): K452: a district could keep an outdated bound of expired values
 - [k472-empty-scope-has-no-cursor](bugs/streams/k472-empty-scope-has-no-cursor.md): K472: the consumer of an empty scope resumed like a new one
 - [k505-scope-cursor-outlasts-restore](bugs/streams/k505-scope-cursor-outlasts-restore.md): K505: the cursor under the empty name outlasted a restore
+- [k515-cut-off-region-reports-caught-up](bugs/streams/k515-cut-off-region-reports-caught-up.md): K515: a stream at a cut-off region reported that it had caught up
 - [k541-cursor-of-named-tile-deleted](bugs/streams/k541-cursor-of-named-tile-deleted.md): K541: `sheaf changes` deleted the cursor of a named tile at its removal
 - [k561-ttl-removal-drops-notices](bugs/streams/k561-ttl-removal-drops-notices.md): K561: removing a field's TTL dropped expiries from the change stream
 - [k567-accepted-loss-hides-gap](bugs/streams/k567-accepted-loss-hides-gap.md): K567: a stream passed an accepted loss without a gap

@@ -29,7 +29,7 @@ var purgeMutations = []mutation{
 	},
 	{
 		"write-below-cutoff", "A write's timestamp ignores the cutoff", tileDirectory + "write.go",
-		"h.Clock.Wall, t.purger.GetMinTimestamp(c.Strip),", "h.Clock.Wall,",
+		" t.purger.GetMinTimestamp(c.Strip),", "",
 		"purge/TestWritesOfASlowClockSurviveTheWatermark",
 	},
 	{

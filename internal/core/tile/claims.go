@@ -129,7 +129,7 @@ func (t *ownedTile) computeMinClaimTimestamp(request *WriteRequest, c *section.C
 		return 0
 	}
 	timestamp := producer.GetClockTime(request.Producer) * 1000
-	if timestamp > t.host.Clock.Wall+claim.TakeoverMargin && t.isCoveredByNextTakeover(timestamp, c) {
+	if timestamp > t.host.Clock.Wall && t.isCoveredByNextTakeover(timestamp, c) {
 		return 0
 	}
 	return timestamp

@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""With correct clocks, a lease that follows a takeover reads as fresh and agreed beyond its TTL (fields.md: Expiry).
+
+The deciding tile leaves the strip. Its successor refuses earlier producers and advises a stamp about 10 s ahead (claim.TakeoverMargin), which
+must not become the next claim's timestamp, from which its age after an outage is counted (K568).
+
+--control: no tile leaves.
+Usage: takeover_hides_overdue_lease.py SHEAF_BINARY [--control]"""
+import re
+import time
+
+from cluster import (AGREED, IS_CONTROL, Cluster, call_method, create_overlap, create_topology, create_triples, is_acknowledged, read_overlap,
+                     run_main, wait_until)
+
+TTL_S = 5
+
+
+def create_generation(generation: int, names: str) -> dict:
+    overlaps = [create_overlap(first, second, "line") for first, second in zip(names, names[1:])]
+    topology = create_topology(create_triples(3), [{"name": name, "node": "n0"} for name in "abc"], overlaps, generation)
+    topology["fields"][0] |= {"exclusive": True, "ttl_ms": TTL_S * 1000}
+    return topology
+
+
+def claim_lease(key: str, stamp: int) -> dict:
+    write = {"strip": "line", "field": "position", "key": key, "value": {"integer": 1}, "precondition": {}}
+    return wait_until(lambda: (response := call_method(0, "Write", tile="b", producerId=f"@{stamp}:{key}", sequence=1, writes=[write])).get("code") != "unavailable" and response, 10)
+
+
+def main() -> tuple[bool, str]:
+    cluster = Cluster(create_generation(1, "abc"), "--disable-balancing").bootstrap_nodes()
+    assert is_acknowledged(claim_lease("first", int(time.time() * 1000)))
+    cluster.apply_topology(create_generation(2, "abc" if IS_CONTROL else "bc"), "--delete-data")
+    cluster.wait_until_settled()
+    if not is_acknowledged(response := claim_lease("second", int(time.time() * 1000))):
+        response = claim_lease("second", int(re.search(r"stamp above (\d+)", response["message"])[1]) + 1)
+    assert is_acknowledged(response), response
+    written_at, stale_ages = time.time(), []
+    lead_s = int(response["results"][0]["version"]["timestamp"]) / 1e6 - written_at
+    assert is_acknowledged(call_method(0, "Write", tile="b", writes=[{"strip": "line", "field": "position", "key": "first", "delete": True}]))
+    cluster.kill_nodes(0, 1, 2)
+    time.sleep(TTL_S + 2)
+    for index in range(3): cluster.start_node(index)
+    while (age := time.time() - written_at) < 60:
+        if (read := read_overlap(1, "c", "b-c")).get("status") == AGREED:
+            if next(cell for cell in read["cells"] if cell["key"] == "second").get("expired"):
+                return bool(stale_ages), (f"the timestamp was {lead_s:.1f} s ahead; with a TTL of {TTL_S} s, {len(stale_ages)} reads were agreed and unflagged, "
+                                          f"at the ages {stale_ages[:1] + stale_ages[-1:]} s")
+            stale_ages.append(round(age, 1))
+        time.sleep(0.1)
+    raise TimeoutError("the lease has not expired after 60 s")
+
+run_main(main)

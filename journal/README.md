@@ -293,6 +293,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k513-expiry-fences-unknown-claim](bugs/claims/k513-expiry-fences-unknown-claim.md): K513: a Go client took an expiry at the called tile for the end of an abandoned claim
 - [k514-expiry-of-one-field-fences-another](bugs/claims/k514-expiry-of-one-field-fences-another.md): K514: a Go client took an expiry for one field for the end of an abandoned write of another
 - [k565-token-falls-after-reset](bugs/claims/k565-token-falls-after-reset.md): K565: a fencing token falls after a lost log and `reset-claims`
+- [k568-takeover-dates-claims-ahead](bugs/claims/k568-takeover-dates-claims-ahead.md): K568: a lease after a takeover stayed fresh beyond its TTL
 
 ### clients-and-watches
 

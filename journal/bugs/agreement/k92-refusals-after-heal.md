@@ -24,7 +24,8 @@ B is the storm that the window prevents: 344 of its 443 failures were not refusa
 **Never opening a two-tile strip** removes the cause, since a tile then commits each cell before it shows it. No write failed in the test's eight seeds. It was not kept, because it breaks a healthy cluster on slow links:
 `TestWatchKeepsAgreeingWhenTheRoundTripNearsItsTimeout` got 0 agreed and 68 unsettled events. Nine more scenario tests rely on open strips.
 In two runs each of `sheaf bench --tiles 100 --duration 12s` on a busy host, fsyncs per write rose from 2.6 to 4.2, and CPU per write from 1.3 to 1.7 ms.
-Opening such a strip only on slow links, like a wide one, was not tried. It would have that cost, and keep the refusals on those links.
+Opening such a strip only on slow links and for short timeouts, like a wide one, also passed the eight seeds, and that watch test. It was not kept either: 17 scenario tests failed, and the refusals would remain on those links.
+Some only expect an open strip, but others show the cost. A neighbour's busy key was logged 307 times in 8 s instead of at most 8, and a read of a busy overlap took four round trips instead of two.
 
 **Why waiting cannot end them.** P4 forbids the write before the exchange. A producer's later write to another strip may wait only 50 ms behind it, so the first is then refused. An exchange on a busy link takes longer.
 

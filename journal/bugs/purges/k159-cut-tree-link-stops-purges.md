@@ -7,11 +7,15 @@ but the key is still listed six purge delays later. With the cut on the overlap 
 
 **Cause.** Watermarks travel only along the spanning tree, which the topology fixes.
 
-**Not fixed.** No change was tried, because the small ones fail by reasoning:
+**Not fixed.** The small changes of the protocol fail by reasoning:
 
 - A bound covers the tiles on its sender's side of a tree edge. An overlap outside the tree has no sides, so a bound from it could cover writes that the receiver lacks, and would then reject as dead.
 - A neighbour's whole watermark is valid on any overlap, but behind such a cut no tile has a new one.
 
 A fix needs a new protocol: either a tree that the tiles agree to change, or a cutoff for each tile in every bound.
+
+**Failed attempt.** The [relays](../../decisions/relays.md) were enabled without sites, with each machine in the place of a site. The script then passed, but 20 of the simulator's scenario tests failed.
+Most rely on a cut that is then bypassed. Two run on slow links without a cut: one lost its owner during a write, and the other is the test of a watch near its timeout.
+It would change failure detection in every cluster without sites, for the sake of a delayed purge, and was not kept.
 
 **Test.** `cut_tree_link_stops_purges.py` is expected to fail.

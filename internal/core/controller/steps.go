@@ -232,7 +232,7 @@ func (p *plan) retire(tile tileModel) bool {
 			if id != retiring[0] {
 				break
 			}
-			p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q is being removed, but %s; wait for that, or stop the node", p.nodesByID[id].Name, deferredMoveReason), 0)
+			p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q is being removed, but %s; wait for that", p.nodesByID[id].Name, deferredMoveReason), 0)
 			return true
 		}
 		others := tile.listOthers(id)

@@ -36,7 +36,9 @@ type diskCheck struct {
 // replicas again while it lacks their answers.
 func (l *Log) checkDisksFor(candidate sender, number uint64) (mayGrant bool) {
 	h, check, checkedNode := l.host, &l.diskCheck, l.host.self.Node
-	if l.dataLoss.isAccepted || h.Link.IsPeerOutdated == nil || !h.Link.IsPeerOutdated(candidate.node.ID) {
+	// An outdated candidate may have won the election of an acceptance, which then covers no later epoch.
+	isAccepted := l.dataLoss.isAccepted && l.header.Epoch.Number <= l.dataLoss.epochNumber
+	if isAccepted || h.Link.IsPeerOutdated == nil || !h.Link.IsPeerOutdated(candidate.node.ID) {
 		return true
 	}
 	isListed := !l.isEmpty() && !quorum.ListsOtherDisk(&l.header, h.self.Node, h.diskID)

@@ -17,7 +17,8 @@ If both empty nodes run 6f7d712, only the third can refuse. It makes the same ch
 It also reports the loss itself, since that candidate's attempts can keep it from an election of its own. With all three on 6f7d712, no code of this release takes part.
 
 **Failed on the way.** Refusing every wiped candidate of that release stopped a tile after one wipe. The preferred node ranks first, and its attempts blocked both others for ever.
+An independent test of the check found that an acceptance switched it off for good, if an outdated candidate won that election. It now ends with the next header.
 
 **Cost.** Two of a tile's directories that are moved between file systems together, with their markers, need the acceptance. A restarted candidate of 6f7d712 repeats its request for a fence once.
 
-**Tests.** `TestCopyBesideAnEmptyDiskWaitsForTheOperator`, `TestCopiesOfOneTileInACurrentClusterWaitForTheOperator`, and `previous_release_elects_beside_two_wipes.py` with and without `--swapped` and `--one-wipe`.
+**Tests.** `TestCopyBesideAnEmptyDiskWaitsForTheOperator`, `TestCopiesOfOneTileInACurrentClusterWaitForTheOperator`, and `previous_release_elects_beside_two_wipes.py` with and without `--swapped` and `--one-wipe`, and `acceptance_covers_second_loss.py`.

@@ -42,7 +42,8 @@ func TestMachineIsRemovedWhileAnotherSiteIsDownOnceItStops(t *testing.T) {
 	removal, err := r.Apply(next, false)
 	r.require(err == nil, "the file to be accepted, but: %v", err)
 	r.RunFor(10 * time.Second)
-	namesNextStep := func(activity controller.Activity) bool { return strings.Contains(activity.Detail, "or stop the node") }
+	// K569: advice to stop the node halted the tiles whose temporary replicas were not ready.
+	namesNextStep := func(activity controller.Activity) bool { return strings.HasSuffix(activity.Detail, "; wait for that") }
 	r.require(!removal.IsDone && slices.ContainsFunc(removal.Progress.Activities, namesNextStep), "a wait with its remedy, but it is %+v", removal.Progress)
 	removed.Machine.LosePower()
 	r.require(r.await(removal) == nil, "the removal to complete")

@@ -536,6 +536,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k550-handover-delays-exclusion](bugs/quorums/k550-handover-delays-exclusion.md): K550: a temporary owner's handover waited for its failed partner
 - [k560-accepted-loss-reuses-versions](bugs/quorums/k560-accepted-loss-reuses-versions.md): K560: an overlap's versions repeated after `accept-data-loss`
 - [k564-lost-write-replaces-later-one](bugs/quorums/k564-lost-write-replaces-later-one.md): K564: a write that was given up replaced a later, acknowledged one
+- [k569-advice-to-stop-during-copy](bugs/quorums/k569-advice-to-stop-during-copy.md): K569: the status advised a stop that halted a tile
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller
 - [k64-two-voters-on-one-machine](bugs/quorums/k64-two-voters-on-one-machine.md): K64: two voters on one machine
 - [k65-late-acknowledgements](bugs/quorums/k65-late-acknowledgements.md): K65: writes were accepted although no disk could commit them

@@ -9,10 +9,16 @@ import (
 
 const nearlyFullDiskDetail = "its disk has no space for a checkpoint and a further segment, so its replicas may soon refuse writes; free or add space"
 
-// markDiskNearlyFull amends the survey of a node that is healthy only until it has used up its allocated segments. Its tiles then
+// markDiskNearlyFull amends the survey of a node that is healthy only until it has used up its allocated segments. Its logs then
 // need both of their other replicas.
 func markDiskNearlyFull(result *node.Survey, local *topology.Local) {
-	if result.Detail = cmp.Or(result.Detail, nearlyFullDiskDetail); len(result.Tiles) > 0 {
-		requireOtherMachines(result, local, nearlyFullDiskDetail)
+	result.Detail = cmp.Or(result.Detail, nearlyFullDiskDetail)
+	var replicas []*topology.Peer
+	for _, tile := range result.Tiles {
+		replicas = append(replicas, tile.Route.Replicas...)
 	}
+	if local.IsPlaced(topology.StateTile) {
+		replicas = append(replicas, local.StateRoute.Replicas...)
+	}
+	requireMachines(result, local.Self, replicas, nearlyFullDiskDetail)
 }

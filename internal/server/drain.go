@@ -1,7 +1,7 @@
 package server
 
-// The controller's reports lack the paths of calls. Once it has completed a drain, the command therefore surveys the nodes until none
-// relays calls through the machine. Each survey makes them look for another relay (peer/call_check.go).
+// The controller sees neither the paths of calls nor markDiskNearlyFull. Once it has completed a drain, the command therefore surveys the
+// nodes until none needs the machine for one of those. Each survey makes them look for another relay (peer/call_check.go).
 
 import (
 	"context"
@@ -23,11 +23,11 @@ func (s *Server) drainMachine(ctx context.Context, request *sheafv1.DrainRequest
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	command := controller.Command{Drain: request.Machine, Record: s.newAuditRecord(ctx, "cluster drain", request.Machine)}
-	check := callRelayCheck{server: s, machine: request.Machine, reason: "asking the nodes whether it relays their calls"}
+	check := callRelayCheck{server: s, machine: request.Machine, reason: "asking the nodes whether they need it"}
 	sendProgress := func(progress *sheafv1.CommandProgress) error { return send(&sheafv1.DrainResponse{Progress: progress}) }
 	progress, err := pollProgress(ctx, func() (*sheafv1.CommandProgress, error) {
 		progress, err := s.stepCommand(ctx, command)
-		if err == nil && progress.IsComplete && s.owners.Topology().Self.Site != "" {
+		if err == nil && progress.IsComplete {
 			if reason := check.pollReason(ctx); reason != "" {
 				progress.IsComplete, progress.Detail = false, reason
 			}
@@ -51,7 +51,8 @@ type callRelayCheck struct {
 	nextSurveyAt time.Time
 }
 
-// pollReason returns "" once a survey has found that the machine relays no calls. It does not block.
+// pollReason returns "" once a survey has found that the machine relays no calls, and shares no log with a nearly full disk.
+// It does not block.
 func (c *callRelayCheck) pollReason(ctx context.Context) string {
 	select {
 	case c.reason = <-c.pending:
@@ -74,7 +75,7 @@ func (c *callRelayCheck) surveyNodes(ctx context.Context, authorization string) 
 		return fmt.Sprint("cannot survey the nodes: ", err)
 	}
 	for _, node := range status.Nodes {
-		if reason := node.RequiredMachines[c.machine]; strings.HasSuffix(reason, callRelayAdvice) {
+		if reason := node.RequiredMachines[c.machine]; strings.HasSuffix(reason, callRelayAdvice) || reason == nearlyFullDiskDetail {
 			return fmt.Sprintf("node %q reports that %s", node.Node, reason)
 		}
 	}

@@ -19,17 +19,17 @@ func markMemoryExhausted(result *node.Survey, local *topology.Local) {
 	for index := range result.Tiles {
 		result.Tiles[index].IsWritable = false
 	}
-	requireOtherMachines(result, local, memoryLimitDetail)
+	requireMachines(result, local.Self, local.Nodes, memoryLimitDetail)
 }
 
-// requireOtherMachines gives reason to each machine and site but the node's own, unless it has one.
-func requireOtherMachines(result *node.Survey, local *topology.Local, reason string) {
+// requireMachines gives reason to the machines and sites of peers, except those of self and those that have one.
+func requireMachines(result *node.Survey, self *topology.Peer, peers []*topology.Peer, reason string) {
 	reasons := map[string]string{}
-	for _, peer := range local.Nodes {
-		if peer.Machine != local.Self.Machine {
+	for _, peer := range peers {
+		if peer.Machine != self.Machine {
 			reasons[peer.Machine] = reason
 		}
-		if peer.Site != local.Self.Site {
+		if peer.Site != self.Site {
 			reasons[peer.Site] = reason
 		}
 	}

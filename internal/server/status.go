@@ -104,11 +104,12 @@ func (s *Server) runSurvey(ctx context.Context, request *node.SurveyRequest) (no
 	if result.IsRedundant && s.checkStorage != nil {
 		result.IsRedundant = s.checkStorage(ctx) == nil
 	}
-	if result.IsMemoryExhausted() {
-		markMemoryExhausted(&result, s.owners.Topology())
-	}
+	// The first reason for a machine stays, and a drain looks for that of the disk.
 	if s.isDiskNearlyFull != nil && s.isDiskNearlyFull() {
 		markDiskNearlyFull(&result, s.owners.Topology())
+	}
+	if result.IsMemoryExhausted() {
+		markMemoryExhausted(&result, s.owners.Topology())
 	}
 	return result, err
 }

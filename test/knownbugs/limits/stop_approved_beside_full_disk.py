@@ -1,4 +1,4 @@
-"""--can-stop and --can-restart approve a machine while another one's disk has no free space, since no write has waited for it yet.
+"""--can-stop, --can-restart and drain approve a machine while another one's disk has no free space, since no write has waited for it yet.
 
 With --control the disk keeps its space.
 """
@@ -6,6 +6,8 @@ With --control the disk keeps its space.
 import subprocess
 
 from cluster import Cluster, build_topology, calls, run_script, wait_until
+
+DISK_REASON = 'node "n1" reports that its disk has no space'
 
 
 class SmallDiskCluster(Cluster):
@@ -21,12 +23,15 @@ class SmallDiskCluster(Cluster):
             subprocess.run(["umount", self.directory / node], check=True)
 
     def run_check(self, flag: str, machine: str) -> subprocess.CompletedProcess[str]:
-        command = [self.binary, "status", flag, machine, "--address", self.addresses["n0"]]
+        return self.run_command("status", flag, machine)
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [self.binary, *arguments, "--address", self.addresses["n0"]]
         return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=self.environment)
 
     def is_refused_for_disk(self, flag: str, machine: str) -> bool:
         result = self.run_check(flag, machine)
-        return result.returncode != 0 and 'node "n1" reports that its disk has no space' in result.stdout
+        return result.returncode != 0 and DISK_REASON in result.stdout
 
 
 def check_advice(binary: str, is_control: bool) -> tuple[bool, str]:
@@ -43,8 +48,19 @@ def check_advice(binary: str, is_control: bool) -> tuple[bool, str]:
             if not calls.wait_until(lambda: cluster.is_refused_for_disk(flag, "m2"), 15):
                 return True, f"{flag} m2 exits with {cluster.run_check(flag, 'm2').returncode} while m1 has under 4 MiB free"
         wait_for_approval("m1")
+
+        def has_drain_ended_or_named_disk() -> bool:
+            nonlocal drain
+            drain = cluster.run_command("cluster", "drain", "m2", "--timeout", "3s")
+            return drain.returncode == 0 or DISK_REASON in drain.stdout
+
+        drain: subprocess.CompletedProcess[str]
+        wait_until(has_drain_ended_or_named_disk, 30, "the drain of m2")
+        if drain.returncode == 0:
+            return True, "the drain of m2 has ended while m1 has under 4 MiB free"
         filler_path.unlink()
         wait_for_approval("m2")
+        wait_until(lambda: cluster.run_command("cluster", "drain", "m2", "--timeout", "10s").returncode == 0, 30, "the end of the drain")
     return False, "only m1 may stop until its disk has space again"
 
 

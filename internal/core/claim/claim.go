@@ -18,8 +18,8 @@
 // every request that may be a retry, and refuse it as expired:
 //
 //   - FormatProducer keeps the sequences of claims apart from all that the tile counts for another strip, term or called tile.
-//   - A claim's timestamp is no earlier than its producer's issue time. The strip's cells and watermark therefore bound the issue
-//     times of all earlier claims, whatever any clock shows, and the takeover logs that bound.
+//   - A claim's timestamp is no earlier than its producer's issue time, less the margins below. The strip's cells and watermark therefore
+//     bound the issue times of all earlier claims, whatever any clock shows, and the takeover logs that bound.
 //   - Each takeover adds a TakeoverMargin more to the bound. A claim whose issue time is within the next bound keeps the timestamp
 //     of the tile's clock. If one client's clock was far ahead, the others must take such issue times, and their keys are still purged.
 //

@@ -144,15 +144,14 @@ func (s *Store) replaceRegister(c *Cell, register cell.Register) {
 	if !replacesSingleValue {
 		c.QueueIfGarbage()
 	}
-	// A value that has expired keeps its flag when the field's TTL is removed.
-	concernsExpiry := c.Field.TTL != 0 || register.HasExpiredValue()
-	if concernsExpiry || strip.ExpiryDigest != 0 {
+	if c.Field.TTL != 0 || strip.ExpiryDigest != 0 {
 		strip.ExpiryDigest += c.hashExpiredValues(register) - c.hashExpiredValues(previous)
 	}
 	if strip.expiryBounds != nil {
 		strip.expiryBounds.addCell(c)
 	}
-	if concernsExpiry && strip.Section.OnExpiringChange != nil {
+	// A value that has expired keeps its flag when the field's TTL is removed.
+	if (c.Field.TTL != 0 || register.HasExpiredValue()) && strip.Section.OnExpiringChange != nil {
 		strip.Section.OnExpiringChange(c, previous)
 	}
 	if strip.Section.recent != nil {

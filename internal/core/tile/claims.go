@@ -132,7 +132,8 @@ func (t *ownedTile) computeMinClaimTimestamp(request *WriteRequest, c *section.C
 	if timestamp > t.host.Clock.Wall && t.isCoveredByNextTakeover(timestamp, c) {
 		return 0
 	}
-	return timestamp
+	// The next takeover adds more than the present one has, whose advice may follow the claims of another field.
+	return timestamp - min(timestamp, claim.ComputeCoveredTime(0, c.Strip.TakeoverCount))
 }
 
 // checkClaim refuses a new request with a key of an exclusive field that this tile may not decide now.

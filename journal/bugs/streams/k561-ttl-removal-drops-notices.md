@@ -7,8 +7,10 @@
 **Cause.** A notice is logged 20 ms after its flag. The apply reloaded the tile in between, and the load looked for missing notices only in fields with a TTL.
 
 **Fix.** The store reports each change that leaves an expired value, whatever its field's TTL.
-The same condition had kept such values out of a reloaded strip's `ExpiryDigest`, by which a district's watch compares the flags of two copies. That was seen only by reading.
+
+**Failed on the way.** The same condition keeps such values out of a reloaded strip's `ExpiryDigest`, by which a district's watch compares two copies. Counting them made the digests differ from those of 0971154d,
+and an independent test saw 48 to 67% of a district's events unsettled during an upgrade. That part was undone. No test has shown an effect of the omission.
 
 **Cost.** One test of a flag for each entry of a changed cell.
 
-**Test.** `ttl_removal_drops_expiry_notices.py`.
+**Tests.** `ttl_removal_drops_expiry_notices.py` and `TestExpiredValueOfAFieldWithoutTTLIsReportedAndNotDigested`.

@@ -4,12 +4,13 @@
 The deciding tile leaves the strip. Its successor refuses earlier producers and advises a stamp about 10 s ahead (claim.TakeoverMargin), which
 must not become the next claim's timestamp, from which its age after an outage is counted (K568).
 
+--second-field: the lease is the first claim of another exclusive field.
 --control: no tile leaves.
-Usage: takeover_hides_overdue_lease.py SHEAF_BINARY [--control]"""
+Usage: takeover_hides_overdue_lease.py SHEAF_BINARY [--second-field] [--control]"""
 import re
 import time
 
-from cluster import (AGREED, IS_CONTROL, Cluster, call_method, create_overlap, create_topology, create_triples, is_acknowledged, read_overlap,
+from cluster import (AGREED, IS_CONTROL, Cluster, call_method, create_overlap, create_topology, create_triples, has_flag, is_acknowledged, read_overlap,
                      run_main, wait_until)
 
 TTL_S = 5
@@ -18,12 +19,13 @@ TTL_S = 5
 def create_generation(generation: int, names: str) -> dict:
     overlaps = [create_overlap(first, second, "line") for first, second in zip(names, names[1:])]
     topology = create_topology(create_triples(3), [{"name": name, "node": "n0"} for name in "abc"], overlaps, generation)
-    topology["fields"][0] |= {"exclusive": True, "ttl_ms": TTL_S * 1000}
+    topology["fields"] = [{"name": name, "type": "integer", "exclusive": True, "ttl_ms": TTL_S * 1000} for name in ("position", "platform")]
     return topology
 
 
 def claim_lease(key: str, stamp: int) -> dict:
-    write = {"strip": "line", "field": "position", "key": key, "value": {"integer": 1}, "precondition": {}}
+    field = "platform" if key == "second" and has_flag("second-field") else "position"
+    write = {"strip": "line", "field": field, "key": key, "value": {"integer": 1}, "precondition": {}}
     return wait_until(lambda: (response := call_method(0, "Write", tile="b", producerId=f"@{stamp}:{key}", sequence=1, writes=[write])).get("code") != "unavailable" and response, 10)
 
 

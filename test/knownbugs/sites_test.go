@@ -4,29 +4,39 @@ package knownbugs
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 // startSites starts a cluster in which the nth node of each group is in site n. The round trip between two sites is 14 ms.
 func startSites(t *testing.T, seed uint64, groups string, entries ...string) simulatedCluster {
 	t.Helper()
-	file, options := makeFile(1, groups, entries...), sim.NewOptions(seed)
-	getSiteIndex := func(name string) int { return strings.Index(strings.ReplaceAll(groups, " ", ""), name) % 3 }
-	for index := range file.Nodes {
-		file.Nodes[index].Site = fmt.Sprint("site-", getSiteIndex(file.Nodes[index].Name))
-	}
+	options := sim.NewOptions(seed)
 	options.GetPathDelay = func(from, to *sim.Node) time.Duration {
-		if getSiteIndex(from.Name) == getSiteIndex(to.Name) {
+		if getSiteName(groups, from.Name) == getSiteName(groups, to.Name) {
 			return 0
 		}
 		return 7 * time.Millisecond
 	}
-	return startClusterFrom(t, options, file)
+	return startClusterFrom(t, options, makeSiteFile(1, groups, entries...))
+}
+
+func getSiteName(groups, nodeName string) string {
+	return fmt.Sprint("site-", strings.Index(strings.ReplaceAll(groups, " ", ""), nodeName)%3)
+}
+
+func makeSiteFile(generation uint64, groups string, entries ...string) *topology.File {
+	file := makeFile(generation, groups, entries...)
+	for index := range file.Nodes {
+		file.Nodes[index].Site = getSiteName(groups, file.Nodes[index].Name)
+	}
+	return file
 }
 
 func (c simulatedCluster) isRedundant(surveyor string) (isRedundant bool) {
@@ -55,6 +65,37 @@ func simulateReturnOfSite(t *testing.T, hasTrigger bool) string {
 	}
 	if duration := c.Now() - startTime; duration > 2*outage {
 		return fmt.Sprintf("redundancy took %v after an outage of %v", duration, outage)
+	}
+	return ""
+}
+
+// simulateFailureDuringRemoval expects a tile to survive the failure of its owner a while a third site is down.
+// The trigger is that the removal of d, which runs, has just excluded the temporary replica of the owner's site.
+func simulateFailureDuringRemoval(t *testing.T, hasTrigger bool) string {
+	const groups = "abc def ghi"
+	next := makeSiteFile(2, groups, "depot@a")
+	next.Nodes = slices.DeleteFunc(next.Nodes, func(spec topology.NodeSpec) bool { return spec.Name == "d" })
+	for index := range next.Nodes {
+		if backupIndex := slices.Index(next.Nodes[index].Backups, "d"); backupIndex >= 0 {
+			next.Nodes[index].Backups[backupIndex] = "g"
+		}
+	}
+	for delay := 200 * time.Millisecond; delay < 2*time.Second; delay += 40 * time.Millisecond {
+		c := startSites(t, 1, groups, "depot@a")
+		c.crashNodes("cfi")
+		// The tile gets temporary replicas on d and e.
+		if c.RunFor(75 * time.Second); hasTrigger {
+			c.beginApply(compileFile(t, next))
+		}
+		c.RunFor(delay)
+		c.crashNodes("a")
+		c.RunFor(stepTimeout)
+		if !c.GetOwner("depot").IsRunning() {
+			return fmt.Sprintf("after a failure %v into the removal, the tile has no owner for %v", delay, stepTimeout)
+		}
+		if c.commitWrite(textWrite{tile: "depot", strip: "depot", key: "train"}); !hasTrigger {
+			break
+		}
 	}
 	return ""
 }

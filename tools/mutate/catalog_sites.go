@@ -23,6 +23,11 @@ var siteMutations = []mutation{
 		"operations/TestTemporaryOwnerSurvivesTheLossOfItsOnlyPartner",
 	},
 	{
+		"moved-voter-leaves-first", "A voter that has moved is excluded before one that has failed", replicationDirectory + "membership.go",
+		"if o.rankForStaying(member) == 0 {", "if o.rankForStaying(member) >= 0 {",
+		"operations/TestFailedVoterIsExcludedBeforeOneThatHasMoved",
+	},
+	{
 		"wiped-group-is-two-faults", "The two wiped voters of one site count as a loss of data", quorumDirectory + "lost_disks.go",
 		"!stored.HasPair(lostMembers, isVoter)", "len(lostMembers) < 2",
 		"operations/TestSiteLosesItsDisksWhileAnotherIsDown",

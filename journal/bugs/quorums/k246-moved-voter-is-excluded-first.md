@@ -16,4 +16,8 @@ and added that in the next epoch. In between, for 80 ms at a round trip of 14 ms
 
 **Cost.** During the outage a tile moves only among its permanent replicas, and a machine must stop before it can be removed. [K370](k370-move-waits-for-a-site.md) had the same waits without a reason or a remedy.
 
-**Tests.** `TestMoveWithinASiteIsRefusedWhileAnotherIsDown`, `TestAnyVoterMayFailDuringAMoveThatPrecedesTheTemporaryReplicas` and `TestMachineIsRemovedWhileAnotherSiteIsDownOnceItStops`.
+**What stays open.** An independent model-run review of the tests found the same window in the removal of a running machine that holds a temporary replica, which `reviewTemporaryReplicas` unplaces at once.
+The tile then has no owner if that site's permanent replica fails. Keeping such a replica placed while it runs passed that case in a trial. It is not applied, since that wait needs its own reason in the progress, and a run of fresh seeds.
+
+**Tests.** `failure_during_removal` in `test/knownbugs` is expected to fail. `TestFailedVoterIsExcludedBeforeOneThatHasMoved` reaches the first fix through that removal. `TestRemovalOfARunningMachineCompletesOnceTheSiteReturns`,
+`TestMoveWithinASiteIsRefusedWhileAnotherIsDown`, `TestAnyVoterMayFailDuringAMoveThatPrecedesTheTemporaryReplicas` and `TestMachineIsRemovedWhileAnotherSiteIsDownOnceItStops`.

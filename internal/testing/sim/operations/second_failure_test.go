@@ -233,6 +233,45 @@ func failVotersDuringDeferredMove(t *testing.T, targetIndex int) {
 	r.requireConvergence()
 }
 
+// K246: the owner tried to exclude the voter that had moved, which needed an answer from the failed one.
+func TestFailedVoterIsExcludedBeforeOneThatHasMoved(t *testing.T) {
+	// The tile decides which of the two comes first in the header.
+	for _, name := range []string{"t0", "t5"} {
+		r, _ := startRingWithoutSite(t, 9)
+		tile, owner := r.GetTileID(name), r.GetOwner(name)
+		isPlaced := func(n *sim.Node) bool { return slices.Contains(r.State.Find(tile).ListAllReplicas(), n.ID) }
+		siteNodes, temporaryReplicas := r.listSiteNodes(owner.Local.Self.Site), r.State.Find(tile).TemporaryReplicas
+		moved, failed := r.GetNodeByID(temporaryReplicas[0]), r.GetNodeByID(temporaryReplicas[1])
+		if slices.Contains(siteNodes, failed) {
+			moved, failed = failed, moved
+		}
+		target := slices.DeleteFunc(siteNodes, isPlaced)[0]
+		_, err := r.Apply(compile(t, makeSiteFileWithout(9, moved.Name)), false)
+		r.require(err == nil, "the file to be accepted, but: %v", err)
+		r.require(r.RunUntil(stepTimeout, func() bool { return isPlaced(target) }), "a replica on %s", target)
+		// The moved voter is due for exclusion once the new replica has the log, which must follow the failure.
+		r.Network.Isolate(target)
+		r.RunFor(50 * time.Millisecond)
+		failed.Machine.LosePower()
+		r.Network.Heal()
+		r.RunFor(4 * time.Second)
+		r.require(r.checker.CountStableVoters(tile) == 3, "tile %s to have 3 stable voters, without %s", name, failed)
+		r.requireAcknowledgement(name, maxFailoverPause)
+	}
+}
+
+// K370: the removal never completed.
+func TestRemovalOfARunningMachineCompletesOnceTheSiteReturns(t *testing.T) {
+	r, _ := startRingWithoutSite(t, 9)
+	removal, err := r.Apply(compile(t, makeSiteFileWithout(9, "n1")), false)
+	r.require(err == nil, "the file to be accepted, but: %v", err)
+	r.RunFor(time.Second)
+	r.StartAll()
+	r.require(r.PollUntil(70*time.Second, time.Second, func() bool { return removal.IsDone }), "the removal to end after the site's return")
+	r.require(removal.Err == nil, "the removal to succeed, but it returns %v", removal.Err)
+	r.requireAvailable(maxFailoverPause)
+}
+
 // K419: the owner named only its failed temporary replica, which hid the failed permanent one until its node's reports were overdue.
 func TestFailedTemporaryReplicaDelaysNoOther(t *testing.T) {
 	r, _ := startRingWithoutSite(t, 6)

@@ -102,26 +102,35 @@ func TestDataDirectoryInUseOrForeignIsRefused(t *testing.T) {
 	f.checkKeys("west", "west-depot", 10)
 }
 
-func TestDiskUseStaysBoundedUnderOverwrites(t *testing.T) {
-	const writtenMebibytes, stepMebibytes, maxDirectoryBytes = 128, 2, 48 << 20
-	f := startFixture(serialTest{t}, localcluster.Options{})
-	var text string
-	// A replica that lags by more than a step may add 16 MiB to each log, and four times that to each directory.
-	for step := range writtenMebibytes / stepMebibytes {
-		text = f.overwriteRounds(step*stepMebibytes*roundsPerMebibyte, stepMebibytes*roundsPerMebibyte)
-		f.waitUntilRedundant()
-	}
+func (f *fixture) checkDirectorySizes(maxBytes int64) {
+	f.t.Helper()
 	for _, node := range f.Nodes() {
 		var size int64
-		for _, entry := range must(os.ReadDir(node.DataDirectory()))(t) {
+		for _, entry := range must(os.ReadDir(node.DataDirectory()))(f.t) {
 			if info, err := entry.Info(); !errors.Is(err, fs.ErrNotExist) {
-				size += must(info, err)(t).Size()
+				size += must(info, err)(f.t).Size()
 			}
 		}
-		if size > maxDirectoryBytes {
-			t.Errorf("node %s uses %d bytes after %d MiB of overwrites, expected at most %d", node.Name(), size, writtenMebibytes, maxDirectoryBytes)
+		if size > maxBytes {
+			f.t.Errorf("node %s uses %d bytes after the overwrites, expected at most %d", node.Name(), size, maxBytes)
 		}
 	}
+}
+
+func TestDiskUseStaysBoundedUnderOverwrites(t *testing.T) {
+	const writtenMebibytes, stepMebibytes, maxDirectoryBytes = 128, 2, 48 << 20
+	// A replica that lags by more than a step may add 16 MiB to each log, and four times that to each directory.
+	const maxLagBytes = 64 << 20
+	f := startFixture(serialTest{t}, localcluster.Options{})
+	for step := range writtenMebibytes / stepMebibytes {
+		f.overwriteRounds(step*stepMebibytes*roundsPerMebibyte, stepMebibytes*roundsPerMebibyte)
+		f.waitUntilRedundant()
+	}
+	f.checkDirectorySizes(maxDirectoryBytes)
+	// Without the pauses of the steps, a node that frees space only while it is idle exceeds even this limit.
+	text := f.overwriteRounds(writtenMebibytes*roundsPerMebibyte, writtenMebibytes*roundsPerMebibyte)
+	f.waitUntilRedundant()
+	f.checkDirectorySizes(maxDirectoryBytes + maxLagBytes)
 	f.wipeAndRestart("n0")
 	if f.readLocalCells("west")["west-depot/note/15"].GetValue().GetText() != text {
 		t.Error("the last overwrite is missing after a wipe")

@@ -95,6 +95,13 @@ func readFiles(directory string) map[string]string {
 
 func TestNodeGetsOnlyItsOwnKeysAndTheirUpdates(t *testing.T) {
 	pod := readPod(t)
+	for _, volume := range pod.Volumes {
+		for _, mount := range pod.Containers[0].VolumeMounts {
+			if mount.Name == volume.Name && volume.Secret != nil {
+				t.Fatalf("the node's container mounts the Secret %q", volume.Secret.SecretName)
+			}
+		}
+	}
 	secretDirectory, keyDirectory, credentialsDirectory, script := t.TempDir(), t.TempDir(), t.TempDir(), pod.Containers[1].Command
 	sidecar := exec.Command(script[0], script[1:]...)
 	sidecar.Env = append(os.Environ(), "POD_NAME=sheaf-1", "SHEAF_CREDENTIALS="+credentialsDirectory, "SECRET_DIRECTORY="+secretDirectory,
@@ -109,6 +116,12 @@ func TestNodeGetsOnlyItsOwnKeysAndTheirUpdates(t *testing.T) {
 		}
 	}()
 	for _, step := range []string{"created", "rotated"} {
+		// The Secret of 0971154d has every node's keys, and none of them may reach the node.
+		for _, name := range []string{"sheaf-1.peer.key", "sheaf-10.peer.key", "sheaf-10.tls.key"} {
+			if err := os.WriteFile(filepath.Join(secretDirectory, name), []byte(name), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
 		expected := map[string]string{}
 		writeFiles := func(directory, expectedPrefix string, names ...string) {
 			for _, name := range names {

@@ -55,6 +55,7 @@ func TestLocateKeepsAVehicleOnItsBranch(t *testing.T) {
 		{StopID: "N1", Longitude: 0.0001, Latitude: 1.006}:    "N1",
 		{StopID: "N2", Longitude: 0.0001, Latitude: 1.006}:    "",
 		{Longitude: 0.0001, Latitude: 1.006}:                  "",
+		{StopID: "N2", Longitude: 0.0001, Latitude: 1.008}:    "N1",
 		{Longitude: 0.0001, Latitude: 1.008}:                  "N1",
 		{Longitude: 0.0001, Latitude: 1.015}:                  "N2",
 		{TripID: "north", Longitude: 0.0135, Latitude: 1.010}: "E",

@@ -11,9 +11,10 @@ The node is within its documented bounds: a lagging replica may add 16 MiB to a 
 
 **Fix.** The test waits for redundancy after each 2 MiB, so no replica can lag further. It writes the same bytes, has the same limit, and measures once, right after the last step.
 With a backup paused for 16 MiB of writes, the largest directory had up to 45 MiB in 12 runs. With the steps, and pauses of 0.5 or 1.5 s, it had at most 20 MiB in 13.
+Those pauses would let a node pass that frees space only while it is idle, so another 128 MiB follow without one. Their limit adds the 64 MiB that a lagging replica may cost.
 
 **Rejected.** Polling for up to 60 s until the size is within the limit also accepts a node that frees its space late.
 
-**Cost.** About 3.5 s of serial test time.
+**Cost.** About 8 s of serial test time on a busy host.
 
 **Test.** `TestDiskUseStaysBoundedUnderOverwrites`.

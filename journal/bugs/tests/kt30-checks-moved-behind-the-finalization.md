@@ -13,6 +13,8 @@ The release's bench waits for every overlap, so at that version it runs only aft
 The verifier judges P3(d) throughout. The history lists the nodes that run 6f7d712, which does not promise it: with no exception, a mixed run of 20 s under loss had 85 violations. Only an answer that may come from such an owner is not judged.
 While one runs, that includes every answer that may have been forwarded and names no owner. With 0971154d, all are judged.
 The check of P8 excuses nothing, so a run with 6f7d712 reports K266's unsettled overlaps once no fault has covered them for 2 s.
+A run of 20 s without other faults had 93 such violations. `TestMixedReleasesKeepPromisesUnderFaults` passes only because its seed stops a node at 0.9 s, before the checker counts any pair of replicas as verified.
+Its options passed 23 of 23 runs on a busy host, and 6 of 6 with that first fault 0.2 s later. With it 0.6 s later, 3 of 3 failed.
 
 The client's test runs with both kinds of foreign node.
 

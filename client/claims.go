@@ -83,7 +83,7 @@ func (c *Client) routeClaim(request *writeRequest, writes []*sheafv1.Write) erro
 		return newCodedError(connect.CodeAborted, "this client wrote field %q before it knew the field to be exclusive, and cannot order "+
 			"a request that also writes field %q; write them in separate requests, or connect a new client", sharedField, separateField)
 	}
-	request.isSharedClaim = sharedField != ""
+	request.isSharedClaim, request.claimStrip = sharedField != "", strip
 	isSeparate := strip != "" && !request.isSharedClaim
 	for _, write := range writes {
 		wasSeparate, isRouted := routes.isSeparateByField[write.GetField()]
@@ -101,7 +101,8 @@ func (c *Client) routeClaim(request *writeRequest, writes []*sheafv1.Write) erro
 	}
 	for index := 0; len(routes.formerlySeparateFields) > 0 && index < len(writes); index++ {
 		write := writes[index]
-		mayBeClaim := slices.Contains(routes.formerlySeparateFields, write.GetField()) && table.mayBeExclusiveChange(write)
+		// The field may be exclusive again, whatever the client's topology shows.
+		mayBeClaim := slices.Contains(routes.formerlySeparateFields, write.GetField()) && !write.GetCheckOnly()
 		if mayBeClaim && c.getClaimWriter(request.writer.route, write.Strip).mayWriteKey(hashKey(write)) {
 			return newCodedError(connect.CodeAborted, "a claim of key %q from before the removal of field %q has an unknown outcome, "+
 				"and could still overwrite this request; connect a new client", write.Key, write.Field)
@@ -161,8 +162,16 @@ func (c *Client) getClaimWriter(route *route, strip string) *tileWriter {
 // Only the commit of such a claim has no session.
 func (w *tileWriter) recordCountingTile(request *writeRequest, response *sheafv1.WriteResponse, err error) {
 	isForwarded := err == nil && response.GetSession() == "" || err != nil && isForwardedClaim(err)
-	request.isCountedElsewhere = isForwarded && w.exclusiveStrip == "" && request.fencedRequest == nil
+	request.isCountedElsewhere = w.exclusiveStrip == "" && (isForwarded && request.fencedRequest == nil || request.isClaimFence())
 	w.producers.hasSharedClaims = w.producers.hasSharedClaims || request.isCountedElsewhere
+}
+
+func (r *writeRequest) isClaimFence() bool { return r.fencedRequest != nil && r.claimStrip != "" }
+
+// mayBeOverwrittenAfterExpiry reports that the key with pin may have an abandoned attempt which the expiry of r does not rule out.
+// The called tile expires an ID for some fields of a claim, so only a fence at the deciding tile covers the claims of its other fields.
+func (r *writeRequest) mayBeOverwrittenAfterExpiry(pin keyPin) bool {
+	return pin.hasOpenAttempt() || r.isSharedClaim && r.claimStrip != "" && pin.unknownSequence != 0
 }
 
 func isForwardedClaim(err error) bool {

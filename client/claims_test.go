@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
@@ -236,6 +237,58 @@ func TestExpiryForOneFieldFencesNoAbandonedWriteOfAnother(t *testing.T) {
 		}
 		deliver()
 		node.checkHistories(t, []*sheafv1.Write{newWrite("train", 2)})
+	})
+}
+
+// K593.
+func TestExpiryOfAClaimOfTwoFieldsFencesNoAbandonedClaimOfOne(t *testing.T) {
+	for name, knownFields := range map[string][]string{"writer of claims": {"position", "route"}, "ordinary writer": nil} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				node := startFakeNode(t)
+				store := node.connect(t, client.Config{})
+				node.declareExclusiveFields(t, store, knownFields...)
+				deliver := node.abandonWrites(t, store, []*sheafv1.Write{newWrite("block", 1)})
+				node.declareExclusiveFields(t, store, "position", "route")
+				node.update(func() {
+					node.forwardedField = "position"
+					node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+						if len(node.expiredRoutes) == 0 {
+							node.expiredRoutes = []string{request.ProducerId}
+						}
+						return faultNone
+					}
+				})
+				if _, err := store.Write(t.Context(), tileName, newWrite("block", 2), client.Put("strip", "route", "exit", client.Integer(1))); err != nil {
+					t.Fatal(err)
+				}
+				deliver()
+				node.checkHistories(t, []*sheafv1.Write{newWrite("block", 2)})
+			})
+		})
+	}
+}
+
+// K594: the field may be exclusive again without the client knowing.
+func TestOrdinaryWriteIsRefusedIfAClaimFromBeforeTheRemovalOfItsFieldMayOverwriteIt(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		node := startFakeNode(t)
+		store := node.connect(t, client.Config{})
+		node.declareExclusiveFields(t, store, "position")
+		deliver := node.abandonWrites(t, store, []*sheafv1.Write{newWrite("abandoned", 1)})
+		node.update(func() {
+			node.topology = proto.CloneOf(node.topology)
+			node.topology.Generation++
+			node.topology.Fields[0].Exclusive, node.forwardedField = false, "position"
+		})
+		if err := store.RefreshTopology(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		_, err := store.Write(t.Context(), tileName, newWrite("abandoned", 2))
+		if deliver(); err == nil {
+			t.Fatalf("the write was acknowledged, and its key has the history %v", node.getHistory("abandoned"))
+		}
+		checkWriteError(t, err, client.ErrRefused, connect.CodeAborted)
 	})
 }
 

@@ -70,6 +70,8 @@ type fakeCluster struct {
 	// forwardedField, unless "", has a deciding tile, which counts sequences by itself and refuses the producers in expiredClaimants.
 	forwardedField   string
 	expiredClaimants []string
+	// expiredRoutes lists the producers whose claims the called tile refuses if they also have another field than forwardedField.
+	expiredRoutes []string
 	// expiryAgeMs is the age that such a refusal reports.
 	expiryAgeMs int
 	owner       *sheafv1.TileOwner
@@ -452,8 +454,10 @@ func (n *fakeNode) applyWrite(request *sheafv1.WriteRequest) *sheafv1.WriteRespo
 	for _, write := range request.Writes {
 		committed.Results = append(committed.Results, &sheafv1.WriteResult{Version: &sheafv1.Version{Origin: write.Key, Timestamp: uint64(write.Value.GetInteger())}})
 	}
-	if len(request.Writes) > 0 && request.Writes[0].Field == n.forwardedField {
-		if slices.Contains(n.expiredClaimants, request.ProducerId) {
+	isClaimFence := len(request.Writes) == 0 && request.ExclusiveStrip != "" && n.forwardedField != ""
+	if isClaimFence || len(request.Writes) > 0 && request.Writes[0].Field == n.forwardedField {
+		hasOtherField := slices.ContainsFunc(request.Writes, func(write *sheafv1.Write) bool { return write.Field != n.forwardedField })
+		if slices.Contains(n.expiredClaimants, request.ProducerId) || hasOtherField && slices.Contains(n.expiredRoutes, request.ProducerId) {
 			refusal := newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeOutOfRange, "the producer has expired")
 			refusal.Error.MinProducerStamp, refusal.Error.ForwardedClaim = 1, true
 			return refusal

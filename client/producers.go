@@ -253,9 +253,11 @@ func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
 		p.idPrefix, p.minIssueTime = drawProducerPrefix(), 0
 	}
 	expired := request.producer
-	if p.minIssueTime = max(p.minIssueTime, refusal.minIssueTime); !request.isCountedElsewhere {
+	p.minIssueTime = max(p.minIssueTime, refusal.minIssueTime)
+	if !request.isCountedElsewhere && (request.claimStrip == "" || request.isClaimFence()) {
 		expired.fencedSequence = expired.nextSequence - 1
 	}
+	p.applyClaimFence(request)
 	p.retireProducer(request)
 	return true
 }
@@ -268,7 +270,22 @@ func (p *producerPool) retireProducer(request *writeRequest) {
 	p.producers = slices.DeleteFunc(p.producers, func(other *producer) bool { return other == retired })
 	for _, hash := range request.keyHashes {
 		// An expiry with the mark of a claim may concern only the request's first field; see fenceRetiredProducer.
-		if pin := p.pins[hash]; !pin.hasOpenAttempt() {
+		if pin := p.pins[hash]; !request.mayBeOverwrittenAfterExpiry(pin) {
+			pin.unknownSequence = 0
+			p.pins[hash] = pin
+		}
+	}
+}
+
+// applyClaimFence follows the commit or the expiry of request. If that is a fence at a deciding tile, the keys of its fencedRequest have
+// no earlier attempt left. fencedSequence cannot say so for a shared claim.
+func (p *producerPool) applyClaimFence(request *writeRequest) {
+	if !request.isClaimFence() {
+		return
+	}
+	for _, hash := range request.fencedRequest.keyHashes {
+		// A pin without requests stays, since only releaseSequence removes one.
+		if pin := p.pins[hash]; pin.producer == request.producer && pin.requestCount > 0 && pin.unknownSequence < request.sequence {
 			pin.unknownSequence = 0
 			p.pins[hash] = pin
 		}
@@ -281,7 +298,9 @@ func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) 
 	if producer == nil {
 		return
 	}
-	if !isCommitted {
+	if isCommitted {
+		p.applyClaimFence(request)
+	} else {
 		p.transferPredecessors(request)
 	}
 	request.producer, request.predecessors, request.inlinePredecessor[0] = nil, nil, nil

@@ -170,7 +170,7 @@ func (w *tileWriter) sendFences(request *writeRequest) error {
 			return newCodedError(connect.CodeAborted, "earlier requests of unknown outcome could still overwrite this one; "+
 				"retry it, or write its keys in separate requests: %w", request.fenceError)
 		}
-		if fence := request.newFence(); producer.assignFence(fence) {
+		if fence := request.newFence(w.exclusiveStrip); producer.assignFence(fence) {
 			w.startAttempt(fence)
 		}
 	}
@@ -184,11 +184,11 @@ func (w *tileWriter) sendFences(request *writeRequest) error {
 // fenceRetiredProducer follows an expiry of request that has left an open attempt for one of its keys. The request is retried
 // under the same ID until the fence has committed, and its next expiry then frees the keys.
 func (w *tileWriter) fenceRetiredProducer(request *writeRequest) {
-	hasOpenAttempt := func(hash uint64) bool { return w.producers.pins[hash].hasOpenAttempt() }
+	hasOpenAttempt := func(hash uint64) bool { return request.mayBeOverwrittenAfterExpiry(w.producers.pins[hash]) }
 	if w.target != w.route.target.Load() || !slices.ContainsFunc(request.keyHashes, hasOpenAttempt) {
 		return
 	}
-	if fence := request.newFence(); request.producer.assignFence(fence) {
+	if fence := request.newFence(request.claimStrip); request.producer.assignFence(fence) {
 		w.startAttempt(fence)
 	}
 }

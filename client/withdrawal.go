@@ -42,7 +42,7 @@ func (r *writeRequest) advanceWithdrawal(err error) (needsAttempt, isWithdrawn b
 }
 
 func (r *writeRequest) beginWithdrawal(refusal error) {
-	r.withdrawal, r.body = &withdrawal{r.body, refusal}, r.newFence().body
+	r.withdrawal, r.body = &withdrawal{r.body, refusal}, r.newFence(r.writer.exclusiveStrip).body
 }
 
 func (r *writeRequest) cancelWithdrawal() {

@@ -93,6 +93,8 @@ type writeRequest struct {
 	// isSharedClaim reports a claim that uses the producers of the tile's ordinary requests; see fieldRoutes and mayBeSharedClaim.
 	// isCountedByFences reports that the tile which counts the request is known to be that of its writer's fences.
 	isSharedClaim, isCountedByFences bool
+	// claimStrip is "" unless the request is known to be a claim, or is a fence for that strip's deciding tile.
+	claimStrip string
 	// isCountedElsewhere reports that the latest answer is a deciding tile's, which fences no other request of the tile's ordinary writer.
 	isCountedElsewhere bool
 	// strips names each strip written, and inlineStrip backs it for a single one.
@@ -203,11 +205,12 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 	return request, nil
 }
 
-// newFence returns a request without writes, which has the context, the time and the call order of r.
-func (r *writeRequest) newFence() *writeRequest {
-	body, _ := proto.Marshal(&sheafv1.WriteRequest{Tile: r.writer.route.tile, ExclusiveStrip: r.writer.exclusiveStrip}) // As in r.
+// newFence returns a request without writes, which has the context, the time and the call order of r. The deciding tile of
+// claimStrip counts it, unless that is "".
+func (r *writeRequest) newFence(claimStrip string) *writeRequest {
+	body, _ := proto.Marshal(&sheafv1.WriteRequest{Tile: r.writer.route.tile, ExclusiveStrip: claimStrip}) // As in r.
 	return &writeRequest{
-		ctx: r.ctx, callTime: r.callTime, writer: r.writer, callIndex: r.callIndex, body: body, fencedRequest: r,
+		ctx: r.ctx, callTime: r.callTime, writer: r.writer, callIndex: r.callIndex, body: body, fencedRequest: r, claimStrip: claimStrip,
 		done: func([]*sheafv1.WriteResult, error) {},
 	}
 }

@@ -313,7 +313,7 @@ func (w *tileWriter) fenceRefusedMerges(failed []*writeRequest) {
 			continue
 		}
 		request.isFenced = request.producer.fencedSequence > request.sequence
-		if fence := request.newFence(); !request.isFenced && request.producer.assignFence(fence) {
+		if fence := request.newFence(w.exclusiveStrip); !request.isFenced && request.producer.assignFence(fence) {
 			w.startAttempt(fence)
 		}
 	}

@@ -357,8 +357,12 @@ export class TileWriter {
         producer.recordOutcome(attempts.mayHaveCommitted ? listChanges(request) : [], "unknown");
         throw cause;
       }
-      producer.recordOutcome(listChanges(request), "expired");
       const isClaimExpiry = isForwardedClaim(error) && !isOrdinary;
+      if (isClaimExpiry && producer.mayOverwrite(listChanges(request))) {
+        // The called tile may have expired the ID for only some fields of this claim, and still forward an abandoned claim of another.
+        await this.#sendFence(producer, deadline, signal, request.writes[0]?.strip);
+      }
+      producer.recordOutcome(listChanges(request), "expired");
       if (isClaimExpiry) {
         this.#separateClaims(request, producer, expiry.minIssueTime);
       } else {
@@ -379,9 +383,10 @@ export class TileWriter {
   }
 
   /** Sends a request without writes. It returns once the tile that counts it has committed it, or has expired producer. */
-  async #sendFence(producer: Producer, deadline: number, signal: AbortSignal | undefined): Promise<void> {
+  async #sendFence(producer: Producer, deadline: number, signal: AbortSignal | undefined, exclusiveStrip = producer.exclusiveStrip): Promise<void> {
     const fence = copyRequest(WriteRequestSchema, { tile: this.tile });
     producer.assignSequence(fence);
+    fence.exclusiveStrip = exclusiveStrip;
     try {
       await this.router.callWithRetries(this.tile, (service, options) => service.write(fence, options), { signal, deadline });
     } catch (cause) {

@@ -10,10 +10,11 @@ import { hangTimeoutMs } from "./wait.js";
 /**
  * A tile whose claims another decides. Each of the two refuses the IDs in its set as expired. The key "lost" gets no outcome.
  * The called tile refuses those in formerClaim only for ordinary writes of "holder", with the mark of a claim.
+ * It refuses those in route only for claims that write "route".
  * fencedIds lists the producers of the requests without writes that the deciding tile has committed, and withdrawnIds those of the called tile.
  */
 async function startTile(t: TestContext) {
-  const expiredIds = { called: new Set<string>(), deciding: new Set<string>(), formerClaim: new Set<string>() };
+  const expiredIds = { called: new Set<string>(), deciding: new Set<string>(), formerClaim: new Set<string>(), route: new Set<string>() };
   const ordinaryFields = new Set(["note"]);
   const fencedIds: string[] = [];
   const withdrawnIds: string[] = [];
@@ -31,7 +32,7 @@ async function startTile(t: TestContext) {
     if (isClaim && writes.some(({ field }) => ordinaryFields.has(field))) {
       return fail("invalid_argument", { "Sheaf-Outcome": "refused" });
     }
-    if (expiredIds[isClaim ? "deciding" : "called"].has(producerId)) {
+    if (expiredIds[isClaim ? "deciding" : "called"].has(producerId) || (expiredIds.route.has(producerId) && writes.some(({ field }) => field === "route"))) {
       return fail("out_of_range", { "Sheaf-Outcome": "refused", "Sheaf-Forwarded-Claim": `${isClaim}`, "Sheaf-Min-Producer-Stamp": "1", "Sheaf-Expiry-Age-Ms": "3600000" });
     }
     if (!isClaim && writes[0]?.field === "holder" && expiredIds.formerClaim.has(producerId)) {
@@ -116,6 +117,15 @@ test("a claim of two fields rules out the abandoned claims of both producers (K5
   const { fencedIds, writeKey, mainId, claimId } = await startTileWithClaimProducer(t);
   assert.deepEqual([await writeKey("holder", "lost"), await writeKey("route", "lost")], [claimId, mainId]);
   assert.deepEqual([await writeKey(["holder", "route"], "k"), fencedIds], [mainId, [claimId]]);
+});
+
+test("an expiry for one field of a claim rules out no abandoned claim of the other (K593)", async (t) => {
+  for (const { expiredIds, fencedIds, writeKey } of [await startTile(t), await startTileWithClaimProducer(t)]) {
+    const abandonedId = await writeKey("holder", "lost");
+    expiredIds.route.add(abandonedId);
+    assert.notEqual(await writeKey(["holder", "route"], "k"), abandonedId);
+    assert.deepEqual(fencedIds, [abandonedId]);
+  }
 });
 
 test("an invalid claim leaves its field with the producer of claims", async (t) => {

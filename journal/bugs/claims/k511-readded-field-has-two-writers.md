@@ -10,6 +10,6 @@
 
 **Cost.** That refusal can last until the program connects a new client. It needs a claim of unknown outcome from before the field's removal.
 
-**Not covered.** The check is skipped while the client's topology shows the field as ordinary. An abandoned claim would have to outlast four applies, and the client would have to miss the last two.
+**Later.** [K594](k594-stale-topology-skips-check.md) extends the check to a field that the client's topology shows as ordinary.
 
 **Tests.** `TestClaimsKeepTheirOrderWhenAnExclusiveFieldIsAddedAgain`, `TestRequestIsRefusedIfAClaimFromBeforeTheRemovalOfItsFieldMayOverwriteIt`.

@@ -122,9 +122,12 @@ type cursorFile struct {
 	droppedTiles []string
 	// hasNamedTiles keeps the cursor of a removed tile, with which the next run covers a tile that is added under its name.
 	hasNamedTiles bool
-	content       sheafv1.StreamChangesRequest
-	isUnsaved     bool
-	savedAt       time.Time
+	// isLastTileRemoved reports that the only cursor is of a removed tile. It stays until another arrives, since a file without
+	// cursors begins a new stream.
+	isLastTileRemoved bool
+	content           sheafv1.StreamChangesRequest
+	isUnsaved         bool
+	savedAt           time.Time
 }
 
 // load sets the cursors of request. It creates a missing file, so that a wrong path fails before anything is printed.
@@ -175,9 +178,15 @@ func (f *cursorFile) advance(response *sheafv1.StreamChangesResponse) error {
 	previousCount := len(f.content.Cursors)
 	for _, part := range response.Tiles {
 		f.isUnsaved = true
-		if part.Gap != sheafv1.Gap_GAP_TILE_REMOVED {
+		switch isRemoved := part.Gap == sheafv1.Gap_GAP_TILE_REMOVED; {
+		case !isRemoved && f.isLastTileRemoved:
+			f.content.Cursors, f.isLastTileRemoved = map[string][]byte{part.Tile: part.Cursor}, false
+		case !isRemoved:
 			f.content.Cursors[part.Tile] = part.Cursor
-		} else if !f.hasNamedTiles {
+		case f.hasNamedTiles:
+		case len(f.content.Cursors) == 1 && f.content.Cursors[part.Tile] != nil:
+			f.isLastTileRemoved = true
+		default:
 			delete(f.content.Cursors, part.Tile)
 		}
 	}

@@ -38,6 +38,7 @@ func TestCursorOfARemovedTileIsKeptOnlyIfTheTileIsNamed(t *testing.T) {
 			cursors.load(&sheafv1.StreamChangesRequest{Tiles: tiles}),
 			cursors.advance(&sheafv1.StreamChangesResponse{Tiles: []*sheafv1.TileChanges{{Tile: "depot", Cursor: []byte("cursor")}}}),
 			cursors.advance(&sheafv1.StreamChangesResponse{Tiles: []*sheafv1.TileChanges{{Tile: "depot", Gap: sheafv1.Gap_GAP_TILE_REMOVED}}}),
+			cursors.advance(&sheafv1.StreamChangesResponse{Tiles: []*sheafv1.TileChanges{{Tile: "", Cursor: []byte("scope")}}}),
 			cursors.save())
 		resumed := &sheafv1.StreamChangesRequest{Tiles: tiles, FromNow: true}
 		if err := errors.Join(err, (&cursorFile{path: cursors.path}).load(resumed)); err != nil {
@@ -49,6 +50,28 @@ func TestCursorOfARemovedTileIsKeptOnlyIfTheTileIsNamed(t *testing.T) {
 		err = (&cursorFile{path: cursors.path}).load(&sheafv1.StreamChangesRequest{Tiles: []string{"west"}})
 		if tiles != nil && (err == nil || !strings.Contains(err.Error(), "--drop-cursor depot")) {
 			t.Errorf("a request without that tile has the error %v, expected the advice to drop its cursor", err)
+		}
+	}
+}
+
+// K590: below cluster version 7, no cursor under the empty name follows the removal.
+func TestLastCursorOutlastsItsTileUntilAnotherArrives(t *testing.T) {
+	cursors := cursorFile{path: filepath.Join(t.TempDir(), "cursors.json")}
+	if err := cursors.load(new(sheafv1.StreamChangesRequest)); err != nil {
+		t.Fatal(err)
+	}
+	for _, part := range []*sheafv1.TileChanges{
+		{Tile: "depot", Cursor: []byte("first")},
+		{Tile: "depot", Gap: sheafv1.Gap_GAP_TILE_REMOVED},
+		{Tile: "depot", Cursor: []byte("second")},
+		{Tile: "depot", Gap: sheafv1.Gap_GAP_TILE_REMOVED},
+		{Tile: "yard", Cursor: []byte("third")},
+	} {
+		resumed := &sheafv1.StreamChangesRequest{FromNow: true}
+		err := errors.Join(cursors.advance(&sheafv1.StreamChangesResponse{Tiles: []*sheafv1.TileChanges{part}}), cursors.save(),
+			(&cursorFile{path: cursors.path}).load(resumed))
+		if err != nil || resumed.FromNow || len(resumed.Cursors) != 1 || resumed.Cursors[part.Tile] == nil {
+			t.Errorf("after {%v} the next request is {%v} with error %v, expected only a cursor of that tile", part, resumed, err)
 		}
 	}
 }

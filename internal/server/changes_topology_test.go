@@ -300,6 +300,32 @@ func TestConsumerOfAnEmptyScopeResumesWithACursor(t *testing.T) {
 	})
 }
 
+// K590: a consumer that stopped before the first cursor of the added tile had none, and resumed like a new one.
+func TestRemovalOfTheLastTileWithACursorComesWithAnother(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		c := &securedCluster{testCluster: startClusterWithOptions(t, clusterOptions{credentialsDirectory: t.TempDir(), hasSpare: true}), t: t}
+		c.admin = c.connect(client.Config{})
+		red := formatBearer(c.createToken(&sheafv1.Token{Name: "red", Role: "read", Labels: []string{"line=red"}}))
+		editTopology(t, c.admin, addYardTile)
+		request := &sheafv1.StreamChangesRequest{Cursors: c.spare.readChanges(t, &sheafv1.StreamChangesRequest{}, red...).cursors, AllowGaps: true}
+		editTopology(t, c.admin, func(file *topology.File) { file.Tiles[len(file.Tiles)-1].Name = "successor" })
+		_, err := c.admin.Write(t.Context(), "successor", client.Put("sidings", "note", "key", client.Text("")))
+		requireNoError(t, err)
+		stream, err := c.spare.newChangeService(red...).StreamChanges(t.Context(), request)
+		requireNoError(t, err)
+		defer stream.Close()
+		stopped := newChangeLog()
+		if !stream.Receive() {
+			t.Fatal(stream.Err())
+		}
+		requireNoError(t, stopped.addResponse(stream.Msg()))
+		stopped.checkGaps(t, "yard", sheafv1.Gap_GAP_TILE_REMOVED)
+		delete(stopped.cursors, "yard")
+		resumed := &sheafv1.StreamChangesRequest{Cursors: stopped.cursors, FromNow: len(stopped.cursors) == 0}
+		c.spare.readChanges(t, resumed, red...).checkKeys(t, "successor", "key")
+	})
+}
+
 // K315: the eviction of the bytes after such a cursor would fail a call that has delivered nothing.
 func TestStreamWithoutACursorGetsNoneBeforeAChangeOrItsCatchUp(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {

@@ -106,10 +106,20 @@ func (s *Stream) renewCursors() error {
 	return nil
 }
 
-// renewScopeCursor sends a call without tiles a cursor that has only the revision and the origin. Its consumer would otherwise resume like a new one,
+// mayLackAllCursors reports that the call has no tile, or that a removal may have taken the consumer's last cursor.
+func (s *Stream) mayLackAllCursors() bool {
+	for _, t := range s.tiles {
+		if !s.hasReportedRemoval || t.cursor != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// renewScopeCursor sends a call that mayLackAllCursors one that has only the revision and the origin. Its consumer would otherwise resume like a new one,
 // which is owed nothing of the tiles that have entered the scope since. A consumer that has this cursor keeps it, so it stays current.
 func (s *Stream) renewScopeCursor() {
-	if len(s.tiles) > 0 && s.scopeCursorRevision == 0 || s.scopeCursorRevision >= s.documentRevision {
+	if s.scopeCursorRevision >= s.documentRevision || s.scopeCursorRevision == 0 && !s.mayLackAllCursors() {
 		return
 	}
 	if cursor := s.addCoveredRevision(encodeOrigin(s.Owners.Topology())); len(cursor) > originBytes && s.coveredRevision > s.scopeCursorRevision {

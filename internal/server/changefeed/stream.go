@@ -74,6 +74,8 @@ type Stream struct {
 	coveredRevision uint64
 	// scopeCursorRevision is that of the last cursor of noTileName.
 	scopeCursorRevision uint64
+	// hasReportedRemoval is set once the consumer has been told to drop a cursor.
+	hasReportedRemoval bool
 	// unbegunTiles holds the tiles that may have entered the call since coveredRevision, and have had no cursor yet.
 	unbegunTiles map[*streamTile]struct{}
 	// namedTiles is Request.Tiles without repetitions.

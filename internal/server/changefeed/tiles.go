@@ -235,6 +235,7 @@ func (s *Stream) reportRemoval(name string) error {
 		return newError(connect.CodeNotFound, "tile %.80q has been removed, with any changes after its cursor; "+
 			"go on without that cursor, or set allowGaps", name)
 	}
+	s.hasReportedRemoval = true
 	s.output = codec.AppendTileChanges(s.output, name, &sheafv1.ForwardedChanges{Gap: sheafv1.Gap_GAP_TILE_REMOVED})
 	return nil
 }

@@ -86,6 +86,41 @@ func TestArchiverBeginsOnAClusterWithoutTiles(t *testing.T) {
 	checkEqual(t, 0, a.stop(syscall.SIGTERM))
 }
 
+// K591.
+func TestArchiverRestartsAfterTheRemovalOfANamedTile(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	addYard := func(file *topology.File) {
+		file.Tiles = append(file.Tiles, topology.TileSpec{Name: "yard", Node: "n1", PrivateStrips: []string{"sidings"}})
+	}
+	f.applyGeneration(addYard)
+	a := f.startArchiver(f.options.BinaryPath, t.TempDir(), "--tiles", "west,yard")
+	waitForChange := func(expected archivedChange) {
+		t.Helper()
+		waitUntil(t, func() error {
+			if !slices.Contains(a.readChanges(), expected) {
+				return os.ErrNotExist
+			}
+			return nil
+		})
+	}
+	a.waitForAgreedRecord("west", "west-central", 0)
+	f.write("yard", newPositionWrite("sidings", "first", 1))
+	waitForChange(archivedChange{Kind: "write", Key: "first"})
+	path := f.editGeneration(func(file *topology.File) { file.Tiles = file.Tiles[:len(file.Tiles)-1] })
+	f.runControlCommand("topology", "apply", path, "--delete-data").checkSuccess()
+	waitForChange(archivedChange{Kind: "gap_tile_removed"})
+	checkEqual(t, 0, a.stop(syscall.SIGTERM))
+
+	f.write("west", newPositionWrite("west-tunnel", "second", 1))
+	a = f.startArchiver(f.options.BinaryPath, a.directory, "--tiles", "west,yard")
+	waitForChange(archivedChange{Kind: "write", Key: "second"})
+	f.applyGeneration(addYard)
+	f.write("yard", newPositionWrite("sidings", "third", 1))
+	waitForChange(archivedChange{Kind: "write", Key: "third"})
+	checkEqual(t, 0, a.stop(syscall.SIGTERM))
+	f.runCommand(append(f.listArchiveArguments(a.directory), "--tiles", "west,misspelled")...).checkFailure(`"misspelled"`)
+}
+
 func TestStreamsDoNotStallAtARestore(t *testing.T) {
 	source := startFixture(t, localcluster.Options{})
 	source.write("west", newPositionWrite("west-tunnel", "saved", 1))

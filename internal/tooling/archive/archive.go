@@ -75,22 +75,16 @@ func chooseHeartbeatInterval(ctx context.Context, cluster *client.Client, select
 	return min(max(interval.Truncate(time.Millisecond), minDefaultHeartbeatInterval), maxDefaultHeartbeatInterval), err
 }
 
-// identifyCluster also returns the selected tiles.
+// identifyCluster also returns the selected tiles that exist. StreamChanges refuses any other unless the archive has its cursor.
 func identifyCluster(ctx context.Context, cluster *client.Client, selection []string) (_ store.Cluster, tiles []string, _ error) {
 	routing, err := cluster.GetTopology(ctx)
 	if err != nil {
 		return store.Cluster{}, nil, err
 	}
-	exists := map[string]bool{}
 	for _, tile := range routing.Tiles {
-		exists[tile.Name] = true
-	}
-	if index := slices.IndexFunc(selection, func(tile string) bool { return !exists[tile] }); index >= 0 {
-		return store.Cluster{}, nil, fmt.Errorf("the cluster has no tile %q", selection[index])
-	}
-	tiles = selection
-	if len(tiles) == 0 {
-		tiles = slices.Collect(maps.Keys(exists))
+		if len(selection) == 0 || slices.Contains(selection, tile.Name) {
+			tiles = append(tiles, tile.Name)
+		}
 	}
 	identity, err := cluster.GetClusterIdentity(ctx)
 	return store.Cluster{ID: routing.ClusterId, Identity: identity}, tiles, err
@@ -164,8 +158,12 @@ func (r *run) followChanges(ctx context.Context, cursors map[string][]byte) erro
 	for {
 		err := r.client.StreamChanges(ctx, request, func(response *sheafv1.StreamChangesResponse) error {
 			for _, part := range response.Tiles {
-				cursors[part.Tile] = part.Cursor
-				if part.Gap == sheafv1.Gap_GAP_TILE_REMOVED {
+				switch {
+				case part.Gap != sheafv1.Gap_GAP_TILE_REMOVED:
+					cursors[part.Tile] = part.Cursor
+				case len(request.Tiles) > 0:
+					part.Cursor = cursors[part.Tile] // A name outlasts its tile only with the last cursor, so the archive keeps that.
+				default:
 					delete(cursors, part.Tile)
 				}
 			}

@@ -99,6 +99,14 @@ func (t *tiling) followLines(lines []*line, current *topology.File) (mismatches 
 			pair.name, pair.deployed.route, isMatched[pair.line], matches[pair.route] = pair.deployed.name, pair.route, true, pair
 		}
 	}
+	// A route has fewer lines than strips once its parts have joined.
+	for served, match := range matches {
+		for _, deployed := range deployedLines {
+			if deployed.route == nil && deployed.baseName == match.deployed.baseName && deployed.key == makeKey(served.id) {
+				deployed.route = served
+			}
+		}
+	}
 	reasons := map[*route]string{}
 	for _, pair := range pairs {
 		match, hasStrip := matches[pair.route]

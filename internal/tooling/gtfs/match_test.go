@@ -111,6 +111,14 @@ func TestExtensionAcceptsRenamedRoutesSmallMovesAndCorrectedLabels(t *testing.T)
 	}
 }
 
+// K592: one strip of the route matched, and its other strip then seemed to have lost its route.
+func TestExtensionAcceptsANamesakeOfARouteWhosePartsHaveJoined(t *testing.T) {
+	addPart := []string{"funicular,daily,up", "spur,daily,up"}
+	current, _ := importEdited(t, Options{}, addPart...)
+	extendWithEdits(t, current, "funicular,daily,up,", "spur,daily,up,\nfunicular,daily,down,", "funicular,,7", "funicular,X,2",
+		"up,H1,1", "up,T,0\nup,H1,1\ndown,H2,1\ndown,H1,2")
+}
+
 func TestCheckAdditionsFindsCopiesAndImpossibleTracks(t *testing.T) {
 	current := compileFile(t, importFixture(t, Options{}))
 	for expected, replacements := range map[string][]string{

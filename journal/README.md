@@ -294,6 +294,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k514-expiry-of-one-field-fences-another](bugs/claims/k514-expiry-of-one-field-fences-another.md): K514: a Go client took an expiry for one field for the end of an abandoned write of another
 - [k565-token-falls-after-reset](bugs/claims/k565-token-falls-after-reset.md): K565: a fencing token falls after a lost log and `reset-claims`
 - [k568-takeover-dates-claims-ahead](bugs/claims/k568-takeover-dates-claims-ahead.md): K568: a lease after a takeover stayed fresh beyond its TTL
+- [k593-expiry-of-one-claim-field](bugs/claims/k593-expiry-of-one-claim-field.md): K593: both clients took the expiry of a claim of two fields for the end of an abandoned claim of one
+- [k594-stale-topology-skips-check](bugs/claims/k594-stale-topology-skips-check.md): K594: a Go client with an old topology let an abandoned claim replace its write
 
 ### clients-and-watches
 
@@ -356,6 +358,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k119-merges-of-format-1](bugs/gtfs-import/k119-merges-of-format-1.md): K119: `--extend` refused a merged topology of the first release
 - [k133-few-merged-stations](bugs/gtfs-import/k133-few-merged-stations.md): K133: `--extend` added stations that the first release had merged
 - [k143-new-station-beside-merged-ones](bugs/gtfs-import/k143-new-station-beside-merged-ones.md): K143: `--extend` mistakes a new station beside merged ones
+- [k592-joined-part-has-no-route](bugs/gtfs-import/k592-joined-part-has-no-route.md): K592: `import-gtfs --extend` refused a new route with the name of a deployed one
 
 ### health
 
@@ -709,6 +712,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k541-cursor-of-named-tile-deleted](bugs/streams/k541-cursor-of-named-tile-deleted.md): K541: `sheaf changes` deleted the cursor of a named tile at its removal
 - [k561-ttl-removal-drops-notices](bugs/streams/k561-ttl-removal-drops-notices.md): K561: removing a field's TTL dropped expiries from the change stream
 - [k567-accepted-loss-hides-gap](bugs/streams/k567-accepted-loss-hides-gap.md): K567: a stream passed an accepted loss without a gap
+- [k590-last-cursor-is-dropped](bugs/streams/k590-last-cursor-is-dropped.md): K590: a consumer of all tiles lost its last cursor, and then skipped changes
+- [k591-archiver-refuses-removed-tile](bugs/streams/k591-archiver-refuses-removed-tile.md): K591: `sheaf archive --tiles` did not restart after the removal of one of its tiles
 
 ### tests
 

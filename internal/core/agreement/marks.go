@@ -18,7 +18,7 @@ type markState struct {
 	cursors []order.Cursor
 	// hasSentGap reports that the last message had wire.Exchange.HasGap, and that the gap has lasted since.
 	hasSentGap bool
-	// holdsWholeView reports that the tile has gained no cell from the neighbour since the digests last matched.
+	// holdsWholeView reports that neither the tile nor its log has gained a cell from the neighbour since the digests last matched.
 	holdsWholeView bool
 	// lastCellsID is the ID of the last message with cells, which may still wait for their commit.
 	lastCellsID uint64
@@ -38,7 +38,7 @@ func (e *Endpoint) getCursor(stripIndex int) *order.Cursor {
 }
 
 func (e *Endpoint) resetMarks() {
-	e.holdsWholeView, e.lastCellsID = e.HoldsWholeView(), 0
+	e.lastCellsID = 0
 	for index := range e.cursors {
 		e.cursors[index].Reset()
 	}
@@ -153,7 +153,7 @@ func (e *Endpoint) followMarks(groups order.Groups, isVerified bool) {
 }
 
 // HoldsWholeView reports that the tile holds a view of the neighbour, and that the overlap has brought it no cell beyond that.
-func (e *Endpoint) HoldsWholeView() bool { return e.holdsWholeView && e.received.ID >= e.lastCellsID }
+func (e *Endpoint) HoldsWholeView() bool { return e.holdsWholeView }
 
 // PushMarks sends the changed marks of strip over its overlaps now.
 func (t *Tile) PushMarks(strip *section.Strip) { t.pushMarks(strip, nil) }

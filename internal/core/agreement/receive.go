@@ -58,7 +58,10 @@ func (g *Engine) HandleExchange(received link.Message) (err error) {
 		e.lastCellsID = max(e.lastCellsID, m.ID)
 		e.tile.owner.Learn(e, m.updates, m.groups, m.applyFunc)
 	}
-	if isApplied := m.endpoint == nil; isApplied && cap(m.updates) <= maxRetainedCells {
+	isApplied := m.endpoint == nil
+	// The log may get cells of a message that waits, and keep a part of one that is dropped.
+	e.holdsWholeView = e.holdsWholeView && isApplied
+	if isApplied && cap(m.updates) <= maxRetainedCells {
 		clear(m.updates)
 		m.groups.ClearStrips()
 		g.spareMessage = m
@@ -126,7 +129,7 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update, group
 	switch {
 	case isVerified:
 		wasSynchronized, hadMatched := e.IsSynchronized(), e.digests == digestsMatched
-		e.holdsWholeView = true
+		e.holdsWholeView = message.ID >= e.lastCellsID
 		e.digests, e.isProbeDue, e.search, e.step = digestsMatched, len(e.dueLinks) > 0, nil, nil
 		// The late reply of a paused neighbour says nothing about the backlog that has gathered since.
 		e.repair.isActive = e.repair.isActive && e.backlog.CountCells() > 0 && isFirstEcho && sent.sentAt < e.repair.beganAt

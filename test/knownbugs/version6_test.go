@@ -107,3 +107,19 @@ func simulateAddedTTL(t *testing.T, hasTrigger bool) string {
 	}
 	return ""
 }
+
+func init() { simulationsByName["wide_strip_at_version_5"] = withControl(simulateWideStripAtVersion5) }
+
+// simulateWideStripAtVersion5 expects a healthy overlap to be agreed. Unlike the others, it has the trigger that the cluster is at version 5.
+func simulateWideStripAtVersion5(t *testing.T, hasTrigger bool) string {
+	options := makeVersionOptions(true)
+	if hasTrigger {
+		options.ClusterVersion = 5
+	}
+	c := startClusterFrom(t, options, makeFile(1, junctionGroups, junctionEntries...))
+	c.commitWrite(textWrite{tile: "t1", strip: sharedStrip, key: "block", text: "free"})
+	if c.RunFor(settleTime); !c.isAgreedOnFreshValue() {
+		return fmt.Sprintf("t2-t3 is not agreed %v after the last write", settleTime)
+	}
+	return ""
+}

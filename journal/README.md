@@ -247,6 +247,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k563-future-ttl-start](bugs/agreement/k563-future-ttl-start.md): K563: a fast clock during one apply hid overdue values for a day
 - [k58-open-strip-of-absent-neighbour](bugs/agreement/k58-open-strip-of-absent-neighbour.md): K58: a third tile unsettled a healthy border after a failover
 - [k600-dropped-parts-pass-for-whole-view](bugs/agreement/k600-dropped-parts-pass-for-whole-view.md): K600: a border that got a third tile was agreed with a part of a request
+- [k601-wide-strips-wait-for-finalization](bugs/agreement/k601-wide-strips-wait-for-finalization.md): K601: wide strips are unsettled until an upgrade from 6f7d712 is finalized
 - [k92-refusals-after-heal](bugs/agreement/k92-refusals-after-heal.md): K92: writes are still refused just after a heal
 - [relayed-cell-shown-early](bugs/agreement/relayed-cell-shown-early.md): A slow node showed a third tile's write before its commit
 - [restored-digest-lowers-version](bugs/agreement/restored-digest-lowers-version.md): A restored digest could lower an agreed version

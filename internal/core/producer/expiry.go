@@ -53,15 +53,15 @@ const (
 
 // CheckAdmission refuses a new request of a producer that the tile has forgotten, or has no room for. message is for the client.
 func (t *Table) CheckAdmission(tileName, name string, now time.Duration, wallClock uint64) (admission Admission, message string) {
-	p := t.Find(name)
-	if name == "" || p != nil && !p.isForgotten {
+	p, mayLackReceipts := t.Find(name), t.isRefusedByLossWindow(name, now)
+	if name == "" || p != nil && !p.isForgotten && !mayLackReceipts {
 		return AdmissionGranted, ""
 	}
 	switch issueTime := parseIssueTime(name); {
 	case p == nil && IsRouteName(name) && t.getList(name, 0).Len() >= maxCountFactor*t.limits.MaxCount:
 		return AdmissionFull, fmt.Sprintf("tile %q remembers the claims of %d producers, which is its limit; reuse an ID, or use IDs of the form @MILLISECONDS:NAME",
 			tileName, t.getList(name, 0).Len())
-	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && t.isInRetryWindow(now)):
+	case mayLackReceipts, p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && t.isInRetryWindow(now)):
 		expiry := t.DescribeExpiry(now, wallClock).LimitAge(name)
 		// The clients of cluster version 5 parse both numbers of this message.
 		return AdmissionExpired, fmt.Sprintf(

@@ -46,6 +46,8 @@ type Table struct {
 	markedAt    time.Duration
 	// lastUnknownRequestTime is a node time by which each request of a forgotten producer, or to a removed tile, had arrived.
 	lastUnknownRequestTime time.Duration
+	// lossWindowEnd is a node time, or 0 unless the log has a stored.RecordLossWindowStart without its end.
+	lossWindowEnd time.Duration
 }
 
 // NewTable returns a table without producers.
@@ -138,6 +140,12 @@ func (t *Table) LoadRecord(record *stored.Record, now time.Duration) {
 	if record.Type == stored.RecordProducersLost {
 		// The record follows a RecordForget, whose watermark is in the log's range.
 		t.isRecreated, t.floor, t.retryWindowEnd = true, max(t.floor, t.watermark), now+t.limits.Retention
+	}
+	if record.Type == stored.RecordLossWindowStart {
+		t.lossWindowEnd = now + t.limits.Retention
+	}
+	if record.Type == stored.RecordLossWindowEnd {
+		t.lossWindowEnd = 0
 	}
 	if record.Type != stored.RecordForget {
 		return

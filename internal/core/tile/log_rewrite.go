@@ -164,6 +164,9 @@ func (s *logRewriter) takeStep() {
 		for _, record := range t.authority.ListRewriteRecords() {
 			s.logMarker(record)
 		}
+		if t.producers.IsInLossWindow(t.host.Clock.Now) {
+			s.logMarker(stored.Record{Type: stored.RecordLossWindowStart})
+		}
 		for _, record := range t.producers.ListExpiryRecords() {
 			t.host.record = record.Append(t.host.record[:0])
 			s.logRecord()

@@ -87,6 +87,10 @@ func (t *ownedTile) MakeLossRecords(loss replication.Loss) (records []byte, _ er
 		for _, record := range append(t.producers.ListLossRecords(wallClock), t.changes.lease.ListLossRecords(t.host.Random, wallClock)...) {
 			records = codec.AppendBytes(records, record.Append(nil))
 		}
+		if t.host.Installed.Local.ClusterVersion.Supports(version.LossWindows) {
+			start := stored.Record{Type: stored.RecordLossWindowStart}
+			records = codec.AppendBytes(records, start.Append(nil))
+		}
 	}
 	return records, nil
 }

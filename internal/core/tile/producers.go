@@ -123,12 +123,20 @@ func (t *ownedTile) forgetProducers() {
 	}
 }
 
-// endRetryWindow logs that a tile with a reused name admits producers without an issue time, once that is due.
+// endRetryWindow logs that a tile with a reused name or an accepted loss admits producers without an issue time, once that is due.
 func (t *ownedTile) endRetryWindow() {
-	if t.CheckWritable() != nil || !t.producers.IsWindowEndDue(t.host.Clock.Now) {
+	var recordType stored.RecordType
+	switch now := t.host.Clock.Now; {
+	case t.CheckWritable() != nil:
+		return
+	case t.producers.IsWindowEndDue(now):
+		recordType = stored.RecordRetryWindowEnd
+	case t.producers.IsLossWindowEndDue(now):
+		recordType = stored.RecordLossWindowEnd
+	default:
 		return
 	}
-	record := &stored.Record{Type: stored.RecordRetryWindowEnd}
+	record := &stored.Record{Type: recordType}
 	t.Append(record.Append(nil), finishFunc(func(err error) {
 		if err == nil {
 			t.producers.LoadRecord(record, t.host.Clock.Now)

@@ -6,3 +6,10 @@ package stored
 //
 //	| RecordLossAccepted: 1 | Time: v |
 const RecordLossAccepted RecordType = 20
+
+// Between these two records the tile refuses the new requests of all producers without an issue time, whose receipts an accepted loss
+// may have taken. They have no fields, and need version.LossWindows.
+const (
+	RecordLossWindowStart RecordType = 21
+	RecordLossWindowEnd   RecordType = 22
+)

@@ -157,7 +157,7 @@ func (r *Record) Decode(frame []byte) error {
 		r.Strip = topology.StripID(d.ReadFixed())
 	case RecordWatermark, RecordJoin:
 		r.Strip, r.Revision, r.Cutoff, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
-	case RecordCells, RecordRetryWindowEnd, RecordProducersLost:
+	case RecordCells, RecordRetryWindowEnd, RecordProducersLost, RecordLossWindowStart, RecordLossWindowEnd:
 	default:
 		d.Fail()
 	}

@@ -93,6 +93,8 @@ var (
 	ClaimHolders = Feature{"the holders of claims", 7}
 	// RestoredLogs is stored.RecordLossAccepted with a Time of 1 or 2, which makes each owner of a restored tile wait for its views.
 	RestoredLogs = Feature{"the marks of restored logs", 7}
+	// LossWindows is stored.RecordLossWindowStart and RecordLossWindowEnd.
+	LossWindows = Feature{"the retry windows of accepted losses", 7}
 	// BusyShares is wire.TypeBusyShare, by which two backups divide the tiles of a failed node.
 	BusyShares = Feature{"the busy shares of backups", 7}
 	// OverloadNotices is wire.TypeOverloadNotice and its reply, by which a slow owner learns that its backups are idle.

@@ -5,8 +5,9 @@ n5 is down. Tile a commits "free" (0) with a sequence on n3 and n4, and b then a
 and the operator accepts the loss. The write itself returns from b, but its receipt does not, so the tile must not admit the old producer.
 
 --undated: the producer ID has no timestamp.
+--ahead: its timestamp is 5 minutes ahead.
 --control: n5 loses its disk too, and the log is recreated.
-Usage: accepted_loss_commits_retry_twice.py SHEAF_BINARY [--undated] [--control]"""
+Usage: accepted_loss_commits_retry_twice.py SHEAF_BINARY [--undated | --ahead] [--control]"""
 import time
 
 from cluster import (AGREED, IS_CONTROL, Cluster, call_method, create_overlap, create_topology, create_triples, describe_response, get_values,
@@ -16,7 +17,8 @@ from cluster import (AGREED, IS_CONTROL, Cluster, call_method, create_overlap, c
 def main() -> tuple[bool, str]:
     tiles = [{"name": "a", "node": "n3"}, {"name": "b", "node": "n0"}]
     cluster = Cluster(create_topology(create_triples(6), tiles, [create_overlap("a", "b", "border")]), "--disable-balancing").bootstrap_nodes()
-    request = {"tile": "a", "producerId": "gateway" if has_flag("undated") else f"@{int(time.time() * 1000)}:gateway", "sequence": 1,
+    issue_time = int(time.time() * 1000) + (300_000 if has_flag("ahead") else 0)
+    request = {"tile": "a", "producerId": "gateway" if has_flag("undated") else f"@{issue_time}:gateway", "sequence": 1,
                "writes": [{"strip": "border", "field": "position", "key": "block", "value": {"integer": 0}}]}
     cluster.kill_nodes(5)
     first = wait_until(lambda: is_acknowledged(response := call_method(3, "Write", **request)) and response, 10)

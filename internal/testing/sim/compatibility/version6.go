@@ -19,6 +19,8 @@ func CheckRecordAtVersion6(record *stored.Record) error {
 	switch {
 	case record.Type == stored.RecordLossAccepted && record.Time <= maxRestoreMarkTime:
 		return fmt.Errorf("the accepted loss has time %d, which marks a restored log", record.Time)
+	case record.Type == stored.RecordLossWindowStart || record.Type == stored.RecordLossWindowEnd:
+		return fmt.Errorf("the record type %d bounds the retry window of an accepted loss", record.Type)
 	case record.Type == stored.RecordWholeView:
 		return fmt.Errorf("the record type %d proves a whole view", record.Type)
 	case record.Type == stored.RecordReceipts && strings.HasPrefix(record.Producer, producer.RoutePrefix):

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 const acceptedLossPath = "p/line/note/key"
 
 // startBeforeLoss returns the border of p, which is on a, b and c, and q. The state's replicas are x, y and z.
-func startBeforeLoss(t *testing.T) uncheckedScenario {
-	s := startUnchecked(t, addOverlaps(makeGroupFile(1, "xyz abc", "p@a", "q@x"), "line", "p-q"), 1)
+func startBeforeLoss(t *testing.T, configure func(*node.Config)) uncheckedScenario {
+	s := startUncheckedWithConfig(t, addOverlaps(makeGroupFile(1, "xyz abc", "p@a", "q@x"), "line", "p-q"), 1, configure)
 	s.writeValue(acceptedLossPath, cell.NewText("old"))
 	s.RunFor(settleTime)
 	return s
@@ -36,7 +37,7 @@ func (s uncheckedScenario) loseRequests(submit func()) {
 func TestRetryAfterAnAcceptedLossIsRefused(t *testing.T) {
 	for name, isKnown := range map[string]bool{"unknown producer": false, "known producer": true} {
 		t.Run(name, func(t *testing.T) {
-			s := startBeforeLoss(t)
+			s := startBeforeLoss(t, nil)
 			submit := func(sequence uint64) error {
 				writes := []node.Write{s.makeWrite(acceptedLossPath, "free")}
 				_, err := s.submitRequest(node.WriteRequest{Producer: presentClaimant, Sequence: sequence, Writes: writes})
@@ -57,9 +58,44 @@ func TestRetryAfterAnAcceptedLossIsRefused(t *testing.T) {
 	}
 }
 
+// K562: no watermark covers such an ID.
+func TestProducerWithoutAnIssueTimeIsRefusedForTheRetentionAfterAnAcceptedLoss(t *testing.T) {
+	const retention = time.Minute
+	for name, minRewriteBytes := range map[string]int{"log": noLogRewrites, "log rewrites": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := startBeforeLoss(t, func(config *node.Config) { config.ProducerRetention, config.MinRewriteBytes = retention, minRewriteBytes })
+			submit := func(producer string, sequence uint64) error {
+				writes := []node.Write{s.makeWrite(acceptedLossPath, "free")}
+				_, err := s.submitRequest(node.WriteRequest{Producer: producer, Sequence: sequence, Writes: writes})
+				return err
+			}
+			s.require(submit("known", 1) == nil, "the first request to be acknowledged")
+			s.RunFor(settleTime)
+			s.loseRequests(func() {
+				s.require(submit("known", 2) == nil && submit("unknown", 1) == nil, "the requests to be acknowledged")
+				s.RunFor(100 * time.Millisecond)
+				s.writeValue("q/line/note/key", cell.NewText("occupied"))
+			})
+			for range 2 {
+				s.require(submit("known", 1) == nil, "the remaining receipt to answer its retry")
+				s.requireRefusalCode(submit("known", 2), node.CodeOutOfRange)
+				s.requireRefusalCode(submit("unknown", 1), node.CodeOutOfRange)
+				s.requireShownValue(acceptedLossPath, "occupied")
+				for index := range 100 {
+					s.writeValue("p/line/note/filler", cell.NewText(fmt.Sprint(index)))
+				}
+				s.restartInTurn("abc")
+			}
+			s.RunFor(retention + settleTime)
+			s.restartInTurn("abc")
+			s.require(submit("known", 3) == nil && submit("unknown", 2) == nil, "a later owner to admit both IDs")
+		})
+	}
+}
+
 // K564: the write had a timestamp below that of the lost one, which then returned from q.
 func TestWriteAfterAnAcceptedLossOutlastsTheLostOne(t *testing.T) {
-	s := startBeforeLoss(t)
+	s := startBeforeLoss(t, nil)
 	var partition *rule
 	s.loseRequests(func() {
 		s.writeValue(acceptedLossPath, cell.NewText("lost"))

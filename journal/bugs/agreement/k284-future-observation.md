@@ -23,4 +23,12 @@ The replicas get the same bytes at the same clock readings in these two historie
 In the second history the contract requires that the second write is refused, also after the first has expired. Only a refusal of the first write avoids the block, and that refuses every reading of a sensor whose clock stays ahead.
 A lower limit therefore only trades a block that ends by itself for a refusal that does not. Every tile that accepts a write has a backup, so the limit always applies.
 
+Both ways out were then built, and run on real processes. Each ended the block, and neither was kept:
+
+| Rule | A sensor that is 5 s ahead sends a reading, and then a delayed one from 6 s earlier |
+|---|---|
+| Unchanged | The first is stored, and the delayed one refused. |
+| Refuse a time that is over 1 s ahead of all replicas | The first is refused, and the delayed one stored. |
+| Ignore a stored time that far ahead, if the new one is not | The delayed one replaces the first, which was acknowledged. |
+
 **Tests.** `TestFutureObservationIsRefusedAndBlocksNothing`, `TestOneSlowClockNeitherRefusesNorReordersObservations`.

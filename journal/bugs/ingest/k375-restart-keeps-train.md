@@ -9,6 +9,9 @@
 **What failed.** Counting such a listing for any stored reading fixed it. A second independent test then showed that a bus with the same id, in another command's feed, deleted a live train when it left.
 That is worse, and 0971154d has it too, so the fix was undone. A stored reading does not name its feed, so a new process cannot tell the two cases apart.
 
+A second attempt deleted such a reading only once it had expired, by a precondition. With a TTL of 5 s, the depot's script passed and the bus's failed: the train whose own feed had frozen was deleted instead of flagged.
+A missing train is worse than an expired reading of one that has left, and a field without a TTL gains nothing, so this was not kept either.
+
 Three more rules were checked against the two scripts, and not built:
 
 | Delete the reading only if | Result |

@@ -8,8 +8,16 @@
 
 **Not fixed.** An earlier checkpoint does not help below twice the logs. A fix needs checkpoints of single logs, and segments that are freed in part, which is a new stored format.
 
-Accepting only deletes while no checkpoint fits, as a node without memory does, was rejected on reading. A log shrinks only by a rewrite, so the deletes, their purges and that rewrite must all fit first, and for small values they exceed the logs themselves.
-The reserve would therefore be about the logs' size, and refuse writes on disks that take them today. The free space also falls below it during each checkpoint of a node that shares the disk, and backups would need a new signal to their owners.
+**Attempt.** A node counted as out of memory while its free space was below its logs, so that its tiles accepted only deletes. Each build ran once on the disks above:
+
+| Of 8,000 keys | Overwritten | Then deleted | Writable again |
+|---|---|---|---|
+| Unchanged | 1,220 | 980 | not within 12 s |
+| Attempt | 0 | 8,000 | after 1 s |
+
+Deletes worked, but the attempt was not kept. It refused the first write at 30% free, so an upgrade would stop every node whose logs exceed its free space, also one that only adds keys.
+Its refusal named the memory, because backups have no other signal to their owners. The free space also falls that low during each checkpoint of a node that shares the disk.
+Small values were not tried. A log shrinks only by a rewrite, so their deletes, purges and that rewrite must all fit first, and can exceed the logs themselves.
 
 An ordinary repair does not cause this: with 25% free on each of four machines, the repair of one stayed `blocked`, no disk grew and no write failed.
 

@@ -349,6 +349,7 @@ func (d *daemon) openTransport(local *topology.Local, identity *credentials.Peer
 		Topology: local, FileNodes: d.listFileNodes(), HasPortMapping: d.config.PeerListenAddress != "", Identity: identity, Logger: d.logger,
 		Conflicts: d.loop.node, Finalization: d.config.Node.Finalization, IsDiskTrusted: d.config.Node.TrustLocalDisk,
 		Mark: d.copyGuard.selectHandshakeMark(d.identityGuard.getMark(local)), IsCopy: d.copyGuard.isUnconfirmed.Load(),
+		OnUnresolvedPeer: d.resolver.AddSessionAddress,
 	}
 	if d.relocation != nil {
 		config.IsRelocated, config.UnmovedPeers = true, d.relocation.unmovedPeers

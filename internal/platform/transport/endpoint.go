@@ -54,9 +54,10 @@ type endpoint struct {
 	// isListeningAt reports that a socket of this node receives what its host sends to address.
 	isListeningAt func(address netip.AddrPort) bool
 	fileNodes     topology.FileNodes
-	// conflicts may be nil.
-	conflicts ConflictHandler
-	isolation Isolation
+	// conflicts and onUnresolvedPeer may be nil.
+	conflicts        ConflictHandler
+	onUnresolvedPeer func(*topology.Peer, netip.Addr)
+	isolation        Isolation
 	ownAddress
 	rollback
 	replacementState
@@ -240,6 +241,9 @@ func (e *endpoint) adoptSession(p *peer, s *session, address netip.AddrPort) {
 	p.sessions, p.introduction = appendSession(p.sessions, s), s.introduction
 	e.recordAcceptance(p)
 	e.noteRolledBackPeer(p)
+	if p.hasLookupFailed && p.addresses.isEmpty() && e.onUnresolvedPeer != nil {
+		e.onUnresolvedPeer(p.Peer, address.Addr())
+	}
 	p.initiation, p.silenceDeadline, p.unansweredSince, p.unansweredCount = nil, time.Time{}, time.Time{}, 0
 	e.counters.sessionCount.Add(1)
 	for _, datagram := range e.stopWaiting(p) {

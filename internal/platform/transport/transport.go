@@ -57,6 +57,8 @@ type Config struct {
 	Conflicts ConflictHandler
 	// Finalization, unless nil, is the node's latch. Receive sets it.
 	Finalization *version.Latch
+	// OnUnresolvedPeer, unless nil, gets the address of a session with a peer whose host name does not resolve. It must not block.
+	OnUnresolvedPeer func(*topology.Peer, netip.Addr)
 }
 
 // Transport is a node's socket and its sessions with other nodes.
@@ -111,6 +113,7 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 	t.endpoint.isListeningAt = func(address netip.AddrPort) bool { return t.isListeningAt(address, config.HasPortMapping) }
 	t.endpoint.isRelocated, t.endpoint.unmovedPeers = config.IsRelocated, config.UnmovedPeers
 	t.endpoint.mark, t.endpoint.isCopy, t.endpoint.isDiskTrusted = config.Mark, config.IsCopy, config.IsDiskTrusted
+	t.endpoint.onUnresolvedPeer = config.OnUnresolvedPeer
 	t.endpoint.checkOwnAddress()
 	t.endpoint.lookUpAddress(t.endpoint.self)
 	return t, nil

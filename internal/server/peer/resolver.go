@@ -66,6 +66,21 @@ func (r *Resolver) Dial(ctx context.Context, network, address string) (net.Conn,
 	return dial(ctx, network, net.JoinHostPort(addresses[0].String(), port))
 }
 
+// AddSessionAddress takes the address of a peer session with node. If the node has one host name for both of its addresses, dials use
+// that address until a lookup has succeeded.
+func (r *Resolver) AddSessionAddress(node *topology.Peer, address netip.Addr) {
+	host, _, isName := splitHostName(node.ClientAddress)
+	if peerHost, _, _ := splitHostName(node.PeerAddress); !isName || host != peerHost {
+		return
+	}
+	entry, _ := r.startLookup(host)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(entry.addresses) == 0 {
+		entry.addresses = []net.IPAddr{{IP: address.AsSlice(), Zone: address.Zone()}}
+	}
+}
+
 func splitHostName(address string) (host, port string, isName bool) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -47,6 +48,9 @@ func TestDialUsesTheLastAddressWhileDNSFails(t *testing.T) {
 			return &topology.Local{Nodes: []*topology.Peer{{ClientAddress: "edge.example:8000"}}}
 		})
 
+		resolver.AddSessionAddress(&topology.Peer{PeerAddress: "edge.example:7000", ClientAddress: "edge.example:8000"}, netip.MustParseAddr("192.0.2.9"))
+		resolver.AddSessionAddress(&topology.Peer{PeerAddress: "edge.example:7000", ClientAddress: "other.example:8000"}, netip.MustParseAddr("192.0.2.9"))
+		synctest.Wait()
 		checkDial(silent, "192.0.2.1:8000")
 		checkDial(refusing, "192.0.2.1:8000")
 		checkDial("2001:db8::2", "[2001:db8::2]:8000")

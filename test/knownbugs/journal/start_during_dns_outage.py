@@ -3,8 +3,9 @@
 
 The nodes get a hosts file of their own in a private mount namespace, and a name server that does not run.
 
+--separate-names: each node has another host name for its clients than for its peers.
 --control: the names still resolve.
-Usage: start_during_dns_outage.py SHEAF_BINARY [--control]"""
+Usage: start_during_dns_outage.py SHEAF_BINARY [--separate-names] [--control]"""
 import ctypes
 import http.client
 import json
@@ -12,7 +13,7 @@ import ssl
 import subprocess
 from pathlib import Path
 
-from cluster import BINARY, IS_CONTROL, Cluster, create_directory, create_node, create_topology, describe_response, is_acknowledged, run_main, wait_until
+from cluster import BINARY, IS_CONTROL, Cluster, create_directory, create_node, create_topology, describe_response, has_flag, is_acknowledged, run_main, wait_until
 
 CLONE_NEWNS = 0x20000
 
@@ -35,14 +36,15 @@ def write_value(index: int, credentials: Path) -> dict:
 def main() -> tuple[bool, str]:
     directory = Path(create_directory())
     hosts, resolver, credentials = directory / "hosts", directory / "resolv.conf", directory / "credentials"
-    records = [f"192.0.2.{index + 1} n{index}.test\n" for index in range(3)]
+    records = [f"192.0.2.{index + 1} n{index}.test peer{index}.test\n" for index in range(3)]
     hosts.write_text("".join(records))
     resolver.write_text("nameserver 127.0.0.1\n")
     assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0, "no mount namespace"
     for arguments in (["--make-rprivate", "/"], ["--bind", hosts, "/etc/hosts"], ["--bind", resolver, "/etc/resolv.conf"]):
         subprocess.run(["mount", *arguments], check=True)
     subprocess.run(["ip", "address", "add", "192.0.2.1/24", "dev", "lo"], check=True)
-    nodes = [create_node(index) | {"peer_address": f"n{index}.test:{7000 + index}", "client_address": f"n{index}.test:{8000 + index}"} for index in range(3)]
+    prefix = "peer" if has_flag("separate-names") else "n"
+    nodes = [create_node(index) | {"peer_address": f"{prefix}{index}.test:{7000 + index}", "client_address": f"n{index}.test:{8000 + index}"} for index in range(3)]
     topology = create_topology(nodes, [{"name": "east", "node": "n1", "private_strips": ["yard"]}])
     cluster = Cluster(topology, "--credentials", str(credentials), "--disable-balancing", "--failure-timeout", "1s")
     subprocess.run([BINARY, "credentials", "create", "--topology", cluster.path, "--output-dir", credentials], check=True, capture_output=True)

@@ -16,15 +16,13 @@ import (
 
 const outdatedCallerMessage = "the called node runs the previous release, and the upgrade is finalized; upgrade that node"
 
-const finalizationAction = "cluster finalize-upgrade"
-
 // outdatedCallerKey holds, in the context of a call from a node of an earlier release, the highest version that it supports.
 type outdatedCallerKey struct{}
 
 func (s *Server) finalizeUpgrade(
 	ctx context.Context, _ *sheafv1.FinalizeUpgradeRequest, send func(*sheafv1.FinalizeUpgradeResponse) error,
 ) error {
-	record := s.newAuditRecord(ctx, finalizationAction, fmt.Sprintf("to cluster version %d", version.Highest))
+	record := s.newAuditRecord(ctx, controller.FinalizationAction, fmt.Sprintf("to cluster version %d", version.Highest))
 	return s.runCommand(ctx, controller.Command{FinalizesUpgrade: true, Record: record}, func(progress *sheafv1.CommandProgress) error {
 		return send(&sheafv1.FinalizeUpgradeResponse{Progress: progress, ClusterVersion: uint32(version.Highest)})
 	})
@@ -33,13 +31,7 @@ func (s *Server) finalizeUpgrade(
 // getUnroutedRetryTime returns the argument of topology.ListUnroutedRetryRefusals. It must be called at the controller.
 func (s *Server) getUnroutedRetryTime(ctx context.Context) (time.Duration, error) {
 	return callNode(ctx, s, func(n *node.Node, done func(time.Duration, error)) {
-		var finalizationTime time.Time
-		for _, entry := range n.ClusterState().AuditTrail {
-			if entry.Action == finalizationAction {
-				finalizationTime = entry.Time
-			}
-		}
-		done(n.ComputeUnroutedRetryTime(finalizationTime), nil)
+		done(n.ComputeUnroutedRetryTime(controller.FindFinalizationTime(n.ClusterState().AuditTrail)), nil)
 	})
 }
 

@@ -41,6 +41,9 @@ const (
 	maxListedNodeCount = 10
 )
 
+// FinalizationAction is the AuditRecord.Action of each revision that raises the cluster version.
+const FinalizationAction = "cluster finalize-upgrade"
+
 // finalizationProbe is the present round of pings. It is zero if there has been none.
 type finalizationProbe struct {
 	beganAt, pingedAt time.Duration
@@ -120,7 +123,24 @@ func (c *Controller) resumeFinalization() *clusterstate.State {
 	if c.Finalization.GetVersion() <= c.state.ClusterVersion || isAttended || c.describeMissingProofs() != "" {
 		return nil
 	}
-	return c.makeFinalRevision()
+	next := c.makeFinalRevision()
+	record := &AuditRecord{Action: FinalizationAction, Detail: fmt.Sprintf("to cluster version %d, after an interruption", next.ClusterVersion)}
+	c.recordInAuditTrail(next, Command{Record: record})
+	return next
+}
+
+// FindFinalizationTime returns the wall time of the last finalization, or the zero value if there was none. A full trail may have
+// dropped that entry, so its oldest one then gives an upper bound.
+func FindFinalizationTime(trail clusterstate.AuditTrail) time.Time {
+	for _, entry := range slices.Backward(trail) {
+		if entry.Action == FinalizationAction {
+			return entry.Time
+		}
+	}
+	if len(trail) == clusterstate.MaxAuditEntryCount {
+		return trail[0].Time
+	}
+	return time.Time{}
 }
 
 func (c *Controller) checkReleases() (detail string, err error) {

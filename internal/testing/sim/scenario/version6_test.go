@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/version"
@@ -99,6 +100,9 @@ func TestInterruptedFinalizationFromVersion6CompletesByItself(t *testing.T) {
 	s := startWithReleaseOfVersion6(newScenario(t, makeJunctionFile(7), 1, nil), 6)
 	s.GetNode("a").BeginFinalization(version.Highest)
 	s.awaitVersion(version.Highest)
+	// K621: without this time, a controller that starts later permits a change of a claim's route at once.
+	finalizationTime := controller.FindFinalizationTime(s.GetController().StateMachine().ClusterState().AuditTrail)
+	s.require(!finalizationTime.IsZero(), "the audit trail to date the finalization")
 }
 
 // The writes of a cluster at version 6 are ordered already, so its tiles prove nothing.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -8,12 +9,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/memnet"
 )
 
@@ -51,6 +55,34 @@ func TestClusterStatusFollowsAFailure(t *testing.T) {
 			t.Errorf("status %v, expected n0 unreachable and its overlap unsettled", status)
 		}
 	})
+}
+
+// K476. The test reports the steps in place of the paused event loop, since computation takes no time on the fake clock.
+func TestSurveyDeadlineRestartsAtEachStep(t *testing.T) {
+	const timeout, stepCount = 200 * time.Millisecond, 5
+	const stallTimeout = timeout + eventLoopTimeout
+	for lastPause, expected := range map[time.Duration]error{stallTimeout * 9 / 10: nil, stallTimeout * 11 / 10: errEventLoopStalled} {
+		t.Run(lastPause.String(), func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				west := startCluster(t).west
+				resume, request, result := west.pauseEventLoop(t), &node.SurveyRequest{Timeout: timeout}, make(chan error, 1)
+				go func() {
+					_, err := west.server.runSurvey(t.Context(), request)
+					result <- err
+				}()
+				synctest.Wait()
+				for range stepCount {
+					time.Sleep(stallTimeout * 9 / 10)
+					request.OnStep()
+				}
+				time.Sleep(lastPause)
+				resume()
+				if actual := <-result; !errors.Is(actual, expected) {
+					t.Errorf("after %d steps and a pause of %v the survey returns %v, expected %v", stepCount, lastPause, actual, expected)
+				}
+			})
+		})
+	}
 }
 
 func TestTopologyListsRoutes(t *testing.T) {

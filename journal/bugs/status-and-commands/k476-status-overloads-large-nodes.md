@@ -18,4 +18,4 @@
 
 **Still open.** Cores that need more than the timeout for one window still report healthy overlaps as unsettled. The first survey after a start does so on faster cores too. A smaller window would delay every status across sites, and most of all while one is down.
 
-**Tests.** `TestSurveyDoesNotTimeOutInItsOwnQueue`. The server's deadline has none, since only real cores are that slow. `survey_on_slow_cores` in `test/knownbugs` is expected to fail.
+**Tests.** `TestSurveyDoesNotTimeOutInItsOwnQueue` requires the node's steps, and `TestSurveyDeadlineRestartsAtEachStep` that each restarts the server's deadline. `survey_on_slow_cores` in `test/knownbugs` is expected to fail.

@@ -24,12 +24,22 @@ func TestSurveyDoesNotTimeOutInItsOwnQueue(t *testing.T) {
 	c.measureStep("the creation", 5*time.Second, c.isRedundant)
 	c.RunFor(3 * time.Second)
 	var overlaps []node.OverlapState
+	var stepCount int
+	var maxStepInterval time.Duration
 	for _, n := range c.Nodes {
 		n.PacketCost = 70 * time.Microsecond
 		request := &node.SurveyRequest{Timeout: timeout, ReadsOverlaps: true, Done: func(s node.Survey) { overlaps = append(overlaps, s.Overlaps...) }}
+		// The server's deadline restarts at each step.
+		steppedAt := c.Now()
+		request.OnStep = func() {
+			maxStepInterval, steppedAt = max(maxStepInterval, c.Now()-steppedAt), c.Now()
+			stepCount++
+		}
 		n.Submit(func(machine *node.Node) { machine.Survey(request) })
 	}
 	c.measureStep("the surveys", 10*time.Second, func() bool { return len(overlaps) == 2*len(file.Overlaps) })
+	c.require(stepCount >= 3*len(c.Nodes) && maxStepInterval < time.Second,
+		"three steps of each node, less than 1s apart, but all have %d, up to %v apart", stepCount, maxStepInterval)
 	overlaps = slices.DeleteFunc(overlaps, func(state node.OverlapState) bool { return state.Status == node.StatusAgreed })
 	c.require(len(overlaps) == 0, "every overlap to be agreed; %d sides are not", len(overlaps))
 }

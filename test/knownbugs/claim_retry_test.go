@@ -74,6 +74,30 @@ func simulateRetryAtAddedTile(t *testing.T, hasTrigger bool) string {
 	return c.describeRetry(producer)
 }
 
+// simulateFullRefusalList expects the added tile t3 to expire a new client's ID with an age that permits a new ID.
+// The trigger is that other new clients have filled its list of logged refusals.
+func simulateFullRefusalList(t *testing.T, hasTrigger bool) string {
+	const maxProducerCount, maxRefusalCount = 4, 16
+	options, entries := sim.NewOptions(1), []string{"t1@a", "t2@d", "t3@g", "t2-t3"}
+	options.Configure = func(config *node.Config) { config.MaxProducerCount = maxProducerCount }
+	c := startClusterFrom(t, options, makeFile(1, junctionGroups, entries...))
+	c.applyFile(makeFile(2, junctionGroups, "t1@a", "t2@d"))
+	c.applyFile(addClaimField(makeFile(3, junctionGroups, entries...), false))
+	c.RunFor(settleTime)
+	clientCount := 1
+	if hasTrigger {
+		clientCount += maxRefusalCount
+	}
+	for index := range clientCount {
+		producer := fmt.Sprintf("@%d:gateway-%d", (c.Now() - sim.ConvertTimestamp(0)).Milliseconds(), index)
+		refusal, _ := errors.AsType[*node.Error](c.tryClaim("t3", producer))
+		if refusal != nil && refusal.Expiry.MinIssueTime != 0 && refusal.Expiry.AgeMs == 0 {
+			return fmt.Sprintf("after %d other clients, the expiry of a new client's ID has the age 0", index)
+		}
+	}
+	return ""
+}
+
 // simulateRetryAtRecreatedTile forwards a claim of t3 to t1, whose name is reused, and recreates the log of t3. The field then becomes
 // an ordinary one. The trigger is the recreation, which gives t3 the range of issue times that t1 has.
 func simulateRetryAtRecreatedTile(t *testing.T, hasTrigger bool) string {

@@ -33,7 +33,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"catch_up_on_slow_link":       withControl(simulateCatchUpOnSlowLink),
 	"survey_on_slow_cores":        withControl(simulateSurveyOnSlowCores),
 	"refusals_on_one_key":         simulateRefusalsOnOneKey,
-	"failure_during_removal":      withControl(simulateFailureDuringRemoval),
+	"full_refusal_list":           withControl(simulateFullRefusalList),
 	"added_ttl":                   withControl(simulateAddedTTL),
 	"retry_at_added_tile":         withControl(simulateRetryAtAddedTile),
 	"retry_at_recreated_tile":     withControl(simulateRetryAtRecreatedTile),

@@ -69,8 +69,16 @@ func simulateReturnOfSite(t *testing.T, hasTrigger bool) string {
 	return ""
 }
 
+// K246
+func TestOwnerMayFailDuringTheRemovalOfATemporaryReplica(t *testing.T) {
+	t.Parallel()
+	if failure := withControl(simulateFailureDuringRemoval)(t); failure != "" {
+		t.Error(failure)
+	}
+}
+
 // simulateFailureDuringRemoval expects a tile to survive the failure of its owner a while a third site is down.
-// The trigger is that the removal of d, which runs, has just excluded the temporary replica of the owner's site.
+// The trigger is the removal of d, which runs and holds the temporary replica of the owner's site.
 func simulateFailureDuringRemoval(t *testing.T, hasTrigger bool) string {
 	const groups = "abc def ghi"
 	next := makeSiteFile(2, groups, "depot@a")

@@ -32,7 +32,8 @@ func (c *Controller) describeDrain(name string, placements iter.Seq[*clusterstat
 	// Each running node reports when it learns of a drain.
 	knowsOfDrain := func(id topology.NodeID) bool { return c.nodes[id].revision >= drainRevision }
 	var exhaustedNode, requiredRelay *topology.Peer
-	isDrained := c.Host.Topology().IsDrained
+	var deferral string
+	isDrained, isNone := c.Host.Topology().IsDrained, func(*topology.Peer) bool { return false }
 	for placement := range placements {
 		report := c.getCurrentReport(placement.Tile)
 		// An owner that did not know of the drain may have handed the tile to the machine after its report.
@@ -54,6 +55,9 @@ func (c *Controller) describeDrain(name string, placements iter.Seq[*clusterstat
 			mayVoteThere = mayVoteThere || relay.IsIn(name)
 		}
 		requiredRelay = cmp.Or(requiredRelay, view.FindRequiredRelay(func(node *topology.Peer) bool { return node.IsIn(name) }))
+		if mayVoteThere && len(placement.TemporaryReplicas) > 0 && view.CanServeWithout(isNone) && !view.CanServeWithout(isDrained) {
+			deferral = "; " + deferredDrainReason
+		}
 		switch isOwned := report != nil && isThere(report.owner); {
 		case !isOwned && (!mayVoteThere || view.CanServeWithout(isDrained)):
 		case placement.Tile == topology.StateTile:
@@ -70,7 +74,7 @@ func (c *Controller) describeDrain(name string, placements iter.Seq[*clusterstat
 		}
 	}
 	if ownedCount+neededCount == 0 {
-		return 0, detail
+		return 0, detail + deferral
 	}
 	detail = fmt.Sprintf("%s still owns %d tiles, and %d others lack two ready, healthy replicas on machines that are not drained", subject, ownedCount, neededCount)
 	if exhaustedNode != nil {
@@ -79,7 +83,7 @@ func (c *Controller) describeDrain(name string, placements iter.Seq[*clusterstat
 	if requiredRelay != nil {
 		detail += fmt.Sprintf("; their replicas reach each other only through node %q, so restore the link between the other sites", requiredRelay.Name)
 	}
-	return ownedCount + neededCount, detail
+	return ownedCount + neededCount, detail + deferral
 }
 
 // makeVoterView takes the usable voters of report, which may be nil.

@@ -232,7 +232,7 @@ func (p *plan) retire(tile tileModel) bool {
 			if id != retiring[0] {
 				break
 			}
-			p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q is being removed, but %s; wait for that", p.nodesByID[id].Name, deferredMoveReason), 0)
+			p.noteDeferredRemoval(tile, p.nodesByID[id])
 			return true
 		}
 		others := tile.listOthers(id)
@@ -303,6 +303,9 @@ func (p *plan) countRemainingMachines() (count int) {
 func (p *plan) replaceDrained(tile tileModel) bool {
 	if len(p.state.Drained) < 2 {
 		return false
+	}
+	if len(tile.TemporaryReplicas) > 0 {
+		p.noteDeferredDrain(tile)
 	}
 	drained := slices.DeleteFunc(slices.Clone(tile.Replicas), func(node topology.NodeID) bool { return !p.local.IsDrained(p.nodesByID[node].Peer) })
 	if len(drained) < 2 {

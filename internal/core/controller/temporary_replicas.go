@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/placement"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -184,7 +185,13 @@ func (p *plan) reviewTemporaryReplicas(tile tileModel) bool {
 		isBeside := !p.canPlace(node, tile.Replicas) && p.findTemporaryReplica(tile, node) == node
 		// The owner names only one silent replica, so this one would hide a failed permanent one until its node's reports are overdue.
 		isSilent := tile.report.Silent == node.ID && p.Clock.Now-max(tile.report.silentSince, p.nodes[node.ID].receivedAt) >= p.RepairDelay
-		return isDissolved || !isBeside || node.isRetiring || isSilent || p.hasFailedForGood(tile, node)
+		// The removal of a running node waits for the reason of defersMoveOf.
+		isRunning := tile.isReady(node.ID) || node.isAlive && p.nodes[node.ID].Health == wire.Healthy
+		isRemoved := isDissolved || !isBeside || node.isRetiring && !isRunning || isSilent || p.hasFailedForGood(tile, node)
+		if node.isRetiring && !isRemoved {
+			p.noteDeferredRemoval(tile, node)
+		}
+		return isRemoved
 	})
 	if p.isEdited(tile.Tile) {
 		return true
@@ -231,6 +238,23 @@ const deferredMoveReason = "a running replica does not move while its tile has t
 func (p *plan) defersMoveOf(tile tileModel, replica topology.NodeID) bool {
 	node := p.nodesByID[replica]
 	return node != nil && (node.isAlive || tile.isReady(replica)) && p.findTemporaryReplica(tile, node) != nil
+}
+
+func (p *plan) noteDeferredRemoval(tile tileModel, node *nodeModel) {
+	p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q is being removed, but %s; wait for that", node.Name, deferredMoveReason), 0)
+}
+
+// deferredDrainReason explains why a tile with temporary replicas keeps several on drained machines.
+const deferredDrainReason = deferredMoveReason + "; wait for that, or undrain a machine"
+
+// noteDeferredDrain names the wait of a tile that keeps two running replicas, permanent or temporary, on drained machines.
+func (p *plan) noteDeferredDrain(tile tileModel) {
+	deferred := slices.DeleteFunc(p.listNodes(tile.ListAllReplicas()), func(node *nodeModel) bool {
+		return !p.local.IsDrained(node.Peer) || !p.defersMoveOf(tile, node.ID)
+	})
+	if len(deferred) > 1 {
+		p.note(tile.Tile, kindBlocked, "tiles have several replicas on drained machines, but "+deferredDrainReason, 0)
+	}
 }
 
 // countKeptTemporaryReplicas counts, for invariant 1, the ready ones that stay in a site whose other replica does not count.

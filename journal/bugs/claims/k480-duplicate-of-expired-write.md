@@ -19,6 +19,6 @@ No ID expires by this and no stamp is advised, so the clients' choice of produce
 | Log it among the producer's routes | A producer with routes skips the bound of K346, and every write of the tile would search the routes. |
 | A new retry window with each definition of the tile | Its advice is 10 minutes ahead, which makes K346 more likely. |
 
-**Cost.** At a tile with a reused name or a recreated log, each new client's first refusal takes a commit. Beyond 65,536 such IDs in 10 minutes, the refusal has the age 0 instead. An accepted write does no more work.
+**Cost.** At a tile with a reused name or a recreated log, each new client's first refusal takes a commit. Beyond 65,536 such IDs in 10 minutes, the refusal has the age 0 instead ([K620](k620-full-refusal-list.md)). An accepted write does no more work.
 
 **Tests.** `TestDuplicateOfAnExpiredWriteIsNotForwardedAsAClaim`, `routed_producer_passes_own_expiry.py`, and seed 1010 of `TestRandomRetriesCommitAtMostOnce`.

@@ -16,8 +16,10 @@ and added that in the next epoch. In between, for 80 ms at a round trip of 14 ms
 
 **Cost.** During the outage a tile moves only among its permanent replicas, and a machine must stop before it can be removed. [K370](k370-move-waits-for-a-site.md) had the same waits without a reason or a remedy.
 
-**What stays open.** An independent model-run review of the tests found the same window in the removal of a running machine that holds a temporary replica, which `reviewTemporaryReplicas` unplaces at once.
-The tile then has no owner if that site's permanent replica fails. Keeping such a replica placed while it runs passed that case in a trial. It is not applied, since that wait needs its own reason in the progress, and a run of fresh seeds.
+**A third cause.** An independent model-run review of the tests found the same window in the removal of a running machine that holds a temporary replica, which `reviewTemporaryReplicas` unplaced at once.
+Such a replica now stays while its owner reports it ready or its node reports itself healthy, and the status names the wait. The removal of that machine therefore also waits for the third site.
 
-**Tests.** `failure_during_removal` in `test/knownbugs` is expected to fail. `TestFailedVoterIsExcludedBeforeOneThatHasMoved` reaches the first fix through that removal. `TestRemovalOfARunningMachineCompletesOnceTheSiteReturns`,
+A temporary replica whose node stays unhealthy for the repair delay is still replaced through three voters. That counts as a failure, so the permanent replica's would be the site's second.
+
+**Tests.** `TestRunningTemporaryReplicaStaysDuringItsRemoval` and `TestOwnerMayFailDuringTheRemovalOfATemporaryReplica`. `TestFailedVoterIsExcludedBeforeOneThatHasMoved` reaches the first fix through such an unhealthy replica. `TestRemovalOfARunningMachineCompletesOnceTheSiteReturns`,
 `TestMoveWithinASiteIsRefusedWhileAnotherIsDown`, `TestAnyVoterMayFailDuringAMoveThatPrecedesTheTemporaryReplicas` and `TestMachineIsRemovedWhileAnotherSiteIsDownOnceItStops`.

@@ -246,8 +246,11 @@ func TestFailedVoterIsExcludedBeforeOneThatHasMoved(t *testing.T) {
 			moved, failed = failed, moved
 		}
 		target := slices.DeleteFunc(siteNodes, isPlaced)[0]
-		_, err := r.Apply(compile(t, makeSiteFileWithout(9, moved.Name)), false)
-		r.require(err == nil, "the file to be accepted, but: %v", err)
+		// An unhealthy replica loses its placement after the repair delay, and still acknowledges.
+		moved.IsClientPortBlocked = true
+		for _, route := range r.Topology.Routes {
+			r.startSuspecting(owner, route.Tile, func() bool { return r.GetOwner(route.Tile) == moved })
+		}
 		r.require(r.RunUntil(stepTimeout, func() bool { return isPlaced(target) }), "a replica on %s", target)
 		// The moved voter is due for exclusion once the new replica has the log, which must follow the failure.
 		r.Network.Isolate(target)

@@ -298,6 +298,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k568-takeover-dates-claims-ahead](bugs/claims/k568-takeover-dates-claims-ahead.md): K568: a lease after a takeover stayed fresh beyond its TTL
 - [k593-expiry-of-one-claim-field](bugs/claims/k593-expiry-of-one-claim-field.md): K593: both clients took the expiry of a claim of two fields for the end of an abandoned claim of one
 - [k594-stale-topology-skips-check](bugs/claims/k594-stale-topology-skips-check.md): K594: a Go client with an old topology let an abandoned claim replace its write
+- [k620-full-refusal-list](bugs/claims/k620-full-refusal-list.md): K620: a full list of logged refusals fails a new client's first write
+- [k621-interrupted-finalization-has-no-time](bugs/claims/k621-interrupted-finalization-has-no-time.md): K621: after an interrupted finalization, a restarted controller permitted a change of route
 
 ### clients-and-watches
 
@@ -543,6 +545,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k564-lost-write-replaces-later-one](bugs/quorums/k564-lost-write-replaces-later-one.md): K564: a write that was given up replaced a later, acknowledged one
 - [k569-advice-to-stop-during-copy](bugs/quorums/k569-advice-to-stop-during-copy.md): K569: the status advised a stop that halted a tile
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller
+- [k622-drain-waits-without-a-reason](bugs/quorums/k622-drain-waits-without-a-reason.md): K622: a second drain waited without a reason while a site was down
 - [k64-two-voters-on-one-machine](bugs/quorums/k64-two-voters-on-one-machine.md): K64: two voters on one machine
 - [k65-late-acknowledgements](bugs/quorums/k65-late-acknowledgements.md): K65: writes were accepted although no disk could commit them
 - [k75-drain-lapses](bugs/quorums/k75-drain-lapses.md): K75: a drain lapsed when the machine's node was replaced

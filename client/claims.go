@@ -65,10 +65,6 @@ func (c *Client) routeClaim(request *writeRequest, writes []*sheafv1.Write) erro
 	// The table is loaded under the mutex, so that no call decides by an older one than an earlier call has.
 	table := c.router.table.Load()
 	strip := table.findClaimStrip(writes)
-	if strip != "" && slices.ContainsFunc(writes, table.isOrdinaryChange) {
-		request.writer = c.getClaimWriter(request.writer.route, strip)
-		return nil
-	}
 	var sharedField, separateField string
 	for index := 0; strip != "" && index < len(writes); index++ {
 		switch isSeparate, isRouted := routes.isSeparateByField[writes[index].GetField()]; {
@@ -80,6 +76,11 @@ func (c *Client) routeClaim(request *writeRequest, writes []*sheafv1.Write) erro
 		}
 	}
 	if sharedField != "" && separateField != "" {
+		if index := slices.IndexFunc(writes, table.isOrdinaryChange); index >= 0 {
+			c.router.requestRefresh()
+			return newCodedError(connect.CodeInvalidArgument, "the request writes an exclusive field and field %q, which is not exclusive "+
+				"in generation %d of the topology; write them in separate requests", writes[index].GetField(), table.topology.GetGeneration())
+		}
 		return newCodedError(connect.CodeAborted, "this client wrote field %q before it knew the field to be exclusive, and cannot order "+
 			"a request that also writes field %q; write them in separate requests, or connect a new client", sharedField, separateField)
 	}
@@ -142,7 +143,7 @@ func (r *writeRequest) mayBeSharedClaim() bool {
 	return !r.isCountedByFences
 }
 
-// isOrdinaryChange reports a write that makes a claim invalid, which the node then says.
+// isOrdinaryChange reports a write that makes a claim invalid, unless the topology is outdated.
 func (t *routeTable) isOrdinaryChange(write *sheafv1.Write) bool {
 	return !write.GetCheckOnly() && !slices.Contains(t.exclusiveFields, write.GetField())
 }
@@ -171,7 +172,13 @@ func (r *writeRequest) isClaimFence() bool { return r.fencedRequest != nil && r.
 // mayBeOverwrittenAfterExpiry reports that the key with pin may have an abandoned attempt which the expiry of r does not rule out.
 // The called tile expires an ID for some fields of a claim, so only a fence at the deciding tile covers the claims of its other fields.
 func (r *writeRequest) mayBeOverwrittenAfterExpiry(pin keyPin) bool {
-	return pin.hasOpenAttempt() || r.isSharedClaim && r.claimStrip != "" && pin.unknownSequence != 0
+	return pin.hasOpenAttempt() || pin.unknownSequence != 0 && (r.isSharedClaim && r.claimStrip != "" || r.mayBeUnrecognizedClaim())
+}
+
+// mayBeUnrecognizedClaim reports that only the latest answer, and not the client's topology, marks r as a claim. An ordinary request
+// can get that mark too, so its abandoned attempts need a fence at the called tile, and then one at the deciding tile.
+func (r *writeRequest) mayBeUnrecognizedClaim() bool {
+	return r.claimStrip == "" && r.isCountedElsewhere && len(r.strips) == 1
 }
 
 func isForwardedClaim(err error) bool {

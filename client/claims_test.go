@@ -240,6 +240,27 @@ func TestExpiryForOneFieldFencesNoAbandonedWriteOfAnother(t *testing.T) {
 	})
 }
 
+// checkClaimAfterExpiryOfSecondField abandons a claim of "position", and then sends one that the called tile expires for "route".
+func (n *fakeNode) checkClaimAfterExpiryOfSecondField(t *testing.T, store *client.Client, addField func()) {
+	t.Helper()
+	deliver := n.abandonWrites(t, store, []*sheafv1.Write{newWrite("block", 1)})
+	addField()
+	n.update(func() {
+		n.forwardedField = "position"
+		n.chooseFault = func(request *sheafv1.WriteRequest) fault {
+			if len(n.expiredRoutes) == 0 {
+				n.expiredRoutes = []string{request.ProducerId}
+			}
+			return faultNone
+		}
+	})
+	if _, err := store.Write(t.Context(), tileName, newWrite("block", 2), client.Put("strip", "route", "exit", client.Integer(1))); err != nil {
+		t.Fatal(err)
+	}
+	deliver()
+	n.checkHistories(t, []*sheafv1.Write{newWrite("block", 2)})
+}
+
 // K593.
 func TestExpiryOfAClaimOfTwoFieldsFencesNoAbandonedClaimOfOne(t *testing.T) {
 	for name, knownFields := range map[string][]string{"writer of claims": {"position", "route"}, "ordinary writer": nil} {
@@ -248,25 +269,56 @@ func TestExpiryOfAClaimOfTwoFieldsFencesNoAbandonedClaimOfOne(t *testing.T) {
 				node := startFakeNode(t)
 				store := node.connect(t, client.Config{})
 				node.declareExclusiveFields(t, store, knownFields...)
-				deliver := node.abandonWrites(t, store, []*sheafv1.Write{newWrite("block", 1)})
-				node.declareExclusiveFields(t, store, "position", "route")
-				node.update(func() {
-					node.forwardedField = "position"
-					node.chooseFault = func(request *sheafv1.WriteRequest) fault {
-						if len(node.expiredRoutes) == 0 {
-							node.expiredRoutes = []string{request.ProducerId}
-						}
-						return faultNone
-					}
-				})
-				if _, err := store.Write(t.Context(), tileName, newWrite("block", 2), client.Put("strip", "route", "exit", client.Integer(1))); err != nil {
-					t.Fatal(err)
-				}
-				deliver()
-				node.checkHistories(t, []*sheafv1.Write{newWrite("block", 2)})
+				node.checkClaimAfterExpiryOfSecondField(t, store, func() { node.declareExclusiveFields(t, store, "position", "route") })
 			})
 		})
 	}
+}
+
+// K630. The client's topology lacks the field that an apply has added, or both fields.
+func TestExpiryFencesNoAbandonedClaimIfTheTopologyIsStale(t *testing.T) {
+	for name, knownFields := range map[string][]string{"writer of claims": {"position"}, "ordinary writer": nil} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunOnFakeClock(t, func(t *testing.T) {
+				node := startFakeNode(t)
+				store := node.connect(t, client.Config{})
+				node.declareExclusiveFields(t, store, knownFields...)
+				node.checkClaimAfterExpiryOfSecondField(t, store, func() {})
+			})
+		})
+	}
+}
+
+// K631. The client's topology lacks the exclusive field "route".
+func TestClaimWithAnUnknownFieldKeepsItsOrder(t *testing.T) {
+	route := client.Put("strip", "route", "exit", client.Integer(1))
+	t.Run("after an abandoned claim of the ordinary writer", func(t *testing.T) {
+		memnet.RunOnFakeClock(t, func(t *testing.T) {
+			node := startFakeNode(t)
+			store := node.connect(t, client.Config{})
+			deliver := node.abandonWrites(t, store, []*sheafv1.Write{newWrite("block", 1)})
+			node.declareExclusiveFields(t, store, "position")
+			if _, err := store.Write(t.Context(), tileName, newWrite("block", 2), route); err != nil {
+				t.Fatal(err)
+			}
+			deliver()
+			node.checkHistories(t, []*sheafv1.Write{newWrite("block", 2)})
+		})
+	})
+	t.Run("with fields of different writers", func(t *testing.T) {
+		memnet.RunOnFakeClock(t, func(t *testing.T) {
+			node := startFakeNode(t)
+			store := node.connect(t, client.Config{})
+			node.declareExclusiveFields(t, store, "position")
+			for _, write := range []*sheafv1.Write{route, newWrite("block", 1)} {
+				if _, err := store.Write(t.Context(), tileName, write); err != nil {
+					t.Fatal(err)
+				}
+			}
+			_, err := store.Write(t.Context(), tileName, newWrite("block", 2), route)
+			checkWriteError(t, err, client.ErrRefused, connect.CodeInvalidArgument)
+		})
+	})
 }
 
 // K594: the field may be exclusive again without the client knowing.

@@ -285,7 +285,9 @@ func (p *producerPool) applyClaimFence(request *writeRequest) {
 	}
 	for _, hash := range request.fencedRequest.keyHashes {
 		// A pin without requests stays, since only releaseSequence removes one.
-		if pin := p.pins[hash]; pin.producer == request.producer && pin.requestCount > 0 && pin.unknownSequence < request.sequence {
+		pin := p.pins[hash]
+		needsCalledTile := request.fencedRequest.claimStrip == "" && pin.hasOpenAttempt()
+		if pin.producer == request.producer && pin.requestCount > 0 && pin.unknownSequence < request.sequence && !needsCalledTile {
 			pin.unknownSequence = 0
 			p.pins[hash] = pin
 		}

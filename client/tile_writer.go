@@ -188,7 +188,12 @@ func (w *tileWriter) fenceRetiredProducer(request *writeRequest) {
 	if w.target != w.route.target.Load() || !slices.ContainsFunc(request.keyHashes, hasOpenAttempt) {
 		return
 	}
-	if fence := request.newFence(request.claimStrip); request.producer.assignFence(fence) {
+	claimStrip := request.claimStrip
+	needsCalledTile := func(hash uint64) bool { return w.producers.pins[hash].hasOpenAttempt() }
+	if request.mayBeUnrecognizedClaim() && !slices.ContainsFunc(request.keyHashes, needsCalledTile) {
+		claimStrip = request.strips[0]
+	}
+	if fence := request.newFence(claimStrip); request.producer.assignFence(fence) {
 		w.startAttempt(fence)
 	}
 }

@@ -10,6 +10,6 @@
 
 **Cost.** One more request in that case, and in Go one more refused attempt.
 
-**Limit.** A Go client whose topology does not show the field as exclusive sends that request to the called tile, as in K514.
+**Later.** [K630](k630-stale-topology-fences-called-tile.md) covers a Go client whose topology does not show the field as exclusive.
 
 **Tests.** `TestExpiryOfAClaimOfTwoFieldsFencesNoAbandonedClaimOfOne`, and the one that names K593 in `client/typescript/test/write.ts`.

@@ -60,6 +60,8 @@ type Ingester struct {
 	results chan fetchResult
 
 	vehicles map[string]*vehicle
+	// departedKeys holds those of the first maxDepartedKeyCount vehicles that have left.
+	departedKeys map[string]bool
 	// loadedStrips holds those whose readings from before the first round are in vehicles.
 	loadedStrips map[string]bool
 	// deniedStrips holds those with a tile outside a limited token's scope. They are read only at the tile of an observation.
@@ -98,6 +100,7 @@ func New(store *client.Client, options Options) *Ingester {
 	return &Ingester{
 		store: store, options: options, feeds: make([]feedState, len(options.Sources)), lateWrites: newLateWrites(options.computeCallTimeout()),
 		vehicles: map[string]*vehicle{}, loadedStrips: map[string]bool{}, deniedStrips: map[string]bool{}, startTime: time.Now(), rereadTime: time.Now(),
+		departedKeys: map[string]bool{},
 	}
 }
 
@@ -148,6 +151,7 @@ func (i *Ingester) RunRound(ctx context.Context) (*Report, error) {
 	// The new reading precedes the delete of the old one, so that a watcher never loses the vehicle.
 	writeError := i.writeObservations(ctx, observations, report)
 	deleteError := i.deleteReadings(ctx, report)
+	i.lateWrites.forgetSlowTiles(i.feeds)
 	var errs []error
 	for _, result := range results {
 		errs = append(errs, result.err)
@@ -237,6 +241,9 @@ func (i *Ingester) deleteReadings(ctx context.Context, report *Report) (firstErr
 		hasLeft := i.hasLeft(v)
 		if hasLeft {
 			v.latest = observation{}
+			if len(i.departedKeys) < maxDepartedKeyCount {
+				i.departedKeys[key] = true
+			}
 		} else if v.isInDoubt {
 			continue
 		}

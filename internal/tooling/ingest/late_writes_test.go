@@ -41,3 +41,40 @@ func TestRoundWaitsForASlowTileButNotForAnUnavailableOne(t *testing.T) {
 		time.Sleep(retryTimeout)
 	})
 }
+
+// K633.
+func TestTileIsSlowUntilEachFeedHasHadARoundWithoutAWriteToIt(t *testing.T) {
+	const timeout, slow = time.Second, 3 * time.Second
+	for name, test := range map[string]struct {
+		secondFeedAge   time.Duration
+		isAuthoritative bool
+		expectedWait    time.Duration
+	}{
+		"both feeds had a round": {0, true, timeout},
+		"one feed had no round":  {time.Minute, true, slow},
+		"one fetch failed":       {0, false, slow},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				writes := newLateWrites(timeout)
+				measureWait := func() time.Duration {
+					startTime := time.Now()
+					_ = writes.runWrite("west", func() error {
+						time.Sleep(slow)
+						return nil
+					})
+					defer time.Sleep(slow)
+					return time.Since(startTime)
+				}
+				measureWait()
+				writes.forgetSlowTiles([]feedState{
+					{resultTime: time.Now(), isAuthoritative: true},
+					{resultTime: time.Now().Add(-test.secondFeedAge), isAuthoritative: test.isAuthoritative},
+				})
+				if actual := measureWait(); actual != test.expectedWait {
+					t.Errorf("the round waited %v, expected %v", actual, test.expectedWait)
+				}
+			})
+		})
+	}
+}

@@ -11,6 +11,6 @@ A second independent test showed that the first claim of another exclusive field
 
 **Cost.** After a takeover, a claim whose issue time is ahead scans its strip if the last scan does not cover it.
 
-**Left to K264.** A client's own fast clock still dates its claims ahead.
+**Left to K264.** A client's own fast clock still dates its claims ahead, as `--fast-client` shows: at 15 s ahead, the lease was unflagged until an age of 13 s.
 
 **Test.** `takeover_hides_overdue_lease.py`, with and without `--second-field`.

@@ -11,6 +11,8 @@ Without these conditions, two commands with one feed would keep deleting each ot
 
 **Rejected.** An agreed read covers one tile's overlaps, and not the rest of the line, so no read shows that the load is complete.
 
-**Cost.** One local read of each line every 10 s. The reading only expires if its train leaves the feed before the cut ends, or if its tile's clock is over 30 s ahead of the command's.
+**Cost.** One local read of each line every 10 s.
+
+**Remainders.** [K632](k632-departed-train-across-partition.md) and [K634](k634-fast-tile-hides-earlier-reading.md).
 
 **Test.** `ingest_keeps_reading_across_cut.py`.

@@ -1,15 +1,18 @@
 #!/usr/bin/env python3
-"""Usage: ingest_keeps_reading_across_cut.py SHEAF_BINARY [--control]
+"""Usage: ingest_keeps_reading_across_cut.py SHEAF_BINARY [--fast-clocks] [--control]
 
 S0 to S2 are on n0 to n2, and S3 to S5 on n3 to n5. While the two groups are cut off from each other, ingest restarts and a train crosses over.
 Expected (IN4): after the cut, the train has only its latest reading. --control omits the cut. Needs nft.
+--fast-clocks sets the wall clocks of the nodes 2 minutes ahead.
 """
 
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 from feed_cluster import IS_CONTROL, Cluster, build_topology, build_vehicle, encode_feed, import_static_feed, run_script, start_feed_server, wait_until, write_static_feed
+from wall_clock import set_clock_offset
 
 
 def check_readings(directory: Path) -> tuple[bool, str]:
@@ -22,6 +25,12 @@ def check_readings(directory: Path) -> tuple[bool, str]:
     current_stops = ["S1"]
     url = start_feed_server(lambda _: encode_feed([build_vehicle("train-1", current_stops[-1], timestamp=int(time.time()))]))
     with Cluster(directory, topology) as cluster:
+        if "--fast-clocks" in sys.argv:
+            try:
+                for process in cluster.processes.values():
+                    set_clock_offset(process.pid, 120)
+            except OSError as error:
+                return True, f"skipped, because this host cannot set the clock of a process: {error}"
 
         def list_holders(stop_id: str) -> list[str]:
             return sorted(reading["tile"] for reading in cluster.read_positions(stop_id).get("train-1", []))

@@ -5,8 +5,9 @@ The deciding tile leaves the strip. Its successor refuses earlier producers and 
 must not become the next claim's timestamp, from which its age after an outage is counted (K568).
 
 --second-field: the lease is the first claim of another exclusive field.
+--fast-client: no tile leaves, but the timestamp of the producer ID is 15 s ahead (K264).
 --control: no tile leaves.
-Usage: takeover_hides_overdue_lease.py SHEAF_BINARY [--second-field] [--control]"""
+Usage: takeover_hides_overdue_lease.py SHEAF_BINARY [--second-field] [--fast-client] [--control]"""
 import re
 import time
 
@@ -32,9 +33,10 @@ def claim_lease(key: str, stamp: int) -> dict:
 def main() -> tuple[bool, str]:
     cluster = Cluster(create_generation(1, "abc"), "--disable-balancing").bootstrap_nodes()
     assert is_acknowledged(claim_lease("first", int(time.time() * 1000)))
-    cluster.apply_topology(create_generation(2, "abc" if IS_CONTROL else "bc"), "--delete-data")
+    cluster.apply_topology(create_generation(2, "abc" if IS_CONTROL or has_flag("fast-client") else "bc"), "--delete-data")
     cluster.wait_until_settled()
-    if not is_acknowledged(response := claim_lease("second", int(time.time() * 1000))):
+    clock_offset_s = 15 if has_flag("fast-client") and not IS_CONTROL else 0
+    if not is_acknowledged(response := claim_lease("second", int((time.time() + clock_offset_s) * 1000))):
         response = claim_lease("second", int(re.search(r"stamp above (\d+)", response["message"])[1]) + 1)
     assert is_acknowledged(response), response
     written_at, stale_ages = time.time(), []

@@ -300,6 +300,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k594-stale-topology-skips-check](bugs/claims/k594-stale-topology-skips-check.md): K594: a Go client with an old topology let an abandoned claim replace its write
 - [k620-full-refusal-list](bugs/claims/k620-full-refusal-list.md): K620: a full list of logged refusals fails a new client's first write
 - [k621-interrupted-finalization-has-no-time](bugs/claims/k621-interrupted-finalization-has-no-time.md): K621: after an interrupted finalization, a restarted controller permitted a change of route
+- [k630-stale-topology-fences-called-tile](bugs/claims/k630-stale-topology-fences-called-tile.md): K630: a Go client with an outdated topology still let an abandoned claim replace a later one
+- [k631-claim-with-unknown-field](bugs/claims/k631-claim-with-unknown-field.md): K631: a Go client reordered a claim of a known and an unknown exclusive field
 
 ### clients-and-watches
 
@@ -422,6 +424,9 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k540-orphan-deleted-at-one-tile](bugs/ingest/k540-orphan-deleted-at-one-tile.md): K540: `ingest` sought a removed tile's reading at one tile only
 - [k542-unavailable-tile-delays-others](bugs/ingest/k542-unavailable-tile-delays-others.md): K542: one unavailable tile delayed the trains of all others
 - [k543-reading-across-partition](bugs/ingest/k543-reading-across-partition.md): K543: after a restart in a partition, `ingest` left a train at its previous tile
+- [k632-departed-train-across-partition](bugs/ingest/k632-departed-train-across-partition.md): K632: `ingest` kept the reading of a train that had left the feed during a partition
+- [k633-tile-stays-slow](bugs/ingest/k633-tile-stays-slow.md): K633: a tile that had been slow once delayed the other trains at its next outage
+- [k634-fast-tile-hides-earlier-reading](bugs/ingest/k634-fast-tile-hides-earlier-reading.md): K634: a tile's fast clock hides an earlier run's reading from `ingest`
 
 ### large-requests-and-slow-links
 

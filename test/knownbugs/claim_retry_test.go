@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -117,4 +118,40 @@ func simulateRetryAtRecreatedTile(t *testing.T, hasTrigger bool) string {
 	c.applyFile(makeFile(4, junctionGroups, junctionEntries...))
 	c.applyFile(addClaimField(makeFile(5, junctionGroups, junctionEntries...), false))
 	return c.describeRetry(producer)
+}
+
+// simulateClaimAfterLossWindow loses a claim of t1 that t2 holds, and keeps them apart until t1 has granted the key again after its loss window.
+// The trigger is that the timestamp of the producers' IDs is 15 minutes ahead, not 5.
+func simulateClaimAfterLossWindow(t *testing.T, hasTrigger bool) string {
+	c := startClusterFrom(t, sim.NewOptions(1), addClaimField(makeFile(1, "xyz abc def ghi", junctionEntries...), true))
+	issueTime := c.Now() - sim.ConvertTimestamp(0) + 5*time.Minute
+	if hasTrigger {
+		issueTime += 10 * time.Minute
+	}
+	c.crashNodes("c")
+	c.RunFor(settleTime)
+	c.requireNoError(c.tryClaim("t1", fmt.Sprintf("@%d:old", issueTime.Milliseconds())))
+	c.RunFor(settleTime)
+	c.crashNodes("ab")
+	for _, n := range c.listNodes("ab") {
+		n.Machine.Wipe()
+	}
+	c.cutOffFirstTile()
+	c.restartNodes("abc")
+	c.awaitOperation(c.Control(controller.Command{RecordsLoss: true, Record: &controller.AuditRecord{AfterRevision: c.State.Revision}}))
+	c.RunFor(2 * settleTime)
+	for _, n := range c.listNodes("abc") {
+		n.Submit(func(machine *node.Node) { machine.AcceptDataLoss(nil) })
+	}
+	c.RunFor(10*time.Minute + 3*settleTime)
+	producer := fmt.Sprintf("@%d:new", issueTime.Milliseconds())
+	c.requireNoError(c.tryClaim("t1", producer))
+	c.Network.Heal()
+	c.RunFor(time.Minute)
+	for entry := range c.readOverlap("t2", "t1-t2").Cells[0].Register.Entries() {
+		if entry.Value == cell.NewText(producer) {
+			return ""
+		}
+	}
+	return "the lost claim has replaced the acknowledged one"
 }

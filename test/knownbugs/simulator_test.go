@@ -37,6 +37,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"added_ttl":                   withControl(simulateAddedTTL),
 	"retry_at_added_tile":         withControl(simulateRetryAtAddedTile),
 	"retry_at_recreated_tile":     withControl(simulateRetryAtRecreatedTile),
+	"claim_after_loss_window":     withControl(simulateClaimAfterLossWindow),
 	"large_write_to_silent_node":  simulateLargeWriteToSilentNode,
 }
 

@@ -84,7 +84,7 @@ var readingMutations = []mutation{
 	},
 	{
 		"accepted-loss-keeps-granting", "A tile grants claims after a loss of its data", "internal/core/replication/data_loss.go",
-		"case !l.dataLoss.isAccepted && !isRecreatedState:", "case !isRecreatedState:",
+		"case !isAccepted && !isRecreatedState:", "case !isRecreatedState:",
 		"TestAcceptedDataLossBlocksClaims",
 	},
 	{

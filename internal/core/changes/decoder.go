@@ -67,7 +67,7 @@ func (d *Decoder) GetCursor() (Cursor, bool) {
 // IsCaughtUp reports that the decoder has visited all that was committed when its Reader began.
 func (d *Decoder) IsCaughtUp() bool { return d.firstEnd != 0 && d.position.Offset >= d.firstEnd }
 
-// LacksBeginning reports that the stream began with the oldest retained change, and that earlier ones may have been trimmed.
+// LacksBeginning reports that the stream began with the oldest retained change, and that earlier ones may have been trimmed or lost.
 func (d *Decoder) LacksBeginning() bool { return d.lacksBeginning }
 
 // GetIncompleteRecord returns the size of the record in which the last page has ended, and how much of it is missing, or zeros.
@@ -96,7 +96,7 @@ func (d *Decoder) begin(page *Page) {
 	case d.IsFromNow:
 		d.skipEnd = page.FirstEnd
 	default:
-		d.skipEnd, d.lacksBeginning = min(d.TrimmedOffset, page.FirstEnd), page.Offset > 0
+		d.skipEnd, d.lacksBeginning = min(d.TrimmedOffset, page.FirstEnd), page.Offset > 0 || page.MayLackChanges
 	}
 	d.strips = make(map[topology.StripID]string, len(page.Tile.Strips))
 	d.formerStrips = page.Tile.FormerStripNames

@@ -26,6 +26,8 @@ type Page struct {
 	// SkipsChanges reports that the first page of a Reader without a cursor may follow changes which its consumer must get: those that an
 	// absent replica retains, or those since Start.LabelRevision.
 	SkipsChanges bool
+	// MayLackChanges reports that the tile has gone on after a loss of committed records, at an unknown offset.
+	MayLackChanges bool
 	// Tile and Local name the strips and fields.
 	Tile  *topology.LocalTile
 	Local *topology.Local

@@ -58,6 +58,9 @@ func (t *Table) SucceedRemovedTile(floor uint64, removedBefore time.Duration) {
 	t.lastUnknownRequestTime = removedBefore
 }
 
+// IsRecreated reports that the log has replaced a lost one of its tile.
+func (t *Table) IsRecreated() bool { return t.isRecreated }
+
 // SkipRetryWindow follows SucceedRemovedTile for a name that may never have been used. The table then admits IDs without an issue time.
 func (t *Table) SkipRetryWindow() { t.retryWindowEnd = 0 }
 

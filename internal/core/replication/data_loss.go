@@ -43,12 +43,13 @@ func (e *election) appendLossRecords() error {
 	l, loss := e.log, LossAccepted
 	recorder, isRecorder := e.machine.(LossRecorder)
 	isRecreatedState := l.tile == topology.StateTile && e.parent.Epoch.Number == 0 && l.host.RecreateLostLogs
+	isAccepted := l.dataLoss.isAccepted || l.incompleteEpochNumber != 0 && e.parent.Epoch.Number <= l.incompleteEpochNumber
 	switch {
 	case !isRecorder:
 		return nil
-	case e.IsRestore || !l.dataLoss.isAccepted && e.mayBeRestore():
+	case e.IsRestore || !isAccepted && e.mayBeRestore():
 		loss = LossRestore
-	case !l.dataLoss.isAccepted && !isRecreatedState:
+	case !isAccepted && !isRecreatedState:
 		return nil
 	}
 	records, err := recorder.MakeLossRecords(loss)
@@ -130,6 +131,13 @@ func (h *Host) AcceptDataLoss(isSelected func(name string) bool, ownerEpochLimit
 		}
 	}
 	return names
+}
+
+// ResignAfterAcceptedLoss ends the owner epoch, because an operator has accepted a loss that its StateMachine has found. The next
+// epoch gets the records of LossAccepted if this process begins it. Another process has to find the loss again.
+func (o *Owner) ResignAfterAcceptedLoss() {
+	o.log.incompleteEpochNumber = o.log.header.Epoch.Number
+	o.log.stepDown()
 }
 
 // IsDataLossAccepted reports that an operator has accepted the loss which this process's latest election has found.

@@ -85,8 +85,10 @@ type Log struct {
 	// lostProcess is that node's entry in the header at the time.
 	lostProcess stored.Process
 	dataLoss    dataLoss
-	diskCheck   diskCheck
-	memory      logMemory
+	// incompleteEpochNumber is that of the last epoch which Owner.ResignAfterAcceptedLoss has ended, or 0.
+	incompleteEpochNumber uint64
+	diskCheck             diskCheck
+	memory                logMemory
 	// failoverCause is why the replica has lost its leader since an epoch last committed.
 	failoverCause ChangeCause
 	// hasHadOwner reports that this process has known an owner of the tile.

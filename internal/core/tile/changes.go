@@ -2,6 +2,7 @@ package tile
 
 import (
 	"errors"
+	"math"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/changes"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -97,6 +98,10 @@ func (h *Host) ReadChanges(route *topology.Route, reader *changes.Reader, maxByt
 	page, err := reader.Read(&t.changes.lease, maxBytes)
 	if errors.Is(err, changes.ErrOwnerLost) {
 		return page, NewRefusal(CodeUnavailable, "node %q, tile %q: %v", local.Self.Name, route.Tile, err)
+	}
+	page.MayLackChanges = t.lost.acceptedTimestamp > verifiedTimestamp || t.producers.IsRecreated()
+	if page.MayLackChanges && reader.LabelRevision != 0 && t.FindLabelGainOffset(reader.LabelRevision) != math.MaxUint64 {
+		page.SkipsChanges = true
 	}
 	page.Tile, page.Local = t.section.LocalTile, t.section.Local
 	return page, err

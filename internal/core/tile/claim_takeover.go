@@ -18,9 +18,7 @@ const takeoverInterval = 20 * time.Millisecond
 // claimTakeover logs what package claim needs to know of the tile's past.
 type claimTakeover struct {
 	// startedAt is the node time at which the owner epoch began, and so after the last claim of an earlier deciding tile.
-	startedAt time.Duration
-	// loss is nil unless its record has yet to commit.
-	loss         *stored.Record
+	startedAt    time.Duration
 	pendingCount int
 	timer        timer.Timer
 	// maxTimestamps holds earlier results of findMaxClaimTimestamp, which never falls.
@@ -47,6 +45,10 @@ func (t *ownedTile) startTakeover() {
 			t.GetTree(strip).CollectClaims()
 			t.purger.Schedule()
 		}
+		if t.mayLackFutureClaims(strip.LocalStrip) {
+			t.GetTree(strip).CollectAllViews()
+			t.purger.Schedule()
+		}
 	}
 	t.advanceTakeover()
 }
@@ -56,11 +58,13 @@ func (t *ownedTile) computeTakeoverAgeMs() uint64 {
 	return uint64((t.host.Clock.Now - t.takeover.startedAt).Milliseconds())
 }
 
-// recordLostClaims must precede advanceTakeover if the log may have lost committed requests.
-func (t *ownedTile) recordLostClaims() {
-	if t.takeover.loss = t.makeLostClaimsRecord(); t.takeover.loss != nil {
-		t.authority.ApplyRecord(t.takeover.loss)
-	}
+// mayLackFutureClaims reports that an accepted loss may have taken claims of strip whose timestamps the clock has not passed. A producer's
+// issue time can date a claim ahead, and no advice does so by more than the loss window. Below version.LossWindows only the first owner knows.
+func (t *ownedTile) mayLackFutureClaims(strip *topology.LocalStrip) bool {
+	h := t.host
+	isInWindow := t.producers.IsInLossWindow(h.Clock.Now) || t.lost.isEpochOfAcceptance && h.Clock.Now < t.takeover.startedAt+h.ProducerRetention
+	return isInWindow && len(strip.Overlaps) > 0 && claim.IsDecider(strip) && topology.HasExclusiveField(h.Installed.Local.Fields) &&
+		!t.GetTree(t.section.Strips[strip.Index]).HasAllViews()
 }
 
 // makeLostClaimsRecord returns nil if the cluster has no claims.
@@ -73,10 +77,7 @@ func (t *ownedTile) makeLostClaimsRecord() *stored.Record {
 }
 
 func (t *ownedTile) advanceTakeover() {
-	mayAppend, isWaiting := t.takeover.pendingCount == 0 && t.CheckWritable() == nil, t.takeover.loss != nil
-	if mayAppend && t.takeover.loss != nil {
-		t.appendClaimRecord(t.takeover.loss)
-	}
+	mayAppend, isWaiting := t.takeover.pendingCount == 0 && t.CheckWritable() == nil, false
 	for _, strip := range t.section.Strips {
 		if !t.authority.NeedsTakeover(strip.LocalStrip) {
 			continue
@@ -151,12 +152,8 @@ func (t *ownedTile) appendClaimRecord(record *stored.Record) {
 	t.takeover.pendingCount++
 	t.Append(record.Append(nil), finishFunc(func(err error) {
 		t.takeover.pendingCount--
-		if err != nil {
-			return
-		}
-		t.authority.ApplyRecord(record)
-		if record == t.takeover.loss {
-			t.takeover.loss = nil
+		if err == nil {
+			t.authority.ApplyRecord(record)
 		}
 	}))
 }

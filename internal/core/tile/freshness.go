@@ -25,7 +25,26 @@ func (t expiryOwner) PublishExpiry(update section.Update) {
 	t.host.counters.ExpiredCellCount++
 }
 
-func (t expiryOwner) GetTTLStart(field *topology.Field) uint64 { return field.TTLStartMs * 1000 }
+func (t expiryOwner) GetTTLStart(field *topology.Field) uint64 {
+	if start, isRecorded := t.host.ttlStarts[field.TTLStartMs]; isRecorded {
+		return start
+	}
+	return field.TTLStartMs * 1000
+}
+
+// recordTTLStarts dates a TTL that the installed topology adds to an owned tile by this node's clock, if the controller's was ahead of that.
+func (h *Host) recordTTLStarts() {
+	for _, field := range h.Installed.Local.Fields {
+		if _, isRecorded := h.ttlStarts[field.TTLStartMs]; isRecorded || field.TTLStartMs*1000 <= h.Clock.Wall {
+			continue
+		}
+		for t := range h.listOwnedTiles() {
+			if previous := t.section.Local.FieldsByID[field.ID]; previous != nil && previous.TTL == 0 {
+				h.ttlStarts[field.TTLStartMs] = h.Clock.Wall
+			}
+		}
+	}
+}
 
 // writerLocateInterval limits the searches for the owner of a tile whose values arrive late.
 const writerLocateInterval = 5 * time.Second

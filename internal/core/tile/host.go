@@ -82,6 +82,10 @@ type Host struct {
 	hasSeenFinalization bool
 	// acceptedLosses holds lostWrites.acceptedTimestamp for the later owner epochs of this process.
 	acceptedLosses map[cell.TileID]uint64
+	// lostTimestamps holds the lossEvidence.timestamp of each tile's last Host.AcceptDataLoss, for MakeLossRecords.
+	lostTimestamps map[cell.TileID]uint64
+	// ttlStarts maps a topology.Field.TTLStartMs to the wall clock's time at which it reached a tile of this process, if that was lower.
+	ttlStarts map[uint64]uint64
 	// isLatched follows the version.Latch.
 	isLatched bool
 	isLeaving bool
@@ -108,7 +112,8 @@ type Host struct {
 func NewHost(options Options) *Host {
 	h := &Host{Options: options, tiles: map[cell.TileID]*ownedTile{}, sharedCells: map[overlapContent][]Cell{}}
 	h.closedTiles = map[cell.TileID]*restore.ClosedTile{}
-	h.acceptedLosses = map[cell.TileID]uint64{}
+	h.acceptedLosses, h.lostTimestamps = map[cell.TileID]uint64{}, map[cell.TileID]uint64{}
+	h.ttlStarts = map[uint64]uint64{}
 	h.Broadcaster = gossip.NewBroadcaster(h.Directory, h.Link, h.Clock, (*relay)(h), h.Random.Uint64())
 	h.Broadcaster.UsesHints = h.DisableShortcuts
 	h.snapshotPacer.queues = map[snapshotQueueKey][]waitingSnapshot{}
@@ -157,6 +162,7 @@ func (h *Host) listOwnedTiles() iter.Seq[*ownedTile] {
 
 // FollowTopology makes the owned tiles follow the installed topology, and reloads those whose definition it replaces.
 func (h *Host) FollowTopology() {
+	h.recordTTLStarts()
 	for t := range h.listOwnedTiles() {
 		t.followClusterVersion()
 		t.followDeparture()

@@ -21,7 +21,7 @@ import (
 //	N -> T          Exchange(a write of T that T lacks)   T drops it, and every repetition
 //	T -> T'         Probe                                 a deposed owner also lacks writes, those of its successor
 //	T' -> T         ProbeReply                            T refuses requests, and suspends all of its overlaps
-//	operator -> T   AcceptDataLoss                        T logs RecordLossAccepted, and joins such writes up to its Time
+//	operator -> T   AcceptDataLoss                        T's next epoch begins with MakeLossRecords, and joins such writes up to their Time
 //
 // The stop needs no record. T has neither joined nor overwritten the write, so N offers it to each later owner, and their digests
 // differ until then. A write that T has superseded before it heard from N is no part of any state, and is not noticed.
@@ -45,7 +45,9 @@ type lostWrites struct {
 	// evidence is nil unless the tile has stopped.
 	evidence     *lossEvidence
 	isConfirming bool
-	timer        timer.Timer
+	// isEpochOfAcceptance reports that this owner epoch has begun with the records of replication.LossAccepted.
+	isEpochOfAcceptance bool
+	timer               timer.Timer
 }
 
 // lossEvidence describes an update that the tile's log should have known.
@@ -72,11 +74,15 @@ func (l *lostWrites) isStopped() bool { return l.evidence != nil || l.awaitsView
 func (t *ownedTile) MakeLossRecords(loss replication.Loss) (records []byte, _ error) {
 	record := stored.Record{Type: stored.RecordLossAccepted, Time: restoredTimestamp}
 	if loss == replication.LossAccepted {
-		record.Time = max(t.host.Clock.Wall, verifiedTimestamp)
+		record.Time = max(t.host.Clock.Wall, verifiedTimestamp, t.host.lostTimestamps[t.section.ID])
+		t.lost.isEpochOfAcceptance = true
+		if t.host.acceptedLosses[t.section.ID] == restoredTimestamp {
+			delete(t.host.acceptedLosses, t.section.ID)
+		}
 	}
 	if t.mayLogAcceptance(record.Time) {
 		records = codec.AppendBytes(records, record.Append(nil))
-	} else if t.host.Installed.Local.ClusterVersion.Supports(version.AcceptedLoss) {
+	} else if loss == replication.LossAccepted || t.host.Installed.Local.ClusterVersion.Supports(version.AcceptedLoss) {
 		t.host.acceptedLosses[t.section.ID] = record.Time
 	}
 	if record := t.makeLostClaimsRecord(); record != nil {
@@ -225,15 +231,11 @@ func (h *Host) AcceptDataLoss(isSelected func(name string) bool) (names []string
 		if !t.lost.isStopped() || !isSelected(t.section.Name) {
 			continue
 		}
-		if t.acceptLossUntil(max(h.Clock.Wall, verifiedTimestamp)); t.lost.evidence != nil {
-			t.acceptLossUntil(t.lost.evidence.timestamp)
+		if t.lost.evidence != nil {
+			h.lostTimestamps[t.section.ID] = t.lost.evidence.timestamp
 		}
-		t.lost.evidence = nil
-		t.sequences.CoverLostWrites()
-		t.recordLostClaims()
-		t.advanceTakeover()
-		t.updateSuspensions()
 		names = append(names, t.section.Name)
+		t.ResignAfterAcceptedLoss()
 	}
 	return names
 }

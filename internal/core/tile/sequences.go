@@ -12,7 +12,7 @@ func (t *ownedTile) startSequences() {
 	t.sequences.Start(orderOwner{t}, t.host.Clock)
 	t.followClusterVersion()
 	t.applyLoggedViews()
-	if t.host.Logs.GetLog(t.section.ID).IsDataLossAccepted() {
+	if t.lost.isEpochOfAcceptance || t.host.Logs.GetLog(t.section.ID).IsDataLossAccepted() {
 		t.sequences.CoverLostWrites()
 	}
 }

@@ -8,7 +8,7 @@
 
 **Fix.** A tile ignores such a time while it is over 1 s ahead of its own clock.
 
-**Cost.** A tile whose clock is over 1 s behind the controller's at the apply treats older values as overdue, so their strips are unsettled until they expire.
+**Cost.** A tile whose clock is over 1 s behind the controller's can treat older values as overdue; [K613](k613-added-ttl-unsettles-slow-clock.md) limits that to a change of owner.
 
 **Left to K264.** An outage that ends just after the wrong time still excuses the values from before it. No timestamp tells that from a true apply at that time.
 

@@ -16,6 +16,6 @@ A change of owner within the window begins it again. The stored format has two m
 
 **Still open.** An ID with a timestamp above the watermark cannot be told from a new one. Refusing it needs the new range of issue times of a recreation.
 The controller grants that range, and an acceptance must also work without one. Each earlier change of those ranges has caused a loss ([K429](../claims/k429-added-tile-admits-forwarded-stamp.md)), so this was not tried.
-A tile that has stopped for a neighbour's writes keeps its epoch, and expires nothing. That follows a restore of directories, whose procedure stops the clients.
+A refusal's advice can give such a timestamp with correct clocks, as at a tile with a reused name.
 
 **Tests.** `TestRetryAfterAnAcceptedLossIsRefused`, `TestProducerWithoutAnIssueTimeIsRefusedForTheRetentionAfterAnAcceptedLoss` and `accepted_loss_commits_retry_twice.py`, which is expected to fail with `--ahead`.

@@ -10,6 +10,6 @@
 
 **Cost.** With `allowGaps`, such a consumer begins again at the oldest retained change, and so can get changes twice.
 
-**Not covered.** A tile that has stopped for a neighbour's writes keeps its epoch and its `LogID`, as in [K562](../retries/k562-retry-after-accepted-loss.md).
+**Related.** [K611](k611-stopped-tile-hides-gap.md) covers a tile that has stopped for a neighbour's writes, and [K612](k612-added-tile-hides-loss.md) a consumer without a cursor.
 
 **Test.** `accepted_loss_hides_gap_in_stream.py`.

@@ -6,8 +6,9 @@ must not become the next claim's timestamp, from which its age after an outage i
 
 --second-field: the lease is the first claim of another exclusive field.
 --fast-client: no tile leaves, but the timestamp of the producer ID is 15 s ahead (K264).
+--readded: no tile takes over, but the lease is claimed through a tile with a reused name, which advises a stamp 10 min ahead (K614).
 --control: no tile leaves.
-Usage: takeover_hides_overdue_lease.py SHEAF_BINARY [--second-field] [--fast-client] [--control]"""
+Usage: takeover_hides_overdue_lease.py SHEAF_BINARY [--second-field | --fast-client | --readded] [--control]"""
 import re
 import time
 
@@ -24,6 +25,26 @@ def create_generation(generation: int, names: str) -> dict:
     return topology
 
 
+def create_reuse_generation(generation: int) -> dict:
+    """Generation 2 lacks tile b, and adds the exclusive fields."""
+    topology = create_generation(generation, "ac" if generation == 2 else "acb")
+    topology["tiles"] = [tile for tile in topology["tiles"] if generation != 2 or tile["name"] != "b"]
+    topology["overlaps"][1:] = [create_overlap("b", "c", "line")] * (generation != 2)
+    topology["fields"] = [{"name": "note", "type": "text"}] + topology["fields"] * (generation > 1)
+    return topology
+
+
+def start_cluster() -> Cluster:
+    if has_flag("readded"):
+        cluster = Cluster(create_reuse_generation(1), "--disable-balancing").bootstrap_nodes()
+        for generation in (2, 3): cluster.apply_topology(create_reuse_generation(generation), "--delete-data")
+        return cluster
+    cluster = Cluster(create_generation(1, "abc"), "--disable-balancing").bootstrap_nodes()
+    assert is_acknowledged(claim_lease("first", int(time.time() * 1000)))
+    cluster.apply_topology(create_generation(2, "abc" if IS_CONTROL or has_flag("fast-client") else "bc"), "--delete-data")
+    return cluster
+
+
 def claim_lease(key: str, stamp: int) -> dict:
     field = "platform" if key == "second" and has_flag("second-field") else "position"
     write = {"strip": "line", "field": field, "key": key, "value": {"integer": 1}, "precondition": {}}
@@ -31,9 +52,7 @@ def claim_lease(key: str, stamp: int) -> dict:
 
 
 def main() -> tuple[bool, str]:
-    cluster = Cluster(create_generation(1, "abc"), "--disable-balancing").bootstrap_nodes()
-    assert is_acknowledged(claim_lease("first", int(time.time() * 1000)))
-    cluster.apply_topology(create_generation(2, "abc" if IS_CONTROL or has_flag("fast-client") else "bc"), "--delete-data")
+    cluster = start_cluster()
     cluster.wait_until_settled()
     clock_offset_s = 15 if has_flag("fast-client") and not IS_CONTROL else 0
     if not is_acknowledged(response := claim_lease("second", int((time.time() + clock_offset_s) * 1000))):

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/version"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
@@ -63,7 +64,9 @@ func TestProducerWithoutAnIssueTimeIsRefusedForTheRetentionAfterAnAcceptedLoss(t
 	const retention = time.Minute
 	for name, minRewriteBytes := range map[string]int{"log": noLogRewrites, "log rewrites": 1} {
 		t.Run(name, func(t *testing.T) {
-			s := startBeforeLoss(t, func(config *node.Config) { config.ProducerRetention, config.MinRewriteBytes = retention, minRewriteBytes })
+			s := startBeforeLoss(t, func(config *node.Config) {
+				config.ProducerRetention, config.MinRewriteBytes = retention, minRewriteBytes
+			})
 			submit := func(producer string, sequence uint64) error {
 				writes := []node.Write{s.makeWrite(acceptedLossPath, "free")}
 				_, err := s.submitRequest(node.WriteRequest{Producer: producer, Sequence: sequence, Writes: writes})
@@ -111,4 +114,16 @@ func TestWriteAfterAnAcceptedLossOutlastsTheLostOne(t *testing.T) {
 	s.RunFor(2 * settleTime)
 	s.requireShownValue(acceptedLossPath, "later")
 	s.requireShownValue("q/line/note/key", "later")
+}
+
+// K611: a tile that had stopped for a neighbour's writes kept its producers, so it committed the retry of a lost request.
+func TestRetryAfterTheAcceptanceOfAStoppedTileIsRefused(t *testing.T) {
+	s := startSplitScenario(t, false, version.Highest)
+	s.restoreAroundRequest(cell.NewText("new"), settleTime)
+	s.StartAll()
+	s.requireStopForLostWrites()
+	s.acceptDataLoss()
+	s.requireServiceAfterAcceptance("new")
+	_, err := s.submitRequest(node.WriteRequest{Producer: presentClaimant, Sequence: 1, Writes: []node.Write{s.makeWrite(splitSharedPath, "retry")}})
+	s.requireRefusalCode(err, node.CodeOutOfRange)
 }

@@ -207,3 +207,20 @@ func TestFastClockAtTheApplyOfATTLExcusesNoLaterValue(t *testing.T) {
 	s.cutPower(3 * sensorTTL)
 	s.require(!s.readKey("b/line/sensor/block").Cells[0].IsSettled, "an unsettled value after an outage beyond its TTL")
 }
+
+// K613: the apply's time was ahead of the owner's clock and did not count, so the older value was overdue for the whole TTL.
+func TestSlowClockAtTheApplyOfATTLUnsettlesNoEarlierValue(t *testing.T) {
+	field := sensorField
+	field.TTLMs = nil
+	s := startUnchecked(t, makeFieldLineFile(field), 1)
+	for _, machine := range s.Machines {
+		machine.SetWallClock(-time.Minute, false)
+	}
+	s.writeValue("a/line/sensor/block", cell.NewInteger(1))
+	s.RunFor(2 * sensorTTL)
+	next := makeFieldLineFile(sensorField)
+	next.Generation++
+	s.applyFile(next)
+	read := s.readKey("b/line/sensor/block").Cells[0]
+	s.require(read.IsSettled, "a settled value within the TTL after the apply")
+}

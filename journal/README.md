@@ -248,6 +248,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k58-open-strip-of-absent-neighbour](bugs/agreement/k58-open-strip-of-absent-neighbour.md): K58: a third tile unsettled a healthy border after a failover
 - [k600-dropped-parts-pass-for-whole-view](bugs/agreement/k600-dropped-parts-pass-for-whole-view.md): K600: a border that got a third tile was agreed with a part of a request
 - [k601-wide-strips-wait-for-finalization](bugs/agreement/k601-wide-strips-wait-for-finalization.md): K601: wide strips are unsettled until an upgrade from 6f7d712 is finalized
+- [k613-added-ttl-unsettles-slow-clock](bugs/agreement/k613-added-ttl-unsettles-slow-clock.md): K613: adding a TTL unsettled a strip whose owner's clock was behind
 - [k92-refusals-after-heal](bugs/agreement/k92-refusals-after-heal.md): K92: writes are still refused just after a heal
 - [relayed-cell-shown-early](bugs/agreement/relayed-cell-shown-early.md): A slow node showed a third tile's write before its commit
 - [restored-digest-lowers-version](bugs/agreement/restored-digest-lowers-version.md): A restored digest could lower an agreed version
@@ -298,6 +299,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k568-takeover-dates-claims-ahead](bugs/claims/k568-takeover-dates-claims-ahead.md): K568: a lease after a takeover stayed fresh beyond its TTL
 - [k593-expiry-of-one-claim-field](bugs/claims/k593-expiry-of-one-claim-field.md): K593: both clients took the expiry of a claim of two fields for the end of an abandoned claim of one
 - [k594-stale-topology-skips-check](bugs/claims/k594-stale-topology-skips-check.md): K594: a Go client with an old topology let an abandoned claim replace its write
+- [k610-lost-claim-replaces-later-one](bugs/claims/k610-lost-claim-replaces-later-one.md): K610: a claim that was given up replaced a later one
+- [k614-reused-name-dates-claims-ahead](bugs/claims/k614-reused-name-dates-claims-ahead.md): K614: a lease through a tile with a reused name stays fresh beyond its TTL
 - [k620-full-refusal-list](bugs/claims/k620-full-refusal-list.md): K620: a full list of logged refusals fails a new client's first write
 - [k621-interrupted-finalization-has-no-time](bugs/claims/k621-interrupted-finalization-has-no-time.md): K621: after an interrupted finalization, a restarted controller permitted a change of route
 - [k630-stale-topology-fences-called-tile](bugs/claims/k630-stale-topology-fences-called-tile.md): K630: a Go client with an outdated topology still let an abandoned claim replace a later one
@@ -724,6 +727,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k567-accepted-loss-hides-gap](bugs/streams/k567-accepted-loss-hides-gap.md): K567: a stream passed an accepted loss without a gap
 - [k590-last-cursor-is-dropped](bugs/streams/k590-last-cursor-is-dropped.md): K590: a consumer of all tiles lost its last cursor, and then skipped changes
 - [k591-archiver-refuses-removed-tile](bugs/streams/k591-archiver-refuses-removed-tile.md): K591: `sheaf archive --tiles` did not restart after the removal of one of its tiles
+- [k611-stopped-tile-hides-gap](bugs/streams/k611-stopped-tile-hides-gap.md): K611: the acceptance of a stopped tile kept its cursors and producers
+- [k612-added-tile-hides-loss](bugs/streams/k612-added-tile-hides-loss.md): K612: a stream of all tiles passed an added tile's loss without a gap
 
 ### tests
 

@@ -273,14 +273,21 @@ func TestBorderThatBecomesWideIsUnsettledOnlyWithAPartOfARequest(t *testing.T) {
 			s.requireAgreedCount(2)
 		})
 	}
-	t.Run("part", func(t *testing.T) {
-		s := startJunction(t, makeOverlapsFile(1, "t1-t2"), version.Highest, useScarceBudgets)
-		s.cutOffFirstTile()
-		s.beginApply(makeThreeTileFile(2))
-		s.RunFor(3 * settleTime)
-		s.requireGap()
-		s.healAndRequireAgreedCount(partedKeyCount)
-	})
+	// An earlier write opens the strip, so that t2 joins the part at once instead of after a commit.
+	for name, earlierCount := range map[string]int{"part": 0, "part on an open strip": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := startJunction(t, makeOverlapsFile(1, "t1-t2"), version.Highest, useScarceBudgets)
+			if earlierCount > 0 {
+				s.commitKeys("t1", "line", "earlier", earlierCount)
+				s.RunFor(time.Second)
+			}
+			s.cutOffFirstTile()
+			s.beginApply(makeThreeTileFile(2))
+			s.RunFor(3 * settleTime)
+			s.requireGap()
+			s.healAndRequireAgreedCount(earlierCount + partedKeyCount)
+		})
+	}
 }
 
 // t1 leaves its write to t4, and joins again between t4 and t3. It gets the view of t3 before it has that write back.

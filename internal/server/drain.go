@@ -6,11 +6,11 @@ package server
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
 // drainSurveyInterval is the least time between the end of a survey and the start of the next.
@@ -75,7 +75,7 @@ func (c *callRelayCheck) surveyNodes(ctx context.Context, authorization string) 
 		return fmt.Sprint("cannot survey the nodes: ", err)
 	}
 	for _, node := range status.Nodes {
-		if reason := node.RequiredMachines[c.machine]; strings.HasSuffix(reason, callRelayAdvice) || reason == nearlyFullDiskDetail {
+		if reason := node.RequiredMachines[c.machine]; survey.IsDrainObstacle(reason) {
 			return fmt.Sprintf("node %q reports that %s", node.Node, reason)
 		}
 	}

@@ -28,9 +28,6 @@ const relayBufferBytes = 8 << 10
 // relayTargetTimeout is the time without a datagram after which the target of relayed calls counts as silent.
 const relayTargetTimeout = 5 * time.Second
 
-// callRelayAdvice ends the reason of a required relay of calls, which replaces any other reason because a drain looks for it.
-const callRelayAdvice = "restore the TCP connections between the sites, unless a drain finds another relay"
-
 // followPaths makes the calls to other nodes take the paths of the datagrams; see peer/relay.go.
 func (s *Server) followPaths() {
 	paths := s.peers.Paths
@@ -65,13 +62,17 @@ func (s *Server) beginCallRelaySurvey(ctx context.Context, request *node.SurveyR
 		authorization = current.authorization
 	}
 	s.peers.BeginRecoveryProbes(authorization)
-	if request.MaxAge != 0 {
+	// The dashboard's passive surveys show whether a drain is complete.
+	if request.MaxAge != 0 && len(s.owners.Topology().DrainedMachines) == 0 {
 		return func(*node.Survey) {}
 	}
 	return func(result *node.Survey) {
 		for _, entry := range s.listRequiredCallRelays(ctx) {
+			if result.RequiredMachines == nil {
+				result.RequiredMachines = map[string]string{}
+			}
 			for _, name := range []string{entry.Relay.Machine, entry.Relay.Site} {
-				result.RequiredMachines[name] = fmt.Sprintf("its calls reach node %q only through node %q; %s", entry.Target.Name, entry.Relay.Name, callRelayAdvice)
+				result.RequiredMachines[name] = fmt.Sprintf("its calls reach node %q only through node %q; %s", entry.Target.Name, entry.Relay.Name, survey.CallRelayAdvice)
 			}
 		}
 	}

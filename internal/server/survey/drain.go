@@ -2,6 +2,7 @@ package survey
 
 import (
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,10 +11,29 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// reopenDrains lists each drain as pending that needs a node which the survey did not reach. The controller learns of
-// a failure only after the failure timeout, and until then reports such a drain as complete.
-func reopenDrains(local *topology.Local, response *sheafv1.GetClusterStatusResponse) {
-	if len(response.UnreachableNodes) == 0 || len(response.Controller.DrainedMachines) == 0 {
+const (
+	// NearlyFullDiskDetail is the reason for which a node with such a disk requires the other machines of its logs.
+	NearlyFullDiskDetail = "its disk has no space for a checkpoint and a further segment, so its replicas may soon refuse writes; free or add space"
+	// CallRelayAdvice ends the reason of a required relay of calls, which replaces any other reason because a drain looks for it.
+	CallRelayAdvice = "restore the TCP connections between the sites, unless a drain finds another relay"
+)
+
+// IsDrainObstacle takes a value of a node's RequiredMachines, and reports whether it delays a drain that the controller has completed.
+func IsDrainObstacle(reason string) bool {
+	return strings.HasSuffix(reason, CallRelayAdvice) || reason == NearlyFullDiskDetail
+}
+
+// listObstructedDrains returns the drained machines that one of nodes requires for a reason of IsDrainObstacle.
+func listObstructedDrains(local *topology.Local, nodes []*sheafv1.GetNodeStatusResponse) []string {
+	return slices.DeleteFunc(slices.Clone(local.DrainedMachines), func(machine string) bool {
+		return !slices.ContainsFunc(nodes, func(node *sheafv1.GetNodeStatusResponse) bool { return IsDrainObstacle(node.RequiredMachines[machine]) })
+	})
+}
+
+// reopenDrains lists each drain as pending that is among obstructedMachines, or needs a node which the survey did not reach. The
+// controller learns of a failure only after the failure timeout, and until then reports such a drain as complete.
+func reopenDrains(local *topology.Local, response *sheafv1.GetClusterStatusResponse, obstructedMachines []string) {
+	if len(response.UnreachableNodes)+len(obstructedMachines) == 0 || len(response.Controller.DrainedMachines) == 0 {
 		return
 	}
 	status := proto.CloneOf(response.Controller)
@@ -23,6 +43,9 @@ func reopenDrains(local *topology.Local, response *sheafv1.GetClusterStatusRespo
 	}
 	isDrained := func(replica *topology.Peer) bool { return slices.Contains(status.DrainedMachines, replica.Machine) }
 	tileCounts := map[string]uint32{}
+	for _, machine := range obstructedMachines {
+		tileCounts[machine] = 0
+	}
 	for _, route := range local.ListAllRoutes() {
 		remaining := slices.DeleteFunc(slices.Clone(route.Replicas), isDrained)
 		// The replica of the site that is down is no voter.

@@ -128,8 +128,9 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 
 // createStatus is newResponse with the controller's status checked against the wave.
 func (r *waveResult) createStatus(options *sheafv1.GetClusterStatusRequest) *sheafv1.GetClusterStatusResponse {
+	obstructedMachines := listObstructedDrains(r.local, r.report.Nodes) // newResponse removes the nodes that options has not asked for.
 	response := r.newResponse(options)
-	reopenDrains(r.local, response)
+	reopenDrains(r.local, response, obstructedMachines)
 	return response
 }
 

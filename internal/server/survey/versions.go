@@ -13,9 +13,9 @@ import (
 // An earlier release drops a new field of a SubtreeReport when it sums those of its children, but passes their statuses
 // on whole. Below version.Highest a wave therefore lists every node. Afterwards an outdated one is cut off, and so needs attention.
 
-// extendOptions returns the options of a wave for those of a caller.
+// extendOptions returns the options of a wave for those of a caller. An upgrade and a drain are judged by the status of every node.
 func extendOptions(options *sheafv1.GetClusterStatusRequest, local *topology.Local) *sheafv1.GetClusterStatusRequest {
-	if local.ClusterVersion == version.Highest {
+	if local.ClusterVersion == version.Highest && len(local.DrainedMachines) == 0 {
 		return options
 	}
 	extended := proto.CloneOf(options)

@@ -13,7 +13,7 @@ A node whose relay is drained probes another, so the drain ends if one can take 
 
 **Undone.** The stop was approved if another relay answered one probe. That is the evidence which caused [K491](k491-stop-approved-on-one-probe.md), so it was deleted without a reproduction.
 
-**Cost.** A relay of calls is refused although another could take over ([K355](k355-drain-waits-for-a-relay.md)). The first survey after the heal may still refuse. A drain with sites takes one survey longer, and `sheaf status` lists the machine as drained before that.
+**Cost.** A relay of calls is refused although another could take over ([K355](k355-drain-waits-for-a-relay.md)). The first survey after the heal may still refuse. A drain with sites takes one survey longer.
 
 **What stays open.** A node learns of the cut only from a call. To know earlier, every node would have to dial every other site in each survey, and would take a slow handshake for a cut. That was not built.
 

@@ -11,6 +11,6 @@ Its health and `redundancy restored` are unchanged, since its copies are complet
 
 An independent model-run test of that fix found that `drain` still ended, since it follows the controller. It now also waits for this reason, in the survey that it ran only with sites. The same test found that a node with only the cluster state was overlooked, so that log counts too.
 
-**Cost.** Every drain takes one more survey, which waits for its timeout if a node is silent. The dashboard's "Drained" shows only the controller's part. The checks can refuse for the duration of a checkpoint on a disk with little more than the recommended size. They reserve nothing: a disk can still fill after an approval.
+**Cost.** Every drain takes one more survey, which waits for its timeout if a node is silent. The checks can refuse for the duration of a checkpoint on a disk with little more than the recommended size. They reserve nothing: a disk can still fill after an approval.
 
 **Tests.** `stop_approved_beside_full_disk.py` and `TestNearlyFullDiskWithoutTilesRequiresTheMachinesOfTheClusterState`.

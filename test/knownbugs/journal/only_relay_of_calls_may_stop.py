@@ -59,6 +59,9 @@ def main() -> tuple[bool, str]:
     advice = cluster.run_command(*command, "--timeout", "15s", node=0, must_succeed=False)
     if advice.returncode != 0:
         assert "only through node" in advice.stdout, f"m0 is refused for another cause: {advice.stdout}"
+        for is_passive in (False, True) if has_flag("drain") else ():
+            if not wait_until(lambda: "m0" in call_method(0, "GetClusterStatus", passive=is_passive).get("controller", {}).get("pendingDrains", {}), 10):
+                return True, f"with passive={is_passive}, the status shows the relay m0 as drained (K635)"
         return IS_CONTROL, "the stop of m0 is refused"
     run_nft("add table inet command\ndelete table inet command\n")
     cluster.stop_nodes(0)

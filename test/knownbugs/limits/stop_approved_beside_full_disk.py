@@ -58,6 +58,13 @@ def check_advice(binary: str, is_control: bool) -> tuple[bool, str]:
         wait_until(has_drain_ended_or_named_disk, 30, "the drain of m2")
         if drain.returncode == 0:
             return True, "the drain of m2 has ended while m1 has under 4 MiB free"
+
+        def is_drain_pending(is_passive: bool) -> bool:
+            return "m2" in cluster.call_method("n0", "GetClusterStatus", {"passive": is_passive})["controller"].get("pendingDrains", {})
+
+        for is_passive in (False, True):
+            if not calls.wait_until(lambda: is_drain_pending(is_passive), 10):
+                return True, f"with passive={is_passive}, the status shows m2 as drained while m1 has under 4 MiB free (K635)"
         filler_path.unlink()
         wait_for_approval("m2")
         wait_until(lambda: cluster.run_command("cluster", "drain", "m2", "--timeout", "10s").returncode == 0, 30, "the end of the drain")

@@ -668,6 +668,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k506-dead-target-keeps-relay-required](bugs/status-and-commands/k506-dead-target-keeps-relay-required.md): K506: a dead node kept the relay of its calls required
 - [k570-machine-starts-nodes-serially](bugs/status-and-commands/k570-machine-starts-nodes-serially.md): `sheaf machine` added up its nodes' delays at a start (K570)
 - [k572-stop-approved-beside-full-disk](bugs/status-and-commands/k572-stop-approved-beside-full-disk.md): `--can-stop` approved a machine beside a full disk (K572)
+- [k635-status-shows-required-machine-as-drained](bugs/status-and-commands/k635-status-shows-required-machine-as-drained.md): K635: the status and the dashboard showed a machine as drained that could not stop
 - [machine-stop-during-failed-start](bugs/status-and-commands/machine-stop-during-failed-start.md): `sheaf machine` exited 1 if it was stopped while a node failed to start
 - [raw-control-characters](bugs/status-and-commands/raw-control-characters.md): K18: topology commands printed control characters raw
 - [silent-exit](bugs/status-and-commands/silent-exit.md): A node exited with no message

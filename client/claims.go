@@ -65,22 +65,27 @@ func (c *Client) routeClaim(request *writeRequest, writes []*sheafv1.Write) erro
 	// The table is loaded under the mutex, so that no call decides by an older one than an earlier call has.
 	table := c.router.table.Load()
 	strip := table.findClaimStrip(writes)
-	var sharedField, separateField string
+	sharedField, separateField, hasUnroutedField := "", "", false
 	for index := 0; strip != "" && index < len(writes); index++ {
 		switch isSeparate, isRouted := routes.isSeparateByField[writes[index].GetField()]; {
-		case !isRouted || writes[index].GetCheckOnly():
+		case writes[index].GetCheckOnly():
+		case !isRouted:
+			hasUnroutedField = hasUnroutedField || !table.isOrdinaryChange(writes[index])
 		case isSeparate:
 			separateField = writes[index].GetField()
 		default:
 			sharedField = writes[index].GetField()
 		}
 	}
-	if sharedField != "" && separateField != "" {
+	// A request that is probably invalid must not leave an exclusive field with the ordinary writer.
+	if sharedField != "" && (separateField != "" || hasUnroutedField) {
 		if index := slices.IndexFunc(writes, table.isOrdinaryChange); index >= 0 {
 			c.router.requestRefresh()
 			return newCodedError(connect.CodeInvalidArgument, "the request writes an exclusive field and field %q, which is not exclusive "+
 				"in generation %d of the topology; write them in separate requests", writes[index].GetField(), table.topology.GetGeneration())
 		}
+	}
+	if sharedField != "" && separateField != "" {
 		return newCodedError(connect.CodeAborted, "this client wrote field %q before it knew the field to be exclusive, and cannot order "+
 			"a request that also writes field %q; write them in separate requests, or connect a new client", sharedField, separateField)
 	}

@@ -321,6 +321,26 @@ func TestClaimWithAnUnknownFieldKeepsItsOrder(t *testing.T) {
 	})
 }
 
+// K631: the invalid request left "position" with the ordinary writer, which cannot order a claim that also has "route".
+func TestInvalidRequestBlocksNoLaterClaim(t *testing.T) {
+	memnet.RunOnFakeClock(t, func(t *testing.T) {
+		note, route := client.Put("strip", "note", "text", client.Integer(1)), client.Put("strip", "route", "exit", client.Integer(1))
+		node := startFakeNode(t)
+		store := node.connect(t, client.Config{})
+		node.declareExclusiveFields(t, store, "position", "route")
+		for _, write := range []*sheafv1.Write{note, route} {
+			if _, err := store.Write(t.Context(), tileName, write); err != nil {
+				t.Fatal(err)
+			}
+		}
+		_, err := store.Write(t.Context(), tileName, newWrite("block", 1), note)
+		checkWriteError(t, err, client.ErrRefused, connect.CodeInvalidArgument)
+		if _, err := store.Write(t.Context(), tileName, newWrite("block", 2), route); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
 // K594: the field may be exclusive again without the client knowing.
 func TestOrdinaryWriteIsRefusedIfAClaimFromBeforeTheRemovalOfItsFieldMayOverwriteIt(t *testing.T) {
 	memnet.RunOnFakeClock(t, func(t *testing.T) {

@@ -8,6 +8,9 @@
 
 **Fix.** That shortcut is deleted. If the fields have different writers, the client itself refuses the request with `invalid_argument`, and fetches the topology.
 
-**Cost.** A request that is invalid indeed now assigns its new fields to a writer, as a valid one does. An exclusive field can thereby stay with the tile's ordinary writer.
+**Failed on the way.** An invalid request then left its exclusive field with the ordinary writer. An independent test showed that later valid claims of that field and another were refused for good.
+The client now also refuses a request that would do so.
 
-**Test.** `TestClaimWithAnUnknownFieldKeepsItsOrder`.
+**Cost.** With an outdated topology, such a refusal can meet a valid request, until the topology has arrived.
+
+**Tests.** `TestClaimWithAnUnknownFieldKeepsItsOrder` and `TestInvalidRequestBlocksNoLaterClaim`.

@@ -7,8 +7,13 @@ of the tile that the loss could end, because it was stopped during the apply.
 --recreate: all three disks are lost, and the log is recreated.
 --control: no disk is lost.
 Usage: added_tile_hides_accepted_loss.py SHEAF_BINARY [--recreate] [--control]"""
+import os
+import sys
+
 from cluster import (IS_CONTROL, Cluster, create_overlap, create_topology, create_triples, get_values, has_flag, is_acknowledged, read_overlap,
                      run_main, wait_until, write_values)
+
+sys.path.append(os.path.join(os.path.dirname(__file__), os.pardir))
 from common.streams import read_messages
 
 

@@ -6,10 +6,14 @@ stops, the operator accepts the loss, and the 10 values return from east. The cu
 
 --control: the writes precede all copies, so the stream must have them.
 Usage: stopped_tile_hides_gap_in_stream.py SHEAF_BINARY [--control]"""
+import os
 import shutil
+import sys
 
 from cluster import (IS_CONTROL, Cluster, create_overlap, create_topology, create_triples, get_values, is_acknowledged, read_overlap, run_main,
                      wait_until, write_values)
+
+sys.path.append(os.path.join(os.path.dirname(__file__), os.pardir))
 from common.streams import read_messages
 
 

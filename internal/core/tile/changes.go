@@ -100,9 +100,18 @@ func (h *Host) ReadChanges(route *topology.Route, reader *changes.Reader, maxByt
 		return page, NewRefusal(CodeUnavailable, "node %q, tile %q: %v", local.Self.Name, route.Tile, err)
 	}
 	page.MayLackChanges = t.lost.acceptedTimestamp > verifiedTimestamp || t.producers.IsRecreated()
-	if page.MayLackChanges && reader.LabelRevision != 0 && t.FindLabelGainOffset(reader.LabelRevision) != math.MaxUint64 {
+	if page.MayLackChanges && reader.LabelRevision != 0 && t.mayHaveLostChangesSinceLabel(reader.LabelRevision) {
 		page.SkipsChanges = true
 	}
 	page.Tile, page.Local = t.section.LocalTile, t.section.Local
 	return page, err
+}
+
+// mayHaveLostChangesSinceLabel takes a tile that has had a loss. It is false if the tile has gained no label from minRevision on,
+// or only one that this process has seen arrive after the loss.
+func (t *ownedTile) mayHaveLostChangesSinceLabel(minRevision uint64) bool {
+	gainedAt, isObserved := t.GetLabelGainTime()
+	offset, clock := t.FindLabelGainOffset(minRevision), t.host.Clock
+	followsLoss := isObserved && offset > 0 && t.lost.acceptedTimestamp+uint64((clock.Now-gainedAt).Microseconds()) < clock.Wall
+	return offset != math.MaxUint64 && !followsLoss
 }

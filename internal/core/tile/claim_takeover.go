@@ -45,26 +45,14 @@ func (t *ownedTile) startTakeover() {
 			t.GetTree(strip).CollectClaims()
 			t.purger.Schedule()
 		}
-		if t.mayLackFutureClaims(strip.LocalStrip) {
-			t.GetTree(strip).CollectAllViews()
-			t.purger.Schedule()
-		}
 	}
+	t.collectFutureWrites()
 	t.advanceTakeover()
 }
 
 // computeTakeoverAgeMs returns the least age of a claim that an earlier deciding tile may have committed.
 func (t *ownedTile) computeTakeoverAgeMs() uint64 {
 	return uint64((t.host.Clock.Now - t.takeover.startedAt).Milliseconds())
-}
-
-// mayLackFutureClaims reports that an accepted loss may have taken claims of strip whose timestamps the clock has not passed. A producer's
-// issue time can date a claim ahead, and no advice does so by more than the loss window. Below version.LossWindows only the first owner knows.
-func (t *ownedTile) mayLackFutureClaims(strip *topology.LocalStrip) bool {
-	h := t.host
-	isInWindow := t.producers.IsInLossWindow(h.Clock.Now) || t.lost.isEpochOfAcceptance && h.Clock.Now < t.takeover.startedAt+h.ProducerRetention
-	return isInWindow && len(strip.Overlaps) > 0 && claim.IsDecider(strip) && topology.HasExclusiveField(h.Installed.Local.Fields) &&
-		!t.GetTree(t.section.Strips[strip.Index]).HasAllViews()
 }
 
 // makeLostClaimsRecord returns nil if the cluster has no claims.

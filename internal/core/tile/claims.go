@@ -185,10 +185,6 @@ func checkSingleJudge(request *WriteRequest) *Error {
 }
 
 func (t *ownedTile) checkTakeover(strip *topology.LocalStrip) *Error {
-	if t.mayLackFutureClaims(strip) {
-		return NewRefusal(CodeUnavailable, "tile %q has accepted a loss of data, and the other tiles of strip %q may hold lost claims that would "+
-			"replace new ones; reconnect those tiles, or retry for up to %v", strip.Tile.Name, strip.Name, t.host.ProducerRetention)
-	}
 	if !t.authority.NeedsTakeover(strip) {
 		return nil
 	}

@@ -19,6 +19,7 @@ var writeChecks = [...]func(*ownedTile, *WriteRequest) *Error{
 	func(t *ownedTile, _ *WriteRequest) *Error { return t.checkLostWrites() },
 	(*ownedTile).checkSynchronized,
 	(*ownedTile).checkProducer,
+	(*ownedTile).checkFutureWrites,
 	(*ownedTile).checkMemory,
 	(*ownedTile).checkSupported,
 	(*ownedTile).checkClaim,

@@ -8,6 +8,7 @@
 
 **Fix.** A log with an accepted loss or a recreation counts as lacking its beginning. The consumer of an added or labelled tile gets `GAP_TRIMMED`, and a first call `GAP_BEFORE_START`, which is no error.
 
-**Cost.** The log does not say where its loss was, so a tile that gains a label after a loss also reports the gap.
+**Cost.** The log does not say where its loss was, so at first a tile that gained a label long after a loss ended that label's streams, as an independent test showed.
+The owner now compares the times of both, if its process has seen the label arrive. Otherwise it still reports the gap.
 
-**Test.** `added_tile_hides_accepted_loss.py`, with and without `--recreate`.
+**Tests.** `added_tile_hides_accepted_loss.py`, with and without `--recreate`, and `old_accepted_loss_fails_label_stream.py`.

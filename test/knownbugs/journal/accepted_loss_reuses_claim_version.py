@@ -33,7 +33,7 @@ class Claimant:
                                    writes=[{"strip": "border", "field": "position", "key": key, "value": {"integer": value}}])
             if is_acknowledged(response):
                 return response["results"][0]["version"]["timestamp"]
-            if "may hold lost claims" in response["message"]:
+            if "may hold lost writes" in response["message"]:
                 return None
             if advice := re.search(r"stamp above (\d+)", response["message"]):
                 self.producer_id = f"@{int(advice[1]) + 1}:dispatcher"

@@ -96,16 +96,44 @@ func TestProducerWithoutAnIssueTimeIsRefusedForTheRetentionAfterAnAcceptedLoss(t
 	}
 }
 
-// K564: the write had a timestamp below that of the lost one, which then returned from q.
-func TestWriteAfterAnAcceptedLossOutlastsTheLostOne(t *testing.T) {
-	s := startBeforeLoss(t, nil)
-	var partition *rule
+// loseWriteBehindPartition loses a write that q holds, and returns the rule that keeps p from hearing of it.
+func (s uncheckedScenario) loseWriteBehindPartition() (partition *rule) {
+	s.t.Helper()
 	s.loseRequests(func() {
 		s.writeValue(acceptedLossPath, cell.NewText("lost"))
 		s.RunFor(100 * time.Millisecond)
 		s.requireShownValue("q/line/note/key", "lost")
 		partition = s.cutGossip("x")
 	})
+	return partition
+}
+
+// K610: the lost write had the timestamp of a fast clock, and the next one a lower or equal one.
+func TestWriteAfterAnAcceptedLossWaitsForALostOneOfAFastClock(t *testing.T) {
+	s := startBeforeLoss(t, nil)
+	s.GetNode("x").Machine.SetWallClock(5*time.Minute, false)
+	s.writeValue("q/line/note/key", cell.NewText("ahead"))
+	// A new owner would wait for q anyway while the strip is open.
+	s.RunFor(time.Minute)
+	partition := s.loseWriteBehindPartition()
+	_, err := s.tryWriteAt(s.GetOwner("p"), acceptedLossPath, cell.NewText("refused"))
+	s.requireRefusalCode(err, node.CodeUnavailable)
+	s.writeValue("p/p/note/key", cell.NewText("private"))
+	s.remove(partition)
+	s.RunFor(2 * settleTime)
+	s.require(len(s.acceptDataLoss("p")) == 1, "p to have stopped for the lost write")
+	s.RunFor(2 * settleTime)
+	s.writeValue(acceptedLossPath, cell.NewText("later"))
+	s.RunFor(settleTime)
+	s.requireShownValue("q/line/note/key", "later")
+}
+
+// K564: the write had a timestamp below that of the lost one, which then returned from q.
+func TestWriteAfterAnAcceptedLossOutlastsTheLostOne(t *testing.T) {
+	const retention = time.Minute
+	s := startBeforeLoss(t, func(config *node.Config) { config.ProducerRetention = retention })
+	partition := s.loseWriteBehindPartition()
+	s.RunFor(retention)
 	for _, n := range s.listNodes("abc") {
 		n.Machine.SetWallClock(-time.Hour, false)
 	}

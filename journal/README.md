@@ -299,7 +299,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k568-takeover-dates-claims-ahead](bugs/claims/k568-takeover-dates-claims-ahead.md): K568: a lease after a takeover stayed fresh beyond its TTL
 - [k593-expiry-of-one-claim-field](bugs/claims/k593-expiry-of-one-claim-field.md): K593: both clients took the expiry of a claim of two fields for the end of an abandoned claim of one
 - [k594-stale-topology-skips-check](bugs/claims/k594-stale-topology-skips-check.md): K594: a Go client with an old topology let an abandoned claim replace its write
-- [k610-lost-claim-replaces-later-one](bugs/claims/k610-lost-claim-replaces-later-one.md): K610: a claim that was given up replaced a later one
+- [k610-lost-claim-replaces-later-one](bugs/claims/k610-lost-claim-replaces-later-one.md): K610: a write or claim that was given up replaced a later one
 - [k614-reused-name-dates-claims-ahead](bugs/claims/k614-reused-name-dates-claims-ahead.md): K614: a lease through a tile with a reused name stays fresh beyond its TTL
 - [k620-full-refusal-list](bugs/claims/k620-full-refusal-list.md): K620: a full list of logged refusals fails a new client's first write
 - [k621-interrupted-finalization-has-no-time](bugs/claims/k621-interrupted-finalization-has-no-time.md): K621: after an interrupted finalization, a restarted controller permitted a change of route

@@ -196,6 +196,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [dense-city](measurements/dense-city.md): The dense city, beside earlier releases
 - [false-calm](measurements/false-calm.md): False calm
 - [final-check](measurements/final-check.md): The independent check
+- [final-national-runs](measurements/final-national-runs.md): Does the final code hold at national size?
 - [final-runs](measurements/final-runs.md): The last runs on one host, and 100,000 fresh seeds
 - [fresh-seeds](measurements/fresh-seeds.md): What 268,000 fresh seeds found
 - [gossip-storms](measurements/gossip-storms.md): Gossip storms

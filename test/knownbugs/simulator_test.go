@@ -29,6 +29,7 @@ var simulationsByName = map[string]func(t *testing.T) string{
 	"restart_after_mixed_restore": withControl(simulateRestartAfterMixedRestore),
 	"third_tile_after_failover":   withControl(simulateThirdTileAfterFailover),
 	"move_of_retained_changes":    withControl(simulateMoveOfRetainedChanges),
+	"removal_with_fourth_site":    withControl(simulateRemovalWithFourthSite),
 	"return_of_site":              withControl(simulateReturnOfSite),
 	"catch_up_on_slow_link":       withControl(simulateCatchUpOnSlowLink),
 	"survey_on_slow_cores":        withControl(simulateSurveyOnSlowCores),

@@ -107,3 +107,36 @@ func simulateFailureDuringRemoval(t *testing.T, hasTrigger bool) string {
 	}
 	return ""
 }
+
+// simulateRemovalWithFourthSite expects the removal of d, which runs and holds a temporary replica, to complete once a fourth site can
+// replace the failed third. The trigger is that one generation adds the site and removes d.
+func simulateRemovalWithFourthSite(t *testing.T, hasTrigger bool) string {
+	const groups, timeout = "abc def ghi", 3 * time.Minute
+	c := startSites(t, 1, groups, "depot@a")
+	c.crashNodes("cfi")
+	c.RunFor(75 * time.Second)
+	next := makeSiteFile(2, groups+" jkl", "depot@a")
+	for index := range next.Nodes {
+		if next.Nodes[index].Backups = nil; next.Nodes[index].Name >= "j" {
+			next.Nodes[index].Site = "site-3"
+		}
+	}
+	next.Nodes[0].Backups = []string{"b", "c"}
+	startAddedNodes := func() {
+		for _, added := range c.AddNodes(compileFile(t, next)) {
+			added.Start()
+		}
+	}
+	if !hasTrigger {
+		startAddedNodes()
+		c.applyFile(next)
+		next.Generation, next.BaseGeneration = 3, 2
+	}
+	next.Nodes = slices.DeleteFunc(next.Nodes, func(spec topology.NodeSpec) bool { return spec.Name == "d" })
+	startAddedNodes()
+	removal := c.beginApply(compileFile(t, next))
+	if !c.RunUntil(timeout, func() bool { return removal.IsDone }) || removal.Err != nil {
+		return fmt.Sprintf("the apply has not completed after %v: error %v, progress %+v", timeout, removal.Err, removal.Progress)
+	}
+	return ""
+}

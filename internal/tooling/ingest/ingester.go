@@ -60,8 +60,6 @@ type Ingester struct {
 	results chan fetchResult
 
 	vehicles map[string]*vehicle
-	// departedKeys holds those of the first maxDepartedKeyCount vehicles that have left.
-	departedKeys map[string]bool
 	// loadedStrips holds those whose readings from before the first round are in vehicles.
 	loadedStrips map[string]bool
 	// deniedStrips holds those with a tile outside a limited token's scope. They are read only at the tile of an observation.
@@ -100,7 +98,6 @@ func New(store *client.Client, options Options) *Ingester {
 	return &Ingester{
 		store: store, options: options, feeds: make([]feedState, len(options.Sources)), lateWrites: newLateWrites(options.computeCallTimeout()),
 		vehicles: map[string]*vehicle{}, loadedStrips: map[string]bool{}, deniedStrips: map[string]bool{}, startTime: time.Now(), rereadTime: time.Now(),
-		departedKeys: map[string]bool{},
 	}
 }
 
@@ -241,9 +238,6 @@ func (i *Ingester) deleteReadings(ctx context.Context, report *Report) (firstErr
 		hasLeft := i.hasLeft(v)
 		if hasLeft {
 			v.latest = observation{}
-			if len(i.departedKeys) < maxDepartedKeyCount {
-				i.departedKeys[key] = true
-			}
 		} else if v.isInDoubt {
 			continue
 		}

@@ -18,9 +18,6 @@ import (
 // rereadInterval is the time between two reads of a loaded strip. The tile of the first may have lacked readings of an earlier run, as in a partition.
 const rereadInterval = 10 * time.Second
 
-// maxDepartedKeyCount bounds the memory for a feed with ever new keys. The vehicles of an earlier run are among the first to leave.
-const maxDepartedKeyCount = 100_000
-
 // stripRead holds what earlier runs have left on a strip, or err.
 type stripRead struct {
 	strip string
@@ -125,11 +122,11 @@ func (i *Ingester) applyRead(read stripRead) error {
 		if stored.Field != generate.FieldPosition {
 			continue
 		}
-		if !stored.Deleted && !i.addDepartedReading(stored, stored.Version) {
+		if !stored.Deleted {
 			addReading(stored, stored.Version, stored.ObservedAtMs)
 		}
 		for _, other := range stored.Conflicts {
-			if !other.Deleted && !i.addDepartedReading(stored, other.Version) {
+			if !other.Deleted {
 				addReading(stored, other.Version, other.ObservedAtMs)
 			}
 		}
@@ -137,24 +134,11 @@ func (i *Ingester) applyRead(read stripRead) error {
 	return nil
 }
 
-func (i *Ingester) isOfEarlierRun(version *sheafv1.Version) bool {
-	return version.GetTimestamp() <= uint64(i.startTime.Add(maxClockSkew).UnixMicro())
-}
-
-// addDepartedReading reports whether an earlier run has left the reading, and its vehicle has left during this run. It is then deleted.
-func (i *Ingester) addDepartedReading(stored *sheafv1.Cell, version *sheafv1.Version) bool {
-	if v := i.vehicles[stored.Key]; !i.departedKeys[stored.Key] || !i.isOfEarlierRun(version) || v != nil && v.latest.Tile != "" {
-		return false
-	}
-	v := i.getVehicle(stored.Key)
-	v.isListed, v.holders[holder{version.GetOrigin(), stored.Strip}] = true, true
-	return true
-}
-
 // addMissedReading takes only an outdated reading from before this run. The read may precede this run's writes, and must not
 // make it delete those of another program that is running.
 func (i *Ingester) addMissedReading(stored *sheafv1.Cell, version *sheafv1.Version, timeMs uint64) {
-	if v := i.vehicles[stored.Key]; v != nil && v.latest.Tile != "" && i.isOfEarlierRun(version) && timeMs <= v.latest.timeMs {
+	isOfEarlierRun := version.GetTimestamp() <= uint64(i.startTime.Add(maxClockSkew).UnixMicro())
+	if v := i.vehicles[stored.Key]; v != nil && v.latest.Tile != "" && isOfEarlierRun && timeMs <= v.latest.timeMs {
 		v.holders[holder{version.GetOrigin(), stored.Strip}] = true
 	}
 }

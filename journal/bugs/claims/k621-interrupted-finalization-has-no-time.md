@@ -9,6 +9,6 @@ A trail that has dropped the entry, after 1,000 further commands, had the same e
 
 **Fix.** `resumeFinalization` writes the entry, without an author. A full trail without one gives the time of its oldest entry, which is not earlier.
 
-**Cost.** After 1,000 commands within 10 minutes, a cluster that began at version 7 can also refuse such an apply, for at most 10 minutes from the start of its controller's process.
+**Cost.** After 1,000 commands within 10 minutes, a cluster that began at version 7 can also refuse such an apply, for at most 10 minutes from the start of its controller's process ([K642](k642-full-audit-trail-refuses-route-change.md)).
 
 **Tests.** `TestInterruptedFinalizationFromVersion6CompletesByItself` and `TestFinalizationTimeOutlastsItsAuditEntry`.

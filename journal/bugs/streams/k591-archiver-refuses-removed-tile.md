@@ -8,6 +8,6 @@
 
 **Fix.** The archive keeps the cursor of a named tile. The archiver's own check is deleted, since the nodes refuse an unknown name that has no cursor.
 
-**Cost.** Each start adds a row of kind `gap_tile_removed` while the flag names that tile. A misspelled name is refused only after the directory has been opened.
+**Cost.** Each start adds a row of kind `gap_tile_removed` while the flag names that tile ([K641](k641-archiver-repeats-or-omits-removal.md)). A misspelled name is refused only after the directory has been opened.
 
 **Test.** `TestArchiverRestartsAfterTheRemovalOfANamedTile`.

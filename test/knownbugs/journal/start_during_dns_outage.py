@@ -4,11 +4,13 @@
 The nodes get a hosts file of their own in a private mount namespace, and a name server that does not run.
 
 --separate-names: each node has another host name for its clients than for its peers.
+--silent: the name server runs, and never answers.
 --control: the names still resolve.
-Usage: start_during_dns_outage.py SHEAF_BINARY [--separate-names] [--control]"""
+Usage: start_during_dns_outage.py SHEAF_BINARY [--separate-names] [--silent] [--control]"""
 import ctypes
 import http.client
 import json
+import socket
 import ssl
 import subprocess
 from pathlib import Path
@@ -53,13 +55,17 @@ def main() -> tuple[bool, str]:
     subprocess.run([BINARY, "status", "--wait", "--timeout", "45s", "--topology", cluster.path, "--credentials", credentials], check=True, capture_output=True)
     cluster.stop_nodes(0)
     hosts.write_text("".join(records if IS_CONTROL else records[:1]))
+    name_server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    if has_flag("silent"):
+        name_server.bind(("127.0.0.1", 53))
     cluster.start_node(0)
-    if wait_until(lambda: is_acknowledged(write_value(0, credentials)), 10):
+    timeout_s = 30 if has_flag("silent") else 10  # A lookup at a silent name server fails after 10 s.
+    if wait_until(lambda: is_acknowledged(write_value(0, credentials)), timeout_s):
         return False, "the restarted node forwards a write"
     response = describe_response(write_value(0, credentials))
     hosts.write_text("".join(records))
     assert wait_until(lambda: is_acknowledged(write_value(0, credentials)), 20), "the node does not recover after the outage"
-    return True, f"10 s after the start, a write through the node gives {response}"
+    return True, f"{timeout_s} s after the start, a write through the node gives {response}"
 
 
 run_main(main)

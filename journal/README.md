@@ -306,6 +306,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k621-interrupted-finalization-has-no-time](bugs/claims/k621-interrupted-finalization-has-no-time.md): K621: after an interrupted finalization, a restarted controller permitted a change of route
 - [k630-stale-topology-fences-called-tile](bugs/claims/k630-stale-topology-fences-called-tile.md): K630: a Go client with an outdated topology still let an abandoned claim replace a later one
 - [k631-claim-with-unknown-field](bugs/claims/k631-claim-with-unknown-field.md): K631: a Go client reordered a claim of a known and an unknown exclusive field
+- [k642-full-audit-trail-refuses-route-change](bugs/claims/k642-full-audit-trail-refuses-route-change.md): K642: a full audit trail refuses a change of route
 
 ### clients-and-watches
 
@@ -428,9 +429,10 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k540-orphan-deleted-at-one-tile](bugs/ingest/k540-orphan-deleted-at-one-tile.md): K540: `ingest` sought a removed tile's reading at one tile only
 - [k542-unavailable-tile-delays-others](bugs/ingest/k542-unavailable-tile-delays-others.md): K542: one unavailable tile delayed the trains of all others
 - [k543-reading-across-partition](bugs/ingest/k543-reading-across-partition.md): K543: after a restart in a partition, `ingest` left a train at its previous tile
-- [k632-departed-train-across-partition](bugs/ingest/k632-departed-train-across-partition.md): K632: `ingest` kept the reading of a train that had left the feed during a partition
+- [k632-departed-train-across-partition](bugs/ingest/k632-departed-train-across-partition.md): K632: `ingest` keeps the reading of a train that has left the feed during a partition
 - [k633-tile-stays-slow](bugs/ingest/k633-tile-stays-slow.md): K633: a tile that had been slow once delayed the other trains at its next outage
 - [k634-fast-tile-hides-earlier-reading](bugs/ingest/k634-fast-tile-hides-earlier-reading.md): K634: a tile's fast clock hides an earlier run's reading from `ingest`
+- [k640-reading-of-other-command-deleted](bugs/ingest/k640-reading-of-other-command-deleted.md): K640: one `ingest` deleted another's live reading
 
 ### large-requests-and-slow-links
 
@@ -556,6 +558,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k59-owner-cannot-report](bugs/quorums/k59-owner-cannot-report.md): K59: no repair while the owner could not reach the controller
 - [k622-drain-waits-without-a-reason](bugs/quorums/k622-drain-waits-without-a-reason.md): K622: a second drain waited without a reason while a site was down
 - [k64-two-voters-on-one-machine](bugs/quorums/k64-two-voters-on-one-machine.md): K64: two voters on one machine
+- [k643-removal-blocks-fourth-site](bugs/quorums/k643-removal-blocks-fourth-site.md): K643: a generation that adds a fourth site and removes a temporary replica's node waits
 - [k65-late-acknowledgements](bugs/quorums/k65-late-acknowledgements.md): K65: writes were accepted although no disk could commit them
 - [k75-drain-lapses](bugs/quorums/k75-drain-lapses.md): K75: a drain lapsed when the machine's node was replaced
 - [late-revision-delayed-failover](bugs/quorums/late-revision-delayed-failover.md): A late revision delayed a failover
@@ -731,6 +734,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k591-archiver-refuses-removed-tile](bugs/streams/k591-archiver-refuses-removed-tile.md): K591: `sheaf archive --tiles` did not restart after the removal of one of its tiles
 - [k611-stopped-tile-hides-gap](bugs/streams/k611-stopped-tile-hides-gap.md): K611: the acceptance of a stopped tile kept its cursors and producers
 - [k612-added-tile-hides-loss](bugs/streams/k612-added-tile-hides-loss.md): K612: a stream of all tiles passed an added tile's loss without a gap
+- [k641-archiver-repeats-or-omits-removal](bugs/streams/k641-archiver-repeats-or-omits-removal.md): K641: `sheaf archive --tiles` records a tile's removal repeatedly, or not at all
 
 ### tests
 

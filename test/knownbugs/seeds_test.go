@@ -16,17 +16,26 @@ import (
 // A change of the node's code can alter what these seeds do. After an unexpected pass, look for another that fails.
 func init() {
 	simulationsByName["seed_with_absent_neighbour"] = simulateSeedWithAbsentNeighbour
+	simulationsByName["seed_with_failed_relay"] = simulateSeedWithFailedRelay
 	simulationsByName["energy_ratio"] = simulateEnergyRatio
 }
 
 func simulateSeedWithAbsentNeighbour(t *testing.T) string {
-	const seed = 771360
+	return runFailingSeed(t, 771360, "known bug K58")
+}
+
+func simulateSeedWithFailedRelay(t *testing.T) string {
+	return runFailingSeed(t, 88100007320, "t4 does not agree o4")
+}
+
+// runFailingSeed fails the test if the seed ends with an error that lacks expected.
+func runFailingSeed(t *testing.T, seed uint64, expected string) string {
 	_, err := randomized.Run(seed, nil)
 	if err == nil {
 		return ""
 	}
-	if !strings.Contains(err.Error(), "known bug K58") {
-		t.Fatalf("seed %d fails with %v, expected K58", seed, err)
+	if !strings.Contains(err.Error(), expected) {
+		t.Fatalf("seed %d fails with %v, expected %q", seed, err, expected)
 	}
 	return fmt.Sprintf("seed %d: %v", seed, err)
 }

@@ -250,6 +250,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k600-dropped-parts-pass-for-whole-view](bugs/agreement/k600-dropped-parts-pass-for-whole-view.md): K600: a border that got a third tile was agreed with a part of a request
 - [k601-wide-strips-wait-for-finalization](bugs/agreement/k601-wide-strips-wait-for-finalization.md): K601: wide strips are unsettled until an upgrade from 6f7d712 is finalized
 - [k613-added-ttl-unsettles-slow-clock](bugs/agreement/k613-added-ttl-unsettles-slow-clock.md): K613: adding a TTL unsettled a strip whose owner's clock was behind
+- [k650-exchange-after-failed-relay](bugs/agreement/k650-exchange-after-failed-relay.md): K650: an overlap between two healthy nodes was late after its relay had failed
+- [k652-failover-after-added-ttl](bugs/agreement/k652-failover-after-added-ttl.md): K652: a failover unsettles a strip just after a TTL was added
 - [k92-refusals-after-heal](bugs/agreement/k92-refusals-after-heal.md): K92: writes are still refused just after a heal
 - [relayed-cell-shown-early](bugs/agreement/relayed-cell-shown-early.md): A slow node showed a third tile's write before its commit
 - [restored-digest-lowers-version](bugs/agreement/restored-digest-lowers-version.md): A restored digest could lower an agreed version
@@ -307,6 +309,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k630-stale-topology-fences-called-tile](bugs/claims/k630-stale-topology-fences-called-tile.md): K630: a Go client with an outdated topology still let an abandoned claim replace a later one
 - [k631-claim-with-unknown-field](bugs/claims/k631-claim-with-unknown-field.md): K631: a Go client reordered a claim of a known and an unknown exclusive field
 - [k642-full-audit-trail-refuses-route-change](bugs/claims/k642-full-audit-trail-refuses-route-change.md): K642: a full audit trail refuses a change of route
+- [k651-apply-in-loss-window](bugs/claims/k651-apply-in-loss-window.md): K651: an apply in the loss window stops a long strip's writes
 
 ### clients-and-watches
 
@@ -735,6 +738,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k611-stopped-tile-hides-gap](bugs/streams/k611-stopped-tile-hides-gap.md): K611: the acceptance of a stopped tile kept its cursors and producers
 - [k612-added-tile-hides-loss](bugs/streams/k612-added-tile-hides-loss.md): K612: a stream of all tiles passed an added tile's loss without a gap
 - [k641-archiver-repeats-or-omits-removal](bugs/streams/k641-archiver-repeats-or-omits-removal.md): K641: `sheaf archive --tiles` records a tile's removal repeatedly, or not at all
+- [k653-clock-step-hides-loss](bugs/streams/k653-clock-step-hides-loss.md): K653: a clock step hides an accepted loss from a label's stream
 
 ### tests
 

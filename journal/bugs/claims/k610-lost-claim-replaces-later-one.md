@@ -14,6 +14,7 @@ It has then joined the lost writes, or stopped for them. After the window, its c
 **Cost.** For those 10 minutes, each new owner needs all tiles of a strip before it writes there, even with correct clocks, and even if the acceptance has ended a restored tile's wait for those tiles.
 
 **Still open.** A timestamp over 10 minutes ahead outlasts the window. Below cluster version 7 no record has the window, so only the first owner waits.
+An independent test at version 6 saw the wait end early in 2 of 17 runs without a further fault, and one lost write. A backup had probably won the election and handed the tile home; it did not repeat.
 A wait without an end would cover the first case. It needs records of its own, and an absent tile would stop the strip's writes for good; it was not built.
 
 **Tests.** `accepted_loss_reuses_claim_version.py` and `TestWriteAfterAnAcceptedLossWaitsForALostOneOfAFastClock`. `claim_after_loss_window` is expected to fail.

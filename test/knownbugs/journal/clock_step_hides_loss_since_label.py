@@ -15,7 +15,7 @@ import subprocess
 import sys
 import time
 
-from cluster import (BINARY, IS_CONTROL, Cluster, create_overlap, create_topology, create_triples, get_address, heal_network,
+from cluster import (BINARY, IS_CONTROL, Cluster, create_overlap, create_topology, create_triples, heal_network,
                      partition_network, run_main, wait_until)
 
 sys.path.append(os.path.join(os.path.dirname(__file__), os.pardir))

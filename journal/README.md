@@ -193,6 +193,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [baseline](measurements/baseline.md): Baseline
 - [city-layouts](measurements/city-layouts.md): The city's three layouts at 7e5aafe
 - [cost-of-fixes](measurements/cost-of-fixes.md): The cost of the fixes between 94a9312 and 6f7d712
+- [cost-of-the-fixes](measurements/cost-of-the-fixes.md): What 0.7.0 costs on one large machine
 - [dense-city](measurements/dense-city.md): The dense city, beside earlier releases
 - [false-calm](measurements/false-calm.md): False calm
 - [final-check](measurements/final-check.md): The independent check

@@ -15,17 +15,19 @@ import (
 
 // A change of the node's code can alter what these seeds do. After an unexpected pass, look for another that fails.
 func init() {
-	simulationsByName["seed_with_absent_neighbour"] = simulateSeedWithAbsentNeighbour
-	simulationsByName["seed_with_failed_relay"] = simulateSeedWithFailedRelay
+	for name, failing := range map[string]struct {
+		seed     uint64
+		expected string
+	}{
+		"seed_with_absent_neighbour": {771360, "known bug K58"},
+		"seed_with_failed_relay":     {88100007320, "t4 does not agree o4"},
+		"seed_with_unjoined_founder": {88100057435, "the node has no cluster state"},
+		"seed_with_overfull_backup":  {88100089388, "at most one append beyond its limit"},
+		"seed_with_repeated_restore": {88100081872, "a cluster that has refused every write is refused"},
+	} {
+		simulationsByName[name] = func(t *testing.T) string { return runFailingSeed(t, failing.seed, failing.expected) }
+	}
 	simulationsByName["energy_ratio"] = simulateEnergyRatio
-}
-
-func simulateSeedWithAbsentNeighbour(t *testing.T) string {
-	return runFailingSeed(t, 771360, "known bug K58")
-}
-
-func simulateSeedWithFailedRelay(t *testing.T) string {
-	return runFailingSeed(t, 88100007320, "t4 does not agree o4")
 }
 
 // runFailingSeed fails the test if the seed ends with an error that lacks expected.

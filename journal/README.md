@@ -491,6 +491,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k51-replica-views](bugs/memory/k51-replica-views.md): K51: reads at a backup kept a copy of the tile each
 - [k51-uncounted-client-memory](bugs/memory/k51-uncounted-client-memory.md): K51: clients held memory outside every limit
 - [k52-state-above-memory-limit](bugs/memory/k52-state-above-memory-limit.md): K52: a node whose state exceeded its memory limit was killed
+- [k655-burst-exceeds-one-append](bugs/memory/k655-burst-exceeds-one-append.md): K655: a burst takes a node beyond its limit by more than one append
 - [k77-gzip-code-and-old-listener](bugs/memory/k77-gzip-code-and-old-listener.md): K77: an oversized gzip request looked like overload, and a new address evicted active connections
 - [restart-memory](bugs/memory/restart-memory.md): K52: a restart needed more memory than the running node
 - [stalled-watchers](bugs/memory/stalled-watchers.md): K50: stalled watchers were never dropped
@@ -564,6 +565,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k64-two-voters-on-one-machine](bugs/quorums/k64-two-voters-on-one-machine.md): K64: two voters on one machine
 - [k643-removal-blocks-fourth-site](bugs/quorums/k643-removal-blocks-fourth-site.md): K643: a generation that adds a fourth site and removes a temporary replica's node waits
 - [k65-late-acknowledgements](bugs/quorums/k65-late-acknowledgements.md): K65: writes were accepted although no disk could commit them
+- [k654-founder-without-state](bugs/quorums/k654-founder-without-state.md): K654: a new cluster stops if a disk is lost before its third machine has joined
 - [k75-drain-lapses](bugs/quorums/k75-drain-lapses.md): K75: a drain lapsed when the machine's node was replaced
 - [late-revision-delayed-failover](bugs/quorums/late-revision-delayed-failover.md): A late revision delayed a failover
 - [new-witnesses-wait-for-wiped-voter](bugs/quorums/new-witnesses-wait-for-wiped-voter.md): Added machines waited for a wiped voter
@@ -757,6 +759,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [kt3-forwarding-races](bugs/tests/kt3-forwarding-races.md): KT3: two data races in forwarding
 - [kt30-checks-moved-behind-the-finalization](bugs/tests/kt30-checks-moved-behind-the-finalization.md): KT30: upgrade tests checked less before the finalization
 - [kt31-checker-rejects-a-correct-refusal](bugs/tests/kt31-checker-rejects-a-correct-refusal.md): KT31: the simulator took a correct refusal of a restore for a violation
+- [kt45-refused-repeated-restore](bugs/tests/kt45-refused-repeated-restore.md): KT45: the checker and a node disagree about a repeated restore
 - [kt5-operator-removes-dead-machines](bugs/tests/kt5-operator-removes-dead-machines.md): KT5: the simulator removes dead machines for the product
 - [kt6-checker-exemptions](bugs/tests/kt6-checker-exemptions.md): KT6: `sheaf verify` excused more than the promises do
 - [kt7-omitted-test-cases](bugs/tests/kt7-omitted-test-cases.md): KT7: two tests omitted a failing seed and the default setting

@@ -23,6 +23,8 @@ func init() {
 		"seed_with_failed_relay":     {88100007320, "t4 does not agree o4"},
 		"seed_with_unjoined_founder": {88100057435, "the node has no cluster state"},
 		"seed_with_overfull_backup":  {88100089388, "at most one append beyond its limit"},
+		"seed_with_unnamed_strip":    {88100063920, "P15: the change of w327"},
+		"seed_with_forgotten_view":   {88100062554, "counts as including o1 at t2"},
 		"seed_with_repeated_restore": {88100081872, "a cluster that has refused every write is refused"},
 	} {
 		simulationsByName[name] = func(t *testing.T) string { return runFailingSeed(t, failing.seed, failing.expected) }

@@ -199,7 +199,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [final-check](measurements/final-check.md): The independent check
 - [final-national-runs](measurements/final-national-runs.md): Does the final code hold at national size?
 - [final-runs](measurements/final-runs.md): The last runs on one host, and 100,000 fresh seeds
-- [fresh-seeds](measurements/fresh-seeds.md): What 268,000 fresh seeds found
+- [fresh-seeds](measurements/fresh-seeds.md): 100,000 fresh seeds on the final core
 - [gossip-storms](measurements/gossip-storms.md): Gossip storms
 - [gtfs-realtime-inputs](measurements/gtfs-realtime-inputs.md): `sheaf ingest gtfs-realtime` on real data, and the new parsers on untidy files
 - [mixing](measurements/mixing.md): Mixing
@@ -742,6 +742,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k612-added-tile-hides-loss](bugs/streams/k612-added-tile-hides-loss.md): K612: a stream of all tiles passed an added tile's loss without a gap
 - [k641-archiver-repeats-or-omits-removal](bugs/streams/k641-archiver-repeats-or-omits-removal.md): K641: `sheaf archive --tiles` records a tile's removal repeatedly, or not at all
 - [k653-clock-step-hides-loss](bugs/streams/k653-clock-step-hides-loss.md): K653: a clock step hides an accepted loss from a label's stream
+- [k656-change-of-briefly-joined-strip](bugs/streams/k656-change-of-briefly-joined-strip.md): K656: a retained change names no strip at cluster version 7
 
 ### tests
 
@@ -760,6 +761,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [kt30-checks-moved-behind-the-finalization](bugs/tests/kt30-checks-moved-behind-the-finalization.md): KT30: upgrade tests checked less before the finalization
 - [kt31-checker-rejects-a-correct-refusal](bugs/tests/kt31-checker-rejects-a-correct-refusal.md): KT31: the simulator took a correct refusal of a restore for a violation
 - [kt45-refused-repeated-restore](bugs/tests/kt45-refused-repeated-restore.md): KT45: the checker and a node disagree about a repeated restore
+- [kt46-checker-compares-present-cells](bugs/tests/kt46-checker-compares-present-cells.md): KT46: the checker of districts can require a write that the version lacks
 - [kt5-operator-removes-dead-machines](bugs/tests/kt5-operator-removes-dead-machines.md): KT5: the simulator removes dead machines for the product
 - [kt6-checker-exemptions](bugs/tests/kt6-checker-exemptions.md): KT6: `sheaf verify` excused more than the promises do
 - [kt7-omitted-test-cases](bugs/tests/kt7-omitted-test-cases.md): KT7: two tests omitted a failing seed and the default setting

@@ -4,7 +4,8 @@
 
 **Symptom.** A tile joined another's private strip, wrote it, and left it 2.4 s later. After its owner had restarted, the stream showed that write with an empty strip name.
 
-**What is known.** The lineage has the former member with its stored ID, so this is not K331. The owner's `LocalTile.FormerStripNames` or `Local.FormerStoredIDs` must have lacked it.
-The tile's definition after the departure equals that before the join, so a reused definition may be the cause. That was not confirmed.
+**Cause.** The owner had started on a state from before the join, and went straight to one after the departure. The tile's definition has the same hash in both, so the node kept the earlier one, whose `FormerStripNames` is empty.
+
+**To try.** The hash is part of the peer protocol, so it cannot cover those names. `definitions.Installer` could compile a tile again when `Local.FormerStoredIDs` has grown across skipped generations.
 
 **Test.** `seed_with_unnamed_strip` in `test/knownbugs` is expected to fail.

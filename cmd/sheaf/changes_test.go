@@ -36,9 +36,9 @@ func TestCursorOfARemovedTileIsKeptOnlyIfTheTileIsNamed(t *testing.T) {
 		cursors := cursorFile{path: filepath.Join(t.TempDir(), "cursors.json")}
 		err := errors.Join(
 			cursors.load(&sheafv1.StreamChangesRequest{Tiles: tiles}),
+			cursors.advance(&sheafv1.StreamChangesResponse{Tiles: []*sheafv1.TileChanges{{Tile: "", Cursor: []byte("scope")}}}),
 			cursors.advance(&sheafv1.StreamChangesResponse{Tiles: []*sheafv1.TileChanges{{Tile: "depot", Cursor: []byte("cursor")}}}),
 			cursors.advance(&sheafv1.StreamChangesResponse{Tiles: []*sheafv1.TileChanges{{Tile: "depot", Gap: sheafv1.Gap_GAP_TILE_REMOVED}}}),
-			cursors.advance(&sheafv1.StreamChangesResponse{Tiles: []*sheafv1.TileChanges{{Tile: "", Cursor: []byte("scope")}}}),
 			cursors.save())
 		resumed := &sheafv1.StreamChangesRequest{Tiles: tiles, FromNow: true}
 		if err := errors.Join(err, (&cursorFile{path: cursors.path}).load(resumed)); err != nil {

@@ -274,9 +274,12 @@ func TestBorderThatBecomesWideIsUnsettledOnlyWithAPartOfARequest(t *testing.T) {
 		})
 	}
 	// An earlier write opens the strip, so that t2 joins the part at once instead of after a commit.
-	for name, earlierCount := range map[string]int{"part": 0, "part on an open strip": 1} {
+	for name, test := range map[string]struct {
+		clusterVersion version.Cluster
+		earlierCount   int
+	}{"part": {version.Highest, 0}, "part at version 6": {6, 0}, "part on an open strip": {version.Highest, 1}} {
 		t.Run(name, func(t *testing.T) {
-			s := startJunction(t, makeOverlapsFile(1, "t1-t2"), version.Highest, useScarceBudgets)
+			s, earlierCount := startJunction(t, makeOverlapsFile(1, "t1-t2"), test.clusterVersion, useScarceBudgets), test.earlierCount
 			if earlierCount > 0 {
 				s.commitKeys("t1", "line", "earlier", earlierCount)
 				s.RunFor(time.Second)

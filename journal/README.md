@@ -437,6 +437,8 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k633-tile-stays-slow](bugs/ingest/k633-tile-stays-slow.md): K633: a tile that had been slow once delayed the other trains at its next outage
 - [k634-fast-tile-hides-earlier-reading](bugs/ingest/k634-fast-tile-hides-earlier-reading.md): K634: a tile's fast clock hides an earlier run's reading from `ingest`
 - [k640-reading-of-other-command-deleted](bugs/ingest/k640-reading-of-other-command-deleted.md): K640: one `ingest` deleted another's live reading
+- [k661-wide-curve-beside-branch](bugs/ingest/k661-wide-curve-beside-branch.md): K661: a train on a wide curve is placed on another branch
+- [k662-slow-tile-beside-failed-feed](bugs/ingest/k662-slow-tile-beside-failed-feed.md): K662: an unavailable tile delays all trains while another feed fails
 
 ### large-requests-and-slow-links
 
@@ -743,6 +745,7 @@ exchange's view, *stamp* for a request time, and *edge* for an overlap's endpoin
 - [k641-archiver-repeats-or-omits-removal](bugs/streams/k641-archiver-repeats-or-omits-removal.md): K641: `sheaf archive --tiles` records a tile's removal repeatedly, or not at all
 - [k653-clock-step-hides-loss](bugs/streams/k653-clock-step-hides-loss.md): K653: a clock step hides an accepted loss from a label's stream
 - [k656-change-of-briefly-joined-strip](bugs/streams/k656-change-of-briefly-joined-strip.md): K656: a retained change names no strip at cluster version 7
+- [k660-dropped-last-cursor](bugs/streams/k660-dropped-last-cursor.md): K660: dropping the last cursor lets `--from-now` skip changes
 
 ### tests
 
